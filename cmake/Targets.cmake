@@ -8,6 +8,24 @@ function(tidemark_add_module name)
   target_link_libraries(tidemark_${name} PUBLIC ${ARGN})
 endfunction()
 
+# Adds the subdirectories ARGN of src/<module>. Each is one target, and may include only the layers
+# before it.
+function(tidemark_add_layers module)
+  set(higher_layers ${ARGN})
+  foreach(layer IN LISTS ARGN)
+    add_subdirectory(${layer})
+    list(REMOVE_ITEM higher_layers ${layer})
+    list(JOIN higher_layers "|" pattern)
+    get_target_property(sources tidemark_${module}_${layer} SOURCES)
+    foreach(source IN LISTS sources)
+      file(STRINGS ${source} includes REGEX "^#include \"${module}/(${pattern})/")
+      if(includes)
+        message(FATAL_ERROR "${source} depends on a higher layer: ${includes}")
+      endif()
+    endforeach()
+  endforeach()
+endfunction()
+
 # Defines the GoogleTest program <name>_tests from the current directory. ARGN: its dependencies.
 function(tidemark_add_tests name)
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)

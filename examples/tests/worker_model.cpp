@@ -13,7 +13,7 @@
 #include <stdexcept>
 #include <string_view>
 
-#include "worker/position_tracker.h"
+#include "worker/restart/position_tracker.h"
 
 namespace tidemark::test {
 namespace {

@@ -4,12 +4,12 @@
 #include <chrono>
 #include <map>
 
-#include "node/input_pipe.h"
 #include "node/node.h"
 #include "node/node_metrics.h"
-#include "node/output_forwarder.h"
 #include "node/worker_exit.h"
 #include "node/worker_process.h"
+#include "stdio/input_pipe.h"
+#include "stdio/output_forwarder.h"
 
 namespace tidemark {
 

@@ -1,4 +1,5 @@
-tidemark_add_module(worker tidemark_channel tidemark_heap tidemark_interpose Threads::Threads)
+tidemark_add_layers(worker memory process prediction paging restart session)
+add_library(tidemark_worker ALIAS tidemark_worker_session)
 
 file(GLOB api_sources CONFIGURE_DEPENDS api/*.cpp)
 add_library(tidemark SHARED ${api_sources})

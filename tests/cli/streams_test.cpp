@@ -2,7 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "cli/launch/control_message.h"
-#include "node/line_merger.h"
+#include "stdio/line_merger.h"
 
 namespace tidemark {
 namespace {

@@ -1,4 +1,4 @@
-#include "worker/page_protection.h"
+#include "worker/memory/page_protection.h"
 
 #include <gmock/gmock.h>
 
@@ -6,7 +6,7 @@
 #include <random>
 
 #include "worker/fake_node.h"
-#include "worker/worker_error.h"
+#include "worker/memory/worker_error.h"
 
 namespace tidemark::test {
 namespace {

@@ -1,5 +1,5 @@
 // Runs every short step on a model of shared memory, with a failure after each of its commits.
-#include "worker/position_tracker.h"
+#include "worker/restart/position_tracker.h"
 
 #include <gmock/gmock.h>
 

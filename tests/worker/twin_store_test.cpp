@@ -1,4 +1,4 @@
-#include "worker/twin_store.h"
+#include "worker/memory/twin_store.h"
 
 #include <gtest/gtest.h>
 

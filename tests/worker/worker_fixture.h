@@ -4,8 +4,8 @@
 #include <gmock/gmock.h>
 
 #include "worker/fake_node.h"
-#include "worker/fault_handler.h"
-#include "worker/worker.h"
+#include "worker/process/fault_handler.h"
+#include "worker/session/worker.h"
 
 namespace tidemark::test {
 

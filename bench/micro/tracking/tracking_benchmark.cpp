@@ -13,8 +13,8 @@
 #include <random>
 #include <vector>
 
-#include "worker/address_space.h"
-#include "worker/fault_handler.h"
+#include "worker/memory/address_space.h"
+#include "worker/process/fault_handler.h"
 
 namespace tidemark {
 namespace {

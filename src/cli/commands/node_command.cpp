@@ -15,8 +15,8 @@
 #include "cli/launch/local_nodes.h"
 #include "cli/launch/supervisor_connection.h"
 #include "cli/launch/terminal.h"
-#include "node/input_pipe.h"
 #include "node/worker_supervisor.h"
+#include "stdio/input_pipe.h"
 
 namespace tidemark {
 namespace {

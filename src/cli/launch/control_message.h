@@ -10,7 +10,7 @@
 #include <string>
 
 #include "common/identifiers.h"
-#include "node/input_reader.h"
+#include "stdio/input_reader.h"
 
 namespace tidemark {
 

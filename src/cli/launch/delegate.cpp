@@ -7,7 +7,7 @@
 #include "cli/job/files.h"
 #include "cli/launch/node_startup.h"
 #include "cli/launch/terminal.h"
-#include "node/output_forwarder.h"
+#include "stdio/output_forwarder.h"
 
 namespace tidemark {
 namespace {

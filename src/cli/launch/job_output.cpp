@@ -4,7 +4,7 @@
 #include <atomic>
 
 #include "cli/launch/control_message.h"
-#include "node/output_forwarder.h"
+#include "stdio/output_forwarder.h"
 
 namespace tidemark {
 

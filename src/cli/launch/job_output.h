@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "common/identifiers.h"
-#include "node/line_merger.h"
+#include "stdio/line_merger.h"
 
 namespace tidemark {
 

@@ -2,7 +2,7 @@
 
 #include <array>
 
-#include "node/output_forwarder.h"
+#include "stdio/output_forwarder.h"
 
 namespace tidemark {
 

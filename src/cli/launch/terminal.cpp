@@ -6,8 +6,8 @@
 #include <thread>
 
 #include "common/signal_watcher.h"
-#include "node/input_reader.h"
-#include "node/output_forwarder.h"
+#include "stdio/input_reader.h"
+#include "stdio/output_forwarder.h"
 
 namespace tidemark {
 namespace {

@@ -5,7 +5,7 @@
 
 #include "tidemark/tidemark.h"
 #include "worker/api/process_state.h"
-#include "worker/signal_blocker.h"
+#include "worker/process/signal_blocker.h"
 
 namespace tidemark {
 namespace {

@@ -8,11 +8,11 @@
 
 #include "common/system_page_size.h"
 #include "interpose/system_calls.h"
-#include "worker/exit_reporter.h"
-#include "worker/fault_handler.h"
-#include "worker/lease_enforcer.h"
-#include "worker/shadow_program.h"
-#include "worker/signal_blocker.h"
+#include "worker/process/exit_reporter.h"
+#include "worker/process/fault_handler.h"
+#include "worker/process/lease_enforcer.h"
+#include "worker/process/signal_blocker.h"
+#include "worker/restart/shadow_program.h"
 
 namespace tidemark {
 namespace {

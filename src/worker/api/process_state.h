@@ -10,7 +10,7 @@
 
 #include "diff/float_environment.h"
 #include "tidemark/tidemark.h"
-#include "worker/worker.h"
+#include "worker/session/worker.h"
 
 namespace tidemark {
 

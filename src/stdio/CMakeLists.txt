@@ -1,0 +1,1 @@
+tidemark_add_module(stdio tidemark_transport)

@@ -1,0 +1,52 @@
+// A node's end of rank 0's standard input. See input_reader.h.
+#pragma once
+
+#include <asio/io_context.hpp>
+#include <mutex>
+#include <optional>
+
+#include "common/posix.h"
+#include "stdio/input_reader.h"
+
+namespace tidemark {
+
+// Holds the replicated part of the input, and the last requested chunk. It is thread-safe.
+class InputCache {
+ public:
+  // The answer to `request_chunk` must arrive later, through add_chunk().
+  explicit InputCache(std::function<void(uint64_t offset)> request_chunk)
+      : request_chunk_(std::move(request_chunk)) {}
+
+  void add_chunk(InputChunk chunk);
+  // Returns the chunk at `offset`. If it is absent, requests it if necessary.
+  std::optional<InputChunk> find_chunk(uint64_t offset);
+  // add_chunk() calls `on_chunk`, which may be empty, with the cache locked.
+  void set_listener(std::function<void()> on_chunk);
+
+ private:
+  const std::function<void(uint64_t)> request_chunk_;
+  std::mutex mutex_;
+  std::string replicated_bytes_;
+  // This is the last requested chunk, or the end of a short input.
+  std::optional<InputChunk> last_chunk_;
+  std::optional<uint64_t> requested_offset_;
+  std::function<void()> on_chunk_;
+};
+
+// Writes the input from its start to the pipe of one process, without blocking the event loop. A
+// cache has at most one writer at a time, and must outlive it.
+class InputPipeWriter {
+ public:
+  // `on_error` is called if a part of the input is unavailable. The pipe then stays open, so that
+  // its reader cannot mistake the error for the end of the input.
+  InputPipeWriter(asio::io_context& io_context, InputCache& cache, FileDescriptor pipe,
+                  std::function<void(const std::string& reason)> on_error);
+  InputPipeWriter(const InputPipeWriter&) = delete;
+  ~InputPipeWriter();
+
+ private:
+  struct State;
+  std::shared_ptr<State> state_;
+};
+
+}  // namespace tidemark

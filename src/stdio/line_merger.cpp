@@ -1,0 +1,67 @@
+#include "stdio/line_merger.h"
+
+#include <algorithm>
+
+namespace tidemark {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A longer line is passed on in pieces.
+constexpr size_t kMaxLineSize = size_t{16} << 20;
+// stdio writes to a pipe in blocks of at least this size.
+constexpr size_t kMinBlockSize = 4096;
+constexpr auto kInteractiveDelay = 50ms;
+constexpr auto kSoleSourceDelay = 1s;
+
+}  // namespace
+
+std::string LineMerger::append_text(SourceId source_id, std::string_view text, TimePoint now) {
+  Source& source = sources_[source_id];
+  const std::string_view last_line = text.substr(text.rfind('\n') + 1);
+  const bool has_line_end = last_line.size() < text.size();
+  if (has_line_end || source.pending_text.empty()) source.pending_since = now;
+  source.is_redrawing = (source.is_redrawing && !has_line_end) ||
+                        last_line.find_first_of("\r\b") != std::string_view::npos;
+  source.is_end_of_block = text.size() >= kMinBlockSize;
+  const size_t size = source.pending_text.append(text).size();
+  if (size > kMaxLineSize) return take_text(source_id, size);
+  return has_line_end ? take_text(source_id, size - last_line.size()) : "";
+}
+
+std::string LineMerger::close_source(SourceId source_id) {
+  const bool is_incomplete = line_owner_ == source_id || !sources_[source_id].pending_text.empty();
+  std::string text = is_incomplete ? append_text(source_id, "\n", {}) : "";
+  sources_.erase(source_id);
+  return text;
+}
+
+std::string LineMerger::take_due_text(TimePoint now) {
+  std::string text;
+  for (const auto& [source_id, source] : sources_) {
+    const auto age = now - source.pending_since;
+    if (source.pending_text.empty() || age < kInteractiveDelay) continue;
+    const bool is_flushed = !source.is_end_of_block && source.pending_text.size() < kMinBlockSize;
+    const bool is_sole_source = sources_.size() == 1 && age >= kSoleSourceDelay;
+    if (source.is_redrawing || (is_flushed && (is_interactive_ || is_sole_source))) {
+      text += take_text(source_id, source.pending_text.size());
+    }
+  }
+  return text;
+}
+
+bool LineMerger::has_pending_text() const {
+  return std::any_of(sources_.begin(), sources_.end(),
+                     [](const auto& entry) { return !entry.second.pending_text.empty(); });
+}
+
+std::string LineMerger::take_text(SourceId source_id, size_t size) {
+  std::string& pending_text = sources_.at(source_id).pending_text;
+  std::string text = line_owner_ && line_owner_ != source_id ? "\n" : "";
+  text.append(pending_text, 0, size);
+  pending_text.erase(0, size);
+  line_owner_ = text.ends_with('\n') ? std::nullopt : std::optional(source_id);
+  return text;
+}
+
+}  // namespace tidemark

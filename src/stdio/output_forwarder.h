@@ -1,0 +1,48 @@
+#pragma once
+
+#include <asio/io_context.hpp>
+#include <asio/steady_timer.hpp>
+#include <list>
+#include <thread>
+
+#include "common/posix.h"
+#include "stdio/line_merger.h"
+
+namespace tidemark {
+
+// Writes text to a stream that other processes may share, so that short lines stay whole. Blocks,
+// also if the descriptor is non-blocking. Returns errno, or 0 after success.
+int write_output(int descriptor, std::string_view text);
+
+// Copies workers' output to the node's, through a LineMerger for each stream. It has its own
+// thread, so a reader that is slow blocks the workers that print and never the node. Output that
+// cannot be written is dropped, because the job outlives its launcher's machine.
+class OutputForwarder {
+ public:
+  explicit OutputForwarder(bool is_interactive);
+  // Copies what the pipes still hold.
+  ~OutputForwarder();
+
+  // Returns the write end of a new pipe whose lines go to STDOUT_FILENO or STDERR_FILENO.
+  FileDescriptor open_pipe(int target);
+
+ private:
+  struct Source;
+
+  void await_output(std::list<Source>::iterator source);
+  // Returns the result of one read().
+  ssize_t forward_text(Source& source);
+  void finish_line(Source& source);
+  void schedule_flush();
+
+  asio::io_context io_context_{1};
+  asio::executor_work_guard<asio::io_context::executor_type> work_;
+  // The key is the target descriptor.
+  std::map<int, LineMerger> mergers_;
+  std::list<Source> sources_;
+  asio::steady_timer flush_timer_{io_context_};
+  bool is_flush_scheduled_ = false;
+  std::thread thread_;
+};
+
+}  // namespace tidemark

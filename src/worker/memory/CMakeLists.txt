@@ -1,0 +1,1 @@
+tidemark_add_module(worker_memory tidemark_channel)

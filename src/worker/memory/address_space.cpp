@@ -1,0 +1,127 @@
+#include "worker/memory/address_space.h"
+
+#include <fmt/format.h>
+
+#include "channel/node_memory.h"
+#include "common/memory_advice.h"
+#include "worker/memory/worker_error.h"
+
+namespace tidemark {
+namespace {
+
+// MADV_GUARD_INSTALL and MADV_GUARD_REMOVE, which older headers lack.
+constexpr int kInstallGuardAdvice = 102;
+constexpr int kRemoveGuardAdvice = 103;
+
+Mapping map_view_part(int descriptor, size_t offset, size_t size, std::byte* address) {
+  Mapping part(size, PROT_READ, MAP_SHARED | MAP_FIXED_NOREPLACE, descriptor, offset, address);
+  // Valgrind takes that flag for a hint, and follows none beyond the range in which it allocates.
+  if (part.data() != address)
+    part = {size, PROT_READ, MAP_SHARED | MAP_FIXED, descriptor, offset, address};
+  // Its Memcheck would report each page fault in a range that was never accessible.
+  check_system_call(::mprotect(address, size, PROT_NONE), "mprotect");
+  return part;
+}
+
+}  // namespace
+
+AddressSpace::AddressSpace(uint64_t base_address)
+    : file_(create_memory_file("tidemark-worker", 0)),
+      base_(reinterpret_cast<std::byte*>(base_address)),
+      alias_({.chunk_count = kAddressSpaceSize / kChunkSize, .descriptor = file_.get()}) {
+  reserve_pages(1);
+}
+
+void AddressSpace::check_growth(size_t size) const try {
+  // The node has the same limits, and the larger file.
+  check_file_size_limit(NodeMemory::get_file_size(reserved_size_ + size));
+  const Mapping probe(size, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS);
+} catch (const std::system_error& error) {
+  throw WorkerError(TDM_ERROR_OUT_OF_MEMORY,
+                    fmt::format("the shared address space cannot grow from {} by {} bytes: {}",
+                                reserved_size_.load(), size, error.what()));
+}
+
+void AddressSpace::reserve_pages(size_t end_page) {
+  const size_t offset = reserved_size_;
+  if (end_page * kPageSize <= offset) return;
+  const size_t size = (end_page * kPageSize - offset + kChunkSize - 1) / kChunkSize * kChunkSize;
+  check_growth(size);
+  try {
+    extend_memory_file(file_.get(), offset + size);
+    exclude_from_fork(
+        view_parts_.emplace_back(map_view_part(file_.get(), offset, size, base_ + offset)).data(),
+        size);
+  } catch (const std::system_error& error) {
+    throw WorkerError(TDM_ERROR_OUT_OF_MEMORY,
+                      fmt::format("the shared address range at --base-address {} is occupied or "
+                                  "unavailable in this process; choose another: {}",
+                                  fmt::ptr(base_), error.what()));
+  }
+  reserved_size_ += size;
+}
+
+void AddressSpace::fill_pages(PageRange range, const std::byte* source) const {
+  const size_t size = range.size() * kPageSize;
+  for (size_t offset = 0; offset < size;) {
+    offset += check_system_call(::pwrite(file_.get(), source + offset, size - offset,
+                                         static_cast<off_t>(range.begin * kPageSize + offset)),
+                                "storing pages");
+  }
+}
+
+void AddressSpace::populate_pages(PageRange range) const {
+  // After a failure, ordinary faults populate the pages.
+  ::madvise(get_address(range.begin), range.size() * kPageSize, MADV_POPULATE_READ);
+}
+
+bool AddressSpace::collapse_alias(PageRange extent) const {
+  return collapse_memory(get_alias(extent.begin));
+}
+
+bool AddressSpace::collapse_extent(PageRange extent) const {
+  return collapse_memory(get_address(extent.begin));
+}
+
+bool AddressSpace::install_guards(PageRange range) const {
+  return ::madvise(get_address(range.begin), range.size() * kPageSize, kInstallGuardAdvice) == 0;
+}
+
+void AddressSpace::remove_guards(PageRange range) const {
+  check_system_call(
+      ::madvise(get_address(range.begin), range.size() * kPageSize, kRemoveGuardAdvice),
+      "removing guard markers");
+}
+
+bool AddressSpace::trap_holes(PageRange extent) const {
+  if (!hole_trap_) hole_trap_.emplace();
+  return hole_trap_->is_available() &&
+         ::madvise(get_address(extent.begin), kHugePageSize, MADV_NOHUGEPAGE) == 0 &&
+         ::madvise(get_alias(extent.begin), kHugePageSize, MADV_NOHUGEPAGE) == 0 &&
+         hole_trap_->register_memory({get_address(extent.begin), kHugePageSize});
+}
+
+bool AddressSpace::is_hole(PageRange range) const {
+  const off_t offset = ::lseek(file_.get(), static_cast<off_t>(range.begin * kPageSize), SEEK_DATA);
+  return offset < 0 ? errno == ENXIO : static_cast<size_t>(offset) >= range.end * kPageSize;
+}
+
+void AddressSpace::allocate_pages(PageRange range) const {
+  for (size_t page = range.begin; page < range.end; ++page) {
+    [[maybe_unused]] const std::byte value = *static_cast<volatile std::byte*>(get_alias(page));
+  }
+}
+
+void AddressSpace::free_pages(PageRange range) const {
+  punch_hole(file_.get(), range.begin * kPageSize, range.size() * kPageSize);
+}
+
+void AddressSpace::free_blocks(BlockRange blocks) const {
+  const size_t offset = to_index(blocks.begin) * kBlockSize;
+  const size_t size = blocks.size() * kBlockSize;
+  punch_hole(file_.get(), offset, size);
+  remap_file(base_ + offset, size, PROT_NONE, file_.get(), offset);
+  alias_.release_range(offset, size);
+}
+
+}  // namespace tidemark

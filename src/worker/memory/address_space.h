@@ -1,0 +1,65 @@
+// The worker's private copy of the shared address space.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "worker/memory/hole_trap.h"
+#include "worker/memory/page_table.h"
+
+namespace tidemark {
+
+// A sparse memory file that is mapped twice: for the application, with protections, and as an
+// always-writable alias through which pages are filled before they become accessible. A forked
+// child inherits neither mapping. Both grow with their use. The const functions are thread-safe.
+class AddressSpace {
+ public:
+  // Throws WorkerError if the range at `base_address` is occupied.
+  explicit AddressSpace(uint64_t base_address);
+
+  // Extends the application's view, without access, up to at least `end_page`. Throws WorkerError
+  // if that range is occupied, or if it exceeds a resource limit of this process or its node.
+  void reserve_pages(size_t end_page);
+  size_t get_reserved_page_count() const { return reserved_size_ / kPageSize; }
+  // Throws WorkerError if a further `size` bytes would exceed such a limit.
+  void check_growth(size_t size) const;
+
+  std::byte* get_address(size_t page) const { return base_ + page * kPageSize; }
+  // Only the aliases within one aligned kChunkSize are adjacent.
+  std::byte* get_alias(size_t page) const { return alias_.get_address(page * kPageSize); }
+
+  // Copies `source` to pages that are holes, without a fault for each.
+  void fill_pages(PageRange range, const std::byte* source) const;
+  // Enters readable pages in the application's hardware page table, without a fault for each.
+  void populate_pages(PageRange range) const;
+  // Backs `extent` with a huge page, in the alias alone or also in the application's view, and
+  // returns whether the kernel did (Linux 6.1).
+  bool collapse_alias(PageRange extent) const;
+  bool collapse_extent(PageRange extent) const;
+  // Guard markers make pages inaccessible without splitting their mapping. Returns whether the
+  // kernel has them (Linux 6.15).
+  bool install_guards(PageRange range) const;
+  void remove_guards(PageRange range) const;
+  // Makes every access to a hole of `extent` raise SIGBUS, and keeps the kernel from collapsing the
+  // extent. Returns whether the kernel allows that.
+  bool trap_holes(PageRange extent) const;
+  // Returns whether no page of `range` has memory. A huge page can give memory to any of them.
+  bool is_hole(PageRange range) const;
+  // Gives memory to those pages of `range` that are holes.
+  void allocate_pages(PageRange range) const;
+  // Turns pages into holes.
+  void free_pages(PageRange range) const;
+  // Makes `blocks` inaccessible, and frees their pages and the kernel's page tables.
+  void free_blocks(BlockRange blocks) const;
+
+ private:
+  FileDescriptor file_;
+  // The first trap_holes() opens it, under the worker's mutex.
+  mutable std::optional<HoleTrap> hole_trap_;
+  std::byte* base_;
+  std::vector<Mapping> view_parts_;
+  std::atomic<size_t> reserved_size_ = 0;
+  ChunkedMapping alias_;
+};
+
+}  // namespace tidemark

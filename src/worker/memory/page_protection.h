@@ -1,0 +1,96 @@
+// The application's access rights to pages, within the kernel's limit on mappings.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "worker/memory/address_space.h"
+
+namespace tidemark {
+
+// Each run of equally protected pages is one kernel mapping. Beyond the budget this class revokes
+// access to whole blocks, at any call, so a page may have fewer rights than it was given; the next
+// fault restores them. Guarded by the worker's mutex.
+class PageProtection {
+ public:
+  // Half of vm.max_map_count. The other half is the application's.
+  static size_t get_default_budget();
+
+  PageProtection(const PageTable& table, const AddressSpace& space, size_t mapping_budget)
+      : table_(table), space_(space), mapping_budget_(mapping_budget) {}
+
+  // These take effect by the next apply_changes(). Calls in ascending block order are coalesced.
+  void allow_reads(BlockId block, PageMask pages) { change_access(block, pages, 0, 0, 0); }
+  void allow_writes(BlockId block, PageMask pages) { change_access(block, pages, pages, 0, 0); }
+  void forbid_writes(BlockId block, PageMask pages) { change_access(block, 0, 0, 0, pages); }
+  // May revoke the access to the other pages of `block` too.
+  void forbid_access(BlockId block, PageMask pages);
+  // Revokes all access to the fragmented extents that have some of the sorted `page_sets`. That
+  // takes one system call for adjacent extents, in place of one for each run.
+  void revoke_fragmented_extents(std::span<const PageSet> page_sets);
+  // Like forbid_access(), for pages that are about to become holes.
+  void remove_pages(BlockId block, PageMask pages);
+  void apply_changes();
+  // Revokes all access to `blocks`, whose entries the caller is about to clear.
+  void remove_blocks(BlockRange blocks);
+
+  // Optional accelerations; see journal/write-tracking.md.
+  // Guards the inaccessible pages of the blocks of `range` that are in fragmented extents, so that
+  // one call changes the protection of all their runs. Takes effect like the functions above.
+  void guard_holes(PageRange range);
+  // Returns whether the guarded pages of `block` fault only because they are holes. All of its
+  // resident pages must then have memory, including the zero ones.
+  bool has_trapped_holes(BlockId block) const {
+    return table_[get_first_extent_block(block)].traps_holes;
+  }
+  // Call, and then apply_changes(), before a hole of `block` gets memory.
+  void prepare_fill(BlockId block);
+  // Maps `extent` as one huge page if all of it is writable. Requires apply_changes() before.
+  void collapse_extent(PageRange extent);
+  // Maps the readable pages of `range` that have contents or are writable, so that their first
+  // access does not fault in the kernel. Requires apply_changes() before.
+  void populate_pages(PageRange range);
+
+  // Returns how many pages a fault on a revoked page should restore. It is a power of two, and so
+  // small that the faults of one instruction stay within the budget.
+  size_t get_restored_page_count() const {
+    return std::min(std::bit_floor(mapping_budget_ / 4), 8 * kPagesPerExtent);
+  }
+  size_t get_mapping_count() const { return boundary_count_ + 1; }
+
+ private:
+  void change_access(BlockId block, PageMask added_readable, PageMask added_writable,
+                     PageMask removed_readable, PageMask removed_writable);
+  void revoke_extent(PageRange extent);
+  void install_markers(BlockId block);
+  void trap_holes(PageRange extent);
+  void set_access(BlockId block, PageMask readable, PageMask writable, PageMask guarded);
+  // Calls change(BlockState&), and adds the resulting changes of mappings to the pending runs.
+  template <class Change>
+  void change_block(BlockId block, const Change& change);
+  void apply_run(size_t level);
+  void apply_runs();
+  // Changes of protection within `block` and at its two ends.
+  unsigned count_boundaries(BlockId block) const;
+  void reduce_budget();
+  void revoke_fragmented_blocks();
+  void revoke_all_blocks();
+
+  const PageTable& table_;
+  OwnedStates<ProtectionState> states_{table_};
+  const AddressSpace& space_;
+  size_t mapping_budget_;
+  size_t boundary_count_ = 0;
+  // A superset of the blocks that have readable pages.
+  std::vector<BlockId> accessible_blocks_;
+  // Pages that are about to become inaccessible, read-only and writable.
+  std::array<PageRange, 3> pending_runs_{};
+  // Their guards are removed once their mappings have the right protection.
+  std::vector<PageRange> pending_unguarded_runs_;
+  BlockId last_block_{};
+  bool has_guard_markers_ = true;
+  bool has_hole_trap_ = true;
+  bool has_exhausted_mappings_ = false;
+};
+
+}  // namespace tidemark

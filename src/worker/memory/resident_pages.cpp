@@ -1,0 +1,103 @@
+#include "worker/memory/resident_pages.h"
+
+#include <cstring>
+
+namespace tidemark {
+
+PageMask ResidentPages::install_source(const PageSource& source, bool is_in_huge_page) {
+  ContentState& state = states_[source.block];
+  const PageMask all_pages = source.replica_pages | source.cache_pages | source.zero_pages;
+  twins_.end_pins(source.block, all_pages);
+  if (source.replica_pages != 0) wait_for_pending_diffs(node_memory_, source.block);
+  const PageMask pages =
+      copy_pages(source, source.replica_pages, node_memory_.get_block(Area::replica, source.block),
+                 is_in_huge_page) |
+      copy_pages(source, source.cache_pages, node_memory_.get_block(Area::cache, source.block),
+                 is_in_huge_page) |
+      copy_pages(source, source.zero_pages, nullptr, is_in_huge_page);
+  resident_page_count_ += count_pages(all_pages & ~state.resident);
+  state.resident |= all_pages;
+  state.valid |= pages;
+  twins_.add_pins(source.block, pages & source.pinned_pages);
+  return pages;
+}
+
+// `area` is null for zero pages.
+PageMask ResidentPages::copy_pages(const PageSource& source, PageMask pages, const std::byte* area,
+                                   bool is_in_huge_page) {
+  if (pages == 0) return 0;
+  ContentState& state = states_[source.block];
+  const PageMask dirty_pages = table_[source.block].get_dirty_pages();
+  const auto get_incoming = [&](unsigned index) {
+    return area == nullptr ? kZeroPage.data() : area + index * kPageSize;
+  };
+  const auto get_alias = [&](unsigned index) {
+    return space_.get_alias(to_page(source.block, index));
+  };
+
+  // Nothing that the node may discard meanwhile is copied to a page that is visible or dirty.
+  const PageMask live_pages = pages & (dirty_pages | table_[source.block].readable);
+  PageMask copied_pages = 0;
+  for_each_page(live_pages, [&](unsigned index) {
+    std::memcpy(incoming_page_.data(), get_incoming(index), kPageSize);
+    if (area != nullptr && !is_source_current(source)) return;
+    copied_pages |= get_page_bit(index);
+    if ((dirty_pages & get_page_bit(index)) != 0) {
+      merge_page(incoming_page_.data(), get_alias(index),
+                 twins_.get_mutable_twin(source.block, index));
+      state.zero &= ~get_page_bit(index);
+    } else {
+      std::memcpy(get_alias(index), incoming_page_.data(), kPageSize);
+    }
+  });
+
+  const PageMask holes = is_in_huge_page && area != nullptr ? 0 : pages & ~state.resident;
+  for_each_page(pages & ~live_pages & ~holes, [&](unsigned index) {
+    std::memcpy(get_alias(index), get_incoming(index), kPageSize);
+  });
+  if (area == nullptr) {
+    if (protection_.has_trapped_holes(source.block)) {
+      for_each_page_range(source.block, holes, [&](PageRange run) { space_.allocate_pages(run); });
+    }
+    state.zero |= pages & ~dirty_pages;
+    return pages;
+  }
+  for_each_page_range(source.block, holes, [&](PageRange run) {
+    space_.fill_pages(run, get_incoming(run.begin % kPagesPerBlock));
+  });
+  state.zero &= ~(pages & ~dirty_pages);
+  return is_source_current(source) ? pages : copied_pages;
+}
+
+bool ResidentPages::is_source_current(const PageSource& source) const {
+  std::atomic_thread_fence(std::memory_order_acquire);
+  return node_memory_.get_block_state(source.block).discard_count == source.discard_count;
+}
+
+void ResidentPages::invalidate_pages(BlockId block, PageMask pages) {
+  states_[block].valid &= ~pages;
+  protection_.forbid_access(block, pages);
+  twins_.end_pins(block, pages);
+}
+
+void ResidentPages::free_pages(std::span<const PageSet> page_sets) {
+  for (const auto& [block, pages] : page_sets) protection_.remove_pages(block, pages);
+  protection_.apply_changes();
+  PageRange hole;
+  for (const auto& [block, pages] : page_sets) {
+    ContentState& state = states_[block];
+    resident_page_count_ -= count_pages(pages & state.resident);
+    state = {state.resident & ~pages, state.valid & ~pages, state.zero & ~pages};
+    twins_.end_pins(block, pages);
+    for_each_page_range(block, pages, [&](PageRange run) {
+      if (hole.end != run.begin) {
+        if (hole.size() != 0) space_.free_pages(hole);
+        hole.begin = run.begin;
+      }
+      hole.end = run.end;
+    });
+  }
+  space_.free_pages(hole);
+}
+
+}  // namespace tidemark

@@ -1,0 +1,55 @@
+// The worker's copies of pages: installs, invalidates and frees them.
+#pragma once
+
+#include <span>
+
+#include "protocol/types/worker_messages.h"
+#include "worker/memory/page_protection.h"
+#include "worker/memory/twin_store.h"
+
+namespace tidemark {
+
+// The application never sees a page that is incomplete, or that was copied from memory which the
+// node has discarded. The constructor's arguments must outlive this object. Guarded by the worker's
+// mutex.
+class ResidentPages {
+ public:
+  ResidentPages(const PageTable& table, const AddressSpace& space, const NodeMemory& node_memory,
+                PageProtection& protection, TwinStore& twins)
+      : table_(table),
+        space_(space),
+        node_memory_(node_memory),
+        protection_(protection),
+        twins_(twins) {}
+
+  // Copies the pages of `source`, keeping the worker's uncommitted writes, and returns those that
+  // became valid. The caller must invalidate the others if they were valid. Requires that
+  // PageProtection has applied its changes of these pages. `is_in_huge_page` says that even the
+  // holes of the block have memory.
+  // Pages that are not resident require PageProtection::prepare_fill().
+  PageMask install_source(const PageSource& source, bool is_in_huge_page);
+  // The pages become inaccessible by the next PageProtection::apply_changes().
+  void invalidate_pages(BlockId block, PageMask pages);
+  // Turns resident, clean pages into holes. `page_sets` is sorted and not empty.
+  void free_pages(std::span<const PageSet> page_sets);
+  // Notes that the worker has committed changes of `pages`.
+  void record_commit(BlockId block, PageMask pages) { states_[block].zero &= ~pages; }
+
+  size_t get_page_count() const { return resident_page_count_; }
+
+ private:
+  PageMask copy_pages(const PageSource& source, PageMask pages, const std::byte* area,
+                      bool is_in_huge_page);
+  bool is_source_current(const PageSource& source) const;
+
+  const PageTable& table_;
+  OwnedStates<ContentState> states_{table_};
+  const AddressSpace& space_;
+  const NodeMemory& node_memory_;
+  PageProtection& protection_;
+  TwinStore& twins_;
+  size_t resident_page_count_ = 0;
+  std::array<std::byte, kPageSize> incoming_page_{};
+};
+
+}  // namespace tidemark

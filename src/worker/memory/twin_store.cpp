@@ -1,0 +1,111 @@
+#include "worker/memory/twin_store.h"
+
+#include <algorithm>
+#include <cstring>
+#include <thread>
+
+namespace tidemark {
+
+void wait_for_pending_diffs(const NodeMemory& node_memory, BlockId block) {
+  constexpr unsigned kYieldCount = 64;
+  const auto& pending_diff_count = node_memory.get_block_state(block).pending_diff_count;
+  for (unsigned attempt = 0; pending_diff_count != 0; ++attempt) {
+    if (attempt < kYieldCount) {
+      std::this_thread::yield();
+    } else {
+      std::this_thread::sleep_for(std::chrono::microseconds(50));
+    }
+  }
+}
+
+TwinStore::TwinStore(const PageTable& table, const AddressSpace& space,
+                     const NodeMemory& node_memory)
+    : table_(table), space_(space), node_memory_(node_memory) {}
+
+void TwinStore::create_twins(BlockId block, PageMask pages) {
+  end_cleared_pins(block);
+  TwinState& state = states_[block];
+  for_each_page(pages & ~state.pinned & ~table_[block].zero, [&](unsigned index) {
+    store_twin(state, index, space_.get_alias(to_page(block, index)));
+  });
+}
+
+const std::byte* TwinStore::get_twin(BlockId block, unsigned index) const {
+  const BlockState& state = table_[block];
+  if ((state.zero & get_page_bit(index)) != 0) return kZeroPage.data();
+  if ((state.pinned & get_page_bit(index)) != 0) {
+    return node_memory_.get_block(Area::replica, block) + index * kPageSize;
+  }
+  return get_slot(state, index);
+}
+
+std::byte* TwinStore::get_mutable_twin(BlockId block, unsigned index) {
+  TwinState& state = states_[block];
+  const PageMask page = get_page_bit(index);
+  state.replaced |= page;
+  if ((table_[block].zero & page) == 0) return get_slot(state, index);
+  return store_twin(state, index, kZeroPage.data());
+}
+
+void TwinStore::add_pins(BlockId block, PageMask pages) {
+  states_[block].pinned |= pages;
+  end_cleared_pins(block);
+}
+
+void TwinStore::end_pins(BlockId block, PageMask pages) {
+  TwinState& state = states_[block];
+  pages &= state.pinned;
+  state.pinned &= ~pages;
+  state.replaced |= pages;
+  const PageMask copied_pages = pages & table_[block].get_dirty_pages() & ~table_[block].zero;
+  if (copied_pages == 0) return;
+  const auto copy_twins = [&](Area area, PageMask subset) {
+    for_each_page(subset, [&](unsigned index) {
+      store_twin(state, index, node_memory_.get_block(area, block) + index * kPageSize);
+    });
+  };
+  wait_for_pending_diffs(node_memory_, block);
+  copy_twins(Area::replica, copied_pages & get_node_pins(block));
+  copy_twins(Area::twin, copied_pages & ~get_node_pins(block));
+}
+
+void TwinStore::end_cleared_pins(BlockId block) {
+  if (table_[block].pinned != 0) end_pins(block, ~get_node_pins(block));
+}
+
+void TwinStore::reset_block(BlockId block) {
+  states_[block].slotted = 0;
+  end_cleared_pins(block);
+}
+
+void TwinStore::trim_memory() {
+  const size_t kept_count = std::exchange(needed_slot_count_, slot_count_);
+  constexpr size_t kMinSpareSlotCount = 16;
+  const size_t spare_count =
+      std::clamp<size_t>(kept_count / 4, kMinSpareSlotCount, kPagesPerExtent);
+  if (touched_slot_count_ <= kept_count + spare_count) return;
+  // The huge page of the last touched slot may extend beyond it.
+  slots_.release_range(kept_count * kPageSize,
+                       (touched_slot_count_ - kept_count) * kPageSize + kHugePageSize);
+  touched_slot_count_ = kept_count;
+}
+
+std::byte* TwinStore::store_twin(TwinState& state, unsigned index, const std::byte* contents) {
+  if ((state.slotted & get_page_bit(index)) == 0) {
+    state.slotted |= get_page_bit(index);
+    state.twin_slots[index] = static_cast<uint32_t>(slot_count_++);
+    needed_slot_count_ = std::max(needed_slot_count_, slot_count_);
+    touched_slot_count_ = std::max(touched_slot_count_, slot_count_);
+  }
+  std::byte* twin = get_slot(state, index);
+  std::memcpy(twin, contents, kPageSize);
+  return twin;
+}
+
+PageMask TwinStore::get_node_pins(BlockId block) const {
+  // Orders earlier reads of the replica before the check.
+  std::atomic_thread_fence(std::memory_order_acquire);
+  return node_memory_.get_pinned_pages(block);
+}
+
+}  // namespace tidemark

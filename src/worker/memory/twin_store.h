@@ -1,0 +1,70 @@
+// The twins of dirty pages: zero, pinned at the node, or private. See worker_messages.h.
+#pragma once
+
+#include "channel/node_memory.h"
+#include "worker/memory/address_space.h"
+
+namespace tidemark {
+
+alignas(kPageSize) inline constexpr std::array<std::byte, kPageSize> kZeroPage{};
+
+// Blocks until the node has applied the diffs of `block` that it runs in the background.
+void wait_for_pending_diffs(const NodeMemory& node_memory, BlockId block);
+
+// Private twins all end with their interval, so they are allocated like a stack. Guarded by the
+// worker's mutex.
+class TwinStore {
+ public:
+  TwinStore(const PageTable& table, const AddressSpace& space, const NodeMemory& node_memory);
+
+  // Gives twins to clean pages that are about to become writable.
+  void create_twins(BlockId block, PageMask pages);
+  // The twin of a dirty page. The pointer is valid until release_twins(). A pinned twin requires
+  // wait_for_pending_diffs() before it is read, and end_cleared_pins() afterwards.
+  const std::byte* get_twin(BlockId block, unsigned index) const;
+  // The twin of a dirty page that is not pinned, for merge_page(). The caller then clears the
+  // page's bit in ContentState::zero.
+  std::byte* get_mutable_twin(BlockId block, unsigned index);
+
+  // Starts the belief that those of the freshly fetched `pages` are pinned whose pins are still
+  // set.
+  void add_pins(BlockId block, PageMask pages);
+  // Ends the belief that `pages` are pinned. The dirty ones get private twins.
+  void end_pins(BlockId block, PageMask pages);
+  // The same for the pages that the node has unpinned.
+  void end_cleared_pins(BlockId block);
+  // Returns the pages whose twins have moved or changed since the previous call. A comparison with
+  // the earlier twins is void.
+  PageMask take_replaced_pages(BlockId block) { return std::exchange(states_[block].replaced, 0); }
+
+  // Call after Committed for each block that had twins, once its pages are clean.
+  void reset_block(BlockId block);
+  // Ends the interval.
+  void release_twins() { slot_count_ = 0; }
+  // Frees the memory that was not needed since the previous call.
+  void trim_memory();
+  // Frees the memory that is not in use now.
+  void free_memory() {
+    needed_slot_count_ = slot_count_;
+    trim_memory();
+  }
+  size_t get_size_bytes() const { return slot_count_ * kPageSize; }
+
+ private:
+  std::byte* get_slot(const TwinState& state, unsigned index) const {
+    return slots_.get_address(state.twin_slots[index] * kPageSize);
+  }
+  std::byte* store_twin(TwinState& state, unsigned index, const std::byte* contents);
+  PageMask get_node_pins(BlockId block) const;
+
+  const PageTable& table_;
+  OwnedStates<TwinState> states_{table_};
+  const AddressSpace& space_;
+  const NodeMemory& node_memory_;
+  ChunkedMapping slots_{{.chunk_count = kAddressSpaceSize / kChunkSize, .uses_huge_pages = true}};
+  size_t slot_count_ = 0;
+  size_t needed_slot_count_ = 0;
+  size_t touched_slot_count_ = 0;
+};
+
+}  // namespace tidemark

@@ -1,0 +1,1 @@
+tidemark_add_module(worker_paging tidemark_worker_prediction)

@@ -1,0 +1,255 @@
+#include "worker/paging/diff_stager.h"
+
+namespace tidemark {
+namespace {
+
+constexpr unsigned kMaxThreadCount = 3;
+// A batch ends at this many pages or at kBlocksPerExtent blocks.
+constexpr size_t kBatchPageCount = 2 * kPagesPerBlock;
+// Smaller diffs are copied through the socket, so that they do not keep a segment in use.
+constexpr size_t kMinArenaDiffSize = 2048;
+// Less work than this does not repay waking a thread.
+constexpr size_t kMinParallelPageCount = 2 * kPagesPerBlock;
+constexpr unsigned kMaxBackoffLength = 128;
+// Superseded diffs in transit may take this fraction of a worker's share of the memory.
+constexpr size_t kSupersededSizeDivisor = 16;
+
+}  // namespace
+
+DiffStager::DiffStager(WorkerContext& context, PageEvictor& evictor)
+    : context_(context), evictor_(evictor), flush_writer_(context.channel.get_arena()) {
+  // Even without a spare core, one thread overlaps the transfer with the computation.
+  const unsigned core_count = context.channel.get_settings().cores_per_worker;
+  const unsigned thread_count = std::clamp(core_count, 2U, kMaxThreadCount + 1) - 1;
+  for (unsigned index = 0; index < thread_count; ++index) {
+    threads_.emplace_back([this] { run_background_thread(); });
+  }
+}
+
+DiffStager::~DiffStager() {
+  const std::scoped_lock lock(context_.mutex);
+  is_stopping_ = true;
+  work_available_.notify_all();
+}
+
+void DiffStager::add_unstaged_pages(BlockId block, PageMask pages) {
+  StagingState& state = states_[block];
+  state.encoding &= ~pages;
+  state.unstaged |= pages;
+  if (!std::exchange(state.is_in_unstaged_list, true)) unstaged_blocks_.push_back(block);
+}
+
+void DiffStager::queue_block(BlockId block, Clock::time_point start_time) {
+  StagingState& state = states_[block];
+  if (state.unstaged == 0 || state.is_claimed || state.is_queued) return;
+  state.is_queued = true;
+  queue_.push_back({block, start_time});
+}
+
+void DiffStager::stream_blocks(PageRange range, bool is_descending,
+                               std::chrono::nanoseconds delay) {
+  if (!is_streaming_enabled_) return;
+  const BlockId nearest_block = to_block(is_descending ? range.begin : range.end - 1);
+  const Clock::time_point start_time = Clock::now() + delay;
+  const size_t previous_size = queue_.size();
+  range.for_each_block([&](BlockId block, PageMask) {
+    StagingState& state = states_[block];
+    if (state.unstaged == 0 || state.backoff_remaining != 0) return;
+    if (block == nearest_block && state.is_streamed_late) return;
+    state.was_streamed = true;
+    queue_block(block, start_time);
+    // A background thread that did this at once would block the writer's next faults.
+    if (state.is_queued && delay.count() == 0) context_.protection.forbid_writes(block, kAllPages);
+  });
+  context_.protection.apply_changes();
+  // A thread that serves earlier blocks, or waits for their start time, continues with these.
+  if (previous_size != 0 && delay.count() != 0) return;
+  if (queue_.size() != previous_size) work_available_.notify_one();
+}
+
+bool DiffStager::suspend_streaming(BlockId block) {
+  StagingState& state = states_[block];
+  if (!state.was_streamed || state.is_streamed_late || state.backoff_length != 0) return false;
+  state.backoff_length = 1;
+  get_aligned_range(to_page(block), kPagesPerExtent).for_each_block([&](BlockId member, PageMask) {
+    StagingState& member_state = states_[member];
+    member_state.was_streamed = false;
+    member_state.backoff_remaining = std::max<uint8_t>(member_state.backoff_remaining, 1);
+  });
+  return true;
+}
+
+bool DiffStager::detect_early_streaming(BlockId block) {
+  StagingState& state = states_[block];
+  if (!std::exchange(state.was_streamed, false)) return false;
+  if (!std::exchange(state.is_streamed_late, true)) return true;
+  state.backoff_length = std::clamp(4U * state.backoff_length, 4U, kMaxBackoffLength);
+  state.backoff_remaining = state.backoff_length;
+  return true;
+}
+
+void DiffStager::reset_block(BlockId block) {
+  StagingState& state = states_[block];
+  if (std::exchange(state.was_streamed, false)) state.backoff_length = 0;
+  if (state.backoff_remaining != 0) --state.backoff_remaining;
+  state.staged = 0;
+}
+
+void DiffStager::flush_pages(WorkerLock& lock) {
+  // One thread may flush for a kernel while another synchronizes, and both use flush_writer_.
+  wait_for_flush(lock);
+  is_flushing_ = true;
+  while (!context_.failure) {
+    if (!unstaged_blocks_.empty()) {
+      std::sort(unstaged_blocks_.begin(), unstaged_blocks_.end());
+      size_t page_count = 0;
+      for (const BlockId block : unstaged_blocks_) {
+        states_[block].is_in_unstaged_list = false;
+        page_count += count_pages(context_.table[block].unstaged);
+        queue_block(block);
+      }
+      unstaged_blocks_.clear();
+      if (page_count >= kMinParallelPageCount) work_available_.notify_all();
+    } else if (!queue_.empty()) {
+      process_batch(lock, flush_writer_);
+    } else if (active_batch_count_ != 0) {
+      progress_made_.wait(lock);
+    } else {
+      break;
+    }
+  }
+  is_flushing_ = false;
+  progress_made_.notify_all();
+  context_.throw_if_failed();
+}
+
+void DiffStager::wait_for_flush(WorkerLock& lock) {
+  progress_made_.wait(lock, [this] { return !is_flushing_; });
+}
+
+void DiffStager::run_background_thread() {
+  ::pthread_setname_np(::pthread_self(), "tidemark-diff");
+  ArenaWriter writer(context_.channel.get_arena());
+  WorkerLock lock(context_.mutex);
+  for (;;) {
+    work_available_.wait(lock, [this] { return is_stopping_ || !queue_.empty(); });
+    if (is_stopping_ || context_.failure) return;
+    if (const auto start_time = queue_.front().start_time;
+        !is_flushing_ && start_time > Clock::now()) {
+      work_available_.wait_until(lock, start_time);
+      continue;
+    }
+    if (queue_.size() > kBlocksPerExtent / 2) work_available_.notify_one();
+    process_batch(lock, writer);
+  }
+}
+
+void DiffStager::process_batch(WorkerLock& lock, ArenaWriter& writer) {
+  ++active_batch_count_;
+  try {
+    std::array<BlockTask, kBlocksPerExtent> storage;
+    const std::span<BlockTask> tasks(storage.data(), claim_blocks(storage));
+    lock.unlock();
+    for (BlockTask& task : tasks) encode_block(task, writer);
+    lock.lock();
+    for (BlockTask& task : tasks) stage_block(task);
+    if (queue_.empty() && !is_flushing_) context_.channel.send_requests();
+    if (context_.superseded_size >
+        context_.channel.get_settings().memory_limit_bytes / kSupersededSizeDivisor) {
+      context_.drain_stages();
+    }
+    evictor_.enforce_limit();
+  } catch (const std::exception&) {
+    if (!lock.owns_lock()) lock.lock();
+    context_.record_failure();
+  }
+  --active_batch_count_;
+  if (is_flushing_) progress_made_.notify_all();
+}
+
+size_t DiffStager::claim_blocks(std::span<BlockTask> tasks) {
+  // Protecting the rest of the extent too saves calls and keeps a huge page whole.
+  const PageRange extent = get_aligned_range(to_page(queue_.front().block), kPagesPerExtent);
+  extent.for_each_block([&](BlockId block, PageMask) {
+    if (context_.table[block].is_queued) context_.protection.forbid_writes(block, kAllPages);
+  });
+  size_t task_count = 0;
+  for (size_t page_count = 0; page_count < kBatchPageCount && !queue_.empty() &&
+                              extent.contains_page(to_page(queue_.front().block));) {
+    const BlockId block = queue_.front().block;
+    queue_.pop_front();
+    context_.twins.end_cleared_pins(block);
+    context_.twins.take_replaced_pages(block);
+    StagingState& state = states_[block];
+    state.is_queued = false;
+    state.is_claimed = true;
+    state.encoding = std::exchange(state.unstaged, 0);
+    BlockTask& task = tasks[task_count++];
+    task.block = block;
+    task.pages = state.encoding;
+    task.pinned_pages = state.encoding & context_.table[block].pinned;
+    for_each_page(task.pages, [&](unsigned index) {
+      task.twins[index] = context_.twins.get_twin(block, index);
+    });
+    page_count += count_pages(task.pages);
+  }
+  context_.protection.apply_changes();
+  return task_count;
+}
+
+void DiffStager::encode_block(BlockTask& task, ArenaWriter& writer) const {
+  const NodeMemory& node_memory = context_.channel.get_node_memory();
+  const std::span<std::byte> output = writer.reserve_bytes(kMaxBlockDiffSize);
+  if (output.empty()) {
+    throw WorkerError(TDM_ERROR_OUT_OF_MEMORY,
+                      "the staged diffs of this worker exceed 256 GiB: release a lock or wait at a "
+                      "barrier more often");
+  }
+  if (task.pinned_pages != 0) wait_for_pending_diffs(node_memory, task.block);
+  const DeltaEffort effort = node_memory.get_node_state().delta_effort;
+  BlockDiffWriter diff_writer(output);
+  for_each_page(task.pages, [&](unsigned index) {
+    const std::byte* page = context_.space.get_alias(to_page(task.block, index));
+    if ((task.pinned_pages & get_page_bit(index)) != 0) {
+      diff_writer.add_delta(index, page, task.twins[index], effort);
+    } else {
+      diff_writer.add_masked(index, page, task.twins[index]);
+    }
+  });
+  task.diff.block = task.block;
+  task.diff.pages = diff_writer.get_pages();
+  const size_t size = diff_writer.finish();
+  if (size < kMinArenaDiffSize) {
+    task.diff.bytes = Bytes::copy_from(output.first(size));
+  } else {
+    task.diff_range = writer.retain_bytes(size);
+  }
+}
+
+void DiffStager::stage_block(BlockTask& task) {
+  context_.twins.end_cleared_pins(task.block);
+  StagingState& state = states_[task.block];
+  const PageMask replaced_pages = context_.twins.take_replaced_pages(task.block);
+  state.unstaged |= state.encoding & replaced_pages;
+  const PageMask compared_pages = std::exchange(state.encoding, 0) & ~replaced_pages;
+  state.is_claimed = false;
+  if (state.unstaged != 0) add_unstaged_pages(task.block, 0);
+  task.diff.pages &= compared_pages;
+  if (task.diff.pages == 0) {
+    if (task.diff_range.size != 0) context_.channel.get_arena().release_range(task.diff_range);
+    task.diff_range = {};
+    task.diff.bytes = {};
+    if ((state.staged & compared_pages) == 0) return;
+  }
+  const size_t superseded_count = count_pages(state.staged & compared_pages);
+  context_.superseded_size += superseded_count * kPageSize;
+  context_.staged_page_count += count_pages(task.diff.pages) - superseded_count;
+  state.staged = (state.staged & ~compared_pages) | task.diff.pages;
+  context_.staged_size += task.diff_range.size;
+  if ((task.diff.pages & ~task.pinned_pages) != 0)
+    context_.unpinned_staged_size += task.diff_range.size;
+  context_.channel.queue_request(StageRequest{compared_pages, std::move(task.diff)},
+                                 task.diff_range);
+}
+
+}  // namespace tidemark

@@ -1,0 +1,83 @@
+// Compares dirty pages with their twins and stages the diffs at the node.
+#pragma once
+
+#include <chrono>
+#include <condition_variable>
+#include <deque>
+#include <thread>
+
+#include "worker/paging/page_evictor.h"
+
+namespace tidemark {
+
+// A thread claims blocks and write-protects them under the worker's mutex, encodes them outside
+// it, and stages the pages whose encoding was not cancelled meanwhile. All functions except the
+// constructor and the destructor require the mutex.
+class DiffStager {
+ public:
+  // Starts the background threads, which inherit the caller's signal mask.
+  DiffStager(WorkerContext& context, PageEvictor& evictor);
+  ~DiffStager();
+
+  // Notes that `pages` are about to become writable.
+  void add_unstaged_pages(BlockId block, PageMask pages);
+  // Stages in the background the blocks of `range`, which a sequential writer has left behind. They
+  // stay writable for `delay`, unless a flush comes first.
+  void stream_blocks(PageRange range, bool is_descending, std::chrono::nanoseconds delay);
+  // Call when the writer returns to the `block` that it has just left. If that was streamed, and in
+  // time in the previous interval, exempts its extent for this interval and returns true.
+  bool suspend_streaming(BlockId block);
+  // Call when pages are opened again. Returns whether `block` was streamed in this interval; it is
+  // then streamed later, and after that exempt from streaming for a growing number of intervals.
+  bool detect_early_streaming(BlockId block);
+  // Call for each opened block at the end of an interval.
+  void reset_block(BlockId block);
+  void stop_streaming() { is_streaming_enabled_ = false; }
+
+  // Returns when no page is unstaged. The last requests may still be queued in the channel.
+  void flush_pages(WorkerLock& lock);
+  // A write fault calls this first, so that other threads cannot prolong a flush indefinitely.
+  void wait_for_flush(WorkerLock& lock);
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  struct QueuedBlock {
+    BlockId block{};
+    Clock::time_point start_time;
+  };
+
+  struct BlockTask {
+    BlockId block{};
+    PageMask pages = 0;
+    PageMask pinned_pages = 0;
+    std::array<const std::byte*, kPagesPerBlock> twins;
+    BlockDiff diff;
+    ArenaRange diff_range;
+  };
+
+  void run_background_thread();
+  void queue_block(BlockId block, Clock::time_point start_time = {});
+  // Requires a queued block. Releases the mutex meanwhile. Records errors in the context.
+  void process_batch(WorkerLock& lock, ArenaWriter& writer);
+  size_t claim_blocks(std::span<BlockTask> tasks);
+  void encode_block(BlockTask& task, ArenaWriter& writer) const;
+  void stage_block(BlockTask& task);
+
+  WorkerContext& context_;
+  OwnedStates<StagingState> states_{context_.table};
+  PageEvictor& evictor_;
+  ArenaWriter flush_writer_;
+  // A superset of the blocks that have unstaged pages and are neither queued nor claimed.
+  std::vector<BlockId> unstaged_blocks_;
+  std::deque<QueuedBlock> queue_;
+  size_t active_batch_count_ = 0;
+  bool is_streaming_enabled_ = true;
+  bool is_flushing_ = false;
+  bool is_stopping_ = false;
+  std::condition_variable work_available_;
+  std::condition_variable progress_made_;
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace tidemark

@@ -1,0 +1,181 @@
+#include "worker/paging/page_evictor.h"
+
+#include <fmt/format.h>
+
+namespace tidemark {
+namespace {
+
+// Memory that stays unused for this many barriers is freed.
+constexpr uint32_t kIdleBarrierCount = 8;
+
+// A shadow has no account in its node's ledger, and keeps to the limit of its settings.
+MemoryLedger open_ledger(const WorkerChannel& channel) {
+  const WorkerSettings& settings = channel.get_settings();
+  MemoryLedger ledger(channel.get_node_memory().get_descriptor());
+  if (ledger.find_account(settings.rank)) return ledger;
+  return MemoryLedger::create_private(settings.rank, settings.memory_limit_bytes);
+}
+
+}  // namespace
+
+PageEvictor::PageEvictor(WorkerContext& context)
+    : context_(context),
+      ledger_(open_ledger(context.channel)),
+      account_(ledger_.find_account(context.channel.get_settings().rank).value()),
+      margin_bytes_(
+          std::max(context.channel.get_settings().memory_limit_bytes / 16, 16 * kPageSize)),
+      thread_([this](const std::stop_token& stop_token) { run_background_thread(stop_token); }) {}
+
+PageEvictor::~PageEvictor() {
+  thread_.request_stop();
+  ledger_.notify_accounts();
+}
+
+void PageEvictor::run_background_thread(const std::stop_token& stop_token) {
+  ::pthread_setname_np(::pthread_self(), "tidemark-evict");
+  for (uint32_t notification_count = 0;;) {
+    notification_count = ledger_.wait_for_notification(notification_count);
+    const WorkerLock lock(context_.mutex);
+    if (stop_token.stop_requested() || context_.failure) return;
+    try {
+      evict_pages();
+    } catch (const std::exception&) {
+      context_.record_failure();
+    }
+  }
+}
+
+void PageEvictor::add_resident_block(BlockId block) {
+  EvictionState& state = states_[block];
+  if (!std::exchange(state.is_in_eviction_queue, true)) eviction_queue_.push_back(block);
+}
+
+void PageEvictor::add_invalid_block(BlockId block) {
+  EvictionState& state = states_[block];
+  state.invalidation_barrier = barrier_count_;
+  if (!std::exchange(state.is_in_invalid_list, true)) invalid_blocks_.push_back(block);
+}
+
+void PageEvictor::drop_pages(std::vector<PageSet> page_sets) {
+  if (page_sets.empty()) return;
+  std::sort(page_sets.begin(), page_sets.end());
+  context_.resident_pages.free_pages(page_sets);
+  for (const auto& [block, pages] : page_sets) context_.use.remove_pages(block, pages);
+  context_.channel.queue_request(DropRequest{std::move(page_sets)});
+  context_.channel.send_requests();
+}
+
+void PageEvictor::free_blocks(BlockRange blocks) {
+  const auto is_freed = [&](BlockId block) { return blocks.contains_block(block); };
+  std::erase_if(eviction_queue_, is_freed);
+  std::erase_if(invalid_blocks_, is_freed);
+  context_.protection.remove_blocks(blocks);
+  context_.space.free_blocks(blocks);
+  context_.channel.get_node_memory().free_page_tables(blocks);
+  context_.table.clear_blocks(blocks);
+}
+
+PageEvictor::BufferSizes PageEvictor::get_buffer_sizes() const {
+  // The node's progress with earlier intervals must not decide whether this one fits.
+  const uint64_t staged_size =
+      std::min(context_.staged_size, context_.channel.get_arena().get_retained_size());
+  const PoolLimits limits = ledger_.get_limits();
+  const uint64_t mirrored_size =
+      staged_size * limits.backup_count + std::min(staged_size, context_.unpinned_staged_size);
+  return {context_.twins.get_size_bytes() + staged_size,
+          std::min(mirrored_size, limits.max_mirrored_bytes)};
+}
+
+MemoryUsage PageEvictor::publish_usage() {
+  const BufferSizes sizes = get_buffer_sizes();
+  peak_sizes_ = peak_sizes_.get_maximum(sizes);
+  const BufferSizes kept = peak_sizes_.get_maximum(previous_peak_sizes_);
+  const MemoryUsage usage{
+      context_.resident_pages.get_page_count() * kPageSize + kept.own_bytes + kept.mirrored_bytes,
+      std::max(dirty_page_count_, context_.staged_page_count) * kPageSize + sizes.own_bytes +
+          sizes.mirrored_bytes,
+      kept.mirrored_bytes};
+  ledger_.publish_usage(account_, usage);
+  return usage;
+}
+
+bool PageEvictor::evict_pages() {
+  uint64_t used_size = publish_usage().used_bytes;
+  const uint64_t allowance = ledger_.get_allowance(account_);
+  if (used_size <= std::max(allowance, eviction_threshold_bytes_)) return false;
+  // Repeated trims would free the buffers that every step needs.
+  if (!std::exchange(has_evicted_in_interval_, true) || eviction_threshold_bytes_ != 0)
+    trim_buffers();
+  used_size = publish_usage().used_bytes;
+  std::vector<PageSet> victims;
+  size_t remaining_count = eviction_queue_.size();
+  for (; remaining_count != 0 && used_size + margin_bytes_ > allowance; --remaining_count) {
+    const BlockId block = eviction_queue_.front();
+    eviction_queue_.pop_front();
+    const BlockState& state = context_.table[block];
+    const PageMask clean_pages = state.resident & ~state.get_dirty_pages();
+    if (clean_pages != 0) victims.push_back({block, clean_pages});
+    used_size -= count_pages(clean_pages) * kPageSize;
+    states_[block].is_in_eviction_queue = clean_pages != state.resident;
+    if (state.is_in_eviction_queue) eviction_queue_.push_back(block);
+  }
+  if (!victims.empty()) ledger_.record_eviction();
+  drop_pages(std::move(victims));
+  const bool has_evicted_all = remaining_count == 0;
+  if (has_evicted_all) dirty_page_count_ = context_.resident_pages.get_page_count();
+  dirty_page_count_ = std::min(dirty_page_count_, context_.resident_pages.get_page_count());
+  eviction_threshold_bytes_ = has_evicted_all ? used_size + margin_bytes_ : 0;
+  publish_usage();
+  return has_evicted_all;
+}
+
+void PageEvictor::enforce_limit() {
+  const auto is_pool_exceeded = [this] {
+    return ledger_.get_total_usage().required_bytes > ledger_.get_limits().hard_bytes;
+  };
+  if (!evict_pages() || !is_pool_exceeded()) return;
+  context_.drain_stages();
+  const MemoryUsage usage = publish_usage();
+  if (!is_pool_exceeded()) return;
+  throw WorkerError(
+      TDM_ERROR_OUT_OF_MEMORY,
+      fmt::format(
+          "the uncommitted pages, twins and diffs of this worker need {} bytes, and those of "
+          "all workers of its node {} bytes, which exceeds the {} bytes that the replicas "
+          "leave: raise --memory-limit, add nodes, or release a lock or "
+          "wait at a barrier more often",
+          usage.required_bytes, ledger_.get_total_usage().required_bytes,
+          ledger_.get_limits().hard_bytes));
+}
+
+void PageEvictor::finish_interval() {
+  context_.unpinned_staged_size = context_.superseded_size = context_.staged_page_count = 0;
+  has_evicted_in_interval_ = false;
+  dirty_page_count_ = eviction_threshold_bytes_ = 0;
+  publish_usage();
+}
+
+void PageEvictor::free_idle_memory() {
+  if (++barrier_count_ % kIdleBarrierCount != 0) return;
+  trim_buffers();
+  std::vector<PageSet> victims;
+  std::erase_if(invalid_blocks_, [&](BlockId block) {
+    const BlockState& state = context_.table[block];
+    const PageMask pages = state.resident & ~state.valid & ~state.get_dirty_pages();
+    if (pages != 0) {
+      if (barrier_count_ - state.invalidation_barrier < kIdleBarrierCount) return false;
+      victims.push_back({block, pages});
+    }
+    states_[block].is_in_invalid_list = false;
+    return true;
+  });
+  drop_pages(std::move(victims));
+}
+
+void PageEvictor::trim_buffers() {
+  previous_peak_sizes_ = std::exchange(peak_sizes_, {});
+  context_.twins.trim_memory();
+  context_.channel.get_arena().trim_memory();
+}
+
+}  // namespace tidemark

@@ -1,0 +1,36 @@
+// Fetches pages on faults, and invalidates or refreshes them on grants.
+#pragma once
+
+#include "worker/paging/page_evictor.h"
+#include "worker/prediction/read_ahead.h"
+
+namespace tidemark {
+
+// Guarded by the worker's mutex.
+class PageFetcher {
+ public:
+  PageFetcher(WorkerContext& context, PageEvictor& evictor)
+      : context_(context), evictor_(evictor) {}
+
+  // Makes `page` and its read-ahead within `region` readable. The access may have to fault again.
+  void handle_read_fault(size_t page, PageRange region);
+
+  // Call before sending a request that Granted answers.
+  void expect_grant() { has_fetched_during_wait_ = false; }
+  void apply_grant(const Granted& grant);
+
+ private:
+  void fetch_pages(const FetchPlan& plan);
+  void probe_updated_pages(BlockId block, PageMask pages, UpdateKind kind);
+  // Returns the resident pages of `set` that are worth keeping, and adds the others to `unused`.
+  PageMask select_kept_pages(PageSet set, bool ends_probes, std::vector<PageSet>& unused);
+  void invalidate_pages(BlockId block, PageMask pages);
+
+  WorkerContext& context_;
+  PageEvictor& evictor_;
+  ReadAhead read_ahead_{context_.table, context_.use, context_.get_max_window_page_count()};
+  bool has_fetched_during_wait_ = false;
+  uint64_t barrier_count_ = 0;
+};
+
+}  // namespace tidemark

@@ -1,0 +1,234 @@
+#include "worker/paging/write_tracker.h"
+
+namespace tidemark {
+namespace {
+
+// An interval that has opened this many pages is not a small critical section.
+constexpr size_t kBulkPageCount = kPagesPerBlock / 2;
+// Stores of unchanged values leave no diff, so a prediction that no diff confirms is kept for this
+// many bulk intervals.
+constexpr unsigned kMaxPredictionAge = 16;
+// A bulk interval is opened in about this many spans. The last span of each array is still unsent
+// when the computation ends.
+constexpr size_t kSpansPerInterval = 32;
+constexpr size_t kMaxSpanPageCount = 16 * kPagesPerExtent;
+// Spans below an extent split huge pages, which pays only on a slow link or if a block takes at
+// least this much CPU time to compute.
+constexpr std::chrono::microseconds kSlowBlockDuration{600};
+// A kernel may return to its latest row, so streaming stays this many pages behind a fault. Spans
+// of a whole extent lag in time instead, because a lag in pages would split their huge pages.
+constexpr size_t kStreamingLagPageCount = kPagesPerBlock / 4;
+constexpr std::chrono::nanoseconds kMinStreamingDelay = std::chrono::microseconds(200);
+constexpr int kStreamingDelayBlockCount = 4;
+// A slow kernel is the critical path. With this delay, a background thread protects its spans,
+// after the faults in all of its arrays.
+constexpr std::chrono::nanoseconds kSlowKernelStreamingDelay = std::chrono::microseconds(400);
+// Buffers are trimmed after a bulk interval of first writes, and the following ones up to this
+// many.
+constexpr unsigned kTrimmedIntervalCount = 4;
+
+// Returns the smallest range that has `page` and all writable pages of `bounds`.
+PageRange find_writable_hull(const PageTable& table, size_t page, PageRange bounds) {
+  PageRange hull{page, page + 1};
+  bounds.for_each_block([&](BlockId block, PageMask pages) {
+    pages &= table[block].writable;
+    if (pages == 0) return;
+    hull = hull.extend_to(
+        {to_page(block, std::countr_zero(pages)), to_page(block, std::bit_width(pages))});
+  });
+  return hull;
+}
+
+}  // namespace
+
+void WriteTracker::handle_write_fault(size_t page, PageRange region) {
+  const PageTable& table = context_.table;
+  const BlockState& faulting = table[to_block(page)];
+  const PageMask page_bit = to_page_bit(page);
+  const PageRange extent = get_aligned_range(page, kPagesPerExtent);
+  const bool is_first_write = (faulting.opened & page_bit) == 0;
+  const bool is_bulk_interval = opened_page_count_ >= kBulkPageCount &&
+                                context_.get_max_window_page_count() >= kPagesPerExtent / 4;
+
+  // Spans and windows count addresses, so they grow with the holes between the rows of a stride.
+  const ExtentShape shape = table.measure_extent(extent);
+  const size_t scale =
+      shape.is_fragmented() ? std::bit_floor(kPagesPerExtent / shape.page_count) : 1;
+  const size_t span_page_count = std::min(scale * span_page_count_, kMaxSpanPageCount);
+  const size_t hole_page_count =
+      shape.is_fragmented() ? 2 * (kPagesPerExtent - shape.page_count) / shape.run_count : 0;
+
+  AccessStream& stream = streams_.find_stream(page, hole_page_count);
+  // The length counts within an interval, so that a small critical section opens little.
+  const size_t max_count =
+      std::min(opened_page_count_ * 2 + 1, context_.get_max_window_page_count());
+  PageRange window = stream.get_window(
+      page, std::clamp<size_t>(2 * stream.length, 1, std::min(scale * max_count, span_page_count)),
+      region);
+
+  const size_t lag = span_page_count >= kPagesPerExtent ? 0 : kStreamingLagPageCount;
+  const PageRange span = get_aligned_range(page - std::min(page, lag), span_page_count);
+
+  PageRange scope = get_aligned_range(page, kPagesPerBlock);
+  const bool is_predicted = is_first_write && (faulting.predicted & page_bit) != 0;
+  if (is_predicted && is_bulk_interval) {
+    scope = {std::min(page, span.begin + lag), span.end + lag};
+    window = window.intersect_with(scope);
+  }
+  if (!is_first_write && lag == 0 && stream.length == 0 && has_just_left_extent(page) &&
+      stager_.suspend_streaming(to_block(page))) {
+    is_streaming_delayed_ = true;
+    // Opening one block again would split the huge page.
+    extent.for_each_block([&](BlockId block, PageMask) { open_pages(block, table[block].opened); });
+  }
+  // Comparing the pages in short gaps costs less than protecting each run separately.
+  const bool is_dense = is_predicted && is_bulk_interval && is_densely_predicted(extent);
+
+  scope = scope.extend_to(window).intersect_with(region);
+  if (is_dense) context_.protection.guard_holes(scope);
+  scope.for_each_block([&](BlockId block, PageMask scope_pages) {
+    const BlockState& state = table[block];
+    const PageMask expected_pages = is_dense ? kAllPages : is_predicted ? state.predicted : 0;
+    open_pages(block, window.get_mask(block) | (expected_pages & scope_pages & ~state.opened));
+  });
+  states_[to_block(page)].faulted |= page_bit;
+  context_.use.record_fault(page);
+  context_.protection.apply_changes();
+  context_.protection.collapse_extent(extent);
+  context_.protection.populate_pages(scope);
+  const PageRange ahead =
+      stream.is_descending ? PageRange{scope.begin, page + 1} : PageRange{page, scope.end};
+  stream.span = shape.is_fragmented() ? find_writable_hull(table, page, ahead)
+                                      : table.find_run(page, ahead, &BlockState::writable);
+
+  if (is_first_write && is_bulk_interval && (is_predicted || stream.length >= kPagesPerBlock)) {
+    stream_previous_spans(span, page, stream.is_descending, region);
+  }
+}
+
+void WriteTracker::stream_previous_spans(PageRange span, size_t page, bool is_descending,
+                                         PageRange region) {
+  const PageRange current = span.extend_to(get_aligned_range(page, kPagesPerBlock));
+  const size_t distance = 3 * span.size();
+  const PageRange behind =
+      is_descending ? PageRange{current.end, current.end + distance}
+                    : PageRange{std::max(current.begin, distance) - distance, current.begin};
+  stager_.stream_blocks(behind.intersect_with(region.extend_to(current)), is_descending,
+                        get_streaming_delay());
+}
+
+std::chrono::nanoseconds WriteTracker::get_streaming_delay() const {
+  if (is_streaming_delayed_ && span_page_count_ == kPagesPerExtent) {
+    return std::max(kStreamingDelayBlockCount * block_duration_, kMinStreamingDelay);
+  }
+  return block_duration_ >= kSlowBlockDuration ? kSlowKernelStreamingDelay
+                                               : std::chrono::nanoseconds{};
+}
+
+bool WriteTracker::has_just_left_extent(size_t page) const {
+  const PageRange extent = get_aligned_range(page, kPagesPerExtent);
+  const auto is_writable = [&](size_t neighbor) {
+    return context_.table[to_block(neighbor)].writable != 0;
+  };
+  return (extent.end - page <= kPagesPerBlock && is_writable(extent.end)) ||
+         (page - extent.begin < kPagesPerBlock && extent.begin != 0 &&
+          is_writable(extent.begin - 1));
+}
+
+bool WriteTracker::is_densely_predicted(PageRange extent) const {
+  size_t predicted_count = 0;
+  size_t valid_count = 0;
+  extent.for_each_block([&](BlockId block, PageMask) {
+    predicted_count += count_pages(context_.table[block].predicted);
+    valid_count += count_pages(context_.table[block].valid);
+  });
+  return 3 * predicted_count >= valid_count;
+}
+
+void WriteTracker::open_pages(BlockId block, PageMask pages) {
+  const BlockState& state = context_.table[block];
+  pages &= ~state.writable;
+  if ((pages & state.opened) != 0 && stager_.detect_early_streaming(block)) pages |= state.opened;
+  pages &= state.get_accessible_pages() & ~state.writable;
+  if (pages == 0) return;
+  context_.twins.create_twins(block, pages & ~state.get_dirty_pages());
+  if (state.opened == 0) opened_blocks_.push_back(block);
+  opened_page_count_ += count_pages(pages & ~state.opened);
+  states_[block].opened |= pages;
+  stager_.add_unstaged_pages(block, pages);
+  context_.protection.allow_writes(block, pages);
+}
+
+void WriteTracker::protect_opened_pages() {
+  // Adjacent blocks in ascending order share one system call.
+  std::sort(opened_blocks_.begin(), opened_blocks_.end());
+  for (const BlockId block : opened_blocks_) context_.protection.forbid_writes(block, kAllPages);
+  context_.protection.apply_changes();
+}
+
+void WriteTracker::update_prediction(BlockId block, bool is_bulk_interval) {
+  WriteState& state = states_[block];
+  const PageMask changed_pages = context_.table[block].staged;
+  const bool is_confirmed = 8 * count_pages(changed_pages) >= count_pages(state.opened);
+  const bool was_complete = (state.faulted & ~state.predicted) == 0;
+  state.prediction_age = is_confirmed ? 0 : (state.prediction_age + 1) % kMaxPredictionAge;
+  const bool is_kept =
+      was_complete && (is_confirmed || (is_bulk_interval && state.prediction_age != 0));
+  state.predicted = is_kept ? state.opened : changed_pages | state.faulted;
+  // A few random writes say nothing about the next ones.
+  if (context_.use.is_accessed_randomly(block) && count_pages(state.predicted) < kPagesPerBlock / 4)
+    state.predicted = 0;
+}
+
+void WriteTracker::adapt_span_size() {
+  timespec time{};
+  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  const auto cpu_time = std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+  block_duration_ =
+      (cpu_time - std::exchange(last_cpu_time_, cpu_time)) / std::ssize(opened_blocks_);
+  const bool is_link_slow =
+      context_.channel.get_node_memory().get_node_state().delta_effort == DeltaEffort::smallest;
+  const size_t block_count = is_link_slow || block_duration_ >= kSlowBlockDuration
+                                 ? std::bit_floor(opened_blocks_.size() / kSpansPerInterval)
+                                 : kBlocksPerExtent;
+  span_page_count_ = std::clamp<size_t>(block_count, 1, kBlocksPerExtent) * kPagesPerBlock;
+}
+
+void WriteTracker::close_interval() {
+  size_t changed_page_count = 0;
+  size_t new_page_count = 0;
+  for (const BlockId block : opened_blocks_) {
+    const BlockState& state = context_.table[block];
+    changed_page_count += count_pages(state.staged);
+    new_page_count += count_pages(state.staged & state.zero);
+  }
+  for (const BlockId block : opened_blocks_) {
+    const BlockState& state = context_.table[block];
+    update_prediction(block, changed_page_count >= kBulkPageCount);
+    context_.resident_pages.record_commit(block, state.staged);
+    context_.use.record_writes(block, state.staged);
+    states_[block].opened = states_[block].faulted = 0;
+    stager_.reset_block(block);
+    context_.twins.reset_block(block);
+  }
+  if (changed_page_count >= kBulkPageCount) adapt_span_size();
+  opened_blocks_.clear();
+  opened_page_count_ = 0;
+  context_.twins.release_twins();
+  context_.staged_size = 0;
+  if (changed_page_count >= kBulkPageCount) trim_after_growth(new_page_count, changed_page_count);
+}
+
+// First writes have large diffs, and need private twins until their homes have moved here. Buffers
+// kept for those would add to the growing replicas, and to the copies of the moving pages.
+void WriteTracker::trim_after_growth(size_t new_page_count, size_t changed_page_count) {
+  if (new_page_count >= kPagesPerExtent && 8 * new_page_count >= changed_page_count) {
+    remaining_trim_count_ = kTrimmedIntervalCount;
+  }
+  if (remaining_trim_count_ == 0) return;
+  --remaining_trim_count_;
+  context_.channel.get_arena().trim_memory();
+  context_.twins.free_memory();
+}
+
+}  // namespace tidemark

@@ -1,0 +1,54 @@
+// Decides which pages a write fault makes writable. See journal/write-tracking.md.
+#pragma once
+
+#include <chrono>
+
+#include "worker/paging/diff_stager.h"
+#include "worker/prediction/stream_detector.h"
+
+namespace tidemark {
+
+// A fault costs as much as comparing dozens of pages, so it also opens the valid pages that a
+// sequential stream is about to reach and those that were written together before. Guarded by the
+// worker's mutex.
+class WriteTracker {
+ public:
+  WriteTracker(WorkerContext& context, DiffStager& stager) : context_(context), stager_(stager) {}
+
+  // Requires a readable `page` of `region`. The access may have to fault again.
+  void handle_write_fault(size_t page, PageRange region);
+  // Makes the next write to any page fault, and leaves the interval open.
+  void protect_opened_pages();
+  // Call after Committed, before the mutex is released.
+  void close_interval();
+
+ private:
+  void open_pages(BlockId block, PageMask pages);
+  void stream_previous_spans(PageRange span, size_t page, bool is_descending, PageRange region);
+
+  void update_prediction(BlockId block, bool is_bulk_interval);
+  // Call at the end of a bulk interval.
+  void adapt_span_size();
+  void trim_after_growth(size_t new_page_count, size_t changed_page_count);
+  std::chrono::nanoseconds get_streaming_delay() const;
+  bool has_just_left_extent(size_t page) const;
+  bool is_densely_predicted(PageRange extent) const;
+
+  WorkerContext& context_;
+  OwnedStates<WriteState> states_{context_.table};
+  DiffStager& stager_;
+  StreamDetector streams_{kPagesPerExtent};
+  std::vector<BlockId> opened_blocks_;
+  size_t opened_page_count_ = 0;
+  // The most that a fault opens where pages are dense: a power of two from a block to an extent.
+  size_t span_page_count_ = kPagesPerExtent;
+  unsigned remaining_trim_count_ = 0;
+  // Set once the writer has returned to an extent just after it was streamed.
+  bool is_streaming_delayed_ = false;
+  // The CPU time per opened block in the previous bulk interval.
+  std::chrono::nanoseconds block_duration_{};
+  // Of the thread that ended the previous bulk interval.
+  std::chrono::nanoseconds last_cpu_time_{};
+};
+
+}  // namespace tidemark

@@ -1,0 +1,1 @@
+tidemark_add_module(worker_prediction tidemark_worker_process)

@@ -1,0 +1,1 @@
+tidemark_add_module(worker_process tidemark_worker_memory tidemark_interpose Threads::Threads)

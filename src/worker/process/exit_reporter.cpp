@@ -1,0 +1,71 @@
+#include "worker/process/exit_reporter.h"
+
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <cstdlib>
+
+#include "common/posix.h"
+#include "interpose/redirection.h"
+
+namespace tidemark {
+namespace {
+
+// The fault handler reports SIGSEGV and SIGBUS.
+constexpr std::array kReportedSignals{SIGABRT, SIGALRM, SIGFPE,  SIGILL, SIGPIPE,
+                                      SIGSYS,  SIGTRAP, SIGXCPU, SIGXFSZ};
+
+ExitCallback exit_callback = nullptr;
+pid_t reporting_process_id = 0;
+
+void report_exit_status(int status) { report_exit(W_EXITCODE(status & 0xff, 0)); }
+
+// The raised signal is delivered on return, so a core dump shows the original instruction.
+void handle_fatal_signal(int signal) {
+  report_exit(W_EXITCODE(0, signal));
+  std::signal(signal, SIG_DFL);
+  std::raise(signal);
+}
+
+void wrap_immediate_exit(int status) {
+  report_exit_status(status);
+  ::_exit(status);
+}
+
+void wrap_quick_exit(int status) {
+  report_exit_status(status);
+  std::quick_exit(status);
+}
+
+}  // namespace
+
+void install_exit_reporter(ExitCallback callback) {
+  exit_callback = callback;
+  reporting_process_id = ::getpid();
+  ::on_exit([](int status, void*) { report_exit_status(status); }, nullptr);
+  for (const int signal : kReportedSignals) {
+    struct sigaction action {};
+    check_system_call(::sigaction(signal, nullptr, &action), "sigaction");
+    if (action.sa_handler == SIG_DFL) std::signal(signal, handle_fatal_signal);
+  }
+  redirect_functions({{"_exit", wrap_immediate_exit},
+                      {"_Exit", wrap_immediate_exit},
+                      {"quick_exit", wrap_quick_exit}});
+}
+
+void report_exit(int wait_status) {
+  if (::getpid() == reporting_process_id) exit_callback(wait_status);
+}
+
+sighandler_t to_kernel_handler(int signal, sighandler_t handler) {
+  const bool is_reported = std::ranges::count(kReportedSignals, signal) != 0;
+  return is_reported && handler == SIG_DFL ? handle_fatal_signal : handler;
+}
+
+sighandler_t to_application_handler(sighandler_t handler) {
+  return handler == handle_fatal_signal ? SIG_DFL : handler;
+}
+
+}  // namespace tidemark

@@ -1,0 +1,1 @@
+tidemark_add_module(worker_restart tidemark_worker_paging)

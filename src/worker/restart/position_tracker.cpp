@@ -1,0 +1,198 @@
+#include "worker/restart/position_tracker.h"
+
+#include <fmt/format.h>
+
+#include <array>
+#include <stdexcept>
+#include <utility>
+
+#include "common/identifiers.h"
+
+namespace tidemark {
+namespace {
+
+const char* get_name(CommitCause cause) {
+  constexpr std::array kNames{"release", "condition wait", "barrier", "finalization"};
+  return kNames.at(to_index(cause));
+}
+
+}  // namespace
+
+void PositionTracker::add_position(tdm_position* position, PhaseHistory history, bool had_writes) {
+  const auto [entry, is_new] = positions_.try_emplace(position, PositionState{*position, history});
+  entry->second.minimum_phase = 0;
+  if (is_new && position->next_phase != 0 && !had_writes) {
+    replay_checker_.begin_observation(
+        {position, position->next_phase, history, /*is_resumed=*/true});
+  }
+  latest_position_ = position;
+  has_writes_ = had_writes;
+}
+
+void PositionTracker::remove_positions(const void* begin, const void* end) {
+  const auto first = positions_.lower_bound(begin);
+  const auto last = positions_.lower_bound(end);
+  if (first != last) replay_checker_.cancel_observation();
+  positions_.erase(first, last);
+  if (positions_.contains(latest_position_)) return;
+  latest_position_ = positions_.empty() ? nullptr : positions_.rbegin()->first;
+  boundary_ = Boundary::commit;
+}
+
+PositionTracker::PositionState& PositionTracker::get_state(tdm_position* position) {
+  const auto entry = positions_.find(position);
+  if (entry != positions_.end()) return entry->second;
+  throw std::invalid_argument(
+      fmt::format("position {} was not returned by tdm_map_position, or its region has been freed",
+                  fmt::ptr(position)));
+}
+
+void PositionTracker::store_position(tdm_position* position, tdm_position value,
+                                     Boundary boundary) {
+  has_earlier_writes_ |= has_writes_;
+  replay_checker_.record_write(position);
+  *position = value;
+  has_writes_ = false;
+  latest_position_ = position;
+  boundary_ = boundary;
+}
+
+bool PositionTracker::begin_phase(tdm_position* position, int64_t phase) {
+  PositionState& state = get_state(position);
+  const auto number = static_cast<uint64_t>(phase);
+  if (phase < 0 || number < state.minimum_phase) {
+    throw std::invalid_argument(
+        fmt::format("phase {} is below {} in step {}; phases must ascend from 0 within a step",
+                    phase, state.minimum_phase, position->step));
+  }
+  state.minimum_phase = number + 1;
+  if (number < position->next_phase) {
+    replay_checker_.record_skipped_phase();
+    // The commit of this phase has included the writes that precede it.
+    if (has_writes_ && boundary_ != Boundary::phase_begin) {
+      refuse_commits(
+          fmt::format("after a restart, this rank repeats writes that are outside any phase: a "
+                      "phase is missing "
+                      "before phase {} in step {}",
+                      phase, position->step));
+    }
+    return false;
+  }
+  // Such writes are correct if the step ends before the next commit.
+  if (has_writes_ && boundary_ != Boundary::phase_begin && !phase_after_unphased_writes_) {
+    phase_after_unphased_writes_ = number;
+  }
+  open_phase({position, number});
+  return true;
+}
+
+void PositionTracker::open_phase(Phase phase) {
+  store_position(phase.position, {phase.position->step, phase.number + 1}, Boundary::phase_begin);
+}
+
+std::optional<PositionTracker::Phase> PositionTracker::suspend_phase() {
+  if (boundary_ != Boundary::phase_begin || has_writes_ || has_earlier_writes_) return std::nullopt;
+  const Phase phase{latest_position_, latest_position_->next_phase - 1};
+  store_position(phase.position, {phase.position->step, phase.number}, Boundary::phase_end);
+  return phase;
+}
+
+void PositionTracker::end_phase(tdm_position* position) {
+  get_state(position);
+  if (boundary_ == Boundary::commit) replay_checker_.cancel_observation();
+  if (boundary_ == Boundary::phase_begin) {
+    has_earlier_writes_ |= has_writes_.exchange(false);
+    boundary_ = Boundary::phase_end;
+    if (are_checks_enabled_ && has_earlier_writes_) protect_pages_();
+  } else if (boundary_ == Boundary::commit && has_writes_) {
+    refuse_commits("writes follow the commit that ended their phase: " + describe_missing_phase());
+  }
+}
+
+void PositionTracker::advance_step(tdm_position* position) {
+  get_state(position).minimum_phase = 0;
+  phase_after_unphased_writes_.reset();
+  store_position(position, {position->step + 1, 0}, Boundary::step_end);
+  if (are_checks_enabled_ && has_earlier_writes_) protect_pages_();
+}
+
+tdm_position* PositionTracker::update_committed_values() {
+  tdm_position* changed_position = nullptr;
+  for (auto& [position, state] : positions_) {
+    const tdm_position previous = std::exchange(state.committed_value, *position);
+    if (previous.step != position->step || previous.next_phase != position->next_phase) {
+      changed_position = position;
+    }
+  }
+  return changed_position;
+}
+
+void PositionTracker::check_replay(CommitCause cause) {
+  if (!are_checks_enabled_) return;
+  if (changed_position_ != nullptr) replay_checker_.end_observation();
+  if (cause != CommitCause::finalization) return;
+  for (const auto& [position, state] : positions_) {
+    if (const auto mismatch = ReplayChecker::find_mismatch(state.history)) {
+      refuse_commits("the job's results are invalid: " + *mismatch);
+    }
+  }
+}
+
+void PositionTracker::record_commit() {
+  has_writes_ = false;
+  if (tdm_position* position = std::exchange(changed_position_, nullptr)) {
+    const PositionState& state = get_state(position);
+    replay_checker_.begin_observation({position, state.committed_value.next_phase, state.history});
+  }
+}
+
+void PositionTracker::check_commit(CommitCause cause) {
+  throw_if_refused();
+  changed_position_ = update_committed_values();
+  const bool has_advanced = changed_position_ != nullptr;
+  // A C program may assign to its position, before or after the writes that the position describes.
+  const bool is_in_phase =
+      boundary_ == Boundary::phase_begin || (boundary_ == Boundary::commit && has_advanced);
+  if (positions_.empty()) {
+    // The program keeps its position in its own variables, or has not reached its first loop.
+  } else if (phase_after_unphased_writes_) {
+    refuse_commits(fmt::format(
+        "this {} commits writes that are outside any phase: a phase is missing before phase {} in "
+        "step {}",
+        get_name(cause), *phase_after_unphased_writes_, latest_position_->step));
+  } else if (!is_in_phase && has_writes_) {
+    refuse_commits(fmt::format("this {} commits writes that are outside any phase: {}",
+                               get_name(cause), describe_missing_phase()));
+  } else if (!is_in_phase && cause == CommitCause::barrier && boundary_ != Boundary::step_end) {
+    refuse_commits("this barrier is outside any phase: " + describe_missing_phase());
+  }
+  check_replay(cause);
+  if (has_advanced) last_commit_cause_ = cause;
+  boundary_ = Boundary::commit;
+  has_earlier_writes_ = false;
+}
+
+std::string PositionTracker::describe_missing_phase() const {
+  const auto [step, next_phase] = *latest_position_;
+  std::string text = fmt::format("phase {} is missing in step {}", next_phase, step);
+  if (next_phase != 0 && boundary_ == Boundary::commit && last_commit_cause_) {
+    text += fmt::format(", because an earlier {} ended phase {}", get_name(*last_commit_cause_),
+                        next_phase - 1);
+  }
+  return text;
+}
+
+void PositionTracker::refuse_commits(const std::string& reason) {
+  if (!are_checks_enabled_) return;
+  refusal_message_ = reason +
+                     ". A restarted rank would repeat or skip this part of the program. Put all "
+                     "shared writes in phases, with at most one critical section or barrier at the "
+                     "end of each phase; see docs/restartable.md";
+  throw_if_refused();
+}
+
+void PositionTracker::throw_if_refused() const {
+  if (!refusal_message_.empty()) throw std::invalid_argument(refusal_message_);
+}
+
+}  // namespace tidemark

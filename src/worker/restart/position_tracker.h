@@ -1,0 +1,107 @@
+// Advances the positions of a rank, and refuses commits that they do not describe. A restarted
+// rank would repeat or skip the writes of such a commit. See journal/phases.md.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "tidemark/tidemark.h"
+#include "worker/restart/replay_checker.h"
+
+namespace tidemark {
+
+enum class CommitCause : uint8_t { release, condition_wait, barrier, finalization };
+
+// Any thread may call record_write(). One thread at a time calls the other functions. They access
+// shared memory, except for remove_positions() and record_commit(), and throw
+// std::invalid_argument.
+class PositionTracker {
+ public:
+  struct Phase {
+    tdm_position* position = nullptr;
+    uint64_t number = 0;
+  };
+
+  // After protect_pages(), an acquire or a commit, the next write to shared memory must fault.
+  explicit PositionTracker(std::function<void()> protect_pages)
+      : protect_pages_(std::move(protect_pages)) {}
+
+  // Only the commits of a restartable rank need a description.
+  void enable_checks() { are_checks_enabled_ = true; }
+
+  // The library's own writes to `position` must directly precede this call, and `had_writes` is
+  // the result of has_writes() before them.
+  void add_position(tdm_position* position, PhaseHistory history, bool had_writes);
+  // Removes the positions at the addresses [begin, end).
+  void remove_positions(const void* begin, const void* end);
+
+  // The worker calls this for each contribution to a reduction and each write fault.
+  void record_write(const void* address) {
+    has_writes_ = true;
+    replay_checker_.record_write(address);
+  }
+  // The library's internal locks do not count.
+  void set_lock_held(bool is_lock_held) { replay_checker_.set_lock_held(is_lock_held); }
+  bool has_writes() const { return has_writes_; }
+
+  // These three implement the functions of tidemark.h with the same names.
+  bool begin_phase(tdm_position* position, int64_t phase);
+  void end_phase(tdm_position* position);
+  void advance_step(tdm_position* position);
+
+  // Precedes each commit of the application. Once it has refused one, it refuses all.
+  void check_commit(CommitCause cause);
+  // Follows each commit, which may include writes of the heap after check_commit().
+  void record_commit();
+  void throw_if_refused() const;
+
+  // A condition wait is a commit, but the phase around it is complete only after the wait. If
+  // nothing has been written since the last commit, suspend_phase() marks the open phase as
+  // incomplete and returns it for open_phase().
+  std::optional<Phase> suspend_phase();
+  void open_phase(Phase phase);
+
+ private:
+  // The last event that has begun or ended a phase.
+  enum class Boundary : uint8_t { commit, phase_begin, phase_end, step_end };
+
+  struct PositionState {
+    tdm_position committed_value{};
+    PhaseHistory history;
+    // A lower phase is misnumbered, and would be skipped as complete.
+    uint64_t minimum_phase = 0;
+  };
+
+  PositionState& get_state(tdm_position* position);
+  // Moves has_writes_ to has_earlier_writes_, and stores `value` without counting that as a write.
+  void store_position(tdm_position* position, tdm_position value, Boundary boundary);
+  // Returns a position that has changed since the last call, or null.
+  tdm_position* update_committed_values();
+  void check_replay(CommitCause cause);
+  std::string describe_missing_phase() const;
+  void refuse_commits(const std::string& reason);
+
+  std::function<void()> protect_pages_;
+  bool are_checks_enabled_ = false;
+  std::map<tdm_position*, PositionState, std::less<>> positions_;
+  // Error messages refer to this position. It is null only if positions_ is empty.
+  tdm_position* latest_position_ = nullptr;
+  // The commit in progress changes this position, unless it is null.
+  tdm_position* changed_position_ = nullptr;
+  Boundary boundary_ = Boundary::commit;
+  // The application has written since boundary_.
+  std::atomic<bool> has_writes_ = false;
+  // The application has written between the last commit and boundary_.
+  bool has_earlier_writes_ = false;
+  // The first phase of the current step that follows uncommitted writes outside any phase.
+  std::optional<uint64_t> phase_after_unphased_writes_;
+  // The cause of the last commit that changed a position.
+  std::optional<CommitCause> last_commit_cause_;
+  std::string refusal_message_;
+  ReplayChecker replay_checker_;
+};
+
+}  // namespace tidemark

@@ -1,0 +1,1 @@
+tidemark_add_module(worker_session tidemark_worker_restart tidemark_heap)

@@ -1,0 +1,119 @@
+// A worker's side of the protocol, behind the C API and the fault handler.
+#pragma once
+
+#include <map>
+#include <unordered_set>
+
+#include "heap/region_series.h"
+#include "heap/shared_heap.h"
+#include "worker/paging/page_fetcher.h"
+#include "worker/paging/write_tracker.h"
+#include "worker/process/signal_blocker.h"
+#include "worker/restart/kernel_runner.h"
+#include "worker/restart/position_tracker.h"
+
+namespace tidemark {
+
+// Any thread may call handle_fault(), contribute_value(), the region functions and the getters. One
+// thread at a time calls the other functions. They throw WorkerError, ChannelClosed, or an error of
+// a system call.
+class Worker final : private HeapHost, private RegionHost {
+ public:
+  // Connects to the node through `descriptor_list`, the value of kChannelVariable.
+  explicit Worker(const std::string& descriptor_list) : context_(descriptor_list) {}
+
+  void initialize_rank(bool is_restartable, bool is_resumable = false);
+  void* map_region(const std::string& name, size_t size) override {
+    return map_array(name, size, std::nullopt);
+  }
+  void* map_array(const std::string& name, size_t size, const std::optional<ArrayType>& type);
+  tdm_position* map_position(const std::string& name);
+  PositionTracker& get_positions() { return positions_; }
+  void free_region(const std::string& name);
+  // These two return TDM_OK, TDM_OWNER_DIED or TDM_TIMED_OUT.
+  tdm_status acquire_lock(LockId lock_id, Deadline deadline = kNoDeadline);
+  tdm_status wait_condition(ConditionId condition_id, LockId lock_id, Deadline deadline);
+  void signal_condition(const SignalRequest& request);
+  void release_lock(LockId lock_id);
+  // `kind` is barrier or finalize.
+  void wait_barrier(CommitKind kind);
+  void arrive_at_barrier(CommitKind kind);
+  void complete_barrier();
+  // Throws between arrive_at_barrier() and complete_barrier().
+  void check_outside_barrier();
+  void contribute_value(ReductionKey key, double value);
+  double get_reduction(ReductionKey key);
+  // `arena_size` is a positive multiple of kPageSize.
+  void map_heap(size_t arena_size);
+  // Throws before map_heap(). The caller must block asynchronous signals while it uses the heap.
+  SharedHeap& get_heap();
+
+  // Any thread may call it. Errors are left to the next synchronization.
+  void run_kernel(KernelFunction kernel, const void* arguments, size_t size) {
+    kernels_.run_kernel(kernel, arguments, size);
+  }
+  // Makes this process a shadow, in place of initialize_rank(). Returns only by an exception.
+  void serve_as_shadow(int input_descriptor);
+
+  // Returns false if `address` is in no mapped region, or if no trapped hole explains a bus error.
+  // Otherwise the caller repeats the access, which may fault again. The caller must block
+  // asynchronous signals.
+  bool handle_fault(const void* address, bool is_known_write, bool is_bus_error = false);
+
+  const WorkerChannel& get_channel() const { return context_.channel; }
+  uint32_t get_restart_count() const { return restart_count_; }
+  uint64_t get_barrier_count() const override { return barrier_count_; }
+
+ private:
+  struct MappedRegion {
+    PageRange pages;
+    std::string name;
+  };
+
+  void check_address_space(const std::string& name, size_t size);
+  size_t find_region_size(const std::string& name) override;
+  bool is_in_barrier() const override { return is_in_barrier_; }
+  void acquire_internal_lock(LockId lock_id) override;
+  // Each release commits, so this directly follows a commit of the application.
+  void release_internal_locks();
+
+  // Calls operation(WorkerLock&) under the mutex. An exception from it is final for the worker.
+  template <class Operation>
+  auto run_locked(Operation&& operation);
+  void commit_release(LockId lock_id);
+  void commit_interval(CommitRequest request);
+  void protect_written_pages();
+  void send_request(WorkerRequest request);
+  // Sends `request` and returns true unless a grant arrives before `deadline`.
+  bool cancel_at_deadline(const SignalBlocker& signal_blocker, Deadline deadline,
+                          CancelRequest request);
+  tdm_status wait_for_grant(const SignalBlocker& signal_blocker, Deadline deadline);
+  // Both require the mutex.
+  void pass_barrier(Granted& grant);
+  void remove_region(BlockId first_block);
+  // An earlier failure takes precedence over the misuse.
+  [[noreturn]] void reject_call(const std::string& reason);
+  void check_lock_held(LockId lock_id);
+
+  WorkerContext context_;
+  PageEvictor evictor_{context_};
+  PageFetcher fetcher_{context_, evictor_};
+  DiffStager stager_{context_, evictor_};
+  WriteTracker tracker_{context_, stager_};
+  KernelRunner kernels_{context_, stager_, barrier_count_};
+  PositionTracker positions_{[this] { protect_written_pages(); }};
+  // The mutex guards these four. Regions are keyed by their end pages.
+  std::map<size_t, MappedRegion> regions_;
+  Contributions uncommitted_contributions_;
+  ReductionResults reduction_results_;
+  // Since the last commit.
+  std::chrono::nanoseconds tracking_time_{};
+  bool is_in_barrier_ = false;
+  std::unordered_set<LockId> held_locks_;
+  std::unordered_set<LockId> internal_locks_;
+  std::optional<SharedHeap> heap_;
+  uint32_t restart_count_ = 0;
+  std::atomic<uint64_t> barrier_count_ = 0;
+};
+
+}  // namespace tidemark
