@@ -85,18 +85,30 @@ double determine_metres_per_value(const RasterSource& source, GDALRasterBand& ba
   return 1;
 }
 
-double determine_sign(const RasterSource& source, GDALRasterBand& band,
-                      const OGRSpatialReference& reference) {
-  const auto parse_direction = [&](const std::string& direction) {
-    require(contains_pattern(direction, "^ *(up|down)"),
-            "'{}' has positive=\"{:.40}\"; pass --positive up or --positive down", source.path,
-            direction);
-    return contains_pattern(direction, "^ *up") ? 1.0 : -1.0;
-  };
-  if (!source.positive_direction.empty()) return parse_direction(source.positive_direction);
+double parse_direction(const std::string& path, const std::string& direction) {
+  require(contains_pattern(direction, "^ *(up|down)"),
+          "'{}' has positive=\"{:.40}\"; pass --positive up or --positive down", path, direction);
+  return contains_pattern(direction, "^ *up") ? 1.0 : -1.0;
+}
+
+std::vector<Declaration> list_direction_declarations(const std::string& path, GDALRasterBand& band,
+                                                     const OGRSpatialReference& reference) {
+  GDALDataset& dataset = *band.GetDataset();
+  // The format defines the direction, although GDAL reports a vertical axis that points down.
+  if (EQUAL(dataset.GetDriverName(), "BAG")) return {{"the format BAG", 1}};
   std::vector<Declaration> declarations;
-  if (const std::string direction = get_attribute(band, "positive"); !direction.empty()) {
-    declarations.push_back({"positive=\"" + direction + "\"", parse_direction(direction)});
+  const auto add_direction = [&](const std::string& name, const std::string& direction) {
+    if (direction.empty()) return;
+    declarations.push_back({name + "=\"" + direction + "\"", parse_direction(path, direction)});
+  };
+  add_direction("positive", get_attribute(band, "positive"));
+  add_direction(
+      "geospatial_vertical_positive",
+      CSLFetchNameValueDef(dataset.GetMetadata(), "NC_GLOBAL#geospatial_vertical_positive", ""));
+  if (const std::string unit = band.GetUnitType(); contains_pattern(unit, "down|below|depth")) {
+    declarations.push_back({"elevations in '" + unit + "'", -1});
+  } else if (contains_pattern(unit, "\\bup|above")) {
+    declarations.push_back({"elevations in '" + unit + "'", 1});
   }
   const std::string standard_name = get_attribute(band, "standard_name");
   if (contains_pattern(standard_name, "depth|height|altitude")) {
@@ -107,9 +119,41 @@ double determine_sign(const RasterSource& source, GDALRasterBand& band,
   if (reference.GetAxesCount() == 3) reference.GetAxis(nullptr, 2, &orientation);
   if (orientation == OAO_Up) declarations.push_back({"a vertical axis that points up", 1});
   if (orientation == OAO_Down) declarations.push_back({"a vertical axis that points down", -1});
-  if (!declarations.empty()) {
-    return get_common_factor(source.path, declarations, "--positive up or --positive down");
+  return declarations;
+}
+
+// A mosaic does not repeat the attributes of its tiles, and may or may not rescale their values.
+void check_mosaic_direction(const std::string& path, GDALDataset& mosaic, double sign) {
+  const CPLErrorHandlerPusher handler(CPLQuietErrorHandler);
+  const CPLStringList tile_paths(mosaic.GetFileList());
+  for (int index = 1; index < tile_paths.size(); ++index) {
+    const GDALDatasetUniquePtr tile(GDALDataset::Open(tile_paths[index], GDAL_OF_RASTER));
+    if (!tile || tile->GetRasterCount() == 0) continue;
+    const OGRSpatialReference* reference = tile->GetSpatialRef();
+    for (const Declaration& declaration :
+         list_direction_declarations(tile_paths[index], *tile->GetRasterBand(1),
+                                     reference != nullptr ? *reference : OGRSpatialReference())) {
+      require(declaration.factor == sign,
+              "'{}' and its source '{}', which declares {}, differ in direction; pass --positive "
+              "up or --positive down",
+              path, tile_paths[index], declaration.description);
+    }
   }
+}
+
+double determine_sign(const RasterSource& source, GDALRasterBand& band,
+                      const OGRSpatialReference& reference) {
+  if (!source.positive_direction.empty()) {
+    return parse_direction(source.path, source.positive_direction);
+  }
+  const auto declarations = list_direction_declarations(source.path, band, reference);
+  const double sign = declarations.empty() ? 1
+                                           : get_common_factor(source.path, declarations,
+                                                               "--positive up or --positive down");
+  if (GDALDataset& dataset = *band.GetDataset(); EQUAL(dataset.GetDriverName(), "VRT")) {
+    check_mosaic_direction(source.path, dataset, sign);
+  }
+  if (!declarations.empty()) return sign;
   // Files with such names use either sign.
   for (const std::string& name :
        {get_attribute(band, "NETCDF_VARNAME"), get_attribute(band, "long_name"),

@@ -9,6 +9,7 @@
 #include "flood/raster/elevation_decoder.h"
 #include "flood/raster/gdal_scope.h"
 #include "flood/raster/georeference.h"
+#include "flood/raster/source_files.h"
 
 namespace tidemark::flood {
 namespace {
@@ -49,7 +50,15 @@ void copy_declarations(GDALDataset& source, GDALDataset& destination) {
   band.SetOffset(source_band.GetOffset());
 }
 
+std::string identify_format(const std::string& name) {
+  GDALDriverH driver = GDALIdentifyDriverEx(name.c_str(), GDAL_OF_RASTER, nullptr, nullptr);
+  return driver != nullptr ? GDALGetDriverShortName(driver) : "";
+}
+
 GDALDatasetUniquePtr open_with_gdal(const std::string& name) {
+  // read_axes() needs this line order. It would flip the netCDF sources of any other format.
+  std::optional<CPLConfigOptionSetter> line_order;
+  if (identify_format(name) == "netCDF") line_order.emplace("GDAL_NETCDF_BOTTOMUP", "NO", false);
   GDALDatasetUniquePtr dataset(
       GDALDataset::Open(name.c_str(), GDAL_OF_RASTER | GDAL_OF_VERBOSE_ERROR));
   require(dataset != nullptr, "cannot open raster '{}': {}", name, CPLGetLastErrorMsg());
@@ -58,8 +67,7 @@ GDALDatasetUniquePtr open_with_gdal(const std::string& name) {
 
 GDALDatasetUniquePtr open_dataset(const RasterSource& source) {
   const std::string& path = source.path;
-  GDALDriverH driver = GDALIdentifyDriverEx(path.c_str(), GDAL_OF_RASTER, nullptr, nullptr);
-  const std::string format = driver != nullptr ? GDALGetDriverShortName(driver) : "";
+  const std::string format = identify_format(path);
   if (format == "AAIGrid" || (format.empty() && has_ascii_grid_header(path))) {
     GDALDatasetUniquePtr grid = read_ascii_grid(path);
     if (!format.empty()) copy_declarations(*open_with_gdal(path), *grid);
@@ -112,6 +120,7 @@ std::vector<float> read_elevations(const RasterSource& source, GDALRasterBand& b
   std::vector<float> elevations(cells.count_cells());
   std::vector<double> row_values(width);
   std::vector<uint8_t> row_mask(width);
+  const SourceCoverage coverage(band);
   for (int64_t row = rows.file_indices.begin; row < rows.file_indices.end; ++row) {
     const auto read_row = [&](GDALRasterBand& input, void* buffer, GDALDataType type) {
       const CPLErr error = input.RasterIO(GF_Read, columns.file_indices.begin, row, width, 1,
@@ -120,6 +129,7 @@ std::vector<float> read_elevations(const RasterSource& source, GDALRasterBand& b
     };
     read_row(band, row_values.data(), GDT_Float64);
     read_row(*band.GetMaskBand(), row_mask.data(), GDT_Byte);
+    coverage.clear_uncovered_cells(row, columns.file_indices.begin, row_mask);
     for (int index = 0; index < width; ++index) {
       const int64_t column = columns.file_indices.begin + index;
       const double value = row_values[index];
@@ -145,8 +155,10 @@ void print_warning(const std::string& message) {
 
 Raster read_raster(const RasterSource& source) {
   const GdalScope scope(source.report_warning);
-  const CPLConfigOptionSetter line_order("GDAL_NETCDF_BOTTOMUP", "NO", false);
+  // GDAL otherwise omits the vertical coordinate system of a GeoTIFF 1.0 file.
+  const CPLConfigOptionSetter vertical_system("GTIFF_REPORT_COMPD_CS", "YES", false);
   const GDALDatasetUniquePtr dataset = open_dataset(source);
+  check_file_lengths(*dataset);
   GDALRasterBand& band = select_band(source, *dataset);
   const RasterAxes axes = read_axes(source, *dataset);
   const OGRSpatialReference reference = read_coordinate_system(source, *dataset);

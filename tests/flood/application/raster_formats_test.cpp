@@ -1,5 +1,7 @@
 // What a raster file declares is applied, or the file is refused with the cause.
 #include <fmt/format.h>
+#include <gdal_priv.h>
+#include <gdal_utils.h>
 #include <gmock/gmock.h>
 #include <netcdf.h>
 
@@ -32,6 +34,29 @@ std::vector<std::string> collect_warnings(RasterSource source) {
   return warnings;
 }
 
+// Runs gdal_translate, and returns the path of its output beside `input_path`.
+std::string translate_raster(const std::string& input_path, const std::string& output_name,
+                             const char* arguments) {
+  GDALAllRegister();
+  std::string path = std::filesystem::path(input_path).replace_filename(output_name);
+  const GDALDatasetUniquePtr input(GDALDataset::Open(input_path.c_str()));
+  GDALTranslateOptions* options =
+      GDALTranslateOptionsNew(CPLStringList(CSLTokenizeString(arguments)).List(), nullptr);
+  GDALClose(GDALTranslate(path.c_str(), input.get(), options, nullptr));
+  GDALTranslateOptionsFree(options);
+  return path;
+}
+
+// Runs gdalbuildvrt.
+std::string build_mosaic(const std::vector<std::string>& tile_paths) {
+  GDALAllRegister();
+  std::string path = std::filesystem::path(tile_paths.front()).replace_filename("mosaic.vrt");
+  CPLStringList names;
+  for (const std::string& tile_path : tile_paths) names.AddString(tile_path.c_str());
+  GDALClose(GDALBuildVRT(path.c_str(), names.size(), nullptr, names.List(), nullptr, nullptr));
+  return path;
+}
+
 struct Variable {
   std::string name;
   std::vector<double> values;
@@ -45,6 +70,9 @@ class NetcdfFile : public testing::Test {
     std::string path = directory.get_path() / "input.nc";
     int file = 0;
     EXPECT_EQ(nc_create(path.c_str(), format, &file), NC_NOERR);
+    for (const auto& [name, text] : global_attributes) {
+      nc_put_att_text(file, NC_GLOBAL, name.c_str(), text.size(), text.c_str());
+    }
     std::array<int, 2> dimensions{};
     nc_def_dim(file, outer.name.c_str(), outer.values.size(), dimensions.data());
     nc_def_dim(file, inner.name.c_str(), inner.values.size(), &dimensions[1]);
@@ -74,6 +102,7 @@ class NetcdfFile : public testing::Test {
   Variable inner{"i", {10, 11, 12}, {{"units", "degrees_east"}}};
   Variable bed{"bed", {4, 5, 6, 1, 2, 3}, {{"units", "m"}}};
   std::vector<Variable> other_grids;
+  std::map<std::string, std::string> global_attributes;
 };
 
 TEST_F(NetcdfFile, AppliesEveryOrderAndDirectionOfAxes) {
@@ -106,6 +135,53 @@ TEST_F(NetcdfFile, NegatesDepths) {
     bed.text_attributes = {{name, text}};
     EXPECT_THAT(read_raster({write_input()}).values, ElementsAre(-1, -2, -3, -4, -5, -6)) << name;
   }
+}
+
+TEST_F(NetcdfFile, NegatesDepthsThatTheUnitOrAGlobalAttributeDeclares) {
+  bed.text_attributes = {{"units", "m (positive down)"}};
+  EXPECT_EQ(read_raster({write_input()}).values[0], -1);
+  bed.text_attributes = {{"units", "m"}};
+  global_attributes = {{"geospatial_vertical_positive", "down"}};
+  EXPECT_EQ(read_raster({write_input()}).values[0], -1);
+}
+
+TEST_F(NetcdfFile, MosaicKeepsTheRowOrderOfItsTile) {
+  const std::string mosaic = build_mosaic({write_input()});
+  EXPECT_THAT(read_raster({.path = mosaic, .coordinate_unit = "degrees"}).values,
+              ElementsAre(1, 2, 3, 4, 5, 6));
+}
+
+TEST_F(NetcdfFile, MosaicOfDepthsRequiresOption) {
+  bed.text_attributes = {{"positive", "down"}};
+  RasterSource source{.path = build_mosaic({write_input()}), .coordinate_unit = "degrees"};
+  expect_refusal(source, "differ in direction");
+  source.positive_direction = "down";
+  EXPECT_EQ(read_raster(source).values[0], -1);
+}
+
+TEST_F(NetcdfFile, RefusesFileThatLacksItsLastByte) {
+  const std::string path = write_input();
+  const std::string mosaic = build_mosaic({path});
+  std::filesystem::resize_file(path, std::filesystem::file_size(path) - 1);
+  expect_refusal({path}, "is truncated");
+  expect_refusal({mosaic}, "is truncated");
+}
+
+TEST_F(NetcdfFile, GapInMosaicIsMissing) {
+  const std::string path = write_input();
+  const std::string mosaic =
+      build_mosaic({translate_raster(path, "north.tif", "-a_nodata none -srcwin 0 0 3 1"),
+                    translate_raster(path, "south.tif", "-a_nodata none -srcwin 1 1 1 1")});
+  EXPECT_THAT(read_raster({.path = mosaic, .coordinate_unit = "degrees"}).values,
+              ElementsAre(1, 2, 3, IsNan(), 5, IsNan()));
+}
+
+TEST_F(NetcdfFile, ConvertedFormatsKeepTheirDirection) {
+  const std::string path = write_input();
+  const std::string depths =
+      translate_raster(path, "depth.tif", "-a_srs EPSG:4326+5715 -co GEOTIFF_VERSION=1.0");
+  EXPECT_EQ(read_raster({depths}).values[0], -1);
+  EXPECT_EQ(read_raster({translate_raster(path, "survey.bag", "-a_srs EPSG:4326")}).values[0], 1);
 }
 
 TEST_F(NetcdfFile, RequiresOptionForContradictoryOrAmbiguousDirection) {
