@@ -1,0 +1,101 @@
+// Records the system calls and clock readings of the application's initial thread, and replays them
+// in a restored process so that each output happens once. See journal/call-log.md.
+//
+// Checkpoint:  prepare_call_checkpoint(); suspend threads; save_call_state(); save the image;
+//              release threads; start_call_log().
+// Restore:     save_image() returns again; restore_call_state(); recreate or release threads.
+// Commit:      mark_commit(), live and in replay; when live, take_records() for the input log.
+//
+// Call everything inside a LibraryScope, and on the initial thread unless a comment says otherwise.
+#pragma once
+
+#include <array>
+#include <csignal>
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "restart/calls/library_scope.h"
+
+namespace tidemark {
+
+// The callbacks run inside the SIGSYS handler and a LibraryScope. The application may be inside
+// malloc() or stdio.
+struct CallLogOptions {
+  // Precedes each live operation with an effect outside the process, on any application thread. It
+  // returns once the backup has take_records(), and the locks that the rank holds are reserved.
+  void (*replicate_records)() = nullptr;
+  // The replay has diverged, or cannot reach a file. It must not return.
+  void (*report_replay_failure)(const char* message) = nullptr;
+  // Traps every call that may have a nondeterministic result; see find_unreproducible_event().
+  bool is_strict = false;
+  // More records than this between two calls of take_records() make the log unreplayable.
+  size_t max_pending_size_bytes = size_t{256} << 20;
+};
+
+// Call once, before the library starts threads, with handle_call_trap() installed. Returns why
+// calls cannot be recorded, in which case nothing was changed. Recording begins with the first
+// start_call_log().
+[[nodiscard]] std::optional<std::string> install_call_filter(const CallLogOptions& options);
+
+// The SIGSYS handler. It needs SA_SIGINFO | SA_NODEFER | SA_RESTART, an empty mask and no
+// SA_ONSTACK, and must run outside any LibraryScope of the dispatcher. Cancellation unwinds it.
+// Returns false if the filter did not raise the signal.
+bool handle_call_trap(const siginfo_t& info, void* context);
+// The SIGSEGV handler calls this first, outside its LibraryScope, and returns if it returns true.
+bool handle_timestamp_fault(const siginfo_t& info, void* context);
+
+// ---- Recording ----
+
+// Returns the records since its last call; loaded records are not among them. Thread-safe.
+std::vector<std::byte> take_records();
+// Ends the interval, once per commit and before take_records(). In replay it reports a failure
+// unless the interval's records were consumed. Any application thread may call it.
+void mark_commit();
+// Names an operation since start_call_log() that replay cannot repeat. Recording has then stopped,
+// and the next checkpoint restores protection. Thread-safe.
+std::optional<std::string> get_unreplayable_reason();
+// Strict mode: names an event since start_call_log() after which a replay may compute other values.
+// It makes one system call per idle application thread.
+std::optional<std::string> find_unreproducible_event();
+
+// ---- Checkpoints ----
+
+// Precedes the suspension. Syncs the open files. Returns why no checkpoint is possible now.
+[[nodiscard]] std::optional<std::string> prepare_call_checkpoint();
+// Saves the descriptors in memory, while the other threads are suspended. Returns why it cannot.
+[[nodiscard]] std::optional<std::string> save_call_state();
+// Follows a successful checkpoint in the process that took it, after the release of its threads.
+// Requires that take_records() has emptied the previous log.
+void start_call_log();
+// Returns the path of an open output file on a file system that other hosts cannot reach.
+std::optional<std::string> find_host_local_file();
+
+// The bytes that the application has read from descriptor 0, and written to 1 and 2, since
+// install_call_filter(). Replayed calls count. Thread-safe.
+std::array<uint64_t, 3> get_stream_offsets();
+
+// ---- Replay ----
+
+enum class ReplayMode {
+  // The process will continue the rank: it reopens files, and repeats writes that may be lost.
+  // Writes to the standard output and error are repeated too; the node drops them by offset.
+  attached,
+  // Every result comes from the log, and no effect leaves the process. A call without a record is
+  // a failure, and so is a clock reading in strict mode.
+  detached,
+};
+
+// Call in the restored process before the application's threads run. It reinstalls the filter,
+// restores the descriptors and the clocks' origins, and loads the records. Each argument is the
+// concatenation of results of take_records(), also across restarts: `committed_records` up to the
+// rank's last commit, and `tail_records` after it. The tail counts up to its last output.
+void restore_call_state(std::span<const std::byte> committed_records,
+                        std::span<const std::byte> tail_records, ReplayMode mode);
+// No checkpoint is possible while this holds.
+bool has_unconsumed_records();
+
+}  // namespace tidemark
