@@ -6,11 +6,69 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <atomic>
 
 #include "common/memory_advice.h"
 #include "common/pages.h"
 
 namespace tidemark {
+namespace {
+
+std::atomic<bool> is_isolated = false;
+
+// Chooses addresses in a range cyclically, and skips those that are occupied.
+class RangeMapper {
+ public:
+  explicit constexpr RangeMapper(AddressRange range) : range_(range) {}
+
+  void* map_memory(size_t size, int protection, int flags, int descriptor, size_t offset) {
+    // The distance doubles after each collision, so that a long occupied part takes few attempts.
+    for (size_t stride = (size / kHugePageSize + 1) * kHugePageSize; stride < range_.size();
+         stride *= 2) {
+      const uintptr_t address = range_.begin + next_offset_.fetch_add(stride) % range_.size();
+      if (address + size > range_.end) continue;
+      void* const result =
+          ::mmap(reinterpret_cast<void*>(address), size, protection, flags | MAP_FIXED_NOREPLACE,
+                 descriptor, static_cast<off_t>(offset));
+      if (result != MAP_FAILED || errno != EEXIST) return result;
+    }
+    errno = ENOMEM;
+    return MAP_FAILED;
+  }
+
+ private:
+  AddressRange range_;
+  std::atomic<uint64_t> next_offset_ = 0;
+};
+
+constinit RangeMapper heap_mapper(kLibraryHeapRange);
+constinit RangeMapper library_mapper(kLibraryMappingRange);
+
+void* map_memory(RangeMapper& mapper, void* address, size_t size, int protection, int flags,
+                 int descriptor, size_t offset) {
+  flags |= MAP_NORESERVE;
+  return is_isolated && address == nullptr
+             ? mapper.map_memory(size, protection, flags, descriptor, offset)
+             : ::mmap(address, size, protection, flags, descriptor, static_cast<off_t>(offset));
+}
+
+}  // namespace
+
+void isolate_library_resources() { is_isolated = true; }
+
+int move_library_descriptor(int descriptor) {
+  if (!is_isolated || descriptor < 0 || descriptor >= kFirstLibraryDescriptor) return descriptor;
+  const int duplicate = ::fcntl(descriptor, F_DUPFD_CLOEXEC, kFirstLibraryDescriptor);
+  if (duplicate < 0) return descriptor;
+  ::close(descriptor);
+  return duplicate;
+}
+
+std::byte* map_library_memory(size_t size) {
+  void* const result = map_memory(heap_mapper, nullptr, size, PROT_READ | PROT_WRITE,
+                                  MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  return result == MAP_FAILED ? nullptr : static_cast<std::byte*>(result);
+}
 
 void check_file_size_limit(size_t size) {
   if (rlimit limit{}; ::getrlimit(RLIMIT_FSIZE, &limit) == 0 && size > limit.rlim_cur) {
@@ -83,8 +141,7 @@ void Mapping::clear_part(size_t offset, size_t size) const {
 
 Mapping::Mapping(size_t size, int protection, int flags, int descriptor, size_t offset,
                  void* address) {
-  void* result = ::mmap(address, size, protection, flags | MAP_NORESERVE, descriptor,
-                        static_cast<off_t>(offset));
+  void* result = map_memory(library_mapper, address, size, protection, flags, descriptor, offset);
   if (result == MAP_FAILED) {
     const int error = errno;
     throw std::system_error(

@@ -6,6 +6,7 @@
 
 #include <cerrno>
 #include <cstddef>
+#include <cstdint>
 #include <string>
 #include <system_error>
 #include <utility>
@@ -23,10 +24,38 @@ Result check_system_call(Result result, const std::string& operation) {
 // address and its file offset are multiples of that size. Returns whether it worked.
 bool collapse_memory(std::byte* address);
 
+struct AddressRange {
+  uintptr_t begin = 0;
+  uintptr_t end = 0;
+
+  size_t size() const { return end - begin; }
+  bool contains(uintptr_t address) const { return address >= begin && address < end; }
+  bool overlaps(AddressRange other) const { return begin < other.end && other.begin < end; }
+};
+
+// These ranges lie between the default shared range and position-independent executables, where
+// Linux on x86-64 places nothing with any stack limit. Process images contain only the first.
+constexpr AddressRange kLibraryHeapRange{0x4b00'0000'0000, 0x4c00'0000'0000};
+constexpr AddressRange kLibraryMappingRange{0x4c00'0000'0000, 0x5400'0000'0000};
+constexpr int kFirstLibraryDescriptor = 900;
+
+// For a worker with process images. From now on, each new Mapping without an address lies in
+// kLibraryMappingRange, and each new FileDescriptor has a number from kFirstLibraryDescriptor, so
+// that neither changes the program's addresses and descriptors.
+void isolate_library_resources();
+
+// After isolate_library_resources(), closes a descriptor below kFirstLibraryDescriptor and returns
+// its duplicate, which is closed on exec. Otherwise, or at ulimit -n, returns `descriptor`.
+int move_library_descriptor(int descriptor);
+
+// Private anonymous memory in kLibraryHeapRange, or null. Async-signal-safe. Without
+// isolate_library_resources(), at any address.
+std::byte* map_library_memory(size_t size);
+
 class FileDescriptor {
  public:
   FileDescriptor() = default;
-  explicit FileDescriptor(int descriptor) : descriptor_(descriptor) {}
+  explicit FileDescriptor(int descriptor) : descriptor_(move_library_descriptor(descriptor)) {}
   FileDescriptor(FileDescriptor&& other) noexcept : descriptor_(other.release()) {}
   FileDescriptor& operator=(FileDescriptor&& other) noexcept {
     std::swap(descriptor_, other.descriptor_);

@@ -1,0 +1,1 @@
+tidemark_add_layers(restart system image)

@@ -1,0 +1,78 @@
+// Saves the private state of a process by value, and restores it in another process.
+//
+// An image has the private memory (library text too), the program's threads, signal actions,
+// pending signals, timers, limits, the umask and the program break. It has no descriptor, seccomp
+// filter, LibraryThread or Mapping (see isolate_library_resources()). A restore opens no file of
+// the program.
+//
+// Except where noted, only the initial thread calls these functions. Between suspend_threads() and
+// resume_threads() it must not call malloc() or throw: a suspended thread may hold the C library's
+// locks. libtidemark's operator new is safe.
+#pragma once
+
+#include <chrono>
+#include <csignal>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "common/posix.h"
+
+namespace tidemark {
+
+// Must remain unblocked in the program's threads, except for short times.
+constexpr int kSuspendSignal = 63;
+
+// Images omit the POSIX timers that have this value in sigev_value.sival_ptr.
+constexpr uintptr_t kLibraryTimerValue = 0x746964656d61726b;
+
+// Call it once, before the first Mapping or FileDescriptor. Returns the reason why this process can
+// have no image (architecture, sanitizer, kernel, ulimit -n). Otherwise it calls
+// isolate_library_resources().
+[[nodiscard]] std::optional<std::string> prepare_images();
+
+// The handler of kSuspendSignal. Install it with SA_SIGINFO | SA_RESTART and a full sa_mask, and
+// without SA_ONSTACK. Returns false if the signal is not from this module, but the program's own.
+bool handle_suspend_signal(const siginfo_t& info, void* context);
+
+// Suspends all threads but the caller and the LibraryThreads. Otherwise returns the reason, with
+// all threads running.
+[[nodiscard]] std::optional<std::string> suspend_threads(std::chrono::milliseconds timeout);
+void resume_threads();
+
+// The number of threads that the last suspend_threads() suspended.
+size_t get_suspended_thread_count();
+
+struct SaveResult {
+  enum class Kind { saved, restored, failed };
+  Kind kind = Kind::failed;
+  // If saved: the number of bytes written.
+  uint64_t size_bytes = 0;
+  // If restored: the argument of restore_image(). If failed: the reason.
+  std::string message;
+};
+
+// Writes an image to `descriptor` (a file, pipe or blocking socket) with write(), without the
+// addresses in `shared_range`. Requires suspended threads. Returns a second time in each process
+// that restores the image, where the threads are suspended too.
+[[nodiscard]] SaveResult save_image(int descriptor, AddressRange shared_range);
+
+// Replaces this process with the image at `offset` of the regular or memory file `descriptor`.
+// Other data may follow the image. All descriptors remain open, and all mappings disappear.
+// The process must have one thread (see count_threads()), no POSIX timer and no call filter.
+// Throws std::runtime_error, with the process unchanged, if the image is corrupt or this processor
+// is incompatible.
+[[noreturn]] void restore_image(int descriptor, uint64_t offset, std::string_view message);
+
+// For a restored process that uses the program's files. Returns the reason of a failure.
+[[nodiscard]] std::optional<std::string> restore_working_directory();
+
+size_t count_threads();
+
+// The C library keeps the identifiers that threads had at their creation, because mutexes store
+// them. Returns the kernel's identifier of that thread; the process's for the original process
+// identifier; otherwise `thread_id`. Async-signal-safe, for any thread.
+int translate_thread_id(int thread_id);
+
+}  // namespace tidemark

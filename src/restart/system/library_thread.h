@@ -1,0 +1,48 @@
+// The library's own threads. Images neither suspend nor restore them.
+#pragma once
+
+#include <functional>
+#include <stop_token>
+#include <vector>
+
+namespace tidemark {
+
+// A std::jthread with a name, which starts with all asynchronous signals blocked. Its creation
+// calls the program's malloc(), so create it only before the first checkpoint of a process.
+class LibraryThread {
+ public:
+  LibraryThread() = default;
+  // `name` has at most 15 characters. Returns once the thread is registered and holds no lock of
+  // the C library. Throws std::system_error.
+  LibraryThread(const char* name, std::function<void(std::stop_token)> function);
+  LibraryThread(LibraryThread&& other) noexcept { std::swap(state_, other.state_); }
+  LibraryThread& operator=(LibraryThread&& other) noexcept {
+    std::swap(state_, other.state_);
+    return *this;
+  }
+  // Requests a stop, and joins the thread.
+  ~LibraryThread();
+
+  // Lets the thread run until the process ends.
+  void detach() { state_ = nullptr; }
+
+  struct State;
+
+ private:
+  State* state_ = nullptr;
+};
+
+// Async-signal-safe.
+bool is_library_thread();
+
+// The kernel's identifiers of the running library threads.
+std::vector<int> get_library_thread_ids();
+
+// For a restored process, in which the library threads of the image do not exist.
+void abandon_library_threads();
+
+// Frees the stacks of the abandoned threads. It calls the program's free(), so it must follow the
+// replay. The constructor of LibraryThread does not call it.
+void free_abandoned_threads();
+
+}  // namespace tidemark
