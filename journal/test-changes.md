@@ -100,6 +100,12 @@ since 77f5cb6. No timeout or seed was changed. Two tests check less than before,
 | cb5b949: the etcd tests pass the running nodes to the redundancy check | It follows the real node | Yes. Existing job tests keep their 2,500 steps |
 | The tarball check compiles with GCC 8; the tests of phases, positions and strides gain cases and arguments | No | Equal or stricter |
 
+## The page trap's minor mode
+
+`KernelMappingsMatchTheTableAndStayWithinTheBudget` no longer gives memory to exactly the resident
+pages, but to random ones, and populates trapped blocks as a fault does. It now runs on four imitated
+kernels instead of one, with the same assertions.
+
 ## Remaining gaps
 
 - Since e08491c, the simulated node repeats an acquire after any `TDM_TIMED_OUT`, even without a

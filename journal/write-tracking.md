@@ -97,18 +97,33 @@ per run, three alternating runs:
 | Mappings, in a window of 300 runs | 0 | 10.5, 8.3, 7.9 |
 
 Splitting and merging is the cost, whatever the number of mappings, so windows were not built. A
-fragmented extent is registered with a `userfaultfd` instead. A hole of the memory file then raises
-`SIGBUS` whatever its mapping allows. A page that wrongly has memory would read as zeros, hence these rules:
+fragmented extent is registered with a `userfaultfd` instead.
 
-- A run is guarded only after `SEEK_DATA` has shown that it is a hole. Punching a huge page may only
-  zero it, and a write may allocate a huge page if the machine enables them for shared memory.
-- An extent loses all access and all guards before a hole in it is filled.
-- Both mappings of the extent get `MADV_NOHUGEPAGE`, so that the kernel does not collapse it.
-- Valid zero pages get memory when they are fetched.
+The first version used the missing mode alone, so a hole of the memory file raised `SIGBUS`. A page that
+wrongly had memory then read as zeros. Four rules kept the holes (`SEEK_DATA` before guarding, revoking
+an extent before a fill, no huge pages, memory for valid zero pages), and they gave wrong results three
+times: `SEEK_DATA` took the last page of the file for a hole, `mlockall` filled the holes through the
+alias, and reclaim turned a clean zero page into a hole that faulted for ever. The file's allocation is
+the kernel's state, so no such list of rules can be complete.
 
-Guard markers remain the first choice, because they need no second signal and also cover probed pages.
+The trap now also uses the minor mode (Linux 5.14), in which the kernel creates no page table entry by
+itself. A guard is an absent entry, as with markers, and the library creates the entries of readable
+pages with `UFFDIO_CONTINUE`. Allocation cannot open a page, and reclaim costs one `SIGBUS` per block.
+Only one rule remains: the application's view has `MADV_NOHUGEPAGE`, so that it is not collapsed.
 
-The strips with 2,500 rows, 2 workers on 2 nodes, at a load average of 80. The three variants ran at the
+Removing the trap was the alternative. A worker's CPU time per step in ms, for 10,000 runs of one page at
+a stride of 53.5 pages, 2 nodes, three alternating runs:
+
+| Guard markers | Missing mode | Missing and minor modes | No trap |
+|---|---|---|---|
+| 49, 54, 49 | 52, 46, 39 | 52, 52, 41 | 109, 97, 105 |
+
+The trap stays, because it halves the time on Linux 5.14 to 6.14, and the minor mode needs less code than
+the rules did. It was tested only on Linux 7.3, with a seccomp filter that refuses guard markers.
+
+Guard markers remain the first choice, because they need no second signal.
+
+With the first version, the strips with 2,500 rows, 2 workers on 2 nodes, at a load average of 80. The three variants ran at the
 same time, three times; a seccomp filter imitated Linux 4.18:
 
 | | Worker's CPU time per step, ms | Whole run, s | `mprotect` calls |
@@ -118,7 +133,7 @@ same time, three times; a seccomp filter imitated Linux 4.18:
 | Linux 4.18, mappings | 320, 343, 301 | 18.4, 14.5, 14.5 | 759,000 |
 
 The last row remains for processes that may not call `userfaultfd`: under a container's seccomp
-profile, and before Linux 5.11 with `vm.unprivileged_userfaultfd=0`.
+profile, and before Linux 5.14.
 
 ## Span size and the unsent tail
 

@@ -3,8 +3,10 @@
 #include <gmock/gmock.h>
 
 #include <fstream>
+#include <future>
 #include <random>
 
+#include "support/kernel_features.h"
 #include "worker/fake_node.h"
 #include "worker/memory/worker_error.h"
 
@@ -32,7 +34,7 @@ void check_access_rights(const PageTable& table, const AddressSpace& space, size
   }
 }
 
-TEST(PageProtection, KernelMappingsMatchTheTableAndStayWithinTheBudget) {
+void check_random_changes() {
   constexpr size_t kBudget = 1100;
   constexpr uint32_t kUsedBlockCount = 100;
   PageTable table;
@@ -45,31 +47,67 @@ TEST(PageProtection, KernelMappingsMatchTheTableAndStayWithinTheBudget) {
           std::array{&PageProtection::allow_reads, &PageProtection::allow_writes,
                      &PageProtection::forbid_writes, &PageProtection::forbid_access}[random() % 4];
       const auto block = static_cast<BlockId>(1 + random() % kUsedBlockCount);
-      protection.prepare_fill(block);
       (protection.*operation)(block, random() % 2 == 0 ? random() : kAllPages);
       // The test takes the place of ResidentPages.
       auto& contents = const_cast<BlockState&>(table[block]);
       contents.resident = contents.valid = table[block].readable | random();
+      // The rights must not depend on which pages have memory.
       space.free_pages({to_page(block), to_page(block, kPagesPerBlock)});
-      for_each_page_range(block, contents.resident,
-                          [&](PageRange run) { space.allocate_pages(run); });
+      for_each_page(random(),
+                    [&](unsigned index) { *space.get_alias(to_page(block, index)) = {}; });
       if (random() % 4 == 0)
         protection.guard_holes({to_page(block), to_page(block, 3 * kPagesPerBlock)});
     }
     protection.apply_changes();
+    for (BlockId block{}; to_index(block) <= kUsedBlockCount; block = get_next(block)) {
+      if (protection.is_trapped(block)) protection.repopulate_block(block);
+    }
     check_access_rights(table, space, (kUsedBlockCount + 4) * kPagesPerBlock);
     const size_t mapping_count = count_kernel_mappings();
     // The edges of trapped extents split mappings too. With guard markers there are none.
     size_t edge_count = 0;
     for (BlockId block{}; to_index(block) < 2 * kUsedBlockCount; block = get_next(block)) {
-      edge_count +=
-          protection.has_trapped_holes(block) != protection.has_trapped_holes(get_next(block)) ? 1
-                                                                                               : 0;
+      edge_count += protection.is_trapped(block) != protection.is_trapped(get_next(block)) ? 1 : 0;
     }
     ASSERT_GE(mapping_count, protection.get_mapping_count());
     ASSERT_LE(mapping_count, protection.get_mapping_count() + edge_count);
     ASSERT_LE(mapping_count, kBudget + kPagesPerBlock + 2);
   }
+}
+
+TEST(PageProtection, KernelMappingsMatchTheTableAndStayWithinTheBudget) {
+  for (const KernelFeatures& features : kKernelVariants) {
+    SCOPED_TRACE(features.name);
+    std::async(std::launch::async, [&] {
+      restrict_thread(features);
+      check_random_changes();
+    }).get();
+  }
+}
+
+TEST(PageProtection, TrapGuardsAStripInOneMappingWithoutGuardMarkers) {
+  std::async(std::launch::async, [] {
+    restrict_thread(kWithoutGuardMarkers);
+    constexpr PageMask kStripPages = 0x0003000300030003;
+    const PageRange extent{0, kPagesPerExtent};
+    PageTable table;
+    const AddressSpace space(kBaseAddress);
+    PageProtection protection(table, space, PageProtection::get_default_budget());
+    extent.for_each_block([&](BlockId block, PageMask) {
+      auto& contents = const_cast<BlockState&>(table[block]);
+      contents.resident = contents.valid = kStripPages;
+    });
+    protection.guard_holes(extent);
+    ASSERT_TRUE(protection.is_trapped(BlockId{0}))
+        << "this test needs Linux 5.14 and the permission to call userfaultfd";
+    extent.for_each_block(
+        [&](BlockId block, PageMask) { protection.allow_writes(block, kStripPages); });
+    protection.apply_changes();
+    protection.populate_pages(extent);
+    std::fill_n(space.get_alias(0), kHugePageSize, std::byte{1});
+    EXPECT_EQ(count_kernel_mappings(), 2);
+    check_access_rights(table, space, extent.end);
+  }).get();
 }
 
 TEST(AddressSpace, OccupiedRangeNamesTheOption) {

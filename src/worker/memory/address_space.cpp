@@ -93,22 +93,28 @@ void AddressSpace::remove_guards(PageRange range) const {
       "removing guard markers");
 }
 
-bool AddressSpace::trap_holes(PageRange extent) const {
-  if (!hole_trap_) hole_trap_.emplace();
-  return hole_trap_->is_available() &&
-         ::madvise(get_address(extent.begin), kHugePageSize, MADV_NOHUGEPAGE) == 0 &&
-         ::madvise(get_alias(extent.begin), kHugePageSize, MADV_NOHUGEPAGE) == 0 &&
-         hole_trap_->register_memory({get_address(extent.begin), kHugePageSize});
+bool AddressSpace::trap_extent(PageRange extent) const {
+  if (!trap_) trap_.emplace();
+  if (!trap_->register_memory({get_address(extent.begin), kHugePageSize})) return false;
+  // A collapse would map the guarded pages too. A kernel without huge pages refuses this advice.
+  ::madvise(get_address(extent.begin), kHugePageSize, MADV_NOHUGEPAGE);
+  return true;
 }
 
-bool AddressSpace::is_hole(PageRange range) const {
-  const off_t offset = ::lseek(file_.get(), static_cast<off_t>(range.begin * kPageSize), SEEK_DATA);
-  return offset < 0 ? errno == ENXIO : static_cast<size_t>(offset) >= range.end * kPageSize;
+bool AddressSpace::unmap_pages(PageRange range) const {
+  return ::madvise(get_address(range.begin), range.size() * kPageSize, MADV_DONTNEED) == 0;
 }
 
-void AddressSpace::allocate_pages(PageRange range) const {
-  for (size_t page = range.begin; page < range.end; ++page) {
-    [[maybe_unused]] const std::byte value = *static_cast<volatile std::byte*>(get_alias(page));
+void AddressSpace::map_trapped_pages(PageRange range) const {
+  const auto allocate_page = [&](size_t page) {
+    return *static_cast<volatile std::byte*>(get_alias(page));
+  };
+  for (;;) {
+    range.begin +=
+        trap_->map_memory({get_address(range.begin), range.size() * kPageSize}) / kPageSize;
+    if (range.size() == 0) return;
+    // A valid page is a hole if it is zero, and zero pages come in runs.
+    for (size_t page = range.begin; page < range.end; ++page) allocate_page(page);
   }
 }
 

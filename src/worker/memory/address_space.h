@@ -4,8 +4,8 @@
 #include <optional>
 #include <vector>
 
-#include "worker/memory/hole_trap.h"
 #include "worker/memory/page_table.h"
+#include "worker/memory/page_trap.h"
 
 namespace tidemark {
 
@@ -40,13 +40,13 @@ class AddressSpace {
   // kernel has them (Linux 6.15).
   bool install_guards(PageRange range) const;
   void remove_guards(PageRange range) const;
-  // Makes every access to a hole of `extent` raise SIGBUS, and keeps the kernel from collapsing the
-  // extent. Returns whether the kernel allows that.
-  bool trap_holes(PageRange extent) const;
-  // Returns whether no page of `range` has memory. A huge page can give memory to any of them.
-  bool is_hole(PageRange range) const;
-  // Gives memory to those pages of `range` that are holes.
-  void allocate_pages(PageRange range) const;
+  // Makes every access to a page of `extent` raise SIGBUS unless the page is in the application's
+  // hardware page table. Returns whether the kernel allows that (Linux 5.14).
+  bool trap_extent(PageRange extent) const;
+  // Removes pages from that table, and keeps their contents. Returns false if some are locked.
+  bool unmap_pages(PageRange range) const;
+  // Enters pages of a trapped extent in that table. The kernel may remove them again at any time.
+  void map_trapped_pages(PageRange range) const;
   // Turns pages into holes.
   void free_pages(PageRange range) const;
   // Makes `blocks` inaccessible, and frees their pages and the kernel's page tables.
@@ -54,8 +54,8 @@ class AddressSpace {
 
  private:
   FileDescriptor file_;
-  // The first trap_holes() opens it, under the worker's mutex.
-  mutable std::optional<HoleTrap> hole_trap_;
+  // The first trap_extent() opens it, under the worker's mutex.
+  mutable std::optional<PageTrap> trap_;
   std::byte* base_;
   std::vector<Mapping> view_parts_;
   std::atomic<size_t> reserved_size_ = 0;

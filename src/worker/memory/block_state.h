@@ -45,8 +45,8 @@ struct ProtectionState {
   bool is_in_accessible_list;
   // The first block of an extent holds the remaining fields for the extent.
   bool is_huge_page;
-  // The guarded pages are holes of the memory file, and have no guard markers.
-  bool traps_holes;
+  // The guarded pages lack an entry in the hardware page table, and have no guard markers.
+  bool is_trapped;
   uint32_t collapse_request_count;
 };
 

@@ -47,7 +47,7 @@ void PageProtection::change_access(BlockId block, PageMask added_readable, PageM
                                    PageMask removed_readable, PageMask removed_writable) {
   if (boundary_count_ > mapping_budget_) revoke_fragmented_blocks();
   const BlockState& state = table_[block];
-  const PageMask unguarded_pages = state.guarded & added_readable;
+  const PageMask unguarded_pages = is_trapped(block) ? 0 : state.guarded & added_readable;
   set_access(block, (state.readable | added_readable) & ~removed_readable,
              (state.writable | added_writable) & ~removed_writable,
              state.guarded & ~added_readable);
@@ -84,50 +84,31 @@ void PageProtection::guard_holes(PageRange range) {
   range.for_each_extent([&](PageRange extent) {
     if (!table_.measure_extent(extent).is_fragmented()) return;
     extent.intersect_with(range).for_each_block([&](BlockId block, PageMask) {
-      if (has_guard_markers_) install_markers(block);
+      if (has_guard_markers_) install_guards(block);
+      if (!has_guard_markers_ && trap_extent(extent)) install_guards(block);
     });
-    if (!has_guard_markers_) trap_holes(extent);
   });
 }
 
-void PageProtection::trap_holes(PageRange extent) {
+bool PageProtection::trap_extent(PageRange extent) {
   ProtectionState& first = states_[to_block(extent.begin)];
-  if (!first.traps_holes) {
-    PageMask marked_pages = 0;
-    extent.for_each_block([&](BlockId block, PageMask) { marked_pages |= table_[block].guarded; });
-    if (marked_pages != 0) return;
-    first.traps_holes = has_hole_trap_ = has_hole_trap_ && space_.trap_holes(extent);
-    if (!first.traps_holes) return;
-    extent.for_each_block([&](BlockId block, PageMask) {
-      for_each_page_range(block, table_[block].resident,
-                          [&](PageRange run) { space_.allocate_pages(run); });
-    });
-  }
-  extent.for_each_block([&](BlockId block, PageMask) {
-    const BlockState& state = table_[block];
-    PageMask guarded = state.guarded;
-    for_each_page_range(block, ~state.resident & ~guarded, [&](PageRange run) {
-      if (space_.is_hole(run)) guarded |= run.get_mask(block);
-    });
-    set_access(block, state.readable, state.writable, guarded);
-  });
+  if (first.is_trapped) return true;
+  // Locked memory refuses further markers, and an extent has only one kind of guard.
+  PageMask marked_pages = 0;
+  extent.for_each_block([&](BlockId block, PageMask) { marked_pages |= table_[block].guarded; });
+  if (marked_pages != 0) return false;
+  first.is_trapped = has_page_trap_ = has_page_trap_ && space_.trap_extent(extent);
+  return first.is_trapped;
 }
 
-void PageProtection::prepare_fill(BlockId block) {
-  if (!has_trapped_holes(block)) return;
-  // The kernel may allocate a huge page, so no page of the extent is certain to remain a hole.
-  get_aligned_range(to_page(block), kPagesPerExtent).for_each_block([&](BlockId member, PageMask) {
-    if (table_[member].guarded != 0) set_access(member, 0, 0, 0);
-  });
-}
-
-void PageProtection::install_markers(BlockId block) {
+void PageProtection::install_guards(BlockId block) {
   const BlockState& state = table_[block];
   const PageMask new_holes = ~state.get_accessible_pages() & ~state.readable & ~state.guarded;
   PageMask guarded = state.guarded;
   for_each_page_range(block, new_holes, [&](PageRange run) {
-    has_guard_markers_ = has_guard_markers_ && space_.install_guards(run);
-    if (has_guard_markers_) guarded |= run.get_mask(block);
+    if (!is_trapped(block)) has_guard_markers_ = has_guard_markers_ && space_.install_guards(run);
+    if (is_trapped(block) ? space_.unmap_pages(run) : has_guard_markers_)
+      guarded |= run.get_mask(block);
   });
   states_[block].populated &= ~guarded;
   set_access(block, state.readable, state.writable, guarded);
@@ -149,10 +130,18 @@ void PageProtection::collapse_extent(PageRange extent) {
 void PageProtection::populate_pages(PageRange range) {
   range.for_each_block([&](BlockId block, PageMask) {
     const BlockState& state = table_[block];
-    const PageMask pages = ((state.readable & ~state.zero) | state.writable) & ~state.populated;
+    const PageMask skipped_pages = is_trapped(block) ? 0 : state.zero & ~state.writable;
+    const PageMask pages = state.readable & ~skipped_pages & ~state.populated;
     states_[block].populated |= pages;
-    for_each_page_range(block, pages, [&](PageRange run) { space_.populate_pages(run); });
+    for_each_page_range(block, pages, [&](PageRange run) {
+      is_trapped(block) ? space_.map_trapped_pages(run) : space_.populate_pages(run);
+    });
   });
+}
+
+void PageProtection::repopulate_block(BlockId block) {
+  states_[block].populated = 0;
+  populate_pages({to_page(block), to_page(block, kPagesPerBlock)});
 }
 
 void PageProtection::set_access(BlockId block, PageMask readable, PageMask writable,

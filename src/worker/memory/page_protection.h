@@ -38,13 +38,11 @@ class PageProtection {
   // Guards the inaccessible pages of the blocks of `range` that are in fragmented extents, so that
   // one call changes the protection of all their runs. Takes effect like the functions above.
   void guard_holes(PageRange range);
-  // Returns whether the guarded pages of `block` fault only because they are holes. All of its
-  // resident pages must then have memory, including the zero ones.
-  bool has_trapped_holes(BlockId block) const {
-    return table_[get_first_extent_block(block)].traps_holes;
-  }
-  // Call, and then apply_changes(), before a hole of `block` gets memory.
-  void prepare_fill(BlockId block);
+  // Returns whether pages of `block` raise SIGBUS while they are not populated.
+  bool is_trapped(BlockId block) const { return table_[get_first_extent_block(block)].is_trapped; }
+  // Populates the readable pages of a trapped `block` after a SIGBUS on one of them, which the
+  // kernel may have removed from the hardware page table. Requires apply_changes() before.
+  void repopulate_block(BlockId block);
   // Maps `extent` as one huge page if all of it is writable. Requires apply_changes() before.
   void collapse_extent(PageRange extent);
   // Maps the readable pages of `range` that have contents or are writable, so that their first
@@ -62,8 +60,9 @@ class PageProtection {
   void change_access(BlockId block, PageMask added_readable, PageMask added_writable,
                      PageMask removed_readable, PageMask removed_writable);
   void revoke_extent(PageRange extent);
-  void install_markers(BlockId block);
-  void trap_holes(PageRange extent);
+  // Returns whether `extent` is trapped afterwards.
+  bool trap_extent(PageRange extent);
+  void install_guards(BlockId block);
   void set_access(BlockId block, PageMask readable, PageMask writable, PageMask guarded);
   // Calls change(BlockState&), and adds the resulting changes of mappings to the pending runs.
   template <class Change>
@@ -89,7 +88,7 @@ class PageProtection {
   std::vector<PageRange> pending_unguarded_runs_;
   BlockId last_block_{};
   bool has_guard_markers_ = true;
-  bool has_hole_trap_ = true;
+  bool has_page_trap_ = true;
   bool has_exhausted_mappings_ = false;
 };
 

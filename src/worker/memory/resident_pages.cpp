@@ -56,9 +56,6 @@ PageMask ResidentPages::copy_pages(const PageSource& source, PageMask pages, con
     std::memcpy(get_alias(index), get_incoming(index), kPageSize);
   });
   if (area == nullptr) {
-    if (protection_.has_trapped_holes(source.block)) {
-      for_each_page_range(source.block, holes, [&](PageRange run) { space_.allocate_pages(run); });
-    }
     state.zero |= pages & ~dirty_pages;
     return pages;
   }

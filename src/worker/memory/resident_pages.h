@@ -26,7 +26,6 @@ class ResidentPages {
   // became valid. The caller must invalidate the others if they were valid. Requires that
   // PageProtection has applied its changes of these pages. `is_in_huge_page` says that even the
   // holes of the block have memory.
-  // Pages that are not resident require PageProtection::prepare_fill().
   PageMask install_source(const PageSource& source, bool is_in_huge_page);
   // The pages become inaccessible by the next PageProtection::apply_changes().
   void invalidate_pages(BlockId block, PageMask pages);

@@ -44,10 +44,6 @@ void PageFetcher::fetch_pages(const FetchPlan& plan) {
   has_fetched_during_wait_ = true;
   const auto reply = context_.call_node<Fetched>(
       FetchRequest{create_items(plan.pages), create_items(plan.prefetched_pages)});
-  for (const auto& [block, pages] : plan.pages) {
-    if ((pages & ~context_.table[block].resident) != 0) context_.protection.prepare_fill(block);
-  }
-  context_.protection.apply_changes();
   const PageRange window = plan.window;
   PageRange examined_extent;
   bool is_in_huge_page = false;

@@ -379,9 +379,13 @@ bool Worker::handle_fault(const void* address, bool is_known_write, bool is_bus_
   const PageRange region =
       position->second.pages.intersect_with({0, context_.space.get_reserved_page_count()});
 
-  if (is_bus_error && !context_.protection.has_trapped_holes(to_block(page))) return false;
+  if (is_bus_error && !context_.protection.is_trapped(to_block(page))) return false;
   const BlockState& state = context_.table[to_block(page)];
   const auto is_readable = [&] { return (state.readable & to_page_bit(page)) != 0; };
+  if (is_bus_error && is_readable()) {
+    context_.protection.repopulate_block(to_block(page));
+    return true;
+  }
   // If another thread has just served a read fault here, this merely opens the page needlessly.
   const bool is_write = is_known_write || is_readable();
   if (is_known_write) positions_.record_write(address);

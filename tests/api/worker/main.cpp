@@ -34,6 +34,7 @@ int main(int argc, char** argv) {
   test::Scenarios scenarios = test::get_synchronization_scenarios();
   scenarios.merge(test::get_memory_scenarios());
   scenarios.merge(test::get_region_scenarios());
+  scenarios.merge(test::get_random_scenarios());
   Worker worker(argc > 2 ? TDM_RESTARTABLE : 0);
   scenarios.at(argv[1])(worker);
   worker.finalize();

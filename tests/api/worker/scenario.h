@@ -13,6 +13,7 @@ using Scenarios = std::map<std::string, void (*)(const Worker&)>;
 Scenarios get_synchronization_scenarios();
 Scenarios get_memory_scenarios();
 Scenarios get_region_scenarios();
+Scenarios get_random_scenarios();
 
 // Exits with status 1 unless `condition` holds.
 void expect_true(bool condition, const char* file, int line);
