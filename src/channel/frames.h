@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "channel/kernel_messages.h"
+#include "channel/replay_messages.h"
 #include "channel/staging_arena.h"
 #include "common/serialization.h"
 #include "protocol/types/worker_messages.h"
@@ -27,8 +28,16 @@ inline constexpr std::chrono::microseconds kPollingDuration{200};
 // The same after a request for a lock, because other workers wait while its holder wakes up.
 inline constexpr std::chrono::microseconds kLockPollingDuration{20'000};
 
+// A worker writes only notices to the socket of the grants. The node reads them on demand.
+struct Notice {
+  enum class Kind : int32_t { process_id, wait_status, checkpoint_file };
+  Kind kind = Kind::process_id;
+  // A checkpoint file is attached as a descriptor instead.
+  int32_t value = 0;
+};
+
 struct RequestFrame {
-  std::variant<WorkerRequest, KernelRequest> request;
+  std::variant<WorkerRequest, KernelRequest, ReplayReport> request;
   // Unless empty, the bytes of a StageRequest. The node takes over their reference.
   ArenaRange diff_range;
   TIDEMARK_FIELDS(request, diff_range)

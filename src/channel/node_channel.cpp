@@ -97,7 +97,36 @@ struct NodeChannel::Implementation : std::enable_shared_from_this<Implementation
       extend_polling(kPollingDuration);
     }
     if (request != nullptr) return on_request(std::move(*request));
-    on_kernel_request(std::get<KernelRequest>(std::move(frame->request)));
+    if (auto* report = std::get_if<ReplayReport>(&frame->request)) {
+      if (on_replay_report) on_replay_report(std::move(*report));
+    } else if (on_kernel_request) {
+      on_kernel_request(std::get<KernelRequest>(std::move(frame->request)));
+    }
+  }
+
+  void receive_notices() {
+    for (;;) {
+      Notice notice;
+      iovec data{&notice, sizeof notice};
+      alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};
+      msghdr message{.msg_iov = &data,
+                     .msg_iovlen = 1,
+                     .msg_control = control.data(),
+                     .msg_controllen = control.size()};
+      if (::recvmsg(grants.socket.native_handle(), &message, MSG_DONTWAIT | MSG_CMSG_CLOEXEC) !=
+          sizeof notice) {
+        return;
+      }
+      if (notice.kind == Notice::Kind::process_id) process.process_id = notice.value;
+      if (notice.kind == Notice::Kind::wait_status && !process.wait_status) {
+        process.wait_status = notice.value;
+      }
+      if (const cmsghdr* header = CMSG_FIRSTHDR(&message)) {
+        int descriptor = -1;
+        std::memcpy(&descriptor, CMSG_DATA(header), sizeof descriptor);
+        checkpoint_file = FileDescriptor(descriptor);
+      }
+    }
   }
 
   bool attach_diff(BlockDiff& diff, ArenaRange range) {
@@ -142,6 +171,9 @@ struct NodeChannel::Implementation : std::enable_shared_from_this<Implementation
   int node_memory_descriptor;
   RequestHandler on_request;
   KernelHandler on_kernel_request;
+  ReplayHandler on_replay_report;
+  ConnectedProcess process;
+  FileDescriptor checkpoint_file;
   bool has_spare_core;
   bool is_ignoring_requests = false;
   bool is_polling = false;
@@ -151,10 +183,11 @@ struct NodeChannel::Implementation : std::enable_shared_from_this<Implementation
 
 NodeChannel::NodeChannel(asio::io_context& io_context, const WorkerSettings& settings,
                          int node_memory_descriptor, RequestHandler on_request,
-                         KernelHandler on_kernel_request)
+                         KernelHandler on_kernel_request, ReplayHandler on_replay_report)
     : implementation_(std::make_shared<Implementation>(io_context, settings, node_memory_descriptor,
                                                        std::move(on_request))) {
   implementation_->on_kernel_request = std::move(on_kernel_request);
+  implementation_->on_replay_report = std::move(on_replay_report);
   implementation_->send_frame(implementation_->requests, settings);
   implementation_->receive_requests();
 }
@@ -180,12 +213,14 @@ void NodeChannel::close_worker_descriptors() {
   implementation_->grants.worker_end = {};
 }
 
-// A worker writes only its process ID, and later its exit notice, to the socket of the grants.
 ConnectedProcess NodeChannel::get_connected_process() const {
-  std::array<int, 2> values{};
-  const ssize_t size = ::recv(implementation_->grants.socket.native_handle(), values.data(),
-                              sizeof values, MSG_PEEK | MSG_DONTWAIT);
-  return {values[0], size == sizeof values ? std::optional(values[1]) : std::nullopt};
+  implementation_->receive_notices();
+  return implementation_->process;
+}
+
+FileDescriptor NodeChannel::take_checkpoint_file() {
+  implementation_->receive_notices();
+  return std::move(implementation_->checkpoint_file);
 }
 
 bool NodeChannel::is_closed() const {

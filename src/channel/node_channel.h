@@ -10,6 +10,7 @@
 
 #include "channel/kernel_messages.h"
 #include "channel/worker_settings.h"
+#include "common/posix.h"
 #include "protocol/types/worker_messages.h"
 
 namespace tidemark {
@@ -30,10 +31,11 @@ class NodeChannel {
  public:
   using RequestHandler = std::function<void(WorkerRequest)>;
   using KernelHandler = std::function<void(KernelRequest)>;
+  using ReplayHandler = std::function<void(ReplayReport)>;
 
   NodeChannel(asio::io_context& io_context, const WorkerSettings& settings,
               int node_memory_descriptor, RequestHandler on_request,
-              KernelHandler on_kernel_request = {});
+              KernelHandler on_kernel_request = {}, ReplayHandler on_replay_report = {});
   ~NodeChannel();
 
   // The descriptors that the worker's process must inherit under the same numbers, and the
@@ -44,6 +46,8 @@ class NodeChannel {
   void close_worker_descriptors();
 
   ConnectedProcess get_connected_process() const;
+  // Returns the file of the CheckpointRequest that is being handled, or an invalid descriptor.
+  FileDescriptor take_checkpoint_file();
   // Returns whether all processes have closed the worker's end.
   bool is_closed() const;
 

@@ -10,6 +10,8 @@
 #include <array>
 #include <cstdio>
 
+#include "channel/unnamed_file.h"
+
 namespace tidemark {
 namespace {
 
@@ -28,12 +30,32 @@ WorkerChannel::WorkerChannel(Descriptors descriptors)
       arena_(std::move(descriptors.arena)),
       node_memory_(descriptors.node_memory.get(), PROT_READ) {
   has_spare_core_ = settings_.cores_per_worker >= 2;
-  send_notice(::getpid());
+  send_notice({Notice::Kind::process_id, ::getpid()});
 }
 
-// NodeChannel::get_connected_process() reads the values.
-void WorkerChannel::send_notice(int value) const {
-  ::send(grants_.socket.get(), &value, sizeof value, MSG_NOSIGNAL | MSG_DONTWAIT);
+void WorkerChannel::send_notice(Notice notice, int descriptor) const {
+  iovec data{&notice, sizeof notice};
+  msghdr message{.msg_iov = &data, .msg_iovlen = 1};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof descriptor)> control{};
+  if (descriptor >= 0) {
+    message.msg_control = control.data();
+    message.msg_controllen = control.size();
+    cmsghdr* header = CMSG_FIRSTHDR(&message);
+    header->cmsg_len = CMSG_LEN(sizeof descriptor);
+    header->cmsg_level = SOL_SOCKET;
+    header->cmsg_type = SCM_RIGHTS;
+    std::memcpy(CMSG_DATA(header), &descriptor, sizeof descriptor);
+  }
+  ::sendmsg(grants_.socket.get(), &message, MSG_NOSIGNAL | MSG_DONTWAIT);
+}
+
+FileDescriptor WorkerChannel::create_checkpoint_file() const {
+  return create_unnamed_file(settings_.restart.directory);
+}
+
+void WorkerChannel::send_replay_report(ReplayReport report) {
+  append_frame(output_, RequestFrame{std::move(report)});
+  send_requests();
 }
 
 WorkerChannel::Descriptors WorkerChannel::claim_descriptors(const std::string& descriptor_list) {

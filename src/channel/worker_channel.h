@@ -51,7 +51,18 @@ class WorkerChannel {
   WorkerReply receive_grant() { return std::get<WorkerReply>(receive_value<ReplyFrame>(grants_)); }
   void wait_until_closed() const;
   // Tells the node that this process ends by itself. A wrapper may hide its `wait_status`.
-  void send_exit_notice(int wait_status) const { send_notice(wait_status); }
+  void send_exit_notice(int wait_status) const {
+    send_notice({Notice::Kind::wait_status, wait_status});
+  }
+
+  // Returns an empty file without a name in the checkpoint directory. Throws std::system_error.
+  FileDescriptor create_checkpoint_file() const;
+  // Passes the complete file to the node. A CheckpointRequest follows.
+  void send_checkpoint_file(int descriptor) const {
+    send_notice({Notice::Kind::checkpoint_file}, descriptor);
+  }
+  // Also sends the queued requests.
+  void send_replay_report(ReplayReport report);
 
  private:
   struct Descriptors {
@@ -64,7 +75,7 @@ class WorkerChannel {
 
   explicit WorkerChannel(Descriptors descriptors);
   static Descriptors claim_descriptors(const std::string& descriptor_list);
-  void send_notice(int value) const;
+  void send_notice(Notice notice, int descriptor = -1) const;
   Bytes receive_frame(Connection& connection) const;
   bool is_polling(std::chrono::steady_clock::time_point deadline) const;
 

@@ -1,7 +1,10 @@
 #pragma once
 
-#include "common/fields.h"
+#include <optional>
+
+#include "channel/replay_messages.h"
 #include "common/identifiers.h"
+#include "protocol/types/restart_options.h"
 
 namespace tidemark {
 
@@ -16,7 +19,11 @@ struct WorkerSettings {
   // Processor cores per worker on this machine, rounded down. With spare cores, the worker and its
   // node may poll briefly before they sleep, and encode on several threads.
   uint32_t cores_per_worker = 0;
-  TIDEMARK_FIELDS(rank, worker_count, base_address, memory_limit_bytes, cores_per_worker)
+  RestartOptions restart;
+  // It is set for a process with kRestoreVariable.
+  std::optional<ReplaySettings> replay;
+  TIDEMARK_FIELDS(rank, worker_count, base_address, memory_limit_bytes, cores_per_worker, restart,
+                  replay)
 };
 
 }  // namespace tidemark

@@ -11,6 +11,7 @@
 #include "diagnosis/diagnosis_options.h"
 #include "membership/membership_store.h"
 #include "membership/planner.h"
+#include "protocol/types/restart_options.h"
 #include "shadow/shadow_policy.h"
 #include "snapshot/snapshot_options.h"
 #include "transport/transport.h"
@@ -44,6 +45,7 @@ struct NodeOptions {
   // Start of the shared address space in every worker; a multiple of kHugePageSize.
   uint64_t base_address = uint64_t{1} << 45;
   ShadowPolicy shadow_policy = ShadowPolicy::if_faster;
+  RestartOptions restart;
   // The caller of run_node() has called reserve_snapshot_signal().
   SnapshotOptions snapshots;
   DiagnosisOptions diagnosis;

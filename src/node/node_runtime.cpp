@@ -33,7 +33,8 @@ ProtocolOptions build_protocol_options(const NodeOptions& options) {
   const MemoryBudget budget(options.memory_limit_bytes);
   ProtocolOptions protocol{.memory_limit_bytes = options.memory_limit_bytes,
                            .max_diff_log_bytes = budget.get_max_diff_log_bytes(),
-                           .max_notice_count = budget.get_max_notice_count()};
+                           .max_notice_count = budget.get_max_notice_count(),
+                           .replication = options.restart.replication};
   if (options.diagnosis.is_checking_races) {
     protocol.is_checking_races = true;
     protocol.max_combined_page_count = 0;

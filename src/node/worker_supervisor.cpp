@@ -62,9 +62,12 @@ void WorkerSupervisor::start_worker(Rank rank, bool is_restart) {
     return;
   }
   const WorkerSettings settings{
-      rank, options_.layout.worker_count, options_.base_address,
+      rank,
+      options_.layout.worker_count,
+      options_.base_address,
       MemoryBudget(options_.memory_limit_bytes).get_worker_share_bytes(share_.workers_per_node),
-      share_.cores_per_worker};
+      share_.cores_per_worker,
+      options_.restart};
   try {
     Worker worker{.start_time = std::chrono::steady_clock::now(), .is_restart = is_restart};
     worker.channel = std::make_unique<NodeChannel>(

@@ -106,19 +106,44 @@ void add_snapshot_options(CLI::App& app, SnapshotOptions& snapshots) {
                 "Continue from the newest complete snapshot in this directory");
 }
 
+template <class Value>
+void add_choice(CLI::App& app, const std::string& name, const std::string& type_name,
+                const std::string& description, Value& value,
+                std::vector<std::pair<std::string, Value>> choices) {
+  add_text(app, name, type_name, description, [=, &value](const std::string& text) {
+    std::string names;
+    for (const auto& choice : choices) {
+      if (choice.first == CLI::detail::to_lower(text)) {
+        value = choice.second;
+        return;
+      }
+      if (!names.empty()) names += &choice == &choices.back() ? " or " : ", ";
+      names += choice.first;
+    }
+    throw std::invalid_argument(fmt::format("{} '{}' is not {}", name, text, names));
+  });
+}
+
+void add_restart_options(CLI::App& app, RestartOptions& restart) {
+  add_choice(app, "--restart", "MODE",
+             "A failed rank continues from a checkpoint (auto, default) or from main (phases)",
+             restart.mode, {{"auto", RestartMode::automatic}, {"phases", RestartMode::phases}});
+  add_timeout(app, "--max-replay-time", restart.max_replay_time_ms,
+              "Time between checkpoints, and so the most work that is repeated (default: 45)");
+  add_directory(app, "--checkpoint-directory", restart.directory,
+                "On a local disk of each host (default: TMPDIR, otherwise /var/tmp)");
+  add_choice(app, "--replication", "MODE",
+             "Backups receive all diffs (diffs, default) or rebuild unshared pages (replay)",
+             restart.replication,
+             {{"diffs", ReplicationMode::diffs}, {"replay", ReplicationMode::replay}});
+}
+
 void add_shadow_option(CLI::App& app, ShadowPolicy& policy) {
-  add_text(app, "--shadows", "WHEN",
-           "Repeat tdm_run_kernel on the backups: if-faster (default), always or never",
-           [&policy](const std::string& text) {
-             const std::map<std::string, ShadowPolicy> policies{
-                 {"if-faster", ShadowPolicy::if_faster},
-                 {"always", ShadowPolicy::always},
-                 {"never", ShadowPolicy::never}};
-             const auto entry = policies.find(CLI::detail::to_lower(text));
-             require_condition(entry != policies.end(),
-                               "--shadows '{}' is not if-faster, always or never", text);
-             policy = entry->second;
-           });
+  add_choice(app, "--shadows", "WHEN",
+             "Repeat tdm_run_kernel on the backups: if-faster (default), always or never", policy,
+             {{"if-faster", ShadowPolicy::if_faster},
+              {"always", ShadowPolicy::always},
+              {"never", ShadowPolicy::never}});
 }
 
 void add_diagnosis_options(CLI::App& app, LaunchOptions& launch) {
@@ -164,6 +189,7 @@ void add_job_options(CLI::App& app, JobDescription& job, RawOptions& raw) {
 void add_program_options(CLI::App& app, LaunchOptions& launch) {
   add_directory(app, "--run-directory", launch.job.run_directory,
                 "Write node-I.pid to this directory, and accept requests there");
+  add_restart_options(app, launch.job.restart);
   add_shadow_option(app, launch.job.shadow_policy);
   add_snapshot_options(app, launch.job.snapshots);
   add_diagnosis_options(app, launch);

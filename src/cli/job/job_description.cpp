@@ -9,6 +9,7 @@
 namespace tidemark {
 
 // NOLINTBEGIN
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RestartOptions, mode, replication, max_replay_time_ms, directory)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeAddress, host, port)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SnapshotOptions, directory, interval_ms, signal_number,
                                    resume_directory)
@@ -19,8 +20,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobDescription, addresses, worker_count, rank
                                    unavailable_timeout_ms, memory_limit_bytes, base_address, job_id,
                                    secret, is_encrypted, network, membership_directory,
                                    etcd_endpoints, etcd_port, run_directory, is_verbose,
-                                   is_interactive, shadow_policy, snapshots, diagnosis, is_doctor,
-                                   doctor_grid_size_bytes)
+                                   is_interactive, shadow_policy, restart, snapshots, diagnosis,
+                                   is_doctor, doctor_grid_size_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeResult, exit_status, reason, report)
 // NOLINTEND
 
@@ -30,7 +31,8 @@ std::string describe_layout(const JobDescription& job) {
   return nlohmann::json::array(
              {job.addresses, job.worker_count, job.rank_counts, job.spare_count, job.replica_count,
               job.base_address, job.diagnosis.is_checking_races, job.is_doctor,
-              job.snapshots.directory.empty(), job.snapshots.resume_directory.empty()})
+              job.snapshots.directory.empty(), job.snapshots.resume_directory.empty(),
+              job.restart.mode, job.restart.replication})
       .dump();
 }
 

@@ -39,6 +39,7 @@ struct JobDescription {
   // If true, the job's output goes to a terminal.
   bool is_interactive = false;
   ShadowPolicy shadow_policy = NodeOptions{}.shadow_policy;
+  RestartOptions restart;
   SnapshotOptions snapshots;
   DiagnosisOptions diagnosis;
   // The nodes run `tidemark doctor` instead of a program.

@@ -55,6 +55,16 @@ class RequestHandler final : public SyncListener {
   void handle_request(Rank rank, const WaitRequest& request);
   void handle_request(Rank rank, const SignalRequest& request);
   void handle_request(Rank rank, const CancelRequest& request);
+  void handle_request(Rank /*rank*/, const InputLogRequest& /*request*/) {}
+  void handle_request(Rank rank, const OutputRequest&) {
+    sessions_.send_reply(rank, Acknowledged{});
+  }
+  void handle_request(Rank rank, const CheckpointRequest&) {
+    sessions_.send_reply(rank, Acknowledged{});
+  }
+  void handle_request(Rank rank, const UnprotectRequest&) {
+    sessions_.send_reply(rank, Acknowledged{});
+  }
   void handle_exit(Rank rank);
 
   bool is_degraded() const { return node_.configuration->is_degraded; }

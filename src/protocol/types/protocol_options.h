@@ -3,6 +3,8 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "protocol/types/restart_options.h"
+
 namespace tidemark {
 
 // Bounds (I6) and tuning. Only those that follow from the MemoryBudget differ between nodes. Every
@@ -55,6 +57,12 @@ struct ProtocolOptions {
   // See RaceDetector. Requires max_combined_page_count = 0 and max_idle_lock_count = SIZE_MAX.
   // Off by default because it pins no pages and keeps diffs; turn it on to debug a program.
   bool is_checking_races = false;
+  ReplicationMode replication = ReplicationMode::diffs;
+  // Bytes of a checkpoint in one message, and the messages that a node has in flight.
+  size_t checkpoint_part_size = size_t{256} << 10;
+  unsigned checkpoint_window_part_count = 2;
+  // The size of a rank's input log at which a checkpoint is due.
+  uint64_t max_input_log_bytes = uint64_t{1} << 30;
 
   // The payload at which a message that collects many diffs or pages is full.
   size_t get_batch_size() const { return 8 * max_control_payload_size; }

@@ -5,9 +5,9 @@
 // for a barrier.
 //
 // A worker has at most one request that awaits an immediate reply (Initialized, RegionMapped,
-// Fetched, Drained, Committed), and sends nothing meanwhile. It awaits Granted separately, and its
-// other threads may fetch, stage and drop during that wait. It processes a Granted only while no
-// immediate reply is outstanding.
+// Fetched, Drained, Committed, Acknowledged), and sends nothing meanwhile. It awaits Granted
+// separately, and its other threads may fetch, stage and drop during that wait. It processes a
+// Granted only while no immediate reply is outstanding.
 //
 // A page is *dirty* from its first write in an interval until the interval's Committed, staged or
 // not, unless the worker finds it equal to its twin: then it is clean again. A dirty page has a
@@ -39,7 +39,9 @@ inline constexpr size_t kMaxFetchBlockCount = 4096;
 // The first request. Reply: Initialized, once the rank's last barrier arrival has completed.
 struct InitializeRequest {
   bool is_restartable = false;
-  TIDEMARK_FIELDS(is_restartable)
+  // The worker answers `is_checkpoint_due` with a CheckpointRequest or an UnprotectRequest.
+  bool takes_checkpoints = false;
+  TIDEMARK_FIELDS(is_restartable, takes_checkpoints)
 };
 
 // Reply: RegionMapped.
@@ -135,9 +137,56 @@ struct CommitRequest {
   TIDEMARK_FIELDS(kind, lock, contributions, tracking_ns)
 };
 
+// Positions in a rank's standard streams, in bytes since its program started in main.
+struct StreamOffsets {
+  uint64_t input = 0;
+  uint64_t output = 0;
+  uint64_t error = 0;
+  TIDEMARK_FIELDS(input, output, error)
+};
+
+// Appends to the input log, which the node does not interpret. No reply. A request is stored
+// entirely or not at all, and the backups have it once a later commit or output is acknowledged.
+// A worker that has replayed appends to the log that it replayed.
+struct InputLogRequest {
+  Bytes bytes;
+  // The worker sets `input` to the number of bytes of its standard input that these records
+  // contain. The node sets the other two offsets.
+  StreamOffsets streams;
+  TIDEMARK_FIELDS(bytes, streams)
+};
+
+// Precedes an effect outside shared memory. Reply: Acknowledged, once the backups have all earlier
+// requests. The locks that the worker holds are then reserved for its replay, which may acquire
+// them again after its last commit.
+struct OutputRequest {
+  TIDEMARK_FIELDS()
+};
+
+// Hands over a checkpoint; see WorkerChannel::send_checkpoint_file(). The worker has sent all its
+// inputs, and has staged and acquired nothing since its last commit. Reply: Acknowledged, at once.
+// Until then no thread of the program runs, because the node reads the offsets of the streams.
+struct CheckpointRequest {
+  uint64_t size_bytes = 0;
+  // How long the checkpoint has stopped the program.
+  uint64_t pause_ns = 0;
+  // The node sets these.
+  StreamOffsets streams;
+  TIDEMARK_FIELDS(size_bytes, pause_ns, streams)
+};
+
+// The worker cannot take a checkpoint, or does something that a replay cannot repeat. It need not
+// send inputs or announce outputs until its next checkpoint, for which the node asks again. Reply:
+// Acknowledged, once the backups know.
+struct UnprotectRequest {
+  std::string reason;
+  TIDEMARK_FIELDS(reason)
+};
+
 using WorkerRequest = std::variant<InitializeRequest, MapRegionRequest, FetchRequest, StageRequest,
                                    DrainRequest, DropRequest, AcquireRequest, CommitRequest,
-                                   WaitRequest, SignalRequest, CancelRequest>;
+                                   WaitRequest, SignalRequest, CancelRequest, InputLogRequest,
+                                   OutputRequest, CheckpointRequest, UnprotectRequest>;
 
 // Where the current contents of some pages are. The first three masks are disjoint. A copy from
 // the node's areas is valid only if the block's discard count still equals `discard_count` after
@@ -161,10 +210,12 @@ struct Initialized {
   BarrierResults barrier_results;
   // Whether barrier `barrier_count` was the final one.
   bool is_finalized = false;
+  // The worker takes one checkpoint as soon as it can. It takes none without being asked.
+  bool is_checkpoint_due = false;
 
   // A rank that restarts after finalizing resumes before the final barrier, and finalizes again.
   uint64_t get_resumed_barrier_count() const { return barrier_count - (is_finalized ? 1 : 0); }
-  TIDEMARK_FIELDS(restart_count, barrier_count, barrier_results, is_finalized)
+  TIDEMARK_FIELDS(restart_count, barrier_count, barrier_results, is_finalized, is_checkpoint_due)
 };
 
 struct RegionMapped {
@@ -189,6 +240,12 @@ struct Drained {
 };
 
 struct Committed {
+  // See Initialized.
+  bool is_checkpoint_due = false;
+  TIDEMARK_FIELDS(is_checkpoint_due)
+};
+
+struct Acknowledged {
   TIDEMARK_FIELDS()
 };
 
@@ -207,8 +264,10 @@ struct Granted {
   std::vector<PageSource> refreshed_pages;
   // The results are empty unless this completes a barrier.
   BarrierResults barrier_results;
+  // See Initialized.
+  bool is_checkpoint_due = false;
   TIDEMARK_FIELDS(status, error_message, barrier_count, invalid_pages, refreshed_pages,
-                  barrier_results)
+                  barrier_results, is_checkpoint_due)
 };
 
 // Replaces any reply, including Granted. The worker is fenced: all later requests are refused.
@@ -218,7 +277,7 @@ struct Refused {
   TIDEMARK_FIELDS(status, error_message)
 };
 
-using WorkerReply =
-    std::variant<Initialized, RegionMapped, Fetched, Drained, Committed, Granted, Refused>;
+using WorkerReply = std::variant<Initialized, RegionMapped, Fetched, Drained, Committed, Granted,
+                                 Refused, Acknowledged>;
 
 }  // namespace tidemark

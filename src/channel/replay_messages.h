@@ -1,0 +1,60 @@
+// What a process that replays a rank exchanges with its node before it initializes. The protocol
+// never sees these messages.
+#pragma once
+
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "protocol/types/page_image.h"
+
+namespace tidemark {
+
+// Marks a process that restores a checkpoint. Its value lists two read-only descriptors at offset
+// 0: the file of the CheckpointRequest, and a file with the bytes of all later InputLogRequests.
+inline constexpr const char* kRestoreVariable = "TIDEMARK_RESTORE";
+
+struct ReplaySettings {
+  // The CommitRequests after the checkpoint that the replay repeats. The log may continue after
+  // the last of them, and its later records belong to no commit.
+  uint64_t commit_count = 0;
+  // A detached replay never initializes and changes no file. Inside its last commit it sends
+  // ReplayedPages for `pages`, and then ReplayFinished. Its standard streams are /dev/null.
+  bool is_detached = false;
+  std::vector<PageSet> pages;
+  TIDEMARK_FIELDS(commit_count, is_detached, pages)
+};
+
+// The image is restored, and the program has not run yet. Reply: Acknowledged. The node takes what
+// the process then writes to its standard output and error as a repetition of the bytes after the
+// checkpoint, and prints only those that the job has not printed.
+struct ReplayStarted {
+  TIDEMARK_FIELDS()
+};
+
+// The replay has repeated another commit. No reply.
+struct ReplayProgress {
+  TIDEMARK_FIELDS()
+};
+
+// The replay cannot start or has diverged. The node ends the process.
+struct ReplayFailed {
+  std::string reason;
+  TIDEMARK_FIELDS(reason)
+};
+
+// No reply.
+struct ReplayedPages {
+  PageImage image;
+  TIDEMARK_FIELDS(image)
+};
+
+// Completes a detached replay. The node ends the process.
+struct ReplayFinished {
+  TIDEMARK_FIELDS()
+};
+
+using ReplayReport =
+    std::variant<ReplayStarted, ReplayProgress, ReplayFailed, ReplayedPages, ReplayFinished>;
+
+}  // namespace tidemark

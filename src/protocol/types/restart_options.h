@@ -1,0 +1,34 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "common/fields.h"
+
+namespace tidemark {
+
+enum class RestartMode : uint8_t {
+  // A failed rank continues from its checkpoint and its input log.
+  automatic,
+  // A failed rank starts again in main if it is TDM_RESTARTABLE, and is otherwise lost.
+  phases,
+};
+
+enum class ReplicationMode : uint8_t {
+  // The backups receive every diff.
+  diffs,
+  // The backups rebuild the pages that only one rank uses by replaying that rank.
+  replay,
+};
+
+struct RestartOptions {
+  RestartMode mode = RestartMode::phases;
+  ReplicationMode replication = ReplicationMode::diffs;
+  // The time between two checkpoints of a rank, which bounds the work that a replay repeats.
+  int64_t max_replay_time_ms = 45'000;
+  // For checkpoints and input logs, on each host. A node replaces an empty path by its default.
+  std::string directory;
+  TIDEMARK_FIELDS(mode, replication, max_replay_time_ms, directory)
+};
+
+}  // namespace tidemark
