@@ -102,6 +102,8 @@ void MembershipThread::wait_for_protocol_progress() {
     if (watchdog_.get_time_without_progress() > hang_timeout + options_.hung_exit_timeout) {
       spdlog::error("node {} ends: its protocol thread is still hung (--unavailable-timeout)",
                     node_index);
+      // The log has its own thread.
+      std::this_thread::sleep_for(100ms);
       std::raise(SIGKILL);
     }
     std::this_thread::sleep_for(kMinSampleInterval);

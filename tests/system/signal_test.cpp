@@ -33,6 +33,17 @@ INSTANTIATE_TEST_SUITE_P(, MachineShutdown,
                          testing::Values("default", "ignore", "exit_0", "exit_1", "finalize"),
                          [](const auto& information) { return information.param; });
 
+TEST(Signals, WorkerThatFinalizesOnSigtermBeforeItsNodeStopsCommitsNothing) {
+  Job job({.command = {kWorker, "run_until_stopped", "1", "finalize_at_once"}});
+  job.wait_for_output("is running");
+  const pid_t worker = wait_for_worker(job, 1);
+  ASSERT_EQ(::kill(worker, SIGTERM), 0);
+  ::usleep(20'000);
+  ASSERT_TRUE(job.signal_node(1, SIGTERM));
+  wait_for_worker(job, 1, worker);
+  expect_job_to_finish(job);
+}
+
 TEST(Signals, WorkerThatGetsSigtermBeforeItsNodeRestarts) {
   Job job({.command = {kWorker, "run_until_stopped", "1"}});
   job.wait_for_output("is running");

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "cli/commands/doctor.h"
+#include "cli/job/background_log.h"
 #include "cli/job/hosts.h"
 #include "cli/job/ports.h"
 #include "cli/job/resources.h"
@@ -87,6 +88,7 @@ NodeResult serve_job(const JobDescription& job, NodeId node,
                      const ScratchDirectory& scratch_directory, InputCache& input) {
   spdlog::set_level(job.is_verbose ? spdlog::level::debug : spdlog::level::warn);
   if (job.is_verbose) spdlog::set_pattern(fmt::format("tidemark: %T.%e [{}] %v", to_index(node)));
+  const BackgroundLog log;
   if (!job.run_directory.empty()) {
     std::filesystem::create_directories(job.run_directory);
     publish_file(get_node_file_path(job.run_directory, node, "pid"),

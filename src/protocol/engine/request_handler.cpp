@@ -206,6 +206,12 @@ void RequestHandler::handle_message(NodeId /*source*/, const OrphanReported& rep
 
 void RequestHandler::handle_request(Rank rank, const CommitRequest& request) {
   WorkerSession& session = sessions_.get_session(rank);
+  if (request.kind == CommitKind::barrier && replicas_.get_record(rank).is_finalized) {
+    return node_.host.end_job(
+        1, fmt::format("rank {} restarted after tdm_finalize_worker and then arrived at a barrier, "
+                       "so it had finalized before the end of its computation",
+                       to_index(rank)));
+  }
   if (!committer_.flush_stages(rank)) {
     session.open_request = request;
     return committer_.drain_stages(rank, [this, rank, request] { handle_request(rank, request); });

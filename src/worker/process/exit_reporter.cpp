@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <cstdlib>
 
 #include "common/posix.h"
@@ -19,6 +20,26 @@ constexpr std::array kReportedSignals{SIGABRT, SIGALRM, SIGFPE,  SIGILL, SIGPIPE
 
 ExitCallback exit_callback = nullptr;
 pid_t reporting_process_id = 0;
+
+// The application's latest two handlers of SIGTERM. Each has its own kernel handler, by which
+// to_application_handler() finds the previous one after it was replaced.
+std::array<std::atomic<sighandler_t>, 2> termination_handlers;
+std::atomic<unsigned> termination_handler_count = 0;
+std::atomic<bool> has_handled_termination = false;
+
+template <size_t Index>
+void handle_termination(int signal, siginfo_t* information, void* context) {
+  has_handled_termination = true;
+  struct sigaction action {};
+  action.sa_handler = termination_handlers[Index];
+  action.sa_sigaction(signal, information, context);
+}
+
+sighandler_t get_termination_wrapper(size_t index) {
+  struct sigaction action {};
+  action.sa_sigaction = index == 0 ? handle_termination<0> : handle_termination<1>;
+  return action.sa_handler;
+}
 
 void report_exit_status(int status) { report_exit(W_EXITCODE(status & 0xff, 0)); }
 
@@ -50,6 +71,10 @@ void install_exit_reporter(ExitCallback callback) {
     check_system_call(::sigaction(signal, nullptr, &action), "sigaction");
     if (action.sa_handler == SIG_DFL) std::signal(signal, handle_fatal_signal);
   }
+  struct sigaction action {};
+  check_system_call(::sigaction(SIGTERM, nullptr, &action), "sigaction");
+  action.sa_handler = to_kernel_handler(SIGTERM, action.sa_handler);
+  check_system_call(::sigaction(SIGTERM, &action, nullptr), "sigaction");
   redirect_functions({{"_exit", wrap_immediate_exit},
                       {"_Exit", wrap_immediate_exit},
                       {"quick_exit", wrap_quick_exit}});
@@ -59,12 +84,23 @@ void report_exit(int wait_status) {
   if (::getpid() == reporting_process_id) exit_callback(wait_status);
 }
 
+bool was_termination_requested() { return has_handled_termination; }
+
 sighandler_t to_kernel_handler(int signal, sighandler_t handler) {
+  if (signal == SIGTERM && handler != SIG_DFL && handler != SIG_IGN && handler != SIG_ERR &&
+      ::getpid() == reporting_process_id) {
+    const size_t index = ++termination_handler_count % termination_handlers.size();
+    termination_handlers[index] = handler;
+    return get_termination_wrapper(index);
+  }
   const bool is_reported = std::ranges::count(kReportedSignals, signal) != 0;
   return is_reported && handler == SIG_DFL ? handle_fatal_signal : handler;
 }
 
 sighandler_t to_application_handler(sighandler_t handler) {
+  for (size_t index = 0; index < termination_handlers.size(); ++index) {
+    if (handler == get_termination_wrapper(index)) return termination_handlers[index];
+  }
   return handler == handle_fatal_signal ? SIG_DFL : handler;
 }
 

@@ -16,8 +16,12 @@ void install_exit_reporter(ExitCallback callback);
 // Runs the callback, unless this is a child process. It is async-signal-safe.
 void report_exit(int wait_status);
 
-// A reporting handler replaces SIG_DFL for such signals. These functions convert between the
-// handler that the application sets or gets and the one in the kernel.
+// Whether a handler of the application has received SIGTERM.
+bool was_termination_requested();
+
+// A reporting handler replaces SIG_DFL for such signals, and wraps a handler of SIGTERM. These
+// functions convert between the handler that the application sets or gets and the one in the
+// kernel.
 sighandler_t to_kernel_handler(int signal, sighandler_t handler);
 sighandler_t to_application_handler(sighandler_t handler);
 

@@ -21,13 +21,15 @@ void wait_at_barrier(const Arguments&) { tdm_wait_barrier(); }
 volatile std::sig_atomic_t is_finalization_requested = 0;
 
 // "exit_0" and "exit_1" take some time to write rank-R.closed, and exit with that status.
-// "finalize" requests a finalization in the middle of a step. The others are "ignore" and
-// "default".
+// "finalize" requests a finalization in the middle of a step, and "finalize_at_once" makes it
+// without a delay. The others are "ignore" and "default".
 void handle_sigterm(const std::string& reaction) {
   static const std::string path = fmt::format("rank-{}.closed", get_rank());
   static const int exit_status = reaction == "exit_1" ? 1 : 0;
   if (reaction == "ignore") std::signal(SIGTERM, SIG_IGN);
-  if (reaction == "finalize") std::signal(SIGTERM, [](int) { is_finalization_requested = 1; });
+  if (reaction.starts_with("finalize")) {
+    std::signal(SIGTERM, [](int) { is_finalization_requested = 1; });
+  }
   if (!reaction.starts_with("exit")) return;
   std::signal(SIGTERM, [](int) {
     ::usleep(100'000);
@@ -59,7 +61,7 @@ void run_until_stopped(const Arguments& arguments) {
       std::fflush(stdout);
     }
     if (is_finalization_requested != 0) {
-      std::this_thread::sleep_for(std::chrono::seconds(1));
+      if (arguments[1] == "finalize") std::this_thread::sleep_for(std::chrono::seconds(1));
       return;
     }
     slots.at(step % 2)[get_rank()] = {(step + 1) * tag, std::filesystem::exists("stop")};
