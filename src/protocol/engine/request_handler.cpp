@@ -13,6 +13,21 @@ bool is_synchronization(const WorkerRequest& request) {
          std::holds_alternative<CancelRequest>(request);
 }
 
+// Returns a file whose code differs from that of the rank's first process. Hosts may differ from
+// the start, so the first processes of the other ranks on this node count too.
+std::optional<std::string> find_changed_code(const ReplicaSet& replicas, Rank rank,
+                                             const InitializeRequest& request) {
+  for (const auto& code : request.code_hashes) {
+    if (!replicas.get_record(rank).code_hashes.contains(code.first)) continue;
+    const bool is_known = std::ranges::any_of(replicas.get_replicas(), [&](const auto& entry) {
+      const auto& hashes = entry.second.get_record().code_hashes;
+      return hashes.contains(code.first) && hashes.at(code.first) == code.second;
+    });
+    if (!is_known) return code.first;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 void RequestHandler::resume_workers() {
@@ -64,8 +79,14 @@ void RequestHandler::process_requests(Rank rank) {
 }
 
 void RequestHandler::handle_request(Rank rank, const InitializeRequest& request) {
+  if (const auto path = find_changed_code(replicas_, rank, request)) {
+    return node_.host.end_job(
+        1, fmt::format("rank {} cannot restart on node {}: {} differs from the file with which the "
+                       "job started",
+                       to_index(rank), to_index(node_.self), *path));
+  }
   sessions_.get_session(rank).open_request = request;
-  log_.append_entry(to_shard(rank), InitializeEntry{request.is_restartable});
+  log_.append_entry(to_shard(rank), InitializeEntry{request.is_restartable, request.code_hashes});
   log_.await_replication({to_shard(rank)}, [this, rank] {
     WorkerSession& session = sessions_.get_session(rank);
     session.open_request.reset();

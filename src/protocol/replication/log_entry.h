@@ -39,15 +39,18 @@ struct CommitRecord {
   // The contributions by barrier number, for the next barrier and the last two that the rank
   // arrived at. One of those is the last that completed, so recovery can compute its results again.
   std::map<uint64_t, Contributions> contributions;
+  // The code of the rank's first process; see InitializeRequest.
+  std::map<std::string, uint64_t> code_hashes;
   TIDEMARK_FIELDS(state, mode, incarnation, restarts_since_commit, interval, barrier_count,
-                  is_finalized, locks, orphaned_locks, contributions)
+                  is_finalized, locks, orphaned_locks, contributions, code_hashes)
 };
 
 // Entries about the shard's rank.
 
 struct InitializeEntry {
   bool is_restartable = false;
-  TIDEMARK_FIELDS(is_restartable)
+  std::map<std::string, uint64_t> code_hashes;
+  TIDEMARK_FIELDS(is_restartable, code_hashes)
 };
 
 // Supersedes the staged diffs of `compared_pages`. Delta records are relative to the shard's pages

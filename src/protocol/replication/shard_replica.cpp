@@ -124,6 +124,7 @@ void ShardReplica::add_statistics(ProtocolStatistics& statistics) const {
 
 void ShardReplica::execute(const InitializeEntry& entry) {
   header_.record.mode = entry.is_restartable ? RankMode::restartable : RankMode::plain;
+  header_.record.code_hashes.insert(entry.code_hashes.begin(), entry.code_hashes.end());
 }
 
 void ShardReplica::execute(const StageEntry& entry) {

@@ -21,6 +21,7 @@
 //    committed: the twin of a page that was unpinned during the commit lacks that commit.
 #pragma once
 
+#include <map>
 #include <string>
 #include <variant>
 #include <vector>
@@ -41,7 +42,9 @@ struct InitializeRequest {
   bool is_restartable = false;
   // The worker answers `is_checkpoint_due` with a CheckpointRequest or an UnprotectRequest.
   bool takes_checkpoints = false;
-  TIDEMARK_FIELDS(is_restartable, takes_checkpoints)
+  // The hashes of the process's code, by path. A worker that has replayed sends none.
+  std::map<std::string, uint64_t> code_hashes;
+  TIDEMARK_FIELDS(is_restartable, takes_checkpoints, code_hashes)
 };
 
 // Reply: RegionMapped.
