@@ -127,14 +127,16 @@ uint64_t MemoryLedger::get_target_bytes() const {
   return soft_bytes - soft_bytes / kSlackDivisor;
 }
 
-uint64_t MemoryLedger::find_level(uint64_t target_bytes) const {
+uint64_t MemoryLedger::find_level(AccountId growing_account, uint64_t target_bytes) const {
+  const Account* growing_entry = &get_table().accounts[to_index(growing_account)];
   uint64_t low = 0;
   for (uint64_t high = target_bytes; high - low > kPageSize;) {
     const uint64_t level = low + (high - low) / 2;
     uint64_t total_bytes = 0;
     for (const Account& account : get_table().get_accounts()) {
       total_bytes +=
-          std::max(account.required_bytes.load(), std::min(account.used_bytes.load(), level));
+          std::max(account.required_bytes.load(),
+                   &account == growing_entry ? level : std::min(account.used_bytes.load(), level));
     }
     (total_bytes <= target_bytes ? low : high) = level;
   }
@@ -142,14 +144,14 @@ uint64_t MemoryLedger::find_level(uint64_t target_bytes) const {
 }
 
 uint64_t MemoryLedger::get_allowance(AccountId account) const {
-  const uint64_t total_bytes = get_total_usage().used_bytes;
-  const uint64_t other_bytes =
-      subtract_saturating(total_bytes, get_table().accounts[to_index(account)].used_bytes);
+  const uint64_t other_bytes = subtract_saturating(
+      get_total_usage().used_bytes, get_table().accounts[to_index(account)].used_bytes);
   const uint64_t target_bytes = get_target_bytes();
-  if (total_bytes <= target_bytes) return target_bytes - other_bytes;
+  const uint64_t free_bytes = subtract_saturating(target_bytes, other_bytes);
+  if (other_bytes <= free_bytes) return free_bytes;
   // A worker that waits for a commit cannot evict, so no account counts on the others' evictions.
-  return std::min(find_level(target_bytes),
-                  subtract_saturating(get_table().soft_bytes, other_bytes));
+  return std::max(free_bytes, std::min(find_level(account, target_bytes),
+                                       subtract_saturating(get_table().soft_bytes, other_bytes)));
 }
 
 uint64_t MemoryLedger::take_peak_required_bytes() {

@@ -51,7 +51,8 @@ class MemoryLedger {
   PoolLimits get_limits() const;
   void publish_usage(AccountId account, const MemoryUsage& usage);
   MemoryUsage get_total_usage() const;
-  // The bytes that `account` may use now.
+  // The bytes that `account` may use. They do not depend on its own used_bytes, so they stay valid
+  // while it grows.
   uint64_t get_allowance(AccountId account) const;
 
   // The sum of each account's highest required_bytes since the previous call.
@@ -74,8 +75,9 @@ class MemoryLedger {
   Table& get_table() const;
   // The total usage at which the largest accounts begin to evict.
   uint64_t get_target_bytes() const;
-  // The highest level to which the accounts can evict so that they use at most `target_bytes`.
-  uint64_t find_level(uint64_t target_bytes) const;
+  // The highest level to which the accounts can evict so that they use at most `target_bytes`
+  // once `growing_account` has reached that level.
+  uint64_t find_level(AccountId growing_account, uint64_t target_bytes) const;
 
   Mapping mapping_;
 };

@@ -14,11 +14,16 @@ constexpr uint64_t kKernelDivisor = 16;
 constexpr uint64_t kProcessReserveDivisor = 16;
 constexpr uint64_t kMinPoolDivisor = 16;
 constexpr uint64_t kSnapshotDivisor = 8;
+constexpr uint64_t kEtcdDivisor = 8;
 constexpr uint64_t kDiffLogDivisor = 16;
 constexpr uint64_t kNoticeLogDivisor = 64;
 
 // The windows of shard copies and migrations, and the processes' fixed tables.
 constexpr uint64_t kMaxProcessReserveBytes = 24 * kMebibyte;
+// A member has about 12 MiB of anonymous memory, and maps 20 MiB of its executable.
+constexpr uint64_t kEtcdMemberBytes = 32 * kMebibyte;
+// The masks of a diff take up to this fraction of its pages.
+constexpr uint64_t kDiffMaskDivisor = 8;
 constexpr uint64_t kNoticeBytes = 192;
 // A lock grant with all notices must fit into one message.
 constexpr uint64_t kMaxNoticeCount = uint64_t{1} << 20;
@@ -32,10 +37,6 @@ uint64_t divide_rounding_up(uint64_t dividend, uint64_t divisor) {
 }
 
 }  // namespace
-
-bool is_charged_by_use(std::string_view region_name) {
-  return region_name.substr(0, region_name.find('#')) == kHeapRegionName;
-}
 
 ShardLoad JobShape::get_load() const {
   const uint64_t rank_count = divide_rounding_up(worker_count, node_count);
@@ -70,6 +71,10 @@ uint64_t MemoryBudget::get_max_replica_bytes() const {
 
 uint64_t MemoryBudget::get_max_snapshot_bytes() const { return limit_bytes_ / kSnapshotDivisor; }
 
+uint64_t MemoryBudget::get_etcd_bytes(const JobShape& job) const {
+  return job.has_several_hosts ? std::min(limit_bytes_ / kEtcdDivisor, kEtcdMemberBytes) : 0;
+}
+
 uint64_t MemoryBudget::get_max_diff_log_bytes() const { return limit_bytes_ / kDiffLogDivisor; }
 
 uint64_t MemoryBudget::get_max_notice_count() const {
@@ -84,7 +89,8 @@ uint64_t MemoryBudget::get_snapshot_bytes(const JobShape& job, uint64_t rank_cou
 uint64_t MemoryBudget::get_pool_bytes(const JobShape& job, uint64_t rank_count,
                                       uint64_t replica_bytes) const {
   return std::max(
-      subtract_saturating(get_usable_bytes(), replica_bytes + get_snapshot_bytes(job, rank_count)),
+      subtract_saturating(get_usable_bytes(), replica_bytes + get_snapshot_bytes(job, rank_count) +
+                                                  get_etcd_bytes(job)),
       limit_bytes_ / kMinPoolDivisor);
 }
 
@@ -104,42 +110,62 @@ uint64_t MemoryBudget::get_worker_share_bytes(uint64_t rank_count) const {
 uint64_t MemoryBudget::get_required_bytes(const JobShape& job, uint64_t bytes_per_rank) const {
   const ShardLoad load = job.get_load_after_failure();
   return load.shard_count * job.get_shard_bytes() + load.rank_count * bytes_per_rank +
-         get_snapshot_bytes(job, load.rank_count);
+         get_snapshot_bytes(job, load.rank_count) + get_etcd_bytes(job);
+}
+
+uint64_t MemoryBudget::get_min_required_bytes(const JobShape& job) const {
+  return get_required_bytes(job, job.get_shard_bytes());
+}
+
+// A rank that writes pages of other homes holds the pages, their twins and their diffs. Each
+// replica holds a diff of all its pages, and migration may have enlarged it.
+uint64_t MemoryBudget::get_max_required_bytes(const JobShape& job) const {
+  const uint64_t shard_bytes = job.get_shard_bytes();
+  const uint64_t diff_bytes = shard_bytes + shard_bytes / kDiffMaskDivisor;
+  return std::max(
+      get_required_bytes(job, 2 * shard_bytes + diff_bytes) +
+          job.get_load_after_failure().shard_count * (diff_bytes + shard_bytes / kMinGrowthDivisor),
+      get_required_bytes(job, job.get_rewrite_bytes()));
 }
 
 uint64_t MemoryBudget::get_max_shard_growth_bytes(const JobShape& job) const {
-  const uint64_t spare_bytes =
-      subtract_saturating(get_usable_bytes(), get_required_bytes(job, job.get_shard_bytes()));
-  // The other half of the spare memory remains for diffs.
-  return std::max(spare_bytes / 2 / job.get_load_after_failure().shard_count,
-                  job.get_shard_bytes() / kMinGrowthDivisor);
+  const uint64_t spare_bytes = subtract_saturating(get_usable_bytes(), get_max_required_bytes(job));
+  // The other half of the spare memory remains for the diffs of the added pages.
+  return spare_bytes / 2 / job.get_load_after_failure().shard_count +
+         job.get_shard_bytes() / kMinGrowthDivisor;
 }
 
-uint64_t MemoryBudget::find_sufficient_limit_mib(const JobShape& job, uint64_t bytes_per_rank) {
-  // The reserve and the snapshot copies grow with the limit, but by less than the limit does.
+uint64_t MemoryBudget::find_sufficient_limit_mib(const JobShape& job, Requirement requirement) {
+  // The reserve, the snapshot copies and the etcd member grow with the limit, but by less than the
+  // limit does.
   for (uint64_t limit_mib = 1;;) {
     const MemoryBudget budget(limit_mib * kMebibyte);
-    const uint64_t missing_bytes = subtract_saturating(
-        budget.get_required_bytes(job, bytes_per_rank), budget.get_usable_bytes());
+    const uint64_t missing_bytes =
+        subtract_saturating((budget.*requirement)(job), budget.get_usable_bytes());
     if (missing_bytes == 0) return limit_mib;
     limit_mib += divide_rounding_up(missing_bytes, kMebibyte);
   }
 }
 
+bool MemoryBudget::fits_expected_use(const JobShape& job) const {
+  return get_required_bytes(job, job.get_rewrite_bytes()) <= get_usable_bytes();
+}
+
 RecoveryForecast MemoryBudget::forecast_recovery(const JobShape& job) const {
-  if (get_required_bytes(job, job.get_rewrite_bytes()) <= get_usable_bytes()) return {};
-  const bool is_exceeded = get_required_bytes(job, job.get_shard_bytes()) > get_usable_bytes();
+  if (get_max_required_bytes(job) <= get_usable_bytes()) return {};
+  const bool is_exceeded = get_min_required_bytes(job) > get_usable_bytes();
   const bool can_recover = job.replica_count > 1 && job.node_count > job.nodes_per_machine;
   return {is_exceeded,
           fmt::format(
               "{} MiB of shared memory on {} nodes {} not fit{}: a node needs {} MiB if its "
               "ranks write all their pages between two commits, and up to {} MiB with the "
-              "diffs, but its limit is {} MiB (--memory-limit, or the cgroup or physical "
+              "twins and diffs, but its limit is {} MiB (--memory-limit, or the cgroup or physical "
               "memory)",
               divide_rounding_up(job.mapped_bytes, kMebibyte), job.node_count,
               is_exceeded ? "do" : "may", can_recover ? " after the failure of one machine" : "",
-              find_sufficient_limit_mib(job, job.get_shard_bytes()),
-              find_sufficient_limit_mib(job, job.get_rewrite_bytes()), limit_bytes_ / kMebibyte)};
+              find_sufficient_limit_mib(job, &MemoryBudget::get_min_required_bytes),
+              find_sufficient_limit_mib(job, &MemoryBudget::get_max_required_bytes),
+              limit_bytes_ / kMebibyte)};
 }
 
 }  // namespace tidemark

@@ -1,7 +1,7 @@
 // The division of --memory-limit, which covers a node with its workers and shadows. See
 // journal/memory-budget.md.
 //
-//   limit = reserve + replicas + snapshot copies + pool
+//   limit = reserve + replicas + snapshot copies + etcd member + pool
 //
 // The reserve is for the kernel's tables and socket buffers, and for the windows of transfers. The
 // replicas follow the mapped size. The workers' pages, twins and diffs, the node's page cache and
@@ -12,14 +12,8 @@
 #include <algorithm>
 #include <cstdint>
 #include <string>
-#include <string_view>
 
 namespace tidemark {
-
-inline constexpr std::string_view kHeapRegionName = "tidemark.heap";
-
-// Whether only the written pages of the region count against the budget, instead of its size.
-bool is_charged_by_use(std::string_view region_name);
 
 // What the busiest node holds.
 struct ShardLoad {
@@ -38,6 +32,8 @@ struct JobShape {
   bool has_snapshots = false;
   // What a rank's uncommitted data has repeatedly taken. It is large if ranks share their pages.
   uint64_t measured_rank_bytes = 0;
+  // Each node of a job on several hosts may have to run a member of the managed etcd.
+  bool has_several_hosts = false;
 
   uint64_t get_shard_bytes() const { return (mapped_bytes + worker_count - 1) / worker_count; }
   // The pool that a rank needs to rewrite its shard in one interval with diffs that do not
@@ -52,7 +48,8 @@ struct JobShape {
 struct RecoveryForecast {
   // The replicas and one copy of the ranks' own pages exceed the limit, whatever the diffs' size.
   bool is_exceeded_without_diffs = false;
-  // Empty if the job fits after the failure of one machine.
+  // Empty if the job fits after the failure of one machine, whichever equal parts of the regions
+  // its ranks write.
   std::string description;
 };
 
@@ -67,6 +64,7 @@ class MemoryBudget {
   uint64_t get_process_reserve_bytes() const;
   uint64_t get_max_replica_bytes() const;
   uint64_t get_max_snapshot_bytes() const;
+  uint64_t get_etcd_bytes(const JobShape& job) const;
   // The bound of each log of the diffs between two barriers.
   uint64_t get_max_diff_log_bytes() const;
   uint64_t get_max_notice_count() const;
@@ -81,13 +79,20 @@ class MemoryBudget {
   // How far migration may grow a shard beyond its initial size.
   uint64_t get_max_shard_growth_bytes(const JobShape& job) const;
 
+  // Whether the job fits after the failure of one machine if each rank needs
+  // JobShape::get_rewrite_bytes().
+  bool fits_expected_use(const JobShape& job) const;
   RecoveryForecast forecast_recovery(const JobShape& job) const;
 
  private:
-  // The memory beside the reserve that the busiest node needs after a failure.
+  using Requirement = uint64_t (MemoryBudget::*)(const JobShape&) const;
+
+  static uint64_t find_sufficient_limit_mib(const JobShape& job, Requirement requirement);
+  // These three return the memory beside the reserve that the busiest node needs after a failure.
+  uint64_t get_min_required_bytes(const JobShape& job) const;
+  uint64_t get_max_required_bytes(const JobShape& job) const;
   uint64_t get_required_bytes(const JobShape& job, uint64_t bytes_per_rank) const;
   uint64_t get_snapshot_bytes(const JobShape& job, uint64_t rank_count) const;
-  static uint64_t find_sufficient_limit_mib(const JobShape& job, uint64_t bytes_per_rank);
 
   uint64_t limit_bytes_;
 };

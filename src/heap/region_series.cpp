@@ -33,7 +33,7 @@ std::vector<size_t> find_series_sizes(RegionHost& host, const std::string& name)
 
 // The size of an unused region records the arena size, because no worker may write it unordered.
 void check_arena_size(RegionHost& host, size_t arena_size, uint32_t worker_count) {
-  const std::string name = std::string(kHeapRegionName) + ".arena_pages";
+  const std::string name(kHeapArenaSizeRegionName);
   const size_t existing_size = host.find_region_size(name) * kPageSize;
   if (existing_size != 0 && existing_size != arena_size) {
     throw std::invalid_argument(fmt::format(
@@ -41,7 +41,8 @@ void check_arena_size(RegionHost& host, size_t arena_size, uint32_t worker_count
         "same, also after --resume",
         arena_size, existing_size));
   }
-  // Arenas that cannot be mapped must leave no record, so that a smaller size may follow.
+  // Arenas that cannot be mapped must leave no record, so that a smaller size may follow. The node
+  // creates them only if the heap's other regions fit too.
   if (existing_size == 0) host.map_region(std::string(kHeapRegionName), arena_size * worker_count);
   host.map_region(name, arena_size / kPageSize);
 }

@@ -7,8 +7,8 @@
 #include <string>
 #include <vector>
 
+#include "common/heap_regions.h"
 #include "common/identifiers.h"
-#include "common/memory_budget.h"
 
 namespace tidemark {
 

@@ -3,8 +3,7 @@
 #include <array>
 #include <chrono>
 
-#include "channel/memory_ledger.h"
-#include "common/memory_budget.h"
+#include "node/memory_policy.h"
 #include "node/node.h"
 #include "protocol/engine/node_protocol.h"
 
@@ -13,8 +12,8 @@ namespace tidemark {
 // The shape of a job that has all its nodes and no region yet.
 JobShape get_initial_shape(const JobLayout& layout, bool has_snapshots);
 
-// Applies the MemoryBudget to a running node. It sizes the pool from the mapped regions, the
-// configuration and the measured memory, and gives the page cache its allowance.
+// Measures a running node for the functions of memory_policy.h, and applies their decisions to the
+// ledger, the page cache and the heap.
 class MemoryController {
  public:
   // `memory_descriptor` is the file of the node's NodeMemory. All arguments outlive the object.
@@ -39,8 +38,8 @@ class MemoryController {
   bool is_diff_backlog_excessive() const;
 
   bool is_sample_due() const { return Clock::now() >= next_sample_time_; }
-  // Measures the node with its workers and shadows, and returns their bytes.
-  uint64_t sample_memory(const std::vector<pid_t>& child_process_ids);
+  // Measures the node with all its descendant processes, and returns their bytes.
+  uint64_t sample_memory();
 
   // Sets memory aside for the shadows of all backups until the epoch ends. Returns the limit of one
   // shadow, or nothing if the pool is too small for shadows.
@@ -49,10 +48,8 @@ class MemoryController {
  private:
   using Clock = std::chrono::steady_clock;
 
-  std::optional<std::string> check_replica_size() const;
-  std::optional<std::string> check_uncommitted_size() const;
-  uint64_t measure_excess_heap(uint64_t resident_bytes) const;
-  void publish_limits();
+  void measure_node();
+  MemoryDecision publish_limits();
   void measure_ranks();
   void warn_if_recovery_is_at_risk();
   void warn_if_evictions_persist();
@@ -63,11 +60,8 @@ class MemoryController {
   NodeProtocol& protocol_;
   MemoryBudget budget_;
   MemoryLedger ledger_;
-  JobShape shape_;
-  // The shards of this node.
-  ShardLoad load_;
+  MemoryState state_;
   bool is_root_ = false;
-  bool is_transitional_ = false;
   uint64_t barrier_count_ = 0;
   // The highest uncommitted bytes per rank between two barriers, in ascending order. The lowest of
   // them counts, so that an initialization by one rank does not.
@@ -77,15 +71,9 @@ class MemoryController {
   unsigned evicting_barrier_count_ = 0;
   unsigned exceeding_sample_count_ = 0;
 
-  // The node's memory file without the cache: replicas, saved twins and their tables.
-  uint64_t stored_bytes_ = 0;
-  // The part of `stored_bytes_` whose diffs have not reached the file.
+  // The part of MemoryState::stored_bytes whose diffs have not reached the file.
   uint64_t backlog_bytes_ = 0;
   uint64_t shadow_bytes_ = 0;
-  // From the last sample: the memory of workers and shadows that no account covers, and the pool
-  // that would use up the machine's available memory.
-  uint64_t untracked_child_bytes_ = 0;
-  uint64_t available_pool_bytes_ = UINT64_MAX;
 
   Clock::time_point forecast_time_;
   Clock::time_point next_update_time_;

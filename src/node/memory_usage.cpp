@@ -17,7 +17,37 @@ std::filesystem::path get_process_directory(pid_t process_id) {
   return std::filesystem::path("/proc") / std::to_string(process_id);
 }
 
+// Calls visit(path) for each entry of a directory of a process, which may exit at any point.
+template <class Visitor>
+void for_each_entry(const std::filesystem::path& directory, Visitor&& visit) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory, error);
+       !error && entry != std::filesystem::directory_iterator(); entry.increment(error)) {
+    visit(entry->path());
+  }
+}
+
+std::string read_command_line(pid_t process_id) {
+  std::string text;
+  std::getline(std::ifstream(get_process_directory(process_id) / "cmdline"), text);
+  return text;
+}
+
 }  // namespace
+
+std::vector<pid_t> list_descendants(pid_t root_id) {
+  std::vector<pid_t> process_ids{root_id};
+  for (size_t index = 0; index < process_ids.size(); ++index) {
+    for_each_entry(get_process_directory(process_ids[index]) / "task", [&](const auto& thread) {
+      std::ifstream children(thread / "children");
+      for (pid_t child_id = 0; children >> child_id;) process_ids.push_back(child_id);
+    });
+  }
+  std::erase_if(process_ids, [command_line = read_command_line(root_id)](pid_t process_id) {
+    return read_command_line(process_id) == command_line;
+  });
+  return process_ids;
+}
 
 uint64_t measure_anonymous_memory(pid_t process_id) {
   uint64_t total_pages = 0;
@@ -48,21 +78,16 @@ uint64_t measure_memory(const std::vector<pid_t>& process_ids, int excluded_desc
   if (struct stat status{}; ::fstat(excluded_descriptor, &status) == 0)
     counted_files.insert(status.st_ino);
   for (const pid_t process_id : process_ids) {
-    const std::filesystem::path directory = get_process_directory(process_id);
     size_bytes += measure_anonymous_memory(process_id);
-
-    // The process may exit at any point.
-    std::error_code error;
-    for (std::filesystem::directory_iterator entry(directory / "fd", error);
-         !error && entry != std::filesystem::directory_iterator(); entry.increment(error)) {
+    for_each_entry(get_process_directory(process_id) / "fd", [&](const auto& path) {
       std::error_code ignored;
-      const std::string target = std::filesystem::read_symlink(entry->path(), ignored);
+      const std::string target = std::filesystem::read_symlink(path, ignored);
       struct stat status {};
-      if (target.starts_with("/memfd:") && ::stat(entry->path().c_str(), &status) == 0 &&
+      if (target.starts_with("/memfd:") && ::stat(path.c_str(), &status) == 0 &&
           counted_files.insert(status.st_ino).second) {
         size_bytes += status.st_blocks * kStatBlockSize;
       }
-    }
+    });
   }
   return size_bytes;
 }

@@ -7,7 +7,11 @@
 
 namespace tidemark {
 
-// All functions return bytes, and 0 for a process that has exited.
+// Returns the running descendants of `root_id`, without those that are about to execute a program
+// and still show the memory of `root_id`.
+std::vector<pid_t> list_descendants(pid_t root_id);
+
+// The other functions return bytes, and 0 for a process that has exited.
 
 uint64_t measure_anonymous_memory(pid_t process_id);
 // The allocated pages of a memory file.

@@ -306,11 +306,7 @@ void NodeRuntime::schedule_tick() {
 }
 
 void NodeRuntime::sample_memory() {
-  std::vector<pid_t> process_ids = shadow_launcher_.get_process_ids();
-  for (const auto& [rank, process_id] : workers_.get_process_ids()) {
-    process_ids.push_back(process_id);
-  }
-  const uint64_t size_bytes = memory_.sample_memory(process_ids);
+  const uint64_t size_bytes = memory_.sample_memory();
   if (options_.diagnosis.is_measuring_memory) metrics_.record_memory(size_bytes);
 }
 

@@ -89,6 +89,15 @@ TEST_F(Ledger, UncommittedDataDisplacesTheCleanPagesOfSmallerAccounts) {
   EXPECT_EQ(get_allowance_mib(Rank{3}), 10);
 }
 
+// The page cache receives its allowance periodically, and grows in between.
+TEST_F(Ledger, AllowanceDoesNotDependOnTheAccountsOwnUsage) {
+  publish_usage(Rank{7}, 100);
+  for (const uint64_t used_mib : {0, 49, 51, 70}) {
+    publish_usage(Rank{3}, used_mib);
+    EXPECT_EQ(get_allowance_mib(Rank{3}), 60) << used_mib;
+  }
+}
+
 // Without eviction, a survivor's workers and cache would hold 400 MiB of pages.
 TEST(MemoryLimit, HoldsThroughTheLossOfANode) {
   MeasuredJob job(build_options("steps", 112, 272, 4, 8), /*is_paused=*/true);
@@ -97,6 +106,27 @@ TEST(MemoryLimit, HoldsThroughTheLossOfANode) {
   job.kill_node_at_pause(1);
   expect_passed(job.wait_for_exit());
   EXPECT_THAT(job.finish_measurement_mib(), testing::AllOf(testing::Gt(160), testing::Lt(272)));
+}
+
+TEST(MemoryLimit, SmallestLimitThatTheForecastAcceptsHoldsRotatingStripsThroughTheLossOfANode) {
+  uint64_t limit_mib = 1;
+  const JobShape shape{96 * kMebibyte, 8, 2, 4};
+  while (!MemoryBudget(limit_mib * kMebibyte).forecast_recovery(shape).description.empty())
+    ++limit_mib;
+  MeasuredJob job(build_options("rotating_strips", 96, limit_mib, 4, 8), /*is_paused=*/true);
+  job.kill_node_at_pause(1);
+  expect_passed(job.wait_for_exit());
+  EXPECT_LT(job.finish_measurement_mib(), limit_mib);
+}
+
+// Without eviction, a node would hold 128 MiB of private memory and 430 MiB of pages.
+TEST(MemoryLimit, CountsPrivateMemoryUnderAWrapperScript) {
+  JobOptions options = build_options("private_array", 192, 400, 4, 4);
+  options.command.insert(options.command.begin(), {"sh", "-c", R"("$@"; exit $?)", "sh"});
+  MeasuredJob job(options);
+  expect_passed(job.wait_for_exit());
+  EXPECT_THAT(job.finish_measurement_mib(),
+              testing::AllOf(testing::Gt(128 + 96), testing::Lt(400)));
 }
 
 TEST(MemoryLimit, JobThatCannotRecoverIsWarnedAtTheStartAndEndsWithinTheLimit) {
@@ -161,8 +191,8 @@ TEST(MemoryLimit, DoctorReportsWhetherTheJobFitsAfterAFailure) {
   EXPECT_THAT(result.output,
               HasSubstr("error: 384 MiB of shared memory on 3 nodes do not fit after "
                         "the failure of one machine: a node needs 734 MiB"));
-  EXPECT_THAT(result.output, HasSubstr("up to 1280 MiB with the diffs"));
-  EXPECT_THAT(run_doctor("1280M").output, Not(HasSubstr("not fit")));
+  EXPECT_THAT(result.output, HasSubstr("up to 1801 MiB with the twins and diffs"));
+  EXPECT_THAT(run_doctor("1801M").output, Not(HasSubstr("not fit")));
 }
 
 }  // namespace

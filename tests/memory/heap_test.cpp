@@ -16,6 +16,14 @@ TEST(HeapMemory, SmallerHeapFollowsOneBeyondTheAddressSpace) {
   EXPECT_THAT(result.error_output, HasSubstr("exceeds the remaining shared address space"));
 }
 
+// The first arenas that fit alone fill the address space, and the next ones have a record of their
+// size that would exceed the memory limit if it were charged.
+TEST(HeapMemory, HalvingFindsTheLargestHeapThatFits) {
+  const ProcessResult result = run_job(build_options("heap_halving", 1 << 20, 64, 2, 2));
+  expect_passed(result);
+  EXPECT_THAT(result.output, testing::StartsWith("262144 MiB\n"));
+}
+
 TEST(HeapMemory, UnusedPartsOfArenasAreNotCharged) {
   MeasuredJob job(build_options("sparse_heap", 4096, 64));
   const ProcessResult result = job.wait_for_exit();

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <csignal>
-#include <fstream>
 
 #include "node/memory_usage.h"
 
@@ -16,20 +15,6 @@ JobOptions delay_start(JobOptions options) {
       options.command.begin(),
       {"sh", "-c", R"(until [ -e started ]; do sleep 0.02; done; exec "$@")", "sh"});
   return options;
-}
-
-std::vector<pid_t> list_process_tree(pid_t root_id) {
-  std::vector<pid_t> process_ids{root_id};
-  for (size_t index = 0; index < process_ids.size(); ++index) {
-    std::ifstream children(fmt::format("/proc/{0}/task/{0}/children", process_ids[index]));
-    for (pid_t child_id = 0; children >> child_id;) process_ids.push_back(child_id);
-  }
-  // Until it executes its program, a child shows the memory of its parent.
-  const auto read_command = [](pid_t id) { return read_file(fmt::format("/proc/{}/cmdline", id)); };
-  std::erase_if(process_ids, [&, root_command = read_command(root_id)](pid_t id) {
-    return id != root_id && read_command(id) == root_command;
-  });
-  return process_ids;
 }
 
 }  // namespace
@@ -55,7 +40,9 @@ MeasuredJob::MeasuredJob(const JobOptions& options, bool is_paused) : Job(delay_
   sampler_ = std::jthread([this, node_ids](const std::stop_token& token) {
     while (!token.stop_requested()) {
       for (const pid_t node_id : node_ids) {
-        peak_bytes_ = std::max(peak_bytes_, measure_memory(list_process_tree(node_id)));
+        std::vector<pid_t> process_ids = list_descendants(node_id);
+        process_ids.push_back(node_id);
+        peak_bytes_ = std::max(peak_bytes_, measure_memory(process_ids));
       }
       std::this_thread::sleep_for(std::chrono::milliseconds(3));
     }

@@ -2,10 +2,30 @@
 
 #include <fmt/format.h>
 
+#include "common/heap_regions.h"
+
 namespace tidemark {
 namespace {
 
 constexpr size_t kMaxRegionCount = 16384;
+
+// Returns the sizes of the regions that tdm_map_heap has yet to create after `request`. They are
+// reserved from the creation of the arenas on, so that the call creates all of its regions or none.
+std::vector<uint64_t> find_reserved_sizes(const HomeMap& map, const RegionRequest& request,
+                                          uint64_t worker_count) {
+  const uint64_t heap_size =
+      request.name == kHeapRegionName
+          ? std::min<uint64_t>(request.size, kAddressSpaceSize)
+          : map.find_region(std::string(kHeapRegionName)).value_or(Region{}).size;
+  std::vector<uint64_t> sizes;
+  for (const auto& [name, size] :
+       {std::pair{kHeapArenaSizeRegionName, heap_size / worker_count / kPageSize},
+        {kHeapOverflowRegionName, get_overflow_size(heap_size, worker_count)}}) {
+    if (size != 0 && name != request.name && !map.find_region(std::string(name)))
+      sizes.push_back(size);
+  }
+  return sizes;
+}
 
 }  // namespace
 
@@ -61,10 +81,16 @@ std::string RegionDirectory::check_capacity(const HomeMap& map,
                                             const RegionRequest& request) const {
   const std::string subject =
       fmt::format("region \"{}\" with size = {}", request.name, request.size);
-  if (map.get_region_count() >= kMaxRegionCount) {
+  const std::vector<uint64_t> reserved_sizes =
+      find_reserved_sizes(map, request, node_.configuration->get_worker_count());
+  if (map.get_region_count() + reserved_sizes.size() >= kMaxRegionCount) {
     return fmt::format("{} exceeds the limit of {} regions", subject, kMaxRegionCount);
   }
-  const uint64_t free_size = kAddressSpaceSize - to_index(map.get_end_block()) * kBlockSize;
+  uint64_t free_size = kAddressSpaceSize - to_index(map.get_end_block()) * kBlockSize;
+  for (const uint64_t size : reserved_sizes) {
+    free_size =
+        subtract_saturating(free_size, to_index(Region{.size = size}.get_end_block()) * kBlockSize);
+  }
   if (request.size > free_size) {
     return fmt::format("{} exceeds the remaining shared address space of {} bytes", subject,
                        free_size);

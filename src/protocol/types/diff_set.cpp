@@ -3,9 +3,27 @@
 namespace tidemark {
 namespace {
 
+constexpr size_t kMinSweepPeriodSize = size_t{1} << 20;
+constexpr unsigned kCopyingSweepNumber = 2;
+
 // The records in diff.bytes, including the superseded ones.
 unsigned count_stored_records(const BlockDiff& diff) {
   return count_pages(RecordIndex(diff.bytes.get_view()).get_pages());
+}
+
+// A sweep period exceeds the size of the uncopied diffs, so the diffs of pages that are staged in
+// every round are superseded before their second sweep. Each other diff is copied once.
+void sweep_diffs(DiffSet& diffs) {
+  diffs.superseded_size = diffs.uncopied_size = 0;
+  for (auto& [block, retained] : diffs) {
+    if (retained.sweep_count == kCopyingSweepNumber) continue;
+    Bytes& bytes = retained.diff.bytes;
+    if (++retained.sweep_count == kCopyingSweepNumber) {
+      bytes = Bytes::copy_from(bytes.get_view());
+    } else {
+      diffs.uncopied_size += bytes.size();
+    }
+  }
 }
 
 }  // namespace
@@ -26,9 +44,13 @@ PageMask get_diff_pages(const DiffSet& diffs, BlockId block) {
 
 void supersede_pages(DiffSet& diffs, PageSet pages) {
   for (auto [entry, end] = diffs.equal_range(pages.block); entry != end;) {
-    supersede_pages(entry->second.diff, pages.pages);
-    entry = entry->second.diff.pages == 0 ? diffs.erase(entry) : std::next(entry);
+    BlockDiff& diff = entry->second.diff;
+    const size_t previous_size = diff.bytes.size();
+    supersede_pages(diff, pages.pages);
+    if (diff.bytes.size() != previous_size) diffs.superseded_size += previous_size;
+    entry = diff.pages == 0 ? diffs.erase(entry) : std::next(entry);
   }
+  if (diffs.superseded_size > diffs.uncopied_size + kMinSweepPeriodSize) sweep_diffs(diffs);
 }
 
 void add_staged_diff(DiffSet& diffs, const StagedDiff& staged) {

@@ -22,8 +22,20 @@ struct StagedDiff {
   TIDEMARK_FIELDS(compared_pages, diff)
 };
 
-// Diffs with disjoint pages.
-using DiffSet = std::multimap<BlockId, HomeDiff>;
+struct RetainedDiff : HomeDiff {
+  RetainedDiff(HomeDiff home_diff) : HomeDiff(std::move(home_diff)) {}  // NOLINT(*-explicit-*)
+  // The sweeps of its DiffSet that the diff has survived.
+  unsigned sweep_count = 0;
+};
+
+// Diffs with disjoint pages. A diff keeps its whole arena segment or receive buffer allocated, so
+// supersede_pages() periodically sweeps the set, and copies the diffs that outlive the superseded
+// ones into allocations of their own (I6).
+struct DiffSet : std::multimap<BlockId, RetainedDiff> {
+  // The bytes that were superseded since the last sweep, and those that it left in shared buffers.
+  size_t superseded_size = 0;
+  size_t uncopied_size = 0;
+};
 
 // The diffs of `block` in a DiffSet.
 template <class Set>

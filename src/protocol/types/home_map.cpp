@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "common/memory_budget.h"
+#include "common/heap_regions.h"
 
 namespace tidemark {
 namespace {

@@ -3,6 +3,7 @@
 
 #include <iostream>
 #include <map>
+#include <set>
 #include <tidemark/progress.hpp>
 
 namespace tidemark {
@@ -47,20 +48,24 @@ void pause_for_fault() {
   while (::access("pause", F_OK) == 0) ::usleep(1000);
 }
 
-// Rank 1 stages the strip of `kHomeRank` again and again in one interval.
-template <int kHomeRank>
+// Rank 1 stages the strip of `kHomeRank` again and again in one interval. Each version also
+// appends a record of `kRecordWordCount` words to a log.
+template <int kHomeRank, size_t kRecordWordCount = 0>
 void run_repeated_stages(const Worker& worker, size_t word_count) {
   constexpr uint64_t kVersionCount = 100;
   const Words strip = get_strip(map_array<uint64_t>("words", word_count), kHomeRank);
+  const Words log = map_array<uint64_t>("log", kVersionCount * kRecordWordCount + 1);
   if (worker.get_rank() == 0) check_status(tdm_acquire_lock(0), TDM_OK);
   wait_barrier();
   for (uint64_t version = 1; worker.get_rank() == 1 && version <= kVersionCount; ++version) {
     write_words(strip, version);
+    write_words(log.subspan((version - 1) * kRecordWordCount, kRecordWordCount), 1);
     check_status(tdm_try_acquire_lock(0, 0), TDM_TIMED_OUT);
   }
   wait_barrier();
   if (worker.get_rank() == 0) check_status(tdm_release_lock(0), TDM_OK);
   check_words(strip, kVersionCount);
+  check_words(log.first(kVersionCount * kRecordWordCount), 1);
 }
 
 // In each step, a rank rewrites its strip and then reads all strips, which fills every cache.
@@ -74,6 +79,39 @@ void run_steps(const Worker& worker, size_t word_count) {
     progress.run_phase(2, [&] { check_words(words, step); });
     progress.run_barrier_phase(3);
   }
+}
+
+// In each step, a rank rewrites the next strip, so it needs twins and its diffs go to another home.
+void run_rotating_strips(const Worker& worker, size_t word_count) {
+  const Words words = map_array<uint64_t>("words", word_count);
+  Progress progress(worker);
+  for (uint64_t step; (step = progress.get_step()) < 4; progress.advance_step()) {
+    if (step == 2 && worker.get_rank() == 0) pause_for_fault();
+    progress.run_phase(0, [&] {
+      const Words strip = get_strip(words, (worker.get_rank() + step) % tdm_get_worker_count());
+      if (step != 0) check_words(strip, step - 1);
+      write_words(strip, step);
+    });
+    progress.run_barrier_phase(1);
+  }
+}
+
+// Each rank has a private array of 2/3 of the given size, and reads all strips.
+void run_private_array(const Worker& worker, size_t word_count) {
+  constexpr size_t kPartCount = 16;
+  std::vector<uint64_t> private_words(word_count / 3 * 2);
+  write_words(private_words, 1);
+  const Words words = map_array<uint64_t>("words", word_count);
+  // A node measures private memory periodically, and the test measures the effect.
+  ::sleep(1);
+  const Words strip = get_strip(words, worker.get_rank());
+  for (size_t part = 0; part < kPartCount; ++part) {
+    write_words(strip.subspan(part * strip.size() / kPartCount, strip.size() / kPartCount), 1);
+    wait_barrier();
+  }
+  check_words(words, 1);
+  wait_barrier();
+  check_words(private_words, 1);
 }
 
 // Every rank writes a part of every page.
@@ -163,6 +201,13 @@ void run_smaller_heap_beside_region(const Worker& worker, size_t word_count) {
   run_smaller_heap(worker, word_count);
 }
 
+// Halves arena_size from the given size until the heap can be mapped.
+void run_heap_halving(const Worker& worker, size_t word_count) {
+  while (word_count != 0 && tdm_map_heap(word_count * sizeof(uint64_t)) != TDM_OK) word_count /= 2;
+  if (worker.get_rank() == 0) std::cout << (word_count >> 17) << " MiB" << std::endl;
+  run_sparse_heap(worker, word_count);
+}
+
 void run_empty_allocations(const Worker& /*worker*/, size_t word_count) {
   map_heap(word_count * sizeof(uint64_t));
   std::array<void*, 2> addresses{};
@@ -180,6 +225,11 @@ int main(int /*argc*/, char** argv) try {
   const std::map<std::string, void (*)(const Worker&, size_t)> scenarios{
       {"local_stages", run_repeated_stages<1>},
       {"remote_stages", run_repeated_stages<0>},
+      {"logged_local_stages", run_repeated_stages<1, 1024>},
+      {"logged_remote_stages", run_repeated_stages<0, 1024>},
+      {"rotating_strips", run_rotating_strips},
+      {"private_array", run_private_array},
+      {"heap_halving", run_heap_halving},
       {"steps", run_steps},
       {"single_reader", run_single_reader},
       {"columns", run_columns},
@@ -191,7 +241,8 @@ int main(int /*argc*/, char** argv) try {
       {"smaller_heap_beside_region", run_smaller_heap_beside_region},
       {"empty_allocations", run_empty_allocations}};
   const std::string scenario = argv[1];
-  Worker worker(scenario == "steps" || scenario == "large_allocation" ? TDM_RESTARTABLE : 0);
+  const std::set<std::string> restartable_scenarios{"steps", "rotating_strips", "large_allocation"};
+  Worker worker(restartable_scenarios.contains(scenario) ? TDM_RESTARTABLE : 0);
   scenarios.at(scenario)(worker, (std::stoull(argv[2]) << 20) / sizeof(uint64_t));
   worker.finalize();
   if (worker.get_rank() == 0) std::cout << "passed" << std::endl;
