@@ -6,6 +6,8 @@
 #include <array>
 #include <atomic>
 
+#include "common/posix.h"
+
 namespace tidemark {
 namespace {
 
@@ -20,9 +22,7 @@ ScratchBuffer::ScratchBuffer(size_t size) : size_(std::max(size, kPooledSize)) {
       if (data_ != nullptr) return;
     }
   }
-  void* address = ::mmap(nullptr, size_, PROT_READ | PROT_WRITE,
-                         MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-  if (address != MAP_FAILED) data_ = static_cast<std::byte*>(address);
+  data_ = map_library_memory(size_);
 }
 
 ScratchBuffer::~ScratchBuffer() {

@@ -5,7 +5,11 @@ file(GLOB api_sources CONFIGURE_DEPENDS api/*.cpp)
 add_library(tidemark SHARED ${api_sources})
 target_include_directories(tidemark PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
                                            $<INSTALL_INTERFACE:include>)
-target_link_libraries(tidemark PRIVATE tidemark_worker)
+target_link_libraries(tidemark PRIVATE tidemark_worker tidemark_restart_system)
+if(TIDEMARK_HAS_RESTART)
+  # The shared C++ library would allocate with the program's operator new.
+  target_link_options(tidemark PRIVATE -static-libstdc++)
+endif()
 set(export_map ${CMAKE_CURRENT_SOURCE_DIR}/api/exports.map)
 # Lazy binding would need kilobytes of stack inside the fault handler, and would bind the
 # library's own calls to its wrappers. Other objects point to those, so it is never unloaded.

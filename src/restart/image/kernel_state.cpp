@@ -1,0 +1,135 @@
+#include "restart/image/kernel_state.h"
+
+#include <algorithm>
+
+#include "restart/image/process_image.h"
+#include "restart/image/restorer.h"
+#include "restart/image/thread_suspension.h"
+#include "restart/system/proc_files.h"
+
+namespace tidemark {
+namespace {
+
+// The limits that programs raise for themselves.
+constexpr std::array kRaisedLimits{RLIMIT_STACK, RLIMIT_NOFILE};
+
+// A process must request the AMX registers (Linux 5.16) before it uses them.
+constexpr int kGetRegisterPermissions = 0x1022;
+constexpr int kRequestRegisterPermission = 0x1023;
+constexpr int kTileDataRegisters = 18;
+
+}  // namespace
+
+bool KernelState::save_state() {
+  for (int signal = 1; signal < NSIG; ++signal) {
+    call_kernel(SYS_rt_sigaction, signal, nullptr, &signal_actions_[signal], sizeof(long));
+  }
+  for (size_t index = 0; index < interval_timers_.size(); ++index) {
+    call_kernel(SYS_getitimer, index, &interval_timers_[index]);
+  }
+  for (size_t index = 0; index < limits_.size(); ++index) {
+    call_kernel(SYS_getrlimit, kRaisedLimits[index], &limits_[index]);
+  }
+  call_kernel(SYS_arch_prctl, kGetRegisterPermissions, &permitted_register_sets_);
+  umask_ = static_cast<long>(read_status_field("Umask:", 8));
+  if (call_kernel(SYS_getcwd, working_directory_.data(), working_directory_.size()) < 0) {
+    working_directory_[0] = 0;
+  }
+  return save_memory_layout() && save_posix_timers();
+}
+
+bool KernelState::save_memory_layout() {
+  // Numbered as in proc(5). The second field is the program's name, which may contain anything.
+  std::array<unsigned long, 52> fields{};
+  const bool is_readable = for_each_line("/proc/self/stat", [&](std::string_view line) {
+    line.remove_prefix(line.rfind(')') + 1);
+    for (unsigned long& field : std::span(fields).subspan(3))
+      field = parse_integer(take_word(line));
+  });
+  memory_layout_ = {.start_code = fields[26],
+                    .end_code = fields[27],
+                    .start_data = fields[45],
+                    .end_data = fields[46],
+                    .start_brk = fields[47],
+                    .brk = static_cast<unsigned long>(call_kernel(SYS_brk, 0)),
+                    .start_stack = fields[28],
+                    .arg_start = fields[48],
+                    .arg_end = fields[49],
+                    .env_start = fields[50],
+                    .env_end = fields[51],
+                    .exe_fd = ~0U};
+  return is_readable;
+}
+
+// Each timer has four lines: "ID: 0", "signal: 14/ADDRESS", "notify: signal/tid.7" and "ClockID:
+// 1".
+bool KernelState::save_posix_timers() {
+  posix_timers_.clear();
+  PosixTimer timer{};
+  const bool is_readable = for_each_line("/proc/self/timers", [&](std::string_view line) {
+    const auto take_field = [&] { return take_word(line, " /."); };
+    const std::string_view key = take_field();
+    if (key == "ID:") {
+      timer = {.timer_id = parse_integer<int>(take_field())};
+    } else if (key == "signal:") {
+      timer.event.sigev_signo = parse_integer<int>(take_field());
+      timer.event.sigev_value.sival_ptr = reinterpret_cast<void*>(parse_integer(take_field(), 16));
+    } else if (key == "notify:") {
+      timer.event.sigev_notify = take_field() == "none" ? SIGEV_NONE : SIGEV_SIGNAL;
+      if (take_field() != "tid") return;
+      timer.event.sigev_notify = SIGEV_THREAD_ID;
+      timer.event._sigev_un._tid = get_original_thread_id(parse_integer<int>(take_field()));
+    } else if (key == "ClockID:" && reinterpret_cast<uintptr_t>(
+                                        timer.event.sigev_value.sival_ptr) != kLibraryTimerValue) {
+      timer.clock = parse_integer<int>(take_field());
+      call_kernel(SYS_timer_gettime, timer.timer_id, &timer.setting);
+      posix_timers_.push_back(timer);
+    }
+  });
+  std::ranges::sort(posix_timers_, {}, &PosixTimer::timer_id);
+  return is_readable;
+}
+
+void KernelState::restore_state() const {
+  for (size_t index = 0; index < limits_.size(); ++index) {
+    rlimit limit{};
+    call_kernel(SYS_getrlimit, kRaisedLimits[index], &limit);
+    limit.rlim_cur = std::clamp(limits_[index].rlim_cur, limit.rlim_cur, limit.rlim_max);
+    call_kernel(SYS_setrlimit, kRaisedLimits[index], &limit);
+  }
+  check_restore_step(
+      call_kernel(SYS_prctl, PR_SET_MM, PR_SET_MM_MAP, &memory_layout_, sizeof memory_layout_),
+      "PR_SET_MM_MAP");
+  if ((permitted_register_sets_ >> kTileDataRegisters & 1) != 0) {
+    check_restore_step(call_kernel(SYS_arch_prctl, kRequestRegisterPermission, kTileDataRegisters),
+                       "requesting the AMX registers");
+  }
+  call_kernel(SYS_umask, umask_);
+  for (int signal = 1; signal < NSIG; ++signal) {
+    call_kernel(SYS_rt_sigaction, signal, &signal_actions_[signal], nullptr, sizeof(long));
+  }
+  for (size_t index = 0; index < interval_timers_.size(); ++index) {
+    itimerval setting = interval_timers_[index];
+    // A periodic timer that has expired is started again only when its signal is delivered.
+    if (!timerisset(&setting.it_value)) setting.it_value = setting.it_interval;
+    call_kernel(SYS_setitimer, index, &setting, nullptr);
+  }
+  restore_posix_timers();
+}
+
+// The program holds the identifiers, and the kernel assigns them in ascending order.
+void KernelState::restore_posix_timers() const {
+  for (PosixTimer timer : posix_timers_) {
+    timer.event._sigev_un._tid = translate_thread_id(timer.event._sigev_un._tid);
+    int timer_id = -1;
+    while (timer_id < timer.timer_id) {
+      if (timer_id >= 0) call_kernel(SYS_timer_delete, timer_id);
+      check_restore_step(call_kernel(SYS_timer_create, timer.clock, &timer.event, &timer_id),
+                         "timer_create");
+    }
+    check_restore_step(timer_id == timer.timer_id ? 0 : -EEXIST, "obtaining a timer's identifier");
+    call_kernel(SYS_timer_settime, timer_id, 0, &timer.setting, nullptr);
+  }
+}
+
+}  // namespace tidemark

@@ -1,0 +1,20 @@
+// Writes the private memory of this process as an image.
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "restart/image/image_format.h"
+
+namespace tidemark {
+
+struct MemorySaveResult {
+  uint64_t size_bytes = 0;
+  // The reason of a failure, or empty.
+  std::array<char, 512> error{};
+};
+
+// Allocates nothing from a heap. No thread may change a mapping that the image contains meanwhile.
+MemorySaveResult save_memory(int descriptor, const ImageHeader& header, AddressRange shared_range);
+
+}  // namespace tidemark

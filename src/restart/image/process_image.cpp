@@ -1,0 +1,131 @@
+#include "restart/image/process_image.h"
+
+#include <dlfcn.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cstdlib>
+#include <stdexcept>
+
+#include "restart/image/kernel_state.h"
+#include "restart/image/memory_saver.h"
+#include "restart/image/processor_features.h"
+#include "restart/image/restorer.h"
+#include "restart/image/thread_state.h"
+#include "restart/image/thread_suspension.h"
+#include "restart/image/vdso.h"
+#include "restart/system/library_heap.h"
+#include "restart/system/library_thread.h"
+#include "restart/system/proc_files.h"
+
+namespace tidemark {
+namespace {
+
+constexpr rlim_t kMinDescriptorLimit = 1024;
+
+// The signal handler's arguments and results. They are part of the image.
+struct ImageState {
+  // Of the first machine, whose features the program has selected.
+  std::string processor = describe_processor();
+  KernelState kernel_state;
+  int descriptor = -1;
+  AddressRange shared_range;
+  SaveResult result;
+};
+
+ImageState* image_state = nullptr;
+
+std::optional<std::string> find_instrumentation() {
+  const bool has_sanitizer = ::dlsym(RTLD_DEFAULT, "__sanitizer_install_malloc_and_free_hooks");
+  ::dlerror();
+  if (has_sanitizer) return "the program uses a sanitizer";
+  if (const char* preloaded = std::getenv("LD_PRELOAD");
+      preloaded != nullptr && std::strstr(preloaded, "vgpreload") != nullptr) {
+    return "the program runs under Valgrind";
+  }
+  if (read_status_field("TracerPid:", 10) != 0) return "the program runs under a debugger";
+  constexpr int kGetShadowStackStatus = 0x5005;
+  unsigned long shadow_stack_features = 0;
+  call_kernel(SYS_arch_prctl, kGetShadowStackStatus, &shadow_stack_features);
+  if (shadow_stack_features != 0) return "the program uses a shadow stack";
+  return std::nullopt;
+}
+
+void save_process(ImageHeader& header) {
+  ImageState& state = *image_state;
+  if (!state.kernel_state.save_state()) {
+    state.result.message = "/proc/self/stat or /proc/self/timers is unreadable";
+    return;
+  }
+  state.processor.copy(header.processor.data(), header.processor.size() - 1);
+  // The library's threads still run.
+  lock_library_heap();
+  const MemorySaveResult result = save_memory(state.descriptor, header, state.shared_range);
+  unlock_library_heap();
+  state.result = {result.size_bytes != 0 ? SaveResult::Kind::saved : SaveResult::Kind::failed,
+                  result.size_bytes, result.error.data()};
+}
+
+void restore_process(std::string_view message) {
+  unlock_library_heap();
+  abandon_library_threads();
+  replace_vdso_functions();
+  image_state->kernel_state.restore_state();
+  image_state->result = {.kind = SaveResult::Kind::restored, .message = std::string(message)};
+}
+
+}  // namespace
+
+std::optional<std::string> prepare_images() {
+  if (auto reason = find_instrumentation()) return reason;
+  if (unsigned size = 0; call_kernel(SYS_prctl, PR_SET_MM, PR_SET_MM_MAP_SIZE, &size) != 0) {
+    return "the kernel lacks CONFIG_CHECKPOINT_RESTORE";
+  }
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = std::max(limit.rlim_cur, kMinDescriptorLimit);
+  if (::setrlimit(RLIMIT_NOFILE, &limit) != 0) {
+    return fmt::format("ulimit -Hn is {}, below {}", limit.rlim_max, kMinDescriptorLimit);
+  }
+  isolate_library_resources();
+  locate_vdso_functions();
+  locate_restartable_sequences();
+  image_state = new ImageState;
+  return std::nullopt;
+}
+
+SaveResult save_image(int descriptor, AddressRange shared_range) {
+  if (shared_range.overlaps({kLibraryHeapRange.begin, kLibraryMappingRange.end})) {
+    return {.message = fmt::format("--base-address {:#x} is inside the library's address range",
+                                   shared_range.begin)};
+  }
+  image_state->descriptor = descriptor;
+  image_state->shared_range = shared_range;
+  image_state->result = {};
+  if (!call_with_saved_registers(save_process, restore_process)) {
+    return {.message = fmt::format("signal {} was not delivered (see ulimit -i)", kSuspendSignal)};
+  }
+  return image_state->result;
+}
+
+void restore_image(int descriptor, uint64_t offset, std::string_view message) {
+  if (const size_t thread_count = count_threads(); thread_count != 1) {
+    throw std::runtime_error(
+        fmt::format("a process with {} threads cannot restore an image", thread_count));
+  }
+  const ImageIndex index = read_image_index(descriptor, offset);
+  if (const auto difference =
+          find_processor_difference(index.header.processor.data(), describe_processor())) {
+    throw std::runtime_error(*difference);
+  }
+  locate_restartable_sequences();
+  replace_memory(descriptor, index, message);
+}
+
+std::optional<std::string> restore_working_directory() {
+  const char* const path = image_state->kernel_state.get_working_directory();
+  if (call_kernel(SYS_chdir, path) == 0) return std::nullopt;
+  return fmt::format("the working directory '{}' is not accessible on this machine", path);
+}
+
+}  // namespace tidemark

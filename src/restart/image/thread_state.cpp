@@ -1,0 +1,74 @@
+#include "restart/image/thread_state.h"
+
+#include <asm/prctl.h>
+#include <dlfcn.h>
+#include <sys/prctl.h>
+
+#include <algorithm>
+
+#include "restart/image/restorer.h"
+#include "restart/system/raw_system_call.h"
+
+namespace tidemark {
+namespace {
+
+constexpr int kRegisterSequences = 0;
+constexpr int kUnregisterSequences = 1;
+
+// The C library's rseq area. The size is 0 if it has none.
+ptrdiff_t sequence_area_offset = 0;
+unsigned sequence_area_size = 0;
+
+uintptr_t get_thread_pointer() {
+  uintptr_t thread_pointer = 0;
+  call_kernel(SYS_arch_prctl, ARCH_GET_FS, &thread_pointer);
+  return thread_pointer;
+}
+
+int* get_sequence_area() {
+  return reinterpret_cast<int*>(get_thread_pointer() + sequence_area_offset);
+}
+
+long call_rseq(int flags) {
+  constexpr unsigned kMinAreaSize = 32;
+  constexpr unsigned kSignature = 0x53053053;
+  if (sequence_area_size == 0) return -ENOSYS;
+  return call_kernel(SYS_rseq, get_sequence_area(), std::max(sequence_area_size, kMinAreaSize),
+                     flags, kSignature);
+}
+
+}  // namespace
+
+void locate_restartable_sequences() {
+  // glibc defines these from version 2.35.
+  const auto* offset = static_cast<ptrdiff_t*>(::dlsym(RTLD_DEFAULT, "__rseq_offset"));
+  const auto* size = static_cast<unsigned*>(::dlsym(RTLD_DEFAULT, "__rseq_size"));
+  ::dlerror();
+  if (offset == nullptr || size == nullptr) return;
+  sequence_area_offset = *offset;
+  sequence_area_size = *size;
+}
+
+void ThreadState::save_state() {
+  thread_pointer = get_thread_pointer();
+  call_kernel(SYS_prctl, PR_GET_TID_ADDRESS, &exit_word);
+  call_kernel(SYS_prctl, PR_GET_NAME, name.data());
+  call_kernel(SYS_get_robust_list, 0, &robust_list, &robust_list_size);
+  // A thread that is starting has not registered yet, and fails if it then finds a registration.
+  const long result = call_rseq(kRegisterSequences);
+  if (result == 0) call_rseq(kUnregisterSequences);
+  has_restartable_sequences = result == -EBUSY;
+}
+
+void ThreadState::restore_state() const {
+  call_kernel(SYS_set_tid_address, exit_word);
+  call_kernel(SYS_prctl, PR_SET_NAME, name.data());
+  check_restore_step(call_kernel(SYS_set_robust_list, robust_list, robust_list_size),
+                     "set_robust_list");
+  // With a negative cpu_id, sched_getcpu() makes a system call.
+  if (has_restartable_sequences && call_rseq(kRegisterSequences) != 0) get_sequence_area()[1] = -2;
+}
+
+void unregister_restartable_sequences() { call_rseq(kUnregisterSequences); }
+
+}  // namespace tidemark

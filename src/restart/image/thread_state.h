@@ -1,0 +1,32 @@
+// What the kernel keeps of one thread. The thread's signal frame has the rest: its registers,
+// floating-point state, signal mask and alternate stack.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+
+namespace tidemark {
+
+// Its functions act on the calling thread, and are async-signal-safe.
+struct ThreadState {
+  uintptr_t thread_pointer;
+  int* exit_word;
+  void* robust_list;
+  size_t robust_list_size;
+  bool has_restartable_sequences;
+  std::array<char, 16> name;
+
+  void save_state();
+  // The thread pointer is already set.
+  void restore_state() const;
+};
+
+// Precedes the other functions of this header. Calls malloc().
+void locate_restartable_sequences();
+
+// The kernel writes to the calling thread's rseq area, so that must be unregistered before it is
+// unmapped.
+void unregister_restartable_sequences();
+
+}  // namespace tidemark

@@ -1,0 +1,23 @@
+// process_image.h in builds that cannot have images.
+#include <stdexcept>
+
+#include "restart/image/process_image.h"
+
+namespace tidemark {
+namespace {
+
+constexpr const char* kReason = "process images require an x86-64 build without sanitizers";
+
+}  // namespace
+
+std::optional<std::string> prepare_images() { return kReason; }
+bool handle_suspend_signal(const siginfo_t&, void*) { return false; }
+std::optional<std::string> suspend_threads(std::chrono::milliseconds) { return kReason; }
+void resume_threads() {}
+size_t get_suspended_thread_count() { return 0; }
+SaveResult save_image(int, AddressRange) { return {.message = kReason}; }
+void restore_image(int, uint64_t, std::string_view) { throw std::runtime_error(kReason); }
+std::optional<std::string> restore_working_directory() { return kReason; }
+int translate_thread_id(int thread_id) { return thread_id; }
+
+}  // namespace tidemark
