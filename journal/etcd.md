@@ -171,6 +171,29 @@ kill 0.1 to 0.9 s after each heal:
 | Before | 3 | 42 | 279 |
 | After | 0 | 52 | 0 |
 
+## A restart of all nodes
+
+Fresh nodes form a cluster. So when a service manager restarted every node of a running job, the job began at
+step 0 and exited with 0, in 4 of 4 runs. The temporary directory of a job on one host had the same fault.
+No protocol can find this without state that outlives the processes.
+
+| Option | Verdict |
+|---|---|
+| Keep etcd's data | Not built. It needs `fsync`, and `TMPDIR` rarely survives a reboot |
+| Refuse if any node has a marker file | A node that crashed in a job that then finished would block the next run |
+| Refuse until the user deletes the markers | Every cancelled job would need a cleanup on every host |
+| **If half of the nodes have a marker, the first record ends the job** | The swap fails if the store does hold the job, so a stale read is harmless. Nodes remove the marker when they learn a result, so the error appears once |
+
+The marker is in the run directory or the home directory. It does not help if more than half of the machines
+return with an empty one. `SIGTERM` keeps it, because a reboot looks like a cancellation.
+
+## Stale reports of a live voter
+
+A node counts an evicted voter as live if a peer reports that it has answered. The report outlived its
+configuration: the voter rejoined and crashed, commits resumed with two live voters of three, and the next crash
+ended the job, in 10 of 13 runs. Clearing the stored reports at each configuration is not enough, since a peer
+that lags sends its report again. Each report now carries the version of its configuration.
+
 ## Absent spares
 
 Treating silent spares as having no state was rejected. The members can move to spares, so restarted

@@ -52,10 +52,11 @@ std::optional<std::vector<NodeId>> ClusterState::get_job_members() const {
   return job_members_;
 }
 
-void ClusterState::set_job_members(std::vector<NodeId> members) {
+void ClusterState::set_job_members(uint64_t version, std::vector<NodeId> members) {
   const std::scoped_lock lock(mutex_);
+  if (version <= status_.job_version) return;
   job_members_ = std::move(members);
-  status_.has_joined_job = true;
+  status_.job_version = version;
   status_.live_evicted_members.clear();
   for (auto& [node, contact] : contacts_) contact.is_outside_job = false;
 }
@@ -76,7 +77,7 @@ void ClusterState::record_contact(const NodeStatus& status) {
   const NodeId node = status.identity.node;
   if (node == status_.identity.node) return;
   contacts_[node] = {status.identity, job_members_ && !contains_element(*job_members_, node),
-                     status.has_complete_log, status.live_evicted_members};
+                     status.has_complete_log, status.job_version, status.live_evicted_members};
   if (contacts_[node].is_outside_job &&
       contains_element(status_.view.get_identities(), status.identity)) {
     status_.live_evicted_members.insert(status.identity);
@@ -127,7 +128,8 @@ std::set<NodeId> ClusterState::find_live_nodes(const ClusterView& view,
     }
     // After the failure of one link, the leader may reach a member that this node does not.
     for (const auto& [node, peer] : contacts_) {
-      if (peer.live_evicted_members.contains(identity) && contains_element(job_members, node)) {
+      if (peer.job_version >= status_.job_version && peer.live_evicted_members.contains(identity) &&
+          contains_element(job_members, node)) {
         contact.is_outside_job = true;
       }
     }

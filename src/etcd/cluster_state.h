@@ -44,19 +44,20 @@ struct NodeStatus {
   // The initial members that this node has agreed to, at most once in its life, or none.
   std::vector<MemberIdentity> proposal;
   ClusterView view;
-  // The node has seen a configuration of the job.
-  bool has_joined_job = false;
+  // The store's version of the latest configuration of the job that the node has seen, or 0.
+  uint64_t job_version = 0;
   // The node runs a member of a voter pair that holds every committed entry.
   bool has_complete_log = false;
   // The member ID of the latest learner whose promotion a leader has announced, or 0.
   uint64_t announced_learner_id = 0;
   // The voters of `view` whose removal this node has requested. A request may take effect late.
   std::set<MemberIdentity> pending_removals;
-  // The members whose nodes are outside the job's latest configuration, and have answered since.
+  // The members whose nodes are outside the configuration of `job_version`, and have answered
+  // since.
   std::set<MemberIdentity> live_evicted_members;
 
   // The node has seen no sign of a cluster.
-  bool is_fresh() const { return proposal.empty() && !view.is_known() && !has_joined_job; }
+  bool is_fresh() const { return proposal.empty() && !view.is_known() && job_version == 0; }
 };
 
 // The outcome of an exchange that this node started.
@@ -74,7 +75,8 @@ class ClusterState {
   NodeStatus get_status() const;
   // The members of the job's latest configuration, or nothing before the first.
   std::optional<std::vector<NodeId>> get_job_members() const;
-  void set_job_members(std::vector<NodeId> members);
+  // Has no effect unless `version` is higher than that of the previous call.
+  void set_job_members(uint64_t version, std::vector<NodeId> members);
 
   // Keeps the probe of `node` that started last.
   void record_probe(NodeId node, const Probe& probe);
@@ -84,7 +86,8 @@ class ClusterState {
   void record_contact(const NodeStatus& status);
   // The nodes whose member in `view` is presumed to run: those in `job_members` that have reported
   // no other identity, and the others if they have reported it since they left the job, to this
-  // node or to one of `job_members`.
+  // node or to one of `job_members`. A report from an earlier configuration does not count, because
+  // its subject may have rejoined the job and failed since.
   std::set<NodeId> find_live_nodes(const ClusterView& view,
                                    const std::vector<NodeId>& job_members) const;
 
@@ -117,6 +120,7 @@ class ClusterState {
     // The contact is more recent than `job_members_`, which does not contain the node.
     bool is_outside_job = false;
     bool has_complete_log = false;
+    uint64_t job_version = 0;
     std::set<MemberIdentity> live_evicted_members;
   };
 

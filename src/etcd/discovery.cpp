@@ -17,7 +17,7 @@ namespace tidemark::etcd {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberIdentity, node, nonce)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterMember, identity, id, is_learner)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterView, cluster_id, raft_index, members)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeStatus, identity, proposal, view, has_joined_job,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeStatus, identity, proposal, view, job_version,
                                    has_complete_log, announced_learner_id, pending_removals,
                                    live_evicted_members)
 

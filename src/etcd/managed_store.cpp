@@ -69,7 +69,9 @@ class ManagedStore final : public MembershipStore {
     return call_store(
         [&](EtcdStore& store) { return store.compare_and_swap(expected_version, value); });
   }
-  void set_members(const std::vector<NodeId>& members) override { state_.set_job_members(members); }
+  void set_members(uint64_t version, const std::vector<NodeId>& members) override {
+    state_.set_job_members(version, members);
+  }
 
   bool is_restoring_redundancy(const std::vector<Member>& members) override {
     std::vector<NodeId> nodes;

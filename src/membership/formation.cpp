@@ -26,7 +26,9 @@ Formation::Formation(const NodeView& view, const StoreClient& store)
       store_(store),
       present_{{view.get_node(), view.options.self.incarnation}},
       parent_{(std::max(to_index(view.get_node()), 1U) - 1) / kTreeFanOut},
-      upstream_(parent_) {}
+      upstream_(parent_) {
+  if (view.options.is_restarted) restarted_nodes_.insert(view.get_node());
+}
 
 bool Formation::has_upstream() const { return view_.now - reply_time_ < kUpstreamTimeout; }
 
@@ -87,14 +89,16 @@ void Formation::delegate_proposal() {
 }
 
 void Formation::send_announcement(NodeId destination) const {
-  view_.send_datagram(destination, Announcement{get_present_members(),
-                                                to_milliseconds(view_.now - first_start_time_)});
+  view_.send_datagram(
+      destination, Announcement{get_present_members(),
+                                to_milliseconds(view_.now - first_start_time_), restarted_nodes_});
 }
 
 void Formation::handle_announcement(NodeId source, const Announcement& announcement) {
   for (const Member& member : announcement.members) {
     if (member.node == view_.get_node() || to_index(member.node) >= view_.get_node_count())
       continue;
+    if (announcement.restarted_nodes.contains(member.node)) restarted_nodes_.insert(member.node);
     if (!present_.insert_or_assign(member.node, member.incarnation).second) continue;
     has_news_ = true;
     arrival_time_ = view_.now;
@@ -135,7 +139,13 @@ std::optional<JobRecord> Formation::plan_record() const {
       .proposer_incarnation = view_.options.self.incarnation,
       .shape = get_job_shape(view_.options.layout),
       .configuration = plan_initial_configuration(view_.options.layout, get_present_members())};
-  if (present_.size() < view_.get_node_count()) {
+  if (!ended_record_ && has_restarted()) {
+    // The read may have been stale, but this swap fails if the store holds the job.
+    record.configuration.members.clear();
+    record.configuration.state = JobState::ended;
+    record.configuration.exit_status = 1;
+    record.configuration.reason = kLostJobReason;
+  } else if (present_.size() < view_.get_node_count()) {
     record.configuration.reason =
         fmt::format("starting without {}, absent after {:.1f} s",
                     describe_nodes(get_missing_nodes()), to_seconds(view_.now - first_start_time_));
@@ -163,6 +173,9 @@ bool Formation::is_late() const {
 }
 
 std::optional<JobResult> Formation::get_start_result() const {
+  if (has_restarted() && ended_record_ && ended_record_->configuration.reason == kLostJobReason) {
+    return JobResult{1, ended_record_->configuration.reason};
+  }
   const bool can_start = has_majority() || is_complete();
   if (!has_timed_out(can_start ? kStoreGracePeriod : 0s)) return std::nullopt;
   if (can_start) return JobResult{1, "the job could not start: " + store_.describe_state()};

@@ -4,6 +4,11 @@
 
 namespace tidemark::membership {
 
+// The result of a job whose nodes have all restarted with an empty store.
+inline constexpr std::string_view kLostJobReason =
+    "the job's memory and its membership store were lost when all of its nodes stopped. Run the "
+    "command again to start from the beginning, or add --resume to continue from a snapshot";
+
 // Gathers the incarnations for epoch 1. Each node announces those that it knows to its parent in a
 // fixed tree or, if that is absent, to any node with a lower index. They therefore all reach the
 // lowest node that has started, which is the coordinator.
@@ -19,7 +24,7 @@ class Formation {
 
   // Whether this node reads the store. Most nodes of a large job rely on their parent instead.
   bool needs_store() const;
-  // Epoch 1, if this node should install it now.
+  // Epoch 1, if this node should install it now. After a restart of all nodes, it ends the job.
   std::optional<JobRecord> plan_record() const;
   // Returns this node's result once it is certain that no job will form.
   std::optional<JobResult> get_start_result() const;
@@ -35,6 +40,9 @@ class Formation {
   bool is_complete() const;
   std::vector<Member> get_present_members() const;
   std::vector<NodeId> get_missing_nodes() const;
+  // Whether the present nodes come from an unfinished job. A smaller share of restarted nodes is
+  // what a job leaves that has finished without them.
+  bool has_restarted() const { return 2 * restarted_nodes_.size() >= present_.size(); }
   bool has_majority() const { return 2 * present_.size() > view_.get_node_count(); }
   // Whether this node is the coordinator and has waited `grace_period` beyond start_timeout.
   bool has_timed_out(Duration grace_period) const;
@@ -42,6 +50,7 @@ class Formation {
   const NodeView& view_;
   const StoreClient& store_;
   std::map<NodeId, uint64_t> present_;
+  std::set<NodeId> restarted_nodes_;
   std::shared_ptr<const JobRecord> ended_record_;
   // When the first known node started. It can be negative.
   Duration first_start_time_{};

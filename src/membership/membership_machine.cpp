@@ -280,7 +280,7 @@ void MembershipMachine::adopt_record(const std::shared_ptr<const JobRecord>& rec
   std::vector<NodeId> nodes;
   nodes.reserve(configuration.members.size());
   for (const Member& member : configuration.members) nodes.push_back(member.node);
-  view_.host.set_store_members(std::move(nodes));
+  view_.host.set_store_members(record->version, std::move(nodes));
   if (!view_.is_member) {
     if (view_.get_incarnation(view_.get_node()) != 0) {
       view_.gone_nodes.try_emplace(view_.get_node(), view_.now);

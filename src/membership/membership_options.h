@@ -29,6 +29,8 @@ struct MembershipOptions {
   unsigned eviction_count = 0;
   // The previous incarnation reported this with its eviction.
   NetworkFault network_fault = NetworkFault::none;
+  // MembershipService sets this to MembershipStore::has_unfinished_job().
+  bool is_restarted = false;
 };
 
 }  // namespace tidemark

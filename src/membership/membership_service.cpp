@@ -93,8 +93,9 @@ struct MembershipService::Implementation final : membership::MachineHost {
   void swap_record(std::shared_ptr<const JobRecord> record) override {
     store_thread.swap_record(std::move(record));
   }
-  void set_store_members(std::vector<NodeId> members) override {
-    store_thread.set_members(std::move(members));
+  void set_store_members(uint64_t version, std::vector<NodeId> members) override {
+    has_record = true;
+    store->set_members(version, members);
   }
 
   bool is_store_restoring(const std::vector<Member>& members) override {
@@ -108,6 +109,8 @@ struct MembershipService::Implementation final : membership::MachineHost {
     asio::post(io_context, [this, network_fault] { handlers.on_evicted(network_fault); });
   }
   void deliver_result(const JobResult& result) override {
+    // A node that could not start knows nothing about the job of its previous process.
+    if (has_record || result.reason == membership::kLostJobReason) store->finish_job();
     asio::post(io_context,
                [this, result] { handlers.on_job_ended(result.exit_status, result.reason); });
   }
@@ -116,6 +119,7 @@ struct MembershipService::Implementation final : membership::MachineHost {
   asio::io_context& io_context;
   Transport& transport;
   ProtocolHost& protocol;
+  bool has_record = false;
   std::set<Member> idle_connection_peers;
   MembershipHandlers handlers;
   membership::MembershipMachine machine;
@@ -129,10 +133,11 @@ struct MembershipService::Implementation final : membership::MachineHost {
 MembershipService::MembershipService(asio::io_context& io_context, Transport& transport,
                                      std::shared_ptr<MembershipStore> store,
                                      MembershipOptions options, MembershipHandlers handlers,
-                                     ProtocolHost& protocol)
-    : implementation_(std::make_unique<Implementation>(io_context, transport, std::move(store),
-                                                       std::move(options), std::move(handlers),
-                                                       protocol)) {}
+                                     ProtocolHost& protocol) {
+  options.is_restarted = store->has_unfinished_job();
+  implementation_ = std::make_unique<Implementation>(
+      io_context, transport, std::move(store), std::move(options), std::move(handlers), protocol);
+}
 
 MembershipService::~MembershipService() = default;
 

@@ -33,12 +33,19 @@ class MembershipStore {
   // is 0 for an empty register. Linearizable.
   [[nodiscard]] virtual bool compare_and_swap(uint64_t expected_version,
                                               const std::string& value) = 0;
-  // Tells a store that runs on the job's nodes which of them are members. Does not block or throw.
-  virtual void set_members(const std::vector<NodeId>& /*members*/) {}
+  // Called when this node has learned the result of the job. Thread-safe. Does not throw.
+  virtual void finish_job() {}
+
+  // The following calls are thread-safe, and neither block nor throw.
+
+  // Tells a store that runs on the job's nodes which of them are members in the value of `version`.
+  virtual void set_members(uint64_t /*version*/, const std::vector<NodeId>& /*members*/) {}
   // Whether the store would not survive the loss of one of `members`, but is about to replace a
-  // lost replica of its own so that it will. Unlike the others, this call is thread-safe and does
-  // not block.
+  // lost replica of its own so that it will.
   virtual bool is_restoring_redundancy(const std::vector<Member>& /*members*/) { return false; }
+  // Whether an earlier process of this node served the job without learning its result, and the
+  // store may have ended with that process.
+  virtual bool has_unfinished_job() const { return false; }
 };
 
 }  // namespace tidemark

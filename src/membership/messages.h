@@ -31,7 +31,9 @@ struct Announcement {
   std::vector<Member> members;
   // The longest time that any of them has waited.
   uint64_t waited_ms = 0;
-  TIDEMARK_FIELDS(members, waited_ms)
+  // Those of them with MembershipOptions::is_restarted.
+  std::set<NodeId> restarted_nodes;
+  TIDEMARK_FIELDS(members, waited_ms, restarted_nodes)
 };
 struct AnnouncementReply {};
 

@@ -54,7 +54,6 @@ struct StoreThread::State {
   std::condition_variable condition;
   // A null record is a read.
   std::optional<std::shared_ptr<const JobRecord>> request;
-  std::optional<std::vector<NodeId>> members;
   bool is_calling = false;
   bool is_stopped = false;
 
@@ -68,21 +67,19 @@ struct StoreThread::State {
   void serve_requests() {
     std::unique_lock lock(mutex);
     while (true) {
-      condition.wait(lock, [&] { return is_stopped || request || members; });
+      condition.wait(lock, [&] { return is_stopped || request; });
       if (is_stopped) return;
       const auto next_request = std::exchange(request, std::nullopt);
-      const auto next_members = std::exchange(members, std::nullopt);
       is_calling = true;
       lock.unlock();
       StoreResult result;
       {
         const std::scoped_lock call_lock(*call_mutex);
-        if (next_members) store->set_members(*next_members);
-        if (next_request) result = call_store(*store, *next_request);
+        result = call_store(*store, *next_request);
       }
       lock.lock();
       is_calling = false;
-      if (next_request && !is_stopped) {
+      if (!is_stopped) {
         asio::post(io_context, [handler = handle_result, result] { handler(result); });
       }
     }
@@ -111,10 +108,6 @@ void StoreThread::read_record() { swap_record(nullptr); }
 
 void StoreThread::swap_record(std::shared_ptr<const JobRecord> record) {
   state_->update_and_notify([&] { state_->request = std::move(record); });
-}
-
-void StoreThread::set_members(std::vector<NodeId> members) {
-  state_->update_and_notify([&] { state_->members = std::move(members); });
 }
 
 }  // namespace tidemark::membership

@@ -22,7 +22,6 @@ class StoreThread {
   // See MachineHost.
   void read_record();
   void swap_record(std::shared_ptr<const JobRecord> record);
-  void set_members(std::vector<NodeId> members);
 
  private:
   struct State;

@@ -140,6 +140,35 @@ TEST_F(EtcdJobTest, SurvivesRestartOfEveryNodeInTurn) {
   expect_correct_result();
 }
 
+// The parameters are the signal and the host count.
+class RestartOfAllNodesTest : public EtcdJobTest,
+                              public testing::WithParamInterface<std::tuple<int, unsigned>> {};
+
+TEST_P(RestartOfAllNodesTest, ReportsTheLossOnceInsteadOfStartingAtStepZero) {
+  const auto [signal_number, host_count] = GetParam();
+  step_count_ = 400;
+  start_job(host_count);
+  for (unsigned node = 0; node < host_count; ++node) signal_node(node, signal_number);
+  for (const auto& process : nodes_) process->wait_for_exit();
+  wait_until([&] { return directory_.find_processes().empty(); }, "all processes have ended");
+
+  for (unsigned node = 0; node < host_count; ++node) start_node(node);
+  for (const auto& process : nodes_) {
+    const ProcessResult result = process->wait_for_exit();
+    EXPECT_EQ(result.exit_status, 1) << result;
+    EXPECT_EQ(result.output, "");
+    EXPECT_THAT(result.error_output, testing::HasSubstr("membership store were lost"));
+  }
+
+  step_count_ = 10;
+  for (unsigned node = 0; node < host_count; ++node) start_node(node);
+  expect_correct_result();
+  EXPECT_TRUE(std::filesystem::is_empty(directory_.get_path() / ".local/state/tidemark"));
+}
+
+INSTANTIATE_TEST_SUITE_P(EtcdJob, RestartOfAllNodesTest,
+                         testing::Values(std::tuple(SIGKILL, 2U), std::tuple(SIGTERM, 3U)));
+
 // The parameters are the host count and whether the last killed node runs etcd's leader.
 class LastTwoHostsTest : public EtcdJobTest,
                          public testing::WithParamInterface<std::tuple<unsigned, bool>> {};

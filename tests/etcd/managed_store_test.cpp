@@ -113,7 +113,10 @@ class ManagedStoreTest : public testing::Test {
   }
 
   void announce_members() {
-    for (const unsigned node : running_nodes_) send_request(node, {{"members", running_nodes_}});
+    ++members_version_;
+    for (const unsigned node : running_nodes_) {
+      send_request(node, {{"members", running_nodes_}, {"version", members_version_}});
+    }
   }
 
   // As a job does before it resumes.
@@ -143,6 +146,7 @@ class ManagedStoreTest : public testing::Test {
   std::map<unsigned, std::unique_ptr<Process>> processes_;
   std::set<unsigned> running_nodes_;
   uint64_t version_ = 0;
+  uint64_t members_version_ = 0;
 };
 
 TEST_F(ManagedStoreTest, OneOfConcurrentSwapsSucceeds) {

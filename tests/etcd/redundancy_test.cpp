@@ -57,7 +57,7 @@ TEST(RedundancyTest, ContactsOverrideJobMembership) {
   const ClusterView view = create_view({0, 1, 2});
   const std::vector<NodeId> job_members = create_nodes({1, 2, 5});
   state.record_contact({.identity = {NodeId{0}, "first"}});
-  state.set_job_members(job_members);
+  state.set_job_members(1, job_members);
   EXPECT_THAT(state.find_live_nodes(view, job_members), ElementsAre(NodeId{1}, NodeId{2}));
 
   // The evicted node has woken up, and a member of the job has lost its etcd process.
@@ -71,11 +71,33 @@ TEST(RedundancyTest, EvictedNodeIsLiveIfAnotherJobMemberReachesIt) {
   const std::vector<NodeId> job_members = create_nodes({4, 5});
   ClusterState peer_state(NodeId{4});
   peer_state.merge_view(view);
-  peer_state.set_job_members(job_members);
+  peer_state.set_job_members(1, job_members);
   peer_state.record_contact({.identity = {NodeId{2}, "first"}});
   ClusterState state(NodeId{5});
   state.record_contact(peer_state.get_status());
   EXPECT_THAT(state.find_live_nodes(view, job_members), ElementsAre(NodeId{2}));
+}
+
+TEST(RedundancyTest, ReportFromEarlierConfigurationDoesNotMakeEvictedVoterLive) {
+  const ClusterView view = create_view({1, 2, 3});
+  const std::vector<NodeId> job_members = create_nodes({0, 1, 2});
+  ClusterState peer_state(NodeId{1});
+  peer_state.adopt_identity(view.members.front().identity);
+  peer_state.merge_view(view);
+  peer_state.set_job_members(1, job_members);
+  peer_state.record_contact({.identity = {NodeId{3}, "first"}});
+  const NodeStatus report = peer_state.get_status();
+  ClusterState state(NodeId{0});
+  state.set_job_members(1, job_members);
+  state.record_contact(report);
+  EXPECT_THAT(state.find_live_nodes(view, job_members), testing::Contains(NodeId{3}));
+
+  // Node 3 rejoins and crashes. The report is stored, and then arrives again from a lagging peer.
+  state.set_job_members(2, create_nodes({0, 1, 2, 3}));
+  EXPECT_THAT(state.find_live_nodes(view, job_members), ElementsAre(NodeId{1}, NodeId{2}));
+  state.set_job_members(3, job_members);
+  state.record_contact(report);
+  EXPECT_THAT(state.find_live_nodes(view, job_members), ElementsAre(NodeId{1}, NodeId{2}));
 }
 
 TEST(RedundancyTest, LastTwoVotersWaitForRemovalAndCompleteLogs) {

@@ -125,7 +125,9 @@ class Cluster::Node final : public MachineHost, public std::enable_shared_from_t
     ++cluster_.store_call_count_;
     schedule_store_call(cluster_, weak_from_this(), record);
   }
-  void set_store_members(std::vector<NodeId> members) override { store_members_ = members; }
+  void set_store_members(uint64_t /*version*/, std::vector<NodeId> members) override {
+    store_members_ = members;
+  }
   bool is_store_restoring(const std::vector<Member>& /*members*/) override {
     return cluster_.store_state_ == StoreState::restoring;
   }

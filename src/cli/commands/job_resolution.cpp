@@ -104,6 +104,7 @@ void resolve_job(CommandLine& command_line, RawOptions& raw) {
   }
   job.rank_counts = divide_ranks(slot_counts, job.worker_count);
   if (command_line.subcommand == Subcommand::run) {
+    job.has_launcher = true;
     job.secret = generate_secret();
     if (job.job_id.empty()) job.job_id = generate_random_text(8);
   }

@@ -1,6 +1,7 @@
 #include "cli/job/files.h"
 
 #include <fmt/format.h>
+#include <pwd.h>
 
 namespace tidemark {
 namespace {
@@ -12,6 +13,12 @@ std::filesystem::path get_scratch_prefix() {
 }
 
 }  // namespace
+
+std::filesystem::path get_home_directory() {
+  if (const char* home = std::getenv("HOME"); home != nullptr && *home != '\0') return home;
+  if (const passwd* user = ::getpwuid(::geteuid())) return user->pw_dir;
+  throw std::runtime_error("HOME is not set; set it, or pass --secret-file and --run-directory");
+}
 
 std::filesystem::path get_node_file_path(const std::filesystem::path& run_directory, NodeId node,
                                          std::string_view extension) {

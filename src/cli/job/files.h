@@ -9,6 +9,8 @@
 
 namespace tidemark {
 
+std::filesystem::path get_home_directory();
+
 // Returns RUN_DIRECTORY/node-I.EXTENSION.
 std::filesystem::path get_node_file_path(const std::filesystem::path& run_directory, NodeId node,
                                          std::string_view extension);

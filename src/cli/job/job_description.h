@@ -35,6 +35,8 @@ struct JobDescription {
   // The nodes' etcd members use the ports from this one on. 0 selects those after the nodes' ports.
   uint16_t etcd_port = 0;
   std::string run_directory;
+  // `tidemark run` has started the nodes.
+  bool has_launcher = false;
   bool is_verbose = false;
   // If true, the job's output goes to a terminal.
   bool is_interactive = false;

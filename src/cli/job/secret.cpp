@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
-#include <pwd.h>
 #include <spdlog/spdlog.h>
 #include <sys/random.h>
 #include <sys/stat.h>
@@ -17,12 +16,6 @@ namespace tidemark {
 namespace {
 
 constexpr size_t kMaxSecretSize = 4096;
-
-std::filesystem::path get_home_directory() {
-  if (const char* home = std::getenv("HOME"); home != nullptr && *home != '\0') return home;
-  if (const passwd* user = ::getpwuid(::geteuid())) return user->pw_dir;
-  throw std::runtime_error("HOME is not set; set it or TIDEMARK_SECRET, or pass --secret-file");
-}
 
 }  // namespace
 

@@ -15,7 +15,7 @@ using nlohmann::json;
 
 json execute_request(tidemark::MembershipStore& store, const json& request) try {
   if (request.contains("members")) {
-    store.set_members(request["members"]);
+    store.set_members(request["version"], request["members"]);
     return json::object();
   }
   if (request.contains("redundancy")) {
