@@ -29,23 +29,43 @@ ranks therefore run without HDF5's locking, which the lease makes safe.
 ## The lease
 
 The successor could wait out a lease after the eviction, but that would lengthen every recovery. Instead
-the lease lasts half the timeout T, and renewals stop early enough.
+the lease lasts half the timeout T.
 
-| Situation | Renewals stop | Expiry |
-|---|---|---|
-| A pause, or one isolated node | At once | T/2 |
-| A minority, at a node with a silent neighbour | After T/4, when a strict majority is required | 3T/4 |
-| A minority, between such nodes | After 3T/8, when their notice arrives | 7T/8 |
-| A failed link, at both ends | At the second report through a witness | About 0.9 T |
+**The first design relied on timing.** A ring neighbour renewed the lease, or a majority of 8 sampled
+members if the node might be isolated, and renewals were meant to stop in every state that leads to an
+eviction. Nothing connected the two decisions:
 
-Asking a majority for every renewal would keep 8 more links per node in use. One neighbour costs four
-requests per second at the default timeout, and none in a job that is not restartable.
+- A node that ran for 8 ms between the suspension and its eviction got a new lease, was paused again, and
+  its worker wrote after its successor had initialized (20 of 34 runs).
+- Each node had its own sample, so in a nearly even partition both sides had nodes with a majority.
+- A minority evicts a majority that has lost the store, and that majority kept its leases.
+- A node that withdrew because it pauses repeatedly left with a valid lease.
+
+| Option | Outcome |
+|---|---|
+| Refuse grants to the suspects of a suspension | Not built. A grant can precede the suspension's arrival, and partitions remain |
+| One committee for all nodes | Not built. Its members get a connection from every node after a pause of the job, and a minority with the store still evicts leaseholders |
+| The other replicas of any one shard grant, and revoke before an eviction | Chosen |
+
+An eviction already waited for a surviving replica of every shard of the node, so those replicas intersect
+every quorum whatever the partition, and no majority is involved. The survivor's confirmation now also says
+that it grants nothing more under this record and that its grants have expired. The samples and the notices
+along the ring are gone. The model checks at every swap that no evicted node has a lease.
+
+A node with a single partner, or with one partner in all of its quorums, loses its lease while that partner
+is silent. That is necessary, because this partner can evict it. Crashes and timeouts take no longer.
+A withdrawal and an eviction for congestion wait up to T/2 for the revocation.
+
+**A frozen clock cannot be fenced locally.** A virtual machine whose `CLOCK_BOOTTIME` stood still resumes
+in a state that is identical to the one before its suspension, so no check on that machine can tell. Only
+the file system could refuse its writes. Its lease is no longer renewed, and its next message reveals the
+eviction.
 
 ## Mistakes
 
-- A node asked the majority whenever its renewal was late. With slow first contacts, the simulated
-  formation of 400 nodes then used 2,341 links, against a bound of 800. The contact grace now applies
-  unless the node itself was paused.
+- A suspension for a congested link completed its recovery while the eviction waited for the lease, 150
+  times in 15 s of the model. Giving the eviction precedence in the coordinator was not enough, because
+  other members propose too. The suspension's record now says that a link has failed.
 - A firewall that refuses new connections made a running node look exited, so its successor started
   before the expiry. A test with a plain `reject` rule passed, because the node was evicted by the timeout;
   one that resets each SYN failed. A refusal now counts only when the existing connection has closed.

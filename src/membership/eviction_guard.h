@@ -13,7 +13,8 @@
 //   epoch is first succeeded by a *suspension*, which keeps every copy and is harmless when late.
 //   Commits resume only through a further swap, which makes every delayed eviction fail.
 // - Each shard of an evicted node keeps an in-sync replica on a node that has *confirmed* that
-//   epoch, by a message sent in it. A node that crashed in an earlier epoch never does.
+//   epoch, by a message sent in it. A node that crashed in an earlier epoch never does. That
+//   node also confirms that the evicted node's lease has expired (lease.h).
 #pragma once
 
 #include <set>

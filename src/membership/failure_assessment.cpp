@@ -90,10 +90,11 @@ std::optional<FailedLink> find_failed_link(const NodeView& view, const FailureDe
     }
   }
   if (worst) return worst;
+  // The eviction then waits for the lease, which this node's peer has kept renewing.
+  const Duration max_stall =
+      std::max(kMinCongestionTimeout, kCongestionTimeoutFactor * timeout) - view.get_lease_length();
   for (const auto& [node, duration] : detector.get_stalls()) {
-    if (duration - detector.get_grace(node) >=
-            std::max(kMinCongestionTimeout, kCongestionTimeoutFactor * timeout) &&
-        prober.is_reachable(node)) {
+    if (duration - detector.get_grace(node) >= max_stall && prober.is_reachable(node)) {
       return FailedLink{node, duration, 1};
     }
   }

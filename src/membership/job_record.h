@@ -50,10 +50,13 @@ struct JobRecord {
   bool could_move_ranks = true;
   // A withdrawal applies to this epoch only, so any other change cancels it.
   std::optional<WithdrawingNode> withdrawing;
+  // Whether the epoch suspends commits for a failed link, whose ends may both complete its
+  // recovery.
+  bool has_failed_link = false;
 
   bool has_evicted(const Member& member) const;
   TIDEMARK_FIELDS(version, job_id, proposer_incarnation, shape, configuration, evictions,
-                  could_move_ranks, withdrawing)
+                  could_move_ranks, withdrawing, has_failed_link)
 };
 
 JobShape get_job_shape(const JobLayout& layout);

@@ -8,50 +8,61 @@ namespace {
 constexpr int kRequestsPerLease = 4;
 constexpr Duration kExitExtension = 24h;
 
+// The other nodes of `shard`, if `node` has a replica of it.
+std::optional<std::set<NodeId>> find_other_replicas(const ShardPlacement& shard, NodeId node) {
+  if (std::ranges::count(shard.replicas, node, &Replica::node) == 0) return std::nullopt;
+  std::set<NodeId> nodes;
+  for (const Replica& replica : shard.replicas) nodes.insert(replica.node);
+  nodes.erase(node);
+  return nodes;
+}
+
 }  // namespace
 
+std::set<NodeId> find_partners(const Configuration& configuration, NodeId node) {
+  std::set<NodeId> partners;
+  for (const ShardPlacement& shard : configuration.shards) {
+    if (auto nodes = find_other_replicas(shard, node)) partners.merge(*nodes);
+  }
+  return partners;
+}
+
 Duration Lease::get_remaining_time() const {
-  return is_extended_for_exit_ ? kExitExtension : renewal_time_ + get_length() - now_;
+  return is_extended_for_exit_ ? kExitExtension : renewal_time_ + view_.get_lease_length() - now_;
 }
 
 void Lease::handle_tick(Duration elapsed) {
   now_ += elapsed;
-  if (elapsed >= get_length() / 2) resume_time_ = now_;
-  if (!view_.is_member || !view_.modes.has_restartable ||
-      view_.record->configuration.members.size() == 1) {
+  if (!view_.modes.has_restartable || quorums_.front().empty()) {
     renewal_time_ = now_;
-  } else if (now_ - request_time_ >= get_length() / kRequestsPerLease ||
-             (!is_majority_request_ && needs_majority())) {
+  } else if (now_ - request_time_ >= view_.get_lease_length() / kRequestsPerLease &&
+             now_ >= suspension_end_time_) {
     send_requests();
   }
 }
 
-bool Lease::has_silent_neighbour(Duration grace) const {
-  return !prober_.get_targets().empty() &&
-         std::ranges::any_of(view_.get_ring_neighbours(), [&](NodeId node) {
-           return prober_.get_silence(node) >= view_.get_suspicion_timeout() + grace;
-         });
-}
-
-// After a long pause, a neighbour may have been paused and evicted together with this node.
-bool Lease::needs_majority() const {
-  const Duration grace = resume_time_ > renewal_time_ ? 0s : view_.get_contact_grace();
-  return has_silent_neighbour(0s) || now_ - notice_time_ < get_length() ||
-         now_ - renewal_time_ >= 3 * get_length() / 2 + grace;
+// A shard that is being copied may have other replicas in the next epoch, which this node might
+// never see. If every shard is, only the set of all partners includes a survivor of each eviction.
+void Lease::handle_record() {
+  std::set<std::set<NodeId>> quorums;
+  for (const ShardPlacement& shard : view_.record->configuration.shards) {
+    const auto partners = find_other_replicas(shard, view_.get_node());
+    if (partners && std::ranges::all_of(shard.replicas, &Replica::is_in_sync)) {
+      quorums.insert(*partners);
+    }
+  }
+  if (quorums.empty()) quorums.insert(find_partners(view_.record->configuration, view_.get_node()));
+  quorums_.assign(quorums.begin(), quorums.end());
+  // The nodes that have not answered may have been evicted.
+  if (renewal_time_ < request_time_) request_time_ = kDistantPast;
 }
 
 void Lease::send_requests() {
-  std::vector<NodeId> nodes = view_.get_ring_neighbours();
-  if (is_majority_request_ && renewal_time_ < request_time_ &&
-      has_silent_neighbour(view_.get_contact_grace())) {
-    for (const NodeId node : nodes)
-      view_.send_datagram(node, MinorityNotice{view_.get_node_count()});
-  }
-  is_majority_request_ = needs_majority();
-  if (is_majority_request_) {
-    nodes = view_.get_sample(kMajoritySampleSize);
-  } else if (renewal_time_ >= request_time_) {
-    nodes.resize(1);
+  std::set<NodeId> nodes = quorums_.front();
+  const bool is_overdue =
+      renewal_time_ < request_time_ || get_remaining_time() < view_.get_lease_length() / 2;
+  if (is_overdue) {
+    for (const std::set<NodeId>& quorum : quorums_) nodes.insert(quorum.begin(), quorum.end());
   }
   request_time_ = now_;
   for (const NodeId node : nodes) {
@@ -60,44 +71,33 @@ void Lease::send_requests() {
 }
 
 void Lease::handle_message(NodeId source, const MessageBody& body) {
-  std::visit(
-      Overloaded{
-          [&](const LeaseRequest& request) { view_.send_datagram(source, LeaseGrant{request}); },
-          [&](const LeaseGrant& grant) { handle_grant(source, Duration(grant.request.time_ns)); },
-          [&](const MinorityNotice& notice) { handle_minority_notice(source, notice); },
-          [&](const RelayedProbe&) { handle_failed_link(); },
-          [&](const RelayedReply& reply) {
-            if (reply.origin == view_.get_node()) handle_failed_link();
-          },
-          [](const auto& /*unrelated*/) {}},
-      body);
+  std::visit(Overloaded{[&](const LeaseGrant& grant) {
+                          handle_grant(source, Duration(grant.request.time_ns));
+                        },
+                        [&](const RelayedProbe&) { handle_failed_link(); },
+                        [&](const RelayedReply& reply) {
+                          if (reply.origin == view_.get_node()) handle_failed_link();
+                        },
+                        [](const auto& /*unrelated*/) {}},
+             body);
 }
 
 void Lease::handle_grant(NodeId source, Duration request_time) {
-  if (request_time <= renewal_time_ || now_ < suspension_end_time_) return;
+  if (request_time <= renewal_time_) return;
   granted_times_[source] = std::max(granted_times_[source], request_time);
-  if (needs_majority()) {
-    const std::vector<NodeId> sample = view_.get_sample(kMajoritySampleSize);
-    const size_t grant_count = std::ranges::count_if(
-        sample, [&](NodeId node) { return granted_times_[node] >= request_time; });
-    if (2 * (grant_count + 1) <= sample.size() + 1) return;
-  }
+  const auto quorum = std::ranges::find_if(quorums_, [&](const std::set<NodeId>& nodes) {
+    return std::ranges::all_of(nodes,
+                               [&](NodeId node) { return granted_times_[node] >= request_time; });
+  });
+  if (quorum == quorums_.end()) return;
   renewal_time_ = request_time;
+  std::iter_swap(quorums_.begin(), quorum);
 }
 
-// A node between two others of a minority observes no failure of its own.
-void Lease::handle_minority_notice(NodeId source, const MinorityNotice& notice) {
-  notice_time_ = now_;
-  if (notice.remaining_hop_count == 0) return;
-  for (const NodeId node : view_.get_ring_neighbours()) {
-    if (node != source) view_.send_datagram(node, MinorityNotice{notice.remaining_hop_count - 1});
-  }
-}
-
-// Either end of a failed link may be evicted, although it reaches a majority. Reports that arrive
-// all at once have accumulated during a pause, and are no evidence.
+// Either end of a failed link may be evicted, which would have to wait for a renewed lease. Reports
+// that arrive all at once have accumulated during a pause, and are no evidence.
 void Lease::handle_failed_link() {
-  const Duration lifetime = get_length() / 2;
+  const Duration lifetime = view_.get_lease_length() / 2;
   if (now_ - last_link_report_time_ > lifetime) first_link_report_time_ = now_;
   last_link_report_time_ = now_;
   if (now_ - first_link_report_time_ >= lifetime / 4) suspension_end_time_ = now_ + lifetime;
@@ -109,6 +109,47 @@ void Lease::extend_for_exit(const StoreClient& store) {
   const bool can_others_be_majority = 2 * (view_.gone_nodes.size() + 1) < member_count;
   is_extended_for_exit_ =
       get_remaining_time() > 0s || store.is_available() || !can_others_be_majority;
+}
+
+void LeaseGrantor::handle_tick(Duration elapsed) {
+  now_ += elapsed;
+  for (const NodeId node : undated_grants_) expiry_times_[node] = now_ + view_.get_lease_length();
+  undated_grants_.clear();
+  grant_pending_requests();
+}
+
+void LeaseGrantor::handle_record() {
+  revoked_nodes_.clear();
+  std::erase_if(pending_requests_,
+                [&](const auto& entry) { return view_.get_incarnation(entry.first) == 0; });
+  // A new partner may have a lease from a quorum that did not include this node.
+  std::set<NodeId> partners = find_partners(view_.record->configuration, view_.get_node());
+  std::ranges::set_difference(partners, partners_,
+                              std::inserter(undated_grants_, undated_grants_.end()));
+  partners_ = std::move(partners);
+}
+
+void LeaseGrantor::handle_request(NodeId source, const LeaseRequest& request) {
+  pending_requests_[source] = request;
+  grant_pending_requests();
+}
+
+// A grant to a node that does not answer probes would only delay its eviction.
+void LeaseGrantor::grant_pending_requests() {
+  std::erase_if(pending_requests_, [&](const auto& entry) {
+    const auto& [node, request] = entry;
+    if (revoked_nodes_.contains(node) || prober_.is_silent(node)) return false;
+    undated_grants_.insert(node);
+    view_.send_datagram(node, LeaseGrant{request});
+    return true;
+  });
+}
+
+bool LeaseGrantor::revoke_leases(const std::vector<NodeId>& nodes) {
+  revoked_nodes_.insert(nodes.begin(), nodes.end());
+  return std::ranges::all_of(nodes, [&](NodeId node) {
+    return !undated_grants_.contains(node) && expiry_times_[node] <= now_;
+  });
 }
 
 }  // namespace tidemark::membership

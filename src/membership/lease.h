@@ -1,3 +1,13 @@
+// A lease fences effects outside shared memory; epochs fence the rest (I5). A member's restartable
+// workers run only while it has a lease, and a running member is evicted only after its lease has
+// expired for good.
+//
+// The other replicas of any one shard of a member form a *quorum*, whose grants renew its lease. An
+// eviction needs a surviving replica of every shard of that member (eviction_guard.h), and so a
+// node of every quorum. Each of those first stops granting, and waits until its grants have
+// expired.
+//
+// Times are real times since the start of the machine, as of the latest tick.
 #pragma once
 
 #include "membership/prober.h"
@@ -5,19 +15,17 @@
 
 namespace tidemark::membership {
 
-// The time until which this member's restartable workers may run. The lease lasts half a failure
-// timeout, and is not renewed in a state that leads to an eviction, so it has expired when their
-// successors start. It protects effects outside shared memory; epochs protect the rest (I5).
-//
-// A grant renews the lease from the time of its request. One ring neighbour's grant normally
-// suffices. A node that may be in a minority needs grants from a strict majority of a sample.
-//
-// Times are real times since the start of the machine, as of the latest tick.
+// The other nodes with replicas of the shards that `node` has replicas of.
+std::set<NodeId> find_partners(const Configuration& configuration, NodeId node);
+
+// This member's own lease.
 class Lease {
  public:
-  Lease(const NodeView& view, const Prober& prober) : view_(view), prober_(prober) {}
+  explicit Lease(const NodeView& view) : view_(view) {}
 
   void handle_tick(Duration elapsed);
+  // The view has a new record, in which this node is a member.
+  void handle_record();
   // `source` and this node are members.
   void handle_message(NodeId source, const MessageBody& body);
   // Removes the deadline, unless other members may have evicted this node without its knowledge.
@@ -26,31 +34,51 @@ class Lease {
   Duration get_remaining_time() const;
 
  private:
-  Duration get_length() const { return view_.get_restartable_failure_timeout() / 2; }
-  bool has_silent_neighbour(Duration grace) const;
-  bool needs_majority() const;
   void send_requests();
   void handle_grant(NodeId source, Duration request_time);
-  void handle_minority_notice(NodeId source, const MinorityNotice& notice);
   void handle_failed_link();
 
   const NodeView& view_;
-  const Prober& prober_;
+  // Not empty. The first quorum is the one to ask while it answers.
+  std::vector<std::set<NodeId>> quorums_{{}};
   Duration now_{};
   // The time of the latest request that has renewed the lease.
   Duration renewal_time_{};
-  // The end of the latest pause of this process.
-  Duration resume_time_{};
   Duration request_time_ = kDistantPast;
-  bool is_majority_request_ = false;
   // The latest request that each node has granted.
   std::map<NodeId, Duration> granted_times_;
-  Duration notice_time_ = kDistantPast;
   // The first and the latest of consecutive reports of a failed link.
   Duration first_link_report_time_ = kDistantPast;
   Duration last_link_report_time_ = kDistantPast;
   Duration suspension_end_time_{};
   bool is_extended_for_exit_ = false;
+};
+
+// This member's grants to the members with which it shares shards.
+class LeaseGrantor {
+ public:
+  LeaseGrantor(const NodeView& view, const Prober& prober) : view_(view), prober_(prober) {}
+
+  void handle_tick(Duration elapsed);
+  // The view has a new record, in which this node is a member.
+  void handle_record();
+  void handle_request(NodeId source, const LeaseRequest& request);
+  // Grants nothing to `nodes` until the next record, which either evicts them or makes their
+  // eviction fail. Returns whether all earlier grants to them have expired.
+  bool revoke_leases(const std::vector<NodeId>& nodes);
+
+ private:
+  void grant_pending_requests();
+
+  const NodeView& view_;
+  const Prober& prober_;
+  Duration now_{};
+  std::set<NodeId> partners_;
+  std::map<NodeId, LeaseRequest> pending_requests_;
+  std::set<NodeId> revoked_nodes_;
+  // A grant is dated by the next tick, because `now_` lags by the length of any pause.
+  std::set<NodeId> undated_grants_;
+  std::map<NodeId, Duration> expiry_times_;
 };
 
 }  // namespace tidemark::membership

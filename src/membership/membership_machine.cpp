@@ -57,6 +57,7 @@ void MembershipMachine::handle_tick(Duration elapsed, std::vector<LinkStall> sta
     prober_.add_target(node);
   }
   lease_.handle_tick(elapsed);
+  grantor_.handle_tick(elapsed);
   if (termination_) {
     // No rank restarts now, but a node without a lease may have been evicted earlier.
     if (get_remaining_lease() > 0s) extend_lease_for_exit();
@@ -150,8 +151,8 @@ bool MembershipMachine::process_header(Member source, const Message& message) {
 void MembershipMachine::process_body(Member source, const Message& message) {
   const bool is_from_member = view_.has_member(source);
   const bool is_current = view_.is_member && message.header.version == view_.get_version();
-  if (view_.is_member && is_from_member) lease_.handle_message(source.node, message.body);
-  if (is_current && is_from_member) proposer_.handle_confirmation(source.node);
+  if (view_.is_member && is_from_member)
+    process_lease_message(source.node, message.body, is_current);
   const auto send_if_member = [&](NodeId node, const MessageBody& body) {
     if (view_.get_incarnation(node) != 0) view_.send_datagram(node, body);
   };
@@ -204,6 +205,20 @@ void MembershipMachine::process_body(Member source, const Message& message) {
                  },
                  [](const auto& /*processed_earlier*/) {}},
       message.body);
+}
+
+void MembershipMachine::process_lease_message(NodeId source, const MessageBody& body,
+                                              bool is_current) {
+  lease_.handle_message(source, body);
+  if (const auto* request = std::get_if<LeaseRequest>(&body))
+    grantor_.handle_request(source, *request);
+  if (!is_current) return;
+  if (const auto* revocation = std::get_if<LeaseRevocation>(&body);
+      revocation != nullptr && grantor_.revoke_leases(revocation->nodes)) {
+    view_.send_datagram(source, LeaseExpiry{revocation->nodes});
+  }
+  const auto* expiry = std::get_if<LeaseExpiry>(&body);
+  proposer_.handle_confirmation(source, expiry != nullptr ? *expiry : LeaseExpiry{});
 }
 
 void MembershipMachine::merge_modes(WorkerModes modes) {
@@ -292,6 +307,8 @@ void MembershipMachine::adopt_record(const std::shared_ptr<const JobRecord>& rec
     view_.pauses.clear_pauses();
   }
   detector_.handle_record();
+  lease_.handle_record();
+  grantor_.handle_record();
   proposer_.handle_record();
   requester_.handle_record();
   updated_nodes_.clear();

@@ -53,6 +53,7 @@ class MembershipMachine {
   bool process_header(Member source, const Message& message);
   bool process_termination(Member source, const Message& message);
   void process_body(Member source, const Message& message);
+  void process_lease_message(NodeId source, const MessageBody& body, bool is_current);
   void merge_modes(WorkerModes modes);
 
   void process_record(const std::shared_ptr<const JobRecord>& record, std::optional<NodeId> source);
@@ -76,9 +77,10 @@ class MembershipMachine {
   Formation formation_{view_, store_};
   Admission admission_{view_, prober_};
   FailureDetector detector_{view_, prober_};
-  Lease lease_{view_, prober_};
+  Lease lease_{view_};
+  LeaseGrantor grantor_{view_, prober_};
   Withdrawal withdrawal_{view_};
-  Proposer proposer_{view_};
+  Proposer proposer_{view_, grantor_};
   Requester requester_{view_, detector_, prober_, proposer_};
   std::optional<Termination> termination_;
   // The end of the last pause that may have caused an eviction.

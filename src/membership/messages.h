@@ -126,7 +126,7 @@ struct ChangeRequest {
 
 struct JoinRequest {};
 
-// See Lease. Only the sender interprets `time_ns`.
+// See lease.h. Only the sender interprets `time_ns`.
 struct LeaseRequest {
   uint64_t time_ns = 0;
   TIDEMARK_FIELDS(time_ns)
@@ -136,10 +136,15 @@ struct LeaseGrant {
   TIDEMARK_FIELDS(request)
 };
 
-// Travels along the ring from a member that gets no grants from a majority.
-struct MinorityNotice {
-  uint32_t remaining_hop_count = 0;
-  TIDEMARK_FIELDS(remaining_hop_count)
+// Asks a survivor of the eviction of `nodes` to revoke their leases. See LeaseGrantor.
+struct LeaseRevocation {
+  std::vector<NodeId> nodes;
+  TIDEMARK_FIELDS(nodes)
+};
+// The sender's grants to `nodes` have expired, and it makes none under the header's version.
+struct LeaseExpiry {
+  std::vector<NodeId> nodes;
+  TIDEMARK_FIELDS(nodes)
 };
 
 struct JobEnd {
@@ -154,7 +159,8 @@ struct JobEnd {
 using MessageBody =
     std::variant<Heartbeat, Announcement, AnnouncementReply, StartResult, RecordUpdate, Probe,
                  ProbeReply, RelayedProbe, RelayedReply, ChangeRequest, JoinRequest, JobEnd,
-                 PauseQuery, PauseReport, RecordDelta, LeaseRequest, LeaseGrant, MinorityNotice>;
+                 PauseQuery, PauseReport, RecordDelta, LeaseRequest, LeaseGrant, LeaseRevocation,
+                 LeaseExpiry>;
 
 // The sender's newest record of a running job. All fields are zero if it has none.
 struct MessageHeader {

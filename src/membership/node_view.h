@@ -47,6 +47,7 @@ struct NodeView {
   Duration get_failure_timeout() const;
   // The failure timeout that applies once the job is known to be restartable.
   Duration get_restartable_failure_timeout() const;
+  Duration get_lease_length() const { return get_restartable_failure_timeout() / 2; }
   // The silence after which a peer is probed.
   Duration get_suspicion_timeout() const;
   // In a large job, a node normally has contact with only a few of its peers.

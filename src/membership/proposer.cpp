@@ -67,11 +67,15 @@ void Proposer::handle_join_request(const Member& member) {
   pending.last_time = view_.now;
 }
 
+void Proposer::handle_confirmation(NodeId node, const LeaseExpiry& expiry) {
+  confirmations_[node].insert(expiry.nodes.begin(), expiry.nodes.end());
+}
+
 void Proposer::handle_record() {
   requests_.clear();
   joins_.clear();
   result_.reset();
-  confirmed_nodes_ = {view_.get_node()};
+  confirmations_ = {{view_.get_node(), {}}};
   awaited_nodes_.clear();
   is_balance_verified_ = false;
   if (view_.record->configuration.epoch != Epoch{1}) change_time_ = view_.now;
@@ -110,20 +114,19 @@ std::optional<JobRecord> Proposer::plan_record() {
   }
   // Any other successor would discard the finished copies.
   for (const auto& [origin, request] : requests_) {
-    if (request.value.are_copies_complete && !must_wait_for_store()) {
+    if (!request.value.are_copies_complete || must_wait_for_store() || must_wait_for_eviction())
+      continue;
+    const std::optional<WithdrawingNode>& withdrawing = view_.record->withdrawing;
+    if (!withdrawing || !request.value.can_move_ranks || try_fence_node(withdrawing->node))
       return plan_completion(request.value.can_move_ranks);
-    }
   }
   MembershipChange change{.can_move_ranks = view_.modes.is_job_restartable()};
   std::vector<std::string> reasons;
   add_evictions(change, reasons);
   if (const std::vector<NodeId>& suspects = change.evicted_nodes; !suspects.empty()) {
     if (needs_suspension(current, suspects)) return plan_suspension_record(suspects);
-    awaited_nodes_ = find_unconfirmed_survivors(current, suspects, confirmed_nodes_);
-  }
-  if (!awaited_nodes_.empty()) {
-    probe_awaited_nodes();
-    return std::nullopt;
+    request_confirmations(suspects);
+    if (!awaited_nodes_.empty()) return std::nullopt;
   }
   if (is_change_due()) return plan_requested_change(std::move(change), std::move(reasons));
   if (auto record = plan_requested_withdrawal()) return record;
@@ -133,14 +136,67 @@ std::optional<JobRecord> Proposer::plan_record() {
 JobRecord Proposer::plan_suspension_record(const std::vector<NodeId>& suspects) const {
   Configuration next = plan_suspension(view_.options.layout, view_.record->configuration);
   next.reason = fmt::format("suspended commits: {} may have failed", describe_nodes(suspects));
-  return create_record(std::move(next), {});
+  JobRecord record = create_record(std::move(next), {});
+  record.has_failed_link = has_eviction_request(
+      [](const Eviction& eviction) { return eviction.cause == EvictionCause::failed_link; });
+  return record;
 }
 
-// The header of the reply is the confirmation. A node that lacks the record is sent it.
-void Proposer::probe_awaited_nodes() {
-  if (view_.now - probe_time_ < kTickInterval) return;
-  probe_time_ = view_.now;
-  for (const NodeId node : awaited_nodes_) view_.send_datagram(node, Probe{});
+bool Proposer::has_eviction_request(const std::function<bool(const Eviction&)>& predicate) const {
+  return std::ranges::any_of(requests_, [&](const auto& entry) {
+    return std::ranges::any_of(entry.second.value.evictions, predicate);
+  });
+}
+
+void Proposer::request_confirmations(const std::vector<NodeId>& suspects) {
+  // The workers of an exited node have exited too.
+  std::set<NodeId> running_nodes(suspects.begin(), suspects.end());
+  std::erase_if(running_nodes, [&](NodeId node) {
+    return has_eviction_request([&](const Eviction& eviction) {
+      return eviction.node == node && eviction.cause == EvictionCause::gone;
+    });
+  });
+  awaited_nodes_ = find_unconfirmed_survivors(view_.record->configuration, suspects,
+                                              find_confirmed_nodes(running_nodes));
+  request_revocation(awaited_nodes_, running_nodes);
+}
+
+// The ranks of a withdrawing node restart on its joining replicas, so any partner may be a grantor.
+bool Proposer::try_fence_node(NodeId node) {
+  std::vector<NodeId> partners;
+  std::ranges::set_difference(find_partners(view_.record->configuration, node),
+                              find_confirmed_nodes({node}), std::back_inserter(partners));
+  request_revocation(partners, {node});
+  return partners.empty();
+}
+
+std::set<NodeId> Proposer::find_confirmed_nodes(const std::set<NodeId>& leaseholders) const {
+  std::set<NodeId> nodes;
+  for (const auto& [node, expired_nodes] : confirmations_) {
+    if (std::ranges::includes(expired_nodes, leaseholders)) nodes.insert(node);
+  }
+  return nodes;
+}
+
+// A node that lacks the record is sent it, and confirms a repeated request.
+void Proposer::request_revocation(const std::vector<NodeId>& grantors,
+                                  const std::set<NodeId>& leaseholders) {
+  const LeaseRevocation revocation{{leaseholders.begin(), leaseholders.end()}};
+  const bool is_due = !grantors.empty() && view_.now - revocation_time_ >= kTickInterval;
+  if (is_due) revocation_time_ = view_.now;
+  for (const NodeId node : grantors) {
+    if (node != view_.get_node()) {
+      if (is_due) view_.send_datagram(node, revocation);
+    } else if (grantor_.revoke_leases(revocation.nodes)) {
+      handle_confirmation(node, {revocation.nodes});
+    }
+  }
+}
+
+// Resuming would cancel the eviction, which may be waiting for a lease, and the link would fail
+// again.
+bool Proposer::must_wait_for_eviction() const {
+  return view_.record->has_failed_link && view_.now - change_time_ < 2 * view_.get_lease_length();
 }
 
 bool Proposer::must_wait_for_store() const {

@@ -55,6 +55,11 @@ class Cluster::Node final : public MachineHost, public std::enable_shared_from_t
 
   MembershipMachine& get_machine() { return machine_; }
   const Member& get_member() const { return self_; }
+  // Whether a worker of `rank` would run on this node if the node resumed now.
+  bool can_run_rank(uint32_t rank) const {
+    return configuration_ && configuration_->get_primary(ShardId{rank}) == self_.node &&
+           !machine_.is_finished() && machine_.get_remaining_lease() > cluster_.now_ - tick_time_;
+  }
   void suspend_until(Duration time, bool is_pause) {
     const Duration length = time - std::max(resume_time_, cluster_.now_);
     if (is_pause && length > 0s) unreported_pause_ += length;
@@ -328,6 +333,7 @@ StoreResult Cluster::execute_store_call(const std::shared_ptr<const JobRecord>& 
     }
     records_.push_back({now_, proposal});
     result.record = proposal;
+    verify_fencing();
   }
   return is_failing ? StoreResult{.error = "connection reset"} : result;
 }
@@ -386,6 +392,7 @@ size_t Cluster::count_peers(uint32_t index) const {
 
 void Cluster::block_link(uint32_t source, uint32_t destination, bool is_rejecting) {
   blocked_links_[{source, destination}] = is_rejecting;
+  has_rejected_connections_ |= is_rejecting;
 }
 
 void Cluster::isolate_nodes(const std::set<uint32_t>& indices, bool is_rejecting) {
@@ -427,6 +434,21 @@ bool Cluster::run_until(const std::function<bool()>& condition, Duration timeout
 }
 
 bool Cluster::is_running(uint32_t index) const { return nodes_.at(index) != nullptr; }
+
+bool Cluster::has_lease(uint32_t index) const {
+  for (uint32_t rank = 0; is_running(index) && rank < options_.layout.worker_count; ++rank) {
+    if (nodes_[index]->can_run_rank(rank)) return true;
+  }
+  return false;
+}
+
+// A firewall that resets connections is indistinguishable from an exit, which ends the workers.
+void Cluster::verify_fencing() const {
+  if (!options_.is_restartable || has_rejected_connections_) return;
+  for (const uint32_t index : get_absent_nodes()) {
+    EXPECT_FALSE(has_lease(index)) << "node " << index << ": " << get_configuration().reason;
+  }
+}
 
 MembershipMachine& Cluster::get_machine(uint32_t index) { return nodes_.at(index)->get_machine(); }
 

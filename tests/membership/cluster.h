@@ -41,7 +41,8 @@ struct InstalledRecord {
 
 // Runs MembershipMachines on a seeded model of the transport, the store and the node. Fails the
 // current test if a node adopts anything but the installed configurations, in order, or if a
-// configuration takes a shard from a replica that was not in-sync.
+// configuration takes a shard from a replica that was not in-sync, or evicts a node that has a
+// lease.
 class Cluster {
  public:
   explicit Cluster(ClusterOptions options);
@@ -75,6 +76,8 @@ class Cluster {
 
   Duration get_time() const { return now_; }
   bool is_running(uint32_t index) const;
+  // Whether the node has a rank, and a lease that lets its worker run.
+  bool has_lease(uint32_t index) const;
   MembershipMachine& get_machine(uint32_t index);
   const NodeHistory& get_history(uint32_t index) const { return histories_.at(index); }
   const std::vector<InstalledRecord>& get_records() const { return records_; }
@@ -106,6 +109,7 @@ class Cluster {
   void start_incarnation(uint32_t index, unsigned eviction_count,
                          NetworkFault network_fault = NetworkFault::none);
   StoreResult execute_store_call(const std::shared_ptr<const JobRecord>& proposal);
+  void verify_fencing() const;
 
   ClusterOptions options_;
   std::mt19937_64 random_;
@@ -117,6 +121,7 @@ class Cluster {
   std::vector<bool> is_destroyed_;
   // The value says whether the link rejects connections.
   std::map<Link, bool> blocked_links_;
+  bool has_rejected_connections_ = false;
   std::multimap<uint32_t, uint32_t> required_links_;
   std::map<Link, Contact> contacts_;
   std::map<Link, Duration> congestion_times_;

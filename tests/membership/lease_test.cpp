@@ -7,19 +7,16 @@ namespace {
 
 class LeaseTest : public testing::TestWithParam<uint64_t> {
  protected:
-  // Only the first two nodes have shards, so any others can be evicted together.
-  Cluster& start_job(uint32_t node_count) {
-    JobLayout layout = create_layout(node_count, 2);
-    layout.spare_count = node_count - 2;
-    cluster_.emplace(ClusterOptions{.layout = layout, .seed = GetParam(), .rejoins = false});
+  Cluster& start_job(uint32_t node_count, uint32_t replica_count = 2) {
+    cluster_.emplace(ClusterOptions{.layout = create_layout(node_count, node_count, replica_count),
+                                    .seed = GetParam(),
+                                    .rejoins = false});
     cluster_->start_job();
     node_count_ = node_count;
     return *cluster_;
   }
 
-  bool has_lease(uint32_t index) {
-    return cluster_->is_running(index) && cluster_->get_machine(index).get_remaining_lease() > 0s;
-  }
+  bool has_lease(uint32_t index) { return cluster_->has_lease(index); }
 
   uint32_t count_leases() {
     uint32_t count = 0;
@@ -34,17 +31,13 @@ class LeaseTest : public testing::TestWithParam<uint64_t> {
           return std::ranges::any_of(cluster_->get_absent_nodes(),
                                      [&](uint32_t index) { return has_lease(index); });
         },
-        15s));
+        25s));
     EXPECT_EQ(cluster_->get_absent_nodes().size(), eviction_count);
     EXPECT_EQ(count_leases(), node_count_ - eviction_count);
   }
 
-  void isolate_last_nodes(uint32_t count) {
-    std::set<uint32_t> indices;
-    for (uint32_t index = node_count_ - count; index < node_count_; ++index) {
-      indices.insert(index);
-      cluster_->disconnect_store(index);
-    }
+  void isolate_from_nodes_and_store(const std::set<uint32_t>& indices) {
+    for (const uint32_t index : indices) cluster_->disconnect_store(index);
     cluster_->isolate_nodes(indices);
   }
 
@@ -54,13 +47,45 @@ class LeaseTest : public testing::TestWithParam<uint64_t> {
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, LeaseTest, testing::Range<uint64_t>(0, 8));
 
+// Of every `period` consecutive nodes, only one has the store, and a copy of each of their shards.
 TEST_P(LeaseTest, ExpiresInAPartitionBeforeTheEviction) {
-  for (const auto& [node_count, isolated_count] :
-       {std::pair(2U, 1U), {5, 1}, {5, 2}, {4, 2}, {8, 4}, {16, 6}, {64, 20}}) {
-    SCOPED_TRACE(testing::Message() << isolated_count << " of " << node_count);
-    start_job(node_count);
-    isolate_last_nodes(isolated_count);
-    expect_fenced_evictions(isolated_count);
+  for (const auto& [node_count, period] :
+       {std::pair(2U, 2U), {3, 3}, {4, 2}, {8, 2}, {9, 3}, {16, 2}, {64, 2}}) {
+    SCOPED_TRACE(testing::Message() << node_count << " nodes, period " << period);
+    start_job(node_count, period);
+    std::set<uint32_t> indices;
+    for (uint32_t index = 0; index < node_count; ++index) {
+      if (index % period != 0) indices.insert(index);
+    }
+    isolate_from_nodes_and_store(indices);
+    expect_fenced_evictions(indices.size());
+  }
+}
+
+TEST_P(LeaseTest, ExpiresInANearlyEvenPartitionBeforeTheEviction) {
+  std::mt19937_64 random(GetParam());
+  for (const uint32_t node_count : {5, 11, 19, 31}) {
+    start_job(node_count, 4);
+    // Runs of up to three nodes, so that the other side has a copy of every shard.
+    std::set<uint32_t> indices;
+    for (uint32_t index = 1; index < node_count; index += 1 + random() % 3) {
+      for (uint32_t count = 1 + random() % 3; count > 0 && index < node_count; --count)
+        indices.insert(index++);
+    }
+    isolate_from_nodes_and_store(indices);
+    expect_fenced_evictions(indices.size());
+  }
+}
+
+TEST_P(LeaseTest, IsNotRenewedBetweenTwoPausesWhileTheEvictionIsPending) {
+  for (Duration pause = 1900ms; pause < 2200ms; pause += 20ms) {
+    Cluster& cluster = start_job(3);
+    cluster.pause_node(1, pause);
+    cluster.run_for(pause + 8ms);
+    cluster.pause_node(1, 500ms);
+    EXPECT_FALSE(cluster.run_until(
+        [&] { return cluster.get_absent_nodes().contains(1) && has_lease(1); }, 3s));
+    EXPECT_EQ(count_leases(), 3 - cluster.get_absent_nodes().size());
   }
 }
 
@@ -82,9 +107,9 @@ TEST_P(LeaseTest, SurvivorsOfAFailureKeepTheirLeases) {
 }
 
 TEST_P(LeaseTest, NodesThatWereEvictedTogetherDoNotRenewEachOther) {
-  Cluster& cluster = start_job(9);
+  Cluster& cluster = start_job(9, 4);
   for (const uint32_t index : {6, 7, 8}) cluster.pause_node(index, 6s);
-  isolate_last_nodes(3);
+  isolate_from_nodes_and_store({6, 7, 8});
   cluster.run_for(6001ms);
   expect_fenced_evictions(3);
 }
@@ -101,11 +126,11 @@ TEST_P(LeaseTest, IsRenewedAtOnceAfterAPauseWithoutAnEviction) {
 }
 
 TEST_P(LeaseTest, IsExtendedForTheExitOnlyIfNoEvictionCanBeHidden) {
-  Cluster& cluster = start_job(5);
+  Cluster& cluster = start_job(5, 5);
   cluster.destroy_node(0);
   cluster.destroy_node(1);
-  isolate_last_nodes(1);
-  cluster.run_for(20s);
+  isolate_from_nodes_and_store({4});
+  cluster.run_for(5s);
   ASSERT_EQ(count_leases(), 0);
   for (const uint32_t index : {3, 4}) cluster.get_machine(index).extend_lease_for_exit();
   EXPECT_TRUE(has_lease(3));
