@@ -44,6 +44,7 @@ void Coherence::apply_grant_payload(const GrantPayload& payload) {
 
 void Coherence::apply_release(const BarrierRelease& /*release*/, BarrierGate& gate) {
   notices_.clear_notices();
+  copies_.renew_pins([this](BlockId block) { return combined_.get_pages(block); });
   publisher_.send_updates();
   // The next barrier collects these combined writes, so the homes' backups must have them by then.
   sequencer_.await_seals([this, on_replicated = gate.delay_arrival()] {

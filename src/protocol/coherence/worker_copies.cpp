@@ -55,15 +55,54 @@ void WorkerCopies::drop_pages(Rank rank, PageSet pages) {
 
 PageMask WorkerCopies::pin_pages(Rank rank, PageSet pages) {
   Holder& holder = get_holder(rank, pages.block);
-  PageMask pinned = pages.pages & ~holder.pinned_twice;
+  const PageMask current_pins = node_.store.get_pinned_pages(pages.block);
+  PageMask pinned = pages.pages & (~holder.pinned_twice | holder.renewed_pins | current_pins);
+  holder.renewed_pins &= ~pages.pages;
   for (const Holder& other : holders_.at(pages.block)) {
     if (other.rank != rank) pinned &= ~other.granted_pins;
   }
   holder.granted_pins |= pinned;
   holder.pinned_twice |= holder.pinned_once & pinned;
   holder.pinned_once |= pinned;
-  node_.store.set_pinned_pages(pages.block, node_.store.get_pinned_pages(pages.block) | pinned);
+  node_.store.set_pinned_pages(pages.block, current_pins | pinned);
   return pinned;
+}
+
+void WorkerCopies::expire_foreign_writes(Holder& holder) const {
+  const uint64_t period = node_.barrier_count / (2 * uint64_t{node_.options.migration_period});
+  const uint64_t age = period - std::exchange(holder.write_period, period);
+  if (age != 0) holder.foreign_writes = {0, age == 1 ? holder.foreign_writes.front() : 0};
+}
+
+void WorkerCopies::record_write(BlockId block, Holder& holder, PageMask pages, Rank writer) {
+  expire_foreign_writes(holder);
+  if (holder.rank != writer) {
+    holder.foreign_writes.front() |= pages;
+    return mark_stale(block, holder, pages);
+  }
+  pages &= ~(holder.granted_pins & holder.pinned_once & node_.store.get_pinned_pages(block)) &
+           ~holder.foreign_writes.front() & ~holder.foreign_writes.back();
+  if (pages != 0 && !node_.options.is_checking_races) unpinned_writes_[{block, writer}] |= pages;
+}
+
+void WorkerCopies::renew_pins(const std::function<PageMask(BlockId)>& get_combined_pages) {
+  for (auto [key, pages] : std::exchange(unpinned_writes_, {})) {
+    const auto [block, rank] = key;
+    Holder* holder = find_holder(rank, block);
+    if (holder == nullptr) continue;
+    pages &= holder->held & ~holder->foreign_writes.front() & ~holder->foreign_writes.back() &
+             ~get_combined_pages(block);
+    pages = node_.home_map.get_pages_at_home({block, pages}, to_shard(rank));
+    for (Holder& other : holders_.at(block)) {
+      if (other.rank == rank) continue;
+      // The worker of the previous home has processed the Granted that invalidated these pages.
+      clear_pins(block, other, pages & ~other.pinned_once & ~other.stale);
+      pages &= ~other.granted_pins;
+    }
+    holder->renewed_pins |= pages;
+    holder->hot &= ~pages;
+    mark_stale(block, *holder, pages);
+  }
 }
 
 // The worker no longer needs the twins of `pages`.
@@ -116,7 +155,11 @@ void WorkerCopies::mark_stale(PageSet pages, std::optional<Rank> writer) {
   const auto holders = holders_.find(pages.block);
   if (holders == holders_.end()) return;
   for (Holder& holder : holders->second) {
-    if (holder.rank != writer) mark_stale(pages.block, holder, pages.pages);
+    if (writer) {
+      record_write(pages.block, holder, pages.pages, *writer);
+    } else {
+      mark_stale(pages.block, holder, pages.pages);
+    }
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <map>
 #include <optional>
 #include <unordered_map>
@@ -25,9 +26,13 @@ class WorkerCopies {
     // Refreshed by a Granted, and not invalidated since. The worker may process that Granted after
     // a later drop or fetch, so neither of those tells which version it has.
     PageMask refreshed = 0;
-    // A page that other writers keep unpinning is not pinned a third time.
+    // A page that other writers keep unpinning is not pinned a third time, unless it is renewed.
     PageMask pinned_once = 0;
     PageMask pinned_twice = 0;
+    PageMask renewed_pins = 0;
+    // The pages that other ranks wrote in `write_period`, and in the period before it.
+    std::array<PageMask, 2> foreign_writes{};
+    uint64_t write_period = 0;
     // Pages whose twin the worker may look for in the store. Pins and Area::twin are per node, so
     // after such a page has moved, no other worker gets it pinned until this one drops it.
     PageMask granted_pins = 0;
@@ -47,6 +52,9 @@ class WorkerCopies {
   void drop_pages(Rank rank, PageSet pages);
   // Returns the subset of `pages` that is now pinned. They are homed at the rank's shard.
   PageMask pin_pages(Rank rank, PageSet pages);
+  // Call at each barrier, before its grants. Makes workers fetch again, and so pin, the pages of
+  // their own shards that they alone keep writing without a pin. Skips get_combined_pages(block).
+  void renew_pins(const std::function<PageMask(BlockId)>& get_combined_pages);
   void remove_worker(Rank rank);
   // Forgets the blocks of a freed region.
   void remove_blocks(BlockRange blocks);
@@ -68,12 +76,16 @@ class WorkerCopies {
   Holder* find_holder(Rank rank, BlockId block);
   void mark_stale(BlockId block, Holder& holder, PageMask pages);
   void clear_pins(BlockId block, Holder& holder, PageMask pages);
+  void record_write(BlockId block, Holder& holder, PageMask pages, Rank writer);
+  void expire_foreign_writes(Holder& holder) const;
 
   const NodeEnvironment& node_;
   std::unordered_map<BlockId, std::vector<Holder>> holders_;
   // Each rank's blocks with stale and with deferred pages, and possibly others.
   std::map<Rank, std::vector<BlockId>> stale_blocks_;
   std::map<Rank, std::vector<BlockId>> deferred_blocks_;
+  // The pages that local ranks have committed without a pin since the last barrier.
+  std::map<std::pair<BlockId, Rank>, PageMask> unpinned_writes_;
 };
 
 }  // namespace tidemark
