@@ -1,6 +1,7 @@
 #include "interpose/redirection.h"
 
 #include <link.h>
+#include <sys/auxv.h>
 
 #include <atomic>
 #include <cstring>
@@ -35,13 +36,30 @@ class LoadedObject {
     std::vector<Elf64_Sym*> definitions;
     for (uint32_t index = buckets[hash % bucket_count]; index != 0; ++index) {
       Elf64_Sym& symbol = get_table<Elf64_Sym>(DT_SYMTAB)[index];
-      if (symbol.st_shndx != SHN_UNDEF && ELF64_ST_TYPE(symbol.st_info) == STT_FUNC &&
+      const int type = ELF64_ST_TYPE(symbol.st_info);
+      if (symbol.st_shndx != SHN_UNDEF && (type == STT_FUNC || type == STT_GNU_IFUNC) &&
           std::strcmp(get_table<const char>(DT_STRTAB) + symbol.st_name, name) == 0) {
         definitions.push_back(&symbol);
       }
       if ((chain[index - first_hashed_index] & 1) != 0) break;
     }
     return definitions;
+  }
+
+  // Returns the address to which `symbol` has resolved until now.
+  uintptr_t replace_definition(Elf64_Sym& symbol, uintptr_t wrapper) const {
+    uintptr_t address = base_ + symbol.st_value;
+    // The symbol of an indirect function, such as time(), names its resolver.
+    if (ELF64_ST_TYPE(symbol.st_info) == STT_GNU_IFUNC) {
+      address = reinterpret_cast<uintptr_t (*)()>(address)();
+      Elf64_Sym direct_symbol = symbol;
+      direct_symbol.st_info = ELF64_ST_INFO(ELF64_ST_BIND(symbol.st_info), STT_FUNC);
+      uintptr_t first_word = 0;
+      std::memcpy(&first_word, &direct_symbol, sizeof first_word);
+      store_word(*reinterpret_cast<uintptr_t*>(&symbol), first_word);
+    }
+    store_word(symbol.st_value, wrapper - base_);
+    return address;
   }
 
   // Rewrites the relocated pointers to functions that are keys of `wrappers`.
@@ -123,6 +141,8 @@ std::vector<LoadedObject> list_objects() {
   std::vector<LoadedObject> objects;
   ::dl_iterate_phdr(
       [](dl_phdr_info* info, size_t, void* list) {
+        // The vDSO defines clock functions too, but the dynamic linker binds nothing to it.
+        if (LoadedObject(*info).contains_address(::getauxval(AT_SYSINFO_EHDR))) return 0;
         static_cast<std::vector<LoadedObject>*>(list)->emplace_back(*info);
         return 0;
       },
@@ -142,8 +162,7 @@ void redirect_functions(const std::vector<Redirection>& redirections) {
     for (const LoadedObject& object : objects) {
       const std::vector<Elf64_Sym*> definitions = object.find_definitions(redirection.name);
       for (Elf64_Sym* symbol : definitions) {
-        wrappers.emplace(object.get_base() + symbol->st_value, wrapper);
-        object.store_word(symbol->st_value, wrapper - object.get_base());
+        wrappers.emplace(object.replace_definition(*symbol, wrapper), wrapper);
       }
       if (!definitions.empty()) break;
     }

@@ -1,1 +1,1 @@
-tidemark_add_layers(restart system image)
+tidemark_add_layers(restart system image calls)

@@ -1,0 +1,225 @@
+#include "restart/calls/call_filter.h"
+
+#include <link.h>
+#include <linux/filter.h>
+#include <linux/futex.h>
+#include <linux/seccomp.h>
+#include <sys/auxv.h>
+#include <sys/personality.h>
+#include <sys/prctl.h>
+
+#include <algorithm>
+#include <vector>
+
+#include "restart/calls/call_table.h"
+#include "restart/calls/log_state.h"
+#include "restart/system/proc_files.h"
+
+namespace tidemark {
+namespace {
+
+using Instructions = std::vector<sock_filter>;
+
+constexpr uint32_t kPointerOffset = offsetof(seccomp_data, instruction_pointer);
+constexpr uint32_t kHighWordOffset = 4;
+constexpr size_t kMaxRangeCount = 400;
+// A new thread blocks all signals for a moment.
+constexpr int kMaskCheckCount = 200;
+constexpr timespec kMaskCheckInterval{0, 5'000'000};
+
+// The filter survives execve(), where a trap would be fatal. So it matches only the addresses of
+// this process's code, which address randomization gives to no other program.
+constinit std::array<AddressRange, kMaxRangeCount> code_ranges;
+constinit size_t code_range_count = 0;
+
+constexpr sock_filter kAllow = BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW);
+constexpr sock_filter kTrap = BPF_STMT(BPF_RET, SECCOMP_RET_TRAP | kTrapTag);
+
+constexpr uint32_t get_argument_offset(int index) {
+  return offsetof(seccomp_data, args) + 8 * index;
+}
+constexpr sock_filter load_word(uint32_t offset) {
+  return BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offset);
+}
+constexpr sock_filter jump_if(uint16_t condition, uint32_t value, size_t if_true, size_t if_false) {
+  return {static_cast<uint16_t>(BPF_JMP | condition), static_cast<uint8_t>(if_true),
+          static_cast<uint8_t>(if_false), value};
+}
+
+// Allows the call if the word at `offset` is in [begin, end), and otherwise continues.
+Instructions allow_word_range(uint32_t offset, uint32_t begin, uint32_t end) {
+  return {load_word(offset), jump_if(BPF_JGE, begin, 0, 2), jump_if(BPF_JGE, end, 1, 0), kAllow};
+}
+
+Instructions allow_library_descriptor(int index) {
+  return allow_word_range(get_argument_offset(index), kFirstLibraryDescriptor, INT32_MAX);
+}
+
+Instructions allow_library_mapping() {
+  Instructions code =
+      allow_word_range(get_argument_offset(0) + kHighWordOffset, kLibraryHeapRange.begin >> 32,
+                       kLibraryMappingRange.end >> 32);
+  std::ranges::copy(allow_library_descriptor(4), std::back_inserter(code));
+  return code;
+}
+
+Instructions allow_futex_without_deadline() {
+  return {load_word(get_argument_offset(1)),
+          BPF_STMT(BPF_ALU | BPF_AND, ~uint32_t{FUTEX_PRIVATE_FLAG}),
+          jump_if(BPF_JEQ, FUTEX_WAIT_BITSET, 0, 4),
+          load_word(get_argument_offset(3) + kHighWordOffset),
+          jump_if(BPF_JEQ, 0, 0, 3),
+          load_word(get_argument_offset(3)),
+          jump_if(BPF_JEQ, 0, 0, 1),
+          kAllow};
+}
+
+// Tests the call's number first, so that the kernel's cache passes the other calls without running
+// the filter.
+class FilterBuilder {
+ public:
+  // Traps the calls `numbers`, unless `exemption` allows them.
+  void trap_calls(const std::vector<int>& numbers, Instructions exemption = {}) {
+    add_case(numbers, exemption.size() + 1);
+    std::ranges::copy(exemption, std::back_inserter(code_));
+    jump_to_address_test();
+  }
+
+  void allow_calls(const std::vector<int>& numbers) {
+    add_case(numbers, 1);
+    code_.push_back(kAllow);
+  }
+
+  Instructions finish_filter(bool traps_other_calls) {
+    if (!traps_other_calls) code_.push_back(kAllow);
+    for (const size_t index : jump_indices_) code_[index].k = code_.size() - index - 1;
+    for (const AddressRange& range : std::span(code_ranges).first(code_range_count)) {
+      // The reported address follows the instruction.
+      for (uint64_t begin = range.begin; begin <= range.end; begin = (begin | UINT32_MAX) + 1) {
+        const uint64_t last = std::min(range.end, begin | UINT32_MAX);
+        code_.insert(code_.end(),
+                     {load_word(kPointerOffset + kHighWordOffset),
+                      jump_if(BPF_JEQ, begin >> 32, 0, 4), load_word(kPointerOffset),
+                      jump_if(BPF_JGE, begin, 0, 2), jump_if(BPF_JGT, last, 1, 0), kTrap});
+      }
+    }
+    code_.push_back(kAllow);
+    return std::move(code_);
+  }
+
+ private:
+  // The next `body_size` instructions run for the calls `numbers`, which are fewer than 256.
+  void add_case(const std::vector<int>& numbers, size_t body_size) {
+    for (size_t index = 0; index < numbers.size(); ++index) {
+      const size_t remaining_count = numbers.size() - index - 1;
+      code_.push_back(
+          jump_if(BPF_JEQ, numbers[index], remaining_count, remaining_count == 0 ? body_size : 0));
+    }
+  }
+
+  void jump_to_address_test() {
+    jump_indices_.push_back(code_.size());
+    code_.push_back(BPF_STMT(BPF_JMP | BPF_JA, 0));
+  }
+
+  Instructions code_{load_word(offsetof(seccomp_data, nr))};
+  std::vector<size_t> jump_indices_;
+};
+
+Instructions build_filter(bool is_strict, bool traps_timed_futex) {
+  FilterBuilder builder;
+  if (traps_timed_futex) builder.trap_calls({SYS_futex}, allow_futex_without_deadline());
+  // This also passes the library's most frequent calls early on kernels without the cache.
+  const std::span<const int> deterministic_calls = get_deterministic_calls();
+  builder.allow_calls({deterministic_calls.begin(), deterministic_calls.end()});
+  builder.trap_calls({SYS_mmap}, allow_library_mapping());
+  std::vector<int> descriptor_calls;
+  std::vector<int> other_calls;
+  for (const CallDescription& call : get_call_descriptions()) {
+    if (call.is_strict_only) continue;
+    (call.has_descriptor ? descriptor_calls : other_calls).push_back(call.number);
+  }
+  builder.trap_calls(descriptor_calls, allow_library_descriptor(0));
+  builder.trap_calls(other_calls);
+  return builder.finish_filter(is_strict);
+}
+
+// Before version 2.34, the C library's cancellable calls are in libpthread.
+bool is_c_library(std::string_view path) {
+  const std::string_view name = path.substr(path.rfind('/') + 1);
+  return std::ranges::any_of(std::array{"libc.so", "libc-2.", "libpthread.so", "libpthread-2."},
+                             [&](const char* prefix) { return name.starts_with(prefix); });
+}
+
+int add_code_ranges(dl_phdr_info* object, size_t, void* is_strict) {
+  if (!*static_cast<bool*>(is_strict) && !is_c_library(object->dlpi_name)) return 0;
+  for (const ElfW(Phdr) & segment : std::span(object->dlpi_phdr, object->dlpi_phnum)) {
+    if (segment.p_type != PT_LOAD || (segment.p_flags & PF_X) == 0) continue;
+    const uintptr_t begin = object->dlpi_addr + segment.p_vaddr;
+    const AddressRange range{begin, begin + segment.p_memsz};
+    // The library and the vDSO serve the call log. A position-dependent executable shares its
+    // addresses with other programs.
+    if (range.contains(reinterpret_cast<uintptr_t>(&add_code_ranges)) ||
+        range.contains(::getauxval(AT_SYSINFO_EHDR)) || object->dlpi_addr == 0) {
+      continue;
+    }
+    if (code_range_count == kMaxRangeCount) return 1;
+    code_ranges[code_range_count++] = range;
+  }
+  return 0;
+}
+
+bool has_address_randomization() {
+  bool is_enabled = (call_kernel(SYS_personality, 0xffffffff) & ADDR_NO_RANDOMIZE) == 0;
+  for_each_line("/proc/sys/kernel/randomize_va_space",
+                [&](std::string_view line) { is_enabled &= line != "0"; });
+  return is_enabled;
+}
+
+// Returns another thread that blocks SIGSYS, or 0.
+int find_blocking_thread() {
+  int blocking_thread_id = 0;
+  for_each_numeric_entry("/proc/self/task", [&](int thread_id) {
+    if (thread_id == get_real_thread_id()) return;
+    for_each_line(Message("/proc/self/task/{}/status", thread_id).get_text(),
+                  [&](std::string_view line) {
+                    if (take_word(line) == "SigBlk:" &&
+                        (parse_integer(take_word(line), 16) & to_signal_bit(SIGSYS)) != 0) {
+                      blocking_thread_id = thread_id;
+                    }
+                  });
+  });
+  return blocking_thread_id;
+}
+
+}  // namespace
+
+std::optional<std::string> prepare_filter(bool is_strict) {
+  if (!has_address_randomization()) return "address space randomization is disabled";
+  for (int count = 1; const int thread_id = find_blocking_thread(); ++count) {
+    if (count == kMaskCheckCount) return fmt::format("thread {} blocks SIGSYS", thread_id);
+    call_kernel(SYS_nanosleep, &kMaskCheckInterval, nullptr);
+  }
+  code_range_count = 0;
+  if (::dl_iterate_phdr(add_code_ranges, &is_strict) != 0) {
+    return fmt::format("the program has more than {} libraries", kMaxRangeCount);
+  }
+  if (code_range_count == 0) return "the C library is not a shared glibc";
+  return std::nullopt;
+}
+
+std::optional<std::string> apply_filter(bool is_strict, bool traps_timed_futex) {
+  Instructions code = build_filter(is_strict, traps_timed_futex);
+  const sock_fprog program{static_cast<unsigned short>(code.size()), code.data()};
+  long result = call_kernel(SYS_prctl, PR_SET_NO_NEW_PRIVS, 1);
+  // Without SPEC_ALLOW, kernels before 5.16 slow the process down with mitigations of Spectre.
+  if (result == 0) {
+    result = call_kernel(SYS_seccomp, SECCOMP_SET_MODE_FILTER,
+                         SECCOMP_FILTER_FLAG_TSYNC | SECCOMP_FILTER_FLAG_SPEC_ALLOW, &program);
+  }
+  if (result == 0) return std::nullopt;
+  if (result > 0) return fmt::format("thread {} has a seccomp filter of its own", result);
+  return fmt::format("seccomp is unavailable: {}", std::strerror(static_cast<int>(-result)));
+}
+
+}  // namespace tidemark

@@ -1,0 +1,18 @@
+// The seccomp filter that turns the application's system calls into SIGSYS.
+#pragma once
+
+#include <optional>
+#include <string>
+
+namespace tidemark {
+
+// The `si_errno` of the filter's signals.
+constexpr int kTrapTag = 0x7d3;
+
+// Returns why the filter would be fatal to this process or its children. Otherwise it notes the
+// code that the filter will match.
+std::optional<std::string> prepare_filter(bool is_strict);
+// Applies the filter to all threads. Returns the reason of a failure.
+std::optional<std::string> apply_filter(bool is_strict, bool traps_timed_futex);
+
+}  // namespace tidemark

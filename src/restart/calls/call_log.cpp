@@ -1,0 +1,170 @@
+#include "restart/calls/call_log.h"
+
+#include <sys/wait.h>
+
+#include <cstring>
+
+#include "restart/calls/call_filter.h"
+#include "restart/calls/clocks.h"
+#include "restart/calls/descriptor_table.h"
+#include "restart/calls/emulated_calls.h"
+#include "restart/calls/hints.h"
+#include "restart/calls/live_calls.h"
+#include "restart/calls/replayed_calls.h"
+#include "restart/calls/saved_descriptors.h"
+#include "restart/calls/strict_mode.h"
+#include "restart/image/process_image.h"
+
+namespace tidemark {
+namespace {
+
+void append_unreplayable_record(std::vector<std::byte>& records, const std::string& reason) {
+  const Record record{.kind = RecordKind::unreplayable, .data_size = reason.size() + 1};
+  const size_t position = records.size();
+  records.resize(position + record.get_total_size());
+  std::memcpy(&records[position], &record, sizeof record);
+  std::memcpy(&records[position + sizeof record], reason.data(), reason.size());
+}
+
+bool has_child_process() {
+  siginfo_t info{};
+  return call_kernel(SYS_waitid, P_ALL, 0, &info, WEXITED | WNOHANG | WNOWAIT, nullptr) == 0;
+}
+
+// Frees what only a replay needs.
+void finish_replay() {
+  if (!log_state.reader.has_records() || is_replaying()) return;
+  log_state.reader.clear_records();
+  close_stream_copies();
+}
+
+}  // namespace
+
+std::optional<std::string> install_call_filter(const CallLogOptions& options) {
+  if (get_real_thread_id() != get_real_process_id()) {
+    return "a thread other than the initial one initialized the worker";
+  }
+  if (auto reason = prepare_filter(options.is_strict)) return reason;
+  log_state.options = options;
+  log_state.process_id = get_real_process_id();
+  log_state.writer.map_buffer(options.max_pending_size_bytes);
+  identify_standard_streams();
+  prepare_call_emulation();
+  const unsigned long signals = to_signal_bit(SIGSYS);
+  call_kernel(SYS_rt_sigprocmask, SIG_UNBLOCK, &signals, nullptr, sizeof signals);
+  if (auto reason = apply_filter(options.is_strict, false)) return reason;
+  is_recorded_thread = true;
+  redirect_clock_functions();
+  return std::nullopt;
+}
+
+std::vector<std::byte> take_records() {
+  // The reason is read first, because no record may follow its own.
+  const bool has_stopped = log_state.unreplayable_reason.is_set();
+  std::vector<std::byte> records = log_state.writer.take_records();
+  if (has_stopped && !log_state.has_taken_unreplayable_record.exchange(true)) {
+    append_unreplayable_record(records, *get_unreplayable_reason());
+  }
+  return records;
+}
+
+void mark_commit() {
+  log_state.hint_count = 0;
+  if (!is_log_active()) return;
+  skip_optional_hints();
+  if (is_replaying()) {
+    expect_record(RecordKind::commit, 0, 0, "a commit");
+    log_state.reader.consume_record();
+    return;
+  }
+  finish_replay();
+  if (!is_recorded_thread && get_real_thread_id() == log_state.process_id) {
+    is_recorded_thread = true;
+    log_state.unreplayable_reason.set_reason(
+        Message("a signal handler left a system call with longjmp"));
+  }
+  const Record record{.kind = RecordKind::commit, .result = finish_interval_writes()};
+  // The caller holds locks that replicate_records() needs, and takes the records next.
+  if (is_log_active() && !log_state.writer.append_record(record)) {
+    log_state.unreplayable_reason.set_reason(describe_overflow());
+  }
+}
+
+std::optional<std::string> get_unreplayable_reason() {
+  return log_state.unreplayable_reason.get_reason();
+}
+
+std::optional<std::string> find_unreproducible_event() {
+  if (!log_state.options.is_strict) return "the call log is not strict";
+  if (!log_state.has_started) return "the rank has no checkpoint";
+  if (log_state.is_detached) return std::nullopt;
+  check_idle_threads();
+  if (auto reason = log_state.unreproducible_reason.get_reason()) return reason;
+  return get_unreplayable_reason();
+}
+
+std::optional<std::string> prepare_call_checkpoint() {
+  if (is_replaying()) return "the replay has not ended";
+  if (has_child_process()) return "the program has a child process";
+  finish_replay();
+  sync_open_files();
+  if (log_state.options.is_strict) {
+    // The suspension makes the idle threads run, whether or not the checkpoint succeeds.
+    if (log_state.has_started) check_idle_threads();
+    inspect_threads_before_checkpoint();
+  }
+  return std::nullopt;
+}
+
+std::optional<std::string> save_call_state() {
+  save_clock_origins();
+  return save_descriptors();
+}
+
+void start_call_log() {
+  discard_saved_descriptors();
+  log_state.has_started = true;
+  log_state.unreplayable_reason.clear_reason();
+  log_state.has_taken_unreplayable_record = false;
+  log_state.unreproducible_reason.clear_reason();
+  if (log_state.options.is_strict) start_strict_checks();
+}
+
+std::optional<std::string> find_host_local_file() {
+  const std::string path = get_host_local_output();
+  return path.empty() ? std::nullopt : std::optional(path);
+}
+
+std::array<uint64_t, 3> get_stream_offsets() {
+  return {log_state.stream_offsets[0], log_state.stream_offsets[1], log_state.stream_offsets[2]};
+}
+
+void restore_call_state(std::span<const std::byte> committed_records,
+                        std::span<const std::byte> tail_records, ReplayMode mode) {
+  log_state.process_id = get_real_process_id();
+  log_state.has_started = true;
+  log_state.is_detached = mode == ReplayMode::detached;
+  log_state.unreplayable_reason.clear_reason();
+  log_state.has_taken_unreplayable_record = false;
+  log_state.unreproducible_reason.clear_reason();
+  log_state.unreproducible_reason.set_reason(Message("the process was restored"));
+  is_timestamp_trapped = false;
+  log_state.writer.map_buffer(log_state.options.max_pending_size_bytes);
+  const size_t dropped_size = log_state.reader.load_records(committed_records, tail_records);
+  restore_clock_origins();
+  if (!log_state.is_detached) {
+    if (const Record* record = log_state.reader.get_unreplayable_record()) {
+      fail_replay(Message("after the last checkpoint, {}",
+                          reinterpret_cast<const char*>(record->get_data())));
+    }
+    append_record({.kind = RecordKind::discard, .result = static_cast<int64_t>(dropped_size)});
+    restore_descriptors();
+  }
+  if (auto reason = apply_filter(log_state.options.is_strict, is_monotonic_clock_shifted())) {
+    fail_replay(Message("{}", *reason));
+  }
+}
+
+bool has_unconsumed_records() { return !log_state.reader.is_at_end(); }
+
+}  // namespace tidemark

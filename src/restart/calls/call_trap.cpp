@@ -1,0 +1,121 @@
+// The SIGSYS handler, which passes each trapped call to the part that treats it.
+#include <sched.h>
+#include <ucontext.h>
+
+#include "common/check.h"
+#include "restart/calls/call_filter.h"
+#include "restart/calls/descriptor_table.h"
+#include "restart/calls/emulated_calls.h"
+#include "restart/calls/hints.h"
+#include "restart/calls/live_calls.h"
+#include "restart/calls/replayed_calls.h"
+
+// clone() cannot run inside a signal handler, because the child continues on another stack or on
+// the same one. So the handler returns to a stub that makes the call and jumps back to its site.
+// NOLINTNEXTLINE(readability-identifier-naming)
+extern "C" [[gnu::visibility("hidden")]] const char tidemark_clone_stubs[];
+extern "C" {
+[[gnu::visibility("hidden"), gnu::used]] constinit std::atomic<uintptr_t>
+    tidemark_clone_sites[32]{};
+}
+asm(R"(
+  .pushsection .text
+  .balign 8
+  .hidden tidemark_clone_stubs
+tidemark_clone_stubs:
+  .set index, 0
+  .rept 32
+  syscall
+  jmp *tidemark_clone_sites + 8 * index(%rip)
+  .set index, index + 1
+  .endr
+  .popsection
+)");
+
+namespace tidemark {
+namespace {
+
+constexpr size_t kCloneStubSize = 8;
+constexpr int kSeccompSignalCode = 1;
+
+uintptr_t get_clone_stub(uintptr_t site) {
+  for (size_t index = 0;; ++index) {
+    TIDEMARK_CHECK(index < std::size(tidemark_clone_sites));
+    uintptr_t present_site = 0;
+    if (tidemark_clone_sites[index].compare_exchange_strong(present_site, site) ||
+        present_site == site) {
+      return reinterpret_cast<uintptr_t>(tidemark_clone_stubs) + index * kCloneStubSize;
+    }
+  }
+}
+
+void note_clone(const Call& call) {
+  const bool has_flags = call.number != SYS_fork && call.number != SYS_vfork;
+  // The argument of clone3() begins with the flags.
+  const long flags = !has_flags || call.arguments[0] == 0 ? 0
+                     : call.number == SYS_clone           ? call.arguments[0]
+                                                : *reinterpret_cast<long*>(call.arguments[0]);
+  const bool is_thread = (flags & CLONE_THREAD) != 0;
+  const Message reason("the program started a {}", is_thread ? "thread" : "subprocess");
+  if (!is_thread) note_unreplayable_operation(reason);
+  note_unreproducible_event(reason);
+}
+
+long run_logged_call(const Call& call) {
+  if (!is_recorded_thread || !is_log_active()) return execute_unrecorded_call(call);
+  const RecordingScope scope;
+  skip_optional_hints();
+  return is_replaying() ? replay_call(call) : record_call(call);
+}
+
+long run_application_call(const Call& call) {
+  switch (call.treatment) {
+    case Treatment::input:
+    case Treatment::output:
+      return run_logged_call(call);
+    case Treatment::hint:
+      return run_hint_call(call);
+    case Treatment::memory:
+      return run_memory_call(call);
+    default:
+      mark_descriptor_used(call.get_descriptor());
+      note_unreplayable_operation(Message("the program called {}", call.name));
+      return call.execute_call();
+  }
+}
+
+long run_unlisted_call(int number, const SystemCallArguments& arguments) {
+  if (number == SYS_futex) return emulate_timed_futex(arguments);
+  if (is_application_code()) {
+    note_unreproducible_event(Message("the program made system call {}", number));
+  }
+  return invoke_system_call(number, arguments);
+}
+
+}  // namespace
+
+bool handle_call_trap(const siginfo_t& info, void* context) {
+  if (info.si_code != kSeccompSignalCode || info.si_errno != kTrapTag) return false;
+  auto& user_context = *static_cast<ucontext_t*>(context);
+  greg_t* registers = user_context.uc_mcontext.gregs;
+  const SystemCallArguments arguments{registers[REG_RDI], registers[REG_RSI], registers[REG_RDX],
+                                      registers[REG_R10], registers[REG_R8],  registers[REG_R9]};
+  const CallDescription* description = find_call_description(info.si_syscall);
+  if (description == nullptr) {
+    registers[REG_RAX] = run_unlisted_call(info.si_syscall, arguments);
+    return true;
+  }
+  const Call call(*description, arguments);
+  if (call.treatment == Treatment::clone) {
+    if (is_application_code()) note_clone(call);
+    registers[REG_RAX] = call.number;
+    registers[REG_RIP] = static_cast<greg_t>(get_clone_stub(registers[REG_RIP]));
+  } else if (call.treatment == Treatment::emulated) {
+    registers[REG_RAX] = emulate_call(call, user_context.uc_sigmask.__val[0]);
+  } else {
+    registers[REG_RAX] = is_application_code() ? run_application_call(call) : call.execute_call();
+  }
+  return true;
+}
+
+}  // namespace tidemark

@@ -1,0 +1,21 @@
+// The application's clocks. Their monotonic ones continue across a restore on a host with another
+// uptime.
+#pragma once
+
+#include <ctime>
+
+namespace tidemark {
+
+// The C library reads clocks without a system call, so its functions are redirected. Call it once.
+void redirect_clock_functions();
+
+// clock_gettime() for the application. Returns 0 or a negated error number.
+long read_application_clock(clockid_t clock, timespec* time);
+// Converts a deadline on the application's `clock` to the kernel's.
+timespec to_kernel_time(clockid_t clock, const timespec& time);
+bool is_monotonic_clock_shifted();
+
+void save_clock_origins();
+void restore_clock_origins();
+
+}  // namespace tidemark

@@ -1,0 +1,100 @@
+#include "restart/calls/descriptor_table.h"
+
+#include <linux/magic.h>
+#include <sys/statfs.h>
+#include <sys/sysmacros.h>
+
+#include <algorithm>
+#include <climits>
+
+#include "restart/system/raw_system_call.h"
+
+namespace tidemark {
+namespace {
+
+constexpr unsigned kMemoryDeviceMajor = 1;
+constexpr long kZfsMagic = 0x2fc12fc1;
+constexpr long kXfsMagic = 0x58465342;
+constexpr long kHostLocalFileSystems[] = {
+    EXT4_SUPER_MAGIC, kXfsMagic,   BTRFS_SUPER_MAGIC,     F2FS_SUPER_MAGIC, kZfsMagic,
+    TMPFS_MAGIC,      RAMFS_MAGIC, OVERLAYFS_SUPER_MAGIC, HUGETLBFS_MAGIC};
+
+constinit std::array<FileIdentity, 3> stream_identities;
+constinit std::array<DescriptorState, kFirstLibraryDescriptor> descriptor_states;
+constinit std::array<std::atomic<bool>, kFirstLibraryDescriptor> used_descriptors{};
+
+}  // namespace
+
+void identify_standard_streams() {
+  stream_identities = {};
+  std::array<FileIdentity, 3> identities;
+  for (int stream = 0; stream < 3; ++stream) {
+    const DescriptorStatus descriptor = get_descriptor_status(stream);
+    if (descriptor.kind == DescriptorKind::other) {
+      identities[stream] = get_identity(descriptor.status);
+    }
+  }
+  stream_identities = identities;
+}
+
+DescriptorStatus get_descriptor_status(int descriptor) {
+  DescriptorStatus result;
+  if (call_kernel(SYS_fstat, descriptor, &result.status) != 0) return result;
+  const mode_t mode = result.status.st_mode;
+  const FileIdentity identity = get_identity(result.status);
+  // Several streams may be one terminal or pipe.
+  const bool is_original = descriptor < 3 && stream_identities[descriptor] == identity;
+  const auto stream = std::ranges::find(stream_identities, identity) - stream_identities.begin();
+  if (S_ISREG(mode) || S_ISDIR(mode)) {
+    result.kind = DescriptorKind::file;
+  } else if (S_ISCHR(mode) && major(result.status.st_rdev) == kMemoryDeviceMajor) {
+    result.kind = DescriptorKind::device;
+  } else if (stream < 3) {
+    result.kind = DescriptorKind::stream;
+    result.stream = is_original ? descriptor : static_cast<int>(stream);
+  } else {
+    result.kind = DescriptorKind::other;
+  }
+  return result;
+}
+
+Message get_descriptor_path(int descriptor) {
+  std::array<char, sizeof(Message)> path{};
+  call_kernel(SYS_readlink, Message("/proc/self/fd/{}", descriptor).get_text(), path.data(),
+              path.size() - 1);
+  return Message("{}", path.data());
+}
+
+bool is_on_host_local_file_system(int descriptor) {
+  struct statfs status {};
+  call_kernel(SYS_fstatfs, descriptor, &status);
+  return std::ranges::count(kHostLocalFileSystems, status.f_type) != 0;
+}
+
+DescriptorState& get_descriptor_state(int descriptor) { return descriptor_states[descriptor]; }
+
+DescriptorState& track_descriptor(int descriptor) {
+  DescriptorState& state = descriptor_states[descriptor] = {};
+  struct stat status {};
+  if (call_kernel(SYS_fstat, descriptor, &status) != 0 || !S_ISREG(status.st_mode)) return state;
+  state.identity = get_identity(status);
+  state.is_host_local = is_on_host_local_file_system(descriptor);
+  state.is_fresh = status.st_size == 0;
+  return state;
+}
+
+void sync_descriptor(int descriptor) {
+  DescriptorState& state = descriptor_states[descriptor];
+  if (!std::exchange(state.is_dirty, false) || state.is_host_local) return;
+  const long result = call_kernel(SYS_fdatasync, descriptor);
+  // EINVAL means that the file system has nothing to sync.
+  if (result < 0 && result != -EINVAL) state.sync_error = static_cast<int>(-result);
+}
+
+void mark_descriptor_used(int descriptor) {
+  if (is_application_descriptor(descriptor)) used_descriptors[descriptor] = true;
+}
+
+bool is_descriptor_used(int descriptor) { return used_descriptors[descriptor]; }
+
+}  // namespace tidemark

@@ -1,0 +1,81 @@
+// What the call log knows about the application's descriptors. Only the initial thread changes it.
+#pragma once
+
+#include <sys/stat.h>
+
+#include <array>
+#include <cstdint>
+
+#include "common/posix.h"
+#include "restart/calls/log_state.h"
+
+namespace tidemark {
+
+struct FileIdentity {
+  dev_t device = 0;
+  ino_t inode = 0;
+
+  bool operator==(const FileIdentity&) const = default;
+};
+
+inline FileIdentity get_identity(const struct stat& status) {
+  return {status.st_dev, status.st_ino};
+}
+
+struct DescriptorState {
+  // Zero unless the descriptor is open on a regular file.
+  FileIdentity identity;
+  // The end of the last write, or -1.
+  int64_t write_end = -1;
+  // The kernel reports a failed write-back only once. If the library's sync has received it, the
+  // application's next fsync() or close() returns it.
+  int sync_error = 0;
+  bool is_host_local = false;
+  // The file has writes that may be only in this host's cache.
+  bool is_dirty = false;
+  // The file was empty when the log saw it being opened.
+  bool is_fresh = false;
+  // Its path was removed, and the log does not have its contents.
+  bool is_path_stale = false;
+  // A restore has created the file from the image or empty, so replay repeats all writes.
+  bool is_rebuilt = false;
+};
+
+enum class DescriptorKind : uint8_t {
+  closed,
+  file,    // A regular file or a directory.
+  stream,  // A standard stream that the process has inherited.
+  device,  // /dev/null, /dev/urandom and the like, which have no state.
+  other,   // A pipe, socket or device that cannot be restored.
+};
+
+struct DescriptorStatus {
+  DescriptorKind kind = DescriptorKind::closed;
+  int stream = -1;
+  struct stat status {};
+};
+
+inline bool is_application_descriptor(long descriptor) {
+  return descriptor >= 0 && descriptor < kFirstLibraryDescriptor;
+}
+
+// Takes the pipes, sockets and terminals at descriptors 0 to 2 as the standard streams.
+void identify_standard_streams();
+// Thread-safe.
+DescriptorStatus get_descriptor_status(int descriptor);
+// The target of /proc/self/fd/N.
+Message get_descriptor_path(int descriptor);
+bool is_on_host_local_file_system(int descriptor);
+
+// Requires is_application_descriptor().
+DescriptorState& get_descriptor_state(int descriptor);
+// Resets the state of a descriptor that was just opened.
+DescriptorState& track_descriptor(int descriptor);
+// Makes the file's writes survive the loss of this host, if other hosts can reach it.
+void sync_descriptor(int descriptor);
+
+// An inherited pipe or socket prevents checkpoints only once the application has used it.
+void mark_descriptor_used(int descriptor);
+bool is_descriptor_used(int descriptor);
+
+}  // namespace tidemark

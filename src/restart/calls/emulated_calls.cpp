@@ -1,0 +1,221 @@
+#include "restart/calls/emulated_calls.h"
+
+#include <sys/prctl.h>
+#include <sys/resource.h>
+
+#include "restart/calls/clocks.h"
+#include "restart/calls/hints.h"
+#include "restart/image/process_image.h"
+
+namespace tidemark {
+namespace {
+
+constexpr int kSignalCount = 64;
+constexpr long kSignalSetSize = sizeof(unsigned long);
+// The library's dispatcher handles these, and a program that survives one has caused it itself.
+constexpr unsigned long kUnwrappedSignals =
+    to_signal_bit(SIGSEGV) | to_signal_bit(SIGBUS) | to_signal_bit(SIGILL) | to_signal_bit(SIGFPE) |
+    to_signal_bit(SIGTRAP) | to_signal_bit(SIGSYS) | to_signal_bit(kSuspendSignal);
+
+using SignalHandler = void (*)(int, siginfo_t*, void*);
+
+constinit int original_process_id = 0;
+constinit std::array<std::atomic<unsigned long>, kSignalCount + 1> wrapped_handlers{};
+
+bool is_child_process() { return get_real_process_id() != log_state.process_id; }
+
+// The identifier that the C library has kept since the thread's creation.
+int get_original_thread_id() {
+  int* address = nullptr;
+  call_kernel(SYS_prctl, PR_GET_TID_ADDRESS, &address);
+  return address != nullptr ? *address : get_real_thread_id();
+}
+
+// A trap with SIGSYS blocked is fatal, and checkpoints must be able to suspend the application.
+unsigned long remove_library_signals(unsigned long mask) {
+  return mask & ~to_signal_bit(SIGSYS) &
+         ~(is_application_code() ? to_signal_bit(kSuspendSignal) : 0);
+}
+
+void run_wrapped_handler(int signal, siginfo_t* info, void* context) {
+  note_unreproducible_event(Message("the program handled signal {}", signal));
+  reinterpret_cast<SignalHandler>(wrapped_handlers[signal].load())(signal, info, context);
+}
+
+long change_signal_mask(const Call& call, unsigned long& signal_mask) {
+  const auto operation = static_cast<int>(call.arguments[0]);
+  const auto* signals = reinterpret_cast<const unsigned long*>(call.arguments[1]);
+  auto* old_signals = reinterpret_cast<unsigned long*>(call.arguments[2]);
+  if (call.arguments[3] != kSignalSetSize) return -EINVAL;
+  const unsigned long old_mask = signal_mask;
+  if (signals != nullptr) {
+    if (operation != SIG_BLOCK && operation != SIG_UNBLOCK && operation != SIG_SETMASK) {
+      return -EINVAL;
+    }
+    signal_mask = remove_library_signals(operation == SIG_BLOCK     ? old_mask | *signals
+                                         : operation == SIG_UNBLOCK ? old_mask & ~*signals
+                                                                    : *signals);
+  }
+  if (old_signals != nullptr) *old_signals = old_mask;
+  // A trapped RDTSC would be fatal.
+  if (is_timestamp_trapped && is_application_code() &&
+      (signal_mask & to_signal_bit(SIGSEGV)) != 0) {
+    note_unreproducible_event(
+        Message("the program blocked SIGSEGV, or started a thread or process"));
+  }
+  return 0;
+}
+
+long change_signal_action(int signal, const KernelSignalAction* requested_action,
+                          KernelSignalAction* old_action) {
+  if (signal < 1 || signal > kSignalCount) return -EINVAL;
+  const bool is_reserved = signal == SIGSYS || signal == kSuspendSignal;
+  if (is_reserved && (is_application_code() || is_child_process())) requested_action = nullptr;
+  const auto wrapper = reinterpret_cast<unsigned long>(&run_wrapped_handler);
+  const unsigned long old_handler = wrapped_handlers[signal];
+  KernelSignalAction action;
+  if (requested_action != nullptr) {
+    action = *requested_action;
+    action.mask &= ~to_signal_bit(SIGSYS);
+    if (log_state.options.is_strict && (kUnwrappedSignals & to_signal_bit(signal)) == 0 &&
+        action.handler > reinterpret_cast<unsigned long>(SIG_IGN) && action.handler != wrapper) {
+      wrapped_handlers[signal] = std::exchange(action.handler, wrapper);
+    }
+  }
+  const long result =
+      call_kernel(SYS_rt_sigaction, signal, requested_action != nullptr ? &action : nullptr,
+                  old_action, kSignalSetSize);
+  if (result == 0 && old_action != nullptr && old_action->handler == wrapper) {
+    old_action->handler = old_handler;
+  }
+  return result;
+}
+
+long wait_with_mask(Call& call) {
+  // pselect6() takes the address of a pointer and a size.
+  std::array<long, 2> indirect_mask{};
+  long* mask_address = call.mask_index != kNoArgument ? &call.arguments[call.mask_index] : nullptr;
+  if (call.number == SYS_pselect6 && call.arguments[5] != 0) {
+    indirect_mask = *reinterpret_cast<std::array<long, 2>*>(call.arguments[5]);
+    call.arguments[5] = reinterpret_cast<long>(&indirect_mask);
+    mask_address = indirect_mask.data();
+  }
+  unsigned long mask = 0;
+  if (mask_address != nullptr && *mask_address != 0) {
+    mask = remove_library_signals(*reinterpret_cast<unsigned long*>(*mask_address));
+    *mask_address = reinterpret_cast<long>(&mask);
+  }
+  const bool is_sleep = (call.number == SYS_pselect6 && call.arguments[0] == 0) ||
+                        (call.number == SYS_ppoll && call.arguments[1] == 0);
+  if (is_application_code() && !is_sleep) {
+    note_unreproducible_event(Message("the program called {}", call.name));
+  }
+  return call.execute_call();
+}
+
+long send_signal(Call& call) {
+  const bool has_thread = call.number == SYS_tgkill || call.number == SYS_rt_tgsigqueueinfo;
+  const auto target = static_cast<int>(call.arguments[0]);
+  // The library names its process and threads by the kernel's identifiers, but pthread_kill() uses
+  // the thread's original one.
+  if (is_application_code()) call.arguments[0] = translate_thread_id(target);
+  if (has_thread) call.arguments[1] = translate_thread_id(static_cast<int>(call.arguments[1]));
+  if (is_application_code() && call.number != SYS_tkill &&
+      call.arguments[0] != log_state.process_id) {
+    note_unreplayable_operation(Message("the program sent a signal to process {}", target));
+  }
+  return call.execute_call();
+}
+
+long run_sleep(Call& call) {
+  if (is_recorded_thread && is_replaying() &&
+      (log_state.is_detached || !log_state.reader.is_in_tail())) {
+    return 0;
+  }
+  timespec deadline{};
+  if (call.number == SYS_clock_nanosleep && (call.arguments[1] & TIMER_ABSTIME) != 0) {
+    deadline = to_kernel_time(static_cast<clockid_t>(call.arguments[0]),
+                              *reinterpret_cast<timespec*>(call.arguments[2]));
+    call.arguments[2] = reinterpret_cast<long>(&deadline);
+  }
+  return call.execute_call();
+}
+
+// For the calls whose argument 0 is a process or thread, and that only strict mode records.
+long run_query(Call& call, const iovec& buffer) {
+  call.arguments[0] = translate_thread_id(static_cast<int>(call.arguments[0]));
+  if (!log_state.options.is_strict) return call.execute_call();
+  return run_hint(call.number, buffer.iov_len, call.name, buffer,
+                  [&] { return call.execute_call(); });
+}
+
+long emulate_application_call(Call& call) {
+  const auto get_pointer = [&](int index) {
+    return reinterpret_cast<void*>(call.arguments[index]);
+  };
+  switch (call.number) {
+    case SYS_getpid:
+      return original_process_id;
+    case SYS_gettid:
+      return get_original_thread_id();
+    case SYS_clock_gettime:
+      return read_application_clock(static_cast<clockid_t>(call.arguments[0]),
+                                    static_cast<timespec*>(get_pointer(1)));
+    case SYS_nanosleep:
+    case SYS_clock_nanosleep:
+      return run_sleep(call);
+    case SYS_sched_getaffinity:
+      return run_query(call, {get_pointer(2), static_cast<uint32_t>(call.arguments[1])});
+    case SYS_sched_getparam:
+      return run_query(call, {get_pointer(1), sizeof(int)});
+    case SYS_prlimit64:
+      if (call.arguments[2] != 0) note_unreproducible_event(Message("the program set a limit"));
+      return run_query(call, {get_pointer(3), call.arguments[3] != 0 ? sizeof(rlimit) : 0});
+    default:
+      return run_query(call, {});
+  }
+}
+
+}  // namespace
+
+void prepare_call_emulation() {
+  original_process_id = get_real_process_id();
+  for (int signal = 1; signal <= kSignalCount; ++signal) {
+    KernelSignalAction action;
+    call_kernel(SYS_rt_sigaction, signal, nullptr, &action, kSignalSetSize);
+    // Setting SIG_IGN or SIG_DFL again would discard a pending signal.
+    if (action.handler > reinterpret_cast<unsigned long>(SIG_IGN)) {
+      change_signal_action(signal, &action, nullptr);
+    }
+  }
+}
+
+long emulate_call(Call call, unsigned long& signal_mask) {
+  if (call.mask_index != kNoArgument || call.number == SYS_pselect6) return wait_with_mask(call);
+  switch (call.number) {
+    case SYS_rt_sigprocmask:
+      return change_signal_mask(call, signal_mask);
+    case SYS_rt_sigaction:
+      return change_signal_action(static_cast<int>(call.arguments[0]),
+                                  reinterpret_cast<KernelSignalAction*>(call.arguments[1]),
+                                  reinterpret_cast<KernelSignalAction*>(call.arguments[2]));
+    case SYS_kill:
+    case SYS_tkill:
+    case SYS_tgkill:
+    case SYS_rt_sigqueueinfo:
+    case SYS_rt_tgsigqueueinfo:
+      return is_child_process() ? call.execute_call() : send_signal(call);
+    default:
+      return is_application_code() && !is_child_process() ? emulate_application_call(call)
+                                                          : call.execute_call();
+  }
+}
+
+long emulate_timed_futex(SystemCallArguments arguments) {
+  timespec deadline = *reinterpret_cast<timespec*>(arguments[3]);
+  if (is_application_code()) deadline = to_kernel_time(CLOCK_MONOTONIC, deadline);
+  arguments[3] = reinterpret_cast<long>(&deadline);
+  return invoke_system_call(SYS_futex, arguments);
+}
+
+}  // namespace tidemark

@@ -1,0 +1,122 @@
+#include "restart/calls/file_repair.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <cstring>
+#include <vector>
+
+#include "restart/calls/call.h"
+#include "restart/calls/log_state.h"
+
+namespace tidemark {
+namespace {
+
+using ByteVector = std::vector<std::byte>;
+
+// complete_append() searches this much data of other processes.
+constexpr size_t kMaxSearchSize = size_t{64} << 20;
+
+ByteVector gather_bytes(std::span<const iovec> segments, size_t size) {
+  ByteVector bytes;
+  for_each_segment(segments, size, [&](const std::byte* data, size_t part_size) {
+    bytes.insert(bytes.end(), data, data + part_size);
+  });
+  return bytes;
+}
+
+int64_t get_file_size(int descriptor) {
+  struct stat status {};
+  call_kernel(SYS_fstat, descriptor, &status);
+  return status.st_size;
+}
+
+// Reads up to `max_size` bytes, also through a write-only descriptor.
+long read_bytes(int descriptor, int64_t offset, size_t max_size, ByteVector& bytes) {
+  bytes.resize(std::clamp<int64_t>(get_file_size(descriptor) - offset, 0, max_size));
+  if (bytes.empty()) return 0;
+  const bool is_readable = (call_kernel(SYS_fcntl, descriptor, F_GETFL) & O_ACCMODE) == O_RDWR;
+  const long reader =
+      is_readable ? descriptor
+                  : call_kernel(SYS_open, Message("/proc/self/fd/{}", descriptor).get_text(),
+                                O_RDONLY | O_CLOEXEC);
+  if (reader < 0) return reader;
+  size_t size = 0;
+  long result = 1;
+  while (size < bytes.size() && result > 0) {
+    result = call_kernel(SYS_pread64, reader, &bytes[size], bytes.size() - size, offset + size);
+    size += std::max(result, 0L);
+  }
+  bytes.resize(size);
+  if (!is_readable) call_kernel(SYS_close, reader);
+  return std::min(result, 0L);
+}
+
+long write_bytes(int descriptor, std::span<const std::byte> bytes, int64_t offset) {
+  while (!bytes.empty()) {
+    const long result = call_kernel(offset < 0 ? SYS_write : SYS_pwrite64, descriptor, bytes.data(),
+                                    bytes.size(), offset);
+    if (result == -EAGAIN) {
+      pollfd request{.fd = descriptor, .events = POLLOUT};
+      call_kernel(SYS_poll, &request, 1, -1);
+    }
+    if (result == -EAGAIN || result == -EINTR) continue;
+    if (result < 0) return result;
+    bytes = bytes.subspan(result);
+    if (offset >= 0) offset += result;
+  }
+  return 0;
+}
+
+// A lost part of a file is absent, or a hole.
+bool has_only_lost_differences(const ByteVector& present, const ByteVector& expected) {
+  for (size_t index = 0; index < std::min(present.size(), expected.size()); ++index) {
+    if (present[index] != expected[index] && present[index] != std::byte{0}) return false;
+  }
+  return true;
+}
+
+}  // namespace
+
+long write_segments(int descriptor, std::span<const iovec> segments, size_t size, int64_t offset) {
+  // Under O_APPEND, Linux ignores the offset even of pwrite().
+  const long flags = offset < 0 ? 0 : call_kernel(SYS_fcntl, descriptor, F_GETFL);
+  if ((flags & O_APPEND) != 0) call_kernel(SYS_fcntl, descriptor, F_SETFL, flags & ~O_APPEND);
+  long result = 0;
+  for_each_segment(segments, size, [&](const std::byte* data, size_t part_size) {
+    if (result == 0) result = write_bytes(descriptor, {data, part_size}, offset);
+    if (offset >= 0) offset += static_cast<int64_t>(part_size);
+  });
+  if ((flags & O_APPEND) != 0) call_kernel(SYS_fcntl, descriptor, F_SETFL, flags);
+  return result;
+}
+
+long fill_missing_bytes(int descriptor, std::span<const iovec> segments, size_t size,
+                        int64_t offset) {
+  // Earlier writes were repeated, so a gap means that another process has truncated the file.
+  if (get_file_size(descriptor) < offset) return 0;
+  ByteVector present;
+  if (const long result = read_bytes(descriptor, offset, size, present); result < 0) return result;
+  const ByteVector expected = gather_bytes(segments, size);
+  if (present == expected || !has_only_lost_differences(present, expected)) return 0;
+  return write_segments(descriptor, segments, size, offset);
+}
+
+long complete_append(int descriptor, std::span<const iovec> segments, size_t size, int64_t offset) {
+  const ByteVector expected = gather_bytes(segments, size);
+  ByteVector present;
+  for (const size_t max_size : {size, size + kMaxSearchSize}) {
+    const long result = read_bytes(descriptor, offset, max_size, present);
+    if (result < 0) return result;
+    if (::memmem(present.data(), present.size(), expected.data(), size) != nullptr) return 0;
+  }
+  // An append at the end must stay one, because another process may append at the same time.
+  if (!present.empty() && has_only_lost_differences(present, expected)) {
+    return write_segments(descriptor, segments, size, offset);
+  }
+  return write_bytes(descriptor, expected, -1);
+}
+
+}  // namespace tidemark

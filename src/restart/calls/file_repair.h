@@ -1,0 +1,24 @@
+// Repeats writes that a failed process may not have executed, or whose bytes were lost with its
+// host's cache. Each function takes the first `size` bytes of `segments`, and returns 0 or a
+// negated error number.
+#pragma once
+
+#include <sys/uio.h>
+
+#include <cstdint>
+#include <span>
+
+namespace tidemark {
+
+// Ignores O_APPEND. A negative `offset` writes at the descriptor's offset, as for a pipe.
+long write_segments(int descriptor, std::span<const iovec> segments, size_t size, int64_t offset);
+
+// Writes at `offset` only if the file lacks the bytes there, and has no other data in their stead.
+long fill_missing_bytes(int descriptor, std::span<const iovec> segments, size_t size,
+                        int64_t offset);
+
+// For a descriptor with O_APPEND whose file had `offset` bytes before the write. Appends what the
+// file lacks after that offset. Other processes may have appended meanwhile.
+long complete_append(int descriptor, std::span<const iovec> segments, size_t size, int64_t offset);
+
+}  // namespace tidemark

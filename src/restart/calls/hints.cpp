@@ -1,0 +1,104 @@
+#include "restart/calls/hints.h"
+
+#include <sys/mman.h>
+
+#include "restart/calls/descriptor_table.h"
+#include "restart/calls/replayed_calls.h"
+
+namespace tidemark {
+namespace {
+
+// A loop that polls a clock must not fill the log.
+constexpr size_t kMaxHintCountPerInterval = size_t{1} << 18;
+
+bool requires_hints() { return log_state.is_detached && log_state.options.is_strict; }
+
+// Both return an error if the recorded `address` is occupied.
+long map_at_address(Call call, long address) {
+  if ((call.arguments[3] & (MAP_FIXED | MAP_FIXED_NOREPLACE)) == 0) {
+    call.arguments[0] = address;
+    call.arguments[3] |= MAP_FIXED_NOREPLACE;
+  }
+  return call.execute_call();
+}
+
+long remap_at_address(const Call& call, long address) {
+  const auto [old_address, old_size, new_size, flags, new_address, unused] = call.arguments;
+  if ((flags & MREMAP_FIXED) != 0) return call.execute_call();
+  if (address == old_address) return call_kernel(SYS_mremap, old_address, old_size, new_size, 0);
+  const long reservation = call_kernel(SYS_mmap, address, new_size, PROT_NONE,
+                                       MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED_NOREPLACE, -1, 0);
+  if (reservation < 0) return reservation;
+  return call_kernel(SYS_mremap, old_address, old_size, new_size, flags | MREMAP_FIXED, address);
+}
+
+void check_mapping(const Call& call) {
+  const auto [address, size, protection, flags, descriptor, offset] = call.arguments;
+  const bool is_shared = (flags & MAP_SHARED) != 0;
+  const bool is_file = (flags & MAP_ANONYMOUS) == 0;
+  if (!is_shared && !is_file) return;
+  const Message name =
+      is_file ? get_descriptor_path(static_cast<int>(descriptor)) : Message("anonymous memory");
+  if (is_shared && (protection & PROT_WRITE) != 0) {
+    note_unreplayable_operation(
+        Message("the program made a writable shared mapping of {}", name.get_text()));
+  }
+  note_unreproducible_event(Message("the program mapped {}", name.get_text()));
+}
+
+}  // namespace
+
+const Record* take_hint(int number, uint64_t checksum, const char* name) {
+  const Record* record = requires_hints() ? &expect_record(RecordKind::hint, number, checksum, name)
+                                          : log_state.reader.seek_hint(number, checksum);
+  if (record != nullptr) log_state.reader.consume_record();
+  return record;
+}
+
+void skip_optional_hints() {
+  if (!requires_hints()) log_state.reader.skip_hints();
+}
+
+void append_hint(int number, uint64_t checksum, long result, const iovec& data) {
+  if (is_replaying()) return;
+  if (++log_state.hint_count == kMaxHintCountPerInterval) {
+    note_unreproducible_event(
+        Message("the program read clocks {} times in one interval", kMaxHintCountPerInterval));
+  }
+  if (log_state.hint_count >= kMaxHintCountPerInterval) return;
+  append_record({.number = static_cast<uint16_t>(number),
+                 .kind = RecordKind::hint,
+                 .data_size = data.iov_len,
+                 .checksum = checksum,
+                 .result = result},
+                {&data, 1});
+}
+
+long run_hint_call(const Call& call) {
+  return run_hint(call.number, call.compute_checksum(), call.name, call.get_segments().front(),
+                  [&] { return call.execute_call(); });
+}
+
+long run_memory_call(const Call& call) {
+  const bool is_remap = call.number == SYS_mremap;
+  if (!is_remap) check_mapping(call);
+  if (!is_recorded_thread || !is_log_active()) return call.execute_call();
+  const RecordingScope scope;
+  const uint64_t size = call.arguments[is_remap ? 2 : 1];
+  if (const Record* record = take_hint(call.number, size, call.name)) {
+    if (record->result < 0) return record->result;
+    const long result =
+        is_remap ? remap_at_address(call, record->result) : map_at_address(call, record->result);
+    if (result >= 0) return result;
+    if (requires_hints()) {
+      fail_replay(Message("the replay cannot map {} bytes at {:#x}: {}", size, record->result,
+                          std::strerror(static_cast<int>(-result))));
+    }
+    return call.execute_call();
+  }
+  const long result = call.execute_call();
+  append_hint(call.number, size, result, {});
+  return result;
+}
+
+}  // namespace tidemark

@@ -1,0 +1,38 @@
+// Values that a replay takes from the log when it has them: clock readings, resource usage and the
+// addresses of mappings. Only a detached replay in strict mode requires each of them.
+#pragma once
+
+#include <cstring>
+
+#include "restart/calls/call.h"
+#include "restart/calls/log_state.h"
+
+namespace tidemark {
+
+// Consumes and returns the record of this call, or returns null if the call must execute.
+const Record* take_hint(int number, uint64_t checksum, const char* name);
+// Precedes the replay of a call or a commit.
+void skip_optional_hints();
+void append_hint(int number, uint64_t checksum, long result, const iovec& data);
+
+// Returns the result of `execute()`, which fills `buffer`, or the recorded one. Any thread may
+// call it.
+template <class Function>
+long run_hint(int number, uint64_t checksum, const char* name, const iovec& buffer,
+              Function&& execute) {
+  if (!is_recorded_thread || !is_application_code() || !is_log_active()) return execute();
+  const RecordingScope scope;
+  if (const Record* record = take_hint(number, checksum, name)) {
+    if (record->data_size != 0) std::memcpy(buffer.iov_base, record->get_data(), record->data_size);
+    return record->result;
+  }
+  const long result = execute();
+  append_hint(number, checksum, result, result < 0 ? iovec{} : buffer);
+  return result;
+}
+
+// For the treatments `hint` and `memory`.
+long run_hint_call(const Call& call);
+long run_memory_call(const Call& call);
+
+}  // namespace tidemark

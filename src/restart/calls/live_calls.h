@@ -1,0 +1,30 @@
+// Executes and records the calls with the treatments `input` and `output`.
+#pragma once
+
+#include <sys/stat.h>
+
+#include <optional>
+
+#include "restart/calls/call.h"
+
+namespace tidemark {
+
+// For the initial thread, inside a RecordingScope. Returns the call's result.
+long record_call(const Call& call);
+// Likewise, for the last intent of a replay, which has just been executed.
+long record_intent_result(const Call& call, Record intent, long result);
+// For the other threads, and while the log is not active.
+long execute_unrecorded_call(const Call& call);
+
+// Precedes the record of a live commit. Returns whether all writes so far are durable.
+bool finish_interval_writes();
+void request_sync_at_commit();
+// The first file that the application has written on a file system local to this host, or "".
+const char* get_host_local_output();
+
+// The status of the call's path, if that exists.
+std::optional<struct stat> find_path_status(const Call& call);
+// `stream` may be -1, and `result` an error.
+void count_stream_bytes(int stream, long result);
+
+}  // namespace tidemark

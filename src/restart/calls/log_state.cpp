@@ -1,0 +1,71 @@
+#include "restart/calls/log_state.h"
+
+#include <cstdlib>
+
+#include "restart/system/raw_system_call.h"
+
+namespace tidemark {
+
+bool FirstReason::set_reason(const Message& reason) {
+  if (is_claimed_.exchange(true)) return false;
+  reason_ = reason;
+  is_set_.store(true, std::memory_order_release);
+  return true;
+}
+
+void FirstReason::clear_reason() {
+  is_set_ = false;
+  is_claimed_ = false;
+}
+
+std::optional<std::string> FirstReason::get_reason() const {
+  if (!is_set()) return std::nullopt;
+  return reason_.get_text();
+}
+
+void fail_replay(const Message& message) {
+  const LibraryScope scope;
+  log_state.options.report_replay_failure(message.get_text());
+  std::abort();
+}
+
+void replicate_records() {
+  const LibraryScope scope;
+  const int saved_errno = errno;
+  log_state.options.replicate_records();
+  errno = saved_errno;
+}
+
+void note_unreplayable_operation(const Message& reason) {
+  if (!is_log_active() || get_real_process_id() != log_state.process_id) return;
+  if (is_replaying()) {
+    fail_replay(Message("the replay diverged: {}, which the log does not have", reason.get_text()));
+  }
+  note_unreproducible_event(reason);
+  if (log_state.unreplayable_reason.set_reason(reason) && !RecordWriter::is_interrupted()) {
+    replicate_records();
+  }
+}
+
+void note_unreproducible_event(const Message& reason) {
+  if (!log_state.options.is_strict) return;
+  if (log_state.is_detached) {
+    fail_replay(Message("the replay is not reproducible: {}", reason.get_text()));
+  }
+  log_state.unreproducible_reason.set_reason(reason);
+  // The trap has no further use before the next checkpoint, and children would inherit it.
+  if (std::exchange(is_timestamp_trapped, false)) set_timestamp_trap(false);
+}
+
+Message describe_overflow() {
+  return Message("the results of the program's system calls in one interval exceed {} bytes",
+                 log_state.options.max_pending_size_bytes);
+}
+
+void append_record(const Record& record, std::span<const iovec> segments) {
+  if (is_log_active() && !log_state.writer.append_record(record, segments)) {
+    note_unreplayable_operation(describe_overflow());
+  }
+}
+
+}  // namespace tidemark

@@ -1,0 +1,105 @@
+// The state that the parts of the call log share. Images contain it. Nothing here allocates, so the
+// SIGSYS handler may use all of it.
+#pragma once
+
+#include <fmt/format.h>
+
+#include <atomic>
+#include <string_view>
+
+#include "restart/calls/call_log.h"
+#include "restart/calls/record_reader.h"
+#include "restart/calls/record_writer.h"
+#include "restart/system/library_thread.h"
+
+namespace tidemark {
+
+// A text of bounded size.
+class Message {
+ public:
+  Message() = default;
+  template <class... Arguments>
+  explicit Message(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+    fmt::format_to_n(text_.data(), text_.size() - 1, format, std::forward<Arguments>(arguments)...);
+  }
+
+  const char* get_text() const { return text_.data(); }
+
+ private:
+  std::array<char, 640> text_{};
+};
+
+// The first of several reasons. Thread-safe.
+class FirstReason {
+ public:
+  // Returns whether `reason` is the first.
+  bool set_reason(const Message& reason);
+  void clear_reason();
+  bool is_set() const { return is_set_.load(std::memory_order_acquire); }
+  std::optional<std::string> get_reason() const;
+
+ private:
+  std::atomic<bool> is_claimed_ = false;
+  std::atomic<bool> is_set_ = false;
+  Message reason_;
+};
+
+struct LogState {
+  CallLogOptions options;
+  // The kernel's identifier of this process, which tells it from its children.
+  int process_id = 0;
+  // Whether a checkpoint precedes the present moment.
+  bool has_started = false;
+  bool is_detached = false;
+  RecordWriter writer;
+  RecordReader reader;
+  FirstReason unreplayable_reason;
+  std::atomic<bool> has_taken_unreplayable_record = false;
+  FirstReason unreproducible_reason;
+  // Since the last commit.
+  size_t hint_count = 0;
+  std::array<std::atomic<uint64_t>, 3> stream_offsets{};
+};
+
+inline constinit LogState log_state;
+
+// Set on the initial thread, except while it is inside a RecordingScope.
+inline constinit thread_local bool is_recorded_thread [[gnu::tls_model("initial-exec")]] = false;
+
+// Covers the recording or replay of one call. A signal handler that interrupts it is treated like
+// another thread.
+class RecordingScope {
+ public:
+  RecordingScope() { set_recorded_thread(false); }
+  RecordingScope(const RecordingScope&) = delete;
+  RecordingScope& operator=(const RecordingScope&) = delete;
+  ~RecordingScope() { set_recorded_thread(true); }
+
+ private:
+  static void set_recorded_thread(bool is_recorded) {
+    std::atomic_signal_fence(std::memory_order_seq_cst);
+    is_recorded_thread = is_recorded;
+    std::atomic_signal_fence(std::memory_order_seq_cst);
+  }
+};
+
+inline bool is_application_code() { return library_depth == 0 && !is_library_thread(); }
+inline bool is_replaying() { return log_state.is_detached || !log_state.reader.is_at_end(); }
+// Whether the log has, or will get, a record of each call of the initial thread.
+inline bool is_log_active() {
+  return log_state.has_started && !log_state.unreplayable_reason.is_set();
+}
+
+[[noreturn]] void fail_replay(const Message& message);
+// Returns once the backup has all records.
+void replicate_records();
+// Precedes an operation that replay cannot repeat. In replay it fails.
+void note_unreplayable_operation(const Message& reason);
+// Does nothing outside strict mode. In a detached replay it fails.
+void note_unreproducible_event(const Message& reason);
+// The reason for a record that does not fit into the buffer.
+Message describe_overflow();
+// Appends a record unless recording has stopped. If the buffer is full, it stops the recording.
+void append_record(const Record& record, std::span<const iovec> segments = {});
+
+}  // namespace tidemark

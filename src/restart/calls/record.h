@@ -1,0 +1,62 @@
+// The format of the call log: records, each followed by its data, padded to 8 bytes.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+namespace tidemark {
+
+enum class RecordKind : uint8_t {
+  call,          // A finished call.
+  intent,        // An output that is about to execute. Its `call` record follows.
+  hint,          // A value that an attached replay may skip or lack.
+  commit,        // The end of an interval. `result` is 1 if all earlier writes are durable.
+  unreplayable,  // The data is the reason. No record follows before the next checkpoint.
+  discard,       // A restart has dropped the `result` bytes before this record.
+};
+
+// What a successful call does to descriptors and files, and so what its replay repeats.
+enum class Effect : uint8_t {
+  none,
+  open,
+  close,
+  duplicate,
+  read,
+  seek,  // The descriptor's offset afterwards is Record::offset.
+  write,
+  resize,
+  lock,
+  set_attribute,  // Changes the process or a descriptor, but no file.
+  create_path,
+  remove_path,
+};
+
+struct Record {
+  uint16_t number = 0;
+  RecordKind kind = RecordKind::call;
+  Effect effect = Effect::none;
+  // For remove_path: a descriptor of the removed file, which the log has seen empty.
+  int16_t descriptor = -1;
+  // The standard stream that `descriptor` refers to, or -1.
+  int8_t stream = -1;
+  // For open: a file that only this host can reach.
+  bool is_host_local : 1 = false;
+  // For an intent with a path.
+  bool did_path_exist : 1 = false;
+  // RecordReader sets these two. For open: the file is open at the end of the log. For lock: it is
+  // the last lock operation on such a file.
+  bool is_needed : 1 = false;
+  // For open: the log unlinks the file, and has all of its contents.
+  bool is_unlinked : 1 = false;
+  uint64_t data_size = 0;
+  // Of the arguments that select the call's object, and of the bytes that it writes.
+  uint64_t checksum = 0;
+  int64_t result = 0;
+  // For write: the file offset of the first byte, or -1. For open: the inode number.
+  int64_t offset = -1;
+
+  const std::byte* get_data() const { return reinterpret_cast<const std::byte*>(this + 1); }
+  size_t get_total_size() const { return sizeof(Record) + (data_size + 7) / 8 * 8; }
+};
+
+}  // namespace tidemark

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <array>
+#include <span>
+#include <vector>
+
+#include "common/posix.h"
+#include "restart/calls/record.h"
+
+namespace tidemark {
+
+// The records that a restored process replays, and what they will have done at their end.
+class RecordReader {
+ public:
+  // See restore_call_state(). Returns the size of the tail's part that it has dropped.
+  size_t load_records(std::span<const std::byte> committed_records,
+                      std::span<const std::byte> tail_records);
+  // Frees the records. Pointers to them stay valid until then.
+  void clear_records();
+
+  bool has_records() const { return records_ != nullptr; }
+  bool is_at_end() const { return position_ == end_; }
+  // Whether the next record follows the last commit.
+  bool is_in_tail() const { return position_ >= committed_size_; }
+  // Whether the next record precedes a commit at which all writes were durable.
+  bool is_durable() const { return position_ < durable_size_; }
+
+  // The next record, or null. The only intent among the records is the last one.
+  const Record* peek_record() const { return is_at_end() ? nullptr : &get_record(position_); }
+  void consume_record() { position_ += get_record(position_).get_total_size(); }
+  void skip_hints();
+  // Skips to the hint for this call, if it is near and only hints precede it. Otherwise returns
+  // null.
+  const Record* seek_hint(int number, uint64_t checksum);
+
+  // The first record of the kind `unreplayable`, or null.
+  const Record* get_unreplayable_record() const { return unreplayable_record_; }
+
+  struct Outcome {
+    // It or a duplicate is open at the end.
+    bool is_needed = false;
+    bool has_lock_operation = false;
+  };
+  // For a descriptor that was open at the checkpoint.
+  Outcome get_outcome(int descriptor) const { return outcomes_[descriptor]; }
+
+ private:
+  Record& get_record(size_t position) const {
+    return *reinterpret_cast<Record*>(records_ + position);
+  }
+  size_t apply_discards(std::span<const std::byte> records, size_t size);
+  void remove_finished_intents();
+  void compute_outcomes();
+
+  // Images omit it.
+  std::byte* records_ = nullptr;
+  size_t capacity_ = 0;
+  size_t position_ = 0;
+  size_t end_ = 0;
+  size_t committed_size_ = 0;
+  size_t durable_size_ = 0;
+  const Record* unreplayable_record_ = nullptr;
+  std::array<Outcome, kFirstLibraryDescriptor> outcomes_{};
+};
+
+}  // namespace tidemark

@@ -1,0 +1,186 @@
+#include "restart/calls/replayed_calls.h"
+
+#include <fcntl.h>
+
+#include <cstring>
+
+#include "restart/calls/descriptor_table.h"
+#include "restart/calls/file_repair.h"
+#include "restart/calls/live_calls.h"
+#include "restart/calls/saved_descriptors.h"
+
+namespace tidemark {
+namespace {
+
+Message describe_record(const Record* record) {
+  if (record == nullptr) return Message("no further record");
+  if (record->kind == RecordKind::commit) return Message("a commit");
+  if (record->kind == RecordKind::unreplayable) {
+    return Message("the note that {}", reinterpret_cast<const char*>(record->get_data()));
+  }
+  const CallDescription* description = find_call_description(record->number);
+  const char* name = description != nullptr ? description->name : "getcpu";
+  return record->descriptor < 0 ? Message("{}", name)
+                                : Message("{} on descriptor {}", name, record->descriptor);
+}
+
+void check_repetition(const Call& call, long result) {
+  if (result >= 0) return;
+  fail_replay(Message("{} on {} cannot be repeated: {}", call.name,
+                      *call.get_path() != '\0'
+                          ? call.get_path()
+                          : get_descriptor_path(call.get_descriptor()).get_text(),
+                      std::strerror(static_cast<int>(-result))));
+}
+
+size_t get_total_size(std::span<const iovec> segments) {
+  size_t size = 0;
+  for (const iovec& segment : segments) size += segment.iov_len;
+  return size;
+}
+
+// Returns the state of the call's file if replay must repeat changes to it now. A placeholder for
+// a file that the log closes has no identity.
+DescriptorState* find_file_to_repair(const Call& call) {
+  DescriptorState& state = get_descriptor_state(call.get_descriptor());
+  if (state.identity == FileIdentity{}) return nullptr;
+  if (!state.is_rebuilt && log_state.reader.is_durable()) return nullptr;
+  state.is_dirty = true;
+  request_sync_at_commit();
+  return &state;
+}
+
+// Returns 0 or a negated error number.
+long repeat_write(const Call& call, const Record& record, size_t size) {
+  const std::span<const iovec> segments = call.get_segments();
+  if (record.stream >= 0) return write_segments(get_stream_copy(record.stream), segments, size, -1);
+  if (record.offset < 0) return 0;
+  const int descriptor = call.get_descriptor();
+  const bool is_append = (call_kernel(SYS_fcntl, descriptor, F_GETFL) & O_APPEND) != 0;
+  long result = 0;
+  if (const DescriptorState* state = find_file_to_repair(call)) {
+    if (!state->is_rebuilt && !log_state.reader.is_in_tail()) {
+      result = fill_missing_bytes(descriptor, segments, size, record.offset);
+    } else if (!state->is_rebuilt && is_append) {
+      result = complete_append(descriptor, segments, size, record.offset);
+    } else {
+      result = write_segments(descriptor, segments, size, record.offset);
+    }
+  }
+  if (!call.has_offset()) call_kernel(SYS_lseek, descriptor, record.offset + size, SEEK_SET);
+  return result;
+}
+
+void repeat_open(const Call& call, const Record& record) {
+  const auto descriptor = static_cast<int>(record.result);
+  if (record.is_unlinked) {
+    return recreate_unlinked_file(call.get_path(), call.get_open_flags(), descriptor);
+  }
+  reopen_file({call.get_directory(), call.get_path(), call.get_open_flags(),
+               static_cast<uint64_t>(record.offset), record.is_host_local, record.is_needed},
+              descriptor);
+}
+
+void repeat_duplicate(const Call& call, const Record& record) {
+  const auto target = static_cast<int>(record.result);
+  const bool closes_on_exec =
+      (call.number == SYS_fcntl && static_cast<int>(call.arguments[1]) == F_DUPFD_CLOEXEC) ||
+      (call.number == SYS_dup3 && (call.arguments[2] & O_CLOEXEC) != 0);
+  if (target == call.get_descriptor()) return;
+  check_repetition(
+      call, call_kernel(SYS_dup3, call.get_descriptor(), target, closes_on_exec ? O_CLOEXEC : 0));
+  get_descriptor_state(target) = get_descriptor_state(call.get_descriptor());
+}
+
+// Reproduces what a successful call did to descriptors, and to the files that stay open.
+void repeat_effect(const Call& call, const Record& record) {
+  const int descriptor = call.get_descriptor();
+  switch (call.effect) {
+    case Effect::open:
+      return repeat_open(call, record);
+    case Effect::duplicate:
+      return repeat_duplicate(call, record);
+    case Effect::write:
+      return check_repetition(call, repeat_write(call, record, record.result));
+    case Effect::close:
+      sync_descriptor(descriptor);
+      get_descriptor_state(descriptor) = {};
+      call.execute_call();
+      return;
+    case Effect::read:
+      call_kernel(SYS_lseek, descriptor, record.result, SEEK_CUR);
+      return;
+    case Effect::seek:
+      call_kernel(SYS_lseek, descriptor, record.offset, SEEK_SET);
+      return;
+    case Effect::resize:
+      if (find_file_to_repair(call) != nullptr) check_repetition(call, call.execute_call());
+      return;
+    case Effect::lock:
+      if (record.is_needed) call.execute_call();
+      return;
+    case Effect::set_attribute:
+      return check_repetition(call, call.execute_call());
+    default:
+      return;
+  }
+}
+
+// The failed process may or may not have executed the call.
+long execute_intent(Call call, const Record& intent) {
+  if (call.effect == Effect::write && (intent.stream >= 0 || intent.offset >= 0)) {
+    const size_t size = get_total_size(call.get_segments());
+    const long result = repeat_write(call, intent, size);
+    return result < 0 ? result : static_cast<long>(size);
+  }
+  if (call.effect == Effect::open && !intent.did_path_exist) call.arguments[2] &= ~O_EXCL;
+  const bool changes_path =
+      call.effect == Effect::create_path || call.effect == Effect::remove_path;
+  const bool was_possible = intent.did_path_exist == (call.effect == Effect::remove_path);
+  if (changes_path && was_possible && find_path_status(call).has_value() != intent.did_path_exist) {
+    return 0;
+  }
+  return call.execute_call();
+}
+
+}  // namespace
+
+const Record& expect_record(RecordKind kind, int number, uint64_t checksum, const char* name) {
+  const Record* record = log_state.reader.peek_record();
+  const bool is_same_call =
+      record != nullptr && record->number == number &&
+      (record->kind == kind || (kind == RecordKind::call && record->kind == RecordKind::intent));
+  if (!is_same_call) {
+    fail_replay(Message("the replay diverged: the program reached {}, but the log has {}", name,
+                        describe_record(record).get_text()));
+  }
+  if (record->checksum != checksum) {
+    fail_replay(Message("the replay diverged: {} has other {} than in the log",
+                        describe_record(record).get_text(),
+                        record->effect == Effect::write ? "data" : "arguments"));
+  }
+  return *record;
+}
+
+long replay_call(const Call& call) {
+  const Record& record =
+      expect_record(RecordKind::call, call.number, call.compute_checksum(), call.name);
+  mark_descriptor_used(call.get_descriptor());
+  if (record.kind == RecordKind::intent) {
+    if (log_state.is_detached) fail_replay(Message("the log has no result of {}", call.name));
+    const long result = execute_intent(call, record);
+    log_state.reader.consume_record();
+    return record_intent_result(call, record, result);
+  }
+  const std::byte* data = record.get_data();
+  for_each_segment(call.get_segments(), record.data_size, [&](std::byte* part, size_t size) {
+    std::memcpy(part, data, size);
+    data += size;
+  });
+  if (record.result >= 0 && !log_state.is_detached) repeat_effect(call, record);
+  count_stream_bytes(record.stream, record.result);
+  log_state.reader.consume_record();
+  return record.result;
+}
+
+}  // namespace tidemark

@@ -1,0 +1,15 @@
+// Detects the sources of nondeterminism that make no system call: other threads, memory that other
+// processes can change, and the time-stamp counter.
+#pragma once
+
+namespace tidemark {
+
+// Precedes the suspension for a checkpoint.
+void inspect_threads_before_checkpoint();
+// Follows the release of the threads. Notes an unreproducible event unless all other application
+// threads are blocked as before, and no mapping can change.
+void start_strict_checks();
+// Notes an unreproducible event if another application thread has run since then.
+void check_idle_threads();
+
+}  // namespace tidemark

@@ -1,0 +1,27 @@
+// The call log of a build without process images: it is never installed.
+#include "restart/calls/call_log.h"
+
+namespace tidemark {
+namespace {
+
+constexpr const char* kReason = "this build cannot record system calls";
+
+}  // namespace
+
+std::optional<std::string> install_call_filter(const CallLogOptions&) { return kReason; }
+bool handle_call_trap(const siginfo_t&, void*) { return false; }
+bool handle_timestamp_fault(const siginfo_t&, void*) { return false; }
+void set_timestamp_trap(bool) {}
+std::vector<std::byte> take_records() { return {}; }
+void mark_commit() {}
+std::optional<std::string> get_unreplayable_reason() { return kReason; }
+std::optional<std::string> find_unreproducible_event() { return kReason; }
+std::optional<std::string> prepare_call_checkpoint() { return kReason; }
+std::optional<std::string> save_call_state() { return kReason; }
+void start_call_log() {}
+std::optional<std::string> find_host_local_file() { return std::nullopt; }
+std::array<uint64_t, 3> get_stream_offsets() { return {}; }
+void restore_call_state(std::span<const std::byte>, std::span<const std::byte>, ReplayMode) {}
+bool has_unconsumed_records() { return false; }
+
+}  // namespace tidemark
