@@ -24,7 +24,7 @@ struct FuzzTarget {
 std::vector<FuzzTarget> get_stream_targets();
 // What common/serialization.h decodes.
 std::vector<FuzzTarget> get_message_targets();
-// Snapshots, host lists and Slurm's variables.
+// Snapshots, process images, host lists and Slurm's variables.
 std::vector<FuzzTarget> get_file_targets();
 
 inline std::vector<FuzzTarget> get_fuzz_targets() {
