@@ -1,1 +1,1 @@
-tidemark_add_module(channel tidemark_protocol_types Threads::Threads)
+tidemark_add_module(channel tidemark_protocol_types tidemark_restart_system Threads::Threads)

@@ -11,6 +11,7 @@
 #include <cstdio>
 
 #include "channel/unnamed_file.h"
+#include "restart/system/raw_system_call.h"
 
 namespace tidemark {
 namespace {
@@ -132,10 +133,13 @@ bool WorkerChannel::wait_for_grant(const sigset_t& blocked_signals, Deadline dea
   for (;;) {
     const std::chrono::nanoseconds remaining = deadline - std::chrono::steady_clock::now();
     const int64_t timeout_ns = is_polling(polling_deadline) ? 0 : std::max(remaining.count(), 0L);
-    const timespec timeout{timeout_ns / std::nano::den, timeout_ns % std::nano::den};
+    timespec timeout{timeout_ns / std::nano::den, timeout_ns % std::nano::den};
     // An armed timer would slow every sleep down.
     const bool is_unbounded = deadline == kNoDeadline && timeout_ns != 0;
-    if (::ppoll(&request, 1, is_unbounded ? nullptr : &timeout, &blocked_signals) > 0) return true;
+    // The call filter would trap the C library's ppoll().
+    if (call_kernel(SYS_ppoll, &request, 1, is_unbounded ? nullptr : &timeout, &blocked_signals,
+                    sizeof(uint64_t)) > 0)
+      return true;
     if (remaining.count() <= 0) return false;
     ::sched_yield();
   }

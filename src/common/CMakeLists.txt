@@ -8,3 +8,6 @@ target_include_directories(tidemark_common SYSTEM PUBLIC ${ASIO_INCLUDE_DIR} ${C
                                                          ${XXHASH_INCLUDE_DIR})
 # Asio 1.22 otherwise picks its allocator by include order.
 target_compile_definitions(tidemark_common PUBLIC ASIO_DISABLE_STD_ALIGNED_ALLOC)
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
+  set_source_files_properties(checksum_avx2.cpp PROPERTIES COMPILE_OPTIONS -mavx2)
+endif()

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <array>
 #include <stdexcept>
 
 #include "common/pages.h"
@@ -16,7 +15,6 @@ struct alignas(kPageSize) Position {
   uint64_t next_phase;
   // 1 once a rank of a later region of the series has copied the earlier position.
   uint64_t is_inherited;
-  std::array<uint8_t, 2048> phase_history;
 };
 
 std::string format_series_name(const std::string& name, size_t index) {
@@ -106,10 +104,6 @@ uint64_t* map_position(RegionHost& host, const std::string& name, Rank rank,
   position.next_phase = earlier.front().next_phase;
   position.is_inherited = 1;
   return &position.step;
-}
-
-std::span<uint8_t> get_phase_history(uint64_t* position) {
-  return reinterpret_cast<Position*>(position)->phase_history;
 }
 
 }  // namespace tidemark

@@ -33,7 +33,5 @@ std::vector<std::span<std::byte>> map_arenas(RegionHost& host, size_t arena_size
 // Returns the rank's step, which its next phase follows. After a change of the worker count, they
 // start with the values that all earlier ranks had.
 uint64_t* map_position(RegionHost& host, const std::string& name, Rank rank, uint32_t worker_count);
-// Returns bytes for the worker's own use, zero at first, in the page of a result of map_position().
-std::span<uint8_t> get_phase_history(uint64_t* position);
 
 }  // namespace tidemark

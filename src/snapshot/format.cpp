@@ -6,7 +6,7 @@
 #include <cinttypes>
 #include <nlohmann/json.hpp>
 
-#include "transport/checksum.h"
+#include "common/checksum.h"
 
 namespace tidemark {
 namespace {
@@ -116,7 +116,7 @@ std::optional<SnapshotFileName> parse_file_name(const std::string& text) {
 }
 
 uint64_t compute_snapshot_checksum(std::span<const std::byte> bytes) {
-  return transport::compute_checksum(bytes.data(), bytes.size(), 0);
+  return compute_checksum(bytes.data(), bytes.size(), 0);
 }
 
 void to_json(nlohmann::json& json, const PartDescription& part) {

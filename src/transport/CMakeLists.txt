@@ -1,9 +1,6 @@
 # Asio, spdlog and xxHash are used as headers, so the binaries need no shared library for them.
 find_package(OpenSSL 1.1.1 REQUIRED)
 tidemark_add_module(transport tidemark_common Threads::Threads OpenSSL::SSL)
-if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
-  set_source_files_properties(checksum_avx2.cpp PROPERTIES COMPILE_OPTIONS -mavx2)
-endif()
 # Asio 1.22 otherwise selects its allocator by include order, so one file frees with `delete` what
 # another got from aligned_alloc().
 target_compile_definitions(tidemark_transport PUBLIC ASIO_DISABLE_STD_ALIGNED_ALLOC)

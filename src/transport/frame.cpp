@@ -4,7 +4,7 @@
 #include <climits>
 
 #include "common/check.h"
-#include "transport/checksum.h"
+#include "common/checksum.h"
 
 namespace tidemark::transport {
 namespace {

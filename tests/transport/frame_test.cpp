@@ -4,8 +4,8 @@
 
 #include <set>
 
-#include "transport/checksum.h"
-#include "transport/checksum_kernel.h"
+#include "common/checksum.h"
+#include "common/checksum_kernel.h"
 #include "transport/sequence_set.h"
 #include "transport/test_network.h"
 

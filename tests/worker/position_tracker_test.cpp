@@ -3,8 +3,6 @@
 
 #include <gmock/gmock.h>
 
-#include <array>
-
 namespace tidemark {
 namespace {
 
@@ -15,7 +13,6 @@ constexpr uint64_t kStepCount = 2;
 
 struct Memory {
   tdm_position position{};
-  std::array<uint8_t, 8> phase_history{};
   // The indices of the writes and barriers that have been executed.
   std::vector<size_t> history;
 };
@@ -24,7 +21,7 @@ class ModelRank {
  public:
   ModelRank(Memory memory, bool is_checked) : memory_(std::move(memory)) {
     if (is_checked) tracker_.enable_checks();
-    tracker_.add_position(&memory_.position, memory_.phase_history, false);
+    tracker_.add_position(&memory_.position, false);
   }
 
   // Returns the memory at each commit.
@@ -50,8 +47,7 @@ class ModelRank {
     if (operation != 'r') memory_.history.push_back(index);
     if (operation == 'b') return commit_writes(CommitCause::barrier);
     // All writes go to one page, so that as few of them as possible fault.
-    if (operation == 'l' || (operation == 'w' && !is_writable_))
-      tracker_.record_write(&memory_.history);
+    if (operation == 'l' || (operation == 'w' && !is_writable_)) tracker_.record_write();
     is_writable_ = true;
     if (operation != 'w') commit_writes(CommitCause::release);
   }
@@ -111,8 +107,7 @@ TEST(PositionTracker, RemovedPositionIsNoLongerAccessed) {
   PositionTracker tracker([] {});
   tracker.enable_checks();
   tdm_position position{};
-  std::array<uint8_t, 1> history{};
-  tracker.add_position(&position, history, false);
+  tracker.add_position(&position, false);
   tracker.remove_positions(&position, &position + 1);
   EXPECT_NO_THROW(tracker.check_commit(CommitCause::barrier));
   EXPECT_THROW(tracker.advance_step(&position), std::invalid_argument);
@@ -123,8 +118,7 @@ TEST(PositionTracker, RefusalIsFinal) {
   PositionTracker tracker([] {});
   tracker.enable_checks();
   tdm_position position{};
-  std::array<uint8_t, 1> history{};
-  tracker.add_position(&position, history, true);
+  tracker.add_position(&position, true);
   EXPECT_THROW(tracker.check_commit(CommitCause::release), std::invalid_argument);
   tracker.advance_step(&position);
   EXPECT_THROW(tracker.check_commit(CommitCause::barrier), std::invalid_argument);

@@ -10,8 +10,8 @@
 #include "interpose/system_calls.h"
 #include "worker/process/exit_reporter.h"
 #include "worker/process/fault_handler.h"
-#include "worker/process/lease_enforcer.h"
 #include "worker/process/signal_blocker.h"
+#include "worker/restart/restore_startup.h"
 #include "worker/restart/shadow_program.h"
 
 namespace tidemark {
@@ -49,10 +49,11 @@ bool handle_fault(const void* address, bool is_known_write, bool is_bus_error) {
 }
 
 void send_exit_notice(int wait_status) {
-  worker.load()->get_channel().send_exit_notice(wait_status);
+  const LibraryScope scope;
+  worker.load()->report_exit(wait_status);
 }
 
-void connect_worker() {
+void connect_worker(bool may_take_checkpoints) {
   if (const auto error = find_page_size_error())
     throw std::invalid_argument(fmt::to_string(*error));
   const char* descriptor_list = std::getenv(kChannelVariable);
@@ -64,14 +65,10 @@ void connect_worker() {
   const std::string descriptors = descriptor_list;
   // A program that this worker starts is not a worker.
   ::unsetenv(kChannelVariable);
-  // The library's threads must not receive the application's signals.
+  ProcessOptions options{[] { exit_immediately(ChannelClosed().what()); }, may_take_checkpoints};
+  if (may_take_checkpoints) options.unsupported_reason = prepare_images();
   const SignalBlocker signal_blocker;
-  worker = new Worker(descriptors);
-  std::thread([] {
-    ::pthread_setname_np(::pthread_self(), "tidemark-watch");
-    worker.load()->get_channel().wait_until_closed();
-    exit_immediately(ChannelClosed().what());
-  }).detach();
+  worker = new Worker(descriptors, std::move(options));
   install_exit_reporter(send_exit_notice);
   install_fault_handler(handle_fault);
   interpose_system_calls(get_settings().base_address);
@@ -82,13 +79,16 @@ void connect_worker() {
 }
 
 int run_shadow(int input_descriptor) {
-  connect_worker();
+  connect_worker(/*may_take_checkpoints=*/false);
   phase = Phase::shadow;
   worker.load()->serve_as_shadow(input_descriptor);
   return EXIT_FAILURE;
 }
 
-[[gnu::constructor]] void prepare_process() { replace_main_in_shadow(run_shadow); }
+[[gnu::constructor]] void prepare_process(int /*argument_count*/, char** arguments) {
+  restore_checkpoint_if_requested(arguments);
+  replace_main_in_shadow(run_shadow);
+}
 
 }  // namespace
 
@@ -101,12 +101,8 @@ tdm_status initialize_worker(unsigned flags) {
         flags));
   }
   if (worker != nullptr) throw std::invalid_argument("called again after it failed");
-  connect_worker();
-  const bool is_restartable = (flags & TDM_RESTARTABLE) != 0;
-  if (is_restartable) {
-    enforce_lease(get_worker().get_channel().get_node_memory().get_node_state().lease_deadline);
-  }
-  worker.load()->initialize_rank(is_restartable, (flags & TDM_RESUMABLE) != 0);
+  connect_worker(/*may_take_checkpoints=*/true);
+  worker.load()->initialize_rank((flags & TDM_RESTARTABLE) != 0, (flags & TDM_RESUMABLE) != 0);
   phase = Phase::running;
   return TDM_OK;
 }
@@ -122,17 +118,22 @@ tdm_status finalize_worker() {
   return TDM_OK;
 }
 
+void take_checkpoint_if_due() {
+  if (phase == Phase::running || phase == Phase::finalized) get_worker().take_checkpoint_if_due();
+}
+
 bool is_shadow_process() { return phase == Phase::shadow; }
 
 bool is_finalized() { return phase == Phase::finalized; }
 
 Worker& get_worker() { return *worker; }
 
-const WorkerSettings& get_settings() { return worker.load()->get_channel().get_settings(); }
+const WorkerSettings& get_settings() { return worker.load()->get_settings(); }
 
 const char* get_error_message() { return error_message.data(); }
 
 void exit_immediately(const char* message) {
+  const LibraryScope scope;
   print_error(message);
   report_exit(W_EXITCODE(EXIT_FAILURE, 0));
   std::_Exit(EXIT_FAILURE);

@@ -9,6 +9,7 @@
 #include <stdexcept>
 
 #include "diff/float_environment.h"
+#include "restart/calls/library_scope.h"
 #include "tidemark/tidemark.h"
 #include "worker/session/worker.h"
 
@@ -16,6 +17,8 @@ namespace tidemark {
 
 tdm_status initialize_worker(unsigned flags);
 tdm_status finalize_worker();
+// Ends each synchronization function. It returns again in a process that restores the checkpoint.
+void take_checkpoint_if_due();
 
 bool is_shadow_process();
 bool is_finalized();
@@ -45,6 +48,7 @@ tdm_status report_error(const char* function, tdm_status status, const char* mes
 template <class Operation>
 tdm_status call_checked(const char* function, Operation&& operation) {
   try {
+    const LibraryScope scope;
     const DefaultFloatEnvironment environment;
     return operation();
   } catch (const WorkerError& error) {
@@ -74,7 +78,9 @@ tdm_status call_exclusively(const char* function, Operation&& operation) {
     }
     const std::unique_ptr<std::atomic<const char*>, void (*)(std::atomic<const char*>*)> guard(
         &active_function, [](auto* active) { *active = nullptr; });
-    return operation();
+    const tdm_status status = operation();
+    take_checkpoint_if_due();
+    return status;
   });
 }
 

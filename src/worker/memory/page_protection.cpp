@@ -38,8 +38,12 @@ std::array<PageMask, 3> split_by_level(const ProtectionState& state) {
 }  // namespace
 
 size_t PageProtection::get_default_budget() {
-  size_t max_map_count = 65530;
-  std::ifstream("/proc/sys/vm/max_map_count") >> max_map_count;
+  // A replay must not open a stream, whose allocation would shift those of the program.
+  static const size_t max_map_count = [] {
+    size_t count = 65530;
+    std::ifstream("/proc/sys/vm/max_map_count") >> count;
+    return count;
+  }();
   return std::max(max_map_count / 2, kMinMappingBudget);
 }
 

@@ -8,6 +8,7 @@ PageMask ResidentPages::install_source(const PageSource& source, bool is_in_huge
   ContentState& state = states_[source.block];
   const PageMask all_pages = source.replica_pages | source.cache_pages | source.zero_pages;
   twins_.end_pins(source.block, all_pages);
+  recorder_.begin_installation({source.block, all_pages});
   if (source.replica_pages != 0) wait_for_pending_diffs(node_memory_, source.block);
   const PageMask pages =
       copy_pages(source, source.replica_pages, node_memory_.get_block(Area::replica, source.block),
@@ -19,6 +20,7 @@ PageMask ResidentPages::install_source(const PageSource& source, bool is_in_huge
   state.resident |= all_pages;
   state.valid |= pages;
   twins_.add_pins(source.block, pages & source.pinned_pages);
+  recorder_.end_installation({source.block, all_pages}, pages);
   return pages;
 }
 
@@ -72,6 +74,7 @@ bool ResidentPages::is_source_current(const PageSource& source) const {
 }
 
 void ResidentPages::invalidate_pages(BlockId block, PageMask pages) {
+  recorder_.record_invalidation({block, pages});
   states_[block].valid &= ~pages;
   protection_.forbid_access(block, pages);
   twins_.end_pins(block, pages);
@@ -82,6 +85,7 @@ void ResidentPages::free_pages(std::span<const PageSet> page_sets) {
   protection_.apply_changes();
   PageRange hole;
   for (const auto& [block, pages] : page_sets) {
+    recorder_.record_removal({block, pages});
     ContentState& state = states_[block];
     resident_page_count_ -= count_pages(pages & state.resident);
     state = {state.resident & ~pages, state.valid & ~pages, state.zero & ~pages};

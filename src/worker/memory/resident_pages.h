@@ -6,6 +6,7 @@
 #include "protocol/types/worker_messages.h"
 #include "worker/memory/page_protection.h"
 #include "worker/memory/twin_store.h"
+#include "worker/memory/view_recorder.h"
 
 namespace tidemark {
 
@@ -15,12 +16,13 @@ namespace tidemark {
 class ResidentPages {
  public:
   ResidentPages(const PageTable& table, const AddressSpace& space, const NodeMemory& node_memory,
-                PageProtection& protection, TwinStore& twins)
+                PageProtection& protection, TwinStore& twins, ViewRecorder& recorder)
       : table_(table),
         space_(space),
         node_memory_(node_memory),
         protection_(protection),
-        twins_(twins) {}
+        twins_(twins),
+        recorder_(recorder) {}
 
   // Copies the pages of `source`, keeping the worker's uncommitted writes, and returns those that
   // became valid. The caller must invalidate the others if they were valid. Requires that
@@ -47,6 +49,7 @@ class ResidentPages {
   const NodeMemory& node_memory_;
   PageProtection& protection_;
   TwinStore& twins_;
+  ViewRecorder& recorder_;
   size_t resident_page_count_ = 0;
   std::array<std::byte, kPageSize> incoming_page_{};
 };

@@ -22,7 +22,8 @@ DiffStager::DiffStager(WorkerContext& context, PageEvictor& evictor)
   const unsigned core_count = context.channel.get_settings().cores_per_worker;
   const unsigned thread_count = std::clamp(core_count, 2U, kMaxThreadCount + 1) - 1;
   for (unsigned index = 0; index < thread_count; ++index) {
-    threads_.emplace_back([this] { run_background_thread(); });
+    threads_.emplace_back("tidemark-diff",
+                          [this](const std::stop_token&) { run_background_thread(); });
   }
 }
 
@@ -128,7 +129,6 @@ void DiffStager::wait_for_flush(WorkerLock& lock) {
 }
 
 void DiffStager::run_background_thread() {
-  ::pthread_setname_np(::pthread_self(), "tidemark-diff");
   ArenaWriter writer(context_.channel.get_arena());
   WorkerLock lock(context_.mutex);
   for (;;) {
@@ -187,6 +187,7 @@ size_t DiffStager::claim_blocks(std::span<BlockTask> tasks) {
     BlockTask& task = tasks[task_count++];
     task.block = block;
     task.pages = state.encoding;
+    task.is_hashed = context_.log.is_recording();
     task.pinned_pages = state.encoding & context_.table[block].pinned;
     for_each_page(task.pages, [&](unsigned index) {
       task.twins[index] = context_.twins.get_twin(block, index);
@@ -215,6 +216,7 @@ void DiffStager::encode_block(BlockTask& task, ArenaWriter& writer) const {
     } else {
       diff_writer.add_masked(index, page, task.twins[index]);
     }
+    if (task.is_hashed) task.hashes[index] = hash_page(page);
   });
   task.diff.block = task.block;
   task.diff.pages = diff_writer.get_pages();
@@ -233,6 +235,7 @@ void DiffStager::stage_block(BlockTask& task) {
   state.unstaged |= state.encoding & replaced_pages;
   const PageMask compared_pages = std::exchange(state.encoding, 0) & ~replaced_pages;
   state.is_claimed = false;
+  if (task.is_hashed) context_.recorder.store_hashes({task.block, compared_pages}, task.hashes);
   if (state.unstaged != 0) add_unstaged_pages(task.block, 0);
   task.diff.pages &= compared_pages;
   if (task.diff.pages == 0) {

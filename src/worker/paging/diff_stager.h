@@ -4,8 +4,8 @@
 #include <chrono>
 #include <condition_variable>
 #include <deque>
-#include <thread>
 
+#include "restart/system/library_thread.h"
 #include "worker/paging/page_evictor.h"
 
 namespace tidemark {
@@ -15,7 +15,7 @@ namespace tidemark {
 // constructor and the destructor require the mutex.
 class DiffStager {
  public:
-  // Starts the background threads, which inherit the caller's signal mask.
+  // Starts the background threads.
   DiffStager(WorkerContext& context, PageEvictor& evictor);
   ~DiffStager();
 
@@ -52,6 +52,9 @@ class DiffStager {
     PageMask pages = 0;
     PageMask pinned_pages = 0;
     std::array<const std::byte*, kPagesPerBlock> twins;
+    // The input log needs the hashes of the encoded pages.
+    bool is_hashed = false;
+    BlockHashes hashes;
     BlockDiff diff;
     ArenaRange diff_range;
   };
@@ -77,7 +80,7 @@ class DiffStager {
   bool is_stopping_ = false;
   std::condition_variable work_available_;
   std::condition_variable progress_made_;
-  std::vector<std::jthread> threads_;
+  std::vector<LibraryThread> threads_;
 };
 
 }  // namespace tidemark

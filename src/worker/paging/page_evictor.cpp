@@ -24,19 +24,18 @@ PageEvictor::PageEvictor(WorkerContext& context)
       account_(ledger_.find_account(context.channel.get_settings().rank).value()),
       margin_bytes_(
           std::max(context.channel.get_settings().memory_limit_bytes / 16, 16 * kPageSize)),
-      thread_([this](const std::stop_token& stop_token) { run_background_thread(stop_token); }) {}
+      thread_("tidemark-evict", [this](const std::stop_token&) { run_background_thread(); }) {}
 
 PageEvictor::~PageEvictor() {
-  thread_.request_stop();
+  is_stopping_ = true;
   ledger_.notify_accounts();
 }
 
-void PageEvictor::run_background_thread(const std::stop_token& stop_token) {
-  ::pthread_setname_np(::pthread_self(), "tidemark-evict");
+void PageEvictor::run_background_thread() {
   for (uint32_t notification_count = 0;;) {
     notification_count = ledger_.wait_for_notification(notification_count);
     const WorkerLock lock(context_.mutex);
-    if (stop_token.stop_requested() || context_.failure) return;
+    if (is_stopping_ || context_.failure) return;
     try {
       evict_pages();
     } catch (const std::exception&) {

@@ -2,9 +2,9 @@
 #pragma once
 
 #include <deque>
-#include <thread>
 
 #include "channel/memory_ledger.h"
+#include "restart/system/library_thread.h"
 #include "worker/paging/worker_context.h"
 
 namespace tidemark {
@@ -12,7 +12,7 @@ namespace tidemark {
 // Guarded by the worker's mutex.
 class PageEvictor {
  public:
-  // Starts a thread, with the caller's signal mask, that evicts when other processes need memory.
+  // Starts a thread that evicts when other processes need memory.
   // The constructor and the destructor do not require the mutex.
   explicit PageEvictor(WorkerContext& context);
   ~PageEvictor();
@@ -43,7 +43,7 @@ class PageEvictor {
     }
   };
 
-  void run_background_thread(const std::stop_token& stop_token);
+  void run_background_thread();
   BufferSizes get_buffer_sizes() const;
   MemoryUsage publish_usage();
   // Returns whether it has evicted all clean pages.
@@ -67,7 +67,8 @@ class PageEvictor {
   std::deque<BlockId> eviction_queue_;
   std::vector<BlockId> invalid_blocks_;
   uint32_t barrier_count_ = 0;
-  std::jthread thread_;
+  std::atomic<bool> is_stopping_ = false;
+  LibraryThread thread_;
 };
 
 }  // namespace tidemark

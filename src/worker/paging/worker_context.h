@@ -23,7 +23,7 @@ Reply unwrap_reply(WorkerReply reply) {
 }
 
 struct WorkerContext {
-  explicit WorkerContext(const std::string& descriptor_list) : channel(descriptor_list) {}
+  explicit WorkerContext(WorkerChannel& channel) : channel(channel) {}
 
   // Sends the queued requests and `request`, and waits for its immediate reply.
   template <class Reply>
@@ -55,13 +55,16 @@ struct WorkerContext {
   // Guards the other members. It is held from a request until its immediate reply is processed,
   // and only by threads that block asynchronous signals.
   std::mutex mutex;
-  WorkerChannel channel;
+  WorkerChannel& channel;
   PageTable table;
   UseEstimator use{table};
   AddressSpace space{channel.get_settings().base_address};
   PageProtection protection{table, space, PageProtection::get_default_budget()};
   TwinStore twins{table, space, channel.get_node_memory()};
-  ResidentPages resident_pages{table, space, channel.get_node_memory(), protection, twins};
+  InputLog log{channel};
+  ViewRecorder recorder{table, space, log};
+  ResidentPages resident_pages{table,      space, channel.get_node_memory(),
+                               protection, twins, recorder};
   // Bytes of the diffs that were staged in the open interval.
   size_t staged_size = 0;
   // The part that has unpinned pages, whose homes are usually on other nodes.

@@ -21,6 +21,7 @@ class WriteTracker {
   void protect_opened_pages();
   // Call after Committed, before the mutex is released.
   void close_interval();
+  const std::vector<BlockId>& get_opened_blocks() const { return opened_blocks_; }
 
  private:
   void open_pages(BlockId block, PageMask pages);

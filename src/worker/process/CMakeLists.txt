@@ -1,1 +1,2 @@
-tidemark_add_module(worker_process tidemark_worker_memory tidemark_interpose Threads::Threads)
+tidemark_add_module(worker_process tidemark_worker_memory tidemark_interpose
+                    tidemark_restart_calls)

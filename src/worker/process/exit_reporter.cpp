@@ -10,6 +10,7 @@
 
 #include "common/posix.h"
 #include "interpose/redirection.h"
+#include "worker/process/process_identity.h"
 
 namespace tidemark {
 namespace {
@@ -19,7 +20,6 @@ constexpr std::array kReportedSignals{SIGABRT, SIGALRM, SIGFPE,  SIGILL, SIGPIPE
                                       SIGSYS,  SIGTRAP, SIGXCPU, SIGXFSZ};
 
 ExitCallback exit_callback = nullptr;
-pid_t reporting_process_id = 0;
 
 // The application's latest two handlers of SIGTERM. Each has its own kernel handler, by which
 // to_application_handler() finds the previous one after it was replaced.
@@ -64,7 +64,7 @@ void wrap_quick_exit(int status) {
 
 void install_exit_reporter(ExitCallback callback) {
   exit_callback = callback;
-  reporting_process_id = ::getpid();
+  record_process_identity();
   ::on_exit([](int status, void*) { report_exit_status(status); }, nullptr);
   for (const int signal : kReportedSignals) {
     struct sigaction action {};
@@ -81,14 +81,14 @@ void install_exit_reporter(ExitCallback callback) {
 }
 
 void report_exit(int wait_status) {
-  if (::getpid() == reporting_process_id) exit_callback(wait_status);
+  if (exit_callback != nullptr && is_worker_process()) exit_callback(wait_status);
 }
 
 bool was_termination_requested() { return has_handled_termination; }
 
 sighandler_t to_kernel_handler(int signal, sighandler_t handler) {
   if (signal == SIGTERM && handler != SIG_DFL && handler != SIG_IGN && handler != SIG_ERR &&
-      ::getpid() == reporting_process_id) {
+      is_worker_process()) {
     const size_t index = ++termination_handler_count % termination_handlers.size();
     termination_handlers[index] = handler;
     return get_termination_wrapper(index);

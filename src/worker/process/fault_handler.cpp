@@ -1,51 +1,22 @@
 #include "worker/process/fault_handler.h"
 
 #include <pthread.h>
-#include <sys/wait.h>
 #include <ucontext.h>
 
 #include <array>
-#include <atomic>
 #include <csignal>
 
-#include "common/posix.h"
-#include "interpose/redirection.h"
 #include "interpose/scratch_buffer.h"
-#include "worker/process/exit_reporter.h"
+#include "restart/calls/call_log.h"
+#include "worker/process/signal_dispatcher.h"
 
 namespace tidemark {
 namespace {
-
-using SignalAction = struct sigaction;
 
 // The callback needs about 24 KiB.
 constexpr size_t kCallbackStackSize = size_t{128} << 10;
 
 FaultCallback fault_callback = nullptr;
-pid_t worker_process_id = 0;
-
-// The application's action is replaced without a lock, which a forked child could inherit held.
-// A slot is reused only after as many further replacements as there are slots.
-class ApplicationAction {
- public:
-  SignalAction get_action() const { return slots_[current_index_]; }
-  SignalAction exchange_action(const SignalAction& action) {
-    const size_t index = ++replacement_count_ % slots_.size();
-    slots_[index] = action;
-    return slots_[current_index_.exchange(index)];
-  }
-
- private:
-  std::array<SignalAction, 64> slots_{};
-  std::atomic<size_t> replacement_count_ = 0;
-  std::atomic<size_t> current_index_ = 0;
-};
-
-constinit std::array<ApplicationAction, 2> application_actions;
-
-ApplicationAction& get_application_action(int signal) {
-  return application_actions[signal == SIGBUS ? 1 : 0];
-}
 
 enum class Access { unknown, write, execute };
 
@@ -70,29 +41,6 @@ Access get_access([[maybe_unused]] const ucontext_t& context) {
   }
 #endif
   return Access::unknown;
-}
-
-void forward_signal(int signal, siginfo_t* info, ucontext_t* context) {
-  const SignalAction action = get_application_action(signal).get_action();
-  const bool was_sent_by_process = info->si_code <= 0;
-  if (action.sa_handler == SIG_IGN && was_sent_by_process) return;
-  if (action.sa_handler == SIG_DFL || action.sa_handler == SIG_IGN) {
-    // A fault recurs on return, so the core dump shows the original instruction.
-    std::signal(signal, SIG_DFL);
-    report_exit(W_EXITCODE(0, signal));
-    if (was_sent_by_process) std::raise(signal);
-    return;
-  }
-  if ((action.sa_flags & SA_RESETHAND) != 0) get_application_action(signal).exchange_action({});
-  sigset_t blocked_signals;
-  ::sigorset(&blocked_signals, &context->uc_sigmask, &action.sa_mask);
-  if ((action.sa_flags & SA_NODEFER) == 0) ::sigaddset(&blocked_signals, signal);
-  ::pthread_sigmask(SIG_SETMASK, &blocked_signals, nullptr);
-  if ((action.sa_flags & SA_SIGINFO) != 0) {
-    action.sa_sigaction(signal, info, context);
-  } else {
-    action.sa_handler(signal);
-  }
 }
 
 struct Fault {
@@ -159,88 +107,22 @@ bool handle_fault(Fault fault, const stack_t& alternate_stack) {
   return fault.is_handled;
 }
 
-void handle_signal(int signal, siginfo_t* info, void* untyped_context) {
-  const int saved_errno = errno;
-  auto* context = static_cast<ucontext_t*>(untyped_context);
+bool handle_signal(const siginfo_t& info, void* untyped_context) {
+  if (handle_timestamp_fault(info, untyped_context)) return true;
+  const LibraryScope scope;
+  const auto* context = static_cast<const ucontext_t*>(untyped_context);
   const Access access = get_access(*context);
-  const bool is_page_fault = signal == SIGBUS ? info->si_code == BUS_ADRERR : info->si_code > 0;
-  const bool is_handled =
-      is_page_fault && access != Access::execute &&
-      handle_fault({info->si_addr, access == Access::write, signal == SIGBUS}, context->uc_stack);
-  errno = saved_errno;
-  if (!is_handled) forward_signal(signal, info, context);
-}
-
-// An application's handler needs the alternate stack to report a stack overflow.
-int set_kernel_action(int signal, int application_flags) {
-  SignalAction action{};
-  action.sa_sigaction = handle_signal;
-  action.sa_flags = SA_SIGINFO | SA_RESTART | (application_flags & SA_ONSTACK);
-  ::sigfillset(&action.sa_mask);
-  return ::sigaction(signal, &action, nullptr);
-}
-
-// A child has no shared memory, and after vfork() it must not change its parent's variables.
-bool is_virtual_signal(int signal) {
-  return (signal == SIGSEGV || signal == SIGBUS) && ::getpid() == worker_process_id;
-}
-
-int exchange_kernel_action(int signal, const SignalAction* action, SignalAction* old_action) {
-  SignalAction kernel_action = action == nullptr ? SignalAction{} : *action;
-  kernel_action.sa_handler = to_kernel_handler(signal, kernel_action.sa_handler);
-  if (::sigaction(signal, action == nullptr ? nullptr : &kernel_action, old_action) != 0) return -1;
-  if (old_action != nullptr)
-    old_action->sa_handler = to_application_handler(old_action->sa_handler);
-  return 0;
-}
-
-int wrap_sigaction(int signal, const SignalAction* action, SignalAction* old_action) {
-  if (!is_virtual_signal(signal)) return exchange_kernel_action(signal, action, old_action);
-  if (action != nullptr && set_kernel_action(signal, action->sa_flags) != 0) return -1;
-  ApplicationAction& current = get_application_action(signal);
-  const SignalAction previous_action =
-      action == nullptr ? current.get_action() : current.exchange_action(*action);
-  if (old_action != nullptr) *old_action = previous_action;
-  return 0;
-}
-
-sighandler_t exchange_handler(int signal, sighandler_t handler, int flags) {
-  SignalAction action{};
-  action.sa_handler = handler;
-  action.sa_flags = flags;
-  return wrap_sigaction(signal, &action, &action) == 0 ? action.sa_handler : SIG_ERR;
-}
-
-sighandler_t wrap_signal(int signal, sighandler_t handler) {
-  if (!is_virtual_signal(signal) || handler == SIG_ERR) {
-    return to_application_handler(::signal(signal, to_kernel_handler(signal, handler)));
-  }
-  return exchange_handler(signal, handler, SA_RESTART);
-}
-
-// signal() in strict ISO C.
-sighandler_t wrap_sysv_signal(int signal, sighandler_t handler) {
-  if (!is_virtual_signal(signal) || handler == SIG_ERR) {
-    return to_application_handler(::sysv_signal(signal, to_kernel_handler(signal, handler)));
-  }
-  return exchange_handler(signal, handler, SA_RESETHAND | SA_NODEFER);
+  const bool is_bus_error = info.si_signo == SIGBUS;
+  const bool is_page_fault = is_bus_error ? info.si_code == BUS_ADRERR : info.si_code > 0;
+  return is_page_fault && access != Access::execute &&
+         handle_fault({info.si_addr, access == Access::write, is_bus_error}, context->uc_stack);
 }
 
 }  // namespace
 
 void install_fault_handler(FaultCallback callback) {
   fault_callback = callback;
-  worker_process_id = ::getpid();
-  for (const int signal : {SIGSEGV, SIGBUS}) {
-    SignalAction previous_action{};
-    check_system_call(::sigaction(signal, nullptr, &previous_action), "sigaction");
-    check_system_call(wrap_sigaction(signal, &previous_action, nullptr), "sigaction");
-  }
-  redirect_functions({{"sigaction", wrap_sigaction},
-                      {"signal", wrap_signal},
-                      {"bsd_signal", wrap_signal},
-                      {"sysv_signal", wrap_sysv_signal},
-                      {"__sysv_signal", wrap_sysv_signal}});
+  for (const int signal : {SIGSEGV, SIGBUS}) install_signal_handler(signal, handle_signal);
 }
 
 }  // namespace tidemark

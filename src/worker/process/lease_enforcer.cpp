@@ -1,17 +1,21 @@
 #include "worker/process/lease_enforcer.h"
 
-#include <pthread.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
 #include <array>
 #include <csignal>
+#include <optional>
 #include <span>
 #include <thread>
 
 #include "common/posix.h"
-#include "worker/process/signal_blocker.h"
+#include "restart/calls/library_scope.h"
+#include "restart/image/process_image.h"
+#include "restart/system/library_thread.h"
+#include "restart/system/raw_system_call.h"
+#include "worker/process/signal_dispatcher.h"
 
 namespace tidemark {
 namespace {
@@ -28,14 +32,8 @@ constexpr int kLeaseSignal = SIGURG;
 // When the timers expire. A thread resumes only after they have been set again.
 std::atomic<BootClock::time_point> armed_deadline;
 
-void wait_for_lease(int signal) {
-  if (BootClock::now() < armed_deadline.load()) return;
-  const int previous_errno = errno;
-  // This signal is for a thread that is too new to have a timer.
-  ::kill(::getpid(), signal);
-  while (BootClock::now() >= armed_deadline.load()) std::this_thread::sleep_for(kMinPollInterval);
-  errno = previous_errno;
-}
+// Distinguishes the library's signals from the application's.
+sigval get_signal_value() { return {.sival_ptr = reinterpret_cast<void*>(kLibraryTimerValue)}; }
 
 // Allocates no memory after its construction, because a suspended thread may be inside malloc().
 // That rules out the timer_create() of older C libraries.
@@ -60,7 +58,9 @@ class LeaseTimers {
 
  private:
   long add_timer() {
-    sigevent event{.sigev_signo = kLeaseSignal, .sigev_notify = SIGEV_SIGNAL};
+    sigevent event{.sigev_value = get_signal_value(),
+                   .sigev_signo = kLeaseSignal,
+                   .sigev_notify = SIGEV_SIGNAL};
     const long result = ::syscall(SYS_timer_create, CLOCK_BOOTTIME, &event, &timer_ids_[count_]);
     if (result == 0) ++count_;
     return result;
@@ -70,25 +70,51 @@ class LeaseTimers {
   size_t count_ = 0;
 };
 
+const std::atomic<BootClock::time_point>* lease_deadline = nullptr;
+std::optional<LeaseTimers> timers;
+// Guards `timers`.
+std::atomic_flag is_setting_timers;
+
+void set_timers() {
+  if (is_setting_timers.test_and_set()) return;
+  timers->set_deadline(*lease_deadline);
+  is_setting_timers.clear();
+}
+
+bool wait_for_lease(const siginfo_t& info, void* /*context*/) {
+  if (info.si_code >= 0 || info.si_value.sival_ptr != get_signal_value().sival_ptr) return false;
+  const LibraryScope scope;
+  const auto has_expired = [] { return BootClock::now() >= armed_deadline.load(); };
+  if (has_expired()) set_timers();
+  if (!has_expired()) return true;
+  // This signal is for a thread that is too new to have a timer.
+  siginfo_t next_info = info;
+  next_info.si_code = SI_QUEUE;
+  call_kernel(SYS_rt_sigqueueinfo, get_real_process_id(), kLeaseSignal, &next_info);
+  for (; has_expired(); set_timers()) std::this_thread::sleep_for(kMinPollInterval);
+  return true;
+}
+
 }  // namespace
 
 void enforce_lease(const std::atomic<BootClock::time_point>& deadline) {
-  // The new thread inherits the blocked signals, and is therefore never suspended.
-  const SignalBlocker signal_blocker;
-  struct sigaction action {};
-  action.sa_handler = wait_for_lease;
-  action.sa_flags = SA_RESTART;
-  // The application's handlers could write to files too.
-  ::sigfillset(&action.sa_mask);
-  check_system_call(::sigaction(kLeaseSignal, &action, nullptr), "sigaction");
-  LeaseTimers timers;
-  timers.set_deadline(deadline);
-  std::thread([&deadline, timers]() mutable {
-    ::pthread_setname_np(::pthread_self(), "tidemark-lease");
+  // A restored process has the variables of its image, but no timers.
+  is_setting_timers.test_and_set();
+  lease_deadline = &deadline;
+  armed_deadline = BootClock::time_point{};
+  timers.emplace();
+  install_signal_handler(kLeaseSignal, wait_for_lease);
+  is_setting_timers.clear();
+  set_timers();
+}
+
+void start_lease_thread() {
+  // The thread blocks the signal, and is therefore never suspended.
+  LibraryThread("tidemark-lease", [](const std::stop_token&) {
     while (true) {
       const BootClock::duration remaining_time = armed_deadline.load() - BootClock::now();
       std::this_thread::sleep_for(std::max(remaining_time / 4, kMinPollInterval));
-      timers.set_deadline(deadline);
+      set_timers();
     }
   }).detach();
 }

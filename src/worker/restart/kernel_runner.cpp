@@ -1,5 +1,6 @@
 #include "worker/restart/kernel_runner.h"
 
+#include "restart/calls/library_scope.h"
 #include "worker/process/signal_blocker.h"
 
 namespace tidemark {
@@ -46,6 +47,7 @@ void KernelRunner::run_kernel(KernelFunction kernel, const void* arguments, size
 }
 
 KernelMode KernelRunner::start_call(KernelFunction kernel, std::span<const std::byte> arguments) {
+  const LibraryScope scope;
   const auto [entry, is_new] = kernels_.try_emplace(kernel);
   KernelState& state = entry->second;
   if (is_new) state.address = find_address(kernel);
@@ -81,6 +83,7 @@ PageContents KernelRunner::read_valid_pages(PageSet pages) const {
 }
 
 void KernelRunner::end_call(KernelMode mode) {
+  const LibraryScope scope;
   if (mode != KernelMode::direct) {
     run_guarded([&](WorkerLock& lock) {
       stager_.flush_pages(lock);

@@ -18,6 +18,7 @@ class KernelRunner {
   // Calls `kernel` once, and throws only what it throws. Any other failure is recorded in the
   // context. A call that overlaps another one is always direct.
   void run_kernel(KernelFunction kernel, const void* arguments, size_t size);
+  bool is_in_call() const { return is_in_call_.test(); }
   // In a shadow: runs the call that the node has ready.
   void repeat_kernel();
 

@@ -18,22 +18,14 @@ const char* get_name(CommitCause cause) {
 
 }  // namespace
 
-void PositionTracker::add_position(tdm_position* position, PhaseHistory history, bool had_writes) {
-  const auto [entry, is_new] = positions_.try_emplace(position, PositionState{*position, history});
-  entry->second.minimum_phase = 0;
-  if (is_new && position->next_phase != 0 && !had_writes) {
-    replay_checker_.begin_observation(
-        {position, position->next_phase, history, /*is_resumed=*/true});
-  }
+void PositionTracker::add_position(tdm_position* position, bool had_writes) {
+  positions_.try_emplace(position, PositionState{*position}).first->second.minimum_phase = 0;
   latest_position_ = position;
   has_writes_ = had_writes;
 }
 
 void PositionTracker::remove_positions(const void* begin, const void* end) {
-  const auto first = positions_.lower_bound(begin);
-  const auto last = positions_.lower_bound(end);
-  if (first != last) replay_checker_.cancel_observation();
-  positions_.erase(first, last);
+  positions_.erase(positions_.lower_bound(begin), positions_.lower_bound(end));
   if (positions_.contains(latest_position_)) return;
   latest_position_ = positions_.empty() ? nullptr : positions_.rbegin()->first;
   boundary_ = Boundary::commit;
@@ -50,7 +42,6 @@ PositionTracker::PositionState& PositionTracker::get_state(tdm_position* positio
 void PositionTracker::store_position(tdm_position* position, tdm_position value,
                                      Boundary boundary) {
   has_earlier_writes_ |= has_writes_;
-  replay_checker_.record_write(position);
   *position = value;
   has_writes_ = false;
   latest_position_ = position;
@@ -67,7 +58,6 @@ bool PositionTracker::begin_phase(tdm_position* position, int64_t phase) {
   }
   state.minimum_phase = number + 1;
   if (number < position->next_phase) {
-    replay_checker_.record_skipped_phase();
     // The commit of this phase has included the writes that precede it.
     if (has_writes_ && boundary_ != Boundary::phase_begin) {
       refuse_commits(
@@ -90,8 +80,7 @@ void PositionTracker::open_phase(Phase phase) {
   store_position(phase.position, {phase.position->step, phase.number + 1}, Boundary::phase_begin);
 }
 
-std::optional<PositionTracker::Phase> PositionTracker::suspend_phase() {
-  if (boundary_ != Boundary::phase_begin || has_writes_ || has_earlier_writes_) return std::nullopt;
+PositionTracker::Phase PositionTracker::suspend_phase() {
   const Phase phase{latest_position_, latest_position_->next_phase - 1};
   store_position(phase.position, {phase.position->step, phase.number}, Boundary::phase_end);
   return phase;
@@ -99,7 +88,6 @@ std::optional<PositionTracker::Phase> PositionTracker::suspend_phase() {
 
 void PositionTracker::end_phase(tdm_position* position) {
   get_state(position);
-  if (boundary_ == Boundary::commit) replay_checker_.cancel_observation();
   if (boundary_ == Boundary::phase_begin) {
     has_earlier_writes_ |= has_writes_.exchange(false);
     boundary_ = Boundary::phase_end;
@@ -116,40 +104,18 @@ void PositionTracker::advance_step(tdm_position* position) {
   if (are_checks_enabled_ && has_earlier_writes_) protect_pages_();
 }
 
-tdm_position* PositionTracker::update_committed_values() {
-  tdm_position* changed_position = nullptr;
+bool PositionTracker::update_committed_values() {
+  bool has_changed = false;
   for (auto& [position, state] : positions_) {
     const tdm_position previous = std::exchange(state.committed_value, *position);
-    if (previous.step != position->step || previous.next_phase != position->next_phase) {
-      changed_position = position;
-    }
+    has_changed |= previous.step != position->step || previous.next_phase != position->next_phase;
   }
-  return changed_position;
-}
-
-void PositionTracker::check_replay(CommitCause cause) {
-  if (!are_checks_enabled_) return;
-  if (changed_position_ != nullptr) replay_checker_.end_observation();
-  if (cause != CommitCause::finalization) return;
-  for (const auto& [position, state] : positions_) {
-    if (const auto mismatch = ReplayChecker::find_mismatch(state.history)) {
-      refuse_commits("the job's results are invalid: " + *mismatch);
-    }
-  }
-}
-
-void PositionTracker::record_commit() {
-  has_writes_ = false;
-  if (tdm_position* position = std::exchange(changed_position_, nullptr)) {
-    const PositionState& state = get_state(position);
-    replay_checker_.begin_observation({position, state.committed_value.next_phase, state.history});
-  }
+  return has_changed;
 }
 
 void PositionTracker::check_commit(CommitCause cause) {
   throw_if_refused();
-  changed_position_ = update_committed_values();
-  const bool has_advanced = changed_position_ != nullptr;
+  const bool has_advanced = update_committed_values();
   // A C program may assign to its position, before or after the writes that the position describes.
   const bool is_in_phase =
       boundary_ == Boundary::phase_begin || (boundary_ == Boundary::commit && has_advanced);
@@ -166,7 +132,6 @@ void PositionTracker::check_commit(CommitCause cause) {
   } else if (!is_in_phase && cause == CommitCause::barrier && boundary_ != Boundary::step_end) {
     refuse_commits("this barrier is outside any phase: " + describe_missing_phase());
   }
-  check_replay(cause);
   if (has_advanced) last_commit_cause_ = cause;
   boundary_ = Boundary::commit;
   has_earlier_writes_ = false;

@@ -9,7 +9,6 @@
 #include <string>
 
 #include "tidemark/tidemark.h"
-#include "worker/restart/replay_checker.h"
 
 namespace tidemark {
 
@@ -34,17 +33,12 @@ class PositionTracker {
 
   // The library's own writes to `position` must directly precede this call, and `had_writes` is
   // the result of has_writes() before them.
-  void add_position(tdm_position* position, PhaseHistory history, bool had_writes);
+  void add_position(tdm_position* position, bool had_writes);
   // Removes the positions at the addresses [begin, end).
   void remove_positions(const void* begin, const void* end);
 
   // The worker calls this for each contribution to a reduction and each write fault.
-  void record_write(const void* address) {
-    has_writes_ = true;
-    replay_checker_.record_write(address);
-  }
-  // The library's internal locks do not count.
-  void set_lock_held(bool is_lock_held) { replay_checker_.set_lock_held(is_lock_held); }
+  void record_write() { has_writes_ = true; }
   bool has_writes() const { return has_writes_; }
 
   // These three implement the functions of tidemark.h with the same names.
@@ -55,13 +49,16 @@ class PositionTracker {
   // Precedes each commit of the application. Once it has refused one, it refuses all.
   void check_commit(CommitCause cause);
   // Follows each commit, which may include writes of the heap after check_commit().
-  void record_commit();
+  void record_commit() { has_writes_ = false; }
   void throw_if_refused() const;
 
-  // A condition wait is a commit, but the phase around it is complete only after the wait. If
-  // nothing has been written since the last commit, suspend_phase() marks the open phase as
-  // incomplete and returns it for open_phase().
-  std::optional<Phase> suspend_phase();
+  // A condition wait is a commit, but the phase around it is complete only after the wait. The
+  // phase can be suspended if nothing has been written since the last commit.
+  bool can_suspend_phase() const {
+    return boundary_ == Boundary::phase_begin && !has_writes_ && !has_earlier_writes_;
+  }
+  // Marks the open phase as incomplete, and returns it for open_phase().
+  Phase suspend_phase();
   void open_phase(Phase phase);
 
  private:
@@ -70,7 +67,6 @@ class PositionTracker {
 
   struct PositionState {
     tdm_position committed_value{};
-    PhaseHistory history;
     // A lower phase is misnumbered, and would be skipped as complete.
     uint64_t minimum_phase = 0;
   };
@@ -78,9 +74,8 @@ class PositionTracker {
   PositionState& get_state(tdm_position* position);
   // Moves has_writes_ to has_earlier_writes_, and stores `value` without counting that as a write.
   void store_position(tdm_position* position, tdm_position value, Boundary boundary);
-  // Returns a position that has changed since the last call, or null.
-  tdm_position* update_committed_values();
-  void check_replay(CommitCause cause);
+  // Returns whether a position has changed since the last call.
+  bool update_committed_values();
   std::string describe_missing_phase() const;
   void refuse_commits(const std::string& reason);
 
@@ -89,8 +84,6 @@ class PositionTracker {
   std::map<tdm_position*, PositionState, std::less<>> positions_;
   // Error messages refer to this position. It is null only if positions_ is empty.
   tdm_position* latest_position_ = nullptr;
-  // The commit in progress changes this position, unless it is null.
-  tdm_position* changed_position_ = nullptr;
   Boundary boundary_ = Boundary::commit;
   // The application has written since boundary_.
   std::atomic<bool> has_writes_ = false;
@@ -101,7 +94,6 @@ class PositionTracker {
   // The cause of the last commit that changed a position.
   std::optional<CommitCause> last_commit_cause_;
   std::string refusal_message_;
-  ReplayChecker replay_checker_;
 };
 
 }  // namespace tidemark

@@ -1,4 +1,5 @@
-// A worker's side of the protocol, behind the C API and the fault handler.
+// A worker's session, behind the C API and the fault handler: its regions, locks, heap and
+// reductions. A checkpoint keeps the session, and a restore gives it another Engine.
 #pragma once
 
 #include <map>
@@ -6,11 +7,8 @@
 
 #include "heap/region_series.h"
 #include "heap/shared_heap.h"
-#include "worker/paging/page_fetcher.h"
-#include "worker/paging/write_tracker.h"
-#include "worker/process/signal_blocker.h"
-#include "worker/restart/kernel_runner.h"
 #include "worker/restart/position_tracker.h"
+#include "worker/restart/restart_controller.h"
 
 namespace tidemark {
 
@@ -20,7 +18,8 @@ namespace tidemark {
 class Worker final : private HeapHost, private RegionHost {
  public:
   // Connects to the node through `descriptor_list`, the value of kChannelVariable.
-  explicit Worker(const std::string& descriptor_list) : context_(descriptor_list) {}
+  explicit Worker(const std::string& descriptor_list, ProcessOptions options = {})
+      : controller_(descriptor_list, std::move(options), {mutex_, regions_, barrier_count_}) {}
 
   void initialize_rank(bool is_restartable, bool is_resumable = false);
   void* map_region(const std::string& name, size_t size) override {
@@ -50,7 +49,7 @@ class Worker final : private HeapHost, private RegionHost {
 
   // Any thread may call it. Errors are left to the next synchronization.
   void run_kernel(KernelFunction kernel, const void* arguments, size_t size) {
-    kernels_.run_kernel(kernel, arguments, size);
+    controller_.run_kernel(kernel, arguments, size);
   }
   // Makes this process a shadow, in place of initialize_rank(). Returns only by an exception.
   void serve_as_shadow(int input_descriptor);
@@ -60,16 +59,17 @@ class Worker final : private HeapHost, private RegionHost {
   // asynchronous signals.
   bool handle_fault(const void* address, bool is_known_write, bool is_bus_error = false);
 
-  const WorkerChannel& get_channel() const { return context_.channel; }
-  uint32_t get_restart_count() const { return restart_count_; }
+  // See RestartController.
+  void take_checkpoint_if_due() { controller_.take_checkpoint_if_due(is_in_barrier_); }
+  void report_exit(int wait_status) { controller_.report_exit(wait_status); }
+
+  const WorkerSettings& get_settings() const { return controller_.get_settings(); }
+  uint32_t get_restart_count() const { return controller_.get_restart_count(); }
   uint64_t get_barrier_count() const override { return barrier_count_; }
 
  private:
-  struct MappedRegion {
-    PageRange pages;
-    std::string name;
-  };
-
+  Engine& get_engine() { return controller_.get_engine(); }
+  void* get_address(size_t page) const;
   void check_address_space(const std::string& name, size_t size);
   size_t find_region_size(const std::string& name) override;
   bool is_in_barrier() const override { return is_in_barrier_; }
@@ -77,17 +77,11 @@ class Worker final : private HeapHost, private RegionHost {
   // Each release commits, so this directly follows a commit of the application.
   void release_internal_locks();
 
-  // Calls operation(WorkerLock&) under the mutex. An exception from it is final for the worker.
-  template <class Operation>
-  auto run_locked(Operation&& operation);
   void commit_release(LockId lock_id);
   void commit_interval(CommitRequest request);
   void protect_written_pages();
-  void send_request(WorkerRequest request);
-  // Sends `request` and returns true unless a grant arrives before `deadline`.
-  bool cancel_at_deadline(const SignalBlocker& signal_blocker, Deadline deadline,
-                          CancelRequest request);
-  tdm_status wait_for_grant(const SignalBlocker& signal_blocker, Deadline deadline);
+  // Returns the status of `grant`, or throws its error.
+  static tdm_status check_grant(const Granted& grant);
   // Both require the mutex.
   void pass_barrier(Granted& grant);
   void remove_region(BlockId first_block);
@@ -95,25 +89,19 @@ class Worker final : private HeapHost, private RegionHost {
   [[noreturn]] void reject_call(const std::string& reason);
   void check_lock_held(LockId lock_id);
 
-  WorkerContext context_;
-  PageEvictor evictor_{context_};
-  PageFetcher fetcher_{context_, evictor_};
-  DiffStager stager_{context_, evictor_};
-  WriteTracker tracker_{context_, stager_};
-  KernelRunner kernels_{context_, stager_, barrier_count_};
-  PositionTracker positions_{[this] { protect_written_pages(); }};
-  // The mutex guards these four. Regions are keyed by their end pages.
-  std::map<size_t, MappedRegion> regions_;
+  // Guards the next three members. It precedes the engine's mutex, and only threads that block
+  // asynchronous signals hold it.
+  std::mutex mutex_;
+  RegionMap regions_;
   Contributions uncommitted_contributions_;
   ReductionResults reduction_results_;
-  // Since the last commit.
-  std::chrono::nanoseconds tracking_time_{};
+  std::atomic<uint64_t> barrier_count_ = 0;
+  RestartController controller_;
+  PositionTracker positions_{[this] { protect_written_pages(); }};
   bool is_in_barrier_ = false;
   std::unordered_set<LockId> held_locks_;
   std::unordered_set<LockId> internal_locks_;
   std::optional<SharedHeap> heap_;
-  uint32_t restart_count_ = 0;
-  std::atomic<uint64_t> barrier_count_ = 0;
 };
 
 }  // namespace tidemark

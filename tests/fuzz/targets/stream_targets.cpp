@@ -2,10 +2,10 @@
 #include <cmath>
 
 #include "common/check.h"
+#include "common/checksum.h"
 #include "diff/block_diff.h"
 #include "diff/instruction_set.h"
 #include "fuzz/targets/fuzz_target.h"
-#include "transport/checksum.h"
 #include "transport/frame.h"
 #include "transport/handshake.h"
 #include "transport/tls_pair.h"

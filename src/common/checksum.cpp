@@ -1,8 +1,8 @@
-#include "transport/checksum.h"
+#include "common/checksum.h"
 
-#include "transport/checksum_kernel.h"
+#include "common/checksum_kernel.h"
 
-namespace tidemark::transport {
+namespace tidemark {
 
 uint64_t compute_checksum(const iovec* pieces, size_t piece_count, uint64_t seed) {
 #ifdef __x86_64__
@@ -11,4 +11,4 @@ uint64_t compute_checksum(const iovec* pieces, size_t piece_count, uint64_t seed
   return hash_pieces(pieces, piece_count, seed);
 }
 
-}  // namespace tidemark::transport
+}  // namespace tidemark

@@ -1,10 +1,10 @@
-#include "transport/checksum.h"
-#include "transport/checksum_kernel.h"
+#include "common/checksum.h"
+#include "common/checksum_kernel.h"
 
-namespace tidemark::transport {
+namespace tidemark {
 
 uint64_t compute_checksum_avx2(const iovec* pieces, size_t piece_count, uint64_t seed) {
   return hash_pieces(pieces, piece_count, seed);
 }
 
-}  // namespace tidemark::transport
+}  // namespace tidemark

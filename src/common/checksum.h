@@ -5,7 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 
-namespace tidemark::transport {
+namespace tidemark {
 
 // XXH3 of the concatenation of `pieces`. The result does not depend on the processor.
 uint64_t compute_checksum(const iovec* pieces, size_t piece_count, uint64_t seed);
@@ -17,4 +17,4 @@ inline uint64_t compute_checksum(const void* data, size_t size, uint64_t seed) {
   return compute_checksum(&piece, 1, seed);
 }
 
-}  // namespace tidemark::transport
+}  // namespace tidemark

@@ -8,7 +8,7 @@
 
 #include <cstdint>
 
-namespace tidemark::transport {
+namespace tidemark {
 
 static uint64_t hash_pieces(const iovec* pieces, size_t piece_count, uint64_t seed) {
   if (piece_count == 1) return XXH3_64bits_withSeed(pieces->iov_base, pieces->iov_len, seed);
@@ -21,4 +21,4 @@ static uint64_t hash_pieces(const iovec* pieces, size_t piece_count, uint64_t se
   return XXH3_64bits_digest(&state);
 }
 
-}  // namespace tidemark::transport
+}  // namespace tidemark

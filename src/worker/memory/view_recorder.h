@@ -1,0 +1,73 @@
+// Logs each change that the library makes to the worker's view of shared memory, and hashes the
+// pages that the program may have written.
+#pragma once
+
+#include <unordered_map>
+
+#include "worker/memory/address_space.h"
+#include "worker/memory/input_log.h"
+
+namespace tidemark {
+
+using BlockHashes = std::array<uint64_t, kPagesPerBlock>;
+
+// It does nothing unless the log is recording. The constructor's arguments must outlive it. Guarded
+// by the worker's mutex.
+class ViewRecorder {
+ public:
+  ViewRecorder(const PageTable& table, const AddressSpace& space, InputLog& log)
+      : table_(table), space_(space), log_(log) {}
+
+  // These enclose a change of the contents of `pages`, of which `valid_pages` became valid.
+  void begin_installation(PageSet pages);
+  void end_installation(PageSet pages, PageMask valid_pages);
+  void record_invalidation(PageSet pages) { log_.append_pages(InputKind::invalid_pages, pages); }
+  // Precedes the removal of `pages`.
+  void record_removal(PageSet pages);
+  // Stores hash_page() of `pages` as they were encoded, which saves hashing them at the commit.
+  void store_hashes(PageSet pages, const BlockHashes& hashes);
+
+  // These enclose the page changes of a grant, which precede all accesses of its segment.
+  void begin_grant(const LoggedGrant& grant, bool has_opened_pages);
+  void end_grant() { is_in_grant_ = false; }
+  // `hashed_pages` are opened. Those that have left the view are omitted.
+  OpenedBlock describe_block(BlockId block, PageMask hashed_pages) const;
+  void record_commit(const LoggedCommit& commit);
+
+  // Returns whether, since the last commit, an evicted page has returned within the same segment
+  // with other contents. A replay sees only the later contents, which matters if the program read
+  // the changed bytes without synchronization.
+  bool has_racy_refetch() const { return has_racy_refetch_; }
+  // Returns whether such a page was also opened before its segment. Then the later contents can
+  // replace writes of the program that it has reverted, so even a race-free replay may differ.
+  bool has_ambiguous_refetch() const { return has_ambiguous_refetch_; }
+
+ private:
+  struct HashedPages {
+    PageMask pages = 0;
+    BlockHashes hashes;
+  };
+  using HashTable = std::unordered_map<BlockId, HashedPages>;
+
+  // Does not touch a zero page, which may be a hole.
+  const std::byte* get_contents(BlockId block, unsigned index) const;
+  // Returns those of the refetched `pages` that a replay still has with these contents.
+  PageMask find_unchanged_pages(PageSet pages);
+
+  const PageTable& table_;
+  const AddressSpace& space_;
+  InputLog& log_;
+  // The pages of the current installation that were resident, and their earlier contents.
+  PageMask replaced_pages_ = 0;
+  std::vector<std::byte> replaced_contents_;
+  // The pages that were encoded in this interval, and that the library has not changed since.
+  HashTable encoded_pages_;
+  // The valid pages that were evicted in this segment.
+  HashTable evicted_pages_;
+  bool is_in_grant_ = false;
+  bool has_opened_pages_at_grant_ = false;
+  bool has_racy_refetch_ = false;
+  bool has_ambiguous_refetch_ = false;
+};
+
+}  // namespace tidemark

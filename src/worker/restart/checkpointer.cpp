@@ -1,0 +1,182 @@
+#include "worker/restart/checkpointer.h"
+
+#include <fmt/format.h>
+
+#include "restart/calls/call_log.h"
+#include "restart/system/raw_system_call.h"
+
+namespace tidemark {
+namespace {
+
+using Clock = CheckpointSchedule::Clock;
+
+constexpr std::chrono::seconds kSuspensionTimeout{2};
+// The node asks for a checkpoint long before this size. It bounds one interval's inputs.
+constexpr uint64_t kMaxLogSizeBytes = uint64_t{16} << 30;
+
+}  // namespace
+
+Checkpointer::Checkpointer(WorkerContext& context, const WriteTracker& tracker)
+    : context_(context),
+      tracker_(tracker),
+      schedule_(
+          std::chrono::milliseconds(context.channel.get_settings().restart.max_replay_time_ms)) {}
+
+void Checkpointer::record_initialization(const InitializeRequest& request,
+                                         const Initialized& reply) {
+  takes_checkpoints_ = request.takes_checkpoints;
+  if (reply.is_checkpoint_due) schedule_.record_request(/*is_urgent=*/true, Clock::now());
+}
+
+void Checkpointer::log_system_calls() {
+  if (!takes_checkpoints_) return;
+  const std::vector<std::byte> records = take_records();
+  if (!context_.log.is_recording()) return;
+  context_.log.append_system_calls({Bytes(nullptr, records), get_stream_offsets()[0]});
+  if (const auto reason = get_unreplayable_reason()) {
+    end_protection(*reason);
+  } else if (context_.recorder.has_ambiguous_refetch()) {
+    end_protection("a page that it was writing was evicted and changed; raise --memory-limit");
+  } else if (context_.log.get_size_bytes() > kMaxLogSizeBytes) {
+    end_protection(fmt::format("its input log exceeds {} bytes", kMaxLogSizeBytes));
+  }
+}
+
+void Checkpointer::prepare_commit(CommitRequest& request) {
+  schedule_.prepare_commit(request);
+  is_in_barrier_ = request.kind != CommitKind::release;
+}
+
+void Checkpointer::record_commit(const Committed& reply) {
+  has_acquired_since_commit_ = has_attempted_in_barrier_ = false;
+  if (reply.is_checkpoint_due) schedule_.record_request(!context_.log.is_recording(), Clock::now());
+}
+
+void Checkpointer::record_grant(bool is_acquire, Granted& grant) {
+  has_acquired_since_commit_ |= is_acquire && grant.status != TDM_TIMED_OUT;
+  const bool is_outdated = std::exchange(has_attempted_in_barrier_, false);
+  const bool is_protected = context_.log.is_recording();
+  if (grant.is_checkpoint_due && !is_outdated)
+    schedule_.record_request(!is_protected, Clock::now());
+  if (std::exchange(is_in_barrier_, false)) {
+    schedule_.record_barrier(grant.barrier_results, is_protected && !is_outdated);
+  }
+}
+
+void Checkpointer::replicate_log() {
+  const WorkerLock lock(context_.mutex);
+  // A worker that has failed must still be able to print its error.
+  if (context_.failure) return;
+  try {
+    log_system_calls();
+    if (!context_.log.is_recording()) return;
+    context_.log.flush_records();
+    context_.call_node<Acknowledged>(OutputRequest{});
+  } catch (const WorkerError&) {
+    context_.record_failure();
+  }
+}
+
+void Checkpointer::send_replay_report(ReplayReport report) {
+  const WorkerLock lock(context_.mutex);
+  context_.channel.send_replay_report(std::move(report));
+}
+
+void Checkpointer::end_protection(const std::string& reason) {
+  context_.log.stop_recording();
+  context_.call_node<Acknowledged>(UnprotectRequest{reason});
+}
+
+void Checkpointer::refuse_checkpoint(const std::string& reason) {
+  schedule_.record_attempt();
+  has_attempted_in_barrier_ = is_in_barrier_;
+  const WorkerLock lock(context_.mutex);
+  end_protection(reason);
+}
+
+void Checkpointer::postpone_checkpoint(const std::string& obstacle) {
+  if (!schedule_.is_overdue(Clock::now())) return;
+  refuse_checkpoint("no checkpoint was possible within --max-replay-time, because " + obstacle);
+}
+
+std::optional<std::string> Checkpointer::find_temporary_obstacle() {
+  const WorkerLock lock(context_.mutex);
+  if (get_real_thread_id() != get_real_process_id()) {
+    return "it synchronizes on another thread than its initial one";
+  }
+  if (context_.failure) return "it has failed";
+  if (has_acquired_since_commit_) return "it has not committed since its last acquire";
+  if (!tracker_.get_opened_blocks().empty()) return "it has uncommitted writes";
+  if (has_unconsumed_records()) return "it has not repeated all output of its previous process";
+  return std::nullopt;
+}
+
+std::optional<std::string> Checkpointer::take_checkpoint(
+    const RegionMap& regions, ReplayOrigin& origin,
+    const std::function<std::optional<std::string>()>& find_obstacle) {
+  const Clock::time_point start_time = Clock::now();
+  std::optional<std::string> obstacle = find_temporary_obstacle();
+  if (obstacle) return postpone_checkpoint(*obstacle), std::nullopt;
+  FileDescriptor file;
+  std::optional<std::string> refusal = prepare_call_checkpoint();
+  try {
+    if (!refusal) file = context_.channel.create_checkpoint_file();
+  } catch (const std::system_error& error) {
+    refusal = error.what();
+  }
+  // A thread in the fault handler needs the mutex, so the suspension precedes it.
+  if (!refusal) refusal = suspend_threads(kSuspensionTimeout);
+  if (refusal) return refuse_checkpoint(*refusal), std::nullopt;
+  obstacle = find_temporary_obstacle();
+  if (!obstacle) obstacle = find_obstacle();
+  if (obstacle) return resume_threads(), postpone_checkpoint(*obstacle), std::nullopt;
+
+  WorkerLock lock(context_.mutex);
+  SaveResult result;
+  try {
+    result = write_checkpoint(file.get(), regions, origin);
+    if (result.kind == SaveResult::Kind::restored) {
+      // The descriptor's number may belong to another file of this process.
+      file.release();
+      lock.release();
+      return std::move(result.message);
+    }
+    origin.view = {};
+    if (result.kind == SaveResult::Kind::saved) {
+      const auto pause = std::chrono::nanoseconds(Clock::now() - start_time);
+      context_.channel.send_checkpoint_file(file.get());
+      context_.call_node<Acknowledged>(
+          CheckpointRequest{result.size_bytes, static_cast<uint64_t>(pause.count())});
+    }
+  } catch (const std::exception&) {
+    context_.record_failure();
+    resume_threads();
+    throw;
+  }
+  resume_threads();
+  schedule_.record_attempt();
+  has_attempted_in_barrier_ = is_in_barrier_;
+  if (result.kind == SaveResult::Kind::failed) return end_protection(result.message), std::nullopt;
+  start_call_log();
+  context_.log.start_recording(get_stream_offsets()[0]);
+  return std::nullopt;
+}
+
+SaveResult Checkpointer::write_checkpoint(int descriptor, const RegionMap& regions,
+                                          ReplayOrigin& origin) {
+  // The previous checkpoint and its log remain in use until the backups have this one.
+  log_system_calls();
+  context_.log.flush_records();
+  if (auto reason = save_call_state()) return {.message = std::move(*reason)};
+  origin.view = SavedView(context_.table, regions);
+  const uint64_t base_address = context_.channel.get_settings().base_address;
+  SaveResult result = save_image(descriptor, {base_address, base_address + kAddressSpaceSize});
+  if (result.kind != SaveResult::Kind::saved) return result;
+  if (const int error = origin.view.write_pages(descriptor, context_.space); error != 0) {
+    return {.message = "writing its checkpoint failed: " + std::generic_category().message(error)};
+  }
+  result.size_bytes += origin.view.get_size_bytes();
+  return result;
+}
+
+}  // namespace tidemark

@@ -1,0 +1,63 @@
+// Protects a live rank: takes its checkpoints, logs its system calls, and tells the node when a
+// replay would not be possible.
+#pragma once
+
+#include "restart/image/process_image.h"
+#include "worker/paging/write_tracker.h"
+#include "worker/restart/checkpoint_schedule.h"
+#include "worker/restart/saved_view.h"
+
+namespace tidemark {
+
+// The rank is protected while the context's log is recording. The functions throw like those of
+// Engine, and their callers block asynchronous signals.
+class Checkpointer {
+ public:
+  Checkpointer(WorkerContext& context, const WriteTracker& tracker);
+
+  // These two precede all other calls.
+  void record_initialization(const InitializeRequest& request, const Initialized& reply);
+  void record_resumed_barrier() { is_in_barrier_ = true; }
+
+  // The synchronizing thread calls these with the mutex.
+  // Also ends the protection after anything that a replay cannot repeat.
+  void log_system_calls();
+  void prepare_commit(CommitRequest& request);
+  void record_commit(const Committed& reply);
+  void record_grant(bool is_acquire, Granted& grant);
+
+  // The synchronizing thread calls these three without the mutex.
+  bool is_checkpoint_due() const { return schedule_.is_due(CheckpointSchedule::Clock::now()); }
+  // Takes a checkpoint, or postpones it, or refuses it. `origin` gets the view. In a process that
+  // restores the checkpoint, it returns the message of restore_image() instead, with the other
+  // threads suspended; the engine must then be abandoned. `find_obstacle` runs while they are.
+  std::optional<std::string> take_checkpoint(
+      const RegionMap& regions, ReplayOrigin& origin,
+      const std::function<std::optional<std::string>()>& find_obstacle);
+  void refuse_checkpoint(const std::string& reason);
+
+  // Any thread calls these without the mutex. The first precedes an output of the program.
+  void replicate_log();
+  void send_replay_report(ReplayReport report);
+
+ private:
+  // Returns what prevents a checkpoint at this call, but may not at a later one.
+  std::optional<std::string> find_temporary_obstacle();
+  // Refuses the checkpoint if it is overdue.
+  void postpone_checkpoint(const std::string& obstacle);
+  // These two require the mutex, and the first suspended threads.
+  SaveResult write_checkpoint(int descriptor, const RegionMap& regions, ReplayOrigin& origin);
+  void end_protection(const std::string& reason);
+
+  WorkerContext& context_;
+  const WriteTracker& tracker_;
+  CheckpointSchedule schedule_;
+  bool takes_checkpoints_ = false;
+  bool is_in_barrier_ = false;
+  // A request in the grant of this barrier was sent before the node knew of this attempt.
+  bool has_attempted_in_barrier_ = false;
+  // The node reserves only the locks that the rank held at a commit or an output.
+  bool has_acquired_since_commit_ = false;
+};
+
+}  // namespace tidemark

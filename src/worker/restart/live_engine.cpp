@@ -1,0 +1,255 @@
+#include "worker/restart/live_engine.h"
+
+#include <fmt/format.h>
+
+namespace tidemark {
+namespace {
+
+// A timed acquire waits this long for other nodes to hand over a free lock or to report a holder,
+// even if its timeout is shorter. Workers that poll would otherwise only pass the token around.
+constexpr std::chrono::milliseconds kLockQueryTimeout{500};
+
+template <class Operation>
+std::chrono::nanoseconds measure_time(Operation&& operation) {
+  const auto start = std::chrono::steady_clock::now();
+  operation();
+  return std::chrono::steady_clock::now() - start;
+}
+
+}  // namespace
+
+template <class Operation>
+auto LiveEngine::run_locked(Operation&& operation) {
+  WorkerLock lock(context_.mutex);
+  try {
+    context_.throw_if_failed();
+    return operation(lock);
+  } catch (const std::exception&) {
+    context_.record_failure();
+    throw;
+  }
+}
+
+void LiveEngine::throw_if_failed() {
+  run_locked([](WorkerLock&) {});
+}
+
+template <class Value>
+Value LiveEngine::log_value(const std::string& label, Value value) {
+  if (context_.log.is_recording()) {
+    context_.log.append_value(InputKind::value, LoggedValue{label, encode_value(value)});
+  }
+  return value;
+}
+
+Initialized LiveEngine::initialize_rank(const InitializeRequest& request) {
+  // No page is mapped yet, so the wait needs no mutex and may be interruptible.
+  auto reply = context_.call_node<Initialized>(request);
+  checkpointer_.record_initialization(request, reply);
+  return reply;
+}
+
+uint32_t LiveEngine::resume_rank(const InitializeRequest& request, const RegionMap& regions,
+                                 const ReplayEnd& replay_end) {
+  // The reply follows the completion of the rank's last barrier, and has its results.
+  const Initialized reply = initialize_rank(request);
+  const bool is_in_barrier = replay_end.awaited_grant == AwaitedGrant::barrier;
+  // The node has no WaitRequest of this process, so a condition wait ends spuriously.
+  if (replay_end.awaited_grant == AwaitedGrant::condition) resumed_grant_.emplace();
+  if (is_in_barrier) {
+    resumed_grant_ = {.barrier_count = reply.barrier_count,
+                      .barrier_results = reply.barrier_results};
+  }
+  if (is_in_barrier) checkpointer_.record_resumed_barrier();
+  if (!regions.empty()) context_.space.reserve_pages(regions.rbegin()->first);
+  for (const auto& [end_page, region] : regions) {
+    const BlockId first_block = to_block(region.pages.begin);
+    // A request for a region that this barrier has freed would create it again.
+    if (is_in_barrier && reply.barrier_results.freed_regions.contains(first_block)) continue;
+    const RegionMapped mapped = map_region({region.name, region.size});
+    if (mapped.status == TDM_OK && mapped.first_block == first_block) continue;
+    throw std::runtime_error(fmt::format("region \"{}\" cannot be mapped at its address again: {}",
+                                         region.name, mapped.error_message));
+  }
+  run_locked([&](WorkerLock&) {
+    context_.log.start_recording(replay_end.input_offset);
+    context_.log.append_value(InputKind::restart,
+                              LoggedRestart{replay_end.tail_size_bytes, reply.restart_count});
+  });
+  return reply.restart_count;
+}
+
+std::string LiveEngine::find_growth_error(size_t size) {
+  std::string message;
+  try {
+    context_.space.check_growth(size);
+  } catch (const WorkerError& error) {
+    message = error.what();
+  }
+  return run_locked([&](WorkerLock&) { return log_value(get_growth_label(size), message); });
+}
+
+RegionMapped LiveEngine::map_region(const MapRegionRequest& request) {
+  return run_locked([&](WorkerLock&) {
+    auto mapped = context_.call_node<RegionMapped>(request);
+    try {
+      if (mapped.status == TDM_OK) context_.space.reserve_pages(get_pages(request, mapped).end);
+    } catch (const WorkerError& error) {
+      mapped = {TDM_ERROR_OUT_OF_MEMORY, error.what()};
+    }
+    return log_value(get_region_label(request), std::move(mapped));
+  });
+}
+
+bool LiveEngine::log_decision(const std::string& label, bool value) {
+  return run_locked([&](WorkerLock&) { return log_value(label, value); });
+}
+
+void LiveEngine::free_region(const FreedRegion& region) {
+  run_locked([&](WorkerLock&) {
+    std::vector<PageSet> resident_pages;
+    region.pages.for_each_block([&](BlockId block, PageMask) {
+      const BlockState& state = context_.table[block];
+      if (state.opened != 0) {
+        throw WorkerError(TDM_ERROR_INVALID_ARGUMENT,
+                          fmt::format("region \"{}\" was written after this worker arrived at the "
+                                      "barrier that frees it",
+                                      region.name));
+      }
+      if (state.resident != 0) resident_pages.push_back({block, state.resident});
+    });
+    evictor_.drop_pages(std::move(resident_pages));
+    evictor_.free_blocks(region.unused_blocks);
+  });
+}
+
+Granted LiveEngine::acquire_lock(LockId lock_id, const SignalBlocker& signal_blocker,
+                                 Deadline deadline) {
+  run_locked([&](WorkerLock& lock) {
+    tracking_time_ += measure_time([&] { stager_.flush_pages(lock); });
+    fetcher_.expect_grant();
+    send_request(AcquireRequest{lock_id});
+  });
+  const Deadline final_deadline = std::max(deadline, Deadline::clock::now() + kLockQueryTimeout);
+  if (deadline < final_deadline) {
+    cancel_at_deadline(signal_blocker, deadline, {.is_conditional = true});
+  }
+  return receive_grant(lock_id, signal_blocker, final_deadline);
+}
+
+void LiveEngine::start_wait(ConditionId condition_id) {
+  run_locked([&](WorkerLock&) { context_.call_node<Committed>(WaitRequest{condition_id}); });
+}
+
+void LiveEngine::signal_condition(const SignalRequest& request) {
+  run_locked([&](WorkerLock&) { send_request(request); });
+}
+
+LoggedCommit LiveEngine::describe_commit(const CommitRequest& request) const {
+  LoggedCommit commit{request.kind, request.lock, hash_contributions(request.contributions)};
+  for (const BlockId block : tracker_.get_opened_blocks()) {
+    commit.blocks.push_back(context_.recorder.describe_block(block, context_.table[block].opened));
+  }
+  std::ranges::sort(commit.blocks, {}, &OpenedBlock::block);
+  return commit;
+}
+
+void LiveEngine::commit_interval(CommitRequest request) {
+  run_locked([&](WorkerLock& lock) {
+    tracking_time_ += measure_time([&] { stager_.flush_pages(lock); });
+    if (request.kind == CommitKind::finalize) stager_.stop_streaming();
+    fetcher_.expect_grant();
+    request.tracking_ns = std::exchange(tracking_time_, {}).count();
+    const bool is_release = request.kind == CommitKind::release;
+    checkpointer_.log_system_calls();
+    context_.recorder.record_commit(context_.log.is_recording() ? describe_commit(request)
+                                                                : LoggedCommit{});
+    context_.log.flush_records();
+    checkpointer_.prepare_commit(request);
+    checkpointer_.record_commit(context_.call_node<Committed>(std::move(request)));
+    const auto closing_time = measure_time([&] { tracker_.close_interval(); });
+    evictor_.finish_interval();
+    // After an arrival, this time is part of the wait for the barrier.
+    if (is_release) tracking_time_ += closing_time;
+  });
+}
+
+void LiveEngine::protect_written_pages() {
+  run_locked([&](WorkerLock&) {
+    tracking_time_ += measure_time([&] { tracker_.protect_opened_pages(); });
+  });
+}
+
+void LiveEngine::send_request(WorkerRequest request) {
+  context_.channel.queue_request(std::move(request));
+  context_.channel.send_requests();
+}
+
+bool LiveEngine::cancel_at_deadline(const SignalBlocker& signal_blocker, Deadline deadline,
+                                    CancelRequest request) {
+  if (context_.channel.wait_for_grant(signal_blocker.get_previous_signals(), deadline))
+    return false;
+  run_locked([&](WorkerLock&) { send_request(request); });
+  return true;
+}
+
+Granted LiveEngine::wait_for_grant(const SignalBlocker& signal_blocker, Deadline deadline) {
+  return receive_grant(std::nullopt, signal_blocker, deadline);
+}
+
+Granted LiveEngine::receive_grant(std::optional<LockId> lock_id,
+                                  const SignalBlocker& signal_blocker, Deadline deadline) {
+  if (!resumed_grant_ && cancel_at_deadline(signal_blocker, deadline, {})) {
+    context_.channel.wait_for_grant(signal_blocker.get_previous_signals());
+  }
+  WorkerReply reply = resumed_grant_ ? WorkerReply(*std::exchange(resumed_grant_, std::nullopt))
+                                     : context_.channel.receive_grant();
+  return run_locked([&](WorkerLock&) {
+    auto grant = unwrap_reply<Granted>(std::move(reply));
+    checkpointer_.record_grant(lock_id.has_value(), grant);
+    LoggedGrant logged{lock_id,
+                       {.status = grant.status,
+                        .error_message = grant.error_message,
+                        .barrier_count = grant.barrier_count,
+                        .barrier_results = std::move(grant.barrier_results)}};
+    context_.recorder.begin_grant(logged, !tracker_.get_opened_blocks().empty());
+    tracking_time_ += measure_time([&] { fetcher_.apply_grant(grant); });
+    context_.recorder.end_grant();
+    return std::move(logged.grant);
+  });
+}
+
+void LiveEngine::finish_barrier() {
+  run_locked([&](WorkerLock&) { evictor_.free_idle_memory(); });
+}
+
+bool LiveEngine::handle_fault(const PageFault& fault) {
+  const size_t page = fault.page;
+  WorkerLock lock(context_.mutex);
+  // A shadow has mapped no region.
+  context_.space.reserve_pages(page + 1);
+  const PageRange region =
+      fault.region.intersect_with({0, context_.space.get_reserved_page_count()});
+
+  if (fault.is_bus_error && !context_.protection.is_trapped(to_block(page))) return false;
+  const BlockState& state = context_.table[to_block(page)];
+  const auto is_readable = [&] { return (state.readable & to_page_bit(page)) != 0; };
+  if (fault.is_bus_error && is_readable()) {
+    context_.protection.repopulate_block(to_block(page));
+    return true;
+  }
+  // If another thread has just served a read fault here, this merely opens the page needlessly.
+  const bool is_write = fault.is_known_write || is_readable();
+  if (is_write) tracking_time_ += measure_time([&] { stager_.wait_for_flush(lock); });
+  if (!context_.failure) evictor_.enforce_limit();
+  if (!is_readable()) fetcher_.handle_read_fault(page, region);
+  // Inside a split barrier, the node frees a region before this worker learns of it.
+  if ((state.resident & to_page_bit(page)) == 0) return false;
+  if (is_write && is_readable() && (state.writable & to_page_bit(page)) == 0) {
+    context_.throw_if_failed();
+    tracking_time_ += measure_time([&] { tracker_.handle_write_fault(page, region); });
+  }
+  return true;
+}
+
+}  // namespace tidemark

@@ -1,0 +1,78 @@
+// The engine of a worker that is connected to its node.
+#pragma once
+
+#include "worker/paging/page_fetcher.h"
+#include "worker/paging/write_tracker.h"
+#include "worker/restart/checkpointer.h"
+#include "worker/restart/kernel_runner.h"
+
+namespace tidemark {
+
+// The state in which a replay has left the rank.
+struct ReplayEnd {
+  AwaitedGrant awaited_grant = AwaitedGrant::none;
+  // The bytes of the log after its last commit.
+  uint64_t tail_size_bytes = 0;
+  // That of the log's last LoggedCalls.
+  uint64_t input_offset = 0;
+};
+
+class LiveEngine final : public Engine {
+ public:
+  // Both arguments must outlive the engine.
+  LiveEngine(WorkerChannel& channel, const std::atomic<uint64_t>& barrier_count)
+      : context_(channel), kernels_(context_, stager_, barrier_count) {}
+
+  // A process calls one of these two first.
+  Initialized initialize_rank(const InitializeRequest& request);
+  // Returns the restart count.
+  uint32_t resume_rank(const InitializeRequest& request, const RegionMap& regions,
+                       const ReplayEnd& replay_end);
+
+  Checkpointer& get_checkpointer() { return checkpointer_; }
+  KernelRunner& get_kernels() { return kernels_; }
+
+  void throw_if_failed() override;
+  std::string find_growth_error(size_t size) override;
+  RegionMapped map_region(const MapRegionRequest& request) override;
+  void free_region(const FreedRegion& region) override;
+  Granted acquire_lock(LockId lock_id, const SignalBlocker& signal_blocker,
+                       Deadline deadline) override;
+  void start_wait(ConditionId condition_id) override;
+  void signal_condition(const SignalRequest& request) override;
+  void commit_interval(CommitRequest request) override;
+  Granted wait_for_grant(const SignalBlocker& signal_blocker, Deadline deadline) override;
+  void finish_barrier() override;
+  void protect_written_pages() override;
+  bool handle_fault(const PageFault& fault) override;
+  bool log_decision(const std::string& label, bool value) override;
+
+ private:
+  // Calls operation(WorkerLock&) under the mutex. An exception from it is final for the worker.
+  template <class Operation>
+  auto run_locked(Operation&& operation);
+  // These three require the mutex.
+  template <class Value>
+  Value log_value(const std::string& label, Value value);
+  LoggedCommit describe_commit(const CommitRequest& request) const;
+  void send_request(WorkerRequest request);
+  Granted receive_grant(std::optional<LockId> lock_id, const SignalBlocker& signal_blocker,
+                        Deadline deadline);
+  // Sends `request` and returns true unless a grant arrives before `deadline`.
+  bool cancel_at_deadline(const SignalBlocker& signal_blocker, Deadline deadline,
+                          CancelRequest request);
+
+  WorkerContext context_;
+  PageEvictor evictor_{context_};
+  PageFetcher fetcher_{context_, evictor_};
+  DiffStager stager_{context_, evictor_};
+  WriteTracker tracker_{context_, stager_};
+  KernelRunner kernels_;
+  Checkpointer checkpointer_{context_, tracker_};
+  // It completes the barrier or the condition wait in which a replay has ended.
+  std::optional<Granted> resumed_grant_;
+  // The time in write faults and diffs since the last commit. The mutex guards it.
+  std::chrono::nanoseconds tracking_time_{};
+};
+
+}  // namespace tidemark

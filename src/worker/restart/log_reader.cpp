@@ -1,0 +1,65 @@
+#include "worker/restart/log_reader.h"
+
+#include <fmt/format.h>
+
+namespace tidemark {
+
+LogReader::LogReader(std::span<const std::byte> log, uint64_t commit_count) : log_(log) {
+  for (size_t offset = 0; offset < log_.size();) {
+    const InputRecord record = read_record(offset);
+    if (record.kind == InputKind::restart) {
+      discarded_ranges_[offset - record.decode_payload<LoggedRestart>().discarded_size_bytes] =
+          offset;
+    }
+    offset = record.end_offset;
+  }
+  for (uint64_t index = 0; index < commit_count; ++index) {
+    committed_size_ = find_commit(committed_size_).end_offset;
+  }
+}
+
+InputRecord LogReader::read_record(size_t offset) const {
+  InputHeader header;
+  const size_t payload_offset = offset + sizeof header;
+  if (payload_offset <= log_.size()) std::memcpy(&header, &log_[offset], sizeof header);
+  const size_t end_offset = payload_offset + header.payload_size;
+  if (end_offset > log_.size() || header.kind > InputKind::commit) {
+    throw std::runtime_error(fmt::format(
+        "the input log of {} bytes has no complete record at offset {}", log_.size(), offset));
+  }
+  return {header.kind,
+          {header.block, header.pages},
+          log_.subspan(payload_offset, header.payload_size),
+          end_offset};
+}
+
+InputRecord LogReader::read_kept_record(size_t offset) const {
+  const auto range = discarded_ranges_.find(offset);
+  return read_record(range == discarded_ranges_.end() ? offset : range->second);
+}
+
+InputRecord LogReader::find_commit(size_t offset) const {
+  InputRecord record = read_kept_record(offset);
+  while (record.kind != InputKind::commit) record = read_kept_record(record.end_offset);
+  return record;
+}
+
+InputRecord LogReader::find_next_commit() const { return find_commit(offset_); }
+
+LogReader::SystemCalls LogReader::collect_system_calls() const {
+  SystemCalls calls;
+  for (size_t offset = 0; offset < log_.size();) {
+    const InputRecord record = read_record(offset);
+    if (record.kind == InputKind::system_calls) {
+      auto& records = offset < committed_size_ ? calls.committed_records : calls.tail_records;
+      const auto logged = record.decode_payload<LoggedCalls>();
+      records.insert(records.end(), logged.records.data(),
+                     logged.records.data() + logged.records.size());
+      calls.input_offset = std::max(calls.input_offset, logged.input_offset);
+    }
+    offset = record.end_offset;
+  }
+  return calls;
+}
+
+}  // namespace tidemark

@@ -1,0 +1,60 @@
+// Reads the input log that a restored process receives.
+#pragma once
+
+#include <map>
+
+#include "worker/memory/input_log.h"
+
+namespace tidemark {
+
+struct InputRecord {
+  InputKind kind{};
+  PageSet pages;
+  std::span<const std::byte> payload;
+  // The offset after this record.
+  size_t end_offset = 0;
+
+  // Throws std::runtime_error if the payload is malformed.
+  template <class Value>
+  Value decode_payload() const {
+    if (auto value = decode_value<Value>(Bytes(nullptr, payload))) return std::move(*value);
+    throw std::runtime_error("the input log has a malformed record");
+  }
+};
+
+// Iterates over the records up to a given commit, without those of intervals that a failure has
+// discarded. The functions throw std::runtime_error if the log is malformed or too short.
+class LogReader {
+ public:
+  struct SystemCalls {
+    std::vector<std::byte> committed_records;
+    std::vector<std::byte> tail_records;
+    // That of the last LoggedCalls.
+    uint64_t input_offset = 0;
+  };
+
+  // `log` must outlive the reader.
+  LogReader(std::span<const std::byte> log, uint64_t commit_count);
+
+  // The next record. It requires that the last commit has not been skipped.
+  InputRecord peek_record() const { return read_kept_record(offset_); }
+  void skip_record() { offset_ = peek_record().end_offset; }
+  InputRecord find_next_commit() const;
+
+  SystemCalls collect_system_calls() const;
+  // The number of bytes after the last commit.
+  uint64_t get_tail_size() const { return log_.size() - committed_size_; }
+
+ private:
+  InputRecord read_record(size_t offset) const;
+  InputRecord read_kept_record(size_t offset) const;
+  InputRecord find_commit(size_t offset) const;
+
+  std::span<const std::byte> log_;
+  // Maps the first offset of each discarded range to its end.
+  std::map<size_t, size_t> discarded_ranges_;
+  size_t committed_size_ = 0;
+  size_t offset_ = 0;
+};
+
+}  // namespace tidemark

@@ -1,0 +1,114 @@
+#include "worker/restart/replay_view.h"
+
+#include <fmt/format.h>
+
+#include "diff/page_codec.h"
+
+namespace tidemark {
+
+void ReplayView::load_view(const SavedView& view, std::span<const std::byte> file) {
+  view.load_pages(file, space_);
+  for (const SavedView::Block& saved : view.get_blocks()) {
+    rights_[saved.block].valid = saved.valid_pages;
+  }
+}
+
+void ReplayView::invalidate_pages(PageSet pages) {
+  rights_[pages.block].valid &= ~pages.pages;
+  protection_.forbid_access(pages.block, pages.pages);
+}
+
+void ReplayView::remove_pages(PageSet pages) {
+  invalidate_pages(pages);
+  for_each_page_range(pages.block, pages.pages, [&](PageRange run) { space_.free_pages(run); });
+}
+
+void ReplayView::remove_all_pages() {
+  for (const auto& entry : rights_) remove_pages({entry.first, kAllPages});
+}
+
+void ReplayView::apply_record(const InputRecord& record) {
+  const auto [block, pages] = record.pages;
+  const size_t first_page = to_page(block, std::countr_zero(pages));
+  if (pages != 0) space_.reserve_pages(to_page(block, kPagesPerBlock));
+  Rights& rights = rights_[block];
+  bool is_well_formed = true;
+  switch (record.kind) {
+    case InputKind::whole_pages:
+      is_well_formed = record.payload.size() == count_pages(pages) * kPageSize;
+      if (!is_well_formed) break;
+      space_.fill_pages({first_page, first_page + count_pages(pages)}, record.payload.data());
+      rights.dropped &= ~pages;
+      break;
+    case InputKind::zero_pages:
+      for_each_page_range(block, pages, [&](PageRange run) { space_.free_pages(run); });
+      rights.dropped &= ~pages;
+      break;
+    case InputKind::masked_page:
+      is_well_formed = apply_masked_record(record.payload, space_.get_alias(first_page));
+      break;
+    case InputKind::valid_pages:
+      rights.valid |= pages;
+      rights.dropped &= ~pages;
+      break;
+    case InputKind::invalid_pages:
+      invalidate_pages(record.pages);
+      break;
+    case InputKind::dropped_pages:
+      if (rights.dropped == 0) dropped_blocks_.push_back(block);
+      rights.dropped |= pages;
+      break;
+    default:
+      is_well_formed = false;
+  }
+  if (is_well_formed) return;
+  throw std::runtime_error(
+      fmt::format("the input log has a malformed record before offset {}", record.end_offset));
+}
+
+void ReplayView::end_segment() {
+  for (const BlockId block : dropped_blocks_) {
+    remove_pages({block, std::exchange(rights_[block].dropped, 0)});
+  }
+  dropped_blocks_.clear();
+}
+
+void ReplayView::open_pages(const LoggedCommit& commit) {
+  for (const OpenedBlock& opened : commit.blocks)
+    rights_[opened.block].opened = opened.opened_pages;
+}
+
+void ReplayView::close_pages(const LoggedCommit& commit) {
+  for (const OpenedBlock& opened : commit.blocks) {
+    rights_[opened.block].opened = 0;
+    protection_.forbid_writes(opened.block, kAllPages);
+  }
+}
+
+bool ReplayView::handle_fault(const PageFault& fault) {
+  const Rights faulting = rights_[to_block(fault.page)];
+  const PageMask allowed_pages =
+      faulting.valid & (fault.is_known_write ? faulting.opened : kAllPages);
+  if ((allowed_pages & to_page_bit(fault.page)) == 0) return false;
+  get_aligned_range(fault.page, protection_.get_restored_page_count())
+      .intersect_with(fault.region)
+      .for_each_block([&](BlockId block, PageMask) {
+        const auto entry = rights_.find(block);
+        if (entry == rights_.end()) return;
+        const Rights& rights = entry->second;
+        protection_.allow_reads(block, rights.valid);
+        protection_.allow_writes(block, rights.valid & rights.opened);
+      });
+  protection_.apply_changes();
+  return true;
+}
+
+uint64_t ReplayView::hash_pages(PageSet pages) const {
+  uint64_t hash = 0;
+  for_each_page(pages.pages, [&](unsigned index) {
+    hash += to_block_hash_term(index, hash_page(space_.get_alias(to_page(pages.block, index))));
+  });
+  return hash;
+}
+
+}  // namespace tidemark

@@ -1,0 +1,56 @@
+// The view of shared memory during a replay. It has no node, twins, diffs or threads.
+#pragma once
+
+#include <unordered_map>
+
+#include "worker/memory/page_protection.h"
+#include "worker/restart/log_reader.h"
+#include "worker/restart/saved_view.h"
+
+namespace tidemark {
+
+// The program gets exactly the rights that the recorded process had at some time of the segment, so
+// the hashes of the opened pages cover all its writes. Not thread-safe.
+class ReplayView {
+ public:
+  explicit ReplayView(uint64_t base_address) : space_(base_address) {}
+
+  void reserve_pages(size_t end_page) { space_.reserve_pages(end_page); }
+  // `file` is the checkpoint's.
+  void load_view(const SavedView& view, std::span<const std::byte> file);
+
+  // Applies a page record. Throws std::runtime_error if it is malformed.
+  void apply_record(const InputRecord& record);
+  void remove_all_pages();
+  // These follow the last record of a segment, and the segment's last access.
+  void begin_segment() { protection_.apply_changes(); }
+  void end_segment();
+  // These enclose an interval.
+  void open_pages(const LoggedCommit& commit);
+  void close_pages(const LoggedCommit& commit);
+
+  // Returns false if the recorded process could not make this access.
+  bool handle_fault(const PageFault& fault);
+  uint64_t hash_pages(PageSet pages) const;
+  PageMask get_valid_pages(BlockId block) { return rights_[block].valid; }
+  const std::byte* get_block(BlockId block) const { return space_.get_alias(to_page(block)); }
+
+ private:
+  struct Rights {
+    PageMask valid = 0;
+    PageMask opened = 0;
+    // These leave the view at the end of the segment.
+    PageMask dropped = 0;
+  };
+
+  void invalidate_pages(PageSet pages);
+  void remove_pages(PageSet pages);
+
+  PageTable table_;
+  AddressSpace space_;
+  PageProtection protection_{table_, space_, PageProtection::get_default_budget()};
+  std::unordered_map<BlockId, Rights> rights_;
+  std::vector<BlockId> dropped_blocks_;
+};
+
+}  // namespace tidemark

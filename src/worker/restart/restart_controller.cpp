@@ -1,0 +1,236 @@
+#include "worker/restart/restart_controller.h"
+
+#include <fmt/format.h>
+#include <sys/wait.h>
+
+#include "restart/calls/call_log.h"
+#include "worker/process/code_files.h"
+#include "worker/process/process_identity.h"
+#include "worker/process/signal_dispatcher.h"
+#include "worker/restart/restore_startup.h"
+
+namespace tidemark {
+namespace {
+
+constexpr std::chrono::milliseconds kProgressInterval{250};
+
+// The controller that takes checkpoints.
+RestartController* recording_controller = nullptr;
+
+Mapping map_file(const FileDescriptor& file) {
+  const off_t size = check_system_call(::lseek(file.get(), 0, SEEK_END), "lseek");
+  return size == 0 ? Mapping() : Mapping(size, PROT_READ, MAP_SHARED, file.get());
+}
+
+}  // namespace
+
+RestartController::RestartController(const std::string& descriptor_list, ProcessOptions options,
+                                     SessionState session)
+    : options_(std::move(options)),
+      session_(session),
+      link_(std::make_unique<NodeLink>(descriptor_list)),
+      settings_(get_channel().get_settings()) {
+  initialize_request_.takes_checkpoints =
+      options_.may_take_checkpoints && settings_.restart.mode == RestartMode::automatic;
+  // The filter must precede the library's threads.
+  if (initialize_request_.takes_checkpoints && !options_.unsupported_reason) install_call_log();
+  start_live_engine();
+  live_engine_ = static_cast<LiveEngine*>(engine_.get());
+}
+
+void RestartController::install_call_log() {
+  recording_controller = this;
+  if (get_real_thread_id() != get_real_process_id()) {
+    options_.unsupported_reason = "it calls tdm_init_worker on another thread than its initial one";
+    return;
+  }
+  install_signal_handler(SIGSYS, handle_call_trap);
+  install_signal_handler(kSuspendSignal, handle_suspend_signal);
+  options_.unsupported_reason =
+      install_call_filter({.replicate_records = replicate_log,
+                           .report_replay_failure = fail_call_replay,
+                           .is_strict = settings_.restart.replication == ReplicationMode::replay});
+  has_call_log_ = !options_.unsupported_reason;
+}
+
+void RestartController::start_live_engine() {
+  // The two views have the same addresses.
+  engine_.reset();
+  engine_ = std::make_unique<LiveEngine>(get_channel(), session_.barrier_count);
+  if (options_.close_handler != nullptr) link_->watch_node(options_.close_handler);
+}
+
+Initialized RestartController::initialize_rank(bool is_restartable) {
+  initialize_request_.is_restartable = is_restartable;
+  if (options_.close_handler != nullptr && (is_restartable || has_call_log_)) {
+    const SignalBlocker signal_blocker;
+    link_->enforce_lease();
+    start_lease_thread();
+  }
+  InitializeRequest request = initialize_request_;
+  if (is_restartable) request.code_hashes = hash_code_files();
+  Initialized reply = get_live_engine()->initialize_rank(request);
+  restart_count_ = recorded_restart_count_ = reply.restart_count;
+  return reply;
+}
+
+uint32_t RestartController::get_restart_count() const {
+  const bool is_repeating = recorded_restart_count_ != restart_count_ && has_unconsumed_records();
+  return is_repeating ? recorded_restart_count_ : restart_count_;
+}
+
+void RestartController::commit_interval(CommitRequest request) {
+  if (has_call_log_) mark_commit();
+  engine_->commit_interval(std::move(request));
+  ++commit_count_;
+  if (live_engine_ != nullptr) return;
+  restart_count_ = recorded_restart_count_ = get_replayer().get_restart_count();
+  report_progress();
+  if (get_replayer().is_finished()) finish_replay();
+}
+
+void RestartController::take_checkpoint_if_due(bool is_in_barrier) {
+  // A restored process without a commit to repeat is live at once, and may be asked again.
+  while (live_engine_ != nullptr && get_live_engine()->get_checkpointer().is_checkpoint_due()) {
+    const SignalBlocker signal_blocker;
+    LiveEngine& engine = *live_engine_;
+    if (options_.unsupported_reason) {
+      return engine.get_checkpointer().refuse_checkpoint(*options_.unsupported_reason);
+    }
+    origin_ = {.commit_count = commit_count_,
+               .awaited_grant = is_in_barrier ? AwaitedGrant::barrier : AwaitedGrant::none,
+               .restart_count = restart_count_};
+    const auto restore_message = engine.get_checkpointer().take_checkpoint(
+        session_.regions, origin_, [&]() -> std::optional<std::string> {
+          if (engine.get_kernels().is_in_call()) return "it is inside tdm_run_kernel";
+          return std::nullopt;
+        });
+    if (!restore_message) return;
+    start_replay(*restore_message);
+    if (get_replayer().is_finished()) finish_replay();
+  }
+}
+
+// It starts no thread and calls no malloc(), so the program's allocations get their old addresses.
+void RestartController::start_replay(const std::string& restore_message) {
+  // The threads, mappings and descriptors of these objects do not exist in this process.
+  live_engine_ = nullptr;
+  std::ignore = engine_.release();
+  std::ignore = link_.release();
+  record_process_identity();
+  const RestoreInputs inputs = decode_restore_inputs(restore_message);
+  link_ = std::make_unique<NodeLink>(inputs.channel_descriptors);
+  try {
+    settings_ = get_channel().get_settings();
+    const ReplaySettings& replay = settings_.replay.value();
+    link_->enforce_lease();
+    const Mapping checkpoint = map_file(inputs.checkpoint);
+    log_ = map_file(inputs.log);
+    engine_ = std::make_unique<Replayer>(Replayer::Inputs{{checkpoint.data(), checkpoint.size()},
+                                                          {log_.data(), log_.size()},
+                                                          replay.commit_count,
+                                                          settings_.base_address},
+                                         origin_, session_.regions, fail_replay);
+    origin_.view = {};
+    restart_count_ = recorded_restart_count_ = get_replayer().get_restart_count();
+    if (const auto reason = replay.is_detached ? std::nullopt : restore_working_directory()) {
+      fail_replay(*reason);
+    }
+    const LogReader::SystemCalls calls = get_replayer().get_log().collect_system_calls();
+    logged_input_offset_ = std::max(calls.input_offset, get_stream_offsets()[0]);
+    restore_call_state(calls.committed_records, calls.tail_records,
+                       replay.is_detached ? ReplayMode::detached : ReplayMode::attached);
+    get_channel().send_replay_report(ReplayStarted{});
+    unwrap_reply<Acknowledged>(get_channel().receive_reply());
+  } catch (const std::exception& error) {
+    fail_replay(error.what());
+  }
+  progress_time_ = std::chrono::steady_clock::now();
+  resume_threads();
+}
+
+void RestartController::report_progress() {
+  const auto now = std::chrono::steady_clock::now();
+  if (now - progress_time_ < kProgressInterval) return;
+  progress_time_ = now;
+  get_channel().send_replay_report(ReplayProgress{});
+}
+
+void RestartController::finish_replay() {
+  if (settings_.replay->is_detached) finish_detached_replay();
+  // A thread that accesses shared memory meanwhile faults, and waits for this mutex.
+  const std::scoped_lock lock(session_.mutex);
+  const ReplayEnd replay_end{get_replayer().get_awaited_grant(),
+                             get_replayer().get_log().get_tail_size(), logged_input_offset_};
+  try {
+    free_abandoned_threads();
+    start_live_engine();
+    start_lease_thread();
+    log_ = {};
+    auto& engine = static_cast<LiveEngine&>(*engine_);
+    restart_count_ = engine.resume_rank(initialize_request_, session_.regions, replay_end);
+    live_engine_ = &engine;
+  } catch (const std::exception& error) {
+    fail_replay(error.what());
+  }
+}
+
+void RestartController::finish_detached_replay() {
+  for (const PageSet pages : settings_.replay->pages) {
+    get_channel().send_replay_report(ReplayedPages{get_replayer().get_page_image(pages)});
+  }
+  send_final_report(ReplayFinished{});
+}
+
+void RestartController::send_final_report(ReplayReport report) {
+  try {
+    if (LiveEngine* engine = live_engine_) {
+      engine->get_checkpointer().send_replay_report(std::move(report));
+    } else {
+      get_channel().send_replay_report(std::move(report));
+    }
+    get_channel().wait_until_closed();
+  } catch (const ChannelClosed&) {
+    std::_Exit(EXIT_FAILURE);
+  }
+  std::_Exit(EXIT_FAILURE);
+}
+
+void RestartController::fail_replay(const std::string& reason) {
+  const LibraryScope scope;
+  const SignalBlocker signal_blocker;
+  recording_controller->send_final_report(ReplayFailed{reason});
+}
+
+void RestartController::fail_call_replay(const char* difference) {
+  fail_replay(describe_divergence(recording_controller->commit_count_ + 1, difference));
+}
+
+void RestartController::replicate_log() {
+  LiveEngine* engine = recording_controller->live_engine_;
+  // A forked child must not use the channel.
+  if (engine == nullptr || !is_worker_process()) return;
+  const SignalBlocker signal_blocker;
+  try {
+    engine->get_checkpointer().replicate_log();
+  } catch (const ChannelClosed&) {
+    recording_controller->options_.close_handler();
+  }
+}
+
+void RestartController::run_kernel(KernelFunction kernel, const void* arguments, size_t size) {
+  LiveEngine* engine = live_engine_;
+  if (engine == nullptr) return kernel(arguments);
+  engine->get_kernels().run_kernel(kernel, arguments, size);
+}
+
+void RestartController::report_exit(int wait_status) {
+  if (live_engine_ != nullptr) return get_channel().send_exit_notice(wait_status);
+  fail_replay(describe_divergence(
+      commit_count_ + 1,
+      WIFSIGNALED(wait_status)
+          ? fmt::format("the program ends with signal {}", WTERMSIG(wait_status))
+          : fmt::format("the program exits with status {}", WEXITSTATUS(wait_status))));
+}
+
+}  // namespace tidemark

@@ -1,0 +1,94 @@
+// Owns a worker's link and engine, and replaces them when a checkpoint is restored and when its
+// replay ends. See journal/automatic-restart.md.
+#pragma once
+
+#include <memory>
+
+#include "worker/process/node_link.h"
+#include "worker/restart/live_engine.h"
+#include "worker/restart/replayer.h"
+
+namespace tidemark {
+
+// What a worker may do with its process. With the defaults it can be destroyed.
+struct ProcessOptions {
+  NodeLink::CloseHandler close_handler = nullptr;
+  // At most one worker of a process may take checkpoints.
+  bool may_take_checkpoints = false;
+  // The result of prepare_images().
+  std::optional<std::string> unsupported_reason;
+};
+
+// The parts of the session that a restart needs. They outlive the controller.
+struct SessionState {
+  // It guards `regions`, and the use of the engine by other threads than the synchronizing one.
+  std::mutex& mutex;
+  const RegionMap& regions;
+  const std::atomic<uint64_t>& barrier_count;
+};
+
+// Any thread may call the getters, run_kernel() and report_exit(). The synchronizing thread calls
+// the other functions, with asynchronous signals blocked and without the session's mutex.
+class RestartController {
+ public:
+  // Connects to the node through `descriptor_list`, the value of kChannelVariable.
+  RestartController(const std::string& descriptor_list, ProcessOptions options,
+                    SessionState session);
+
+  // The wait for the reply may be interruptible.
+  Initialized initialize_rank(bool is_restartable);
+  // Replaces the Replayer with a LiveEngine inside the last commit of a replay.
+  void commit_interval(CommitRequest request);
+  // Call at the end of an API function. It returns again in each process that restores the
+  // checkpoint.
+  void take_checkpoint_if_due(bool is_in_barrier);
+
+  void run_kernel(KernelFunction kernel, const void* arguments, size_t size);
+  // The process is about to end by itself with `wait_status`.
+  void report_exit(int wait_status);
+
+  // The engine changes only in commit_interval() and take_checkpoint_if_due().
+  Engine& get_engine() { return *engine_; }
+  // Returns null during a replay. A LiveEngine stays valid until the controller is destroyed.
+  LiveEngine* get_live_engine() const { return live_engine_; }
+  WorkerChannel& get_channel() { return link_->get_channel(); }
+  const WorkerSettings& get_settings() const { return settings_; }
+  uint32_t get_restart_count() const;
+
+ private:
+  // The callbacks of the call log and of the Replayer.
+  static void replicate_log();
+  [[noreturn]] static void fail_replay(const std::string& reason);
+  [[noreturn]] static void fail_call_replay(const char* difference);
+
+  void install_call_log();
+  void start_live_engine();
+  void start_replay(const std::string& restore_message);
+  void report_progress();
+  void finish_replay();
+  [[noreturn]] void finish_detached_replay();
+  // Waits until the node ends the process.
+  [[noreturn]] void send_final_report(ReplayReport report);
+  Replayer& get_replayer() { return static_cast<Replayer&>(*engine_); }
+
+  ProcessOptions options_;
+  SessionState session_;
+  std::unique_ptr<NodeLink> link_;
+  WorkerSettings settings_;
+  InitializeRequest initialize_request_;
+  bool has_call_log_ = false;
+  std::unique_ptr<Engine> engine_;
+  std::atomic<LiveEngine*> live_engine_ = nullptr;
+  uint64_t commit_count_ = 0;
+  std::atomic<uint32_t> restart_count_ = 0;
+  // The program sees this count while it repeats the output of the failed process.
+  std::atomic<uint32_t> recorded_restart_count_ = 0;
+
+  // These are meaningful from a checkpoint until the end of its replay.
+  ReplayOrigin origin_;
+  Mapping log_;
+  uint64_t logged_input_offset_ = 0;
+  std::chrono::steady_clock::time_point progress_time_;
+};
+
+}  // namespace tidemark

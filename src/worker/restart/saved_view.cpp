@@ -1,0 +1,66 @@
+#include "worker/restart/saved_view.h"
+
+#include <fmt/format.h>
+#include <sys/uio.h>
+
+#include <climits>
+
+namespace tidemark {
+namespace {
+
+// Returns 0 or an error number.
+int write_pieces(int descriptor, std::span<iovec> pieces) {
+  while (!pieces.empty()) {
+    const ssize_t result = ::writev(descriptor, pieces.data(),
+                                    static_cast<int>(std::min<size_t>(pieces.size(), IOV_MAX)));
+    if (result < 0 && errno != EINTR) return errno;
+    for (size_t size = std::max<ssize_t>(result, 0); size != 0;) {
+      iovec& piece = pieces.front();
+      const size_t written_size = std::min(size, piece.iov_len);
+      piece = {static_cast<std::byte*>(piece.iov_base) + written_size,
+               piece.iov_len - written_size};
+      size -= written_size;
+      if (piece.iov_len == 0) pieces = pieces.subspan(1);
+    }
+  }
+  return 0;
+}
+
+}  // namespace
+
+SavedView::SavedView(const PageTable& table, const RegionMap& regions) {
+  for (const auto& [end_page, region] : regions) {
+    region.pages.for_each_block([&](BlockId block, PageMask) {
+      const BlockState& state = table[block];
+      if (state.resident == 0) return;
+      blocks_.push_back({block, state.resident & ~state.zero, state.valid});
+      page_count_ += count_pages(blocks_.back().stored_pages);
+    });
+  }
+}
+
+int SavedView::write_pages(int descriptor, const AddressSpace& space) const {
+  std::vector<iovec> pieces;
+  for (const Block& saved : blocks_) {
+    for_each_page_range(saved.block, saved.stored_pages, [&](PageRange run) {
+      pieces.push_back({space.get_alias(run.begin), run.size() * kPageSize});
+    });
+  }
+  return write_pieces(descriptor, pieces);
+}
+
+void SavedView::load_pages(std::span<const std::byte> file, const AddressSpace& space) const {
+  if (file.size() < get_size_bytes()) {
+    throw std::runtime_error(fmt::format("the checkpoint has {} bytes, but its pages alone have {}",
+                                         file.size(), get_size_bytes()));
+  }
+  const std::byte* source = file.last(get_size_bytes()).data();
+  for (const Block& saved : blocks_) {
+    for_each_page_range(saved.block, saved.stored_pages, [&](PageRange run) {
+      space.fill_pages(run, source);
+      source += run.size() * kPageSize;
+    });
+  }
+}
+
+}  // namespace tidemark
