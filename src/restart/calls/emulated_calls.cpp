@@ -132,13 +132,23 @@ long run_sleep(Call& call) {
       (log_state.is_detached || !log_state.reader.is_in_tail())) {
     return 0;
   }
-  timespec deadline{};
-  if (call.number == SYS_clock_nanosleep && (call.arguments[1] & TIMER_ABSTIME) != 0) {
-    deadline = to_kernel_time(static_cast<clockid_t>(call.arguments[0]),
-                              *reinterpret_cast<timespec*>(call.arguments[2]));
-    call.arguments[2] = reinterpret_cast<long>(&deadline);
+  const int time_index = call.number == SYS_clock_nanosleep ? 2 : 0;
+  const bool is_absolute = time_index != 0 && (call.arguments[1] & TIMER_ABSTIME) != 0;
+  const auto* requested_time = reinterpret_cast<const timespec*>(call.arguments[time_index]);
+  auto* remaining_time = reinterpret_cast<timespec*>(call.arguments[time_index + 1]);
+  if (requested_time == nullptr) return -EFAULT;
+  timespec time = *requested_time;
+  call.arguments[time_index] = call.arguments[time_index + 1] = reinterpret_cast<long>(&time);
+  // The suspension for a checkpoint must not end the sleep.
+  while (true) {
+    const unsigned interruption_count = get_interruption_count();
+    if (is_absolute)
+      time = to_kernel_time(static_cast<clockid_t>(call.arguments[0]), *requested_time);
+    const long result = call.execute_call();
+    if (result == -EINTR && get_interruption_count() != interruption_count) continue;
+    if (result == -EINTR && !is_absolute && remaining_time != nullptr) *remaining_time = time;
+    return result;
   }
-  return call.execute_call();
 }
 
 // For the calls whose argument 0 is a process or thread, and that only strict mode records.

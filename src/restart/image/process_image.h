@@ -44,6 +44,10 @@ void resume_threads();
 // The number of threads that the last suspend_threads() suspended.
 size_t get_suspended_thread_count();
 
+// The number of times that suspend_threads() has interrupted the calling thread, which makes some
+// system calls fail with EINTR. Async-signal-safe, for any thread.
+unsigned get_interruption_count();
+
 struct SaveResult {
   enum class Kind { saved, restored, failed };
   Kind kind = Kind::failed;

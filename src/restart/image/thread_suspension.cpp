@@ -58,6 +58,8 @@ constinit std::array<ThreadTranslation, kMaxThreadCount> translations{};
 size_t translation_count = 0;
 
 [[gnu::tls_model("initial-exec")]] constinit thread_local int original_thread_id = 0;
+[[gnu::tls_model("initial-exec")]] constinit thread_local std::atomic<unsigned> interruption_count =
+    0;
 
 void (*save_function)(ImageHeader&) = nullptr;
 void (*restore_function)(std::string_view) = nullptr;
@@ -214,6 +216,7 @@ int signal_running_threads() {
 
 bool handle_suspend_signal(const siginfo_t& info, void* context) {
   if (info.si_code != SI_QUEUE || info.si_value.sival_int != kSignalValue) return false;
+  ++interruption_count;
   const int thread_id = get_real_thread_id();
   SuspendedThread* const thread = find_thread(thread_id);
   // The signal of a suspension that timed out may arrive at any later time.
@@ -277,6 +280,8 @@ size_t get_suspended_thread_count() {
                                threads.begin() + std::max<size_t>(thread_count, 1),
                                [](const auto& thread) { return thread.phase == Phase::suspended; });
 }
+
+unsigned get_interruption_count() { return interruption_count; }
 
 bool call_with_saved_registers(void (*save)(ImageHeader&), void (*restore)(std::string_view)) {
   save_function = save;

@@ -15,6 +15,7 @@ bool handle_suspend_signal(const siginfo_t&, void*) { return false; }
 std::optional<std::string> suspend_threads(std::chrono::milliseconds) { return kReason; }
 void resume_threads() {}
 size_t get_suspended_thread_count() { return 0; }
+unsigned get_interruption_count() { return 0; }
 SaveResult save_image(int, AddressRange) { return {.message = kReason}; }
 void restore_image(int, uint64_t, std::string_view) { throw std::runtime_error(kReason); }
 std::optional<std::string> restore_working_directory() { return kReason; }
