@@ -1,0 +1,244 @@
+#include <gmock/gmock.h>
+
+#include <fstream>
+#include <map>
+
+#include "restart_calls/program/harness.h"
+#include "support/process.h"
+
+namespace tidemark::test {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::HasSubstr;
+using Command = std::vector<std::string>;
+using Files = std::map<fs::path, std::string>;
+
+constexpr int kNoKill = -1;
+
+class CallLogTest : public testing::Test {
+ protected:
+  ProcessResult run_program(const std::string& mode, int kill_point, const std::string& scenario) {
+    Command command = prefix_;
+    command.insert(command.end(), {program_, mode, std::to_string(kill_point), scenario});
+    return Process(directory_, command).wait_for_exit();
+  }
+
+  ProcessResult record_scenario(const std::string& scenario, int kill_point = kNoKill,
+                                const std::string& mode = "record") {
+    fs::remove_all(files_);
+    fs::create_directory(files_);
+    return run_program(mode, kill_point, scenario);
+  }
+
+  ProcessResult restore_process(int kill_point = kNoKill) {
+    return run_program("restore", kill_point, "");
+  }
+
+  Files read_files() const {
+    Files files;
+    for (const fs::directory_entry& entry : fs::recursive_directory_iterator(files_)) {
+      files[entry.path()] = entry.is_regular_file() ? read_file(entry.path()) : "directory";
+    }
+    return files;
+  }
+
+  // Kills the scenario at each execution point in turn, and its first successor early. Calls
+  // `disturb_files` after the first kill, and `check_files` once the scenario has ended.
+  void kill_at_each_point(const std::string& scenario, const std::function<void()>& disturb_files,
+                          const std::function<void()>& check_files) {
+    int point = 0;
+    for (; record_scenario(scenario, point).exit_status == kKilledStatus; point += point_stride_) {
+      SCOPED_TRACE(testing::Message() << "kill point " << point);
+      disturb_files();
+      ProcessResult result = restore_process(point % 3);
+      if (result.exit_status == kKilledStatus) result = restore_process();
+      ASSERT_EQ(result.exit_status, 0) << result;
+      check_files();
+    }
+    EXPECT_GE(point, 8);
+  }
+
+  void expect_identical_files(
+      const std::string& scenario, const std::function<void()>& disturb_files = [] {}) {
+    const ProcessResult result = record_scenario(scenario);
+    ASSERT_EQ(result.exit_status, 0) << result;
+    const Files expected_files = read_files();
+    ASSERT_FALSE(expected_files.empty());
+    kill_at_each_point(scenario, disturb_files, [&] { EXPECT_EQ(read_files(), expected_files); });
+  }
+
+  static void expect_failure(const ProcessResult& result, int status, const std::string& reason) {
+    EXPECT_EQ(result.exit_status, status) << result;
+    EXPECT_THAT(result.error_output, HasSubstr(reason));
+  }
+
+  TemporaryDirectory directory_;
+  fs::path files_ = directory_.get_path() / "files";
+  std::string program_ = CALL_TEST_PROGRAM;
+  Command prefix_;
+  int point_stride_ = 1;
+};
+
+class FileOutputTest : public CallLogTest, public testing::WithParamInterface<const char*> {};
+
+TEST_P(FileOutputTest, HappensOnce) { expect_identical_files(GetParam()); }
+
+INSTANTIATE_TEST_SUITE_P(CallLog, FileOutputTest,
+                         testing::Values("append_to_files", "overwrite_files", "rename_files",
+                                         "duplicate_descriptors", "use_scratch_file",
+                                         "read_input_file"),
+                         [](const auto& info) { return info.param; });
+
+TEST_F(CallLogTest, OutputHappensOnceWithTheCallsOfLinux418) {
+  prefix_ = {IMITATE_LINUX_4_18};
+  point_stride_ = 5;
+  expect_identical_files("append_to_files");
+}
+
+TEST_F(CallLogTest, AnOpenNetcdfFileEndsIdentical) {
+  program_ = NETCDF_TEST_PROGRAM;
+  point_stride_ = 7;
+  expect_identical_files("");
+}
+
+TEST_F(CallLogTest, AStreamThatAWrapperTruncatesEndsIdentical) {
+  prefix_ = {"sh", "-c", "exec \"$@\" > files/output.txt", "sh"};
+  expect_identical_files("print_steps");
+}
+
+TEST_F(CallLogTest, ReplayRepeatsTheStandardOutputSinceTheCheckpoint) {
+  prefix_ = {"bash", "-o", "pipefail", "-c", "\"$@\" | cat", "bash"};
+  EXPECT_EQ(record_scenario("print_steps", 13).output, "output 0\noutput 1\noutput 2\n");
+  EXPECT_EQ(restore_process().output, "output 2\noutput 3\n");
+}
+
+TEST_F(CallLogTest, ReplayRepeatsWritesThatWereLostInTheCache) {
+  // The first commit has made the first byte durable.
+  expect_identical_files("grow_one_file", [&] {
+    if (read_file(files_ / "log.txt").size() > 1) fs::resize_file(files_ / "log.txt", 1);
+  });
+}
+
+TEST_F(CallLogTest, AppendsOfAnotherProcessAreKept) {
+  kill_at_each_point(
+      "append_to_shared_file",
+      [&] { std::ofstream(files_ / "shared.txt", std::ios::app) << "foreign line\n"; },
+      [&] {
+        std::string text = read_file(files_ / "shared.txt");
+        ASSERT_THAT(text, HasSubstr("foreign line\n"));
+        EXPECT_EQ(text.erase(text.find("foreign"), 13), "step 0\nstep 1\nstep 2\nstep 3\n");
+      });
+}
+
+TEST_F(CallLogTest, ReplayKeepsAnotherRanksLaterOverwrite) {
+  ASSERT_EQ(record_scenario("overwrite_files").exit_status, 0);
+  std::fstream(files_ / "counter.bin") << "replaced";
+  ASSERT_EQ(restore_process().exit_status, 0);
+  EXPECT_EQ(read_file(files_ / "counter.bin"), "replaced");
+}
+
+TEST_F(CallLogTest, AnAbsentOrReplacedOpenFileIsNamed) {
+  for (const int kill_point : {6, 30}) {
+    ASSERT_EQ(record_scenario("append_to_files", kill_point).exit_status, kKilledStatus);
+    fs::rename(files_ / "open_log.txt", files_ / "moved.txt");
+    expect_failure(restore_process(), kReplayFailedStatus, "open_log.txt cannot be opened");
+    EXPECT_FALSE(fs::exists(files_ / "open_log.txt"));
+    write_file(files_ / "open_log.txt", "");
+    expect_failure(restore_process(), kReplayFailedStatus, "open_log.txt was replaced");
+  }
+}
+
+TEST_F(CallLogTest, ReplayReturnsTheRecordedValues) {
+  // The harness compares each commit's hash, and the log each write's data.
+  kill_at_each_point(
+      "read_values", [] {}, [] {});
+}
+
+TEST_F(CallLogTest, DeadlinesHoldOnAHostWithAnotherUptime) {
+  const Command shift_clocks{"unshare", "--user", "--time", "--monotonic", "900000", "--fork"};
+  Command probe = shift_clocks;
+  probe.push_back("true");
+  if (Process(directory_, probe).wait_for_exit().exit_status != 0) {
+    GTEST_SKIP() << "time namespaces are unavailable";
+  }
+  for (const bool is_first_uptime_longer : {false, true}) {
+    prefix_ = is_first_uptime_longer ? shift_clocks : Command{};
+    ASSERT_EQ(record_scenario("wait_for_deadlines", 1).exit_status, kKilledStatus);
+    prefix_ = is_first_uptime_longer ? Command{} : shift_clocks;
+    const ProcessResult result = restore_process();
+    EXPECT_EQ(result.exit_status, 0) << result;
+  }
+}
+
+TEST_F(CallLogTest, SignalMasksAndIdentifiersWorkAfterARestore) {
+  EXPECT_EQ(record_scenario("block_all_signals").exit_status, 0);
+  const ProcessResult result = restore_process();
+  EXPECT_EQ(result.exit_status, 0) << result;
+}
+
+TEST_F(CallLogTest, ReplayRefusesALogWithAnUnreplayableOperation) {
+  for (const auto& [scenario, reason] :
+       {std::pair{"run_subprocess", "started a subprocess"},
+        std::pair{"write_from_thread", "other than the initial one, called openat"},
+        std::pair{"read_large_file", "exceed 1048576 bytes"},
+        std::pair{"map_shared_file", "writable shared mapping of"}}) {
+    ASSERT_EQ(record_scenario(scenario).exit_status, 0) << scenario;
+    expect_failure(restore_process(), kReplayFailedStatus, reason);
+  }
+}
+
+TEST_F(CallLogTest, ACheckpointRestoresProtectionAfterASubprocess) {
+  ASSERT_EQ(record_scenario("run_subprocess_before_checkpoint").exit_status, 0);
+  EXPECT_EQ(restore_process().exit_status, 0);
+  EXPECT_EQ(read_file(files_ / "subprocess.txt"), "once\n");
+}
+
+TEST_F(CallLogTest, ACheckpointRefusesWhatCannotBeRestored) {
+  expect_failure(record_scenario("keep_child"), kRefusedStatus, "child process");
+  expect_failure(record_scenario("keep_socket"), kRefusedStatus, "(socket:");
+}
+
+TEST_F(CallLogTest, AnUnusedInheritedPipeIsNoObstacle) {
+  prefix_ = {"bash", "-c", "true | \"$@\" 7<&0 < /dev/null", "bash"};
+  expect_identical_files("grow_one_file");
+}
+
+TEST_F(CallLogTest, DifferentOutputIsADivergence) {
+  ASSERT_EQ(record_scenario("write_untrapped_value").exit_status, 0);
+  const Files files = read_files();
+  expect_failure(restore_process(), kReplayFailedStatus, "has other data than in the log");
+  EXPECT_EQ(read_files(), files);
+}
+
+TEST_F(CallLogTest, ADetachedReplayNeedsNoFileAndHasNoEffect) {
+  for (const char* scenario : {"read_values_and_processor", "rename_files", "overwrite_files",
+                               "duplicate_descriptors", "keep_idle_thread"}) {
+    const ProcessResult recording = record_scenario(scenario, kNoKill, "record-strict");
+    ASSERT_EQ(recording.exit_status, 0) << scenario << recording;
+    fs::remove_all(files_);
+    const ProcessResult audit = run_program("audit", kNoKill, "");
+    EXPECT_EQ(audit.error_output, "audit passed") << scenario;
+    EXPECT_EQ(audit.output, "");
+    EXPECT_FALSE(fs::exists(files_));
+  }
+}
+
+TEST_F(CallLogTest, StrictModeNamesEachUnreproducibleEvent) {
+  for (const auto& [scenario, reason] :
+       {std::pair{"run_subprocess", "process"}, std::pair{"start_thread", "thread"},
+        std::pair{"wake_idle_thread", "a second thread"},
+        std::pair{"handle_signal", "handled signal 10"},
+        std::pair{"read_timestamp", "time-stamp counter"},
+        std::pair{"map_private_file", "mapped.bin"}, std::pair{"keep_mapped_file", "mapped.bin"},
+        std::pair{"map_shared_file", "mapped.bin"},
+        std::pair{"make_unlisted_call", "system call 140"},
+        std::pair{"make_inline_call", "system call 124"}}) {
+    SCOPED_TRACE(scenario);
+    expect_failure(record_scenario(scenario, kNoKill, "record-strict"), kUnreproducibleStatus,
+                   reason);
+  }
+}
+
+}  // namespace
+}  // namespace tidemark::test

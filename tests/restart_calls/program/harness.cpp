@@ -1,0 +1,155 @@
+#include "restart_calls/program/harness.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include <cstring>
+
+#include "common/check.h"
+#include "restart/calls/call_log.h"
+#include "restart/image/process_image.h"
+#include "restart/system/raw_system_call.h"
+
+namespace tidemark::test {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Each process of a scenario has these descriptors.
+constexpr int kErrorDescriptor = 950;
+constexpr int kDirectoryDescriptor = 951;
+constexpr int kLogDescriptor = 952;
+
+struct FrameHeader {
+  uint64_t size = 0;
+  uint64_t is_commit = 0;
+  uint64_t state_hash = 0;
+};
+
+long remaining_point_count = -1;
+bool is_strict = false;
+bool is_audit = false;
+// Of the commits that remain to be replayed, in reverse order.
+std::vector<uint64_t>& logged_hashes = *new std::vector<uint64_t>;
+
+[[noreturn]] void exit_with_message(int status, std::string_view message) {
+  call_kernel(SYS_write, kErrorDescriptor, message.data(), message.size());
+  call_kernel(SYS_exit_group, status);
+  std::abort();
+}
+
+void pass_execution_point() {
+  if (remaining_point_count-- == 0) exit_with_message(kKilledStatus, "");
+}
+
+void append_frame(bool is_commit, uint64_t state_hash) {
+  pass_execution_point();
+  const std::vector<std::byte> records = take_records();
+  const FrameHeader header{records.size(), is_commit, state_hash};
+  TIDEMARK_CHECK(::write(kLogDescriptor, &header, sizeof header) == sizeof header);
+  TIDEMARK_CHECK(::write(kLogDescriptor, records.data(), records.size()) == std::ssize(records));
+  pass_execution_point();
+}
+
+void start_replay(const std::string& message) {
+  is_audit = message.starts_with("audit");
+  remaining_point_count = std::stol(message.substr(message.find(' ')));
+  std::vector<std::byte> records;
+  size_t committed_size = 0;
+  for (FrameHeader header; ::read(kLogDescriptor, &header, sizeof header) == sizeof header;) {
+    records.resize(records.size() + header.size);
+    TIDEMARK_CHECK(::read(kLogDescriptor, records.data() + records.size() - header.size,
+                          header.size) == static_cast<ssize_t>(header.size));
+    if (header.is_commit == 0) continue;
+    committed_size = records.size();
+    logged_hashes.insert(logged_hashes.begin(), header.state_hash);
+  }
+  if (!is_audit) TIDEMARK_CHECK(!restore_working_directory());
+  const std::span<const std::byte> all_records(records);
+  restore_call_state(all_records.first(committed_size), all_records.subspan(committed_size),
+                     is_audit ? ReplayMode::detached : ReplayMode::attached);
+}
+
+void install_handler(int signal, int flags, void (*handler)(int, siginfo_t*, void*)) {
+  struct sigaction action {};
+  action.sa_sigaction = handler;
+  action.sa_flags = SA_SIGINFO | SA_RESTART | flags;
+  if (signal == kSuspendSignal) ::sigfillset(&action.sa_mask);
+  ::sigaction(signal, &action, nullptr);
+}
+
+void open_descriptor(const char* path, int flags, int descriptor) {
+  const int opened = ::open(path, flags, 0600);
+  TIDEMARK_CHECK(::dup2(opened, descriptor) == descriptor);
+  ::close(opened);
+}
+
+}  // namespace
+
+void start_harness(const char* mode, const char* kill_point) {
+  const LibraryScope scope;
+  ::dup2(STDERR_FILENO, kErrorDescriptor);
+  open_descriptor(".", O_PATH, kDirectoryDescriptor);
+  open_descriptor("log", O_RDWR | O_CREAT | O_APPEND, kLogDescriptor);
+  if (!std::string_view(mode).starts_with("record")) {
+    isolate_library_resources();
+    const FileDescriptor file(::open("image", O_RDONLY));
+    restore_image(file.get(), 0, fmt::format("{} {}", mode, kill_point));
+  }
+  remaining_point_count = std::stol(kill_point);
+  is_strict = std::string_view(mode) == "record-strict";
+  TIDEMARK_CHECK(::chdir("files") == 0);
+  if (const auto reason = prepare_images()) exit_with_message(kRefusedStatus, *reason);
+  install_handler(kSuspendSignal, 0, [](int, siginfo_t* info, void* context) {
+    TIDEMARK_CHECK(handle_suspend_signal(*info, context));
+  });
+  install_handler(SIGSYS, SA_NODEFER, [](int, siginfo_t* info, void* context) {
+    TIDEMARK_CHECK(handle_call_trap(*info, context));
+  });
+  install_handler(SIGSEGV, 0, [](int, siginfo_t* info, void* context) {
+    TIDEMARK_CHECK(handle_timestamp_fault(*info, context));
+  });
+  const auto reason = install_call_filter(
+      {.replicate_records = [] { append_frame(false, 0); },
+       .report_replay_failure =
+           [](const char* message) { exit_with_message(kReplayFailedStatus, message); },
+       .is_strict = is_strict,
+       .max_pending_size_bytes = 1 << 20});
+  if (reason) exit_with_message(kRefusedStatus, *reason);
+}
+
+void take_checkpoint() {
+  const LibraryScope scope;
+  if (has_unconsumed_records()) return;
+  take_records();
+  if (const auto reason = prepare_call_checkpoint()) exit_with_message(kRefusedStatus, *reason);
+  FileDescriptor file(::openat(kDirectoryDescriptor, "image", O_WRONLY | O_CREAT | O_TRUNC, 0600));
+  if (const auto reason = suspend_threads(120s)) exit_with_message(kRefusedStatus, *reason);
+  if (const auto reason = save_call_state()) exit_with_message(kRefusedStatus, *reason);
+  const SaveResult result = save_image(file.get(), {});
+  if (result.kind == SaveResult::Kind::failed) exit_with_message(kRefusedStatus, result.message);
+  if (result.kind == SaveResult::Kind::restored) {
+    file.release();
+    start_replay(result.message);
+    return resume_threads();
+  }
+  TIDEMARK_CHECK(::ftruncate(kLogDescriptor, 0) == 0);
+  resume_threads();
+  start_call_log();
+}
+
+void commit_interval(uint64_t state_hash) {
+  const LibraryScope scope;
+  mark_commit();
+  if (logged_hashes.empty()) {
+    if (const auto event = is_strict ? find_unreproducible_event() : std::nullopt) {
+      exit_with_message(kUnreproducibleStatus, *event);
+    }
+    return append_frame(true, state_hash);
+  }
+  if (logged_hashes.back() != state_hash) exit_with_message(kReplayFailedStatus, "state_hash");
+  logged_hashes.pop_back();
+  if (is_audit && logged_hashes.empty()) exit_with_message(0, "audit passed");
+}
+
+}  // namespace tidemark::test

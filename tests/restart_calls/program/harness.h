@@ -1,0 +1,26 @@
+// Stands in for the worker and its backup: the files `image` and `log` are in the parent of the
+// directory `files`, in which the scenario runs.
+#pragma once
+
+#include <cstdint>
+
+namespace tidemark::test {
+
+constexpr int kKilledStatus = 10;
+constexpr int kReplayFailedStatus = 11;
+constexpr int kRefusedStatus = 12;
+constexpr int kUnreproducibleStatus = 13;
+
+// `mode` is record, record-strict, restore or audit; the last two do not return. The process ends
+// with kKilledStatus at the execution point `kill_point`, which may be -1. There is one before and
+// one after each append to the log.
+void start_harness(const char* mode, const char* kill_point);
+
+// Ends the process with kRefusedStatus if no checkpoint is possible.
+void take_checkpoint();
+
+// A replay fails unless it has the same `state_hash`. An audit ends after the last commit. In
+// strict mode, an unreproducible interval ends the process.
+void commit_interval(uint64_t state_hash = 0);
+
+}  // namespace tidemark::test

@@ -1,0 +1,11 @@
+// Usage: call_test_program MODE KILL_POINT SCENARIO; see start_harness().
+#include "restart_calls/program/scenarios.h"
+
+int main(int argument_count, char** arguments) {
+  using namespace tidemark::test;
+  REQUIRE(argument_count == 4);
+  start_harness(arguments[1], arguments[2]);
+  Scenarios scenarios = get_file_scenarios();
+  scenarios.merge(get_process_scenarios());
+  scenarios.at(arguments[3])();
+}

@@ -1,0 +1,203 @@
+#include <fcntl.h>
+#include <sched.h>
+#include <sys/mman.h>
+#include <sys/random.h>
+#include <sys/resource.h>
+#include <sys/socket.h>
+#include <sys/time.h>
+#include <sys/times.h>
+#include <unistd.h>
+#include <x86intrin.h>
+
+#include <atomic>
+#include <csignal>
+#include <fstream>
+#include <mutex>
+#include <thread>
+
+#include "restart/system/raw_system_call.h"
+#include "restart_calls/program/scenarios.h"
+
+namespace tidemark::test {
+namespace {
+
+using namespace std::chrono_literals;
+
+class StateHash {
+ public:
+  template <class Value>
+  void add_value(const Value& value) {
+    const std::string_view bytes(reinterpret_cast<const char*>(&value), sizeof value);
+    hash_ = hash_ * 31 + std::hash<std::string_view>()(bytes);
+  }
+  uint64_t get_hash() const { return hash_; }
+
+ private:
+  uint64_t hash_ = 0;
+};
+
+void hash_nondeterministic_values(StateHash& hash) {
+  timeval time_of_day{};
+  timespec time{};
+  rusage usage{};
+  tms process_times{};
+  uint64_t random_value = 0;
+  ::gettimeofday(&time_of_day, nullptr);
+  std::timespec_get(&time, TIME_UTC);
+  ::getrusage(RUSAGE_SELF, &usage);
+  hash.add_value(::times(&process_times));
+  REQUIRE(::getrandom(&random_value, sizeof random_value, 0) == sizeof random_value);
+  hash.add_value(time_of_day);
+  hash.add_value(time);
+  hash.add_value(usage);
+  hash.add_value(random_value);
+  hash.add_value(std::chrono::steady_clock::now());
+  hash.add_value(std::time(nullptr));
+  hash.add_value(std::clock());
+  hash.add_value(::getpid());
+  hash.add_value(::getppid());
+  hash.add_value(::syscall(SYS_gettid));
+  std::ifstream("/dev/urandom").read(reinterpret_cast<char*>(&random_value), sizeof random_value);
+  hash.add_value(random_value);
+  void* const block = std::malloc(1 << 20);
+  hash.add_value(block);
+  hash.add_value(std::realloc(block, 64 << 20));
+}
+
+void read_nondeterministic_values(bool reads_processor) {
+  take_checkpoint();
+  StateHash hash;
+  std::ofstream output("values.txt");
+  for (int step = 0; step < 3; ++step) {
+    hash_nondeterministic_values(hash);
+    if (reads_processor) hash.add_value(::sched_getcpu());
+    output << hash.get_hash() << std::endl;
+    std::puts("step");
+    std::fflush(stdout);
+    commit_interval(hash.get_hash());
+  }
+}
+
+// The test restores it with another origin of the monotonic clock.
+void wait_for_deadlines() {
+  take_checkpoint();
+  auto previous_time = std::chrono::steady_clock::now();
+  commit_interval();
+  for (int step = 0; step < 2; ++step) {
+    const auto time = std::chrono::steady_clock::now();
+    REQUIRE(time >= previous_time && time < previous_time + 1h);
+    timespec deadline{};
+    ::clock_gettime(CLOCK_MONOTONIC, &deadline);
+    REQUIRE(::clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &deadline, nullptr) == 0);
+    std::timed_mutex mutex;
+    mutex.lock();
+    REQUIRE(!mutex.try_lock_until(time + 5ms));
+    REQUIRE(std::chrono::steady_clock::now() >= time + 5ms);
+    previous_time = time;
+  }
+}
+
+std::atomic<int> signal_count = 0;
+
+void count_signals() {
+  struct sigaction action {};
+  action.sa_handler = [](int) {
+    ++signal_count;
+    ::access(".", F_OK);
+  };
+  ::sigfillset(&action.sa_mask);
+  ::sigaction(SIGUSR1, &action, nullptr);
+}
+
+// A trap is fatal while SIGSYS is blocked.
+void block_all_signals() {
+  count_signals();
+  take_checkpoint();
+  commit_interval();
+  sigset_t signals;
+  ::sigfillset(&signals);
+  ::sigprocmask(SIG_SETMASK, &signals, nullptr);
+  REQUIRE(::kill(::getpid(), SIGUSR1) == 0 && ::access(".", F_OK) == 0 && signal_count == 0);
+  ::sigdelset(&signals, SIGUSR1);
+  ::sigsuspend(&signals);
+  REQUIRE(::pthread_kill(::pthread_self(), SIGUSR1) == 0 && signal_count == 1);
+  ::sigprocmask(SIG_SETMASK, &signals, nullptr);
+  REQUIRE(signal_count == 2);
+  std::thread([] { REQUIRE(::access(".", F_OK) == 0); }).join();
+}
+
+// Runs `operation` in the second of three intervals.
+std::function<void()> run_once(std::function<void()> operation, bool takes_checkpoint = false) {
+  return [=] {
+    count_signals();
+    take_checkpoint();
+    commit_interval();
+    operation();
+    commit_interval();
+    if (takes_checkpoint) take_checkpoint();
+    commit_interval();
+  };
+}
+
+void run_subprocess() { REQUIRE(std::system("echo once >> subprocess.txt") == 0); }
+
+// The call log cannot see this call, as it cannot see RDRAND.
+void write_untrapped_value() { std::ofstream("value.txt") << call_kernel(SYS_getpid) << std::endl; }
+
+void read_large_file() {
+  std::string buffer(2 << 20, '\0');
+  std::ifstream("/dev/zero").read(buffer.data(), std::ssize(buffer));
+}
+
+void map_file(int protection, int flags) {
+  const int file = ::open("mapped.bin", O_RDWR | O_CREAT, 0600);
+  REQUIRE(::ftruncate(file, 4096) == 0);
+  REQUIRE(::mmap(nullptr, 4096, protection, flags, file, 0) != MAP_FAILED);
+}
+
+// A pool thread, which works once if `has_task` and is otherwise blocked.
+void keep_pool_thread(bool has_task) {
+  static pthread_barrier_t barrier;
+  static std::atomic<long> thread_id = 0;
+  static std::atomic<bool> has_worked = false;
+  ::pthread_barrier_init(&barrier, nullptr, 2);
+  std::thread([] {
+    thread_id = call_kernel(SYS_gettid);
+    for (;; has_worked = true) ::pthread_barrier_wait(&barrier);
+  }).detach();
+  for (long number = 0; number != SYS_futex;) {
+    std::ifstream("/proc/self/task/" + std::to_string(thread_id) + "/syscall") >> number;
+  }
+  run_once([&] {
+    if (has_task) ::pthread_barrier_wait(&barrier);
+    while (has_task && !has_worked) ::sched_yield();
+  })();
+}
+
+}  // namespace
+
+Scenarios get_process_scenarios() {
+  return {{"read_values", [] { read_nondeterministic_values(false); }},
+          {"read_values_and_processor", [] { read_nondeterministic_values(true); }},
+          {"wait_for_deadlines", wait_for_deadlines},
+          {"block_all_signals", block_all_signals},
+          {"run_subprocess", run_once(run_subprocess)},
+          {"run_subprocess_before_checkpoint", run_once(run_subprocess, true)},
+          {"keep_child", run_once([] { REQUIRE(::popen("cat", "w") != nullptr); }, true)},
+          {"keep_socket", run_once([] { ::socket(AF_UNIX, SOCK_STREAM, 0); }, true)},
+          {"write_from_thread", run_once([] { std::thread([] { std::ofstream("a"); }).join(); })},
+          {"write_untrapped_value", run_once(write_untrapped_value)},
+          {"read_large_file", run_once(read_large_file)},
+          {"map_shared_file", run_once([] { map_file(PROT_WRITE, MAP_SHARED); })},
+          {"map_private_file", run_once([] { map_file(PROT_READ, MAP_PRIVATE); })},
+          {"keep_mapped_file", [] { map_file(PROT_READ, MAP_PRIVATE), run_once([] {})(); }},
+          {"start_thread", run_once([] { std::thread([] {}).join(); })},
+          {"keep_idle_thread", [] { keep_pool_thread(false); }},
+          {"wake_idle_thread", [] { keep_pool_thread(true); }},
+          {"handle_signal", run_once([] { ::kill(::getpid(), SIGUSR1); })},
+          {"read_timestamp", run_once([] { REQUIRE(__rdtsc() != 0); })},
+          {"make_unlisted_call", run_once([] { ::getpriority(PRIO_PROCESS, 0); })},
+          {"make_inline_call", run_once([] { call_kernel(SYS_getsid, 0); })}};
+}
+
+}  // namespace tidemark::test
