@@ -68,7 +68,9 @@ LockedDirectory::LockedDirectory(const fs::path& prefix, const std::string& name
         }
       }
     }
-    check_system_call(TEMP_FAILURE_RETRY(::flock(lock_.get(), LOCK_SH)), description);
+    check_system_call(
+        TEMP_FAILURE_RETRY(::flock(lock_.get(), LOCK_SH)),
+        "flock on " + path_.string() + " (set TMPDIR to a file system with file locks)");
   } while (get_file_status(lock_).st_nlink == 0);
   remove_abandoned_directories(prefix);
 }

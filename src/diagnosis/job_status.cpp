@@ -18,7 +18,7 @@ constexpr std::array kActivityNames{"starting",         "computing",     "fetchi
 // A copy counts only if its node is in `node_statuses`, because `configuration` lists a failed node
 // until the membership store accepts its eviction.
 json describe_replication(const Configuration& configuration, uint32_t replica_count,
-                          const std::map<NodeId, json>& node_statuses) {
+                          const std::map<NodeId, json>& node_statuses, bool has_store_fault) {
   bool has_unreachable_copy = false;
   size_t min_copy_count = SIZE_MAX;
   size_t joining_count = 0;
@@ -37,6 +37,7 @@ json describe_replication(const Configuration& configuration, uint32_t replica_c
     if (has_unreachable_copy) return "unreachable";
     if (joining_count != 0) return "copying";
     if (configuration.is_degraded) return "suspended";
+    if (has_store_fault) return "store_unavailable";
     if (min_copy_count < replica_count) return "reduced";
     return replica_count == 1 ? "unreplicated" : "healthy";
   };
@@ -176,6 +177,7 @@ json build_job_status(const Configuration* configuration, uint32_t replica_count
   json status{{"barrier_count", 0},
               {"barriers_per_hour", 0.0},
               {"outage", nullptr},
+              {"store_fault", nullptr},
               {"last_snapshot", nullptr}};
   for (const NodeAddress& address : addresses) {
     json& nodes = status["nodes"];
@@ -187,6 +189,10 @@ json build_job_status(const Configuration* configuration, uint32_t replica_count
       status[key] = std::max(status[key], node_status.at(key));
     }
     if (status["outage"].is_null()) status["outage"] = node_status.at("outage");
+    if (status["store_fault"].is_null() && node_status.contains("store_fault")) {
+      status["store_fault"] =
+          fmt::format("node {}: {}", to_index(node), node_status["store_fault"].get<std::string>());
+    }
     const json& snapshot = node_status.at("last_snapshot");
     json& latest = status["last_snapshot"];
     if (latest.is_null() ||
@@ -201,7 +207,8 @@ json build_job_status(const Configuration* configuration, uint32_t replica_count
   }
   status["epoch"] = to_index(configuration->epoch);
   status["epoch_reason"] = configuration->reason;
-  status["replication"] = describe_replication(*configuration, replica_count, node_statuses);
+  status["replication"] = describe_replication(*configuration, replica_count, node_statuses,
+                                               !status["store_fault"].is_null());
   status["ranks"] = collect_ranks(*configuration, node_statuses);
   status["locks"] = collect_locks(status["ranks"]);
   status["barrier"] = describe_barrier(status["ranks"], status["barrier_count"]);
@@ -233,6 +240,9 @@ std::string format_job_status(const json& status) {
       format_members(status), status["epoch"].dump(), reason.empty() ? "" : ": ", reason,
       replication.at("state").get<std::string>(), replication.at("min_copy_count").dump(),
       replication.at("replica_count").dump(), outage);
+  if (const json fault = status.value("store_fault", json()); fault.is_string()) {
+    text += "\nmembership store: unusable from " + fault.get<std::string>();
+  }
   if (!status.at("last_snapshot").is_null()) {
     text.append("\n").append(format_snapshot(status["last_snapshot"]));
   }

@@ -14,7 +14,8 @@ namespace tidemark {
 nlohmann::json encode_rank_status(const RankStatus& status, double seconds);
 
 // `node_statuses` has {"ranks", "barrier_count", "barriers_per_hour", "outage", "last_snapshot"}
-// for each member that has answered. `configuration` is null before the job has formed.
+// for each member that has answered, and "store_fault" if it has one. `configuration` is null
+// before the job has formed.
 nlohmann::json build_job_status(const Configuration* configuration, uint32_t replica_count,
                                 const std::vector<NodeAddress>& addresses,
                                 const std::map<NodeId, nlohmann::json>& node_statuses);

@@ -81,9 +81,9 @@ class Survey {
       return {json::array(), *verdict_};
     }
     run_until(timeout, [this] { return entry_count_ + 1 == node_count_; });
-    const bool is_healthy = std::all_of(entries_.begin(), entries_.end(), [](const json& other) {
+    const bool is_healthy = std::all_of(entries_.begin(), entries_.end(), [&](const json& other) {
       return !other.is_null() && other.at("unreachable_nodes").empty() &&
-             other.at("host").at("errors").empty();
+             other.at("host").at("errors").empty() && !has_other_store(other, entry);
     });
     for (uint32_t index = 1; index < node_count_; ++index) {
       if (entries_[index].is_null()) continue;
@@ -166,6 +166,11 @@ SurveyResult survey_links(const FileDescriptor& listener, const TransportOptions
   entry["host"] = std::move(host_findings);
   // Another node may have started later, and may wait longer for an unreachable one.
   return survey.exchange_entries(entry, timeout + kTransferTime);
+}
+
+bool has_other_store(const json& entry, const json& other_entry) {
+  const json::json_pointer path("/host/store_id");
+  return entry.contains(path) && other_entry.contains(path) && entry[path] != other_entry[path];
 }
 
 }  // namespace tidemark

@@ -19,10 +19,13 @@ inline constexpr uint64_t kSurveyIncarnation = 1;
 // node 0's verdict.
 struct SurveyResult {
   nlohmann::json nodes;
-  // All nodes have reported, reach each other, and have no entry in "host"/"errors".
+  // All nodes have reported, reach each other, share a store, and have no entry in "host"/"errors".
   bool is_healthy = false;
 };
 SurveyResult survey_links(const FileDescriptor& listener, const TransportOptions& options,
                           std::chrono::milliseconds timeout, nlohmann::json host_findings);
+
+// Whether both entries of SurveyResult::nodes have a "host"/"store_id", and the two differ.
+bool has_other_store(const nlohmann::json& entry, const nlohmann::json& other_entry);
 
 }  // namespace tidemark

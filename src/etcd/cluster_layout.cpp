@@ -75,6 +75,11 @@ ClusterLayout ClusterLayout::create_member_layout() const {
   return layout;
 }
 
+bool ClusterLayout::is_first_on_host() const {
+  return std::find(hosts_.begin(), hosts_.end(), get_host(self_)) - hosts_.begin() ==
+         to_index(self_);
+}
+
 uint16_t ClusterLayout::get_port(NodeId node, Port port) const {
   return first_ports_.at(to_index(node)) + to_index(port);
 }

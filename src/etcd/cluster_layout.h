@@ -37,6 +37,7 @@ class ClusterLayout {
   // All nodes, in ascending order.
   const std::vector<NodeId>& get_nodes() const { return nodes_; }
   const std::string& get_host(NodeId node) const { return hosts_.at(to_index(node)); }
+  bool is_first_on_host() const;
   uint16_t get_port(NodeId node, Port port) const;
 
   // The nodes that may be initial members: the first node of each of the first 1, 2, 3 or 5

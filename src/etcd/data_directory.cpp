@@ -1,5 +1,7 @@
 #include "etcd/data_directory.h"
 
+#include <fmt/format.h>
+
 #include "common/files.h"
 #include "etcd/crypto.h"
 
@@ -18,6 +20,19 @@ DataDirectory::DataDirectory(const std::filesystem::path& parent) {
                         .descriptors = {{STDIN_FILENO, pipe.read_end.get()}},
                         .scope = ProcessScope::session});
   directory_.emplace(prefix, name);
+}
+
+void check_free_space(const std::filesystem::path& parent) {
+  // etcd allocates two log files of 64 MB at its start.
+  constexpr uint64_t kRequiredMebibytes = 128;
+  const std::string description = fmt::format("'{}' (see TMPDIR)", parent.string());
+  check_system_call(::access((parent / "").c_str(), W_OK | X_OK),
+                    "cannot write to the etcd state directory " + description);
+  const uint64_t free_mebibytes = std::filesystem::space(parent).available >> 20;
+  if (free_mebibytes >= kRequiredMebibytes) return;
+  throw std::runtime_error(
+      fmt::format("{} has {} MiB of free space, but an etcd member needs {} MiB", description,
+                  free_mebibytes, kRequiredMebibytes));
 }
 
 }  // namespace tidemark::etcd

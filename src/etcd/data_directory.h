@@ -26,4 +26,7 @@ class DataDirectory {
   std::optional<LockedDirectory> directory_;
 };
 
+// Throws std::exception unless a member could keep its data under `parent`.
+void check_free_space(const std::filesystem::path& parent);
+
 }  // namespace tidemark::etcd

@@ -16,9 +16,13 @@ using Clock = std::chrono::steady_clock;
 // 5 s. The interval grows, so that retries add little to the load of a slow cluster.
 constexpr std::chrono::milliseconds kFirstRetryInterval{100};
 constexpr std::chrono::milliseconds kRetryIntervalIncrement{10};
+constexpr std::chrono::milliseconds kAuthenticationTimeout{30'000};
+constexpr std::chrono::milliseconds kAuthenticationRetryInterval{1000};
+constexpr std::chrono::milliseconds kRefusedPasswordDelay{10'000};
 // A compression flag, and the message's size in four bytes, big-endian.
 constexpr size_t kMessagePrefixSize = 5;
 constexpr std::string_view kGrpcOk = "0";
+constexpr std::string_view kGrpcUnavailable = "14";
 constexpr std::string_view kGrpcUnauthenticated = "16";
 
 std::string add_message_prefix(const std::string& message) {
@@ -47,27 +51,41 @@ EtcdClient::EtcdClient(ClientOptions options)
     : options_(std::move(options)), pool_(options_.credentials, HttpProtocol::grpc) {}
 
 ProtobufMessage EtcdClient::call_method(const std::string& method, const std::string& request) {
+  RetryPolicy policy{options_.timeout, kFirstRetryInterval, SIZE_MAX};
+  if (!options_.is_retry_enabled) policy.max_attempt_count = 1;
+  // A token that predates a change of the server's users causes various errors.
+  if (was_refused_) token_.reset();
   // The second pass replaces a token that has expired.
   for (int pass = 0; pass < 2; ++pass) {
-    // Only a success restores the token, so that any failure leads to a new authentication.
-    const std::string token = token_ ? *std::exchange(token_, std::nullopt) : request_token();
-    if (auto response = call_with_retries(method, request, token)) {
-      token_ = token;
+    if (!token_) token_ = request_token();
+    if (auto response = call_with_retries(method, request, *token_, policy)) {
       return std::move(*response);
     }
+    token_.reset();
   }
   throw StoreUnavailable("etcd rejects the authentication token");
 }
 
+// Each attempt costs the server a password hash that it cannot cancel, so repeating a slow one
+// would overload it.
 std::string EtcdClient::request_token() {
   constexpr uint32_t kName = 1, kPassword = 2, kToken = 2;
   const EtcdCredentials& credentials = options_.credentials;
   if (credentials.user.empty()) return credentials.token;
-  const auto response = call_with_retries("Auth/Authenticate",
-                                          encode_bytes_field(kName, credentials.user) +
-                                              encode_bytes_field(kPassword, credentials.password),
-                                          "");
-  return response ? response->get_bytes(kToken) : "";
+  if (Clock::now() < next_authentication_time_) throw StoreUnavailable(authentication_error_);
+  const std::string request = encode_bytes_field(kName, credentials.user) +
+                              encode_bytes_field(kPassword, credentials.password);
+  try {
+    const auto response =
+        call_with_retries("Auth/Authenticate", request, "",
+                          {std::max(options_.timeout, kAuthenticationTimeout),
+                           kAuthenticationRetryInterval, options_.get_endpoints().size()});
+    return response ? response->get_bytes(kToken) : "";
+  } catch (const StoreUnavailable& error) {
+    authentication_error_ = error.what();
+    if (was_refused_) next_authentication_time_ = Clock::now() + kRefusedPasswordDelay;
+    throw;
+  }
 }
 
 ProtobufMessage EtcdClient::decode_response(const HttpResult& result) const {
@@ -87,8 +105,9 @@ ProtobufMessage EtcdClient::decode_response(const HttpResult& result) const {
 
 std::optional<ProtobufMessage> EtcdClient::call_with_retries(const std::string& method,
                                                              const std::string& request,
-                                                             const std::string& token) {
-  const Clock::time_point deadline = Clock::now() + options_.timeout;
+                                                             const std::string& token,
+                                                             const RetryPolicy& policy) {
+  const Clock::time_point deadline = Clock::now() + policy.timeout;
   const std::string body = add_message_prefix(request);
   std::map<std::string, std::string> failures;
   std::vector<std::string> endpoints = options_.get_endpoints();
@@ -96,14 +115,19 @@ std::optional<ProtobufMessage> EtcdClient::call_with_retries(const std::string& 
       std::find(endpoints.begin(), endpoints.end(), preferred_endpoint_) - endpoints.begin();
   if (index == endpoints.size()) index = std::random_device()();
 
-  auto interval = options_.is_retry_enabled ? kFirstRetryInterval : options_.timeout;
+  was_refused_ = false;
+  auto interval = policy.first_interval;
+  size_t attempt_count = 0;
+  size_t failure_count = 0;
   size_t immediate_retry_count = 0;
   while (true) {
     const std::string endpoint = endpoints[index++ % endpoints.size()];
     pool_.start_request(endpoint, "/etcdserverpb." + method, body, token);
-    failures.try_emplace(endpoint, fmt::format("no response in {} ms", options_.timeout.count()));
+    failures.try_emplace(endpoint, fmt::format("no response in {} ms", policy.timeout.count()));
+    const bool is_last = ++attempt_count == policy.max_attempt_count;
 
-    const Clock::time_point retry_time = std::min(deadline, Clock::now() + interval);
+    const Clock::time_point retry_time =
+        is_last ? deadline : std::min(deadline, Clock::now() + interval);
     while (const std::optional<HttpResult> result = pool_.wait_for_result(retry_time)) {
       if (result->grpc_status == kGrpcUnauthenticated ||
           result->grpc_message.ends_with("authentication is not enabled")) {
@@ -113,15 +137,18 @@ std::optional<ProtobufMessage> EtcdClient::call_with_retries(const std::string& 
       try {
         ProtobufMessage response = decode_response(*result);
         pool_.cancel_requests();
+        was_refused_ = false;
         preferred_endpoint_ = result->endpoint;
         return response;
       } catch (const StoreUnavailable& error) {
         failures[result->endpoint] = error.what();
+        was_refused_ |= !result->grpc_message.empty() && result->grpc_status != kGrpcUnavailable;
       }
+      if (++failure_count == policy.max_attempt_count) break;
       // The next endpoint is tried at once, unless all have just failed.
-      if (!options_.is_retry_enabled || ++immediate_retry_count < endpoints.size()) break;
+      if (!is_last && ++immediate_retry_count < endpoints.size()) break;
     }
-    if (!options_.is_retry_enabled || Clock::now() >= deadline) break;
+    if (is_last || Clock::now() >= deadline) break;
     if (Clock::now() >= retry_time) {
       immediate_retry_count = 0;
       interval += kRetryIntervalIncrement;

@@ -32,10 +32,17 @@ class EtcdClient {
   ProtobufMessage call_method(const std::string& method, const std::string& request);
 
  private:
+  struct RetryPolicy {
+    std::chrono::milliseconds timeout;
+    std::chrono::milliseconds first_interval;
+    size_t max_attempt_count;
+  };
+
   // Returns nothing if the server rejects `token`, or does not authenticate users at all.
   std::optional<ProtobufMessage> call_with_retries(const std::string& method,
                                                    const std::string& request,
-                                                   const std::string& token);
+                                                   const std::string& token,
+                                                   const RetryPolicy& policy);
   std::string request_token();
   // Throws StoreUnavailable unless the call has succeeded.
   ProtobufMessage decode_response(const HttpResult& result) const;
@@ -46,6 +53,11 @@ class EtcdClient {
   std::string preferred_endpoint_;
   // Empty if the server needs none, and unset before the authentication.
   std::optional<std::string> token_;
+  // A server has refused a request of the latest call, for another reason than an outage.
+  bool was_refused_ = false;
+  // After a refused password, calls repeat that error until `next_authentication_time_`.
+  std::string authentication_error_;
+  std::chrono::steady_clock::time_point next_authentication_time_;
 };
 
 struct ResponseHeader {

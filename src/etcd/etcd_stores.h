@@ -64,8 +64,8 @@ struct ManagedEtcdOptions {
 
 // Runs etcd members on the job's nodes and replaces lost ones. Every node calls this once per
 // process, and destroys the store before it exits. The cluster forms in the background; until then
-// the store's calls throw StoreUnavailable. Throws std::exception if the executable is unusable or
-// a port is in use.
+// the store's calls throw StoreUnavailable. Throws std::exception if the executable is unusable,
+// a port is in use, or `state_directory` lacks space.
 std::shared_ptr<MembershipStore> start_managed_etcd(const ManagedEtcdOptions& options);
 
 }  // namespace tidemark

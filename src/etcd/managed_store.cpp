@@ -24,23 +24,29 @@ constexpr milliseconds kUrgentInterval{25};
 constexpr milliseconds kIdleInterval{100};
 // Limits the rate at which a member that cannot run is started again.
 constexpr milliseconds kRestartDelay{500};
-constexpr milliseconds kPortTimeout{2000};
+constexpr milliseconds kResourceTimeout{2000};
+// A restarted member of a voter pair normally fails once or twice.
+constexpr unsigned kReportedFailureCount = 5;
+// A member that cannot run fails sooner than this after its previous failure.
+constexpr milliseconds kFailureExpiry{5000};
 
-// Reports a port conflict at the start, and not when the node is needed as a member. The member of
-// a node that has just been killed may hold the ports a little longer than its node.
-void wait_for_member_ports(const ClusterLayout& layout) {
+// Reports a port conflict or a full disk at the start, and not when the node is needed as a member.
+// The member of a node that has just been killed may hold both a little longer than its node.
+void wait_for_member_resources(const ClusterLayout& layout,
+                               const std::filesystem::path& directory) {
   const auto is_sibling = [&](NodeId node) {
     return node != layout.get_self() && layout.get_host(node) == layout.get_host(layout.get_self());
   };
   // Another node of this host may run the member of a voter pair on these ports.
-  if (layout.has_voter_pair() &&
-      std::any_of(layout.get_nodes().begin(), layout.get_nodes().end(), is_sibling)) {
-    return;
-  }
-  const auto deadline = std::chrono::steady_clock::now() + kPortTimeout;
+  const bool shares_ports =
+      layout.has_voter_pair() &&
+      std::any_of(layout.get_nodes().begin(), layout.get_nodes().end(), is_sibling);
+  const auto deadline = std::chrono::steady_clock::now() + kResourceTimeout;
   while (true) {
     try {
-      check_member_ports(layout);
+      if (!shares_ports) check_member_ports(layout);
+      // A host runs one member, which may already occupy the space when a later node starts.
+      if (layout.is_first_on_host()) check_free_space(directory);
       return;
     } catch (const std::exception&) {
       if (std::chrono::steady_clock::now() > deadline) throw;
@@ -58,7 +64,7 @@ class ManagedStore final : public MembershipStore {
         certificates_(options.key, layout_.get_host(options.node)),
         state_(options.node),
         discovery_(layout_, options.key, state_) {
-    wait_for_member_ports(layout_);
+    wait_for_member_resources(layout_, member_options_.state_directory);
     supervisor_ = std::jthread([this](const std::stop_token& token) { supervise_member(token); });
   }
 
@@ -68,6 +74,19 @@ class ManagedStore final : public MembershipStore {
   bool compare_and_swap(uint64_t expected_version, const std::string& value) override {
     return call_store(
         [&](EtcdStore& store) { return store.compare_and_swap(expected_version, value); });
+  }
+  void verify_storage() override {
+    {
+      const std::scoped_lock lock(mutex_);
+      if (count_recent_failures() >= kReportedFailureCount) {
+        throw StoreUnavailable("its etcd member cannot run: " + member_failure_);
+      }
+    }
+    const std::vector<NodeId> nodes = state_.get_status().view.get_nodes();
+    const bool has_local_member = std::any_of(nodes.begin(), nodes.end(), [&](NodeId node) {
+      return layout_.get_host(node) == layout_.get_host(layout_.get_self());
+    });
+    if (!has_local_member) check_free_space(member_options_.state_directory);
   }
   void set_members(uint64_t version, const std::vector<NodeId>& members) override {
     state_.set_job_members(version, members);
@@ -214,7 +233,14 @@ class ManagedStore final : public MembershipStore {
     spdlog::debug("{}", *failure);
     const std::scoped_lock lock(mutex_);
     member_failure_ = *failure;
+    failure_count_ = count_recent_failures() + 1;
+    failure_time_ = std::chrono::steady_clock::now();
     return false;
+  }
+
+  // Requires `mutex_`.
+  unsigned count_recent_failures() const {
+    return std::chrono::steady_clock::now() - failure_time_ < kFailureExpiry ? failure_count_ : 0;
   }
 
   const ClusterLayout layout_;
@@ -227,10 +253,12 @@ class ManagedStore final : public MembershipStore {
   MemberIdentity member_identity_;
   // Used by the calling thread only.
   std::unique_ptr<EtcdStore> store_;
-  // Protects the two texts.
+  // Protects the four members that follow it.
   std::mutex mutex_;
   std::string waiting_reason_;
   std::string member_failure_;
+  unsigned failure_count_ = 0;
+  std::chrono::steady_clock::time_point failure_time_;
   std::jthread supervisor_;
 };
 
@@ -242,9 +270,6 @@ std::shared_ptr<MembershipStore> start_managed_etcd(const ManagedEtcdOptions& op
   const std::filesystem::path directory = options.state_directory.empty()
                                               ? std::filesystem::temp_directory_path()
                                               : options.state_directory;
-  check_system_call(
-      ::access((directory / "").c_str(), W_OK | X_OK),
-      fmt::format("cannot write to the etcd state directory '{}'", directory.string()));
   initialize_crypto();
   return std::make_shared<etcd::ManagedStore>(
       options, etcd::MemberOptions{.release = release, .state_directory = directory});

@@ -161,4 +161,12 @@ bool DirectoryStore::compare_and_swap(uint64_t expected_version, const std::stri
   throw StoreUnavailable(error.what());
 }
 
+void DirectoryStore::verify_storage() try {
+  const fs::path path = directory_ / fmt::format("check.{}.{}", get_host_name(), ::getpid());
+  publish_file(path, "check");
+  fs::remove(path);
+} catch (const std::system_error& error) {
+  throw StoreUnavailable(error.what());
+}
+
 }  // namespace tidemark

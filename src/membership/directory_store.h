@@ -17,6 +17,7 @@ class DirectoryStore final : public MembershipStore {
 
   std::optional<StoredValue> read_value() override;
   [[nodiscard]] bool compare_and_swap(uint64_t expected_version, const std::string& value) override;
+  void verify_storage() override;
 
  private:
   std::filesystem::path directory_;

@@ -23,6 +23,7 @@ class MarkedStore final : public MembershipStore {
   [[nodiscard]] bool compare_and_swap(uint64_t version, const std::string& value) override {
     return store_->compare_and_swap(version, value);
   }
+  void verify_storage() override { store_->verify_storage(); }
   void set_members(uint64_t version, const std::vector<NodeId>& members) override;
   bool is_restoring_redundancy(const std::vector<Member>& members) override {
     return store_->is_restoring_redundancy(members);

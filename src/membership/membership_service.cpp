@@ -8,6 +8,7 @@
 #include "common/serialization.h"
 #include "membership/membership_machine.h"
 #include "membership/pause_monitor.h"
+#include "membership/store_monitor.h"
 #include "membership/store_thread.h"
 
 namespace tidemark {
@@ -25,6 +26,7 @@ struct MembershipService::Implementation final : membership::MachineHost {
         transport(transport),
         protocol(protocol),
         handlers(std::move(handlers)),
+        store_monitor(options.self.node, static_cast<uint32_t>(options.layout.host_indices.size())),
         machine(std::move(options), *this),
         store(std::move(store)),
         store_thread(io_context, this->store,
@@ -60,9 +62,20 @@ struct MembershipService::Implementation final : membership::MachineHost {
     for (const auto length : pause_monitor.take_pauses()) machine.handle_pause(length);
     if (machine.is_finished()) return;
     publish_lease();
+    start_due_store_check();
     timer.expires_after(machine.get_tick_interval());
     timer.async_wait([this](std::error_code error) {
       if (!error) run_tick();
+    });
+  }
+
+  void start_due_store_check() {
+    if (record_version == 0 || !store_monitor.start_due_check(tick_time - first_record_time))
+      return;
+    store_thread.check_store(record_version, [this](std::optional<std::string> fault) {
+      const auto warning =
+          store_monitor.record_check(tick_time - first_record_time, std::move(fault));
+      if (warning && !machine.is_finished()) log_warning(*warning);
     });
   }
 
@@ -94,7 +107,7 @@ struct MembershipService::Implementation final : membership::MachineHost {
     store_thread.swap_record(std::move(record));
   }
   void set_store_members(uint64_t version, std::vector<NodeId> members) override {
-    has_record = true;
+    if (std::exchange(record_version, version) == 0) first_record_time = tick_time;
     store->set_members(version, members);
   }
 
@@ -110,7 +123,7 @@ struct MembershipService::Implementation final : membership::MachineHost {
   }
   void deliver_result(const JobResult& result) override {
     // A node that could not start knows nothing about the job of its previous process.
-    if (has_record || result.reason == membership::kLostJobReason) store->finish_job();
+    if (record_version != 0 || result.reason == membership::kLostJobReason) store->finish_job();
     asio::post(io_context,
                [this, result] { handlers.on_job_ended(result.exit_status, result.reason); });
   }
@@ -119,9 +132,11 @@ struct MembershipService::Implementation final : membership::MachineHost {
   asio::io_context& io_context;
   Transport& transport;
   ProtocolHost& protocol;
-  bool has_record = false;
+  uint64_t record_version = 0;
+  BootClock::time_point first_record_time;
   std::set<Member> idle_connection_peers;
   MembershipHandlers handlers;
+  membership::StoreMonitor store_monitor;
   membership::MembershipMachine machine;
   std::shared_ptr<MembershipStore> store;
   membership::StoreThread store_thread;
@@ -167,6 +182,10 @@ void MembershipService::extend_lease_for_exit() {
 
 std::optional<std::string> MembershipService::get_outage_reason() const {
   return implementation_->machine.get_outage_reason();
+}
+
+std::optional<std::string> MembershipService::get_store_fault() const {
+  return implementation_->store_monitor.get_fault();
 }
 
 std::chrono::nanoseconds MembershipService::get_failure_timeout() const {

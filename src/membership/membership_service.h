@@ -71,6 +71,8 @@ class MembershipService {
   // Why the job cannot make progress now: a failed node that cannot be evicted, too few replicas,
   // a store outage during a reconfiguration, or what keeps this node from being admitted.
   std::optional<std::string> get_outage_reason() const;
+  // Why the store failed its latest periodic check. The job runs until it needs the store.
+  std::optional<std::string> get_store_fault() const;
   std::chrono::nanoseconds get_failure_timeout() const;
   std::chrono::nanoseconds get_tick_interval() const;
 

@@ -33,6 +33,8 @@ class MembershipStore {
   // is 0 for an empty register. Linearizable.
   [[nodiscard]] virtual bool compare_and_swap(uint64_t expected_version,
                                               const std::string& value) = 0;
+  // Throws if reads work, but this host's storage could not take part in a swap or a repair.
+  virtual void verify_storage() {}
   // Called when this node has learned the result of the job. Thread-safe. Does not throw.
   virtual void finish_job() {}
 

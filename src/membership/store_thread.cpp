@@ -5,10 +5,18 @@
 #include <mutex>
 #include <utility>
 
+#include "membership/store_monitor.h"
 #include "membership/string_codec.h"
 
 namespace tidemark::membership {
 namespace {
+
+// A healthy call normally ends within this time, and the store can then be destroyed in order.
+constexpr std::chrono::milliseconds kStopTimeout{100};
+
+// A Call runs on the store's thread, and its Completion on that of the io_context.
+using Completion = std::function<void()>;
+using Call = std::function<Completion()>;
 
 // Successive incarnations of a node share a store, which allows one call at a time.
 std::shared_ptr<std::mutex> get_call_mutex(const MembershipStore* store) {
@@ -52,8 +60,8 @@ struct StoreThread::State {
   // Guards the members below.
   std::mutex mutex;
   std::condition_variable condition;
-  // A null record is a read.
-  std::optional<std::shared_ptr<const JobRecord>> request;
+  Call request;
+  Call check;
   bool is_calling = false;
   bool is_stopped = false;
 
@@ -67,21 +75,18 @@ struct StoreThread::State {
   void serve_requests() {
     std::unique_lock lock(mutex);
     while (true) {
-      condition.wait(lock, [&] { return is_stopped || request; });
+      condition.wait(lock, [&] { return is_stopped || request || check; });
       if (is_stopped) return;
-      const auto next_request = std::exchange(request, std::nullopt);
+      const Call call = std::exchange(request ? request : check, nullptr);
       is_calling = true;
       lock.unlock();
-      StoreResult result;
-      {
-        const std::scoped_lock call_lock(*call_mutex);
-        result = call_store(*store, *next_request);
-      }
+      std::unique_lock call_lock(*call_mutex);
+      Completion completion = call();
+      call_lock.unlock();
       lock.lock();
       is_calling = false;
-      if (!is_stopped) {
-        asio::post(io_context, [handler = handle_result, result] { handler(result); });
-      }
+      condition.notify_all();
+      if (!is_stopped) asio::post(io_context, std::move(completion));
     }
   }
 };
@@ -92,22 +97,30 @@ StoreThread::StoreThread(asio::io_context& io_context, std::shared_ptr<Membershi
       thread_([state = state_] { state->serve_requests(); }) {}
 
 StoreThread::~StoreThread() {
-  bool is_calling = false;
-  state_->update_and_notify([&] {
-    state_->is_stopped = true;
-    is_calling = state_->is_calling;
-  });
-  if (is_calling) {
-    thread_.detach();
-  } else {
+  state_->update_and_notify([&] { state_->is_stopped = true; });
+  std::unique_lock lock(state_->mutex);
+  if (state_->condition.wait_for(lock, kStopTimeout, [&] { return !state_->is_calling; })) {
+    lock.unlock();
     thread_.join();
+  } else {
+    thread_.detach();
   }
 }
 
 void StoreThread::read_record() { swap_record(nullptr); }
 
 void StoreThread::swap_record(std::shared_ptr<const JobRecord> record) {
-  state_->update_and_notify([&] { state_->request = std::move(record); });
+  const Call call = [state = state_.get(), record = std::move(record)] {
+    return std::bind_front(state->handle_result, call_store(*state->store, record));
+  };
+  state_->update_and_notify([&] { state_->request = call; });
+}
+
+void StoreThread::check_store(uint64_t version, FaultHandler handle_fault) {
+  const Call call = [state = state_.get(), version, handle_fault = std::move(handle_fault)] {
+    return std::bind_front(handle_fault, find_store_fault(*state->store, version));
+  };
+  state_->update_and_notify([&] { state_->check = call; });
 }
 
 }  // namespace tidemark::membership

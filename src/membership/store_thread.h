@@ -16,12 +16,15 @@ class StoreThread {
  public:
   StoreThread(asio::io_context& io_context, std::shared_ptr<MembershipStore> store,
               std::function<void(const StoreResult&)> handle_result);
-  // Abandons a call in progress. A later StoreThread on the same store waits for that call.
+  // Abandons a call that hangs. A later StoreThread on the same store waits for that call.
   ~StoreThread();
 
   // See MachineHost.
   void read_record();
   void swap_record(std::shared_ptr<const JobRecord> record);
+  // Passes the result of find_store_fault() to `handle_fault`. Other requests go first.
+  using FaultHandler = std::function<void(std::optional<std::string>)>;
+  void check_store(uint64_t version, FaultHandler handle_fault);
 
  private:
   struct State;

@@ -116,6 +116,7 @@ ProtocolStatus MembershipThread::poll_protocol() {
   const std::scoped_lock lock(mutex_);
   shared_state_.has_initialized_workers = service_.has_initialized_workers();
   shared_state_.outage_reason = service_.get_outage_reason();
+  shared_state_.store_fault = service_.get_store_fault();
   shared_state_.statistics = transport_.get_statistics();
   shared_state_.tick_interval = service_.get_tick_interval();
   return {state != EventLoopState::responsive, shared_state_.protocol_stalls};
@@ -146,6 +147,11 @@ bool MembershipThread::has_initialized_workers() const {
 std::optional<std::string> MembershipThread::get_outage_reason() const {
   const std::scoped_lock lock(mutex_);
   return shared_state_.outage_reason;
+}
+
+std::optional<std::string> MembershipThread::get_store_fault() const {
+  const std::scoped_lock lock(mutex_);
+  return shared_state_.store_fault;
 }
 
 void MembershipThread::report_worker_mode(bool is_restartable) {

@@ -46,6 +46,7 @@ class MembershipThread final : private ProtocolHost {
   void end_job(int exit_status, const std::string& reason);
   void extend_lease_for_exit();
   std::optional<std::string> get_outage_reason() const;
+  std::optional<std::string> get_store_fault() const;
 
  private:
   using Clock = std::chrono::steady_clock;
@@ -56,6 +57,7 @@ class MembershipThread final : private ProtocolHost {
     std::vector<StalledLink> protocol_stalls;
     bool has_initialized_workers = false;
     std::optional<std::string> outage_reason;
+    std::optional<std::string> store_fault;
     TransportStatistics statistics;
     Clock::duration tick_interval{};
   };

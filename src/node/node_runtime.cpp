@@ -316,6 +316,7 @@ nlohmann::json NodeRuntime::get_node_status() const {
                         {"outage", nullptr},
                         {"last_snapshot", nullptr}};
   if (const auto reason = membership_.get_outage_reason()) status["outage"] = *reason;
+  if (const auto fault = membership_.get_store_fault()) status["store_fault"] = *fault;
   if (const auto& outcome = snapshots_.get_last_outcome()) {
     status["last_snapshot"] = {{"barrier_count", outcome->barrier_count},
                                {"manifest_path", outcome->manifest_path},

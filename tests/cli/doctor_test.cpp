@@ -1,5 +1,6 @@
 #include "cli/commands/doctor.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include "cli/job/ports.h"
@@ -68,6 +69,24 @@ TEST(Doctor, FailsIfAJobCannotStart) {
   const ProcessResult result = run_doctor({"--membership-directory", path, "--start-timeout=1"});
   EXPECT_EQ(result.exit_status, 1);
   EXPECT_THAT(result.error_output, HasSubstr(path));
+}
+
+TEST(Doctor, FailsIfHostsHaveDifferentMembershipDirectories) {
+  const std::array<TemporaryDirectory, 2> directories;
+  const std::array ports{reserve_loopback_port(), reserve_loopback_port()};
+  const std::string hosts = fmt::format("--hosts=127.0.0.1:{},127.0.0.1:{}",
+                                        get_listener_port(ports[0]), get_listener_port(ports[1]));
+  std::array<std::optional<Process>, 2> nodes;
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    nodes[index].emplace(
+        directories[index],
+        std::vector<std::string>{get_tidemark_executable(), "doctor", hosts, "--job-id=test",
+                                 "--start-timeout=100", fmt::format("--node-index={}", index),
+                                 "--membership-directory=relative"},
+        std::vector<std::string>{"TIDEMARK_SECRET=a secret for the doctor tests only"});
+  }
+  for (auto& node : nodes) EXPECT_EQ(node->wait_for_exit().exit_status, 1);
+  EXPECT_THAT(nodes[0]->read_output(), HasSubstr("names another store here than on node 0"));
 }
 
 TEST(Doctor, NamesAnUnreachableNode) {

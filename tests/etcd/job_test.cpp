@@ -10,6 +10,7 @@
 
 #include "cli/job/job_description.h"
 #include "etcd/cluster_observer.h"
+#include "etcd/data_directory.h"
 #include "etcd/loopback.h"
 
 namespace tidemark::test {
@@ -138,6 +139,51 @@ TEST_F(EtcdJobTest, SurvivesRestartOfEveryNodeInTurn) {
     EXPECT_EQ(wait_for_voters().cluster_id, initial.cluster_id);
   }
   expect_correct_result();
+}
+
+TEST_F(EtcdJobTest, LostQuorumIsReportedBeforeAnyNodeFails) {
+  step_count_ = 100'000;
+  start_job(3);
+  wait_for_voters();
+  unsigned stopped_count = 0;
+  for (const pid_t process_id : directory_.find_processes()) {
+    if (read_file(fmt::format("/proc/{}/comm", process_id)) != "etcd\n") continue;
+    if (stopped_count++ < 2) ::kill(process_id, SIGSTOP);
+  }
+  ASSERT_EQ(stopped_count, 3);
+  for (const auto& node : nodes_) node->wait_for_output("cannot use the membership store");
+  const ProcessResult status =
+      Process(directory_, {get_tidemark_executable(), "status"}).wait_for_exit();
+  EXPECT_THAT(status.output, testing::HasSubstr("replication: store_unavailable")) << status;
+}
+
+// A mock of etcd has a supported version, but its members exit at once.
+TEST_F(EtcdJobTest, DoctorStartsAMemberOnEachHost) {
+  const std::filesystem::path mock = directory_.get_path() / "etcd";
+  write_file(mock,
+             "#!/bin/sh\n[ $1 = --version ] && echo etcd Version: 3.5.0 || echo mock failure\n");
+  permissions(mock, std::filesystem::perms::owner_all);
+  hosts_ = get_loopback_hosts(2);
+  const ProcessResult result =
+      Process(
+          directory_,
+          {get_tidemark_executable(), "doctor", fmt::format("--hosts={}", fmt::join(hosts_, ",")),
+           "--node-index=0", "--start-timeout=1",
+           fmt::format("--port={}", find_free_ports(hosts_[0], 1 + kManagedEtcdPortsPerNode))},
+          {"PATH=" + directory_.get_path().string()})
+          .wait_for_exit();
+  EXPECT_EQ(result.exit_status, 1);
+  EXPECT_THAT(result.output, testing::ContainsRegex("membership store fails.*mock failure"));
+}
+
+TEST(FreeSpaceTest, ErrorNamesTheDirectoryAndTheSizes) {
+  const TemporaryDirectory directory;
+  etcd::check_free_space(directory.get_path());
+  // This directory is writable, and its file system has no blocks.
+  EXPECT_THAT(
+      [] { etcd::check_free_space("/proc/self/fd"); },
+      testing::ThrowsMessage<std::exception>(testing::HasSubstr(
+          "'/proc/self/fd' (see TMPDIR) has 0 MiB of free space, but an etcd member needs 128")));
 }
 
 // The parameters are the signal and the host count.

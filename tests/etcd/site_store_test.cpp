@@ -148,6 +148,24 @@ TEST_F(SiteStoreTest, AuthenticatesUserAndRenewsToken) {
               ThrowsMessage<StoreUnavailable>(HasSubstr("invalid user ID or password")));
 }
 
+TEST_F(SiteStoreTest, SlowAuthenticationIsNotRepeated) {
+  using asio::ip::tcp;
+  asio::io_context io_context;
+  tcp::acceptor server(io_context,
+                       {asio::ip::make_address(host_), static_cast<uint16_t>(first_port_ + 2)});
+  const auto store = open_etcd_store({{get_url(2)}, "job", {.user = "root", .password = "secret"}});
+  auto read = std::async(std::launch::async, [&] { store->read_value(); });
+  tcp::socket connection = server.accept();
+  // Other requests are repeated after 100 ms.
+  EXPECT_EQ(read.wait_for(std::chrono::milliseconds(1500)), std::future_status::timeout);
+  connection.close();
+  EXPECT_THROW(read.get(), StoreUnavailable);
+  server.non_blocking(true);
+  asio::error_code error;
+  server.accept(error);
+  EXPECT_EQ(error, asio::error::would_block);
+}
+
 TEST_F(SiteStoreTest, OutageNamesEndpoint) {
   server_.reset();
   const auto store = open_etcd_store({{get_url(0)}, "job", {}});

@@ -9,10 +9,10 @@
 #include "channel/node_memory.h"
 #include "cli/job/files.h"
 #include "cli/job/hosts.h"
+#include "cli/job/stores.h"
 #include "cli/launch/child_process.h"
 #include "common/pages.h"
 #include "diagnosis/link_survey.h"
-#include "etcd/etcd_release.h"
 #include "node/memory_controller.h"
 
 namespace tidemark {
@@ -46,17 +46,9 @@ size_t count_active_nodes(const JobDescription& job) {
   return job.addresses.size() - job.spare_count;
 }
 
-void find_errors(const JobDescription& job, const std::filesystem::path& root, json& errors) {
+void find_errors(const std::filesystem::path& root, json& errors) {
   if (read_setting(root / "proc/sys/vm/overcommit_memory") == "2") {
     errors.push_back("vm.overcommit_memory is 2, which counts reserved address space as memory");
-  }
-  if (has_several_hosts(job.addresses) && job.membership_directory.empty() &&
-      job.etcd_endpoints.empty()) {
-    try {
-      etcd::find_etcd_release();
-    } catch (const std::exception& error) {
-      errors.push_back(error.what());
-    }
   }
 }
 
@@ -127,7 +119,7 @@ json examine_host(const JobDescription& job, uint64_t memory_limit_bytes,
                                    kRecommendedOpenFileCount));
   }
   json errors = json::array();
-  find_errors(job, root, errors);
+  find_errors(root, errors);
   check_resource_limits(job.doctor_grid_size_bytes, errors);
   if (const RecoveryForecast forecast = forecast_recovery(job, memory_limit_bytes);
       !forecast.description.empty()) {
@@ -163,6 +155,11 @@ std::string format_findings(const JobDescription& job, const json& nodes) {
     }
     for (const std::string warning : host.at("warnings")) text += "  warning: " + warning + "\n";
     for (const std::string error : host.at("errors")) text += "  error: " + error + "\n";
+    if (has_other_store(node, nodes.front())) {
+      text +=
+          "  error: --membership-directory or --etcd-endpoints names another store here than on "
+          "node 0\n";
+    }
     for (const size_t other : node.at("unreachable_nodes")) {
       text += fmt::format(
           "  error: no answer from {} (see --start-timeout, the firewall and the secret)\n",
@@ -175,13 +172,21 @@ std::string format_findings(const JobDescription& job, const json& nodes) {
 NodeResult run_doctor_node(const JobDescription& job, const NodeOptions& options,
                            const FileDescriptor& listener) {
   std::signal(SIGPIPE, SIG_IGN);
+  json findings = examine_host(job, options.memory_limit_bytes);
+  std::string failure = "doctor found errors that would stop a job";
+  try {
+    findings["store_id"] = probe_membership_store(job, options.node);
+  } catch (const std::exception& error) {
+    findings["errors"].push_back(fmt::format("the membership store fails: {}", error.what()));
+    failure += fmt::format("; on node {}: {}", to_index(options.node), error.what());
+  }
   const SurveyResult survey =
       survey_links(listener, build_transport_options(options, kSurveyIncarnation),
-                   options.start_timeout, examine_host(job, options.memory_limit_bytes));
+                   options.start_timeout, std::move(findings));
   write_text(STDOUT_FILENO, format_findings(job, survey.nodes), "writing the findings");
   const json report{{"node", to_index(options.node)}};
   if (survey.is_healthy) return {0, "", report};
-  return {1, "doctor found errors that would stop a job", report};
+  return {1, failure, report};
 }
 
 JobDescription describe_trial_job(JobDescription job) {

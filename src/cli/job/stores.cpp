@@ -3,15 +3,21 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <thread>
 
 #include "cli/job/files.h"
 #include "cli/job/hosts.h"
+#include "cli/job/secret.h"
 #include "etcd/etcd_stores.h"
 #include "membership/directory_store.h"
 #include "membership/marked_store.h"
 
 namespace tidemark {
 namespace {
+
+bool has_external_store(const JobDescription& job) {
+  return !job.membership_directory.empty() || !job.etcd_endpoints.empty();
+}
 
 std::shared_ptr<MembershipStore> open_external_store(const JobDescription& job) {
   const std::string name = job.job_id + "-" + get_job_fingerprint(job);
@@ -49,13 +55,51 @@ std::filesystem::path get_marker_path(const JobDescription& job, NodeId node) {
                             get_job_fingerprint(job));
 }
 
+// Returns the value of the first swap on `store`, which is a random one unless it had a value.
+std::string swap_first_value(MembershipStore& store, const JobDescription& job) {
+  const auto deadline =
+      std::chrono::steady_clock::now() + std::chrono::milliseconds(job.start_timeout_ms) / 2;
+  while (true) {
+    try {
+      std::ignore = store.compare_and_swap(0, generate_random_text(8));
+      store.verify_storage();
+      if (const std::optional<StoredValue> stored = store.read_value()) return stored->value;
+      throw StoreUnavailable("the store is empty after a swap");
+    } catch (const StoreUnavailable&) {
+      if (std::chrono::steady_clock::now() > deadline) throw;
+    }
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+  }
+}
+
 }  // namespace
+
+std::string probe_membership_store(const JobDescription& job, NodeId node) {
+  JobDescription probe_job = job;
+  probe_job.job_id += "-probe";
+  if (has_external_store(job)) return swap_first_value(*open_external_store(probe_job), job);
+
+  const NodeAddress& own_address = job.addresses.at(to_index(node));
+  const auto is_on_this_host = [&](const NodeAddress& address) {
+    return address.host == own_address.host;
+  };
+  // The trial job proves the directory of a job on one host.
+  if (!has_several_hosts(job.addresses) ||
+      std::any_of(job.addresses.begin(), job.addresses.begin() + to_index(node), is_on_this_host)) {
+    return {};
+  }
+  const ScratchDirectory directory(get_job_fingerprint(probe_job));
+  swap_first_value(*start_managed_etcd({.addresses = {own_address},
+                                        .key = get_job_key(probe_job),
+                                        .first_port = get_first_etcd_port(job),
+                                        .state_directory = directory.get_path()}),
+                   job);
+  return {};
+}
 
 std::shared_ptr<MembershipStore> open_membership_store(
     const JobDescription& job, NodeId node, const std::filesystem::path& scratch_directory) {
-  if (!job.membership_directory.empty() || !job.etcd_endpoints.empty()) {
-    return open_external_store(job);
-  }
+  if (has_external_store(job)) return open_external_store(job);
   std::shared_ptr<MembershipStore> store = open_default_store(job, node, scratch_directory);
   const std::filesystem::path marker_path = get_marker_path(job, node);
   if (marker_path.empty()) return store;

@@ -12,4 +12,9 @@ namespace tidemark {
 std::shared_ptr<MembershipStore> open_membership_store(
     const JobDescription& job, NodeId node, const std::filesystem::path& scratch_directory);
 
+// Proves with a swap that the job's store works on the host of `node`; for managed etcd, on a
+// member that it starts. Returns a text that is equal on all nodes that share a store. Retries
+// for half of the job's start timeout, and then throws std::exception.
+std::string probe_membership_store(const JobDescription& job, NodeId node);
+
 }  // namespace tidemark
