@@ -31,6 +31,12 @@ bool has_child_process() {
   return call_kernel(SYS_waitid, P_ALL, 0, &info, WEXITED | WNOHANG | WNOWAIT, nullptr) == 0;
 }
 
+void activate_log() {
+  log_state.has_started = true;
+  log_state.unreplayable_reason.clear_reason();
+  log_state.has_taken_unreplayable_record = false;
+}
+
 // Frees what only a replay needs.
 void finish_replay() {
   if (!log_state.reader.has_records() || is_replaying()) return;
@@ -117,15 +123,18 @@ std::optional<std::string> prepare_call_checkpoint() {
 }
 
 std::optional<std::string> save_call_state() {
+  if (is_unrecorded_effect_in_progress()) {
+    return "a thread other than the initial one is writing output or reading the standard input";
+  }
   save_clock_origins();
-  return save_descriptors();
+  if (auto reason = save_descriptors()) return reason;
+  // Another thread's first call after its release already belongs to the new log.
+  activate_log();
+  return std::nullopt;
 }
 
 void start_call_log() {
   discard_saved_descriptors();
-  log_state.has_started = true;
-  log_state.unreplayable_reason.clear_reason();
-  log_state.has_taken_unreplayable_record = false;
   log_state.unreproducible_reason.clear_reason();
   if (log_state.options.is_strict) start_strict_checks();
 }
@@ -142,10 +151,7 @@ std::array<uint64_t, 3> get_stream_offsets() {
 void restore_call_state(std::span<const std::byte> committed_records,
                         std::span<const std::byte> tail_records, ReplayMode mode) {
   log_state.process_id = get_real_process_id();
-  log_state.has_started = true;
   log_state.is_detached = mode == ReplayMode::detached;
-  log_state.unreplayable_reason.clear_reason();
-  log_state.has_taken_unreplayable_record = false;
   log_state.unreproducible_reason.clear_reason();
   log_state.unreproducible_reason.set_reason(Message("the process was restored"));
   is_timestamp_trapped = false;

@@ -38,7 +38,7 @@ struct CallLogOptions {
 
 // Call once, before the library starts threads, with handle_call_trap() installed. Returns why
 // calls cannot be recorded, in which case nothing was changed. Recording begins with the first
-// start_call_log().
+// checkpoint.
 [[nodiscard]] std::optional<std::string> install_call_filter(const CallLogOptions& options);
 
 // The SIGSYS handler. It needs SA_SIGINFO | SA_NODEFER | SA_RESTART, an empty mask and no
@@ -55,8 +55,8 @@ std::vector<std::byte> take_records();
 // Ends the interval, once per commit and before take_records(). In replay it reports a failure
 // unless the interval's records were consumed. Any application thread may call it.
 void mark_commit();
-// Names an operation since start_call_log() that replay cannot repeat. Recording has then stopped,
-// and the next checkpoint restores protection. Thread-safe.
+// Names an operation since the last checkpoint that replay cannot repeat. Recording has then
+// stopped, and the next checkpoint restores protection. Thread-safe.
 std::optional<std::string> get_unreplayable_reason();
 // Strict mode: names an event since start_call_log() after which a replay may compute other values.
 // It makes one system call per idle application thread.
@@ -67,9 +67,9 @@ std::optional<std::string> find_unreproducible_event();
 // Precedes the suspension. Syncs the open files. Returns why no checkpoint is possible now.
 [[nodiscard]] std::optional<std::string> prepare_call_checkpoint();
 // Saves the descriptors in memory, while the other threads are suspended. Returns why it cannot.
+// Otherwise the new log begins here, so take_records() must have emptied the previous one.
 [[nodiscard]] std::optional<std::string> save_call_state();
 // Follows a successful checkpoint in the process that took it, after the release of its threads.
-// Requires that take_records() has emptied the previous log.
 void start_call_log();
 // Returns the path of an open output file on a file system that other hosts cannot reach.
 std::optional<std::string> find_host_local_file();

@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include <memory>
+
 #include "restart/calls/descriptor_table.h"
 
 namespace tidemark {
@@ -12,6 +14,7 @@ namespace {
 // other change, the commit syncs the files.
 constinit bool must_sync_at_commit = false;
 constinit bool has_stale_path = false;
+constinit std::atomic<int> unrecorded_effect_count = 0;
 constinit Message host_local_output;
 
 // For a call that reads or writes through a descriptor.
@@ -208,14 +211,21 @@ long record_intent_result(const Call& call, Record intent, long result) {
 long execute_unrecorded_call(const Call& call) {
   if (log_state.is_detached) fail_replay(Message("another thread called {}", call.name));
   const DescriptorStatus descriptor = inspect_descriptor(call);
-  if (has_external_effect(call, descriptor) || descriptor.kind == DescriptorKind::stream) {
-    note_unreplayable_operation(
-        Message("a signal handler, or a thread other than the initial one, called {}", call.name));
+  if (!has_external_effect(call, descriptor) && descriptor.kind != DescriptorKind::stream) {
+    return call.execute_call();
   }
+  // Cancellation unwinds this function.
+  ++unrecorded_effect_count;
+  const std::unique_ptr<std::atomic<int>, void (*)(std::atomic<int>*)> guard(
+      &unrecorded_effect_count, [](std::atomic<int>* count) { --*count; });
+  note_unreplayable_operation(
+      Message("a signal handler, or a thread other than the initial one, called {}", call.name));
   const long result = call.execute_call();
   count_stream_bytes(descriptor.stream, result);
   return result;
 }
+
+bool is_unrecorded_effect_in_progress() { return unrecorded_effect_count != 0; }
 
 bool finish_interval_writes() {
   const bool is_durable = std::exchange(must_sync_at_commit, false);

@@ -15,6 +15,8 @@ long record_call(const Call& call);
 long record_intent_result(const Call& call, Record intent, long result);
 // For the other threads, and while the log is not active.
 long execute_unrecorded_call(const Call& call);
+// Whether a thread is inside such a call that a restored process must not repeat.
+bool is_unrecorded_effect_in_progress();
 
 // Precedes the record of a live commit. Returns whether all writes so far are durable.
 bool finish_interval_writes();

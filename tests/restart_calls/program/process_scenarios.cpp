@@ -102,8 +102,7 @@ std::atomic<int> signal_count = 0;
 void count_signals() {
   struct sigaction action {};
   action.sa_handler = [](int) {
-    ++signal_count;
-    ::access(".", F_OK);
+    if (::access(".", F_OK) == 0) ++signal_count;
   };
   ::sigfillset(&action.sa_mask);
   ::sigaction(SIGUSR1, &action, nullptr);
