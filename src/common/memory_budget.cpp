@@ -22,6 +22,8 @@ constexpr uint64_t kNoticeLogDivisor = 64;
 constexpr uint64_t kMaxProcessReserveBytes = 24 * kMebibyte;
 // A member has about 12 MiB of anonymous memory, and maps 20 MiB of its executable.
 constexpr uint64_t kEtcdMemberBytes = 32 * kMebibyte;
+// A worker's own tables, and its partly used arena segments and huge pages.
+constexpr uint64_t kRankOverheadBytes = 8 * kMebibyte;
 // The masks of a diff take up to this fraction of its pages.
 constexpr uint64_t kDiffMaskDivisor = 8;
 constexpr uint64_t kNoticeBytes = 192;
@@ -123,7 +125,7 @@ uint64_t MemoryBudget::get_max_required_bytes(const JobShape& job) const {
   const uint64_t shard_bytes = job.get_shard_bytes();
   const uint64_t diff_bytes = shard_bytes + shard_bytes / kDiffMaskDivisor;
   return std::max(
-      get_required_bytes(job, 2 * shard_bytes + diff_bytes) +
+      get_required_bytes(job, 2 * shard_bytes + diff_bytes + kRankOverheadBytes) +
           job.get_load_after_failure().shard_count * (diff_bytes + shard_bytes / kMinGrowthDivisor),
       get_required_bytes(job, job.get_rewrite_bytes()));
 }

@@ -84,8 +84,10 @@ TEST(Api, FreedRegionsReturnTheirCapacity) {
 
 TEST(Api, AccessToFreedRegionEndsTheJob) {
   for (const char* scenario : {"read_after_free", "read_after_free_in_barrier"}) {
-    const ProcessResult result = run_job(
-        {.node_count = 1, .options = {"--replicas", "1"}, .command = {API_TEST_WORKER, scenario}});
+    const ProcessResult result = run_job({.node_count = 1,
+                                          .options = {"--replicas", "1"},
+                                          .command = {API_TEST_WORKER, scenario},
+                                          .environment = {"ASAN_OPTIONS=handle_segv=0"}});
     EXPECT_EQ(result.exit_status, 128 + SIGSEGV) << result;
   }
 }

@@ -52,6 +52,16 @@ TEST(MemoryBudget, LargeJobKeepsMostOfEachMachineForWorkersAndTheCache) {
   EXPECT_GT(pool_bytes, 14'500'000'000);
 }
 
+TEST(MemoryBudget, RegionsStayChargedAfterARecovery) {
+  HomeMap map(2);
+  map.add_region({"grid", 5 * kPageSize});
+  map.add_region({"tidemark.heap", 7 * kPageSize, map.get_end_block()});
+  HomeMap recovered_map(2);
+  recovered_map.apply_update(map.create_update(recovered_map.get_move_count()));
+  EXPECT_EQ(recovered_map.get_charged_page_count(), 5);
+  EXPECT_EQ(recovered_map.get_total_page_count(), 12);
+}
+
 class Ledger : public testing::Test {
  protected:
   Ledger() {
@@ -191,8 +201,8 @@ TEST(MemoryLimit, DoctorReportsWhetherTheJobFitsAfterAFailure) {
   EXPECT_THAT(result.output,
               HasSubstr("error: 384 MiB of shared memory on 3 nodes do not fit after "
                         "the failure of one machine: a node needs 734 MiB"));
-  EXPECT_THAT(result.output, HasSubstr("up to 1801 MiB with the twins and diffs"));
-  EXPECT_THAT(run_doctor("1801M").output, Not(HasSubstr("not fit")));
+  EXPECT_THAT(result.output, HasSubstr("up to 1818 MiB with the twins and diffs"));
+  EXPECT_THAT(run_doctor("1818M").output, Not(HasSubstr("not fit")));
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <sys/personality.h>
 #include <unistd.h>
 
+#include <cstdlib>
 #include <set>
 
 #include "diff/instruction_set.h"
@@ -126,7 +127,10 @@ TEST(Privileges, OrdinaryUserRunsAJob) {
 class Container : public testing::Test {
  protected:
   void SetUp() override {
-    if (run_isolated("true").exit_status != 0) GTEST_SKIP() << "namespaces need CAP_SYS_ADMIN";
+    const ProcessResult result = run_isolated("true");
+    if (result.exit_status == 0) return;
+    ASSERT_EQ(std::getenv("TIDEMARK_REQUIRE_NAMESPACES"), nullptr) << result;
+    GTEST_SKIP() << "namespaces need CAP_SYS_ADMIN and iproute2: " << result;
   }
 
   static ProcessResult run_isolated(const std::string& script) {

@@ -148,6 +148,7 @@ HomeMap HomeMap::create_update(uint64_t move_count) const {
   update.end_block_ = end_block_;
   update.move_count_ = move_count_;
   update.total_page_count_ = total_page_count_;
+  update.charged_page_count_ = charged_page_count_;
   update.regions_ = regions_;
   update.region_blocks_ = region_blocks_;
   return update;

@@ -23,7 +23,7 @@ bool reaches_handler(void (*crash)()) {
   return false;
 }
 
-void dereference_null() { *null_pointer = 1; }
+[[gnu::no_sanitize("undefined")]] void dereference_null() { *null_pointer = 1; }
 
 void overflow_stack() {
   while (true) *static_cast<volatile char*>(alloca(1024)) = 0;

@@ -26,6 +26,7 @@ program transfer_files
     call tdm_wait_barrier()
     if (any(destination /= expected)) error stop 'destination differs from source'
   end do
+  deallocate (expected)
   call tdm_finalize_worker()
   print '(a)', 'passed'
 contains
