@@ -37,7 +37,8 @@ FUZZ_SECONDS ?= 180
 
 # The modules that decode input, manage memory or share data between threads, and whole nodes.
 # `membership etcd` can run under ThreadSanitizer too, at the cost of a third build of the command.
-ASAN_MODULES ?= common diff protocol transport membership worker cli etcd snapshot system fuzz
+ASAN_MODULES ?= common diff protocol transport membership worker cli etcd snapshot system fuzz \
+  node memory api interpose
 TSAN_MODULES ?= transport
 
 COMMA := ,
@@ -136,9 +137,15 @@ sanitize: sanitize-address sanitize-thread
 
 # An installed sanitizer build cannot be linked with ordinary programs. The seed sweep takes four
 # minutes of CPU time under the sanitizer, and the other protocol tests run the same code.
-ASAN_EXCLUSIONS := -E '^system.Installation|^protocol.FromSeed/'
+ASAN_EXCLUSIONS := ^system.Installation ^protocol.FromSeed/
+# The sanitizer retains freed memory and enlarges stack frames, which these tests measure or limit.
+ASAN_EXCLUSIONS += ^memory.MemoryLimit ^memory.HeapMemory.UnusedParts \
+  ^memory.SupersededStages.AreFreed ^node.ProcessHeapTest map_and_free_cycles \
+  ^interpose.SignalHandlers.LaterHandlers
+# Its runtime starts neither under ulimit and valgrind, nor after the Python interpreter.
+ASAN_EXCLUSIONS += ^memory.ResourceLimits ^interpose.*Python
 sanitize-address: build-asan
-	$(call test_with_sanitizer,asan,$(ASAN_MODULES),$(ASAN_EXCLUSIONS))
+	$(call test_with_sanitizer,asan,$(ASAN_MODULES),-E "$$(echo '$(ASAN_EXCLUSIONS)' | tr ' ' '|')")
 
 # ThreadSanitizer has no room for the address space of a real node.
 sanitize-thread: build-tsan

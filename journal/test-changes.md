@@ -106,6 +106,7 @@ since 77f5cb6. No timeout or seed was changed. Two tests check less than before,
 pages, but to random ones, and populates trapped blocks as a fault does. It now runs on four imitated
 kernels instead of one, with the same assertions.
 | `LeaseTest` gives every node a rank, and partitions so that the side with the store has a copy of every shard. The exit test uses 5 replicas and waits 5 s | Yes. It isolated spares, whose leases protect no worker and are now free | Stricter: it adds minorities that evict, and the model checks every swap of every test |
+| `DoctorReportsWhetherTheJobFitsAfterAFailure` expects 1818 MiB instead of 1280 | Yes. It asserted a forecast that omitted twins and the diffs at other homes | Yes, with the same assertions. A new test runs a job through a crash at the forecast limit |
 
 ## Remaining gaps
 

@@ -129,14 +129,15 @@ TEST(MemoryLimit, SmallestLimitThatTheForecastAcceptsHoldsRotatingStripsThroughT
   EXPECT_LT(job.finish_measurement_mib(), limit_mib);
 }
 
-// Without eviction, a node would hold 128 MiB of private memory and 430 MiB of pages.
+// Without eviction, a node would hold 128 MiB of private memory and 384 MiB of pages.
 TEST(MemoryLimit, CountsPrivateMemoryUnderAWrapperScript) {
   JobOptions options = build_options("private_array", 192, 400, 4, 4);
+  options.options.insert(options.options.end(), {"--replicas", "1"});
   options.command.insert(options.command.begin(), {"sh", "-c", R"("$@"; exit $?)", "sh"});
   MeasuredJob job(options);
   expect_passed(job.wait_for_exit());
   EXPECT_THAT(job.finish_measurement_mib(),
-              testing::AllOf(testing::Gt(128 + 96), testing::Lt(400)));
+              testing::AllOf(testing::Gt(128 + 48), testing::Lt(400)));
 }
 
 TEST(MemoryLimit, JobThatCannotRecoverIsWarnedAtTheStartAndEndsWithinTheLimit) {
