@@ -72,3 +72,11 @@ holding it would let the owner's side commit nothing at all; the protocol has no
 
 Arenas are fixed, so one rank cannot use another's spare space, and the scan is linear in the
 rank's live allocations, so an arena that stays nearly full is slow.
+
+## A failed `tdm_map_heap` leaves nothing
+
+The call creates three regions, and addresses are never reused. Arenas of exactly the whole address space
+were created, their size record then did not fit, and no smaller heap could follow. The record was also
+charged to the memory limit, with 1/4096 of an arena. Undoing the creation would need a barrier, so the
+region directory reserves the other two regions from the creation of the arenas on, and the record is not
+charged. A check by the worker alone would race with the regions that other ranks map.

@@ -107,8 +107,10 @@ void Worker::remove_region(BlockId first_block) {
 void Worker::map_heap(size_t arena_size) {
   const SignalBlocker signal_blocker;
   const WorkerSettings& settings = get_settings();
-  // The overflow area is as large as the arenas.
-  check_address_space(std::string(kHeapRegionName), 2 * arena_size * settings.worker_count);
+  // The overflow area is as large as the arenas. The chunks cover the alignment of the three
+  // regions, so that no limit is reached after the arenas exist.
+  check_address_space(std::string(kHeapRegionName), 2 * arena_size * settings.worker_count +
+                                                        arena_size / kPageSize + 2 * kChunkSize);
   const auto regions = map_arenas(*this, arena_size, settings.worker_count);
   if (heap_) return;
   HeapHost& host = *this;
