@@ -194,6 +194,12 @@ TEST_F(CallLogTest, ACheckpointRestoresProtectionAfterASubprocess) {
   EXPECT_EQ(read_file(files_ / "subprocess.txt"), "once\n");
 }
 
+TEST_F(CallLogTest, ARefusedConnectionIsReplayed) {
+  ASSERT_EQ(record_scenario("connect_to_absent_daemon").exit_status, 0);
+  const ProcessResult result = restore_process();
+  EXPECT_EQ(result.exit_status, 0) << result;
+}
+
 TEST_F(CallLogTest, ACheckpointRefusesWhatCannotBeRestored) {
   expect_failure(record_scenario("keep_child"), kRefusedStatus, "child process");
   expect_failure(record_scenario("keep_socket"), kRefusedStatus, "(socket:");

@@ -21,8 +21,8 @@ class Call : public CallDescription {
   const char* get_path() const;
   // The descriptor that get_path() is relative to.
   int get_directory() const;
-  // For Effect::open, which is always expressed as openat().
-  int get_open_flags() const { return static_cast<int>(arguments[2]); }
+  // The calls that open a file are all expressed as openat().
+  int get_open_flags() const { return number == SYS_openat ? static_cast<int>(arguments[2]) : 0; }
   // For Effect::write: whether argument 3 is the file offset.
   bool has_offset() const { return number == SYS_pwrite64 || number == SYS_pwritev; }
 

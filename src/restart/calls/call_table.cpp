@@ -90,6 +90,9 @@ constexpr CallDescription kDescriptions[] = {
     Row(TIDEMARK_CALL(dup2), input, Effect::duplicate).add_descriptor(),
     Row(TIDEMARK_CALL(dup3), input, Effect::duplicate).add_descriptor(),
     Row(TIDEMARK_CALL(fchdir), input, Effect::set_attribute).add_descriptor(),
+    // A name lookup first tries a daemon that is usually absent. A connection is unreplayable.
+    Row(TIDEMARK_CALL(socket), input, Effect::open),
+    Row(TIDEMARK_CALL(connect), input).add_descriptor(),
 
     // Paths.
     Row(TIDEMARK_CALL(open), input, Effect::open).add_path(0),
@@ -182,9 +185,7 @@ constexpr CallDescription kDescriptions[] = {
     Row(TIDEMARK_CALL(waitid), unreplayable),
     Row(TIDEMARK_CALL(pipe), unreplayable),
     Row(TIDEMARK_CALL(pipe2), unreplayable),
-    Row(TIDEMARK_CALL(socket), unreplayable),
     Row(TIDEMARK_CALL(socketpair), unreplayable),
-    Row(TIDEMARK_CALL(connect), unreplayable).add_descriptor(),
     Row(TIDEMARK_CALL(accept), unreplayable).add_descriptor(),
     Row(TIDEMARK_CALL(accept4), unreplayable).add_descriptor(),
     Row(TIDEMARK_CALL(sendto), unreplayable).add_descriptor(),

@@ -169,6 +169,9 @@ long finish_record(const Call& call, Record& record, const DescriptorStatus& des
   record.kind = RecordKind::call;
   record.result = result;
   record.data_size = call.get_result_size(result);
+  if (call.number == SYS_connect && (result == 0 || result == -EINPROGRESS || result == -EINTR)) {
+    note_unreplayable_operation(Message("the program connected a socket"));
+  }
   if (result >= 0) track_effect(call, record, descriptor);
   append_record(record, call.get_segments());
   count_stream_bytes(descriptor.stream, result);

@@ -73,6 +73,11 @@ long repeat_write(const Call& call, const Record& record, size_t size) {
 
 void repeat_open(const Call& call, const Record& record) {
   const auto descriptor = static_cast<int>(record.result);
+  if (call.number == SYS_socket) {
+    const long socket = call.execute_call();
+    check_repetition(call, socket);
+    return move_descriptor(socket, descriptor, static_cast<int>(call.arguments[1]));
+  }
   if (record.is_unlinked) {
     return recreate_unlinked_file(call.get_path(), call.get_open_flags(), descriptor);
   }
@@ -133,7 +138,7 @@ long execute_intent(Call call, const Record& intent) {
     const long result = repeat_write(call, intent, size);
     return result < 0 ? result : static_cast<long>(size);
   }
-  if (call.effect == Effect::open && !intent.did_path_exist) call.arguments[2] &= ~O_EXCL;
+  if (call.number == SYS_openat && !intent.did_path_exist) call.arguments[2] &= ~O_EXCL;
   const bool changes_path =
       call.effect == Effect::create_path || call.effect == Effect::remove_path;
   const bool was_possible = intent.did_path_exist == (call.effect == Effect::remove_path);

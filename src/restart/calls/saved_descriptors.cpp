@@ -135,12 +135,6 @@ std::optional<std::string> save_file(SavedDescriptor& saved, const struct stat& 
   return fmt::format("descriptor {} ({}) cannot be read", saved.descriptor, saved.path);
 }
 
-void move_descriptor(long source, int target, int flags) {
-  if (source == target) return;
-  call_kernel(SYS_dup3, source, target, flags & O_CLOEXEC);
-  call_kernel(SYS_close, source);
-}
-
 [[noreturn]] void fail_to_open(const char* path, long result) {
   fail_replay(Message("the open file {} cannot be opened again on this host: {}", path,
                       std::strerror(static_cast<int>(-result))));
@@ -255,6 +249,12 @@ void restore_descriptors() {
   for (const int descriptor : list_application_descriptors()) call_kernel(SYS_close, descriptor);
   for (const SavedDescriptor& saved : checkpoint->descriptors) restore_descriptor(saved);
   discard_saved_descriptors();
+}
+
+void move_descriptor(long source, int target, int flags) {
+  if (source == target) return;
+  call_kernel(SYS_dup3, source, target, flags & O_CLOEXEC);
+  call_kernel(SYS_close, source);
 }
 
 int get_stream_copy(int stream) { return stream_copies[stream]; }

@@ -16,6 +16,9 @@ void discard_saved_descriptors();
 // Requires the loaded records, which tell the files that must not be touched.
 void restore_descriptors();
 
+// Renumbers `source`. Of `flags`, only O_CLOEXEC counts.
+void move_descriptor(long source, int target, int flags);
+
 // A descriptor of the restored process's standard stream, until close_stream_copies().
 int get_stream_copy(int stream);
 void close_stream_copies();

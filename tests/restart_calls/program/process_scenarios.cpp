@@ -6,6 +6,7 @@
 #include <sys/socket.h>
 #include <sys/time.h>
 #include <sys/times.h>
+#include <sys/un.h>
 #include <unistd.h>
 #include <x86intrin.h>
 
@@ -140,6 +141,14 @@ std::function<void()> run_once(std::function<void()> operation, bool takes_check
 
 void run_subprocess() { REQUIRE(std::system("echo once >> subprocess.txt") == 0); }
 
+// The C library does this in each name lookup.
+void connect_to_absent_daemon() {
+  const int socket = ::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0);
+  const sockaddr_un address{AF_UNIX, "absent-daemon"};
+  REQUIRE(::connect(socket, reinterpret_cast<const sockaddr*>(&address), sizeof address) == -1);
+  REQUIRE(errno == ENOENT && ::close(socket) == 0);
+}
+
 // The call log cannot see this call, as it cannot see RDRAND.
 void write_untrapped_value() { std::ofstream("value.txt") << call_kernel(SYS_getpid) << std::endl; }
 
@@ -182,6 +191,7 @@ Scenarios get_process_scenarios() {
           {"block_all_signals", block_all_signals},
           {"run_subprocess", run_once(run_subprocess)},
           {"run_subprocess_before_checkpoint", run_once(run_subprocess, true)},
+          {"connect_to_absent_daemon", run_once(connect_to_absent_daemon)},
           {"keep_child", run_once([] { REQUIRE(::popen("cat", "w") != nullptr); }, true)},
           {"keep_socket", run_once([] { ::socket(AF_UNIX, SOCK_STREAM, 0); }, true)},
           {"write_from_thread", run_once([] { std::thread([] { std::ofstream("a"); }).join(); })},
