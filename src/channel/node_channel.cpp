@@ -228,6 +228,11 @@ bool NodeChannel::is_closed() const {
   return ::poll(&request, 1, 0) > 0;
 }
 
+bool NodeChannel::has_unread_requests() const {
+  asio::error_code ignored_error;
+  return implementation_->requests.socket.available(ignored_error) != 0;
+}
+
 void NodeChannel::send_reply(const WorkerReply& reply) {
   Implementation& channel = *implementation_;
   if (const auto* refusal = std::get_if<Refused>(&reply)) return channel.refuse_requests(*refusal);

@@ -50,6 +50,7 @@ class NodeChannel {
   FileDescriptor take_checkpoint_file();
   // Returns whether all processes have closed the worker's end.
   bool is_closed() const;
+  bool has_unread_requests() const;
 
   void send_reply(const WorkerReply& reply);
   void send_kernel_reply(const KernelReply& reply);

@@ -22,7 +22,9 @@ struct ReplaySettings {
   // ReplayedPages for `pages`, and then ReplayFinished. Its standard streams are /dev/null.
   bool is_detached = false;
   std::vector<PageSet> pages;
-  TIDEMARK_FIELDS(commit_count, is_detached, pages)
+  // The log ends here. Its file may be longer, and may grow.
+  uint64_t log_size = 0;
+  TIDEMARK_FIELDS(commit_count, is_detached, pages, log_size)
 };
 
 // The image is restored, and the program has not run yet. Reply: Acknowledged. The node takes what

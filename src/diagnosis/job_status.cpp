@@ -11,9 +11,9 @@ using nlohmann::json;
 constexpr size_t kMaxHeldLockCount = 256;
 constexpr size_t kMaxListedCount = 8;
 // Indexed by RankActivity.
-constexpr std::array kActivityNames{"starting",         "computing",     "fetching",
-                                    "committing",       "awaiting_lock", "awaiting_condition",
-                                    "awaiting_barrier", "exited",        "lost"};
+constexpr std::array kActivityNames{
+    "starting",           "computing",        "fetching", "committing", "awaiting_lock",
+    "awaiting_condition", "awaiting_barrier", "exited",   "lost",       "replaying"};
 
 // A copy counts only if its node is in `node_statuses`, because `configuration` lists a failed node
 // until the membership store accepts its eviction.
@@ -144,6 +144,17 @@ std::string format_members(const json& status) {
   return text;
 }
 
+std::string format_unprotected_ranks(const json& status) {
+  json ranks = json::array();
+  for (const json& rank : status.at("ranks")) {
+    if (rank.contains("unprotected_reason")) ranks.push_back(rank);
+  }
+  return format_list(ranks, "\n", [](const json& rank) {
+    return fmt::format("rank {} is not protected: {}", rank.at("rank").dump(),
+                       rank["unprotected_reason"].get<std::string>());
+  });
+}
+
 std::string format_lock(const json& status, const json& lock) {
   std::string text =
       fmt::format("lock {}: {}", lock.at("lock").dump(),
@@ -167,6 +178,11 @@ json encode_rank_status(const RankStatus& status, double seconds) {
     if (entry["held_locks"].size() == kMaxHeldLockCount) break;
     entry["held_locks"].push_back(to_index(lock));
   }
+  entry["is_protected"] = status.is_protected;
+  if (!status.unprotected_reason.empty()) entry["unprotected_reason"] = status.unprotected_reason;
+  entry["checkpoint_count"] = status.checkpoint_count;
+  entry["checkpoint_bytes"] = status.checkpoint_bytes;
+  entry["input_log_bytes"] = status.input_log_bytes;
   if (status.awaited_lock) entry["awaited_lock"] = to_index(*status.awaited_lock);
   return entry;
 }
@@ -245,6 +261,9 @@ std::string format_job_status(const json& status) {
   }
   if (!status.at("last_snapshot").is_null()) {
     text.append("\n").append(format_snapshot(status["last_snapshot"]));
+  }
+  if (const std::string lines = format_unprotected_ranks(status); !lines.empty()) {
+    text.append("\n").append(lines);
   }
   const json& barrier = status.at("barrier");
   if (barrier.at("arrived_count") != 0 && !barrier.at("missing_ranks").empty()) {

@@ -50,6 +50,8 @@ void Profiler::record_request(Rank rank, const WorkerRequest& request, Clock::ti
         std::chrono::duration_cast<Clock::duration>(std::chrono::nanoseconds(commit->tracking_ns)));
     compute -= tracking;
     timeline.durations[to_index(Phase::tracking)] += tracking;
+  } else if (std::holds_alternative<OutputRequest>(request)) {
+    enter_phase(rank, timeline, Phase::replication, now);
   } else if (const auto* acquire = std::get_if<AcquireRequest>(&request)) {
     enter_phase(rank, timeline, timeline.base_phase = Phase::lock, now);
     timeline.awaited_lock = acquire->lock;
@@ -99,6 +101,15 @@ Profiler::Clock::duration Profiler::get_phase_duration(Rank rank, Clock::time_po
   const auto timeline = timelines_.find(rank);
   if (timeline == timelines_.end() || !timeline->second.phase) return {};
   return now - timeline->second.phase_start;
+}
+
+Profiler::Clock::duration Profiler::get_compute_duration(Rank rank, Clock::time_point now) const {
+  const auto entry = timelines_.find(rank);
+  if (entry == timelines_.end()) return {};
+  const Timeline& timeline = entry->second;
+  return timeline.durations[to_index(Phase::compute)] +
+         timeline.durations[to_index(Phase::tracking)] +
+         (timeline.phase == Phase::compute ? now - timeline.phase_start : Clock::duration{});
 }
 
 Profiler::Clock::duration Profiler::get_longest_wait(Clock::time_point now) const {

@@ -36,6 +36,8 @@ class Profiler {
 
   // The time since the rank's last request or reply that changed its phase.
   Clock::duration get_phase_duration(Rank rank, Clock::time_point now) const;
+  // The time in which the rank has not waited, over all its workers on this node.
+  Clock::duration get_compute_duration(Rank rank, Clock::time_point now) const;
   // The longest current wait for a lock or a barrier.
   Clock::duration get_longest_wait(Clock::time_point now) const;
 

@@ -105,6 +105,36 @@ std::string format_phases(const json& summary) {
   return text;
 }
 
+// Returns null for a job without checkpoints.
+json summarize_checkpoints(const std::vector<json>& node_reports) {
+  json total;
+  for (const json& report : node_reports) {
+    if (!report.contains("checkpoints")) continue;
+    if (total.is_null()) total = json::object();
+    for (const auto& [key, value] : report["checkpoints"].items()) {
+      if (key.starts_with("max_")) {
+        total[key] = std::max(total.value(key, json(0)), value);
+      } else if (value.is_number_float()) {
+        total[key] = total.value(key, 0.0) + value.get<double>();
+      } else {
+        total[key] = total.value(key, uint64_t{0}) + value.get<uint64_t>();
+      }
+    }
+  }
+  return total;
+}
+
+std::string format_checkpoints(const json& total) {
+  const auto get_megabytes = [&](const char* key) { return 1e-6 * total.at(key).get<double>(); };
+  return fmt::format(
+      "  checkpoints: {} with {:.1f} MB; pauses of {:.3f} s in all, and at most {:.3f} s\n"
+      "  input logs: {:.1f} MB; disk space of a node: at most {:.1f} MB; replays: {}\n",
+      total.at("count").dump(), get_megabytes("file_bytes"),
+      total.at("pause_seconds").get<double>(), total.at("max_pause_seconds").get<double>(),
+      get_megabytes("input_log_bytes"), get_megabytes("max_disk_bytes"),
+      total.at("replay_count").dump());
+}
+
 }  // namespace
 
 json build_summary(const std::vector<json>& node_reports) {
@@ -116,6 +146,9 @@ json build_summary(const std::vector<json>& node_reports) {
     if (!report.contains("races")) continue;
     summary["race_count"] = summary.value("race_count", uint64_t{0}) +
                             report.at("counters").at("race_count").get<uint64_t>();
+  }
+  if (json total = summarize_checkpoints(node_reports); !total.is_null()) {
+    summary["checkpoints"] = std::move(total);
   }
   return summary;
 }
@@ -132,6 +165,7 @@ std::string format_summary(const json& summary) {
                         lock.at("lock").dump(), lock.at("acquire_count").dump(),
                         lock.at("wait_seconds").get<double>());
   }
+  if (summary.contains("checkpoints")) text += format_checkpoints(summary["checkpoints"]);
   if (summary.contains("race_count")) text += "  races: " + summary["race_count"].dump() + "\n";
   return text;
 }

@@ -11,7 +11,7 @@ NodeResult run_node(const NodeOptions& options, const FileDescriptor& listener,
   std::signal(SIGPIPE, SIG_IGN);
 
   ResumePoint resume_point(options.snapshots, options.base_address);
-  OutputForwarder output(options.is_interactive);
+  OutputForwarder output(options.is_interactive, options.send_stream_text);
   NodeMetrics metrics;
   Profiler profiler(options.diagnosis, options.addresses.size());
   NetworkFault network_fault = NetworkFault::none;

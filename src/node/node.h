@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <nlohmann/json.hpp>
 #include <optional>
@@ -19,6 +20,7 @@
 namespace tidemark {
 
 class InputCache;
+struct StreamText;
 
 struct NodeOptions {
   NodeId node{};
@@ -35,6 +37,8 @@ struct NodeOptions {
   InputCache* input = nullptr;
   // See LineMerger.
   bool is_interactive = false;
+  // If set, a launcher merges the ranks' streams. See OutputForwarder::StreamHandler.
+  std::function<void(const StreamText&)> send_stream_text;
   // See MembershipOptions.
   std::optional<std::chrono::milliseconds> failure_timeout;
   std::chrono::milliseconds start_timeout{60'000};

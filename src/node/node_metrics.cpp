@@ -71,7 +71,7 @@ nlohmann::json NodeMetrics::subtract_samples(const Sample& last, const Sample& f
   nlohmann::json counters{
       {"sent_message_count", last.sent_message_count - first.sent_message_count}};
   constexpr std::array kTrafficNames{"replication_bytes", "coherence_bytes", "migration_bytes",
-                                     "recovery_bytes"};
+                                     "recovery_bytes", "checkpoint_bytes"};
   uint64_t sent_bytes = 0;
   for (size_t index = 0; index < kTrafficNames.size(); ++index) {
     const uint64_t size = last.sent_bytes.at(index) - first.sent_bytes.at(index);
@@ -118,6 +118,16 @@ nlohmann::json NodeMetrics::build_report(const ProtocolStatistics& statistics) c
                         {"epoch_count", epoch_count_},
                         {"epochs", epochs_},
                         {"restarts", restarts_}};
+  if (checkpoints_.checkpoint_count != 0 || checkpoints_.peak_disk_bytes != 0) {
+    report["checkpoints"] = {{"count", checkpoints_.checkpoint_count},
+                             {"file_bytes", checkpoints_.file_bytes},
+                             {"pause_seconds", checkpoints_.pause_seconds},
+                             {"max_pause_seconds", checkpoints_.max_pause_seconds},
+                             {"input_log_bytes", checkpoints_.input_log_bytes},
+                             {"max_disk_bytes", checkpoints_.peak_disk_bytes},
+                             {"replay_count", checkpoints_.replay_count},
+                             {"detached_replay_count", checkpoints_.detached_replay_count}};
+  }
   if (barrier_samples_.size() > kFinalBarrierCount + 1) {
     const Sample& first = barrier_samples_.front();
     const Sample& last = barrier_samples_[barrier_samples_.size() - 1 - kFinalBarrierCount];

@@ -1,6 +1,7 @@
 #include "node/node_runtime.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <asio/post.hpp>
 #include <random>
@@ -82,8 +83,7 @@ NodeRuntime::NodeRuntime(const NodeOptions& options, const FileDescriptor& liste
                    .lease_deadline = store_.get_node_state().lease_deadline},
                   build_membership_handlers()),
       protocol_(options.node, build_protocol_options(options), *this, snapshots_.get_store(),
-                &snapshots_),
-      shadow_launcher_(io_context_, options),
+                &snapshots_, &replays_),
       shadows_({io_context_, *this, protocol_, store_, store_.get_descriptor(), options.node,
                 options.shadow_policy}),
       workers_(io_context_, options, store_.get_descriptor(), output, metrics,
@@ -136,20 +136,29 @@ WorkerSupervisor::Handlers NodeRuntime::build_worker_handlers() {
             shadows_.handle_kernel_request(rank, std::move(request));
           },
           [this](Rank rank) {
-            profiler_.record_stop(rank);
-            memory_.remove_worker(rank);
+            remove_worker(rank);
             if (fencing_reason_) return;
             protocol_.handle_worker_exit(rank);
           },
           [this](Rank rank) {
-            profiler_.record_stop(rank);
-            memory_.remove_worker(rank);
+            remove_worker(rank);
             membership_.report_worker_failure(rank, protocol_.handle_worker_failure(rank));
           },
           [this](int exit_status, const std::string& reason) {
             if (!fencing_reason_) end_job(exit_status, reason);
           },
-          [this] { return memory_.is_pool_exceeded(); }};
+          [this] { return memory_.is_pool_exceeded(); },
+          std::bind_front(&ReplayService::offer_checkpoint, &replays_),
+          [this](Rank rank, const std::string& reason) {
+            remove_worker(rank);
+            protocol_.handle_replay_failure(rank, reason);
+          }};
+}
+
+void NodeRuntime::remove_worker(Rank rank) {
+  profiler_.record_stop(rank);
+  memory_.remove_worker(rank);
+  replays_.remove_worker(rank);
 }
 
 std::optional<NodeResult> NodeRuntime::run_event_loop() {
@@ -164,7 +173,7 @@ std::optional<NodeResult> NodeRuntime::run_event_loop() {
   }
   if (!result_ || result_->exit_status != 0) stop_signals_.end_node_if_signalled();
   profiler_.stop_timelines();
-  shadow_launcher_.end_shadows();
+  launcher_.end_processes();
   if (result_) {
     // The ranks of a fenced node may run elsewhere, so their handlers must not write files.
     if (!fencing_reason_) {
@@ -239,7 +248,13 @@ void NodeRuntime::handle_request(Rank rank, WorkerRequest request) {
   shadows_.observe_request(rank, request);
   profiler_.record_request(rank, request, Clock::now());
   if (const auto* initialize = std::get_if<InitializeRequest>(&request)) {
-    membership_.report_worker_mode(initialize->is_restartable);
+    membership_.report_worker_mode(initialize->is_restartable || initialize->takes_checkpoints);
+    if (initialize->takes_checkpoints) replays_.add_worker(rank, workers_.has_replayed(rank));
+  } else if (std::holds_alternative<UnprotectRequest>(request)) {
+    // The short failure timeout would lose a rank that may never have a checkpoint.
+    const RankMode mode = protocol_.get_replica(to_shard(rank)).get_record().mode;
+    if (mode == RankMode::plain && !workers_.has_taken_checkpoint(rank))
+      membership_.report_worker_mode(false);
   } else if (const auto* stage = std::get_if<StageRequest>(&request)) {
     staged_bytes_ += stage->diff.bytes.size();
   } else if (std::holds_alternative<AcquireRequest>(request) ||
@@ -300,6 +315,8 @@ void NodeRuntime::schedule_tick() {
     }
     release_idle_heap_pages();
     if (memory_.is_sample_due()) sample_memory();
+    if (!membership_.get_outage_reason()) workers_.advance_time(kTickInterval);
+    replays_.handle_tick(kTickInterval);
     status_.handle_tick(Clock::now(), barrier_count_);
     schedule_tick();
   });
@@ -388,25 +405,41 @@ std::optional<WorkerSettings> NodeRuntime::get_shadow_settings(Rank rank) {
 std::shared_ptr<void> NodeRuntime::start_shadow(const ShadowProgram& program,
                                                 const NodeChannel& channel, int input_descriptor,
                                                 std::function<void()> on_exit) {
-  return shadow_launcher_.start_shadow(program, channel, input_descriptor, std::move(on_exit));
+  return launcher_.start_shadow(program, channel, input_descriptor, std::move(on_exit));
 }
 
-void NodeRuntime::start_worker(Rank rank) {
+void NodeRuntime::start_worker(Rank rank, const WorkerStart& start) {
   if (fencing_reason_ || is_ending_) return;
   memory_.add_worker(rank);
-  workers_.start_worker(rank, configuration_->get_placement(to_shard(rank)).incarnation != 0);
+  const bool is_restart = configuration_->get_placement(to_shard(rank)).incarnation != 0;
+  if (!start.replay) return workers_.start_worker(rank, is_restart, start);
+  replays_.prepare_replay(*start.replay, [=, this](const ReplayFiles& files) {
+    if (!fencing_reason_ && !is_ending_) workers_.start_worker(rank, is_restart, start, files);
+  });
 }
 
 void NodeRuntime::kill_worker(Rank rank) {
-  profiler_.record_stop(rank);
   workers_.kill_worker(rank);
-  memory_.remove_worker(rank);
+  remove_worker(rank);
 }
 
 void NodeRuntime::send_reply(Rank rank, WorkerReply reply) {
+  if (std::holds_alternative<Acknowledged>(reply)) replays_.withdraw_checkpoint(rank);
   shadows_.observe_reply(rank, reply);
   workers_.send_reply(rank, reply);
   profiler_.record_reply(rank, reply, Clock::now());
+}
+
+void NodeRuntime::report_worker_failure(Rank rank, uint32_t incarnation) {
+  membership_.report_worker_failure(rank, incarnation);
+}
+
+void NodeRuntime::report_unprotected_rank(Rank rank, const std::string& reason) {
+  replays_.handle_lost_protection(rank, reason);
+}
+
+void NodeRuntime::report_missed_replay(const std::string& description) {
+  spdlog::warn("{}", description);
 }
 
 void NodeRuntime::report_race(const std::string& description) {

@@ -6,7 +6,7 @@
 #include "node/membership_thread.h"
 #include "node/memory_controller.h"
 #include "node/outage_monitor.h"
-#include "node/shadow_launcher.h"
+#include "node/replay_service.h"
 #include "node/shared_page_store.h"
 #include "node/stop_signal_handler.h"
 #include "node/worker_supervisor.h"
@@ -38,9 +38,12 @@ class NodeRuntime final : private NodeHost, private ShadowHost {
   using Clock = std::chrono::steady_clock;
 
   void send_message(NodeId destination, Envelope envelope, bool is_bulk) override;
-  void start_worker(Rank rank) override;
+  void start_worker(Rank rank, const WorkerStart& start) override;
   void kill_worker(Rank rank) override;
   void send_reply(Rank rank, WorkerReply reply) override;
+  void report_worker_failure(Rank rank, uint32_t incarnation) override;
+  void report_unprotected_rank(Rank rank, const std::string& reason) override;
+  void report_missed_replay(const std::string& description) override;
   void report_copies_complete(Epoch epoch, bool can_move_ranks) override;
   void report_race(const std::string& description) override;
   void end_job(int exit_status, const std::string& reason) override;
@@ -63,6 +66,8 @@ class NodeRuntime final : private NodeHost, private ShadowHost {
   void handle_shadow_message(Peer source, Bytes message);
   void reject_message(Peer source);
   void handle_request(Rank rank, WorkerRequest request);
+  // Ends the accounts of a worker whose process has ended.
+  void remove_worker(Rank rank);
 
   // Sends what the last event has produced.
   void flush_batch();
@@ -84,9 +89,16 @@ class NodeRuntime final : private NodeHost, private ShadowHost {
   SnapshotService snapshots_;
   MembershipThread membership_;
   Transport& transport_ = membership_.get_protocol_transport();
+  ProcessLauncher launcher_{io_context_, options_.node};
+  ReplayService replays_{io_context_,
+                         options_,
+                         protocol_,
+                         launcher_,
+                         store_.get_descriptor(),
+                         profiler_,
+                         metrics_.get_checkpoint_statistics()};
   NodeProtocol protocol_;
   MemoryController memory_{options_, store_.get_descriptor(), protocol_};
-  ShadowLauncher shadow_launcher_;
   ShadowService shadows_;
   WorkerSupervisor workers_;
   StatusService status_;

@@ -18,6 +18,12 @@ bool can_hide_kill_signal(int status) { return status <= 1 || is_kill_signal(256
 
 }  // namespace
 
+std::string describe_wait_status(int wait_status) {
+  if (WIFEXITED(wait_status)) return fmt::format("exited with status {}", WEXITSTATUS(wait_status));
+  return fmt::format("was killed by signal {} ({})", WTERMSIG(wait_status),
+                     ::strsignal(WTERMSIG(wait_status)));
+}
+
 WorkerExit classify_worker_exit(Rank rank, int wait_status, bool has_wrapped_program_vanished) {
   using enum WorkerExit::Kind;
   if (WIFSIGNALED(wait_status)) {

@@ -22,6 +22,9 @@ struct WorkerExit {
   std::string reason;
 };
 
+// Returns "exited with status N" or "was killed by signal N (NAME)".
+std::string describe_wait_status(int wait_status);
+
 // `wait_status` is from waitpid() for the node's child. `has_wrapped_program_vanished` means that
 // the child is a wrapper, and that the program under it ended without an exit notice.
 WorkerExit classify_worker_exit(Rank rank, int wait_status, bool has_wrapped_program_vanished);

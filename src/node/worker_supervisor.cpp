@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "common/memory_budget.h"
+#include "node/process_launcher.h"
 
 namespace tidemark {
 namespace {
@@ -45,29 +46,37 @@ HostShare compute_host_share(const NodeOptions& options) {
           core_count / (host_node_count * workers_per_node)};
 }
 
+WorkerSettings build_worker_settings(const NodeOptions& options, Rank rank) {
+  const HostShare share = compute_host_share(options);
+  return {rank,
+          options.layout.worker_count,
+          options.base_address,
+          MemoryBudget(options.memory_limit_bytes).get_worker_share_bytes(share.workers_per_node),
+          share.cores_per_worker,
+          options.restart};
+}
+
 WorkerSupervisor::WorkerSupervisor(asio::io_context& io_context, const NodeOptions& options,
                                    int node_memory_descriptor, OutputForwarder& output,
                                    NodeMetrics& metrics, Handlers handlers)
     : io_context_(io_context),
       options_(options),
-      share_(compute_host_share(options)),
       node_memory_descriptor_(node_memory_descriptor),
       output_(output),
       metrics_(metrics),
       handlers_(std::move(handlers)) {}
 
-void WorkerSupervisor::start_worker(Rank rank, bool is_restart) {
+void WorkerSupervisor::start_worker(Rank rank, bool is_restart, const WorkerStart& start,
+                                    const ReplayFiles& files) {
   if (grace_deadline_) {
     has_interrupted_rank_ = true;
     return;
   }
-  const WorkerSettings settings{
-      rank,
-      options_.layout.worker_count,
-      options_.base_address,
-      MemoryBudget(options_.memory_limit_bytes).get_worker_share_bytes(share_.workers_per_node),
-      share_.cores_per_worker,
-      options_.restart};
+  if (!files.error.empty()) return fail_replay(rank, files.error);
+  WorkerSettings settings = build_worker_settings(options_, rank);
+  if (start.replay) {
+    settings.replay = {.commit_count = start.replay->commit_count, .log_size = files.log_size};
+  }
   try {
     Worker worker{.start_time = std::chrono::steady_clock::now(), .is_restart = is_restart};
     worker.channel = std::make_unique<NodeChannel>(
@@ -75,19 +84,20 @@ void WorkerSupervisor::start_worker(Rank rank, bool is_restart) {
         [this, rank](WorkerRequest request) { handle_request(rank, std::move(request)); },
         [this, rank](KernelRequest request) {
           handlers_.on_kernel_request(rank, std::move(request));
-        });
-    const FileDescriptor standard_output = output_.open_pipe(STDOUT_FILENO);
-    const FileDescriptor error_output = output_.open_pipe(STDERR_FILENO);
-    SubprocessOptions process{.command = options_.command,
-                              .descriptors = {{STDOUT_FILENO, standard_output.get()},
-                                              {STDERR_FILENO, error_output.get()}}};
+        },
+        std::bind_front(&WorkerSupervisor::handle_replay_report, this, rank));
+    worker.streams = std::make_unique<WorkerStreams>(io_context_, options_, output_, rank, start,
+                                                     std::bind_front(handlers_.on_error, 1));
+    SubprocessOptions process{.command = options_.command};
+    const std::map<int, FileDescriptor> pipe_ends = worker.streams->take_worker_ends();
+    for (const auto& [number, pipe_end] : pipe_ends) process.descriptors[number] = pipe_end.get();
     // The rank's previous process can no longer write, but keeps its file locks while it is
     // stopped.
     if (is_restart) process.environment.emplace_back("HDF5_USE_FILE_LOCKING=FALSE");
-    FileDescriptor standard_input;
-    if (rank == Rank{0} && options_.input != nullptr) {
-      standard_input = open_input_pipe(worker);
-      process.descriptors[STDIN_FILENO] = standard_input.get();
+    if (start.replay) {
+      add_replay_files(process, files);
+      worker.has_replayed = worker.has_checkpoint = true;
+      worker.watchdog.emplace(options_.start_timeout, files.longest_input_gap);
     }
     worker.process = std::make_unique<WorkerProcess>(
         io_context_, process, *worker.channel,
@@ -99,18 +109,11 @@ void WorkerSupervisor::start_worker(Rank rank, bool is_restart) {
   }
 }
 
-FileDescriptor WorkerSupervisor::open_input_pipe(Worker& worker) {
-  Pipe pipe = create_pipe();
-  worker.input =
-      std::make_unique<InputPipeWriter>(io_context_, *options_.input, std::move(pipe.write_end),
-                                        std::bind_front(handlers_.on_error, 1));
-  return std::move(pipe.read_end);
-}
-
 void WorkerSupervisor::handle_request(Rank rank, WorkerRequest request) {
   if (std::holds_alternative<InitializeRequest>(request)) {
     Worker& worker = workers_.at(rank);
     worker.is_initialized = true;
+    worker.watchdog.reset();
     if (worker.is_restart) {
       metrics_.record_restart(rank, std::chrono::steady_clock::now() - worker.start_time);
     }
@@ -120,7 +123,40 @@ void WorkerSupervisor::handle_request(Rank rank, WorkerRequest request) {
     if (commit_refusal_) return worker.channel->refuse_requests(*commit_refusal_);
     worker.is_finalized |= commit->kind == CommitKind::finalize;
   }
+  if (auto* input = std::get_if<InputLogRequest>(&request)) {
+    const StreamOffsets offsets = workers_.at(rank).streams->get_offsets();
+    input->streams = {input->streams.input, offsets.output, offsets.error};
+  }
+  if (auto* checkpoint = std::get_if<CheckpointRequest>(&request)) {
+    Worker& worker = workers_.at(rank);
+    worker.has_checkpoint = true;
+    checkpoint->streams = worker.streams->get_offsets();
+    handlers_.on_checkpoint(rank, *checkpoint, worker.channel->take_checkpoint_file());
+  }
   handlers_.on_request(rank, std::move(request));
+}
+
+void WorkerSupervisor::handle_replay_report(Rank rank, const ReplayReport& report) {
+  Worker& worker = workers_.at(rank);
+  if (const auto* failed = std::get_if<ReplayFailed>(&report))
+    return fail_replay(rank, failed->reason);
+  if (worker.watchdog) worker.watchdog->record_progress();
+  if (!std::holds_alternative<ReplayStarted>(report)) return;
+  worker.streams->start_repetition();
+  worker.channel->send_reply(Acknowledged{});
+}
+
+void WorkerSupervisor::fail_replay(Rank rank, const std::string& reason) {
+  workers_.erase(rank);
+  handlers_.on_replay_failure(rank, "its replay failed: " + reason);
+}
+
+void WorkerSupervisor::advance_time(ReplayWatchdog::Duration tick) {
+  for (auto& [rank, worker] : workers_) {
+    if (!worker.watchdog) continue;
+    if (const auto reason = worker.watchdog->advance_time(tick))
+      return fail_replay(Rank{rank}, *reason);
+  }
 }
 
 void WorkerSupervisor::handle_exit(Rank rank, int wait_status) {
@@ -135,10 +171,12 @@ void WorkerSupervisor::handle_exit(Rank rank, int wait_status) {
   const WorkerExit exit =
       classify_worker_exit(rank, wait_status, is_wrapped && !program.wait_status);
   const bool has_succeeded = exit.kind == WorkerExit::Kind::succeeded;
+  worker.wait_status = wait_status;
   // The node would exceed its memory limit while it waits for a signal.
   const bool is_out_of_memory = !has_succeeded && handlers_.is_memory_exhausted();
   if (exit.kind == WorkerExit::Kind::killed || is_out_of_memory ||
-      (has_succeeded && (worker.is_finalized || !worker.is_initialized))) {
+      (has_succeeded &&
+       (worker.is_finalized || (!worker.is_initialized && !worker.has_replayed)))) {
     return report_exit(rank, exit);
   }
   worker.exit_timer = std::make_shared<asio::steady_timer>(io_context_, kShutdownSignalDelay);
@@ -154,6 +192,10 @@ void WorkerSupervisor::report_exit(Rank rank, const WorkerExit& exit) {
     // The channel stays open for a program that outlives its wrapper.
     has_interrupted_rank_ = true;
     return;
+  }
+  if (const Worker& worker = workers_.at(rank);
+      worker.watchdog && exit.kind != WorkerExit::Kind::killed) {
+    return fail_replay(rank, "its process " + describe_wait_status(worker.wait_status));
   }
   workers_.erase(rank);
   if (has_succeeded) return handlers_.on_exit(rank);
@@ -189,7 +231,13 @@ bool WorkerSupervisor::has_running_processes() {
 
 void WorkerSupervisor::send_reply(Rank rank, const WorkerReply& reply) {
   const auto worker = workers_.find(rank);
-  if (worker != workers_.end()) worker->second.channel->send_reply(reply);
+  if (worker == workers_.end()) return;
+  // A replay that ends in tdm_finalize_worker does not repeat its commit.
+  const auto* initialized = std::get_if<Initialized>(&reply);
+  if (initialized != nullptr && worker->second.has_replayed) {
+    worker->second.is_finalized = initialized->is_finalized;
+  }
+  worker->second.channel->send_reply(reply);
 }
 
 void WorkerSupervisor::send_kernel_reply(Rank rank, const KernelReply& reply) {
@@ -205,7 +253,7 @@ std::optional<Rank> WorkerSupervisor::find_uninitialized_worker(
     std::chrono::milliseconds timeout) const {
   const auto deadline = std::chrono::steady_clock::now() - timeout;
   for (const auto& [rank, worker] : workers_) {
-    if (!worker.is_initialized && worker.start_time < deadline) return rank;
+    if (!worker.is_initialized && !worker.has_replayed && worker.start_time < deadline) return rank;
   }
   return std::nullopt;
 }

@@ -4,12 +4,12 @@
 #include <chrono>
 #include <map>
 
-#include "node/node.h"
+#include "node/checkpoint_store.h"
 #include "node/node_metrics.h"
+#include "node/replay_watchdog.h"
 #include "node/worker_exit.h"
 #include "node/worker_process.h"
-#include "stdio/input_pipe.h"
-#include "stdio/output_forwarder.h"
+#include "node/worker_streams.h"
 
 namespace tidemark {
 
@@ -25,6 +25,8 @@ uint32_t count_usable_cores();
 
 HostShare compute_host_share(const NodeOptions& options);
 
+WorkerSettings build_worker_settings(const NodeOptions& options, Rank rank);
+
 // Starts, watches and stops the node's worker processes, and connects them to their channels.
 class WorkerSupervisor {
  public:
@@ -36,13 +38,23 @@ class WorkerSupervisor {
     std::function<void(Rank)> on_failure;
     std::function<void(int exit_status, const std::string& reason)> on_error;
     std::function<bool()> is_memory_exhausted = [] { return false; };
+    // Precedes `on_request` for a CheckpointRequest.
+    std::function<void(Rank, const CheckpointRequest&, FileDescriptor)> on_checkpoint;
+    // The worker has been killed for `reason`.
+    std::function<void(Rank, const std::string& reason)> on_replay_failure;
   };
 
   WorkerSupervisor(asio::io_context& io_context, const NodeOptions& options,
                    int node_memory_descriptor, OutputForwarder& output, NodeMetrics& metrics,
                    Handlers handlers);
 
-  void start_worker(Rank rank, bool is_restart);
+  // `files` are those of `start.replay`.
+  void start_worker(Rank rank, bool is_restart, const WorkerStart& start = {},
+                    const ReplayFiles& files = {});
+  // Fails the replays that have made no progress; see ReplayWatchdog.
+  void advance_time(ReplayWatchdog::Duration tick);
+  bool has_replayed(Rank rank) const { return workers_.at(rank).has_replayed; }
+  bool has_taken_checkpoint(Rank rank) const { return workers_.at(rank).has_checkpoint; }
   void kill_worker(Rank rank) { workers_.erase(rank); }
   void send_reply(Rank rank, const WorkerReply& reply);
   void send_kernel_reply(Rank rank, const KernelReply& reply);
@@ -64,33 +76,37 @@ class WorkerSupervisor {
   bool has_running_processes();
 
   bool has_workers() const { return !workers_.empty(); }
-  // A worker that has run for `timeout` without calling tdm_init_worker.
+  // A worker that has run for `timeout` without calling tdm_init_worker, and does not replay.
   std::optional<Rank> find_uninitialized_worker(std::chrono::milliseconds timeout) const;
   std::map<Rank, pid_t> get_process_ids() const;
 
  private:
   struct Worker {
     std::unique_ptr<NodeChannel> channel;
-    // The pipe closes after the process is killed, which therefore reads no truncated input.
-    std::unique_ptr<InputPipeWriter> input;
+    // The input closes after the process is killed, which therefore reads no truncated input.
+    std::unique_ptr<WorkerStreams> streams;
     std::unique_ptr<WorkerProcess> process;
     std::chrono::steady_clock::time_point start_time;
     bool is_restart = false;
+    bool has_replayed = false;
+    bool has_checkpoint = false;
+    // It is set while the worker replays.
+    std::optional<ReplayWatchdog> watchdog;
     bool is_initialized = false;
     bool is_finalized = false;
+    int wait_status = 0;
     // The timer delays the report of an exit. Its wait has a weak reference.
     std::shared_ptr<asio::steady_timer> exit_timer;
   };
 
-  // Returns the read end of the pipe.
-  FileDescriptor open_input_pipe(Worker& worker);
+  void handle_replay_report(Rank rank, const ReplayReport& report);
+  void fail_replay(Rank rank, const std::string& reason);
   void handle_request(Rank rank, WorkerRequest request);
   void handle_exit(Rank rank, int wait_status);
   void report_exit(Rank rank, const WorkerExit& exit);
 
   asio::io_context& io_context_;
   const NodeOptions& options_;
-  HostShare share_;
   int node_memory_descriptor_;
   OutputForwarder& output_;
   NodeMetrics& metrics_;

@@ -4,7 +4,6 @@
 
 #include <asio/posix/stream_descriptor.hpp>
 #include <asio/post.hpp>
-#include <asio/write.hpp>
 
 namespace tidemark {
 
@@ -49,13 +48,25 @@ struct InputPipeWriter::State : std::enable_shared_from_this<State> {
                                   offset, current_chunk->error));
     }
     if (current_chunk->bytes.empty()) return pipe.close();
-    asio::async_write(pipe, asio::buffer(current_chunk->bytes),
-                      [state = shared_from_this()](std::error_code error, size_t size) {
-                        if (error) return;
-                        state->offset += size;
-                        state->current_chunk.reset();
-                        state->write_next_chunk();
-                      });
+    write_chunk();
+  }
+
+  // `offset` is exact between the handlers of the event loop, which asio::async_write would not
+  // allow.
+  void write_chunk() {
+    pipe.async_wait(asio::posix::descriptor_base::wait_write,
+                    [state = shared_from_this()](std::error_code wait_error) {
+                      if (wait_error || !state->pipe.is_open()) return;
+                      std::string& bytes = state->current_chunk->bytes;
+                      asio::error_code error;
+                      const size_t size = state->pipe.write_some(asio::buffer(bytes), error);
+                      if (error && error != asio::error::would_block) return;
+                      state->offset += size;
+                      bytes.erase(0, size);
+                      if (!bytes.empty()) return state->write_chunk();
+                      state->current_chunk.reset();
+                      state->write_next_chunk();
+                    });
   }
 
   InputCache& cache;
@@ -68,15 +79,19 @@ struct InputPipeWriter::State : std::enable_shared_from_this<State> {
 
 InputPipeWriter::InputPipeWriter(asio::io_context& io_context, InputCache& cache,
                                  FileDescriptor pipe,
-                                 std::function<void(const std::string&)> on_error)
+                                 std::function<void(const std::string&)> on_error, uint64_t offset)
     : state_(std::make_shared<State>(io_context, cache, std::move(pipe))) {
   state_->on_error = std::move(on_error);
+  state_->offset = offset;
+  state_->pipe.non_blocking(true);
   const auto schedule_write = [&io_context, state = state_] {
     asio::post(io_context, [state] { state->write_next_chunk(); });
   };
   cache.set_listener(schedule_write);
   schedule_write();
 }
+
+uint64_t InputPipeWriter::get_offset() const { return state_->offset; }
 
 InputPipeWriter::~InputPipeWriter() {
   state_->cache.set_listener({});

@@ -33,16 +33,19 @@ class InputCache {
   std::function<void()> on_chunk_;
 };
 
-// Writes the input from its start to the pipe of one process, without blocking the event loop. A
+// Writes the input from `offset` on to the pipe of one process, without blocking the event loop. A
 // cache has at most one writer at a time, and must outlive it.
 class InputPipeWriter {
  public:
   // `on_error` is called if a part of the input is unavailable. The pipe then stays open, so that
   // its reader cannot mistake the error for the end of the input.
   InputPipeWriter(asio::io_context& io_context, InputCache& cache, FileDescriptor pipe,
-                  std::function<void(const std::string& reason)> on_error);
+                  std::function<void(const std::string& reason)> on_error, uint64_t offset = 0);
   InputPipeWriter(const InputPipeWriter&) = delete;
   ~InputPipeWriter();
+
+  // Returns the offset of the first byte that the pipe has not received.
+  uint64_t get_offset() const;
 
  private:
   struct State;

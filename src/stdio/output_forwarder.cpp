@@ -2,12 +2,9 @@
 
 #include <poll.h>
 
-#include <array>
 #include <asio/posix/stream_descriptor.hpp>
 #include <asio/post.hpp>
 #include <climits>
-
-#include "common/subprocess.h"
 
 namespace tidemark {
 namespace {
@@ -38,14 +35,20 @@ int write_output(int descriptor, std::string_view text) {
 
 // The number of the pipe's descriptor identifies the source to its LineMerger.
 struct OutputForwarder::Source {
-  asio::posix::stream_descriptor pipe;
-  int target = -1;
+  Source(asio::io_context& io_context, std::shared_ptr<OutputPipe> output_pipe)
+      : pipe(std::move(output_pipe)), waiter(io_context, pipe->get_descriptor()) {}
+  Source(const Source&) = delete;
+  ~Source() { waiter.release(); }
+
+  std::shared_ptr<OutputPipe> pipe;
+  asio::posix::stream_descriptor waiter;
 };
 
-OutputForwarder::OutputForwarder(bool is_interactive)
+OutputForwarder::OutputForwarder(bool is_interactive, StreamHandler on_stream_text)
     : work_(io_context_.get_executor()),
-      mergers_{{STDOUT_FILENO, LineMerger(is_interactive)},
-               {STDERR_FILENO, LineMerger(is_interactive)}},
+      mergers_{{STDOUT_FILENO, StreamMerger(is_interactive)},
+               {STDERR_FILENO, StreamMerger(is_interactive)}},
+      on_stream_text_(std::move(on_stream_text)),
       thread_([this] { io_context_.run(); }) {}
 
 OutputForwarder::~OutputForwarder() {
@@ -56,43 +59,48 @@ OutputForwarder::~OutputForwarder() {
     }
     finish_line(source);
   }
+  for (auto& [target, merger] : mergers_) write_output(target, merger.close_streams());
 }
 
-FileDescriptor OutputForwarder::open_pipe(int target) {
-  Pipe pipe = create_pipe();
-  asio::post(io_context_, [this, read_end = pipe.read_end.release(), target] {
-    sources_.push_front({asio::posix::stream_descriptor(io_context_, read_end), target});
-    sources_.front().pipe.non_blocking(true);
+void OutputForwarder::add_pipe(std::shared_ptr<OutputPipe> pipe) {
+  asio::post(io_context_, [this, pipe = std::move(pipe)] {
+    sources_.emplace_front(io_context_, pipe);
     await_output(sources_.begin());
   });
-  return std::move(pipe.write_end);
 }
 
 void OutputForwarder::await_output(std::list<Source>::iterator source) {
-  source->pipe.async_wait(asio::posix::descriptor_base::wait_read, [this, source](std::error_code) {
-    if (forward_text(*source) != 0) {
-      schedule_flush();
-      return await_output(source);
-    }
-    finish_line(*source);
-    sources_.erase(source);
-  });
+  source->waiter.async_wait(asio::posix::descriptor_base::wait_read,
+                            [this, source](std::error_code) {
+                              if (forward_text(*source) != 0) {
+                                schedule_flush();
+                                return await_output(source);
+                              }
+                              finish_line(*source);
+                              sources_.erase(source);
+                            });
 }
 
 ssize_t OutputForwarder::forward_text(Source& source) {
-  std::array<char, 65536> buffer;
-  const int descriptor = source.pipe.native_handle();
-  const ssize_t size = ::read(descriptor, buffer.data(), buffer.size());
-  if (size <= 0) return size;
-  const std::string_view text(buffer.data(), size);
-  LineMerger& merger = mergers_.at(source.target);
-  write_output(source.target,
-               merger.append_text(descriptor, text, std::chrono::steady_clock::now()));
-  return size;
+  const OutputPipe::Piece piece = source.pipe->read_piece();
+  if (piece.contents.text.empty()) return piece.read_size;
+  const int target = source.pipe->get_target();
+  StreamMerger& merger = mergers_.at(target);
+  const auto now = std::chrono::steady_clock::now();
+  if (!piece.is_in_stream) {
+    write_output(target,
+                 merger.append_text(source.pipe->get_descriptor(), piece.contents.text, now));
+  } else if (on_stream_text_) {
+    on_stream_text_(piece.contents);
+  } else {
+    write_output(target, merger.append_stream_text(piece.contents, now));
+  }
+  return piece.read_size;
 }
 
 void OutputForwarder::finish_line(Source& source) {
-  write_output(source.target, mergers_.at(source.target).close_source(source.pipe.native_handle()));
+  const int target = source.pipe->get_target();
+  write_output(target, mergers_.at(target).close_source(source.pipe->get_descriptor()));
 }
 
 void OutputForwarder::schedule_flush() {

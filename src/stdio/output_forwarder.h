@@ -5,8 +5,7 @@
 #include <list>
 #include <thread>
 
-#include "common/posix.h"
-#include "stdio/line_merger.h"
+#include "stdio/output_pipe.h"
 
 namespace tidemark {
 
@@ -14,17 +13,21 @@ namespace tidemark {
 // also if the descriptor is non-blocking. Returns errno, or 0 after success.
 int write_output(int descriptor, std::string_view text);
 
-// Copies workers' output to the node's, through a LineMerger for each stream. It has its own
+// Copies workers' output to the node's, through a StreamMerger for each stream. It has its own
 // thread, so a reader that is slow blocks the workers that print and never the node. Output that
 // cannot be written is dropped, because the job outlives its launcher's machine.
 class OutputForwarder {
  public:
-  explicit OutputForwarder(bool is_interactive);
+  // Receives the ranks' streams instead of the node's output, on the forwarder's thread. It may
+  // block.
+  using StreamHandler = std::function<void(const StreamText&)>;
+
+  explicit OutputForwarder(bool is_interactive, StreamHandler on_stream_text = {});
   // Copies what the pipes still hold.
   ~OutputForwarder();
 
-  // Returns the write end of a new pipe whose lines go to STDOUT_FILENO or STDERR_FILENO.
-  FileDescriptor open_pipe(int target);
+  // Copies the pipe until its writers have closed it.
+  void add_pipe(std::shared_ptr<OutputPipe> pipe);
 
  private:
   struct Source;
@@ -38,7 +41,8 @@ class OutputForwarder {
   asio::io_context io_context_{1};
   asio::executor_work_guard<asio::io_context::executor_type> work_;
   // The key is the target descriptor.
-  std::map<int, LineMerger> mergers_;
+  std::map<int, StreamMerger> mergers_;
+  const StreamHandler on_stream_text_;
   std::list<Source> sources_;
   asio::steady_timer flush_timer_{io_context_};
   bool is_flush_scheduled_ = false;

@@ -10,7 +10,7 @@ namespace tidemark::simulator {
 class MockHost : public NodeHost {
  public:
   MOCK_METHOD(void, send_message, (NodeId, Envelope, bool), (override));
-  MOCK_METHOD(void, start_worker, (Rank), (override));
+  MOCK_METHOD(void, start_worker, (Rank, const WorkerStart&), (override));
   MOCK_METHOD(void, kill_worker, (Rank), (override));
   MOCK_METHOD(void, send_reply, (Rank, WorkerReply), (override));
   MOCK_METHOD(void, report_copies_complete, (Epoch, bool), (override));

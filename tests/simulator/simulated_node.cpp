@@ -108,7 +108,7 @@ void SimulatedNode::send_message(NodeId destination, Envelope envelope, bool is_
   context_.environment.send_packet({member_, *member, std::move(envelope), is_bulk});
 }
 
-void SimulatedNode::start_worker(Rank rank) {
+void SimulatedNode::start_worker(Rank rank, const WorkerStart& /*start*/) {
   TIDEMARK_CHECK(configuration_->get_primary(to_shard(rank)) == member_.node);
   TIDEMARK_CHECK(!latest_workers_.contains(rank) || !latest_workers_[rank]->is_attached);
   WorkerProcess& worker = workers_.emplace_back();

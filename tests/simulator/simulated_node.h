@@ -80,7 +80,7 @@ class SimulatedNode final : private NodeHost, private SnapshotHost {
   };
 
   void send_message(NodeId destination, Envelope envelope, bool is_bulk) override;
-  void start_worker(Rank rank) override;
+  void start_worker(Rank rank, const WorkerStart& start) override;
   void kill_worker(Rank rank) override;
   void send_reply(Rank rank, WorkerReply reply) override;
   void report_copies_complete(Epoch epoch, bool can_move_ranks) override;

@@ -18,6 +18,7 @@
 #include "cli/launch/terminal.h"
 #include "node/worker_supervisor.h"
 #include "stdio/input_pipe.h"
+#include "stdio/output_forwarder.h"
 
 namespace tidemark {
 namespace {
@@ -56,6 +57,13 @@ NodeOptions make_node_options(const JobDescription& job, NodeId node,
   options.diagnosis = job.diagnosis;
   options.is_interactive = job.is_interactive;
   options.shadow_policy = job.shadow_policy;
+  options.restart = job.restart;
+  if (options.restart.directory.empty()) {
+    const char* directory = std::getenv("TMPDIR");
+    // /tmp is often in memory.
+    options.restart.directory =
+        directory != nullptr && directory[0] == '/' ? directory : "/var/tmp";
+  }
   return options;
 }
 
@@ -76,6 +84,11 @@ NodeResult run_program(const JobDescription& job, NodeId node,
                        const ScratchDirectory& scratch_directory, InputCache& input) {
   NodeOptions options = make_node_options(job, node, command);
   options.input = &input;
+  if (job.has_launcher) {
+    options.send_stream_text = [node](const StreamText& piece) {
+      write_output(STDOUT_FILENO, encode_control_message(create_stream_event(node, piece)));
+    };
+  }
   options.request_directories = {scratch_directory.get_path()};
   if (!job.run_directory.empty()) options.request_directories.emplace_back(job.run_directory);
   const std::shared_ptr<MembershipStore> store =

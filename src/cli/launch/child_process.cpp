@@ -1,10 +1,9 @@
 #include "cli/launch/child_process.h"
 
-#include <fmt/format.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
 
-#include <cstring>
+#include <csignal>
 
 namespace tidemark {
 namespace {
@@ -32,10 +31,10 @@ ChildProcess::ChildProcess(asio::io_context& io_context, const ChildOptions& opt
       .command = options.command, .descriptors = options.descriptors, .scope = ProcessScope::group};
   std::vector<FileDescriptor> child_ends;
   for (const int number : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
-    const auto on_data = [this, number,
-                          has_events = number == options.event_descriptor](std::string_view bytes) {
+    const auto on_data = [this, number, has_events = options.event_descriptors.contains(number)](
+                             std::string_view bytes) {
       if (bytes.empty()) return;
-      if (has_events) return decode_events(bytes);
+      if (has_events) return decode_events(decoders_.at(number), bytes);
       on_event_({number == STDOUT_FILENO ? ControlKind::output : ControlKind::error_output, node_,
                  std::string(bytes)});
     };
@@ -51,9 +50,9 @@ ChildProcess::~ChildProcess() {
   if (leader_) signal_group(SIGKILL);
 }
 
-void ChildProcess::decode_events(std::string_view bytes) {
-  decoder_.append_bytes(bytes);
-  while (std::optional<ControlMessage> event = decoder_.take_message()) {
+void ChildProcess::decode_events(ControlDecoder& decoder, std::string_view bytes) {
+  decoder.append_bytes(bytes);
+  while (std::optional<ControlMessage> event = decoder.take_message()) {
     if (event->kind == ControlKind::foreign_line) {
       on_event_({ControlKind::error_output, node_, std::move(event->text)});
     } else {
@@ -95,12 +94,6 @@ std::optional<int> ChildProcess::collect_exit() {
     streams_.at(number)->drain_input();
   }
   return wait_status;
-}
-
-std::string describe_wait_status(int wait_status) {
-  if (WIFEXITED(wait_status)) return fmt::format("exited with status {}", WEXITSTATUS(wait_status));
-  return fmt::format("was killed by signal {} ({})", WTERMSIG(wait_status),
-                     ::strsignal(WTERMSIG(wait_status)));
 }
 
 }  // namespace tidemark

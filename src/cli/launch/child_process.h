@@ -1,10 +1,12 @@
 #pragma once
 
 #include <array>
+#include <set>
 
 #include "cli/launch/async_stream.h"
 #include "cli/launch/control_message.h"
 #include "common/subprocess.h"
+#include "node/worker_exit.h"
 
 namespace tidemark {
 
@@ -12,9 +14,9 @@ struct ChildOptions {
   std::vector<std::string> command;
   // See SubprocessOptions::descriptors. The standard streams are added.
   std::map<int, int> descriptors;
-  // The child reads commands from its standard input, which is a socket, and writes events to this
-  // descriptor: STDIN_FILENO or STDOUT_FILENO.
-  int event_descriptor = STDOUT_FILENO;
+  // The child reads commands from its standard input, which is a socket, and writes events to these
+  // descriptors: STDIN_FILENO, STDOUT_FILENO or both.
+  std::set<int> event_descriptors{STDOUT_FILENO};
   // Output on the other standard streams, and foreign lines, become events of this node.
   NodeId node{};
   // The handler must not destroy the ChildProcess.
@@ -45,17 +47,14 @@ class ChildProcess {
   std::optional<int> collect_exit();
 
  private:
-  void decode_events(std::string_view bytes);
+  void decode_events(ControlDecoder& decoder, std::string_view bytes);
 
   NodeId node_;
   std::function<void(const ControlMessage&)> on_event_;
-  ControlDecoder decoder_;
   // The index is the number of the child's descriptor.
+  std::array<ControlDecoder, 2> decoders_;
   std::array<std::unique_ptr<AsyncStream>, 3> streams_;
   std::unique_ptr<Subprocess> leader_;
 };
-
-// Returns "exited with status N" or "was killed by signal N (NAME)".
-std::string describe_wait_status(int wait_status);
 
 }  // namespace tidemark

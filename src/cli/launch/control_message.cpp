@@ -73,6 +73,15 @@ ControlMessage create_input_command(NodeId node, const InputChunk& chunk) {
   return {ControlKind::add_input, node, encode_string(chunk)};
 }
 
+ControlMessage create_stream_event(NodeId node, const StreamText& piece) {
+  return {ControlKind::stream_text, node, encode_string(piece)};
+}
+
+StreamText decode_stream_event(const ControlMessage& event) {
+  if (auto piece = decode_string<StreamText>(event.text)) return std::move(*piece);
+  throw std::runtime_error("a node sent a malformed piece of a rank's output");
+}
+
 InputChunk decode_input_command(const ControlMessage& command) {
   if (auto chunk = decode_string<InputChunk>(command.text)) return std::move(*chunk);
   throw std::runtime_error("the launcher sent a malformed chunk of standard input");

@@ -11,6 +11,7 @@
 
 #include "common/identifiers.h"
 #include "stdio/input_reader.h"
+#include "stdio/stream_merger.h"
 
 namespace tidemark {
 
@@ -36,6 +37,8 @@ enum class ControlKind : char {
   // The text of these two events is a piece of the node's standard output or standard error.
   output = 'o',
   error_output = 'e',
+  // The text is an encoded StreamText.
+  stream_text = 't',
   // The text is the offset of the chunk.
   input_requested = 'i',
   // The text is an encoded NodeResult.
@@ -82,5 +85,9 @@ ControlMessage create_signal_command(ControlKind kind, int signal_number);
 ControlMessage create_input_command(NodeId node, const InputChunk& chunk);
 // Throws std::exception if the command is malformed.
 InputChunk decode_input_command(const ControlMessage& command);
+
+ControlMessage create_stream_event(NodeId node, const StreamText& piece);
+// Throws std::exception if the event is malformed.
+StreamText decode_stream_event(const ControlMessage& event);
 
 }  // namespace tidemark

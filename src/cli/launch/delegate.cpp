@@ -140,7 +140,12 @@ class Delegate {
     if (is_launcher_lost()) {
       open_log();
       if (is_output) write_output(log_.get(), event.text);
-      if (is_output && is_queue_full()) return;
+      const bool is_stream = event.kind == ControlKind::stream_text;
+      if (is_stream) {
+        write_output(log_.get(),
+                     log_merger_.append_stream_text(decode_stream_event(event), Clock::now()));
+      }
+      if ((is_output || is_stream) && is_queue_full()) return;
       if (event.kind == ControlKind::result) {
         write_output(log_.get(), "tidemark: result " + event.text + "\n");
       }
@@ -164,6 +169,7 @@ class Delegate {
                         std::bind_front(&Delegate::read_commands, this)};
   AsyncStream events_{loop_.get_io_context(), duplicate_descriptor(STDOUT_FILENO)};
   FileDescriptor log_;
+  StreamMerger log_merger_{false};
   std::set<NodeId> inactive_nodes_;
   // The offset is set while a request for standard input is unanswered.
   std::optional<uint64_t> requested_input_offset_;

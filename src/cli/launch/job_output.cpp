@@ -15,8 +15,8 @@ struct JobOutput::Writer {
 };
 
 JobOutput::JobOutput(bool is_interactive)
-    : mergers_{{STDOUT_FILENO, LineMerger(is_interactive)},
-               {STDERR_FILENO, LineMerger(is_interactive)}} {}
+    : mergers_{{STDOUT_FILENO, StreamMerger(is_interactive)},
+               {STDERR_FILENO, StreamMerger(is_interactive)}} {}
 
 JobOutput::~JobOutput() {
   if (writer_) writer_->tasks.stop();
@@ -25,6 +25,16 @@ JobOutput::~JobOutput() {
 void JobOutput::append_text(int descriptor, NodeId node, std::string_view text) {
   const auto now = std::chrono::steady_clock::now();
   queue_text(descriptor, mergers_.at(descriptor).append_text(to_index(node), text, now));
+}
+
+void JobOutput::append_stream_text(const StreamText& piece) {
+  const int descriptor = piece.stream.target;
+  queue_text(descriptor,
+             mergers_.at(descriptor).append_stream_text(piece, std::chrono::steady_clock::now()));
+}
+
+void JobOutput::finish_streams() {
+  for (auto& [descriptor, merger] : mergers_) queue_text(descriptor, merger.close_streams());
 }
 
 void JobOutput::finish_lines(NodeId node) {

@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "common/identifiers.h"
-#include "stdio/line_merger.h"
+#include "stdio/stream_merger.h"
 
 namespace tidemark {
 
@@ -18,6 +18,9 @@ class JobOutput {
 
   // `descriptor` is STDOUT_FILENO or STDERR_FILENO.
   void append_text(int descriptor, NodeId node, std::string_view text);
+  void append_stream_text(const StreamText& piece);
+  // Completes the last lines of the ranks when the job has ended.
+  void finish_streams();
   // Completes the last lines of a node that has exited.
   void finish_lines(NodeId node);
   // See LineMerger::take_due_text().
@@ -35,7 +38,7 @@ class JobOutput {
   void queue_text(int descriptor, std::string text);
 
   // The key is the descriptor.
-  std::map<int, LineMerger> mergers_;
+  std::map<int, StreamMerger> mergers_;
   // The writer and its thread are created for the first output.
   std::shared_ptr<Writer> writer_;
 };

@@ -73,6 +73,7 @@ class JobSupervisor {
              (is_detaching_ && !outcome_.has_running_nodes());
     });
     job_.nodes.reset();
+    output_.finish_streams();
     for (const NodeId node : list_nodes(0, options_.job.addresses.size()))
       output_.finish_lines(node);
     return outcome_.conclude_job();
@@ -115,6 +116,9 @@ class JobSupervisor {
     if (event.kind == ControlKind::output || event.kind == ControlKind::error_output) {
       output_.append_text(event.kind == ControlKind::output ? STDOUT_FILENO : STDERR_FILENO,
                           event.node, event.text);
+      apply_back_pressure();
+    } else if (event.kind == ControlKind::stream_text) {
+      output_.append_stream_text(decode_stream_event(event));
       apply_back_pressure();
     } else if (event.kind == ControlKind::input_requested) {
       input_->request_chunk(std::stoull(event.text), create_input_sender(event.node));

@@ -43,8 +43,10 @@ void LocalNodes::start_node(NodeId node, const FileDescriptor& listener) {
   ChildOptions options{.command = {get_own_executable(), "supervised-node", "--node-index",
                                    std::to_string(to_index(node)), "--"},
                        .descriptors = {{kListenerDescriptor, listener.get()}},
-                       .event_descriptor = STDIN_FILENO,
+                       .event_descriptors = {STDIN_FILENO},
                        .node = node};
+  // The ranks' streams are events too, but on the pipe that back-pressure pauses.
+  if (job_.restart.mode == RestartMode::automatic) options.event_descriptors.insert(STDOUT_FILENO);
   options.command.insert(options.command.end(), command_.begin(), command_.end());
   options.on_event = [this](const ControlMessage& event) {
     last_activity_time_ = Clock::now();

@@ -1,1 +1,1 @@
-tidemark_add_module(protocol_commit tidemark_protocol_replication)
+tidemark_add_module(protocol_commit tidemark_protocol_restart)

@@ -17,6 +17,7 @@ EpochState::EpochState(NodeState& node)
     : node_(node),
       tree_(*node.configuration, node.environment.self, node.options.tree_fanout),
       replication_endpoint_(create_endpoint<ReplicationMessage>()),
+      restart_endpoint_(create_endpoint<RestartMessage>()),
       commit_endpoint_(create_endpoint<CommitMessage>()),
       coherence_endpoint_(create_endpoint<CoherenceMessage>()),
       placement_endpoint_(create_endpoint<PlacementMessage>()),
@@ -29,6 +30,7 @@ EpochState::EpochState(NodeState& node)
   barrier_.add_participant(snapshots_);
   recovery_.start_recovery({node.sessions.list_held_locks(), node.previous_combined_pages}, [this] {
     is_running_ = true;
+    checkpoints_.resume_transfers();
     requests_.resume_workers();
   });
 }
@@ -60,9 +62,9 @@ void EpochState::dispatch_message(NodeId source, Message& message) {
         if constexpr (std::is_convertible_v<Alternative, CoherenceMessage>) {
           coherence_.handle_message(source, std::move(alternative));
         } else {
-          call_handler(source, alternative, replicator_, copier_, transfers_, sequencer_,
-                       committer_, regions_, migration_, requests_, locks_, conditions_, barrier_,
-                       lock_manager_, snapshots_, recovery_);
+          call_handler(source, alternative, replicator_, copier_, transfers_, checkpoints_,
+                       sequencer_, committer_, regions_, migration_, requests_, locks_, conditions_,
+                       barrier_, lock_manager_, snapshots_, recovery_);
         }
       },
       message);

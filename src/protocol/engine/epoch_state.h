@@ -21,6 +21,8 @@ class EpochState {
 
   bool is_running() const { return is_running_; }
   ReplicatedLog& get_log() { return replicator_; }
+  RequestHandler& get_requests() { return requests_; }
+  Checkpoints& get_checkpoints() { return checkpoints_; }
   size_t get_cached_page_count() const { return coherence_.get_cached_page_count(); }
   void add_statistics(ProtocolStatistics& statistics) const;
 
@@ -37,6 +39,10 @@ class EpochState {
   Replicator replicator_{replication_endpoint_, node_.replicas};
   ShardCopier copier_{replication_endpoint_, node_.replicas, replicator_};
   TransferQueue transfers_{replication_endpoint_};
+
+  const Endpoint<RestartMessage> restart_endpoint_;
+  Checkpoints checkpoints_{restart_endpoint_, replicator_,
+                           [this](Rank rank) { requests_.handle_checkpoint_change(rank); }};
 
   const Endpoint<CommitMessage> commit_endpoint_;
   RaceDetector races_{node_.environment};
@@ -55,7 +61,7 @@ class EpochState {
   const Endpoint<SyncMessage> sync_endpoint_;
   // It only stores the references to the three components that follow it.
   RequestHandler requests_{sync_endpoint_, replicator_, node_.sessions, coherence_, committer_,
-                           locks_,         conditions_, barrier_,       regions_};
+                           locks_,         conditions_, barrier_,       regions_,   checkpoints_};
   LockTokens locks_{sync_endpoint_, coherence_, races_, requests_};
   Conditions conditions_{sync_endpoint_, requests_};
   Barrier barrier_{sync_endpoint_, node_.replicas, node_.barriers, requests_};

@@ -9,6 +9,9 @@ TrafficClass get_traffic_class(const Message& message) {
     return TrafficClass::recovery;
   }
   if (holds_one_of<LogAppend, LogAck>(message)) return TrafficClass::replication;
+  if (holds_one_of<CheckpointPart, CheckpointPartAck, StorageFailed>(message)) {
+    return TrafficClass::checkpoint;
+  }
   if (holds_one_of<FirstWritersQuery, FirstWritersReply, MigrationPrepare, MigrationPages,
                    MigrationReady, TransferAck>(message)) {
     return TrafficClass::migration;

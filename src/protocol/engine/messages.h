@@ -6,6 +6,7 @@
 #include "protocol/placement/messages.h"
 #include "protocol/recovery/messages.h"
 #include "protocol/replication/messages.h"
+#include "protocol/restart/messages.h"
 #include "protocol/sync/messages.h"
 
 namespace tidemark {
@@ -18,8 +19,8 @@ template <class... First, class... Second, class... Variants>
 struct JoinedVariant<std::variant<First...>, std::variant<Second...>, Variants...>
     : JoinedVariant<std::variant<First..., Second...>, Variants...> {};
 
-using Message = JoinedVariant<ReplicationMessage, CommitMessage, CoherenceMessage, PlacementMessage,
-                              SyncMessage, RecoveryMessage>::type;
+using Message = JoinedVariant<ReplicationMessage, RestartMessage, CommitMessage, CoherenceMessage,
+                              PlacementMessage, SyncMessage, RecoveryMessage>::type;
 
 struct Envelope {
   // A receiver drops messages of older epochs, which fences evicted nodes and dead workers.
@@ -31,7 +32,7 @@ struct Envelope {
   TIDEMARK_FIELDS(epoch, lamport_time, barrier_count, message)
 };
 
-enum class TrafficClass : uint8_t { replication, coherence, migration, recovery };
+enum class TrafficClass : uint8_t { replication, coherence, migration, recovery, checkpoint };
 
 TrafficClass get_traffic_class(const Message& message);
 

@@ -41,8 +41,9 @@ struct NodeProtocol::Components : NodeState {
 };
 
 NodeProtocol::NodeProtocol(NodeId self, const ProtocolOptions& options, NodeHost& host,
-                           PageStore& store, SnapshotHost* snapshot_host)
-    : components_(std::make_unique<Components>(self, options, host, store, snapshot_host)) {}
+                           PageStore& store, SnapshotHost* snapshot_host, ReplayHost* replay_host)
+    : components_(
+          std::make_unique<Components>(self, options, host, store, snapshot_host, replay_host)) {}
 
 NodeProtocol::~NodeProtocol() = default;
 
@@ -92,6 +93,22 @@ uint32_t NodeProtocol::handle_worker_failure(Rank rank) {
   WorkerSession& session = components_->sessions.get_session(rank);
   session.has_failed = true;
   return session.incarnation;
+}
+
+void NodeProtocol::handle_replay_failure(Rank rank, std::string reason) {
+  handle_worker_failure(rank);
+  components_->sessions.get_session(rank).replay_failure = std::move(reason);
+  if (!is_running()) return;
+  run_continuation([&] { components_->epoch->get_requests().report_replay_failure(rank); });
+}
+
+void NodeProtocol::handle_storage_error(ShardId shard) {
+  if (!is_running()) return;
+  run_continuation([&] { components_->epoch->get_checkpoints().report_storage_error(shard); });
+}
+
+void NodeProtocol::request_checkpoint(Rank rank) {
+  if (is_running()) components_->epoch->get_requests().request_checkpoint(rank);
 }
 
 void NodeProtocol::request_snapshot() { components_->is_snapshot_requested = true; }

@@ -16,7 +16,7 @@ namespace tidemark {
 class NodeProtocol {
  public:
   NodeProtocol(NodeId self, const ProtocolOptions& options, NodeHost& host, PageStore& store,
-               SnapshotHost* snapshot_host = nullptr);
+               SnapshotHost* snapshot_host = nullptr, ReplayHost* replay_host = nullptr);
   ~NodeProtocol();
 
   // Enters an epoch. Epochs increase and may have gaps. This incarnation is a member, and the job
@@ -29,11 +29,18 @@ class NodeProtocol {
   void handle_worker_exit(Rank rank);
   // The worker was killed. Returns the incarnation that a new configuration must exceed.
   uint32_t handle_worker_failure(Rank rank);
+  // The worker's replay has failed, and the host has killed it. The protocol discards the rank's
+  // checkpoint, and then calls JobHost::report_worker_failure().
+  void handle_replay_failure(Rank rank, std::string reason);
+  // See ReplayHost.
+  void handle_storage_error(ShardId shard);
+  // Asks a local worker for a checkpoint, unless its last one is still on its way to the backups.
+  void request_checkpoint(Rank rank);
   // Asks for a snapshot at the next barrier that allows one. Requires a SnapshotHost on every node.
   void request_snapshot();
   // Answers SnapshotHost::write_part() of the current epoch.
   void handle_snapshot_part(std::string description);
-  // Answers SnapshotHost::load_initial_pages() of the current epoch.
+  // Answers SnapshotHost::load_initial_pages() of the current epoch, and the calls of ReplayHost.
   void run_continuation(const std::function<void()>& continuation);
   // The next flush_messages() evicts the cached pages beyond `page_count`.
   void set_cache_limit(size_t page_count);

@@ -14,7 +14,7 @@ namespace tidemark {
 // the component that owns it, and the others get the read-only `environment`.
 struct NodeState {
   NodeState(NodeId self, const ProtocolOptions& initial_options, NodeHost& node_host,
-            PageStore& store, SnapshotHost* node_snapshot_host)
+            PageStore& store, SnapshotHost* node_snapshot_host, ReplayHost* replay_host = nullptr)
       : options(initial_options),
         host(node_host),
         snapshot_host(node_snapshot_host),
@@ -24,6 +24,7 @@ struct NodeState {
                     home_map,
                     barriers.barrier_count,
                     host,
+                    replay_host,
                     store,
                     clock,
                     statistics,

@@ -39,6 +39,8 @@ void RequestHandler::resume_workers() {
   }
   for (auto& [rank, session] : sessions_.get_sessions()) {
     committer_.restage_diffs(rank);
+    report_replay_failure(rank);
+    request_needed_checkpoint(rank);
     if (session.open_request) {
       session.queued_requests.push_front(*std::exchange(session.open_request, std::nullopt));
     }
@@ -60,13 +62,22 @@ void RequestHandler::resume_synchronization(Rank rank) {
   if (session.is_awaiting_condition) finish_wait(rank, TDM_OK);
 }
 
+bool RequestHandler::must_wait(Rank rank, const WorkerRequest& request) {
+  if (is_degraded() && is_synchronization(request)) return true;
+  if (std::holds_alternative<StageRequest>(request)) {
+    return sessions_.get_session(rank).awaited_barrier.has_value();
+  }
+  return (std::holds_alternative<CommitRequest>(request) ||
+          std::holds_alternative<OutputRequest>(request)) &&
+         checkpoints_.must_await_selection(rank);
+}
+
 void RequestHandler::process_requests(Rank rank) {
   WorkerSession& session = sessions_.get_session(rank);
   if (session.has_failed) return;
   std::deque<WorkerRequest> waiting;
   for (WorkerRequest& request : std::exchange(session.queued_requests, {})) {
-    if ((is_degraded() && is_synchronization(request)) ||
-        (session.awaited_barrier && std::holds_alternative<StageRequest>(request))) {
+    if (must_wait(rank, request)) {
       if (const auto* stage = std::get_if<StageRequest>(&request))
         supersede_requests(waiting, *stage);
       waiting.push_back(std::move(request));
@@ -86,7 +97,9 @@ void RequestHandler::handle_request(Rank rank, const InitializeRequest& request)
                        to_index(rank), to_index(node_.self), *path));
   }
   sessions_.get_session(rank).open_request = request;
-  log_.append_entry(to_shard(rank), InitializeEntry{request.is_restartable, request.code_hashes});
+  log_.append_entry(to_shard(rank), InitializeEntry{request.is_restartable, request.code_hashes,
+                                                    request.takes_checkpoints});
+  request_needed_checkpoint(rank);
   log_.await_replication({to_shard(rank)}, [this, rank] {
     WorkerSession& session = sessions_.get_session(rank);
     session.open_request.reset();
@@ -132,6 +145,7 @@ void RequestHandler::handle_request(Rank rank, const AcquireRequest& request) {
   const ShardId shard = to_shard(rank);
   const LockId lock = request.lock;
   sessions_.get_session(rank).awaited_lock = lock;
+  if (sessions_.get_session(rank).unclaimed_locks.contains(lock)) return claim_reserved_lock(rank);
   acquires_[rank] = {};
   log_.append_entry(shard, AcquireEntry{lock});
   // The release would otherwise wait for the staged diffs while others wait for the lock.
@@ -166,15 +180,30 @@ void RequestHandler::finish_acquire_if_ready(Rank rank) {
     if (!session.acquire_cancellation->is_conditional) return cancel_acquire(rank, lock);
     return locks_.query_contention(rank, lock, [this, rank, lock] { cancel_acquire(rank, lock); });
   }
-  session.awaited_lock.reset();
+  if (!acquire.dead_owners->empty()) report_dead_owners(rank, lock, *acquire.dead_owners);
+  grant_lock(rank, acquire.dead_owners->empty() ? TDM_OK : TDM_OWNER_DIED);
+}
+
+void RequestHandler::report_dead_owners(Rank rank, LockId lock,
+                                        const std::vector<Rank>& dead_owners) {
+  const auto send_reports = [this, lock, dead_owners] {
+    for (const Rank owner : dead_owners) {
+      node_.send_message(node_.get_primary(to_shard(owner)), OrphanReported{owner, lock});
+    }
+  };
+  const ShardId shard = to_shard(rank);
+  if (!replicas_.get_replica(shard).get_restart_state().takes_checkpoints) return send_reports();
+  // The dead owners' shards may forget the orphan only once this shard remembers it.
+  log_.append_entry(shard, InheritLockEntry{lock});
+  log_.await_replication({shard}, send_reports);
+}
+
+void RequestHandler::grant_lock(Rank rank, tdm_status status) {
+  WorkerSession& session = sessions_.get_session(rank);
+  session.held_locks.insert(*std::exchange(session.awaited_lock, std::nullopt));
   session.acquire_cancellation.reset();
-  session.held_locks.insert(lock);
   ++node_.statistics.acquire_count;
-  for (const Rank owner : *acquire.dead_owners) {
-    node_.send_message(node_.get_primary(to_shard(owner)), OrphanReported{owner, lock});
-  }
-  Granted granted{acquire.dead_owners->empty() ? TDM_OK : TDM_OWNER_DIED, "",
-                  replicas_.get_record(rank).barrier_count};
+  Granted granted{status, "", replicas_.get_record(rank).barrier_count};
   coherence_.collect_stale_pages(rank, false, granted);
   sessions_.send_reply(rank, std::move(granted));
 }
@@ -248,10 +277,12 @@ void RequestHandler::handle_request(Rank rank, const CommitRequest& request) {
   const bool is_repeated =
       request.kind == CommitKind::finalize && replicas_.get_record(rank).is_finalized;
   const CommitKind kind = is_repeated ? CommitKind::release : request.kind;
+  const std::set<LockId> unclaimed_locks = cancel_unclaimed_locks(rank);
   committer_.commit_interval(
       rank, {.kind = kind, .released_lock = lock, .contributions = request.contributions},
-      [this, rank, kind, lock](const std::vector<WrittenPages>& pages) {
+      [this, rank, kind, lock, unclaimed_locks](const std::vector<WrittenPages>& pages) {
         if (lock) locks_.release_lock(rank, *lock, pages);
+        for (const LockId unclaimed : unclaimed_locks) locks_.release_lock(rank, unclaimed, {});
         finish_commit(rank);
         if (kind != CommitKind::release) barrier_.add_arrival(rank);
       });

@@ -3,6 +3,7 @@
 #include "protocol/commit/committer.h"
 #include "protocol/engine/worker_sessions.h"
 #include "protocol/placement/region_directory.h"
+#include "protocol/restart/checkpoints.h"
 #include "protocol/sync/barrier.h"
 #include "protocol/sync/conditions.h"
 #include "protocol/sync/lock_tokens.h"
@@ -14,7 +15,8 @@ class RequestHandler final : public SyncListener {
  public:
   RequestHandler(const Endpoint<SyncMessage>& node, ReplicatedLog& log, WorkerSessions& sessions,
                  Coherence& coherence, Committer& committer, LockTokens& locks,
-                 Conditions& conditions, Barrier& barrier, RegionDirectory& regions)
+                 Conditions& conditions, Barrier& barrier, RegionDirectory& regions,
+                 Checkpoints& checkpoints)
       : node_(node),
         log_(log),
         replicas_(log.get_replicas()),
@@ -24,12 +26,18 @@ class RequestHandler final : public SyncListener {
         locks_(locks),
         conditions_(conditions),
         barrier_(barrier),
-        regions_(regions) {}
+        regions_(regions),
+        checkpoints_(checkpoints) {}
 
   // After recovery: completes or repeats whatever the previous epochs left open.
   void resume_workers();
   // Processes the session's queued requests, and its exit.
   void process_requests(Rank rank);
+
+  void request_checkpoint(Rank rank);
+  void handle_checkpoint_change(Rank rank);
+  // Acts on the session's `replay_failure`, if it has one.
+  void report_replay_failure(Rank rank);
 
   void handle_lock_granted(Rank rank, std::vector<Rank> dead_owners) override;
   void handle_wait_queued(Rank rank) override;
@@ -55,21 +63,23 @@ class RequestHandler final : public SyncListener {
   void handle_request(Rank rank, const WaitRequest& request);
   void handle_request(Rank rank, const SignalRequest& request);
   void handle_request(Rank rank, const CancelRequest& request);
-  void handle_request(Rank /*rank*/, const InputLogRequest& /*request*/) {}
-  void handle_request(Rank rank, const OutputRequest&) {
-    sessions_.send_reply(rank, Acknowledged{});
-  }
-  void handle_request(Rank rank, const CheckpointRequest&) {
-    sessions_.send_reply(rank, Acknowledged{});
-  }
-  void handle_request(Rank rank, const UnprotectRequest&) {
-    sessions_.send_reply(rank, Acknowledged{});
-  }
+  void handle_request(Rank rank, InputLogRequest& request);
+  void handle_request(Rank rank, const OutputRequest& request);
+  void handle_request(Rank rank, const CheckpointRequest& request);
+  void handle_request(Rank rank, const UnprotectRequest& request);
   void handle_exit(Rank rank);
 
   bool is_degraded() const { return node_.configuration->is_degraded; }
   void resume_synchronization(Rank rank);
   void finish_acquire_if_ready(Rank rank);
+  bool must_wait(Rank rank, const WorkerRequest& request);
+  void acknowledge_when_replicated(Rank rank);
+  void request_needed_checkpoint(Rank rank);
+  void claim_reserved_lock(Rank rank);
+  // Returns the reserved locks that the worker has not acquired again. Its commit frees them.
+  std::set<LockId> cancel_unclaimed_locks(Rank rank);
+  void report_dead_owners(Rank rank, LockId lock, const std::vector<Rank>& dead_owners);
+  void grant_lock(Rank rank, tdm_status status);
   void cancel_acquire(Rank rank, LockId lock);
   void finish_wait(Rank rank, tdm_status status);
   void finish_commit(Rank rank);
@@ -85,6 +95,7 @@ class RequestHandler final : public SyncListener {
   Conditions& conditions_;
   Barrier& barrier_;
   RegionDirectory& regions_;
+  Checkpoints& checkpoints_;
   std::map<Rank, OpenAcquire> acquires_;
 };
 

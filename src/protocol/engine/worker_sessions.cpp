@@ -7,7 +7,9 @@ namespace tidemark {
 namespace {
 
 RankActivity get_activity(const WorkerSession& session) {
-  if (!session.is_initialized || session.has_failed) return RankActivity::starting;
+  if (session.has_failed) return RankActivity::starting;
+  if (!session.is_initialized)
+    return session.is_restored ? RankActivity::replaying : RankActivity::starting;
   if (session.open_commit ||
       (session.open_request && std::holds_alternative<CommitRequest>(*session.open_request))) {
     return RankActivity::committing;
@@ -16,6 +18,17 @@ RankActivity get_activity(const WorkerSession& session) {
   if (session.awaited_lock) return RankActivity::awaiting_lock;
   if (session.is_awaiting_condition) return RankActivity::awaiting_condition;
   return session.open_request ? RankActivity::fetching : RankActivity::computing;
+}
+
+void describe_protection(const RestartState& restart, const ShardPlacement& placement,
+                         RankStatus& status) {
+  if (!restart.takes_checkpoints) return;
+  status.unprotected_reason = restart.explain_missing_protection(placement);
+  status.is_protected = status.unprotected_reason.empty();
+  status.checkpoint_count = restart.selected_count;
+  if (!restart.selected) return;
+  status.checkpoint_bytes = restart.selected->size_bytes;
+  status.input_log_bytes = restart.get_log_size(*restart.selected);
 }
 
 }  // namespace
@@ -43,8 +56,19 @@ void WorkerSessions::start_workers() {
                          record.is_finalized ? "after calling tdm_finalize_worker"
                                              : "without completing a release or a barrier"));
     }
-    sessions_[rank].incarnation = record.incarnation;
-    node_.host.start_worker(rank);
+    WorkerSession& session = sessions_[rank];
+    session.incarnation = record.incarnation;
+    const RestartState& restart = replicas_.get_replica(to_shard(rank)).get_restart_state();
+    WorkerStart start{.first_incarnation = restart.first_incarnation};
+    if (restart.selected) {
+      start.replay = restart.plan_replay(to_shard(rank), record.interval);
+      start.checkpoint_streams = restart.selected->streams;
+      start.logged_streams = restart.streams;
+      session.is_restored = true;
+      session.held_locks = session.unclaimed_locks = restart.reserved_locks;
+      for (const LockId lock : restart.committed_locks) session.unclaimed_locks.erase(lock);
+    }
+    node_.host.start_worker(rank, start);
   }
 }
 
@@ -60,13 +84,27 @@ std::vector<RankStatus> WorkerSessions::get_rank_statuses() const {
       status.activity = get_activity(session->second);
       status.held_locks = session->second.held_locks;
       status.awaited_lock = session->second.awaited_lock;
+      describe_protection(replicas_.get_replica(to_shard(rank)).get_restart_state(),
+                          node_.configuration->get_placement(to_shard(rank)), status);
     }
   }
   return statuses;
 }
 
+void WorkerSessions::request_checkpoint(Rank rank) {
+  CheckpointDemand& demand = get_session(rank).checkpoint_demand;
+  if (demand == CheckpointDemand::none) demand = CheckpointDemand::due;
+}
+
 void WorkerSessions::send_reply(Rank rank, WorkerReply reply) {
-  const WorkerSession& session = get_session(rank);
+  WorkerSession& session = get_session(rank);
+  const auto announce_demand = [&session](auto& alternative) {
+    if constexpr (requires { alternative.is_checkpoint_due; }) {
+      alternative.is_checkpoint_due = true;
+      session.checkpoint_demand = CheckpointDemand::announced;
+    }
+  };
+  if (session.checkpoint_demand == CheckpointDemand::due) std::visit(announce_demand, reply);
   if (!session.has_failed && !session.has_exited) node_.host.send_reply(rank, std::move(reply));
 }
 

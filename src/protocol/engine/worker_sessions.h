@@ -9,6 +9,9 @@
 
 namespace tidemark {
 
+// Whether the worker's next reply asks for a checkpoint, or an earlier one has.
+enum class CheckpointDemand : uint8_t { none, due, announced };
+
 // What a worker is waiting for. It outlives epochs, so that a new one can resume the waits.
 struct WorkerSession {
   struct BarrierWait {
@@ -22,8 +25,14 @@ struct WorkerSession {
   // The process has ended. A failed worker keeps its locks until a configuration replaces it.
   bool has_failed = false;
   bool has_exited = false;
+  // The worker has restored a checkpoint.
+  bool is_restored = false;
+  std::optional<std::string> replay_failure;
+  CheckpointDemand checkpoint_demand = CheckpointDemand::none;
   // The locks that were granted, and that no commit entry has released.
   std::set<LockId> held_locks;
+  // The subset that a previous worker acquired after its last commit, and this one has not yet.
+  std::set<LockId> unclaimed_locks;
 
   // Requests that the current epoch has not seen. Those that add to the log wait during a barrier,
   // because homes may move.
@@ -52,6 +61,7 @@ class WorkerSessions {
   WorkerSession& get_session(Rank rank) { return sessions_.at(rank); }
   std::map<Rank, WorkerSession>& get_sessions() { return sessions_; }
   std::vector<LockId> list_held_locks() const;
+  void request_checkpoint(Rank rank);
   void send_reply(Rank rank, WorkerReply reply);
   std::vector<RankStatus> get_rank_statuses() const;
 

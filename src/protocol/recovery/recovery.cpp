@@ -1,5 +1,7 @@
 #include "protocol/recovery/recovery.h"
 
+#include <fmt/format.h>
+
 namespace tidemark {
 
 namespace {
@@ -71,16 +73,33 @@ void Recovery::handle_message(NodeId /*source*/, RecoveryStart& start) {
 
 void Recovery::record_failures() {
   for (const Rank rank : replicas_.get_local_ranks()) {
-    const uint32_t incarnation = node_.configuration->get_placement(to_shard(rank)).incarnation;
-    if (incarnation != replicas_.get_record(rank).incarnation) {
-      components_.replicator.append_entry(to_shard(rank), FailureEntry{incarnation});
+    const ShardId shard = to_shard(rank);
+    const ShardPlacement& placement = node_.configuration->get_placement(shard);
+    const ShardReplica& replica = replicas_.get_replica(shard);
+    const RestartState& restart = replica.get_restart_state();
+    if (restart.selected || restart.pending) {
+      RetainHoldersEntry entry;
+      for (const Replica& placed : placement.replicas) {
+        if (placed.is_in_sync) entry.nodes.insert(placed.node);
+      }
+      components_.replicator.append_entry(shard, std::move(entry));
     }
+    if (placement.incarnation == replica.get_record().incarnation) continue;
+    if (replica.get_record().state == RankState::alive && restart.takes_checkpoints &&
+        restart.has_effects && !restart.can_replay_on(node_.self)) {
+      node_.host.report_missed_replay(fmt::format(
+          "rank {} {}, because it cannot continue from a checkpoint: {}", to_index(rank),
+          replica.get_record().mode == RankMode::plain ? "is lost" : "starts again in main",
+          restart.explain_missing_protection(placement)));
+    }
+    components_.replicator.append_entry(shard, FailureEntry{placement.incarnation, node_.self});
   }
 }
 
 void Recovery::replay_outboxes() {
   const Configuration& configuration = *node_.configuration;
   std::map<NodeId, ReplayEnd> ends;
+  std::set<LockId> held_locks(previous_.held_locks.begin(), previous_.held_locks.end());
   const auto send_diff = [&](ReplayDiff replay) {
     const NodeId home_node = node_.get_primary(replay.diff.home);
     const size_t size = replay.diff.diff.bytes.size();
@@ -102,8 +121,10 @@ void Recovery::replay_outboxes() {
     for (const LockId lock : replica.get_record().orphaned_locks) {
       ends[get_lock_manager(configuration, lock)].orphaned_locks.emplace_back(lock, rank);
     }
+    const std::set<LockId>& reserved_locks = replica.get_restart_state().reserved_locks;
+    held_locks.insert(reserved_locks.begin(), reserved_locks.end());
   }
-  for (const LockId lock : previous_.held_locks) {
+  for (const LockId lock : held_locks) {
     components_.locks.restore_lock(lock);
     ends[get_lock_manager(configuration, lock)].held_locks.push_back(lock);
   }

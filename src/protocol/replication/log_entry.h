@@ -6,6 +6,7 @@
 #include <variant>
 #include <vector>
 
+#include "protocol/replication/restart_state.h"
 #include "protocol/types/diff_set.h"
 #include "protocol/types/page_image.h"
 #include "protocol/types/write_runs.h"
@@ -50,7 +51,8 @@ struct CommitRecord {
 struct InitializeEntry {
   bool is_restartable = false;
   std::map<std::string, uint64_t> code_hashes;
-  TIDEMARK_FIELDS(is_restartable, code_hashes)
+  bool takes_checkpoints = false;
+  TIDEMARK_FIELDS(is_restartable, code_hashes, takes_checkpoints)
 };
 
 // Supersedes the staged diffs of `compared_pages`. Delta records are relative to the shard's pages
@@ -94,10 +96,12 @@ struct CollectCombinedEntry {
   TIDEMARK_FIELDS(lamport_time)
 };
 
-// The worker died: discards its staged diffs and orphans its locks (P4).
+// The worker died: discards its staged diffs (P4). If `primary` can replay the rank, the rank keeps
+// its reserved locks and the others are free. Otherwise all its locks become orphans.
 struct FailureEntry {
   uint32_t incarnation = 0;
-  TIDEMARK_FIELDS(incarnation)
+  NodeId primary{};
+  TIDEMARK_FIELDS(incarnation, primary)
 };
 
 struct ClearOrphanEntry {
@@ -107,6 +111,52 @@ struct ClearOrphanEntry {
 
 struct ExitEntry {
   TIDEMARK_FIELDS()
+};
+
+// Entries about the RestartState of the shard's rank.
+
+// See InputLogRequest.
+struct InputEntry {
+  Bytes bytes;
+  StreamOffsets streams;
+  TIDEMARK_FIELDS(bytes, streams)
+};
+
+// Reserves the locks on which an output may depend.
+struct OutputEntry {
+  std::set<LockId> held_locks;
+  TIDEMARK_FIELDS(held_locks)
+};
+
+// The rank was granted `lock` with TDM_OWNER_DIED.
+struct InheritLockEntry {
+  LockId lock{};
+  TIDEMARK_FIELDS(lock)
+};
+
+// Replaces the pending checkpoint, and starts the new one's input log.
+struct CheckpointEntry {
+  uint64_t size_bytes = 0;
+  StreamOffsets streams;
+  std::set<NodeId> holders;
+  TIDEMARK_FIELDS(size_bytes, streams, holders)
+};
+
+// All holders of the pending checkpoint have stored it. Frees the older one and its inputs.
+struct SelectCheckpointEntry {
+  TIDEMARK_FIELDS()
+};
+
+// Only `nodes` have been in-sync replicas without interruption.
+struct RetainHoldersEntry {
+  std::set<NodeId> nodes;
+  TIDEMARK_FIELDS(nodes)
+};
+
+// Discards the checkpoints and the input log.
+struct UnprotectEntry {
+  std::string reason;
+  TIDEMARK_FIELDS(reason)
 };
 
 // Entries about the shard's pages.
@@ -200,9 +250,10 @@ using LogEntry =
     std::variant<InitializeEntry, StageEntry, AcquireEntry, CommitEntry, CollectEntry, FailureEntry,
                  ClearOrphanEntry, ExitEntry, ApplyOwnEntry, ApplyEntry, InstallEntry, RegionEntry,
                  MoveEntry, CollectCombinedEntry, ApplyCombinedEntry, RestoreEntry, CopyEntry,
-                 PrepareEntry, DiscardPreparedEntry>;
+                 PrepareEntry, DiscardPreparedEntry, InputEntry, OutputEntry, InheritLockEntry,
+                 CheckpointEntry, SelectCheckpointEntry, RetainHoldersEntry, UnprotectEntry>;
 
-// Bytes of diffs, pages and moves.
+// Bytes of diffs, pages, inputs and moves.
 size_t get_payload_size(const LogEntry& entry);
 
 // A committed interval whose diffs for `homes` are in the logs of those, and not in the outbox.
@@ -226,8 +277,9 @@ struct ShardHeader {
   bool is_restored = false;
   // The rank's commits that some home may have prepared but not applied.
   std::map<IntervalId, PreparedCommit> prepared_commits;
-  TIDEMARK_FIELDS(log_index, record, applied_intervals, home_map, combined_writes, combined_time,
-                  is_restored, prepared_commits)
+  RestartState restart;
+  TIDEMARK_FIELDS(log_index, record, restart, applied_intervals, home_map, combined_writes,
+                  combined_time, is_restored, prepared_commits)
 };
 
 }  // namespace tidemark

@@ -13,7 +13,8 @@ void ReplicaSet::enter_epoch() {
     });
     if (local == placed.end() || !local->is_in_sync) destroy_replica(shard);
     if (local == placed.end()) continue;
-    replicas_.try_emplace(shard, shard, node_.store, configuration.get_worker_count());
+    replicas_.try_emplace(shard, shard, node_.store, configuration.get_worker_count(),
+                          node_.replay_host);
     if (local != placed.begin()) continue;
     primary_shards_.push_back(shard);
     if (shard != configuration.get_metadata_shard()) local_ranks_.push_back(to_rank(shard));
@@ -46,6 +47,7 @@ void ReplicaSet::remove_pages(ShardId shard, PageSet pages) {
 void ReplicaSet::destroy_replica(ShardId shard) {
   const auto replica = replicas_.find(shard);
   if (replica == replicas_.end()) return;
+  if (node_.replay_host != nullptr) node_.replay_host->retain_checkpoints(shard, {});
   // The store may have allocated whole huge pages, of which the replica used only parts.
   constexpr uint32_t kBlocksPerHugePage = kHugePageSize / kBlockSize;
   std::set<BlockId> blocks;

@@ -6,8 +6,12 @@
 
 namespace tidemark {
 
-ShardReplica::ShardReplica(ShardId shard, PageStore& store, uint32_t worker_count)
-    : shard_(shard), store_(store), header_{.home_map = HomeMap(worker_count)} {}
+ShardReplica::ShardReplica(ShardId shard, PageStore& store, uint32_t worker_count,
+                           ReplayHost* replay_host)
+    : shard_(shard),
+      store_(store),
+      replay_host_(replay_host),
+      header_{.home_map = HomeMap(worker_count)} {}
 
 void ShardReplica::execute_entry(LogEntry entry) {
   std::visit([this](const auto& alternative) { execute(alternative); }, entry);
@@ -124,6 +128,7 @@ void ShardReplica::add_statistics(ProtocolStatistics& statistics) const {
 
 void ShardReplica::execute(const InitializeEntry& entry) {
   header_.record.mode = entry.is_restartable ? RankMode::restartable : RankMode::plain;
+  header_.restart.takes_checkpoints = entry.takes_checkpoints;
   header_.record.code_hashes.insert(entry.code_hashes.begin(), entry.code_hashes.end());
 }
 
@@ -158,6 +163,7 @@ void ShardReplica::execute(const CommitEntry& entry) {
   // A finalized rank only repeats commits, which is no progress.
   if (!record.is_finalized) record.restarts_since_commit = 0;
   if (entry.released_lock) record.locks.erase(*entry.released_lock);
+  record_committed_locks();
   if (!entry.contributions.is_empty()) {
     record.contributions[record.barrier_count + 1].merge_values(entry.contributions);
   }
@@ -189,18 +195,6 @@ void ShardReplica::execute(const CollectCombinedEntry& entry) {
       [&](const WriteRuns::Run& run) { return run.lamport_time > entry.lamport_time; });
 }
 
-void ShardReplica::execute(const FailureEntry& entry) {
-  CommitRecord& record = header_.record;
-  staged_.clear();
-  record.incarnation = entry.incarnation;
-  ++record.restarts_since_commit;
-  record.orphaned_locks.merge(record.locks);
-  record.locks.clear();
-  if (record.state == RankState::alive && record.mode == RankMode::plain) {
-    record.state = RankState::lost;
-  }
-}
-
 void ShardReplica::execute(const ClearOrphanEntry& entry) {
   header_.record.orphaned_locks.erase(entry.lock);
 }
@@ -208,6 +202,8 @@ void ShardReplica::execute(const ClearOrphanEntry& entry) {
 void ShardReplica::execute(const ExitEntry& /*entry*/) {
   staged_.clear();
   header_.record.state = RankState::exited;
+  header_.restart = {.takes_checkpoints = header_.restart.takes_checkpoints};
+  retain_checkpoints();
 }
 
 void ShardReplica::execute(const ApplyOwnEntry& entry) {

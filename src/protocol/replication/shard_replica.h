@@ -19,7 +19,8 @@ struct OutboxEntry {
 // every replica converts the page's waiting delta records to masked ones.
 class ShardReplica {
  public:
-  ShardReplica(ShardId shard, PageStore& store, uint32_t worker_count);
+  ShardReplica(ShardId shard, PageStore& store, uint32_t worker_count,
+               ReplayHost* replay_host = nullptr);
 
   // Executes entry get_log_index() + 1, and retains it.
   void execute_entry(LogEntry entry);
@@ -38,6 +39,7 @@ class ShardReplica {
 
   const ShardHeader& get_header() const { return header_; }
   const CommitRecord& get_record() const { return header_.record; }
+  const RestartState& get_restart_state() const { return header_.restart; }
   const DiffSet& get_staged_diffs() const { return staged_; }
   const std::map<IntervalId, OutboxEntry>& get_outbox() const { return outbox_; }
   const std::map<IntervalKey, DiffSet>& get_prepared_diffs() const { return prepared_; }
@@ -73,9 +75,19 @@ class ShardReplica {
   void execute(const RestoreEntry& entry);
   void execute(const CollectCombinedEntry& entry);
   void execute(const ApplyCombinedEntry& entry);
+  void execute(const InputEntry& entry);
+  void execute(const OutputEntry& entry);
+  void execute(const InheritLockEntry& entry);
+  void execute(const CheckpointEntry& entry);
+  void execute(const SelectCheckpointEntry& entry);
+  void execute(const RetainHoldersEntry& entry);
+  void execute(const UnprotectEntry& entry);
   // The primary already has the copy's contents.
   void execute(const CopyEntry& /*entry*/) {}
 
+  void record_committed_locks();
+  // Lets the host free all but the selected and the pending checkpoint.
+  void retain_checkpoints();
   void install_copy(const BlockCopy& copy);
   std::vector<BlockDiff> take_outbox_diffs(IntervalId interval, const std::vector<ShardId>& homes);
   void convert_deltas(DiffSet& diffs, PageSet pages);
@@ -85,6 +97,7 @@ class ShardReplica {
 
   ShardId shard_;
   PageStore& store_;
+  ReplayHost* replay_host_;
   ShardHeader header_;
   DiffSet staged_;
   std::map<IntervalId, OutboxEntry> outbox_;

@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "protocol/types/worker_messages.h"
+#include "protocol/types/replay_host.h"
 
 namespace tidemark {
 
@@ -14,10 +14,17 @@ class JobHost {
 
   // Starts the rank's program. Its end is reported with handle_worker_exit() or, after SIGKILL,
   // with handle_worker_failure() and a configuration with a higher incarnation for the rank.
-  virtual void start_worker(Rank rank) = 0;
+  virtual void start_worker(Rank rank, const WorkerStart& start) = 0;
   // Kills the rank's worker, if it still runs. No further event of that worker is delivered.
   virtual void kill_worker(Rank rank) = 0;
   virtual void send_reply(Rank rank, WorkerReply reply) = 0;
+
+  // Asks for a configuration in which the rank's incarnation exceeds `incarnation`.
+  virtual void report_worker_failure(Rank /*rank*/, uint32_t /*incarnation*/) {}
+  // The rank has no checkpoint until it takes another one. The same `reason` may be repeated.
+  virtual void report_unprotected_rank(Rank /*rank*/, const std::string& /*reason*/) {}
+  // A failed rank that takes checkpoints is lost or starts again in main, as `description` says.
+  virtual void report_missed_replay(const std::string& /*description*/) {}
 
   // All joining replicas of `epoch` are complete, and may be in-sync in its successor.
   // `can_move_ranks` says that every rank may be restarted.

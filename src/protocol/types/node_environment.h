@@ -29,6 +29,8 @@ struct NodeEnvironment {
   const uint64_t& barrier_count;
 
   JobHost& host;
+  // It may be null if no worker takes checkpoints.
+  ReplayHost* const replay_host;
   PageStore& store;
   LamportClock& clock;
   // Components only increment these counters, and no decision depends on them.

@@ -2,6 +2,7 @@
 
 #include <optional>
 #include <set>
+#include <string>
 
 namespace tidemark {
 
@@ -15,6 +16,7 @@ enum class RankActivity : uint8_t {
   awaiting_barrier,
   exited,
   lost,
+  replaying,
 };
 
 struct RankStatus {
@@ -25,7 +27,17 @@ struct RankStatus {
   uint64_t arrival_count = 0;
   std::set<LockId> held_locks;
   std::optional<LockId> awaited_lock;
-  TIDEMARK_FIELDS(rank, activity, restart_count, arrival_count, held_locks, awaited_lock)
+  // Whether every replica could replay the rank.
+  bool is_protected = false;
+  // It is empty for a protected rank, and for one that takes no checkpoints.
+  std::string unprotected_reason;
+  // The checkpoints selected since the rank started in main, and the sizes of the last and its log.
+  uint64_t checkpoint_count = 0;
+  uint64_t checkpoint_bytes = 0;
+  uint64_t input_log_bytes = 0;
+  TIDEMARK_FIELDS(rank, activity, restart_count, arrival_count, held_locks, awaited_lock,
+                  is_protected, unprotected_reason, checkpoint_count, checkpoint_bytes,
+                  input_log_bytes)
 };
 
 }  // namespace tidemark

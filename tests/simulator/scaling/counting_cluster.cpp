@@ -34,7 +34,7 @@ class CountingCluster::Node final : private NodeHost {
     });
   }
 
-  void start_worker(Rank rank) override {
+  void start_worker(Rank rank, const WorkerStart& /*start*/) override {
     workers.try_emplace(rank, cluster_.loop_, store_, cluster_.region_size_,
                         [this, rank](WorkerRequest request) {
                           cluster_.loop_.schedule_event(0, [=, this] {

@@ -1,0 +1,226 @@
+#include "node/checkpoint_store.h"
+
+#include <fmt/format.h>
+
+#include <asio/post.hpp>
+
+#include "channel/unnamed_file.h"
+#include "common/files.h"
+
+namespace tidemark {
+namespace {
+
+// The protocol's thread waits this long for a disk that is behind, far less than a failure timeout.
+constexpr std::chrono::milliseconds kMaxQueueWait{250};
+// Only a failure reads these files, so they should not displace the program's in the page cache.
+constexpr uint64_t kMaxCachedBytes = uint64_t{32} << 20;
+
+struct StoredFile {
+  void write_at(uint64_t offset, const Bytes& bytes, const std::string& directory) {
+    check_file_size_limit(offset + bytes.size());
+    check_system_call(::lseek(descriptor.get(), static_cast<off_t>(offset), SEEK_SET), "lseek");
+    write_bytes(descriptor.get(), bytes.get_view(), "a file in " + directory);
+    limit_cache(bytes.size());
+  }
+
+  Bytes read_at(uint64_t offset, size_t size) {
+    limit_cache(size);
+    return Bytes::create(size, [&](std::span<std::byte> target) {
+      const ssize_t read_size = check_system_call(
+          ::pread(descriptor.get(), target.data(), size, static_cast<off_t>(offset)),
+          "reading the checkpoint");
+      if (static_cast<size_t>(read_size) != size)
+        throw std::runtime_error("the checkpoint is truncated");
+    });
+  }
+
+  // The advice starts the writeback of dirty pages, and drops those that have become clean.
+  void limit_cache(size_t accessed_size) {
+    cached_bytes += accessed_size;
+    if (cached_bytes < kMaxCachedBytes) return;
+    cached_bytes = 0;
+    ::posix_fadvise(descriptor.get(), 0, 0, POSIX_FADV_DONTNEED);
+  }
+
+  FileDescriptor open_again() const {
+    const std::string path = fmt::format("/proc/self/fd/{}", descriptor.get());
+    return FileDescriptor(
+        check_system_call(::open(path.c_str(), O_RDONLY | O_CLOEXEC), "opening the checkpoint"));
+  }
+
+  FileDescriptor descriptor;
+  uint64_t cached_bytes = 0;
+};
+
+}  // namespace
+
+// Only the disk thread accesses these.
+struct CheckpointStore::Files {
+  StoredFile checkpoint;
+  StoredFile log;
+  std::string error;
+};
+
+CheckpointStore::CheckpointStore(asio::io_context& io_context, Options options,
+                                 std::function<void(ShardId)> on_error)
+    : io_context_(io_context), options_(std::move(options)), on_error_(std::move(on_error)) {}
+
+CheckpointStore::~CheckpointStore() {
+  disk_thread_.stop();
+  disk_thread_.join();
+}
+
+void CheckpointStore::run_task(ShardId shard, CheckpointId checkpoint,
+                               std::function<void(Files&)> task, std::function<void()> on_done) {
+  asio::post(disk_thread_, [=, this, files = shards_.at(shard).checkpoints.at(checkpoint).files,
+                            task = std::move(task), on_done = std::move(on_done)] {
+    if (!files->error.empty()) return;
+    try {
+      task(*files);
+      if (on_done) asio::post(io_context_, on_done);
+    } catch (const std::exception& error) {
+      files->error = error.what();
+      asio::post(io_context_,
+                 [=, this, text = files->error] { fail_checkpoint(shard, checkpoint, text); });
+    }
+  });
+}
+
+void CheckpointStore::fail_checkpoint(ShardId shard, CheckpointId checkpoint,
+                                      const std::string& error) {
+  const auto entry = shards_.find(shard);
+  if (entry == shards_.end() || !entry->second.checkpoints.contains(checkpoint)) return;
+  if (!entry->second.error.empty()) return;
+  entry->second.error = error;
+  on_error_(shard);
+}
+
+void CheckpointStore::open_checkpoint(ShardId shard, CheckpointId checkpoint) {
+  shards_[shard].checkpoints[checkpoint] = {.files = std::make_shared<Files>(),
+                                            .last_input_time = Clock::now()};
+  run_task(shard, checkpoint, [this](Files& files) {
+    files.checkpoint = {create_unnamed_file(options_.directory)};
+    files.log = {create_unnamed_file(options_.directory)};
+  });
+}
+
+void CheckpointStore::adopt_checkpoint(ShardId shard, CheckpointId checkpoint, FileDescriptor file,
+                                       uint64_t size) {
+  shards_.at(shard).checkpoints.at(checkpoint).size = size;
+  run_task(shard, checkpoint,
+           [file = std::make_shared<FileDescriptor>(std::move(file))](Files& files) {
+             if (file->get() < 0) throw std::runtime_error("it has no free descriptor (ulimit -n)");
+             files.checkpoint = {std::move(*file)};
+           });
+}
+
+void CheckpointStore::read_part(ShardId shard, CheckpointId checkpoint, uint64_t offset,
+                                size_t size, std::function<void(Bytes)> on_read) {
+  const auto part = std::make_shared<Bytes>();
+  run_task(
+      shard, checkpoint, [=](Files& files) { *part = files.checkpoint.read_at(offset, size); },
+      [part, on_read = std::move(on_read)] { on_read(*part); });
+}
+
+void CheckpointStore::store_part(ShardId shard, CheckpointId checkpoint, uint64_t offset,
+                                 Bytes bytes, std::function<void()> on_stored) {
+  uint64_t& size = shards_.at(shard).checkpoints.at(checkpoint).size;
+  size = std::max(size, offset + bytes.size());
+  run_task(
+      shard, checkpoint,
+      [this, offset, bytes = std::move(bytes)](Files& files) {
+        files.checkpoint.write_at(offset, bytes, options_.directory);
+      },
+      std::move(on_stored));
+}
+
+std::shared_ptr<void> CheckpointStore::reserve_queue(size_t size) {
+  std::unique_lock lock(queue_mutex_);
+  if (!queue_shrunk_.wait_for(lock, kMaxQueueWait,
+                              [this] { return queued_bytes_ < options_.max_queued_bytes; })) {
+    return nullptr;
+  }
+  queued_bytes_ += size;
+  return {this, [this, size](void*) {
+            const std::scoped_lock release_lock(queue_mutex_);
+            queued_bytes_ -= size;
+            queue_shrunk_.notify_one();
+          }};
+}
+
+// While a checkpoint is pending, the inputs go into two logs. A replay thus reads a single file.
+void CheckpointStore::store_inputs(ShardId shard, const Bytes& bytes) {
+  const auto entry = shards_.find(shard);
+  if (entry == shards_.end()) return;
+  const bool has_failed = !entry->second.error.empty();
+  const std::shared_ptr<void> room = has_failed ? nullptr : reserve_queue(bytes.size());
+  if (!room) {
+    if (has_failed) return;
+    entry->second.error = fmt::format("the disk of {} is too slow", options_.directory);
+    return asio::post(io_context_, [this, shard] {
+      if (shards_.contains(shard)) on_error_(shard);
+    });
+  }
+  const Clock::time_point now = Clock::now();
+  for (auto& [checkpoint, stored] : entry->second.checkpoints) {
+    run_task(shard, checkpoint, [this, bytes, room, offset = stored.log_size](Files& files) {
+      files.log.write_at(offset, bytes, options_.directory);
+    });
+    stored.log_size += bytes.size();
+    stored.longest_input_gap =
+        std::max(stored.longest_input_gap, now - std::exchange(stored.last_input_time, now));
+  }
+}
+
+void CheckpointStore::retain_checkpoints(ShardId shard,
+                                         const std::vector<CheckpointId>& checkpoints) {
+  const auto entry = shards_.find(shard);
+  if (entry == shards_.end()) return;
+  auto& stored = entry->second.checkpoints;
+  for (auto next = stored.begin(); next != stored.end();) {
+    const auto candidate = next++;
+    if (std::ranges::find(checkpoints, candidate->first) != checkpoints.end()) continue;
+    asio::post(disk_thread_, [files = std::move(stored.extract(candidate).mapped().files)] {});
+  }
+  if (stored.empty()) shards_.erase(entry);
+}
+
+std::string CheckpointStore::get_error(ShardId shard) const {
+  const auto entry = shards_.find(shard);
+  return entry == shards_.end() ? "" : entry->second.error;
+}
+
+void CheckpointStore::open_replay_files(ShardId shard, CheckpointId checkpoint,
+                                        std::function<void(ReplayFiles)> on_opened) {
+  const StoredCheckpoint stored = shards_.at(shard).checkpoints.at(checkpoint);
+  asio::post(disk_thread_, [this, stored, shard_error = get_error(shard),
+                            on_opened = std::move(on_opened)]() mutable {
+    ReplayFiles files{.error = shard_error.empty() ? stored.files->error : shard_error};
+    try {
+      if (files.error.empty()) {
+        files = {stored.files->checkpoint.open_again(), stored.files->log.open_again(),
+                 stored.log_size, stored.longest_input_gap};
+      }
+    } catch (const std::system_error& error) {
+      files.error = error.what();
+    }
+    asio::post(io_context_, [files = std::move(files), on_opened = std::move(on_opened)]() mutable {
+      on_opened(std::move(files));
+    });
+  });
+}
+
+void CheckpointStore::release_file(FileDescriptor file) {
+  if (file.get() >= 0) asio::post(disk_thread_, [file = std::move(file)] {});
+}
+
+uint64_t CheckpointStore::count_bytes() const {
+  uint64_t size = 0;
+  for (const auto& [shard, entry] : shards_) {
+    for (const auto& [checkpoint, stored] : entry.checkpoints)
+      size += stored.size + stored.log_size;
+  }
+  return size;
+}
+
+}  // namespace tidemark

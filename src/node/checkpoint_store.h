@@ -1,0 +1,95 @@
+#pragma once
+
+#include <asio/io_context.hpp>
+#include <asio/thread_pool.hpp>
+#include <condition_variable>
+#include <map>
+#include <mutex>
+
+#include "common/posix.h"
+#include "protocol/types/replay_host.h"
+
+namespace tidemark {
+
+// What a replay reads. Each descriptor is read-only and has its own offset.
+struct ReplayFiles {
+  FileDescriptor checkpoint;
+  FileDescriptor log;
+  // The log may grow beyond this while the replay runs.
+  uint64_t log_size = 0;
+  // The longest time without an input in this log, which bounds the time between its commits.
+  std::chrono::steady_clock::duration longest_input_gap{};
+  // If it is not empty, the other members are unset.
+  std::string error;
+};
+
+// The checkpoints and input logs of one incarnation of a node, as ReplayHost describes them. They
+// are files without names, so nothing remains when the node ends in any way. They are never synced,
+// because they are of no use once their node has lost its memory.
+//
+// One thread does all disk I/O in the order of the calls. The calls and the callbacks are on the
+// thread of `io_context`.
+class CheckpointStore {
+ public:
+  struct Options {
+    std::string directory;
+    // The bound on the inputs that wait for the disk (I6).
+    size_t max_queued_bytes = 0;
+  };
+
+  CheckpointStore(asio::io_context& io_context, Options options,
+                  std::function<void(ShardId)> on_error);
+  ~CheckpointStore();
+
+  void open_checkpoint(ShardId shard, CheckpointId checkpoint);
+  // `file` replaces the contents of an open checkpoint.
+  void adopt_checkpoint(ShardId shard, CheckpointId checkpoint, FileDescriptor file, uint64_t size);
+  void read_part(ShardId shard, CheckpointId checkpoint, uint64_t offset, size_t size,
+                 std::function<void(Bytes)> on_read);
+  void store_part(ShardId shard, CheckpointId checkpoint, uint64_t offset, Bytes bytes,
+                  std::function<void()> on_stored);
+  void store_inputs(ShardId shard, const Bytes& bytes);
+  void retain_checkpoints(ShardId shard, const std::vector<CheckpointId>& checkpoints);
+  std::string get_error(ShardId shard) const;
+
+  // Calls `on_opened` in any case.
+  void open_replay_files(ShardId shard, CheckpointId checkpoint,
+                         std::function<void(ReplayFiles)> on_opened);
+  // Closes a file in the background, because freeing a large one blocks.
+  void release_file(FileDescriptor file);
+  // The size of all files.
+  uint64_t count_bytes() const;
+
+ private:
+  using Clock = std::chrono::steady_clock;
+  struct Files;
+  struct StoredCheckpoint {
+    std::shared_ptr<Files> files;
+    uint64_t size = 0;
+    uint64_t log_size = 0;
+    Clock::time_point last_input_time;
+    Clock::duration longest_input_gap{};
+  };
+  struct Shard {
+    std::map<CheckpointId, StoredCheckpoint> checkpoints;
+    std::string error;
+  };
+
+  // Runs `task` on the disk thread, and then `on_done`, unless the checkpoint has had an error.
+  void run_task(ShardId shard, CheckpointId checkpoint, std::function<void(Files&)> task,
+                std::function<void()> on_done = {});
+  void fail_checkpoint(ShardId shard, CheckpointId checkpoint, const std::string& error);
+  // Waits briefly for room in the queue. The result holds that room, and is null without any.
+  std::shared_ptr<void> reserve_queue(size_t size);
+
+  asio::io_context& io_context_;
+  const Options options_;
+  const std::function<void(ShardId)> on_error_;
+  std::map<ShardId, Shard> shards_;
+  std::mutex queue_mutex_;
+  std::condition_variable queue_shrunk_;
+  size_t queued_bytes_ = 0;
+  asio::thread_pool disk_thread_{1};
+};
+
+}  // namespace tidemark

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "node/process_launcher.h"
+#include "node/replay_watchdog.h"
+#include "node/worker_supervisor.h"
+
+namespace tidemark {
+
+// One call of ReplayHost::start_detached_replay(). Its process is killed with this object.
+class DetachedReplay {
+ public:
+  struct Context {
+    asio::io_context& io_context;
+    const NodeOptions& options;
+    ProcessLauncher& launcher;
+    int node_memory_descriptor = -1;
+  };
+
+  // `on_finished` runs at most once, and may destroy this object.
+  DetachedReplay(const Context& context, Rank rank, ReplaySettings settings,
+                 std::function<void(ReplayOutcome)> on_finished)
+      : context_(context),
+        rank_(rank),
+        settings_(std::move(settings)),
+        on_finished_(std::move(on_finished)) {}
+
+  void start_process(const ReplayFiles& files);
+  void advance_time(ReplayWatchdog::Duration tick);
+
+ private:
+  void handle_report(ReplayReport report);
+  void handle_exit(int wait_status);
+  void finish_replay(std::string error);
+
+  const Context& context_;
+  const Rank rank_;
+  ReplaySettings settings_;
+  std::function<void(ReplayOutcome)> on_finished_;
+  std::vector<PageImage> pages_;
+  std::optional<ReplayWatchdog> watchdog_;
+  std::unique_ptr<NodeChannel> channel_;
+  std::shared_ptr<void> process_;
+  // Set once the process has ended, whose last reports may still be in the channel.
+  std::optional<std::string> exit_description_;
+};
+
+}  // namespace tidemark

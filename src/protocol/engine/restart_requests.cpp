@@ -1,0 +1,86 @@
+// The part of RequestHandler that serves automatic restart.
+#include "protocol/engine/request_handler.h"
+
+namespace tidemark {
+
+void RequestHandler::handle_request(Rank rank, InputLogRequest& request) {
+  checkpoints_.add_inputs(rank, std::move(request));
+  request_needed_checkpoint(rank);
+}
+
+void RequestHandler::handle_request(Rank rank, const OutputRequest& request) {
+  WorkerSession& session = sessions_.get_session(rank);
+  session.open_request = request;
+  log_.append_entry(to_shard(rank), OutputEntry{session.held_locks});
+  acknowledge_when_replicated(rank);
+}
+
+void RequestHandler::handle_request(Rank rank, const CheckpointRequest& request) {
+  sessions_.get_session(rank).checkpoint_demand = CheckpointDemand::none;
+  checkpoints_.add_checkpoint(rank, request);
+  sessions_.send_reply(rank, Acknowledged{});
+}
+
+void RequestHandler::handle_request(Rank rank, const UnprotectRequest& request) {
+  WorkerSession& session = sessions_.get_session(rank);
+  session.open_request = request;
+  session.checkpoint_demand = CheckpointDemand::none;
+  checkpoints_.remove_protection(rank, request.reason);
+  acknowledge_when_replicated(rank);
+}
+
+void RequestHandler::acknowledge_when_replicated(Rank rank) {
+  log_.await_replication({to_shard(rank)}, [this, rank] {
+    sessions_.get_session(rank).open_request.reset();
+    sessions_.send_reply(rank, Acknowledged{});
+  });
+}
+
+void RequestHandler::request_checkpoint(Rank rank) {
+  if (!checkpoints_.is_transferring(rank)) sessions_.request_checkpoint(rank);
+}
+
+void RequestHandler::request_needed_checkpoint(Rank rank) {
+  if (checkpoints_.needs_checkpoint(rank)) sessions_.request_checkpoint(rank);
+}
+
+void RequestHandler::handle_checkpoint_change(Rank rank) {
+  if (!sessions_.get_sessions().contains(rank)) return;
+  request_needed_checkpoint(rank);
+  process_requests(rank);
+}
+
+// Until the next epoch's FailureEntry, the rank keeps its reserved locks. That entry finds no
+// checkpoint, so the membership swap alone decides that the rank is lost (I5).
+void RequestHandler::report_replay_failure(Rank rank) {
+  WorkerSession& session = sessions_.get_session(rank);
+  if (!session.replay_failure) return;
+  checkpoints_.remove_protection(rank, *session.replay_failure);
+  log_.await_replication({to_shard(rank)}, [this, rank, incarnation = session.incarnation] {
+    node_.host.report_worker_failure(rank, incarnation);
+  });
+}
+
+void RequestHandler::claim_reserved_lock(Rank rank) {
+  acquires_[rank] = {};
+  // The backups confirm that the epoch is current (P5).
+  log_.append_entry(to_shard(rank), AcquireEntry{*sessions_.get_session(rank).awaited_lock});
+  log_.await_replication({to_shard(rank)}, [this, rank] {
+    WorkerSession& session = sessions_.get_session(rank);
+    const LockId lock = *session.awaited_lock;
+    session.unclaimed_locks.erase(lock);
+    const RestartState& restart = replicas_.get_replica(to_shard(rank)).get_restart_state();
+    grant_lock(rank, restart.inherited_locks.contains(lock) ? TDM_OWNER_DIED : TDM_OK);
+  });
+}
+
+std::set<LockId> RequestHandler::cancel_unclaimed_locks(Rank rank) {
+  WorkerSession& session = sessions_.get_session(rank);
+  for (const LockId lock : session.unclaimed_locks) {
+    session.held_locks.erase(lock);
+    log_.append_entry(to_shard(rank), AcquireEntry{lock, true});
+  }
+  return std::exchange(session.unclaimed_locks, {});
+}
+
+}  // namespace tidemark

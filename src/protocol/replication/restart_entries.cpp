@@ -1,0 +1,111 @@
+// The entries of ShardReplica that concern checkpoints, input logs and failures.
+#include "protocol/replication/shard_replica.h"
+
+namespace tidemark {
+
+void ShardReplica::execute(const InputEntry& entry) {
+  RestartState& restart = header_.restart;
+  restart.input_log_size += entry.bytes.size();
+  restart.streams.input += entry.streams.input;
+  restart.streams.output = std::max(restart.streams.output, entry.streams.output);
+  restart.streams.error = std::max(restart.streams.error, entry.streams.error);
+  replay_host_->store_inputs(shard_, entry.bytes);
+}
+
+void ShardReplica::execute(const OutputEntry& entry) {
+  header_.restart.has_effects = true;
+  header_.restart.reserved_locks.insert(entry.held_locks.begin(), entry.held_locks.end());
+}
+
+void ShardReplica::execute(const InheritLockEntry& entry) {
+  header_.restart.inherited_locks.insert(entry.lock);
+}
+
+void ShardReplica::execute(const CheckpointEntry& entry) {
+  RestartState& restart = header_.restart;
+  restart.pending = {CheckpointId{header_.log_index + 1},
+                     entry.size_bytes,
+                     header_.record.interval,
+                     restart.input_log_size,
+                     entry.streams,
+                     entry.holders};
+  restart.streams.input = entry.streams.input;
+  restart.streams.output = std::max(restart.streams.output, entry.streams.output);
+  restart.streams.error = std::max(restart.streams.error, entry.streams.error);
+  replay_host_->open_checkpoint(shard_, restart.pending->id);
+  retain_checkpoints();
+}
+
+void ShardReplica::execute(const SelectCheckpointEntry& /*entry*/) {
+  header_.restart.selected = std::exchange(header_.restart.pending, std::nullopt);
+  ++header_.restart.selected_count;
+  header_.restart.unprotected_reason.clear();
+  retain_checkpoints();
+}
+
+void ShardReplica::execute(const RetainHoldersEntry& entry) {
+  for (auto* checkpoint : {&header_.restart.selected, &header_.restart.pending}) {
+    if (!*checkpoint) continue;
+    std::erase_if((*checkpoint)->holders, [&](NodeId node) { return !entry.nodes.contains(node); });
+  }
+}
+
+void ShardReplica::execute(const UnprotectEntry& entry) {
+  RestartState& restart = header_.restart;
+  // The worker no longer announces its outputs.
+  restart.has_effects = true;
+  restart.unprotected_reason = entry.reason;
+  restart.selected.reset();
+  restart.pending.reset();
+  retain_checkpoints();
+}
+
+void ShardReplica::execute(const FailureEntry& entry) {
+  CommitRecord& record = header_.record;
+  RestartState& restart = header_.restart;
+  staged_.clear();
+  record.incarnation = entry.incarnation;
+  ++record.restarts_since_commit;
+  // A replay may leave the path on which the dead worker took this checkpoint.
+  restart.pending.reset();
+  const bool can_replay = record.state == RankState::alive && restart.can_replay_on(entry.primary);
+  if (can_replay || (restart.takes_checkpoints && !restart.has_effects)) {
+    // The new worker has not made the later acquires, so nobody is told that their owner died.
+    std::erase_if(restart.inherited_locks, [&](LockId lock) {
+      if (restart.reserved_locks.contains(lock)) return false;
+      record.orphaned_locks.insert(lock);
+      return true;
+    });
+    record.locks = restart.reserved_locks;
+  } else {
+    record.orphaned_locks.merge(record.locks);
+    record.locks.clear();
+    if (record.state == RankState::alive && record.mode == RankMode::plain) {
+      record.state = RankState::lost;
+    }
+  }
+  if (!can_replay) {
+    restart = {.takes_checkpoints = restart.takes_checkpoints,
+               .first_incarnation = entry.incarnation};
+  }
+  retain_checkpoints();
+}
+
+void ShardReplica::record_committed_locks() {
+  RestartState& restart = header_.restart;
+  restart.has_effects = true;
+  if (!restart.takes_checkpoints) return;
+  restart.committed_locks = restart.reserved_locks = header_.record.locks;
+  restart.inherited_locks.clear();
+}
+
+void ShardReplica::retain_checkpoints() {
+  const RestartState& restart = header_.restart;
+  if (!restart.takes_checkpoints) return;
+  std::vector<CheckpointId> checkpoints;
+  if (restart.selected) checkpoints.push_back(restart.selected->id);
+  if (restart.pending) checkpoints.push_back(restart.pending->id);
+  replay_host_->retain_checkpoints(shard_, std::move(checkpoints));
+}
+
+}  // namespace tidemark

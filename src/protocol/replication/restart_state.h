@@ -1,0 +1,71 @@
+// The part of a shard's hard state from which its rank continues after a failure.
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+
+#include "protocol/types/configuration.h"
+#include "protocol/types/replay_host.h"
+
+namespace tidemark {
+
+struct Checkpoint {
+  CheckpointId id{};
+  uint64_t size_bytes = 0;
+  // The rank's last commit before the checkpoint.
+  IntervalId interval{};
+  // RestartState::input_log_size at the checkpoint.
+  uint64_t input_log_offset = 0;
+  StreamOffsets streams;
+  // The replicas that have all inputs since the checkpoint. Once it is selected, they also have the
+  // checkpoint itself.
+  std::set<NodeId> holders;
+
+  bool is_held_by_all(const ShardPlacement& placement) const;
+  TIDEMARK_FIELDS(id, size_bytes, interval, input_log_offset, streams, holders)
+};
+
+struct RestartState {
+  bool takes_checkpoints = false;
+  // The rank's incarnation when it last started in main.
+  uint32_t first_incarnation = 0;
+  // Whether a commit or an output may have taken effect since then.
+  bool has_effects = false;
+  // A replay starts from `selected`. `pending` is newer, and on its way to the backups.
+  std::optional<Checkpoint> selected;
+  std::optional<Checkpoint> pending;
+  uint64_t selected_count = 0;
+  // The bytes of all inputs so far.
+  uint64_t input_log_size = 0;
+  StreamOffsets streams;
+  // Why the last checkpoint was discarded. It is empty while one is selected.
+  std::string unprotected_reason;
+
+  // The locks that the rank held after its last commit, where a replay ends.
+  std::set<LockId> committed_locks;
+  // Also those that it held at a later output. They stay with the rank during its replay.
+  std::set<LockId> reserved_locks;
+  // The locks that were granted with TDM_OWNER_DIED since the last commit. A replay does not repeat
+  // those grants, so their next acquirers must be told (P4).
+  std::set<LockId> inherited_locks;
+
+  // Returns the selected checkpoint if every in-sync replica of `placement` has it and all inputs
+  // since, and otherwise null.
+  const Checkpoint* find_redundant_checkpoint(const ShardPlacement& placement) const;
+  bool can_replay_on(NodeId node) const { return selected && selected->holders.contains(node); }
+  // Requires a selected checkpoint that is not newer than the commit of `last_interval`.
+  ReplayPlan plan_replay(ShardId shard, IntervalId last_interval) const;
+  // The bytes of inputs since `checkpoint`.
+  uint64_t get_log_size(const Checkpoint& checkpoint) const {
+    return input_log_size - checkpoint.input_log_offset;
+  }
+  // Why the rank could not continue on all replicas, or an empty string if it could.
+  std::string explain_missing_protection(const ShardPlacement& placement) const;
+
+  TIDEMARK_FIELDS(takes_checkpoints, first_incarnation, has_effects, selected, pending,
+                  selected_count, input_log_size, streams, unprotected_reason, committed_locks,
+                  reserved_locks, inherited_locks)
+};
+
+}  // namespace tidemark

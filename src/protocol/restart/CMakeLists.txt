@@ -1,0 +1,1 @@
+tidemark_add_module(protocol_restart tidemark_protocol_replication)

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/types/page_image.h"
+#include "protocol/types/worker_messages.h"
+
+namespace tidemark {
+
+// The index of the checkpoint's CheckpointEntry in its shard's log.
+enum class CheckpointId : uint64_t {};
+
+// A replay restores `checkpoint`, and reads the inputs that were stored before the replay started.
+struct ReplayPlan {
+  ShardId shard{};
+  CheckpointId checkpoint{};
+  // The commits after the checkpoint.
+  uint64_t commit_count = 0;
+};
+
+// Where a rank's new worker begins.
+struct WorkerStart {
+  // Without a replay, the program starts in main.
+  std::optional<ReplayPlan> replay;
+  // The rank's incarnation when it last started in main, which identifies its standard streams.
+  uint32_t first_incarnation = 0;
+  StreamOffsets checkpoint_streams;
+  // The log contains the standard input up to here, and the rank has written at least this much.
+  StreamOffsets logged_streams;
+};
+
+struct ReplayOutcome {
+  // Why the replay has diverged or could not run. It is empty after a success.
+  std::string error;
+  std::vector<PageImage> pages;
+};
+
+// The storage of checkpoints and input logs on one node, and the replays that read it. Operations
+// take effect in the order of their calls. Implementations never call back synchronously: they pass
+// each callback to NodeProtocol::run_continuation(), also after the end of the caller's epoch.
+//
+// After an error the host drops the shard's operations and their callbacks, calls
+// NodeProtocol::handle_storage_error(), and has get_storage_error() until it retains nothing.
+class ReplayHost {
+ public:
+  virtual ~ReplayHost() = default;
+
+  // Creates an empty checkpoint, whose input log consists of the shard's later inputs.
+  virtual void open_checkpoint(ShardId shard, CheckpointId checkpoint) = 0;
+  // Fills an open checkpoint with that of the local worker's last CheckpointRequest.
+  virtual void adopt_checkpoint(ShardId shard, CheckpointId checkpoint) = 0;
+  virtual void read_checkpoint_part(ShardId shard, CheckpointId checkpoint, uint64_t offset,
+                                    size_t size, std::function<void(Bytes)> on_read) = 0;
+  virtual void store_checkpoint_part(ShardId shard, CheckpointId checkpoint, uint64_t offset,
+                                     Bytes bytes, std::function<void()> on_stored) = 0;
+  // Does nothing if the shard has no checkpoint here.
+  virtual void store_inputs(ShardId shard, Bytes bytes) = 0;
+  // Frees the shard's other checkpoints, and the inputs that only those need. A replay that has
+  // started is not affected.
+  virtual void retain_checkpoints(ShardId shard, std::vector<CheckpointId> checkpoints) = 0;
+  // Returns an empty string if there is no error.
+  virtual std::string get_storage_error(ShardId shard) const = 0;
+
+  // Replays up to the plan's last commit without any effect, and returns `pages` as of that commit.
+  // Destroying the result cancels the replay and its callback, and is allowed inside the callback.
+  [[nodiscard]] virtual std::shared_ptr<void> start_detached_replay(
+      const ReplayPlan& plan, std::vector<PageSet> pages,
+      std::function<void(ReplayOutcome)> on_finished) = 0;
+};
+
+}  // namespace tidemark

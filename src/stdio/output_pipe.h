@@ -1,0 +1,60 @@
+#pragma once
+
+#include <mutex>
+#include <optional>
+
+#include "common/posix.h"
+#include "stdio/stream_merger.h"
+
+namespace tidemark {
+
+// The read end of a worker's standard output or error, which knows the offsets of its bytes in the
+// rank's stream. It is thread-safe.
+class OutputPipe {
+ public:
+  enum class Kind : uint8_t {
+    // No replay repeats these bytes, so they need no offsets.
+    unnumbered,
+    original,
+    // The stream begins at start_repetition(). Earlier bytes come from a wrapper or the dynamic
+    // loader. They are dropped from the standard output, and unnumbered in the standard error.
+    replayed,
+  };
+
+  OutputPipe(FileDescriptor read_end, StreamId stream, Kind kind);
+
+  // The next byte that is written repeats the one at `offset`. Those below `min_offset` are
+  // dropped.
+  void start_repetition(uint64_t offset, uint64_t min_offset);
+  // Returns the offset of the next byte that is written.
+  uint64_t get_end_offset();
+
+  struct Piece {
+    // The result of read().
+    ssize_t read_size = 0;
+    bool is_in_stream = false;
+    StreamText contents;
+  };
+  // Does not block.
+  Piece read_piece();
+  int get_target() const { return stream_.target; }
+  int get_descriptor() const { return read_end_.get(); }
+
+ private:
+  uint64_t count_written_bytes() const;
+
+  const FileDescriptor read_end_;
+  const StreamId stream_;
+  const Kind kind_;
+  std::mutex mutex_;
+  uint64_t read_size_ = 0;
+  // The byte at this position of the pipe is the one at `start_offset_` of the stream.
+  uint64_t start_position_;
+  uint64_t start_offset_ = 0;
+  uint64_t min_offset_ = 0;
+};
+
+// Returns the number of bytes in the pipe of which `descriptor` is either end.
+size_t count_unread_bytes(int descriptor);
+
+}  // namespace tidemark

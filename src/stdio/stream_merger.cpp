@@ -1,0 +1,62 @@
+#include "stdio/stream_merger.h"
+
+#include <algorithm>
+
+namespace tidemark {
+namespace {
+
+constexpr size_t kTailSize = 4096;
+
+LineMerger::SourceId get_source_id(Rank rank, uint32_t first_incarnation) {
+  return (uint64_t{to_index(rank)} + 1) << 32 | first_incarnation;
+}
+
+}  // namespace
+
+std::string StreamMerger::append_stream_text(const StreamText& piece, TimePoint now) {
+  const SourceId source_id = get_source_id(piece.stream.rank, piece.stream.first_incarnation);
+  std::string output;
+  if (!streams_.contains(source_id)) {
+    // The rank has started again in main, so its earlier streams have ended.
+    const auto first = streams_.lower_bound(get_source_id(piece.stream.rank, 0));
+    const auto last = streams_.lower_bound(source_id);
+    for (auto earlier = first; earlier != last; ++earlier) output += close_source(earlier->first);
+    streams_.erase(first, last);
+  }
+  Stream& stream = streams_[source_id];
+  const uint64_t tail_offset = stream.end_offset - stream.tail.size();
+  if (piece.offset > stream.end_offset) stream = {piece.offset};
+  if (piece.offset + piece.text.size() <= tail_offset) return output;
+
+  std::string_view text = piece.text;
+  std::string line_start;
+  if (piece.offset < stream.end_offset) {
+    const uint64_t offset = std::max(piece.offset, tail_offset);
+    text.remove_prefix(offset - piece.offset);
+    const auto [taken, repeated] =
+        std::mismatch(stream.tail.begin() + static_cast<ptrdiff_t>(offset - tail_offset),
+                      stream.tail.end(), text.begin(), text.end());
+    text.remove_prefix(repeated - text.begin());
+    if (text.empty()) return output;
+    if (taken != stream.tail.end()) {
+      // A wrapper has written after its program was killed, such as a shell's "Killed". Those bytes
+      // are not the rank's, whose stream continues with the line that they have interrupted.
+      stream.tail.erase(taken, stream.tail.end());
+      stream.end_offset = tail_offset + stream.tail.size();
+      line_start = stream.tail.substr(stream.tail.rfind('\n') + 1);
+      output += close_source(source_id);
+    }
+  }
+  stream.end_offset += text.size();
+  stream.tail += text;
+  if (stream.tail.size() > 2 * kTailSize) stream.tail.erase(0, stream.tail.size() - kTailSize);
+  return output + append_text(source_id, line_start.append(text), now);
+}
+
+std::string StreamMerger::close_streams() {
+  std::string output;
+  for (const auto& [source_id, stream] : streams_) output += close_source(source_id);
+  return output;
+}
+
+}  // namespace tidemark

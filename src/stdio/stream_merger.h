@@ -1,0 +1,49 @@
+#pragma once
+
+#include "common/fields.h"
+#include "common/identifiers.h"
+#include "stdio/line_merger.h"
+
+namespace tidemark {
+
+// A rank's standard output or error. It continues in each process that replays the rank.
+struct StreamId {
+  Rank rank{};
+  // The rank's incarnation when it last started in main.
+  uint32_t first_incarnation = 0;
+  // STDOUT_FILENO or STDERR_FILENO.
+  int32_t target = 0;
+  TIDEMARK_FIELDS(rank, first_incarnation, target)
+};
+
+struct StreamText {
+  StreamId stream;
+  uint64_t offset = 0;
+  std::string text;
+  TIDEMARK_FIELDS(stream, offset, text)
+};
+
+// A LineMerger for one target that also takes the streams of ranks. A replay repeats a rank's
+// stream from its checkpoint, and only the bytes beyond those already taken are passed on. A line
+// that a failure has interrupted therefore stays open until the replay completes it.
+class StreamMerger : public LineMerger {
+ public:
+  using LineMerger::LineMerger;
+
+  [[nodiscard]] std::string append_stream_text(const StreamText& piece, TimePoint now);
+  // Completes the last lines of all streams.
+  [[nodiscard]] std::string close_streams();
+
+ private:
+  struct Stream {
+    uint64_t end_offset = 0;
+    // The last bytes before `end_offset`.
+    std::string tail;
+  };
+
+  // The keys are the sources of the LineMerger. They are above the 32-bit ones of other text, and
+  // ordered by rank and then by first incarnation.
+  std::map<SourceId, Stream> streams_;
+};
+
+}  // namespace tidemark
