@@ -218,7 +218,7 @@ TEST_F(CallLogTest, DifferentOutputIsADivergence) {
 }
 
 TEST_F(CallLogTest, ADetachedReplayNeedsNoFileAndHasNoEffect) {
-  for (const char* scenario : {"read_values_and_processor", "rename_files", "overwrite_files",
+  for (const char* scenario : {"read_values_of_strict_mode", "rename_files", "overwrite_files",
                                "duplicate_descriptors", "keep_idle_thread"}) {
     const ProcessResult recording = record_scenario(scenario, kNoKill, "record-strict");
     ASSERT_EQ(recording.exit_status, 0) << scenario << recording;

@@ -61,6 +61,7 @@ std::optional<std::string> install_call_filter(const CallLogOptions& options) {
   if (auto reason = apply_filter(options.is_strict, false)) return reason;
   is_recorded_thread = true;
   redirect_clock_functions();
+  if (options.is_strict) redirect_vdso();
   return std::nullopt;
 }
 
@@ -154,7 +155,8 @@ void restore_call_state(std::span<const std::byte> committed_records,
   log_state.is_detached = mode == ReplayMode::detached;
   log_state.unreproducible_reason.clear_reason();
   log_state.unreproducible_reason.set_reason(Message("the process was restored"));
-  is_timestamp_trapped = false;
+  set_timestamp_trap(false);
+  if (log_state.options.is_strict) redirect_vdso();
   log_state.writer.map_buffer(log_state.options.max_pending_size_bytes);
   const size_t dropped_size = log_state.reader.load_records(committed_records, tail_records);
   restore_clock_origins();

@@ -45,7 +45,7 @@ struct CallLogOptions {
 // SA_ONSTACK, and must run outside any LibraryScope of the dispatcher. Cancellation unwinds it.
 // Returns false if the filter did not raise the signal.
 bool handle_call_trap(const siginfo_t& info, void* context);
-// The SIGSEGV handler calls this first, outside its LibraryScope, and returns if it returns true.
+// The SIGSEGV handler calls this first, and returns if it returns true.
 bool handle_timestamp_fault(const siginfo_t& info, void* context);
 
 // ---- Recording ----

@@ -8,6 +8,7 @@
 
 #include "interpose/redirection.h"
 #include "restart/calls/hints.h"
+#include "restart/image/vdso.h"
 
 namespace tidemark {
 namespace {
@@ -29,6 +30,8 @@ struct VirtualClock {
 constinit VirtualClock virtual_clocks[] = {{CLOCK_MONOTONIC},          {CLOCK_MONOTONIC_RAW},
                                            {CLOCK_MONOTONIC_COARSE},   {CLOCK_BOOTTIME},
                                            {CLOCK_PROCESS_CPUTIME_ID}, {CLOCK_THREAD_CPUTIME_ID}};
+
+constinit bool has_redirected_vdso = false;
 
 VirtualClock* find_virtual_clock(clockid_t id) {
   const auto clock = std::ranges::find(virtual_clocks, id, &VirtualClock::id);
@@ -65,8 +68,7 @@ void prevent_decrease(VirtualClock& clock) {
 }
 
 long read_live_clock(clockid_t id, timespec* time, bool may_use_vdso) {
-  // The vDSO executes RDTSC.
-  const long result = !may_use_vdso || is_timestamp_trapped
+  const long result = !may_use_vdso || has_redirected_vdso
                           ? call_kernel(SYS_clock_gettime, id, time)
                           : (::clock_gettime(id, time) == 0 ? 0 : -errno);
   const VirtualClock* clock = find_virtual_clock(id);
@@ -97,6 +99,12 @@ int wrap_clock_gettime(clockid_t id, timespec* time) {
   if (result == 0) return 0;
   errno = static_cast<int>(-result);
   return -1;
+}
+
+// The vDSO's convention is that of a system call.
+int serve_vdso_clock(clockid_t id, timespec* time) {
+  return static_cast<int>(is_application_code() ? read_clock(id, time, false)
+                                                : call_kernel(SYS_clock_gettime, id, time));
 }
 
 timespec get_time(clockid_t id) {
@@ -162,6 +170,15 @@ void redirect_clock_functions() {
     redirect_functions({{"sched_getcpu", wrap_sched_getcpu}, {"getcpu", wrap_getcpu}});
   }
 }
+
+void redirect_vdso() {
+  has_redirected_vdso =
+      redirect_vdso_function(SYS_clock_gettime, reinterpret_cast<void*>(serve_vdso_clock)) &&
+      redirect_vdso_function(SYS_gettimeofday, reinterpret_cast<void*>(wrap_gettimeofday)) &&
+      redirect_vdso_function(SYS_time, reinterpret_cast<void*>(wrap_time));
+}
+
+bool is_vdso_redirected() { return has_redirected_vdso; }
 
 long read_application_clock(clockid_t clock, timespec* time) {
   return read_clock(clock, time, false);

@@ -8,6 +8,10 @@ namespace tidemark {
 
 // The C library reads clocks without a system call, so its functions are redirected. Call it once.
 void redirect_clock_functions();
+// Strict mode also records the readings that the C library takes for itself. Call it again after a
+// restore. It fails on kernels that seal the vDSO.
+void redirect_vdso();
+bool is_vdso_redirected();
 
 // clock_gettime() for the application. Returns 0 or a negated error number.
 long read_application_clock(clockid_t clock, timespec* time);

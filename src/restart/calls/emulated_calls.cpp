@@ -5,6 +5,7 @@
 
 #include "restart/calls/clocks.h"
 #include "restart/calls/hints.h"
+#include "restart/calls/strict_mode.h"
 #include "restart/image/process_image.h"
 
 namespace tidemark {
@@ -58,7 +59,7 @@ long change_signal_mask(const Call& call, unsigned long& signal_mask) {
   }
   if (old_signals != nullptr) *old_signals = old_mask;
   // A trapped RDTSC would be fatal.
-  if (is_timestamp_trapped && is_application_code() &&
+  if (is_timestamp_trapped() && is_application_code() &&
       (signal_mask & to_signal_bit(SIGSEGV)) != 0) {
     note_unreproducible_event(
         Message("the program blocked SIGSEGV, or started a thread or process"));

@@ -2,6 +2,7 @@
 
 #include <cstdlib>
 
+#include "restart/calls/strict_mode.h"
 #include "restart/system/raw_system_call.h"
 
 namespace tidemark {
@@ -54,7 +55,7 @@ void note_unreproducible_event(const Message& reason) {
   }
   log_state.unreproducible_reason.set_reason(reason);
   // The trap has no further use before the next checkpoint, and children would inherit it.
-  if (std::exchange(is_timestamp_trapped, false)) set_timestamp_trap(false);
+  set_timestamp_trap(false);
 }
 
 Message describe_overflow() {

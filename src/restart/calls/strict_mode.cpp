@@ -7,6 +7,7 @@
 #include <set>
 #include <vector>
 
+#include "restart/calls/clocks.h"
 #include "restart/calls/log_state.h"
 #include "restart/system/proc_files.h"
 
@@ -27,6 +28,7 @@ struct IdleThread {
 // Never destroyed. Its threads are those of the process that has taken the last checkpoint.
 constinit std::vector<IdleThread>* idle_threads = nullptr;
 constinit bool were_threads_idle = false;
+constinit thread_local bool has_timestamp_trap [[gnu::tls_model("initial-exec")]] = false;
 
 // Returns -1 if the thread has ended.
 int64_t read_run_time(int thread_id) {
@@ -97,12 +99,15 @@ void check_mappings() {
 
 }  // namespace
 
+bool is_timestamp_trapped() { return has_timestamp_trap; }
+
 void set_timestamp_trap(bool is_enabled) {
+  if (std::exchange(has_timestamp_trap, is_enabled) == is_enabled) return;
   call_kernel(SYS_prctl, PR_SET_TSC, is_enabled ? PR_TSC_SIGSEGV : PR_TSC_ENABLE);
 }
 
 bool handle_timestamp_fault(const siginfo_t& info, void* context) {
-  if (!is_timestamp_trapped || info.si_signo != SIGSEGV || info.si_code != SI_KERNEL) return false;
+  if (!has_timestamp_trap || info.si_signo != SIGSEGV || info.si_code != SI_KERNEL) return false;
   const auto* code = reinterpret_cast<const unsigned char*>(
       static_cast<ucontext_t*>(context)->uc_mcontext.gregs[REG_RIP]);
   const bool is_rdtsc = code[0] == 0x0f && code[1] == 0x31;
@@ -135,7 +140,8 @@ void inspect_threads_before_checkpoint() {
 }
 
 void start_strict_checks() {
-  is_timestamp_trapped = true;
+  // The vDSO's own functions execute RDTSC.
+  if (is_vdso_redirected()) set_timestamp_trap(true);
   if (!were_threads_idle) note_running_thread();
   for (IdleThread& thread : *idle_threads) {
     if (!log_state.unreproducible_reason.is_set()) wait_until_blocked(thread);

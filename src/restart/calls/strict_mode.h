@@ -4,6 +4,11 @@
 
 namespace tidemark {
 
+// Whether the RDTSC instruction faults on the calling thread.
+bool is_timestamp_trapped();
+// For the calling thread. Its children inherit the trap.
+void set_timestamp_trap(bool is_enabled);
+
 // Precedes the suspension for a checkpoint.
 void inspect_threads_before_checkpoint();
 // Follows the release of the threads. Notes an unreproducible event unless all other application

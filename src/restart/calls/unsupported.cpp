@@ -11,7 +11,6 @@ constexpr const char* kReason = "this build cannot record system calls";
 std::optional<std::string> install_call_filter(const CallLogOptions&) { return kReason; }
 bool handle_call_trap(const siginfo_t&, void*) { return false; }
 bool handle_timestamp_fault(const siginfo_t&, void*) { return false; }
-void set_timestamp_trap(bool) {}
 std::vector<std::byte> take_records() { return {}; }
 void mark_commit() {}
 std::optional<std::string> get_unreplayable_reason() { return kReason; }

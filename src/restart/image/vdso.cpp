@@ -2,8 +2,10 @@
 
 #include <dlfcn.h>
 
+#include <algorithm>
 #include <array>
 #include <cstring>
+#include <span>
 
 #include "common/posix.h"
 #include "restart/image/restorer.h"
@@ -24,8 +26,20 @@ std::array<VdsoFunction, 6> functions{{{"__vdso_clock_gettime", SYS_clock_gettim
                                        {"__vdso_time", SYS_time},
                                        {"__vdso_getcpu", SYS_getcpu},
                                        {"__vdso_getrandom", SYS_getrandom}}};
-// Empty once the functions are replaced.
-AddressRange kernel_range;
+AddressRange vdso_range;
+bool is_replaced = false;
+
+// Functions are aligned to 16 bytes, which bounds `code`. Returns 0 or a negated error number.
+long overwrite_function(const VdsoFunction& function, std::span<const uint8_t> code) {
+  if (function.address == nullptr) return 0;
+  const auto protect_vdso = [](int protection) {
+    return call_kernel(SYS_mprotect, vdso_range.begin, vdso_range.size(), protection);
+  };
+  // Other threads may be executing another function.
+  if (const long result = protect_vdso(PROT_READ | PROT_WRITE | PROT_EXEC)) return result;
+  std::memcpy(function.address, code.data(), code.size());
+  return protect_vdso(PROT_READ | PROT_EXEC);
+}
 
 }  // namespace
 
@@ -37,26 +51,30 @@ void locate_vdso_functions() {
   ::dlerror();
   for_each_line("/proc/self/maps", [](std::string_view line) {
     if (!line.ends_with("[vdso]")) return;
-    kernel_range = {parse_integer(take_word(line, "-"), 16), parse_integer(take_word(line), 16)};
+    vdso_range = {parse_integer(take_word(line, "-"), 16), parse_integer(take_word(line), 16)};
   });
 }
 
-bool is_kernel_vdso_address(uintptr_t address) { return kernel_range.contains(address); }
+bool is_kernel_vdso_address(uintptr_t address) {
+  return !is_replaced && vdso_range.contains(address);
+}
 
 void replace_vdso_functions() {
-  const AddressRange range = std::exchange(kernel_range, {});
-  if (range.size() == 0) return;
-  check_restore_step(call_kernel(SYS_mprotect, range.begin, range.size(), PROT_READ | PROT_WRITE),
-                     "unprotecting the vDSO");
+  is_replaced = true;
   for (const VdsoFunction& function : functions) {
-    if (function.address == nullptr) continue;
-    // mov $NUMBER, %eax; syscall; ret. Functions are aligned to 16 bytes.
+    // mov $NUMBER, %eax; syscall; ret
     std::array<uint8_t, 8> code{0xb8, 0, 0, 0, 0, 0x0f, 0x05, 0xc3};
     std::memcpy(&code[1], &function.system_call, sizeof function.system_call);
-    std::memcpy(function.address, code.data(), code.size());
+    check_restore_step(overwrite_function(function, code), "changing the vDSO");
   }
-  check_restore_step(call_kernel(SYS_mprotect, range.begin, range.size(), PROT_READ | PROT_EXEC),
-                     "protecting the vDSO");
+}
+
+bool redirect_vdso_function(long system_call, const void* target) {
+  // movabs $TARGET, %rax; jmp *%rax
+  std::array<uint8_t, 12> code{0x48, 0xb8, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xe0};
+  std::memcpy(&code[2], &target, sizeof target);
+  return overwrite_function(*std::ranges::find(functions, system_call, &VdsoFunction::system_call),
+                            code) == 0;
 }
 
 }  // namespace tidemark

@@ -15,4 +15,8 @@ bool is_kernel_vdso_address(uintptr_t address);
 // For a restored process.
 void replace_vdso_functions();
 
+// Makes the function for `system_call` jump to `target`, until the next restore. Returns false if
+// the kernel does not let the vDSO be changed.
+[[nodiscard]] bool redirect_vdso_function(long system_call, const void* target);
+
 }  // namespace tidemark

@@ -65,13 +65,22 @@ void hash_nondeterministic_values(StateHash& hash) {
   hash.add_value(std::realloc(block, 64 << 20));
 }
 
-void read_nondeterministic_values(bool reads_processor) {
+// No redirection changes a pointer that the program has copied before.
+int (*volatile read_clock_directly)(clockid_t, timespec*) = nullptr;
+[[gnu::constructor]] void copy_clock_function() { read_clock_directly = ::clock_gettime; }
+
+void read_nondeterministic_values(bool is_strict) {
   take_checkpoint();
   StateHash hash;
   std::ofstream output("values.txt");
   for (int step = 0; step < 3; ++step) {
     hash_nondeterministic_values(hash);
-    if (reads_processor) hash.add_value(::sched_getcpu());
+    if (is_strict) {
+      timespec time{};
+      read_clock_directly(CLOCK_REALTIME, &time);
+      hash.add_value(time);
+      hash.add_value(::sched_getcpu());
+    }
     output << hash.get_hash() << std::endl;
     std::puts("step");
     std::fflush(stdout);
@@ -186,7 +195,7 @@ void keep_pool_thread(bool has_task) {
 
 Scenarios get_process_scenarios() {
   return {{"read_values", [] { read_nondeterministic_values(false); }},
-          {"read_values_and_processor", [] { read_nondeterministic_values(true); }},
+          {"read_values_of_strict_mode", [] { read_nondeterministic_values(true); }},
           {"wait_for_deadlines", wait_for_deadlines},
           {"block_all_signals", block_all_signals},
           {"run_subprocess", run_once(run_subprocess)},
