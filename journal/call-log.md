@@ -1,0 +1,73 @@
+# The call log
+
+**Problem.** A restored process repeats what its predecessor did after the checkpoint. In a prototype without
+call records, a file of 500 appended lines ended with 764, and the job with status 0. Replication by replay
+needs more: a page that was never sent must come out bit for bit, on a machine that may lack the files.
+
+## Seeing the calls
+
+| Option | Result |
+|---|---|
+| Redirect the C library's functions | stdio, the Fortran runtime and the name service call the kernel directly |
+| `ptrace` | A second process per rank, and no debugger |
+| Syscall user dispatch | Needs Linux 5.11; the clusters have 4.18 |
+| **seccomp with `SECCOMP_RET_TRAP`** | Traps only the listed calls, on all threads |
+
+The filter survives `execve`, where a trap is fatal. So it matches only this process's addresses of the C
+library, and is refused without address randomization. The library's own calls pass by their descriptor
+(from 900) or address, or bypass the C library. `clone` cannot run inside a signal handler, so the handler
+returns to a stub that makes the call and jumps back.
+
+Nanoseconds per call, the best of 15 batches of 2,000, on a loaded Firecracker guest. The write includes the
+test harness's append to its log, in the backup's stead.
+
+| | No filter | Ordinary | Strict |
+|---|---|---|---|
+| `clock_gettime` | 29 | 49 | 520 |
+| `read` of 64 bytes | 267 | 3,263 | 4,369 |
+| `write` of 64 bytes | 883 | 8,757 | 11,729 |
+| `futex`, which is not trapped | 258 | 293 | 384 |
+| A call on a descriptor of the library | 163 | 208 | 306 |
+
+## Output happens once
+
+An output's *intent* reaches the backup before the call executes. It holds a precondition (the offset, or
+whether the path existed), so a successor can execute the last intent idempotently.
+
+The failed host's cache may have lost earlier writes. The prototype repeated all writes since the checkpoint.
+That is wrong when ranks share a file: it reverts another rank's later overwrite, and shows old contents to a
+rank that reads the file during the replay. The options were:
+
+| Option | Drawback |
+|---|---|
+| Repeat nothing on the same host, and everything elsewhere | The wrong case remains, in a path that tests on one machine never take |
+| Sync every written file at each commit | A gauge file would cost a sync of a parallel file system in every step |
+| **Sync at a commit only after a write that does not extend the rank's own previous one** | NetCDF output costs one sync per output step |
+
+So a committed write is either durable, or a pure extension, which replay repeats only where the file lacks
+it. Writes after the last commit are repeated as they were, under the reserved locks. On a host-local file
+system nothing is synced, because no other host could use the result.
+
+An append by another process may precede or follow the last intent, so a successor searches for its bytes
+from the recorded size on. Writing at the recorded offset, as the prototype did, overwrites foreign lines.
+
+The loader follows each open file description through `dup` and `close` before the replay starts. A file that
+the log closes is never opened for writing, because after write-then-rename its path names a later file.
+
+## Strict mode
+
+- **Threads.** A pool thread that is blocked must not count, but a checkpoint's signal makes each thread run.
+  A thread counts as idle if it was in a futex wait without a timeout before the suspension, and is in the
+  same wait afterwards. Each commit then compares its CPU clock: one system call per idle thread.
+- **RDTSC.** `PR_SET_TSC` traps it, but the vDSO uses it too. The first version switched the trap off inside
+  the library. The kernel writes CR4 for that, which left the virtual machine: an empty commit took 16.8 µs
+  instead of 2.0, and each page fault would have paid the same. Now the vDSO's clock functions jump into the
+  call log, the trap stays on, and the commit takes 2.5 µs. That also records readings that no redirection
+  sees, such as those through a copied function pointer.
+- **Signals.** Handlers are wrapped, only to note that one ran. Replaying them would need an instruction
+  counter, which virtual machines often lack.
+
+## Tests
+
+`tests/restart_calls` kills each scenario before and after every append to the log, kills the first successor
+too, and compares all files with an undisturbed run's.
