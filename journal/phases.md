@@ -47,6 +47,9 @@ omits those writes, it restarts exactly there, and it lacks `end_phase`. So does
 position and restarts in the only step that writes to the same address again after the commit. A stored barrier count would add
 nothing, because a repeated barrier is already refused.
 
+The comparison was later deleted. It failed correct programs with nested loops, with threads and with a
+conditional write, and still missed mistakes. [Automatic restart](automatic-restart.md) replaces it.
+
 Writes before `tdm_finalize_worker` looked harmless at first, and two of the project's own scenarios made
 them. But a rank can restart after that commit, and would then normalize its result twice or free a block
 twice, so they are refused too.

@@ -252,7 +252,7 @@ int solve_on_shared_memory(const Model& model, const Schedule& schedule,
         "staged");
   }
   const int64_t start_time_ns = read_wall_clock_ns();
-  tdm_init_worker(TDM_RESTARTABLE);
+  tdm_init_worker(options.is_plain ? 0 : TDM_RESTARTABLE);
   Worker worker(model, schedule, options.layout);
   worker.initialize_grid(options.initializes_on_rank_zero, start_time_ns);
   worker.run_steps(options.uses_shadows, observe_step);

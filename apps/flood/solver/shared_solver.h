@@ -16,6 +16,9 @@ struct SolverOptions {
   // by default because shadows add 40% to a machine's memory; turn it on if the network limits the
   // job. See journal/shadows.md.
   bool uses_shadows = false;
+  // Omits TDM_RESTARTABLE, so a rank never starts again in main: the loops always begin at step 0,
+  // and only automatic restart continues them.
+  bool is_plain = false;
 };
 
 // Consumes the final state and returns an exit status. `grid` is shared memory, so its pointers

@@ -24,6 +24,8 @@ inline void add_solver_flags(CLI::App& parser, SolverOptions& options, bool& is_
                   "Rank 0 initializes the whole grid, instead of each rank its own part");
   parser.add_flag("--run-kernel", options.uses_shadows,
                   "Advance through tdm_run_kernel, so that backups may compute their own copies");
+  parser.add_flag("--plain", options.is_plain,
+                  "Run without TDM_RESTARTABLE, so that only automatic restart continues a rank");
 }
 
 }  // namespace tidemark::flood

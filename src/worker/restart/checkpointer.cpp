@@ -8,7 +8,7 @@
 namespace tidemark {
 namespace {
 
-using Clock = CheckpointSchedule::Clock;
+using Clock = CheckpointTrigger::Clock;
 
 constexpr std::chrono::seconds kSuspensionTimeout{2};
 // The node asks for a checkpoint long before this size. It bounds one interval's inputs.
@@ -19,13 +19,13 @@ constexpr uint64_t kMaxLogSizeBytes = uint64_t{16} << 30;
 Checkpointer::Checkpointer(WorkerContext& context, const WriteTracker& tracker)
     : context_(context),
       tracker_(tracker),
-      schedule_(
+      trigger_(
           std::chrono::milliseconds(context.channel.get_settings().restart.max_replay_time_ms)) {}
 
 void Checkpointer::record_initialization(const InitializeRequest& request,
                                          const Initialized& reply) {
   takes_checkpoints_ = request.takes_checkpoints;
-  if (reply.is_checkpoint_due) schedule_.record_request(/*is_urgent=*/true, Clock::now());
+  if (reply.is_checkpoint_due) trigger_.record_request(/*is_urgent=*/true, Clock::now());
 }
 
 void Checkpointer::log_system_calls() {
@@ -43,23 +43,22 @@ void Checkpointer::log_system_calls() {
 }
 
 void Checkpointer::prepare_commit(CommitRequest& request) {
-  schedule_.prepare_commit(request);
+  trigger_.prepare_commit(request);
   is_in_barrier_ = request.kind != CommitKind::release;
 }
 
 void Checkpointer::record_commit(const Committed& reply) {
   has_acquired_since_commit_ = has_attempted_in_barrier_ = false;
-  if (reply.is_checkpoint_due) schedule_.record_request(!context_.log.is_recording(), Clock::now());
+  if (reply.is_checkpoint_due) trigger_.record_request(!context_.log.is_recording(), Clock::now());
 }
 
 void Checkpointer::record_grant(bool is_acquire, Granted& grant) {
   has_acquired_since_commit_ |= is_acquire && grant.status != TDM_TIMED_OUT;
   const bool is_outdated = std::exchange(has_attempted_in_barrier_, false);
   const bool is_protected = context_.log.is_recording();
-  if (grant.is_checkpoint_due && !is_outdated)
-    schedule_.record_request(!is_protected, Clock::now());
+  if (grant.is_checkpoint_due && !is_outdated) trigger_.record_request(!is_protected, Clock::now());
   if (std::exchange(is_in_barrier_, false)) {
-    schedule_.record_barrier(grant.barrier_results, is_protected && !is_outdated);
+    trigger_.record_barrier(grant.barrier_results, is_protected && !is_outdated);
   }
 }
 
@@ -88,14 +87,14 @@ void Checkpointer::end_protection(const std::string& reason) {
 }
 
 void Checkpointer::refuse_checkpoint(const std::string& reason) {
-  schedule_.record_attempt();
+  trigger_.record_attempt();
   has_attempted_in_barrier_ = is_in_barrier_;
   const WorkerLock lock(context_.mutex);
   end_protection(reason);
 }
 
 void Checkpointer::postpone_checkpoint(const std::string& obstacle) {
-  if (!schedule_.is_overdue(Clock::now())) return;
+  if (!trigger_.is_overdue(Clock::now())) return;
   refuse_checkpoint("no checkpoint was possible within --max-replay-time, because " + obstacle);
 }
 
@@ -154,7 +153,7 @@ std::optional<std::string> Checkpointer::take_checkpoint(
     throw;
   }
   resume_threads();
-  schedule_.record_attempt();
+  trigger_.record_attempt();
   has_attempted_in_barrier_ = is_in_barrier_;
   if (result.kind == SaveResult::Kind::failed) return end_protection(result.message), std::nullopt;
   start_call_log();

@@ -4,7 +4,7 @@
 
 #include "restart/image/process_image.h"
 #include "worker/paging/write_tracker.h"
-#include "worker/restart/checkpoint_schedule.h"
+#include "worker/restart/checkpoint_trigger.h"
 #include "worker/restart/saved_view.h"
 
 namespace tidemark {
@@ -27,7 +27,7 @@ class Checkpointer {
   void record_grant(bool is_acquire, Granted& grant);
 
   // The synchronizing thread calls these three without the mutex.
-  bool is_checkpoint_due() const { return schedule_.is_due(CheckpointSchedule::Clock::now()); }
+  bool is_checkpoint_due() const { return trigger_.is_due(CheckpointTrigger::Clock::now()); }
   // Takes a checkpoint, or postpones it, or refuses it. `origin` gets the view. In a process that
   // restores the checkpoint, it returns the message of restore_image() instead, with the other
   // threads suspended; the engine must then be abandoned. `find_obstacle` runs while they are.
@@ -51,7 +51,7 @@ class Checkpointer {
 
   WorkerContext& context_;
   const WriteTracker& tracker_;
-  CheckpointSchedule schedule_;
+  CheckpointTrigger trigger_;
   bool takes_checkpoints_ = false;
   bool is_in_barrier_ = false;
   // A request in the grant of this barrier was sent before the node knew of this attempt.

@@ -8,8 +8,9 @@ LogReader::LogReader(std::span<const std::byte> log, uint64_t commit_count) : lo
   for (size_t offset = 0; offset < log_.size();) {
     const InputRecord record = read_record(offset);
     if (record.kind == InputKind::restart) {
-      discarded_ranges_[offset - record.decode_payload<LoggedRestart>().discarded_size_bytes] =
-          offset;
+      const auto restart = record.decode_payload<LoggedRestart>();
+      discarded_ranges_[offset - restart.discarded_size_bytes] = offset;
+      last_restart_count_ = restart.restart_count;
     }
     offset = record.end_offset;
   }

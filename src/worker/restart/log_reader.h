@@ -44,6 +44,8 @@ class LogReader {
   SystemCalls collect_system_calls() const;
   // The number of bytes after the last commit.
   uint64_t get_tail_size() const { return log_.size() - committed_size_; }
+  // That of the last LoggedRestart, or 0.
+  uint32_t get_last_restart_count() const { return last_restart_count_; }
 
  private:
   InputRecord read_record(size_t offset) const;
@@ -54,6 +56,7 @@ class LogReader {
   // Maps the first offset of each discarded range to its end.
   std::map<size_t, size_t> discarded_ranges_;
   size_t committed_size_ = 0;
+  uint32_t last_restart_count_ = 0;
   size_t offset_ = 0;
 };
 

@@ -17,8 +17,7 @@ constexpr std::chrono::milliseconds kProgressInterval{250};
 // The controller that takes checkpoints.
 RestartController* recording_controller = nullptr;
 
-Mapping map_file(const FileDescriptor& file) {
-  const off_t size = check_system_call(::lseek(file.get(), 0, SEEK_END), "lseek");
+Mapping map_file(const FileDescriptor& file, size_t size) {
   return size == 0 ? Mapping() : Mapping(size, PROT_READ, MAP_SHARED, file.get());
 }
 
@@ -124,8 +123,10 @@ void RestartController::start_replay(const std::string& restore_message) {
     settings_ = get_channel().get_settings();
     const ReplaySettings& replay = settings_.replay.value();
     link_->enforce_lease();
-    const Mapping checkpoint = map_file(inputs.checkpoint);
-    log_ = map_file(inputs.log);
+    const Mapping checkpoint =
+        map_file(inputs.checkpoint,
+                 check_system_call(::lseek(inputs.checkpoint.get(), 0, SEEK_END), "lseek"));
+    log_ = map_file(inputs.log, replay.log_size);
     engine_ = std::make_unique<Replayer>(Replayer::Inputs{{checkpoint.data(), checkpoint.size()},
                                                           {log_.data(), log_.size()},
                                                           replay.commit_count,
@@ -162,6 +163,8 @@ void RestartController::finish_replay() {
   const std::scoped_lock lock(session_.mutex);
   const ReplayEnd replay_end{get_replayer().get_awaited_grant(),
                              get_replayer().get_log().get_tail_size(), logged_input_offset_};
+  recorded_restart_count_ =
+      std::max(restart_count_.load(), get_replayer().get_log().get_last_restart_count());
   try {
     free_abandoned_threads();
     start_live_engine();
@@ -202,8 +205,12 @@ void RestartController::fail_replay(const std::string& reason) {
   recording_controller->send_final_report(ReplayFailed{reason});
 }
 
-void RestartController::fail_call_replay(const char* difference) {
-  fail_replay(describe_divergence(recording_controller->commit_count_ + 1, difference));
+void RestartController::fail_call_replay(const char* message) {
+  const std::string_view reason = message;
+  const std::string_view prefix = "the replay diverged: ";
+  if (!reason.starts_with(prefix)) fail_replay(message);
+  fail_replay(
+      describe_divergence(recording_controller->commit_count_ + 1, message + prefix.size()));
 }
 
 void RestartController::replicate_log() {

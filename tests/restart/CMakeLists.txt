@@ -1,0 +1,11 @@
+if(NOT TIDEMARK_HAS_RESTART)
+  return()
+endif()
+file(GLOB program_sources CONFIGURE_DEPENDS program/*.cpp)
+add_executable(restart_test_program ${program_sources})
+target_link_libraries(restart_test_program PRIVATE tidemark Threads::Threads)
+
+tidemark_add_tests(restart tidemark_test_harness tidemark_worker)
+add_dependencies(restart_tests restart_test_program)
+target_compile_definitions(restart_tests
+                           PRIVATE RESTART_TEST_PROGRAM="$<TARGET_FILE:restart_test_program>")

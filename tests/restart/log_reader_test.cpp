@@ -1,0 +1,62 @@
+#include "worker/restart/log_reader.h"
+
+#include <gmock/gmock.h>
+
+namespace tidemark {
+namespace {
+
+class LogReaderTest : public ::testing::Test {
+ protected:
+  template <class Value>
+  void append_record(InputKind kind, const Value& value) {
+    const Bytes payload = encode_value(value);
+    const InputHeader header{kind, static_cast<uint32_t>(payload.size())};
+    for (const auto bytes : {std::as_bytes(std::span(&header, 1)), payload.get_view()}) {
+      log_.insert(log_.end(), bytes.begin(), bytes.end());
+    }
+  }
+  void append_commit(uint64_t lock_id) {
+    append_record(InputKind::commit, LoggedCommit{.lock = LockId{lock_id}});
+  }
+  void append_call(std::byte record) {
+    append_record(InputKind::system_calls, LoggedCalls{Bytes::copy_from({&record, 1})});
+  }
+  void append_restart(size_t committed_size) {
+    append_record(InputKind::restart, LoggedRestart{log_.size() - committed_size});
+  }
+
+  std::vector<std::byte> log_;
+};
+
+TEST_F(LogReaderTest, SkipsCommitsThatFailuresDiscardedButKeepsTheirCalls) {
+  append_commit(1);
+  const size_t committed_size = log_.size();
+  append_call(std::byte{1});
+  append_commit(2);
+  append_restart(committed_size);
+  append_commit(3);
+  append_restart(committed_size);
+  append_commit(4);
+  const size_t final_committed_size = log_.size();
+  append_call(std::byte{2});
+  append_commit(5);
+
+  LogReader reader(log_, 2);
+  EXPECT_EQ(reader.find_next_commit().decode_payload<LoggedCommit>().lock, LockId{1});
+  reader.skip_record();
+  EXPECT_EQ(reader.peek_record().kind, InputKind::restart);
+  EXPECT_EQ(reader.find_next_commit().decode_payload<LoggedCommit>().lock, LockId{4});
+  EXPECT_EQ(reader.get_tail_size(), log_.size() - final_committed_size);
+  EXPECT_EQ(reader.collect_system_calls().committed_records, std::vector{std::byte{1}});
+  EXPECT_EQ(reader.collect_system_calls().tail_records, std::vector{std::byte{2}});
+}
+
+TEST_F(LogReaderTest, RejectsALogThatEndsEarly) {
+  append_commit(1);
+  EXPECT_THROW(LogReader(log_, 2), std::runtime_error);
+  log_.pop_back();
+  EXPECT_THROW(LogReader(log_, 0), std::runtime_error);
+}
+
+}  // namespace
+}  // namespace tidemark

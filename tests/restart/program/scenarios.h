@@ -1,0 +1,36 @@
+// Plain programs, without phases, for the tests of automatic restart.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "tidemark/tidemark.h"
+
+namespace tidemark::test {
+
+// Marks a point at which a rank may kill itself. KILL_POINTS=FIRST,STRIDE,COUNT makes process k of
+// rank 1 do so at point FIRST + k * STRIDE, for each k below COUNT.
+void pass_kill_point();
+
+// Returns the value of an environment variable.
+size_t get_parameter(const char* name, size_t default_value);
+
+template <class Element>
+Element* map_elements(const char* name, size_t count) {
+  void* address = nullptr;
+  tdm_map_region(name, count * sizeof(Element), &address);
+  return static_cast<Element*>(address);
+}
+
+// Each prints results that do not depend on the schedule of the ranks.
+void run_row_stencil();
+void run_column_stencil();
+void run_threaded_stencil();
+void run_message_queue();
+void run_region_cycles();
+
+// These do what a replay cannot repeat.
+void write_timestamp_counter();
+void keep_socket_open();
+
+}  // namespace tidemark::test

@@ -1,0 +1,59 @@
+// Programs that use condition variables, the heap and short-lived regions.
+#include <cinttypes>
+#include <cstdio>
+#include <string>
+
+#include "scenarios.h"
+
+namespace tidemark::test {
+
+// Rank 0 and rank 1 alternate in passing a heap block to each other. There is no barrier.
+void run_message_queue() {
+  struct Mailbox {
+    uint64_t message_count;
+    uint64_t* message;
+  };
+  constexpr uint64_t kMessageCount = 24;
+  tdm_map_heap(size_t{1} << 20);
+  Mailbox& mailbox = *map_elements<Mailbox>("mailbox", 1);
+  uint64_t checksum = 1;
+  for (uint64_t index = tdm_get_rank(); tdm_get_rank() < 2 && index < kMessageCount; index += 2) {
+    tdm_acquire_lock(1);
+    while (mailbox.message_count != index) tdm_wait_condition(1, 1, TDM_NO_TIMEOUT);
+    pass_kill_point();
+    if (mailbox.message != nullptr) checksum = 31 * checksum + *mailbox.message;
+    tdm_free_memory(mailbox.message);
+    tdm_allocate_memory(sizeof checksum, reinterpret_cast<void**>(&mailbox.message));
+    *mailbox.message = checksum + index;
+    ++mailbox.message_count;
+    // The order of these lines depends on the lock.
+    std::FILE* file = std::fopen("messages", "a");
+    std::fprintf(file, "%" PRIu64 " %" PRIu64 "\n", index, checksum);
+    std::fclose(file);
+    pass_kill_point();
+    tdm_broadcast_condition(1);
+    tdm_release_lock(1);
+    pass_kill_point();
+  }
+  std::printf("rank %d checksum %" PRIu64 "\n", tdm_get_rank(), checksum);
+}
+
+void run_region_cycles() {
+  const size_t count = tdm_get_worker_count();
+  const size_t rank = tdm_get_rank();
+  uint64_t checksum = rank;
+  for (uint64_t cycle = 0; cycle < 10; ++cycle) {
+    const std::string name = "cycle" + std::to_string(cycle % 2);
+    auto* values = map_elements<uint64_t>(name.c_str(), count);
+    values[rank] += checksum + cycle;
+    pass_kill_point();
+    tdm_wait_barrier();
+    checksum = 31 * checksum + values[(rank + 1) % count];
+    tdm_free_region(name.c_str());
+    pass_kill_point();
+    tdm_wait_barrier();
+  }
+  std::printf("rank %zu checksum %" PRIu64 "\n", rank, checksum);
+}
+
+}  // namespace tidemark::test
