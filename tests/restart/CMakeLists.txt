@@ -9,3 +9,5 @@ tidemark_add_tests(restart tidemark_test_harness tidemark_worker)
 add_dependencies(restart_tests restart_test_program)
 target_compile_definitions(restart_tests
                            PRIVATE RESTART_TEST_PROGRAM="$<TARGET_FILE:restart_test_program>")
+
+add_subdirectory(jobs)

@@ -1,0 +1,25 @@
+find_package(OpenMP REQUIRED COMPONENTS C CXX)
+pkg_check_modules(NETCDF REQUIRED IMPORTED_TARGET netcdf)
+add_custom_target(restart_jobs_tests DEPENDS tidemark_cli imitate_linux_4_18)
+
+# Defines the program restart_<name>. ARGN: its dependencies.
+function(add_restart_program name source)
+  add_executable(restart_${name} programs/${source})
+  target_link_libraries(restart_${name} PRIVATE ${ARGN})
+  add_dependencies(restart_jobs_tests restart_${name})
+endfunction()
+
+add_restart_program(solver_c solver.c tidemark)
+add_restart_program(solver_openmp solver.c tidemark OpenMP::OpenMP_C)
+add_restart_program(solver_cpp solver.cpp tidemark PkgConfig::NETCDF)
+foreach(number 1 2)
+  add_restart_program(scenarios_${number} scenarios.cpp tidemark tidemark_common OpenMP::OpenMP_CXX)
+  target_compile_definitions(restart_scenarios_${number} PRIVATE BUILD_NUMBER=${number})
+endforeach()
+if(TARGET tidemark_fortran)
+  tidemark_enable_fortran()
+  find_package(OpenMP REQUIRED COMPONENTS Fortran)
+  add_restart_program(solver_fortran solver.f90 Tidemark::fortran OpenMP::OpenMP_Fortran)
+endif()
+
+tidemark_add_python_tests(restart_jobs scenario solver)

@@ -1,0 +1,92 @@
+"""The kinds of failure that users report against other checkpoint and replay systems."""
+
+import shutil
+import subprocess
+import tempfile
+import unittest
+from pathlib import Path
+from typing import Sequence
+
+from jobs import get_program
+from restart_jobs import RestartJob
+
+
+class ScenarioTest(unittest.TestCase):
+    def start_job(self, scenario: str, prefix: Sequence[str] = (), program: str = "") -> RestartJob:
+        command = ["env", "OMP_WAIT_POLICY=passive", *prefix,
+                   program or get_program("restart_scenarios_1"), scenario]
+        return self.enterContext(RestartJob(command))
+
+    def finish_job(self, job: RestartJob, restart_count: int) -> None:
+        job.finish_steps()
+        self.assertIn(f"rank 1 has restart_count={restart_count}\n", job.read_messages())
+        self.assertEqual(job.read_steps(),
+                         [f"step {step + 1} of build 1\n" for step in range(job.get_step())])
+
+    def restart_twice(self, job: RestartJob) -> None:
+        job.kill_rank(1)
+        job.crash_node_of_rank(1)
+        self.finish_job(job, 2)
+
+    def test_threads_and_library_internals(self) -> None:
+        self.restart_twice(self.start_job("use_threads"))
+
+    def test_address_layout_changes_with_the_stack_limit(self) -> None:
+        script = 'ulimit -s "$(cat stack-limit 2>/dev/null || echo 8192)"; exec "$@"'
+        job = self.start_job("grow_heap_and_stack", ["sh", "-c", script, "sh"])
+        for limit in ("unlimited", "7000", "unlimited"):
+            job.wait_for_protection()
+            (job.path / "stack-limit").write_text(limit)
+            job.kill_rank(1)
+        self.finish_job(job, 3)
+
+    def test_process_identity(self) -> None:
+        job = self.start_job("check_identity")
+        job.wait_for_steps(5)
+        self.restart_twice(job)
+        self.assertEqual((job.path / "commands").read_text(), "once\n")
+
+    def test_signals_and_timers(self) -> None:
+        self.restart_twice(self.start_job("use_signals_and_clocks"))
+
+    def test_monotonic_clock_continues_on_a_host_with_a_shorter_uptime(self) -> None:
+        if subprocess.run(["unshare", "--time", "true"], capture_output=True).returncode != 0:
+            self.skipTest("time namespaces need CAP_SYS_ADMIN and Linux 5.6")
+        script = 'test -e rebooted && exec "$@"; exec unshare --time --fork --monotonic 9000 "$@"'
+        job = self.start_job("use_signals_and_clocks", ["sh", "-c", script, "sh"])
+        job.wait_for_protection()
+        (job.path / "rebooted").touch()
+        job.crash_node_of_rank(1)
+        self.finish_job(job, 1)
+
+    def test_rebuilt_executable_continues_with_the_original_code(self) -> None:
+        program = Path(self.enterContext(tempfile.TemporaryDirectory()), "program")
+        shutil.copy(get_program("restart_scenarios_1"), program)
+        library_path = f"LD_LIBRARY_PATH={get_program('../lib')}"
+        job = self.start_job("count_steps", ["env", library_path], str(program))
+        job.wait_for_protection()
+        program.unlink()
+        shutil.copy(get_program("restart_scenarios_2"), program)
+        job.kill_rank(0)
+        job.crash_node_of_rank(1)
+        self.finish_job(job, 1)
+
+    def test_another_processor_model_is_named(self) -> None:
+        if "cpuid_fault" not in Path("/proc/cpuinfo").read_text():
+            self.skipTest("this processor cannot trap CPUID")
+        job = self.start_job("count_steps")
+        job.wait_for_protection()
+        (job.path / "older-processor").touch()
+        job.kill_rank(1)
+        self.assertEqual(job.wait_for_exit(), {1}, job.read_messages())
+        self.assertRegex(job.read_messages(), "rank 1 .*needs a processor with sse4_2,")
+
+    def test_cost_depends_on_the_used_memory_and_is_reported(self) -> None:
+        job = self.start_job("use_large_heap")
+        # The first checkpoint precedes the allocation.
+        job.wait_until(lambda: job.wait_for_protection()[1]["checkpoint_count"] > 1, "a checkpoint")
+        size_mib = job.wait_for_protection()[1]["checkpoint_bytes"] >> 20
+        self.assertTrue(64 <= size_mib < 96, size_mib)
+        job.kill_rank(1)
+        self.finish_job(job, 1)
+        self.assertNotIn("evicted", job.read_messages())
