@@ -32,7 +32,8 @@ accuser also swaps itself, and after 800 ms asks others.
   act at once, and the swap decides.
 - **A refused connection** needs no timeout. A firewall that rejects packets makes every peer of an
   isolated node look gone, so without a majority the node waits for 1 s, in which it is evicted.
-- **A stalled link whose peer answers probes** is taken for congestion, for 5 timeouts and at least 10 s.
+- **A stalled link whose peer answers probes** is taken for congestion, for 5 timeouts and at least 10 s,
+  including the wait for the lease.
 - **Rejoining** requires uninterrupted contact for 1 s, doubled per eviction up to 256 s. The count is
   in the store, so restarting the process does not reset it. A node that pauses for 3 s in every 10 s
   is evicted at most 4 times.
@@ -41,6 +42,18 @@ accuser also swaps itself, and after 800 ms asks others.
   of 8 s had healed: their links returned last, and were judged by the silence of the outage. A peer that
   answers after its timeout now suspends evictions for 1.5 suspicion periods, and a second one for a whole
   timeout.
+- **An isolation of just under the timeout.** After 9 of 40 partitions of 1.85 s, the node that had been cut
+  off evicted a healthy one: the first reply gave it a majority, and its last link was judged by the silence
+  of its own outage. Regaining a majority now suspends its accusations for a timeout. The model then showed
+  the same mistake at the link's other end, which heard of the node through a witness first and blamed the
+  link. A link is now timed from its peer's return. The test fails without either rule. The node that was
+  cut off can still be evicted, since a heartbeat interval and a reconnection add to its silence.
+- **Rejoining on a saturated link.** With a timeout of 0.5 s, every reply later than 125 ms restarted the
+  back-off, for ever. Contact now means a reply within the failure timeout, as it does for members.
+- **Restarting as the job ends.** The managed etcd ends with the job, so the node must get the result from a
+  peer. It used to reject it as an earlier job's, and might not be listening yet. It now accepts it unless
+  that job lists another process of this node. The ring neighbours of a node that has exited repeat the
+  result for 1 s, which delays their exit if it does not return. A later start still waits and fails.
 
 ## Large jobs
 
@@ -74,6 +87,25 @@ evicted only the failed node, in two epochs.
 
 An earlier run of the last setting, with the shorter ticks and replacement timeouts, took 90 s to its first
 step, and completed no other in the next 28 s. Other load was higher then, so the causes are not separated.
+
+### A node that reaches only some of its peers
+
+On 1,000 machines, such a node was evicted and admitted three times, with 9 suspensions and two steps of 13 s.
+Reading the code gave a cause for each; the change was verified in the model, not on those machines.
+
+| Symptom | Cause | Now |
+|---|---|---|
+| Readmission | A joining node tested only about 12 links | It tests all, 48 at a time |
+| Repeated suspensions | A suspension could complete before the eviction, since recovery uses few links | Its completion waits for a timeout if a link has failed |
+| 13 s | The contact grace applied to every stalled link | An open connection is investigated after 1.25 timeouts |
+
+With 400 nodes in the model, of which one loses 5, 30, 60 or 90% of its links, only that node is evicted,
+once, after 4.0 s. An earlier investigation would make all peers of a dead node open about 20 connections each.
+
+- Any earlier contact was first taken as proof that a stall is no slow first contact. Idle connections
+  close, and the model evicted healthy nodes; the connection must be open.
+- Testing all links after a pause too raised that node's traffic from 139 to 529 messages per second. A
+  pause says nothing against its links, so that case is exempt.
 
 ## Options considered
 

@@ -66,6 +66,8 @@ eviction.
 - A suspension for a congested link completed its recovery while the eviction waited for the lease, 150
   times in 15 s of the model. Giving the eviction precedence in the coordinator was not enough, because
   other members propose too. The suspension's record now says that a link has failed.
+- A lease outlived the shard whose replicas had granted it, when copies completed just before the eviction
+  (seed 456 of the random faults). Completed copies now count as a grant by every partner.
 - A firewall that refuses new connections made a running node look exited, so its successor started
   before the expiry. A test with a plain `reject` rule passed, because the node was evicted by the timeout;
   one that resets each SYN failed. A refusal now counts only when the existing connection has closed.

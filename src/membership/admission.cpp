@@ -11,9 +11,10 @@ constexpr Duration kInitialBackOff = 1s;
 constexpr unsigned kMaxBackOffExponent = 8;
 constexpr Duration kRequestInterval = 100ms;
 constexpr Duration kFallbackInterval = 2s;
-// In a job of up to 33 nodes, every link is tested.
-constexpr size_t kTestedRingDistance = 16;
-constexpr size_t kLargeJobTestedRingDistance = 2;
+constexpr size_t kLargeJobMonitoredRingDistance = 2;
+// The number of links that are tested at a time.
+constexpr size_t kMaxTestedLinkCount = 48;
+constexpr Duration kMaxContactSilence = 2s;
 constexpr Duration kMinContactTimeout = 1s;
 // The store is polled during this time, so that a recorded result takes precedence.
 constexpr Duration kLossTimeout = 3s;
@@ -70,23 +71,55 @@ void Admission::monitor_replica(NodeId node) {
   }
 }
 
+// A saturated link delays replies beyond the suspicion timeout, and causes no eviction.
+bool Admission::is_in_contact(NodeId node) const {
+  const auto target = prober_.get_targets().find(node);
+  return target != prober_.get_targets().end() && target->second.has_replied &&
+         !view_.gone_nodes.contains(node) &&
+         prober_.get_silence(node) < std::min(view_.get_failure_timeout(), kMaxContactSilence);
+}
+
+// Any member may become a peer. In a large job, most are probed only until they have replied, and
+// not at all if a pause of this process explains its eviction.
+void Admission::test_links() {
+  const Configuration& configuration = view_.record->configuration;
+  const std::vector<NodeId> neighbours = view_.get_ring_neighbours(
+      view_.is_large_job() ? kLargeJobMonitoredRingDistance : view_.get_node_count());
+  prober_.add_targets(neighbours);
+  std::set<NodeId> monitored_nodes(neighbours.begin(), neighbours.end());
+  for (const NodeId node : view_.get_sample(kMajoritySampleSize)) monitored_nodes.insert(node);
+  prober_.add_sample();
+  for (const Replica& replica : configuration.get_placement(get_observed_shard()).replicas) {
+    monitored_nodes.insert(replica.node);
+    monitor_replica(replica.node);
+  }
+  if (view_.options.eviction_count > 0 && view_.options.network_fault == NetworkFault::none) return;
+  for (const Member& member : configuration.members) {
+    if (monitored_nodes.contains(member.node) || !is_in_contact(member.node)) continue;
+    tested_members_.insert(member);
+    prober_.remove_target(member.node);
+  }
+  for (const Member& member : configuration.members) {
+    if (prober_.get_targets().size() >= kMaxTestedLinkCount) break;
+    if (!tested_members_.contains(member)) prober_.add_target(member.node);
+  }
+}
+
 void Admission::handle_tick(bool was_paused) {
   const Configuration& configuration = view_.record->configuration;
   std::erase_if(silent_replicas_, [&](const Member& member) { return !view_.has_member(member); });
   if (!start_time_) start_time_ = view_.now;
-  prober_.add_sample();
-  for (const Replica& replica : configuration.get_placement(get_observed_shard()).replicas) {
-    monitor_replica(replica.node);
-  }
-  prober_.add_targets(view_.get_ring_neighbours(view_.is_large_job() ? kLargeJobTestedRingDistance
-                                                                     : kTestedRingDistance));
+  test_links();
   // Other members' failures do not restart the back-off; they only postpone the request.
-  const size_t reachable_count = prober_.get_targets().size() - get_unreachable_nodes().size();
-  if (was_paused || reachable_count == 0 || !prober_.has_majority()) unstable_time_ = view_.now;
+  const std::vector<NodeId> sample = view_.get_sample(kMajoritySampleSize);
+  const size_t contact_count =
+      std::ranges::count_if(sample, [&](NodeId node) { return is_in_contact(node); });
+  if (was_paused || contact_count == 0 || 2 * contact_count + 1 < sample.size())
+    unstable_time_ = view_.now;
 
   const bool has_withdrawn = get_history().quarantine_ms != 0;
   const Duration ready_time = view_.now - unstable_time_ - (has_withdrawn ? 0s : get_back_off());
-  if (ready_time < 0s || reachable_count < prober_.get_targets().size() ||
+  if (ready_time < 0s || !get_unreachable_nodes().empty() ||
       view_.now - request_time_ < kRequestInterval || (has_withdrawn && is_quarantined())) {
     return;
   }
@@ -101,7 +134,7 @@ void Admission::handle_tick(bool was_paused) {
 std::vector<NodeId> Admission::get_unreachable_nodes() const {
   std::vector<NodeId> nodes;
   for (const auto& [node, target] : prober_.get_targets()) {
-    if (!prober_.is_reachable(node)) nodes.push_back(node);
+    if (!is_in_contact(node)) nodes.push_back(node);
   }
   return nodes;
 }

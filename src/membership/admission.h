@@ -6,7 +6,8 @@ namespace tidemark::membership {
 
 // An incarnation outside a running job asks to join it. It must first stay in contact, without a
 // pause, for a time that doubles with each eviction of its node, so a node that keeps failing soon
-// stops interrupting the job. All functions require the view to have a record.
+// stops interrupting the job. It must also have reached every member.
+// All functions require the view to have a record.
 class Admission {
  public:
   Admission(const NodeView& view, Prober& prober) : view_(view), prober_(prober) {}
@@ -31,6 +32,8 @@ class Admission {
   // A shard whose replicas tell whether the job's data still exists.
   ShardId get_observed_shard() const;
   void monitor_replica(NodeId node);
+  bool is_in_contact(NodeId node) const;
+  void test_links();
   // Returns an error if this node has had contact and the job's nodes have since exited.
   std::optional<JobResult> get_loss_result() const;
 
@@ -39,6 +42,8 @@ class Admission {
   bool has_contact_ = false;
   // The silent replicas of the observed shard that have been sent a reliable message.
   std::set<Member> silent_replicas_;
+  // The members that have replied and are no longer probed.
+  std::set<Member> tested_members_;
   std::optional<Duration> start_time_;
   Duration unstable_time_{};
   Duration request_time_ = kDistantPast;

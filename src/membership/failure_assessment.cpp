@@ -53,7 +53,7 @@ void assess_silent_nodes(const NodeView& view, const Prober& prober, const Store
   Duration max_silence{};
   for (const auto& [node, target] : prober.get_targets()) {
     if (view.gone_nodes.contains(node)) continue;
-    const Duration silence = view.now - std::max(target.reply_time, target.last_relay_time);
+    const Duration silence = view.now - target.get_answer_time();
     if (silence >= view.get_suspicion_timeout()) unreachable_nodes.insert(node);
     if (silence < view.get_failure_timeout() + target.grace) continue;
     evictions.push_back({node, EvictionCause::timeout, to_milliseconds(silence)});
@@ -84,7 +84,8 @@ std::optional<FailedLink> find_failed_link(const NodeView& view, const FailureDe
     const bool is_alive = target.first_relay_time &&
                           target.last_relay_time - *target.first_relay_time >= suspicion_timeout &&
                           view.now - target.last_relay_time < suspicion_timeout;
-    if (is_alive && prober.get_silence(node) >= timeout + target.grace &&
+    if (is_alive && prober.get_silence(node) >= timeout + target.get_link_grace() &&
+        view.now - target.return_time >= timeout &&
         (!worst || target.failed_link_count > worst->peer_failed_link_count)) {
       worst = {node, prober.get_silence(node), target.failed_link_count};
     }

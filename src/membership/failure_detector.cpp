@@ -11,9 +11,14 @@ constexpr size_t kMaxRingDistance = 16;
 void FailureDetector::handle_tick(const std::vector<LinkStall>& stalls, Duration elapsed) {
   // The transport's durations include the time for which this process was paused.
   std::map<NodeId, Duration> observed_stalls;
+  established_stalls_.clear();
   for (const LinkStall& stall : stalls) {
     Duration& duration = observed_stalls[stall.peer.node];
     duration = std::max(duration, std::min(stall.duration, stalls_[stall.peer.node] + elapsed));
+    // By now, the ring neighbours of a failed node have evicted it.
+    if (stall.is_connected && std::min(stall.duration, duration) >=
+                                  view_.get_failure_timeout() + view_.get_suspicion_timeout())
+      established_stalls_.insert(stall.peer.node);
   }
   stalls_ = std::move(observed_stalls);
   std::erase_if(link_report_times_, [&](const auto& entry) {
@@ -54,6 +59,7 @@ void FailureDetector::remove_peer(NodeId node) {
   heartbeat_times_.erase(node);
   contacted_neighbours_.erase(node);
   stalls_.erase(node);
+  established_stalls_.erase(node);
   link_report_times_.erase(node);
 }
 
@@ -93,6 +99,7 @@ std::map<NodeId, Duration> FailureDetector::find_suspects() const {
   }
   for (const auto& [node, duration] : stalls_) add_if_silent(node, duration - get_grace(node));
   for (const auto& [node, time] : link_report_times_) suspects.try_emplace(node);
+  for (const NodeId node : established_stalls_) suspects.try_emplace(node);
   return suspects;
 }
 
@@ -105,6 +112,7 @@ void FailureDetector::update_targets(bool needs_sample) {
   for (const auto& [node, silence] : suspects) {
     prober_.add_target(node, std::min(silence, max_silence));
   }
+  for (const NodeId node : established_stalls_) prober_.suspect_link(node, max_silence);
   if (suspects.empty() || !prober_.has_majority()) return;
   // A failed node may have any number of stalled links, but only two ring neighbours.
   if (std::any_of(heartbeat_times_.begin(), heartbeat_times_.end(),

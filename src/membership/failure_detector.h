@@ -47,6 +47,8 @@ class FailureDetector {
   std::map<NodeId, Duration> heartbeat_times_;
   std::set<NodeId> contacted_neighbours_;
   std::map<NodeId, Duration> stalls_;
+  // The peers whose open connections have been stalled for longer than the timeout.
+  std::set<NodeId> established_stalls_;
   // When each peer last reported, through a witness, that it cannot reach this node.
   std::map<NodeId, Duration> link_report_times_;
   Duration send_time_ = kDistantPast;

@@ -26,7 +26,9 @@ struct EvictionHistory {
   uint32_t eviction_count = 0;
   // How long a node that withdrew must run without pausing before it joins again. 0 for others.
   uint64_t quarantine_ms = 0;
-  TIDEMARK_FIELDS(last_incarnation, eviction_count, quarantine_ms)
+  // Whether the last incarnation was evicted because its process had exited.
+  bool has_exited = false;
+  TIDEMARK_FIELDS(last_incarnation, eviction_count, quarantine_ms, has_exited)
 };
 
 // A member that pauses repeatedly. It leaves when the epoch's copies are complete.
@@ -53,10 +55,12 @@ struct JobRecord {
   // Whether the epoch suspends commits for a failed link, whose ends may both complete its
   // recovery.
   bool has_failed_link = false;
+  // The number of epochs whose joining replicas have become in-sync.
+  uint64_t completed_copy_count = 0;
 
   bool has_evicted(const Member& member) const;
   TIDEMARK_FIELDS(version, job_id, proposer_incarnation, shape, configuration, evictions,
-                  could_move_ranks, withdrawing, has_failed_link)
+                  could_move_ranks, withdrawing, has_failed_link, completed_copy_count)
 };
 
 JobShape get_job_shape(const JobLayout& layout);

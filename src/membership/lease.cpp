@@ -122,7 +122,10 @@ void LeaseGrantor::handle_record() {
   revoked_nodes_.clear();
   std::erase_if(pending_requests_,
                 [&](const auto& entry) { return view_.get_incarnation(entry.first) == 0; });
-  // A new partner may have a lease from a quorum that did not include this node.
+  // A new partner may have a lease from a quorum that did not include this node, and after
+  // completed copies any partner may have one from a quorum that no longer exists.
+  if (completed_copy_count_ != view_.record->completed_copy_count) partners_.clear();
+  completed_copy_count_ = view_.record->completed_copy_count;
   std::set<NodeId> partners = find_partners(view_.record->configuration, view_.get_node());
   std::ranges::set_difference(partners, partners_,
                               std::inserter(undated_grants_, undated_grants_.end()));

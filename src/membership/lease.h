@@ -74,6 +74,7 @@ class LeaseGrantor {
   const Prober& prober_;
   Duration now_{};
   std::set<NodeId> partners_;
+  uint64_t completed_copy_count_ = 0;
   std::map<NodeId, LeaseRequest> pending_requests_;
   std::set<NodeId> revoked_nodes_;
   // A grant is dated by the next tick, because `now_` lags by the length of any pause.

@@ -18,6 +18,7 @@ struct LinkStall {
   bool is_gone = false;
   bool is_refused = false;
   bool is_filtered = false;
+  bool is_connected = false;
 };
 
 // The outcome of one store request.

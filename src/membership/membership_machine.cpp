@@ -92,8 +92,11 @@ void MembershipMachine::handle_message(Member source, const Message& message) {
 
 bool MembershipMachine::process_termination(Member source, const Message& message) {
   if (const auto* end = std::get_if<JobEnd>(&message.body)) {
+    // A node that served the job to its end and has started again belongs to a new job.
+    const uint64_t listed_incarnation = message.header.recipient_incarnation;
     const bool is_this_job = view_.record || view_.options.eviction_count > 0 ||
-                             message.header.recipient_incarnation == view_.options.self.incarnation;
+                             listed_incarnation == view_.options.self.incarnation ||
+                             (listed_incarnation == 0 && message.header.version != 0);
     const bool is_authorized = end->is_recorded || view_.has_member(source) ||
                                message.header.version > view_.get_version();
     if (is_this_job && is_authorized) {
@@ -186,7 +189,8 @@ void MembershipMachine::process_body(Member source, const Message& message) {
                  },
                  [&](const RelayedReply& reply) {
                    if (!is_from_member) return;
-                   if (reply.origin == view_.get_node()) return prober_.handle_relayed_reply(reply);
+                   if (reply.origin == view_.get_node())
+                     return prober_.handle_relayed_reply(source.node, reply);
                    send_if_member(reply.origin, reply);
                  },
                  [&](const ChangeRequest& request) {

@@ -50,7 +50,8 @@ struct MembershipService::Implementation final : membership::MachineHost {
                         link.duration,
                         link.is_gone,
                         link.is_refused,
-                        link.is_filtered});
+                        link.is_filtered,
+                        link.is_connected});
     };
     for (const StalledLink& link : transport.get_stalled_links()) add_stall(link);
     for (const StalledLink& link : status.stalled_links) {

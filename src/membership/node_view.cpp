@@ -131,7 +131,8 @@ JobRecord NodeView::create_successor(Configuration configuration) const {
           .shape = record->shape,
           .configuration = std::move(configuration),
           .evictions = record->evictions,
-          .could_move_ranks = record->could_move_ranks};
+          .could_move_ranks = record->could_move_ranks,
+          .completed_copy_count = record->completed_copy_count};
 }
 
 void NodeView::send_message(NodeId node, MessageBody body) const {

@@ -4,8 +4,6 @@ namespace tidemark::membership {
 namespace {
 
 constexpr size_t kMaxTargetCount = 64;
-
-constexpr size_t kMaxRelayedSuspectCount = 16;
 constexpr Duration kMaxProbeInterval = 200ms;
 
 }  // namespace
@@ -41,6 +39,14 @@ void Prober::add_targets(const std::vector<NodeId>& nodes) {
   for (const NodeId node : nodes) add_target(node);
 }
 
+void Prober::suspect_link(NodeId node, Duration silence) {
+  const auto entry = targets_.find(node);
+  if (entry == targets_.end() || entry->second.has_replied) return;
+  Target& target = entry->second;
+  target.reply_time = std::min(target.reply_time, view_.now - silence);
+  target.is_link_suspect = true;
+}
+
 void Prober::add_sample() {
   for (const NodeId node : view_.get_sample(kMajoritySampleSize)) {
     if (!targets_.contains(node)) insert_target(node, 0s);
@@ -51,46 +57,54 @@ void Prober::send_due_probes() {
   const Duration interval = std::min(kMaxProbeInterval, view_.get_suspicion_timeout() / 3);
   if (targets_.empty() || view_.now - probe_time_ < interval) return;
   probe_time_ = view_.now;
-  Probe witness_probe;
-  for (const auto& [node, target] : targets_) {
-    if (view_.is_member && is_silent(node) && get_silence(node) >= target.grace &&
-        !view_.gone_nodes.contains(node) &&
-        witness_probe.suspects.size() < kMaxRelayedSuspectCount) {
-      witness_probe.suspects.push_back(node);
-    }
-  }
-  // One witness per round limits the load on a peer that many nodes suspect.
+  // One witness per suspect and round limits the load on a peer that many nodes suspect. A suspect
+  // may reach few of the witnesses, so one that has reached it is kept.
   const std::vector<NodeId> witnesses = get_reachable_sample();
   ++round_count_;
+  std::map<NodeId, Probe> probes;
   for (const auto& [node, target] : targets_) {
-    const bool is_witness =
-        !witnesses.empty() && node == witnesses[round_count_ % witnesses.size()];
-    view_.send_datagram(node, is_witness ? witness_probe : Probe{});
+    probes.try_emplace(node);
+    if (!view_.is_member || witnesses.empty() || !is_silent(node) ||
+        get_silence(node) < target.get_link_grace() || view_.gone_nodes.contains(node))
+      continue;
+    const bool has_witness = target.witness && is_reachable(*target.witness) &&
+                             view_.now - target.last_relay_time < 2 * interval;
+    probes[has_witness ? *target.witness : witnesses[round_count_ % witnesses.size()]]
+        .suspects.push_back(node);
   }
+  for (auto& [node, probe] : probes) view_.send_datagram(node, std::move(probe));
 }
 
 void Prober::handle_reply(NodeId node) {
   const auto target = targets_.find(node);
   if (target == targets_.end()) return;
+  const bool was_isolated =
+      get_silence(node) >= view_.get_suspicion_timeout() + target->second.grace && !has_majority();
   record_return(target->second);
   target->second = {.reply_time = view_.now, .has_replied = true};
+  // The silence during this node's own isolation is no evidence against its other peers.
+  if (was_isolated && has_majority()) healing_end_time_ = view_.now + view_.get_failure_timeout();
 }
 
 // One return may be a resumed node. A second one indicates a partition, whose links heal one by
 // one.
 void Prober::record_return(const Target& target) {
   const Duration timeout = view_.get_failure_timeout();
-  if (view_.now - std::max(target.reply_time, target.last_relay_time) < timeout + target.grace)
-    return;
-  healing_end_time_ = view_.now + (is_healing() ? timeout : 3 * view_.get_suspicion_timeout() / 2);
+  if (view_.now - target.get_answer_time() < timeout + target.grace) return;
+  healing_end_time_ =
+      std::max(healing_end_time_,
+               view_.now + (is_healing() ? timeout : 3 * view_.get_suspicion_timeout() / 2));
 }
 
-void Prober::handle_relayed_reply(const RelayedReply& reply) {
+void Prober::handle_relayed_reply(NodeId witness, const RelayedReply& reply) {
   if (!is_silent(reply.suspect)) return;
   Target& target = targets_.at(reply.suspect);
   record_return(target);
+  if (view_.now - target.get_answer_time() >= 3 * view_.get_failure_timeout() / 4 + target.grace)
+    target.return_time = view_.now;
   if (!target.first_relay_time) target.first_relay_time = view_.now;
   target.last_relay_time = view_.now;
+  target.witness = witness;
   target.failed_link_count = reply.failed_link_count;
 }
 

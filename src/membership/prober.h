@@ -17,11 +17,20 @@ class Prober {
     bool has_replied = false;
     // The extension of the failure timeout while the probes may be waiting for a first contact.
     Duration grace{};
+    // Whether a link that has worked is stalled. Only the witnesses then need `grace`.
+    bool is_link_suspect = false;
     // The first and last replies through a witness since the last direct one.
     std::optional<Duration> first_relay_time;
     Duration last_relay_time = kDistantPast;
+    // The witness of the last of these replies.
+    std::optional<NodeId> witness;
+    // When a witness ended a silence on all paths, which therefore says nothing about the link.
+    Duration return_time = kDistantPast;
     // The number of failed links that the target has reported.
     uint32_t failed_link_count = 0;
+
+    Duration get_link_grace() const { return is_link_suspect ? 0s : grace; }
+    Duration get_answer_time() const { return std::max(reply_time, last_relay_time); }
   };
 
   explicit Prober(const NodeView& view) : view_(view) {}
@@ -31,6 +40,8 @@ class Prober {
   // gets the contact grace.
   void add_target(NodeId node, Duration silence = 0s);
   void add_targets(const std::vector<NodeId>& nodes);
+  // The link to the target `node` has worked, and has now been silent for `silence`.
+  void suspect_link(NodeId node, Duration silence);
   void remove_target(NodeId node) { targets_.erase(node); }
   void clear_targets() { targets_.clear(); }
   // Adds the sample on which has_majority() is based.
@@ -38,7 +49,7 @@ class Prober {
 
   void send_due_probes();
   void handle_reply(NodeId node);
-  void handle_relayed_reply(const RelayedReply& reply);
+  void handle_relayed_reply(NodeId witness, const RelayedReply& reply);
   // Replies may have gone unread, so no target expires without another period of observation.
   void handle_pause();
 

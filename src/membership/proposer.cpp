@@ -148,14 +148,16 @@ bool Proposer::has_eviction_request(const std::function<bool(const Eviction&)>& 
   });
 }
 
+bool Proposer::has_exited(NodeId node) const {
+  return has_eviction_request([&](const Eviction& eviction) {
+    return eviction.node == node && eviction.cause == EvictionCause::gone;
+  });
+}
+
 void Proposer::request_confirmations(const std::vector<NodeId>& suspects) {
   // The workers of an exited node have exited too.
   std::set<NodeId> running_nodes(suspects.begin(), suspects.end());
-  std::erase_if(running_nodes, [&](NodeId node) {
-    return has_eviction_request([&](const Eviction& eviction) {
-      return eviction.node == node && eviction.cause == EvictionCause::gone;
-    });
-  });
+  std::erase_if(running_nodes, [&](NodeId node) { return has_exited(node); });
   awaited_nodes_ = find_unconfirmed_survivors(view_.record->configuration, suspects,
                                               find_confirmed_nodes(running_nodes));
   request_revocation(awaited_nodes_, running_nodes);
@@ -212,6 +214,7 @@ JobRecord Proposer::plan_completion(bool can_move_ranks) const {
   if (withdrawing && can_move_ranks) node = withdrawing->node;
   JobRecord record = view_.create_successor(plan_completed_copies(
       view_.options.layout, view_.record->configuration, can_move_ranks, node));
+  if (view_.record->configuration.has_joining_replicas()) ++record.completed_copy_count;
   record.configuration.reason = "all shard copies are complete";
   if (node) {
     record.configuration.reason +=
@@ -356,7 +359,8 @@ void Proposer::record_eviction(JobRecord& record, NodeId node, uint64_t quaranti
     history.eviction_count -= std::min<uint64_t>(
         history.eviction_count, (view_.now - rejoin->second) / kEvictionDecayPeriod);
   }
-  history = {view_.get_incarnation(node), history.eviction_count + 1, quarantine_ms};
+  history = {view_.get_incarnation(node), history.eviction_count + 1, quarantine_ms,
+             has_exited(node)};
 }
 
 }  // namespace tidemark::membership

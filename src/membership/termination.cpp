@@ -22,12 +22,16 @@ Termination::Termination(const NodeView& view, MessageBody message)
   notify_non_members();
 }
 
-void Termination::notify_non_members() const {
+void Termination::notify_non_members() {
   const uint32_t node_count = view_.get_node_count();
   for (const uint32_t step : {1U, node_count - 1}) {
     uint32_t index = (to_index(view_.get_node()) + step) % node_count;
     for (; view_.get_incarnation(NodeId{index}) == 0; index = (index + step) % node_count) {
       view_.send_datagram(NodeId{index}, message_);
+      // Its successor may have started without listening yet, and the store may end with the job.
+      const auto history = view_.record->evictions.find(NodeId{index});
+      if (history != view_.record->evictions.end() && history->second.has_exited)
+        unconfirmed_nodes_.insert(NodeId{index});
     }
   }
 }

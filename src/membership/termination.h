@@ -19,7 +19,7 @@ class Termination {
   const JobResult& get_result() const;
 
  private:
-  void notify_non_members() const;
+  void notify_non_members();
   void update_deadline();
 
   const NodeView& view_;

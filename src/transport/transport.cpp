@@ -317,7 +317,8 @@ std::vector<StalledLink> Transport::get_stalled_links() const {
     if (time == TimePoint::max()) continue;
     const bool is_refused = state->refusal_time >= time;
     links.push_back({state->peer, now - std::min(time, now), state->gone_time >= time, is_refused,
-                     is_refused && state->bulk && state->bulk->has_outgoing_stream()});
+                     is_refused && state->bulk && state->bulk->has_outgoing_stream(),
+                     state->control.is_connected()});
   }
   return links;
 }

@@ -80,6 +80,8 @@ struct StalledLink {
   // It refuses them although a bulk connection is open. An exit would have closed that one, whereas
   // a firewall resets only the connections that carry packets.
   bool is_filtered = false;
+  // The control connection is open, so the stall is not a slow first contact.
+  bool is_connected = false;
 };
 
 struct TransportStatistics {

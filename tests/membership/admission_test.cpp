@@ -86,6 +86,34 @@ TEST(Admission, OutlastsAFirewallThatBeginsDuringTheBackOff) {
   EXPECT_THAT(cluster.get_absent_nodes(), testing::IsEmpty());
 }
 
+TEST(Admission, WaitsUntilEveryLinkWorks) {
+  for (const uint32_t peer : {7, 77, 199}) {
+    Cluster cluster({create_layout(200, 200)});
+    cluster.start_job();
+    cluster.block_link(peer, 40);
+    cluster.start_node(40);
+    cluster.run_for(5s);
+    EXPECT_THAT(cluster.get_absent_nodes(), testing::ElementsAre(40));
+    EXPECT_THAT(cluster.get_machine(40).get_outage_reason(),
+                testing::Optional(testing::EndsWith("cannot reach node " + std::to_string(peer))));
+    cluster.heal_links();
+    EXPECT_TRUE(cluster.run_until([&] { return cluster.is_settled(); }, 1s));
+  }
+}
+
+TEST(Admission, ToleratesRepliesThatAreLaterThanTheSuspicionTimeout) {
+  Cluster cluster({.layout = create_layout(3, 3), .failure_timeout = 500ms});
+  cluster.start_job();
+  cluster.start_node(2);
+  for (int round = 0; round < 12; ++round) {
+    cluster.run_for(200ms);
+    cluster.isolate_nodes({2});
+    cluster.run_for(200ms);
+    cluster.heal_links();
+  }
+  EXPECT_TRUE(cluster.get_absent_nodes().empty());
+}
+
 TEST(Admission, WaitsForASilentLastCopy) {
   Cluster cluster({create_layout(2, 2)});
   cluster.start_job();

@@ -88,7 +88,7 @@ class Cluster::Node final : public MachineHost, public std::enable_shared_from_t
       flush_outbox(peer, outbox);
       if (outbox.messages.empty()) continue;
       stalls.push_back({peer, cluster_.now_ - outbox.stall_time, is_gone(peer),
-                        is_refused(to_index(peer.node)), is_filtered(peer)});
+                        is_refused(to_index(peer.node)), is_filtered(peer), is_connected(peer)});
     }
     for (const auto& [link, time] : cluster_.congestion_times_) {
       const auto peer = find_member(link.second);
@@ -208,6 +208,12 @@ class Cluster::Node final : public MachineHost, public std::enable_shared_from_t
     return has_had_contact || cluster_.nodes_[index];
   }
 
+  bool is_connected(const Member& peer) const {
+    const uint32_t index = to_index(peer.node);
+    return contacts_.contains(peer) &&
+           cluster_.contacts_.at(std::minmax(index_, index)).ready_time <= cluster_.now_;
+  }
+
   bool is_filtered(const Member& peer) const {
     return is_refused(to_index(peer.node)) && find_node(peer) &&
            idle_connection_peers_.contains(peer);
@@ -238,6 +244,7 @@ class Cluster::Node final : public MachineHost, public std::enable_shared_from_t
       if (message && !node->retired_peers_.contains(self_)) transmit_message(*node, *message, 1ms);
     }
     outbox.messages.clear();
+    contacts_.insert(peer);
   }
 
   void transmit_message(Node& destination, const Bytes& bytes, Duration delay) {

@@ -231,6 +231,23 @@ TEST_P(Failure, PartitionWhoseLinksHealOneByOneEvictsNobody) {
   expect_no_change(10s);
 }
 
+TEST_P(Failure, NodeThatWasCutOffForJustUnderTheTimeoutEvictsNoHealthyNode) {
+  for (const uint32_t node_count : {3, 4, 8}) {
+    for (const Duration delay : {300ms, 1200ms}) {
+      Cluster& cluster = start_job({create_layout(node_count, node_count)});
+      cluster.isolate_nodes({1});
+      cluster.run_for(1700ms);
+      cluster.heal_links();
+      cluster.block_link(2, 1);
+      cluster.run_for(delay);
+      cluster.heal_links();
+      cluster.run_for(10s);
+      EXPECT_EQ(cluster.get_history(2).eviction_count, 0) << node_count << " nodes";
+      EXPECT_TRUE(cluster.is_settled());
+    }
+  }
+}
+
 TEST_P(Failure, LossOfEveryCopyEndsTheJob) {
   for (const bool restarts : {false, true}) {
     Cluster& cluster = start_job({.layout = create_layout(6, 6), .failure_timeout = 30s});

@@ -100,6 +100,9 @@ TEST(RandomFaults, JobRecoversAfterHealingOrReportsALostShard) {
   for (uint64_t seed = 0; seed < get_seed_count() && !HasFailure(); ++seed) run_random_faults(seed);
 }
 
+// Two isolated nodes renew each other's leases until just before their common shard moves.
+TEST(RandomFaults, LeaseFromAShardThatHasMovedExpiresBeforeTheEviction) { run_random_faults(456); }
+
 TEST(RandomFaults, ThousandNodesHaveBoundedTrafficAndNoCascade) {
   constexpr uint32_t kNodeCount = 1000;
   Cluster cluster({create_layout(kNodeCount, kNodeCount)});

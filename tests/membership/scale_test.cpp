@@ -130,6 +130,37 @@ TEST(Scale, FailedLinkAndFailedHostAreResolvedAfterTheContactGrace) {
   EXPECT_THAT(cluster.get_absent_nodes(), testing::SizeIs(9));
 }
 
+// Parameter: the percentage of its peers that a node loses. Its ring neighbours are not among them.
+class PartialConnectivity : public testing::TestWithParam<uint32_t> {};
+INSTANTIATE_TEST_SUITE_P(Percentages, PartialConnectivity, testing::Values(5, 30, 60, 90));
+
+TEST_P(PartialConnectivity, CostsOneEvictionWithoutTheContactGrace) {
+  constexpr uint32_t kFaultyNode = 150;
+  Cluster cluster(create_options());
+  cluster.start_job();
+  for (uint32_t index = 0; index < kNodeCount; index += 4) {
+    cluster.require_link(kFaultyNode, index);
+    cluster.require_link(index, kFaultyNode);
+  }
+  cluster.run_for(100ms);
+  std::mt19937_64 random(GetParam());
+  for (uint32_t index = 0; index < kNodeCount; ++index) {
+    if (random() % 100 >= GetParam() || (index + 1 >= kFaultyNode && index <= kFaultyNode + 1))
+      continue;
+    cluster.block_link(kFaultyNode, index);
+    cluster.block_link(index, kFaultyNode);
+  }
+  const Duration start_time = cluster.get_time();
+  EXPECT_TRUE(cluster.run_until([&] { return !cluster.get_absent_nodes().empty(); }, 5s));
+  record_count("eviction_ms", to_milliseconds(cluster.get_time() - start_time));
+  cluster.run_for(8s);
+  EXPECT_THAT(cluster.get_absent_nodes(), ElementsAre(kFaultyNode));
+  EXPECT_EQ(cluster.get_configuration().epoch, Epoch{4})
+      << testing::PrintToString(cluster.get_warnings());
+  cluster.heal_links();
+  EXPECT_TRUE(cluster.run_until([&] { return cluster.is_settled(); }, 4s));
+}
+
 std::set<std::pair<NodeId, NodeId>> list_tree_links(const Configuration& configuration) {
   const MemberTree tree(configuration);
   EXPECT_EQ(tree.get_node(0), configuration.get_primary(configuration.get_metadata_shard()));

@@ -26,6 +26,23 @@ TEST(Termination, ResultIsRecordedAndReachesSparesAndJoiners) {
   EXPECT_EQ(cluster.get_warnings().size(), warning_count);
 }
 
+TEST(Termination, ResultReachesANodeThatRestartsAsTheJobAndItsStoreEnd) {
+  for (const uint32_t index : {0, 3}) {
+    for (const Duration start_delay : {0ms, 50ms, 700ms}) {
+      Cluster cluster({create_layout(5, 5)});
+      cluster.start_job();
+      cluster.kill_node(index);
+      cluster.disconnect_store(index);
+      cluster.run_for(2s);
+      cluster.get_machine(1).end_job({0, ""});
+      cluster.run_for(start_delay);
+      cluster.start_node(index);
+      cluster.run_for(1100ms);
+      expect_result(cluster, 0, 5, {0, ""});
+    }
+  }
+}
+
 TEST(Termination, CompetingResultsAgreeInEveryStateOfTheStore) {
   for (const StoreState state : {StoreState::available, StoreState::failing, StoreState::hung}) {
     for (uint64_t seed = 0; seed < 10; ++seed) {
