@@ -65,6 +65,7 @@ void assess_silent_nodes(const NodeView& view, const Prober& prober, const Store
     assessment.outage_reason = fmt::format(
         "node {} cannot reach most of the job's nodes, among them {}", to_index(view.get_node()),
         describe_nodes({unreachable_nodes.begin(), unreachable_nodes.end()}));
+    if (view.is_behind_firewall()) *assessment.outage_reason += "; a firewall refuses connections";
   } else if (const auto shard = find_confined_shard(configuration, unreachable_nodes)) {
     // Evicting some of these nodes could discard the one copy that is going to return.
     assessment.outage_reason =

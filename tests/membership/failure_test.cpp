@@ -156,6 +156,15 @@ TEST_P(Failure, IsolatedNodeDefersToTheMajorityAndJoinsOnlyAfterHealing) {
   }
 }
 
+TEST_P(Failure, IsolatedNodeReportsAFirewallWithoutTrafficToEveryPeer) {
+  Cluster& cluster = start_job({create_layout(5, 5, 2, 0, /*nodes_per_host=*/1)});
+  cluster.disconnect_store(1);
+  cluster.isolate_nodes({1}, /*is_rejecting=*/true);
+  cluster.run_for(5s);
+  EXPECT_THAT(cluster.get_machine(1).get_outage_reason(),
+              Optional(HasSubstr("a firewall refuses")));
+}
+
 TEST_P(Failure, MinorityIsEvictedTogether) {
   start_job({create_layout(7, 7)}).isolate_nodes({0, 2, 4});
   expect_eviction({0, 2, 4});
