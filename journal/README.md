@@ -45,6 +45,7 @@ The first complete version, tagged `baseline`, is commit `b86ede7aaed59bdeee3793
 | | [Checking the store](store-checks.md) | How a job and `doctor` prove that the membership store would work |
 | Restart | [process-image](process-image.md) | Saving and restoring a process without privileges |
 | | [call-log](call-log.md) | Output that happens once, and enforced determinism |
+| | [checkpoint-transfer](checkpoint-transfer.md) | Getting checkpoints and inputs to the backups, reserved locks, moves and standard output |
 | Snapshots | [snapshots](snapshots.md) | Design and cost of snapshots on disk |
 | | [snapshot-local-disks](snapshot-local-disks.md) | Local disks, power loss and other worker counts |
 | Launching | [launching](launching.md) | What survives the launcher |
