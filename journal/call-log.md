@@ -34,6 +34,10 @@ test harness's append to its log, in the backup's stead.
 An output's *intent* reaches the backup before the call executes. It holds a precondition (the offset, or
 whether the path existed), so a successor can execute the last intent idempotently.
 
+stdio writes 4 KiB at a time, so a file of 100 MB would cost 25,000 round trips. Writes that extend one file,
+with no input between them, therefore need only their first intent: a successor computes the same bytes from
+the same state. It compares them with what the file has, so a nondeterministic program still gets an error.
+
 The failed host's cache may have lost earlier writes. The prototype repeated all writes since the checkpoint.
 That is wrong when ranks share a file: it reverts another rank's later overwrite, and shows old contents to a
 rank that reads the file during the replay. The options were:

@@ -33,6 +33,7 @@ void ReplayService::add_worker(Rank rank, bool has_replayed) {
 
 void ReplayService::remove_worker(Rank rank) {
   ranks_.erase(rank);
+  unprotected_ranks_.erase(rank);
   timer_.remove_worker(rank);
   preparations_.erase(rank);
   withdraw_checkpoint(rank);
@@ -45,6 +46,7 @@ void ReplayService::offer_checkpoint(Rank rank, const CheckpointRequest& request
   statistics_.file_bytes += request.size_bytes;
   statistics_.pause_seconds += pause_seconds;
   statistics_.max_pause_seconds = std::max(statistics_.max_pause_seconds, pause_seconds);
+  unprotected_ranks_.erase(rank);
   offers_[rank] = {request, std::move(file)};
 }
 
@@ -54,6 +56,7 @@ void ReplayService::withdraw_checkpoint(Rank rank) {
 
 void ReplayService::handle_lost_protection(Rank rank, const std::string& reason) {
   timer_.record_lost_protection(rank, Clock::now());
+  if (!unprotected_ranks_.insert(rank).second) return;
   // Sizes and descriptor numbers vary between the repetitions of one reason.
   std::string kind = reason;
   std::erase_if(kind, [](unsigned char character) { return std::isdigit(character) != 0; });

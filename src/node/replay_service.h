@@ -25,7 +25,7 @@ class ReplayService final : public ReplayHost {
   // Keeps the file of a CheckpointRequest until the protocol acknowledges the request.
   void offer_checkpoint(Rank rank, const CheckpointRequest& request, FileDescriptor file);
   void withdraw_checkpoint(Rank rank);
-  // Logs each rank's first reason of a kind.
+  // Logs the reason unless the rank has had one of its kind, or has no checkpoint since its last.
   void handle_lost_protection(Rank rank, const std::string& reason);
   // Opens the files from which the rank's next worker replays.
   void prepare_replay(const ReplayPlan& plan, std::function<void(ReplayFiles)> on_opened);
@@ -65,6 +65,7 @@ class ReplayService final : public ReplayHost {
   std::map<Rank, std::shared_ptr<std::function<void(ReplayFiles)>>> preparations_;
   std::list<std::weak_ptr<DetachedReplay>> detached_replays_;
   std::map<Rank, std::set<std::string>> logged_reasons_;
+  std::set<Rank> unprotected_ranks_;
 };
 
 }  // namespace tidemark

@@ -87,7 +87,7 @@ TEST_P(FileOutputTest, HappensOnce) { expect_identical_files(GetParam()); }
 INSTANTIATE_TEST_SUITE_P(CallLog, FileOutputTest,
                          testing::Values("append_to_files", "overwrite_files", "rename_files",
                                          "duplicate_descriptors", "use_scratch_file",
-                                         "read_input_file"),
+                                         "read_input_file", "write_runs"),
                          [](const auto& info) { return info.param; });
 
 TEST_F(CallLogTest, OutputHappensOnceWithTheCallsOfLinux418) {
@@ -213,8 +213,15 @@ TEST_F(CallLogTest, AnUnusedInheritedPipeIsNoObstacle) {
 TEST_F(CallLogTest, DifferentOutputIsADivergence) {
   ASSERT_EQ(record_scenario("write_untrapped_value").exit_status, 0);
   const Files files = read_files();
-  expect_failure(restore_process(), kReplayFailedStatus, "has other data than in the log");
+  expect_failure(restore_process(), kDivergedStatus, "has other data than in the log");
   EXPECT_EQ(read_files(), files);
+}
+
+TEST_F(CallLogTest, OnlyTheFirstWriteOfARunWaitsForTheBackup) {
+  // Two commits, the open and the first write each have two execution points.
+  EXPECT_EQ(record_scenario("write_untrapped_run", 8).exit_status, 0);
+  ASSERT_EQ(record_scenario("write_untrapped_run", 6).exit_status, kKilledStatus);
+  expect_failure(restore_process(), kDivergedStatus, "other data than the failed process wrote");
 }
 
 TEST_F(CallLogTest, ADetachedReplayNeedsNoFileAndHasNoEffect) {

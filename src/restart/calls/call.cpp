@@ -116,6 +116,12 @@ std::span<const iovec> Call::get_segments() const {
   return {static_cast<const iovec*>(buffer_.iov_base), buffer_.iov_len};
 }
 
+size_t Call::get_buffer_size() const {
+  size_t size = 0;
+  for (const iovec& segment : get_segments()) size += segment.iov_len;
+  return size;
+}
+
 size_t Call::get_result_size(long result) const {
   if (result < 0 || effect == Effect::write || buffer_.iov_base == nullptr) return 0;
   return buffer_size < 0 ? result : buffer_size;

@@ -28,6 +28,7 @@ class Call : public CallDescription {
 
   // The buffers that the call writes out or fills.
   std::span<const iovec> get_segments() const;
+  size_t get_buffer_size() const;
   // The number of bytes of get_segments() that the call has filled if it returned `result`.
   size_t get_result_size(long result) const;
   uint64_t compute_checksum() const;

@@ -13,6 +13,7 @@
 #include "restart/calls/replayed_calls.h"
 #include "restart/calls/saved_descriptors.h"
 #include "restart/calls/strict_mode.h"
+#include "restart/calls/write_run.h"
 #include "restart/image/process_image.h"
 
 namespace tidemark {
@@ -75,7 +76,10 @@ std::vector<std::byte> take_records() {
   return records;
 }
 
+void mark_grant() { end_write_run(); }
+
 void mark_commit() {
+  end_write_run();
   log_state.hint_count = 0;
   if (!is_log_active()) return;
   skip_optional_hints();

@@ -28,8 +28,10 @@ struct CallLogOptions {
   // Precedes each live operation with an effect outside the process, on any application thread. It
   // returns once the backup has take_records(), and the locks that the rank holds are reserved.
   void (*replicate_records)() = nullptr;
-  // The replay has diverged, or cannot reach a file. It must not return.
-  void (*report_replay_failure)(const char* message) = nullptr;
+  // The program's calls differ from the log. It must not return.
+  void (*report_divergence)(const char* difference) = nullptr;
+  // The replay fails for another reason, such as a missing file. It must not return.
+  void (*report_replay_failure)(const char* reason) = nullptr;
   // Traps every call that may have a nondeterministic result; see find_unreproducible_event().
   bool is_strict = false;
   // More records than this between two calls of take_records() make the log unreplayable.
@@ -55,6 +57,8 @@ std::vector<std::byte> take_records();
 // Ends the interval, once per commit and before take_records(). In replay it reports a failure
 // unless the interval's records were consumed. Any application thread may call it.
 void mark_commit();
+// Follows each grant of a lock or a barrier, on any thread.
+void mark_grant();
 // Names an operation since the last checkpoint that replay cannot repeat. Recording has then
 // stopped, and the next checkpoint restores protection. Thread-safe.
 std::optional<std::string> get_unreplayable_reason();

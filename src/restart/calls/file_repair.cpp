@@ -104,6 +104,12 @@ long fill_missing_bytes(int descriptor, std::span<const iovec> segments, size_t 
   return write_segments(descriptor, segments, size, offset);
 }
 
+bool has_other_bytes(int descriptor, std::span<const iovec> segments, size_t size, int64_t offset) {
+  ByteVector present;
+  return read_bytes(descriptor, offset, size, present) == 0 && !present.empty() &&
+         !has_only_lost_differences(present, gather_bytes(segments, size));
+}
+
 long complete_append(int descriptor, std::span<const iovec> segments, size_t size, int64_t offset) {
   const ByteVector expected = gather_bytes(segments, size);
   ByteVector present;

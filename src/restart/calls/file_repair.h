@@ -17,6 +17,9 @@ long write_segments(int descriptor, std::span<const iovec> segments, size_t size
 long fill_missing_bytes(int descriptor, std::span<const iovec> segments, size_t size,
                         int64_t offset);
 
+// Whether the file has other data at `offset`, apart from holes.
+bool has_other_bytes(int descriptor, std::span<const iovec> segments, size_t size, int64_t offset);
+
 // For a descriptor with O_APPEND whose file had `offset` bytes before the write. Appends what the
 // file lacks after that offset. Other processes may have appended meanwhile.
 long complete_append(int descriptor, std::span<const iovec> segments, size_t size, int64_t offset);

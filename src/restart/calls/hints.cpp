@@ -4,6 +4,7 @@
 
 #include "restart/calls/descriptor_table.h"
 #include "restart/calls/replayed_calls.h"
+#include "restart/calls/write_run.h"
 
 namespace tidemark {
 namespace {
@@ -49,6 +50,7 @@ void check_mapping(const Call& call) {
 }  // namespace
 
 const Record* take_hint(int number, uint64_t checksum, const char* name) {
+  end_write_run();
   const Record* record = requires_hints() ? &expect_record(RecordKind::hint, number, checksum, name)
                                           : log_state.reader.seek_hint(number, checksum);
   if (record != nullptr) log_state.reader.consume_record();

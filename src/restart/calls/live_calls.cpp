@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "restart/calls/descriptor_table.h"
+#include "restart/calls/write_run.h"
 
 namespace tidemark {
 namespace {
@@ -42,11 +43,19 @@ bool is_appending(int descriptor) {
   return (call_kernel(SYS_fcntl, descriptor, F_GETFL) & O_APPEND) != 0;
 }
 
-int64_t get_write_offset(const Call& call, const DescriptorStatus& descriptor) {
-  if (descriptor.kind != DescriptorKind::file) return -1;
-  if (is_appending(call.get_descriptor())) return descriptor.status.st_size;
-  return call.has_offset() ? call.arguments[3]
-                           : call_kernel(SYS_lseek, call.get_descriptor(), 0, SEEK_CUR);
+// Returns whether the write continues a run.
+bool add_write_precondition(const Call& call, Record& record, const DescriptorStatus& descriptor) {
+  if (call.effect != Effect::write || descriptor.kind != DescriptorKind::file) return false;
+  const int64_t file_size = descriptor.status.st_size;
+  if (is_appending(call.get_descriptor())) {
+    record.offset = file_size;
+    return false;
+  }
+  record.offset = call.has_offset() ? call.arguments[3]
+                                    : call_kernel(SYS_lseek, call.get_descriptor(), 0, SEEK_CUR);
+  const bool is_continuation = continues_write_run(call, record, file_size);
+  record.extends_file = is_continuation || record.offset == file_size;
+  return is_continuation;
 }
 
 bool is_rename(const Call& call) {
@@ -165,7 +174,7 @@ Record begin_record(const Call& call, const DescriptorStatus& descriptor) {
 }
 
 long finish_record(const Call& call, Record& record, const DescriptorStatus& descriptor,
-                   long result) {
+                   long result, bool is_repetition) {
   record.kind = RecordKind::call;
   record.result = result;
   record.data_size = call.get_result_size(result);
@@ -174,6 +183,7 @@ long finish_record(const Call& call, Record& record, const DescriptorStatus& des
   }
   if (result >= 0) track_effect(call, record, descriptor);
   append_record(record, call.get_segments());
+  update_write_run(record, is_repetition);
   count_stream_bytes(descriptor.stream, result);
   return result;
 }
@@ -196,23 +206,22 @@ void count_stream_bytes(int stream, long result) {
 long record_call(const Call& call) {
   const DescriptorStatus descriptor = inspect_descriptor(call);
   Record record = begin_record(call, descriptor);
-  if (has_external_effect(call, descriptor)) {
-    if (call.effect == Effect::write) record.offset = get_write_offset(call, descriptor);
+  if (has_external_effect(call, descriptor) && !add_write_precondition(call, record, descriptor)) {
     add_path_precondition(call, record);
     record.kind = RecordKind::intent;
     append_record(record);
     if (is_log_active()) replicate_records();
   }
-  return finish_record(call, record, descriptor, execute_with_sync(call));
+  return finish_record(call, record, descriptor, execute_with_sync(call), /*is_repetition=*/false);
 }
 
 long record_intent_result(const Call& call, Record intent, long result) {
   must_sync_at_commit = true;
-  return finish_record(call, intent, inspect_descriptor(call), result);
+  return finish_record(call, intent, inspect_descriptor(call), result, /*is_repetition=*/true);
 }
 
 long execute_unrecorded_call(const Call& call) {
-  if (log_state.is_detached) fail_replay(Message("another thread called {}", call.name));
+  if (log_state.is_detached) report_divergence(Message("another thread called {}", call.name));
   const DescriptorStatus descriptor = inspect_descriptor(call);
   if (!has_external_effect(call, descriptor) && descriptor.kind != DescriptorKind::stream) {
     return call.execute_call();

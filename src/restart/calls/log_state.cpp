@@ -24,9 +24,15 @@ std::optional<std::string> FirstReason::get_reason() const {
   return reason_.get_text();
 }
 
-void fail_replay(const Message& message) {
+void report_divergence(const Message& difference) {
   const LibraryScope scope;
-  log_state.options.report_replay_failure(message.get_text());
+  log_state.options.report_divergence(difference.get_text());
+  std::abort();
+}
+
+void fail_replay(const Message& reason) {
+  const LibraryScope scope;
+  log_state.options.report_replay_failure(reason.get_text());
   std::abort();
 }
 
@@ -40,7 +46,7 @@ void replicate_records() {
 void note_unreplayable_operation(const Message& reason) {
   if (!is_log_active() || get_real_process_id() != log_state.process_id) return;
   if (is_replaying()) {
-    fail_replay(Message("the replay diverged: {}, which the log does not have", reason.get_text()));
+    report_divergence(Message("{}, which the log does not have", reason.get_text()));
   }
   note_unreproducible_event(reason);
   if (log_state.unreplayable_reason.set_reason(reason) && !RecordWriter::is_interrupted()) {
@@ -51,7 +57,7 @@ void note_unreplayable_operation(const Message& reason) {
 void note_unreproducible_event(const Message& reason) {
   if (!log_state.options.is_strict) return;
   if (log_state.is_detached) {
-    fail_replay(Message("the replay is not reproducible: {}", reason.get_text()));
+    report_divergence(reason);
   }
   log_state.unreproducible_reason.set_reason(reason);
   // The trap has no further use before the next checkpoint, and children would inherit it.

@@ -90,7 +90,8 @@ inline bool is_log_active() {
   return log_state.has_started && !log_state.unreplayable_reason.is_set();
 }
 
-[[noreturn]] void fail_replay(const Message& message);
+[[noreturn]] void fail_replay(const Message& reason);
+[[noreturn]] void report_divergence(const Message& difference);
 // Returns once the backup has all records.
 void replicate_records();
 // Precedes an operation that replay cannot repeat. In replay it fails.

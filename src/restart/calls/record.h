@@ -43,6 +43,8 @@ struct Record {
   bool is_host_local : 1 = false;
   // For an intent with a path.
   bool did_path_exist : 1 = false;
+  // For write: it extends the file, so the next one may continue a WriteRun.
+  bool extends_file : 1 = false;
   // RecordReader sets these two. For open: the file is open at the end of the log. For lock: it is
   // the last lock operation on such a file.
   bool is_needed : 1 = false;

@@ -8,6 +8,7 @@
 #include "restart/calls/file_repair.h"
 #include "restart/calls/live_calls.h"
 #include "restart/calls/saved_descriptors.h"
+#include "restart/calls/write_run.h"
 
 namespace tidemark {
 namespace {
@@ -31,12 +32,6 @@ void check_repetition(const Call& call, long result) {
                           ? call.get_path()
                           : get_descriptor_path(call.get_descriptor()).get_text(),
                       std::strerror(static_cast<int>(-result))));
-}
-
-size_t get_total_size(std::span<const iovec> segments) {
-  size_t size = 0;
-  for (const iovec& segment : segments) size += segment.iov_len;
-  return size;
 }
 
 // Returns the state of the call's file if replay must repeat changes to it now. A placeholder for
@@ -134,7 +129,7 @@ void repeat_effect(const Call& call, const Record& record) {
 // The failed process may or may not have executed the call.
 long execute_intent(Call call, const Record& intent) {
   if (call.effect == Effect::write && (intent.stream >= 0 || intent.offset >= 0)) {
-    const size_t size = get_total_size(call.get_segments());
+    const size_t size = call.get_buffer_size();
     const long result = repeat_write(call, intent, size);
     return result < 0 ? result : static_cast<long>(size);
   }
@@ -156,13 +151,12 @@ const Record& expect_record(RecordKind kind, int number, uint64_t checksum, cons
       record != nullptr && record->number == number &&
       (record->kind == kind || (kind == RecordKind::call && record->kind == RecordKind::intent));
   if (!is_same_call) {
-    fail_replay(Message("the replay diverged: the program reached {}, but the log has {}", name,
-                        describe_record(record).get_text()));
+    report_divergence(Message("the program reached {}, but the log has {}", name,
+                              describe_record(record).get_text()));
   }
   if (record->checksum != checksum) {
-    fail_replay(Message("the replay diverged: {} has other {} than in the log",
-                        describe_record(record).get_text(),
-                        record->effect == Effect::write ? "data" : "arguments"));
+    report_divergence(Message("{} has other {} than in the log", describe_record(record).get_text(),
+                              record->effect == Effect::write ? "data" : "arguments"));
   }
   return *record;
 }
@@ -183,6 +177,7 @@ long replay_call(const Call& call) {
     data += size;
   });
   if (record.result >= 0 && !log_state.is_detached) repeat_effect(call, record);
+  update_write_run(record, /*is_repetition=*/true);
   count_stream_bytes(record.stream, record.result);
   log_state.reader.consume_record();
   return record.result;

@@ -47,7 +47,8 @@ void RestartController::install_call_log() {
   install_signal_handler(kSuspendSignal, handle_suspend_signal);
   options_.unsupported_reason =
       install_call_filter({.replicate_records = replicate_log,
-                           .report_replay_failure = fail_call_replay,
+                           .report_divergence = report_call_divergence,
+                           .report_replay_failure = [](const char* reason) { fail_replay(reason); },
                            .is_strict = settings_.restart.replication == ReplicationMode::replay});
   has_call_log_ = !options_.unsupported_reason;
 }
@@ -205,12 +206,8 @@ void RestartController::fail_replay(const std::string& reason) {
   recording_controller->send_final_report(ReplayFailed{reason});
 }
 
-void RestartController::fail_call_replay(const char* message) {
-  const std::string_view reason = message;
-  const std::string_view prefix = "the replay diverged: ";
-  if (!reason.starts_with(prefix)) fail_replay(message);
-  fail_replay(
-      describe_divergence(recording_controller->commit_count_ + 1, message + prefix.size()));
+void RestartController::report_call_divergence(const char* difference) {
+  fail_replay(describe_divergence(recording_controller->commit_count_ + 1, difference));
 }
 
 void RestartController::replicate_log() {

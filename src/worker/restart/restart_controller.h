@@ -59,7 +59,7 @@ class RestartController {
   // The callbacks of the call log and of the Replayer.
   static void replicate_log();
   [[noreturn]] static void fail_replay(const std::string& reason);
-  [[noreturn]] static void fail_call_replay(const char* message);
+  [[noreturn]] static void report_call_divergence(const char* difference);
 
   void install_call_log();
   void start_live_engine();

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "restart/calls/call_log.h"
+
 namespace tidemark {
 
 void Worker::initialize_rank(bool is_restartable, bool is_resumable) {
@@ -274,6 +276,7 @@ void Worker::protect_written_pages() {
 }
 
 tdm_status Worker::check_grant(const Granted& grant) {
+  mark_grant();
   if (grant.status < 0) throw WorkerError(grant.status, grant.error_message);
   return grant.status;
 }

@@ -136,6 +136,14 @@ void grow_one_file() {
   }
 }
 
+void write_runs() {
+  take_checkpoint();
+  const int file = ::open("runs.txt", O_WRONLY | O_CREAT, 0600);
+  run_steps([&](int step) {
+    for (int line = 0; line < 5; ++line) write_text(file, std::to_string(step * 5 + line) + "\n");
+  });
+}
+
 void print_steps() {
   take_checkpoint();
   run_steps([](int step) {
@@ -155,6 +163,7 @@ Scenarios get_file_scenarios() {
           {"read_input_file", read_input_file},
           {"append_to_shared_file", append_to_shared_file},
           {"grow_one_file", grow_one_file},
+          {"write_runs", write_runs},
           {"print_steps", print_steps}};
 }
 

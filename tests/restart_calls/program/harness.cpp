@@ -111,6 +111,8 @@ void start_harness(const char* mode, const char* kill_point) {
   });
   const auto reason = install_call_filter(
       {.replicate_records = [] { append_frame(false, 0); },
+       .report_divergence =
+           [](const char* message) { exit_with_message(kDivergedStatus, message); },
        .report_replay_failure =
            [](const char* message) { exit_with_message(kReplayFailedStatus, message); },
        .is_strict = is_strict,
@@ -147,7 +149,7 @@ void commit_interval(uint64_t state_hash) {
     }
     return append_frame(true, state_hash);
   }
-  if (logged_hashes.back() != state_hash) exit_with_message(kReplayFailedStatus, "state_hash");
+  if (logged_hashes.back() != state_hash) exit_with_message(kDivergedStatus, "state_hash");
   logged_hashes.pop_back();
   if (is_audit && logged_hashes.empty()) exit_with_message(0, "audit passed");
 }

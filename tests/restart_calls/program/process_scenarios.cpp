@@ -161,6 +161,15 @@ void connect_to_absent_daemon() {
 // The call log cannot see this call, as it cannot see RDRAND.
 void write_untrapped_value() { std::ofstream("value.txt") << call_kernel(SYS_getpid) << std::endl; }
 
+void write_untrapped_run() {
+  take_checkpoint();
+  commit_interval();
+  std::ofstream file("run.txt");
+  for (int line = 0; line < 100; ++line) file << line << std::endl;
+  file << call_kernel(SYS_getpid) << std::endl;
+  commit_interval();
+}
+
 void read_large_file() {
   std::string buffer(2 << 20, '\0');
   std::ifstream("/dev/zero").read(buffer.data(), std::ssize(buffer));
@@ -205,6 +214,7 @@ Scenarios get_process_scenarios() {
           {"keep_socket", run_once([] { ::socket(AF_UNIX, SOCK_STREAM, 0); }, true)},
           {"write_from_thread", run_once([] { std::thread([] { std::ofstream("a"); }).join(); })},
           {"write_untrapped_value", run_once(write_untrapped_value)},
+          {"write_untrapped_run", write_untrapped_run},
           {"read_large_file", run_once(read_large_file)},
           {"map_shared_file", run_once([] { map_file(PROT_WRITE, MAP_SHARED); })},
           {"map_private_file", run_once([] { map_file(PROT_READ, MAP_PRIVATE); })},
