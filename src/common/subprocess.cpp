@@ -167,6 +167,10 @@ std::filesystem::path get_own_executable() {
   return std::filesystem::read_symlink("/proc/self/exe");
 }
 
+std::string get_trial_program() {
+  return get_own_executable().replace_filename("tidemark-doctor-worker");
+}
+
 std::optional<std::filesystem::path> find_executable(const std::string& name) {
   if (name.find('/') != std::string::npos) {
     return is_executable(name) ? std::optional(std::filesystem::absolute(name)) : std::nullopt;

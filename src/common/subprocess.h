@@ -75,6 +75,9 @@ void signal_process_trees(std::vector<pid_t> process_ids, int signal_number);
 
 std::filesystem::path get_own_executable();
 
+// The installed worker that `tidemark doctor` runs. It loads no library but libtidemark.
+std::string get_trial_program();
+
 // Searches libexec/tidemark of this installation and then PATH, unless `name` contains a slash.
 std::optional<std::filesystem::path> find_executable(const std::string& name);
 

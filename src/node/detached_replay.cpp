@@ -13,7 +13,9 @@ void DetachedReplay::start_process(const ReplayFiles& files) try {
       context_.io_context, settings, context_.node_memory_descriptor,
       [this](const WorkerRequest&) { finish_replay("the program started instead of its replay"); },
       nullptr, std::bind_front(&DetachedReplay::handle_report, this));
-  SubprocessOptions options{.command = context_.options.command};
+  // The image replaces any program that loads libtidemark. The job's own command might repeat what
+  // it does before that, such as truncating a file in a wrapper.
+  SubprocessOptions options{.command = {get_trial_program()}};
   add_replay_files(options, files);
   process_ = context_.launcher.start_process(std::move(options), *channel_,
                                              std::bind_front(&DetachedReplay::handle_exit, this));

@@ -86,3 +86,9 @@ def check_unsigned(description: str, value: int, bit_count: int = 64) -> int:
     if not 0 <= value < 1 << bit_count:
         raise InvalidArgumentError(f"{description} is {value}; expected 0 to 2**{bit_count} - 1")
     return value
+
+
+# Loading the library replaces a restarted process with its checkpoint. The statements between the
+# import and the first call, which may truncate files, must not run again.
+if "TIDEMARK_RESTORE" in os.environ:
+    load_library()

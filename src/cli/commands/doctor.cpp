@@ -195,8 +195,4 @@ JobDescription describe_trial_job(JobDescription job) {
   return job;
 }
 
-std::string get_trial_program() {
-  return get_own_executable().replace_filename("tidemark-doctor-worker");
-}
-
 }  // namespace tidemark

@@ -23,6 +23,5 @@ NodeResult run_doctor_node(const JobDescription& job, const NodeOptions& options
 // After a survey without errors, the same nodes run this job with this program. It fails if the
 // membership store, the shared memory or libtidemark cannot start.
 JobDescription describe_trial_job(JobDescription job);
-std::string get_trial_program();
 
 }  // namespace tidemark

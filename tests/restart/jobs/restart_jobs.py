@@ -29,6 +29,12 @@ class RestartJob(Job):
     def __exit__(self, *_exception: object) -> None:
         self.stack.close()
 
+    def wait_until(self, condition: Callable[[], Any], description: str) -> Any:
+        try:
+            return super().wait_until(condition, description)
+        except AssertionError as error:
+            raise AssertionError(f"{str(error).splitlines()[0]}\n{self.read_messages()}") from None
+
     def read_steps(self) -> list[str]:
         return re.findall(r"^step .*\n", self.read_output(), re.MULTILINE)
 

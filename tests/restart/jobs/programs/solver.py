@@ -51,5 +51,7 @@ def run_steps(worker: tidemark.Worker, step_count: int) -> None:
         target.tofile("field-0.out")
 
 
+with open("starts.out", "a") as start_file:
+    print("a rank has started", file=start_file)
 with tidemark.Worker() as current_worker:
     run_steps(current_worker, int(sys.argv[1]))
