@@ -30,9 +30,9 @@ inline constexpr std::chrono::microseconds kLockPollingDuration{20'000};
 
 // A worker writes only notices to the socket of the grants. The node reads them on demand.
 struct Notice {
-  enum class Kind : int32_t { process_id, wait_status, checkpoint_file };
+  enum class Kind : int32_t { process_id, wait_status, checkpoint_file, view_file };
   Kind kind = Kind::process_id;
-  // A checkpoint file is attached as a descriptor instead.
+  // A file is attached as a descriptor instead.
   int32_t value = 0;
 };
 

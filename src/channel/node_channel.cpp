@@ -124,7 +124,7 @@ struct NodeChannel::Implementation : std::enable_shared_from_this<Implementation
       if (const cmsghdr* header = CMSG_FIRSTHDR(&message)) {
         int descriptor = -1;
         std::memcpy(&descriptor, CMSG_DATA(header), sizeof descriptor);
-        checkpoint_file = FileDescriptor(descriptor);
+        files[notice.kind] = FileDescriptor(descriptor);
       }
     }
   }
@@ -173,7 +173,7 @@ struct NodeChannel::Implementation : std::enable_shared_from_this<Implementation
   KernelHandler on_kernel_request;
   ReplayHandler on_replay_report;
   ConnectedProcess process;
-  FileDescriptor checkpoint_file;
+  std::map<Notice::Kind, FileDescriptor> files;
   bool has_spare_core;
   bool is_ignoring_requests = false;
   bool is_polling = false;
@@ -220,7 +220,12 @@ ConnectedProcess NodeChannel::get_connected_process() const {
 
 FileDescriptor NodeChannel::take_checkpoint_file() {
   implementation_->receive_notices();
-  return std::move(implementation_->checkpoint_file);
+  return std::move(implementation_->files[Notice::Kind::checkpoint_file]);
+}
+
+FileDescriptor NodeChannel::take_view_file() {
+  implementation_->receive_notices();
+  return std::move(implementation_->files[Notice::Kind::view_file]);
 }
 
 bool NodeChannel::is_closed() const {

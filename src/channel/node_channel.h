@@ -48,6 +48,8 @@ class NodeChannel {
   ConnectedProcess get_connected_process() const;
   // Returns the file of the CheckpointRequest that is being handled, or an invalid descriptor.
   FileDescriptor take_checkpoint_file();
+  // The same for the view of the worker whose InitializeRequest is being handled.
+  FileDescriptor take_view_file();
   // Returns whether all processes have closed the worker's end.
   bool is_closed() const;
   bool has_unread_requests() const;

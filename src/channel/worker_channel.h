@@ -37,6 +37,8 @@ class WorkerChannel {
   // Buffers a request until send_requests(), or until enough bytes have accumulated.
   void queue_request(WorkerRequest request, ArenaRange diff_range = {});
   void send_requests();
+  // Passes the memory file of the worker's view. It precedes the InitializeRequest.
+  void send_view_file(int descriptor) const { send_notice({Notice::Kind::view_file}, descriptor); }
   // Also sends the queued requests.
   void send_kernel_request(KernelRequest request);
   // Blocks until an immediate reply or Refused arrives.

@@ -152,7 +152,8 @@ WorkerSupervisor::Handlers NodeRuntime::build_worker_handlers() {
           [this](Rank rank, const std::string& reason) {
             remove_worker(rank);
             protocol_.handle_replay_failure(rank, reason);
-          }};
+          },
+          std::bind_front(&SharedPageStore::attach_worker, &store_)};
 }
 
 void NodeRuntime::remove_worker(Rank rank) {
@@ -420,6 +421,7 @@ void NodeRuntime::start_worker(Rank rank, const WorkerStart& start) {
 
 void NodeRuntime::kill_worker(Rank rank) {
   workers_.kill_worker(rank);
+  store_.detach_worker(rank);
   remove_worker(rank);
 }
 
@@ -436,6 +438,10 @@ void NodeRuntime::report_worker_failure(Rank rank, uint32_t incarnation) {
 
 void NodeRuntime::report_unprotected_rank(Rank rank, const std::string& reason) {
   replays_.handle_lost_protection(rank, reason);
+}
+
+void NodeRuntime::report_diff_fallback(Rank rank, const std::string& reason) {
+  spdlog::warn("rank {} is replicated by diffs: {}", to_index(rank), reason);
 }
 
 void NodeRuntime::report_missed_replay(const std::string& description) {

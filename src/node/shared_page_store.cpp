@@ -6,6 +6,7 @@
 #include "common/memory_advice.h"
 #include "common/progress.h"
 #include "node/process_heap.h"
+#include "protocol/types/page_image.h"
 
 namespace tidemark {
 namespace {
@@ -46,17 +47,36 @@ SharedPageStore::~SharedPageStore() {
 }
 
 void SharedPageStore::apply_diff(const BlockDiff& diff) {
+  queue_change({diff.block, diff.pages}, diff);
+}
+
+void SharedPageStore::attach_worker(Rank rank, FileDescriptor file) {
+  worker_views_[rank] = std::make_shared<WorkerView>(std::move(file));
+}
+
+const std::byte* SharedPageStore::get_worker_block(Rank rank, BlockId block) {
+  return worker_views_.at(rank)->mapping.get_address(to_index(block) * kBlockSize);
+}
+
+void SharedPageStore::copy_worker_pages(Rank rank, PageSet pages) {
+  queue_change(pages,
+               WorkerPages{pages, {worker_views_.at(rank), get_worker_block(rank, pages.block)}});
+}
+
+void SharedPageStore::queue_change(PageSet pages, Change change) {
   record_progress();
-  std::atomic<uint32_t>& pending_count = memory_.get_block_state(diff.block).pending_diff_count;
-  if (pending_count >= kMaxPendingDiffCount) finish_block(diff.block);
-  if (pending_count == 0 && count_pages(diff.pages) <= kMaxInlinePageCount) return write_diff(diff);
+  std::atomic<uint32_t>& pending_count = memory_.get_block_state(pages.block).pending_diff_count;
+  if (pending_count >= kMaxPendingDiffCount) finish_block(pages.block);
+  if (pending_count == 0 && count_pages(pages.pages) <= kMaxInlinePageCount) {
+    return write_change(change);
+  }
   // A background thread could not report a failure to map the block.
-  memory_.get_block(Area::replica, diff.block);
+  memory_.get_block(Area::replica, pages.block);
   const std::lock_guard lock(mutex_);
   ++pending_count;
-  const auto [entry, is_new] = pending_.try_emplace(diff.block);
-  entry->second.diffs.push_back(diff);
-  if (is_new) ready_blocks_.push_back(diff.block);
+  const auto [entry, is_new] = pending_.try_emplace(pages.block);
+  entry->second.diffs.push_back(std::move(change));
+  if (is_new) ready_blocks_.push_back(pages.block);
   has_new_diffs_ = true;
 }
 
@@ -73,12 +93,21 @@ void SharedPageStore::finish_pending_diffs() {
   }
 }
 
-void SharedPageStore::write_diff(const BlockDiff& diff) {
+void SharedPageStore::write_change(const Change& change) {
+  if (const auto* diff = std::get_if<BlockDiff>(&change)) {
+    TIDEMARK_CHECK(is_well_formed(*diff) &&
+                   tidemark::apply_diff(*diff, prepare_pages({diff->block, diff->pages})));
+    return;
+  }
+  const auto& source = std::get<WorkerPages>(change);
+  copy_pages(prepare_pages(source.pages), source.block.get(), source.pages.pages);
+}
+
+std::byte* SharedPageStore::prepare_pages(PageSet pages) {
   const PageMask new_pages =
-      diff.pages & ~get_block_mask(populated_pages_, diff.block).fetch_or(diff.pages);
-  if (count_pages(new_pages) > kMaxInlinePageCount) populate_pages({diff.block, new_pages});
-  TIDEMARK_CHECK(is_well_formed(diff) &&
-                 tidemark::apply_diff(diff, memory_.get_block(Area::replica, diff.block)));
+      pages.pages & ~get_block_mask(populated_pages_, pages.block).fetch_or(pages.pages);
+  if (count_pages(new_pages) > kMaxInlinePageCount) populate_pages({pages.block, new_pages});
+  return memory_.get_block(Area::replica, pages.block);
 }
 
 // Allocates memory with fewer calls than a fault per page, and as a huge page where it is dense.
@@ -133,10 +162,10 @@ void SharedPageStore::drain_block(std::unique_lock<std::mutex>& lock, BlockId bl
   PendingDiffs& pending = entry->second;
   pending.is_being_applied = true;
   while (!pending.diffs.empty()) {
-    std::vector<BlockDiff> diffs = std::exchange(pending.diffs, {});
+    std::vector<Change> diffs = std::exchange(pending.diffs, {});
     const auto diff_count = static_cast<uint32_t>(diffs.size());
     lock.unlock();
-    for (const BlockDiff& diff : diffs) write_diff(diff);
+    for (const Change& change : diffs) write_change(change);
     diffs.clear();
     lock.lock();
     memory_.get_block_state(block).pending_diff_count -= diff_count;

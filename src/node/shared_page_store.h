@@ -5,6 +5,7 @@
 #include <mutex>
 #include <thread>
 #include <unordered_map>
+#include <variant>
 #include <vector>
 
 #include "channel/node_memory.h"
@@ -20,12 +21,17 @@ class SharedPageStore final : public PageStore {
 
   void apply_diff(const BlockDiff& diff) override;
   std::byte* get_block(Area area, BlockId block) override;
+  const std::byte* get_worker_block(Rank rank, BlockId block) override;
+  void copy_worker_pages(Rank rank, PageSet pages) override;
   void discard_pages(Area area, PageSet pages) override;
   void free_blocks(BlockRange blocks) override;
   uint32_t get_discard_count(BlockId block) const override;
   PageMask get_pinned_pages(BlockId block) const override;
   void set_pinned_pages(BlockId block, PageMask pages) override;
 
+  // `file` holds the view of the rank's new worker, at the offsets of the shared address space.
+  void attach_worker(Rank rank, FileDescriptor file);
+  void detach_worker(Rank rank) { worker_views_.erase(rank); }
   // Wakes the background threads for the diffs of the preceding calls.
   void start_background_diffs();
   // Applies the pending diffs on the calling thread, and waits for those of background threads.
@@ -34,8 +40,20 @@ class SharedPageStore final : public PageStore {
   SharedNodeState& get_node_state() const { return memory_.get_node_state(); }
 
  private:
+  struct WorkerView {
+    explicit WorkerView(FileDescriptor view_file) : file(std::move(view_file)) {}
+    FileDescriptor file;
+    ChunkedMapping mapping{{.chunk_count = kAddressSpaceSize / kChunkSize,
+                            .protection = PROT_READ,
+                            .descriptor = file.get()}};
+  };
+  struct WorkerPages {
+    PageSet pages;
+    std::shared_ptr<const std::byte> block;
+  };
+  using Change = std::variant<BlockDiff, WorkerPages>;
   struct PendingDiffs {
-    std::vector<BlockDiff> diffs;
+    std::vector<Change> diffs;
     bool is_being_applied = false;
   };
 
@@ -43,7 +61,10 @@ class SharedPageStore final : public PageStore {
   // Applies the block's diffs unless another thread is doing so. Releases `lock` meanwhile.
   void drain_block(std::unique_lock<std::mutex>& lock, BlockId block);
   void finish_block(BlockId block);
-  void write_diff(const BlockDiff& diff);
+  void queue_change(PageSet pages, Change change);
+  void write_change(const Change& change);
+  // Returns the block in Area::replica, with memory for `pages`.
+  std::byte* prepare_pages(PageSet pages);
   void populate_pages(PageSet pages);
   void trim_heap(size_t new_page_count);
 
@@ -55,6 +76,7 @@ class SharedPageStore final : public PageStore {
   std::atomic<size_t> populated_page_count_ = 0;
   std::atomic<size_t> next_trim_page_count_ = 0;
   bool has_new_diffs_ = false;
+  std::map<Rank, std::shared_ptr<WorkerView>> worker_views_;
 
   std::mutex mutex_;
   std::condition_variable work_available_;

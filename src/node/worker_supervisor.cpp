@@ -113,6 +113,9 @@ void WorkerSupervisor::handle_request(Rank rank, WorkerRequest request) {
   if (std::holds_alternative<InitializeRequest>(request)) {
     Worker& worker = workers_.at(rank);
     worker.is_initialized = true;
+    if (FileDescriptor view = worker.channel->take_view_file(); view.get() >= 0) {
+      handlers_.on_view_file(rank, std::move(view));
+    }
     worker.watchdog.reset();
     if (worker.is_restart) {
       metrics_.record_restart(rank, std::chrono::steady_clock::now() - worker.start_time);

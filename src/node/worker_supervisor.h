@@ -42,6 +42,8 @@ class WorkerSupervisor {
     std::function<void(Rank, const CheckpointRequest&, FileDescriptor)> on_checkpoint;
     // The worker has been killed for `reason`.
     std::function<void(Rank, const std::string& reason)> on_replay_failure;
+    // Precedes `on_request` for an InitializeRequest; see WorkerChannel::send_view_file().
+    std::function<void(Rank, FileDescriptor)> on_view_file;
   };
 
   WorkerSupervisor(asio::io_context& io_context, const NodeOptions& options,

@@ -1,1 +1,1 @@
-tidemark_add_layers(protocol types replication restart commit coherence placement sync recovery engine)
+tidemark_add_layers(protocol types replication restart commit coherence placement replay sync recovery engine)

@@ -110,6 +110,11 @@ std::byte* CopyOnWriteStore::get_block(Area area, BlockId block) {
   return store_.get_block(area, block);
 }
 
+void CopyOnWriteStore::copy_worker_pages(Rank rank, PageSet pages) {
+  preserve_block(Area::replica, pages.block);
+  store_.copy_worker_pages(rank, pages);
+}
+
 void CopyOnWriteStore::discard_pages(Area area, PageSet pages) {
   preserve_block(area, pages.block);
   store_.discard_pages(area, pages);

@@ -71,6 +71,10 @@ class CopyOnWriteStore final : public PageStore {
 
   void apply_diff(const BlockDiff& diff) override;
   std::byte* get_block(Area area, BlockId block) override;
+  const std::byte* get_worker_block(Rank rank, BlockId block) override {
+    return store_.get_worker_block(rank, block);
+  }
+  void copy_worker_pages(Rank rank, PageSet pages) override;
   void discard_pages(Area area, PageSet pages) override;
   void free_blocks(BlockRange blocks) override { store_.free_blocks(blocks); }
   uint32_t get_discard_count(BlockId block) const override {

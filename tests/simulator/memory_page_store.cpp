@@ -8,7 +8,28 @@ namespace tidemark::simulator {
 
 void MemoryPageStore::apply_diff(const BlockDiff& diff) {
   TIDEMARK_CHECK(is_well_formed(diff));
-  blocks_[diff.block].background_diffs.push_back(diff);
+  blocks_[diff.block].background_diffs.emplace_back(
+      [diff](std::byte* replica) { TIDEMARK_CHECK(tidemark::apply_diff(diff, replica)); });
+}
+
+const std::byte* MemoryPageStore::get_worker_block(Rank rank, BlockId block) {
+  worker_block_.resize(kBlockSize);
+  for (unsigned index = 0; index < kPagesPerBlock; ++index) {
+    const std::byte* page = worker_views_.at(rank)(block, index);
+    if (page != nullptr) std::memcpy(&worker_block_[index * kPageSize], page, kPageSize);
+  }
+  return worker_block_.data();
+}
+
+void MemoryPageStore::copy_worker_pages(Rank rank, PageSet pages) {
+  blocks_[pages.block].background_diffs.emplace_back(
+      [read_page = worker_views_.at(rank), pages](std::byte* replica) {
+        for_each_page(pages.pages, [&](unsigned index) {
+          const std::byte* page = read_page(pages.block, index);
+          TIDEMARK_CHECK(page != nullptr);
+          std::memcpy(replica + index * kPageSize, page, kPageSize);
+        });
+      });
 }
 
 std::byte* MemoryPageStore::get_block(Area area, BlockId block) {
@@ -50,9 +71,8 @@ const std::byte* MemoryPageStore::get_mapped_page(Area area, BlockId block, unsi
 }
 
 void MemoryPageStore::finish_background_diffs(BlockId block) {
-  for (const BlockDiff& diff : std::exchange(blocks_[block].background_diffs, {})) {
-    const bool is_applied = tidemark::apply_diff(diff, get_image(Area::replica, block));
-    TIDEMARK_CHECK(is_applied);
+  for (const auto& apply : std::exchange(blocks_[block].background_diffs, {})) {
+    apply(get_image(Area::replica, block));
   }
 }
 

@@ -18,12 +18,19 @@ class MemoryPageStore final : public PageStore {
 
   void apply_diff(const BlockDiff& diff) override;
   std::byte* get_block(Area area, BlockId block) override;
+  const std::byte* get_worker_block(Rank rank, BlockId block) override;
+  void copy_worker_pages(Rank rank, PageSet pages) override;
   void discard_pages(Area area, PageSet pages) override;
   void free_blocks(BlockRange blocks) override;
   uint32_t get_discard_count(BlockId block) const override;
   PageMask get_pinned_pages(BlockId block) const override;
   void set_pinned_pages(BlockId block, PageMask pages) override;
 
+  // Returns a page of a worker's view, or null if the view lacks it.
+  using PageReader = std::function<const std::byte*(BlockId block, unsigned page_index)>;
+  void attach_worker(Rank rank, PageReader read_page) {
+    worker_views_[rank] = std::move(read_page);
+  }
   // What a worker reads from the shared mapping, without waiting for background diffs.
   const std::byte* get_mapped_page(Area area, BlockId block, unsigned page_index);
   void finish_background_diffs(BlockId block);
@@ -40,7 +47,7 @@ class MemoryPageStore final : public PageStore {
   struct Block {
     // Indexed by Area. Allocated on first use, with calloc(), which touches no fresh page.
     std::array<std::unique_ptr<std::byte, ImageDeleter>, 3> images;
-    std::vector<BlockDiff> background_diffs;
+    std::vector<std::function<void(std::byte* replica)>> background_diffs;
     PageMask pinned_pages = 0;
     uint32_t discard_count = 0;
   };
@@ -49,6 +56,8 @@ class MemoryPageStore final : public PageStore {
 
   EventLoop& loop_;
   std::map<BlockId, Block> blocks_;
+  std::map<Rank, PageReader> worker_views_;
+  std::vector<std::byte> worker_block_;
 };
 
 }  // namespace tidemark::simulator

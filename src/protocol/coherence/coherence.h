@@ -35,6 +35,10 @@ class Coherence final : public CommitObserver, private BarrierParticipant {
 
   // For commits.
   PageMask get_combined_pages(BlockId block) const override { return combined_.get_pages(block); }
+  // The pages of `block`, homed on this node, that another node caches.
+  PageMask get_subscribed_pages(BlockId block) const {
+    return publisher_.get_subscribed_pages(block);
+  }
   void handle_commit(CommittedInterval& interval) override;
 
   // For locks.

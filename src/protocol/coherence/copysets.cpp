@@ -54,14 +54,14 @@ void Copysets::record_seal(NodeId writer_node, PageSet pages, SealAck& ack) {
   if (shared != 0) ack.shared_pages.push_back({pages.block, 1, shared});
 }
 
-PageMask Copysets::get_pushed_pages(BlockId block) const {
+PageMask Copysets::merge_subscriptions(BlockId block, PageMask Subscription::*field) const {
   const auto copyset = blocks_.find(block);
   if (copyset == blocks_.end()) return 0;
-  PageMask pushed = 0;
+  PageMask pages = 0;
   for (const auto& [node, subscription] : copyset->second.subscriptions) {
-    pushed |= subscription.pushed;
+    pages |= subscription.*field;
   }
-  return pushed;
+  return pages;
 }
 
 PageMask Copysets::get_widely_shared_pages(PageSet pages, size_t node_count) const {

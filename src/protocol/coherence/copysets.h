@@ -23,8 +23,13 @@ class Copysets {
   void remove_pages(PageSet pages);
   // Records a seal with ack.version from `writer_node`, and fills in the rest of `ack`.
   void record_seal(NodeId writer_node, PageSet pages, SealAck& ack);
+  PageMask get_subscribed_pages(BlockId block) const {
+    return merge_subscriptions(block, &Subscription::pages);
+  }
   // The pages of `block` whose new contents some node gets at barriers.
-  PageMask get_pushed_pages(BlockId block) const;
+  PageMask get_pushed_pages(BlockId block) const {
+    return merge_subscriptions(block, &Subscription::pushed);
+  }
   // The subset of `pages` to which at least `node_count` nodes are subscribed.
   PageMask get_widely_shared_pages(PageSet pages, size_t node_count) const;
   // Has an entry, possibly empty, for exactly the nodes that acknowledgements have called outdated
@@ -41,6 +46,8 @@ class Copysets {
     std::map<NodeId, Subscription> subscriptions;
     std::array<uint64_t, kPagesPerBlock> seal_versions{};
   };
+
+  PageMask merge_subscriptions(BlockId block, PageMask Subscription::*field) const;
 
   std::unordered_map<BlockId, BlockCopyset> blocks_;
   std::map<NodeId, std::set<BlockId>> outdated_blocks_;

@@ -26,6 +26,10 @@ class DiffLog {
 
   // Copies the records of entry.diff.pages. Returns the subset of these pages that is dropped.
   PageMask add_entry(Entry entry);
+  // For pages that have changed without a diff.
+  void drop_pages(PageSet pages) {
+    if (pages.pages != 0) drop_pages(blocks_[pages.block], pages.pages);
+  }
   std::span<const Entry> get_entries(BlockId block) const;
   PageMask get_dropped_pages(BlockId block) const;
   void clear_entries();

@@ -35,6 +35,9 @@ std::vector<WrittenPages> merge_into_ranges(const std::vector<WrittenPages>& blo
 void Publisher::handle_seal(SealedInterval& interval) {
   const IntervalKey key = interval.ack.key;
   for (const HomeDiff& diff : interval.diffs) uses_.record_write(key.writer, diff);
+  for (const auto& [block, pages] : interval.unsent_pages) {
+    uses_.record_write(key.writer, {to_shard(key.writer), {block, pages}});
+  }
   // In a small job, it is enough that all other nodes cache a page.
   const size_t combining_node_count =
       std::min<size_t>(node_.options.min_combining_node_count,
@@ -58,6 +61,9 @@ void Publisher::handle_seal(SealedInterval& interval) {
 
 void Publisher::handle_apply(const SealedInterval& interval) {
   const IntervalKey key = interval.ack.key;
+  for (const auto& [block, pages] : interval.unsent_pages) {
+    pushed_diffs_.drop_pages({block, pages & copysets_.get_pushed_pages(block)});
+  }
   for (const HomeDiff& staged : interval.diffs) {
     const BlockId block = staged.diff.block;
     const PageMask pages = staged.diff.pages & copysets_.get_pushed_pages(block);

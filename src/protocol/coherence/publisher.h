@@ -29,6 +29,9 @@ class Publisher final : public SealObserver {
   void handle_message(NodeId source, const PageFetch& fetch);
   void handle_message(NodeId source, const Unsubscribe& unsubscribe);
 
+  PageMask get_subscribed_pages(BlockId block) const {
+    return copysets_.get_subscribed_pages(block);
+  }
   // Follows each barrier's release.
   void send_updates();
   // Ends all subscriptions to `pages`.

@@ -32,6 +32,8 @@ struct SealedInterval {
   // Both are in ascending block order, and `pages` names each block once.
   std::vector<HomeDiff> diffs;
   std::vector<PageSet> pages;
+  // The subset of `pages` that has no diffs, because the replica has copied them from the worker.
+  std::vector<PageSet> unsent_pages;
   SealAck ack;
 };
 

@@ -132,12 +132,18 @@ void Committer::commit_interval(Rank rank, CommitEntry entry, CommitHandler on_c
   };
   for (const auto& [block, staged] : replica.get_staged_diffs()) {
     const PageMask combined = staged.diff.pages & observer_.get_combined_pages(block);
+    node_.statistics.diff_page_count += count_pages(staged.diff.pages);
     add_remote_diff(staged.home, {block, staged.diff.pages & ~combined, staged.diff.bytes});
     if (combined != 0) entry.combined_pages.push_back({block, combined});
   }
   for (auto& [block, prepared] : std::exchange(prepared_[rank], {})) {
+    node_.statistics.diff_page_count += count_pages(prepared.diff.pages);
     add_remote_diff(prepared.home, std::move(prepared.diff));
   }
+  interval.unsent_pages = entry.unsent_pages;
+  for (const PageSet& pages : entry.unsent_pages)
+    node_.statistics.unsent_page_count += count_pages(pages.pages);
+  if (!entry.unsent_pages.empty()) interval.homes[node_.self];
   entry.prepared_homes = std::move(interval.prepared_homes);
   interval.result.combined_writes =
       replica.get_staged_writes(entry.combined_pages, entry.lamport_time, node_.self);
@@ -159,12 +165,15 @@ void Committer::commit_interval(Rank rank, CommitEntry entry, CommitHandler on_c
 void Committer::handle_commit(IntervalKey key) {
   OpenInterval& interval = intervals_.at(key.writer);
   interval.is_committed = true;
+  log_.copy_unsent_writes(to_shard(key.writer));
   for (const auto& [node, home] : interval.homes) {
     if (home.is_sealed) {
       node_.send_message(node, SealCommit{key});
-    } else {
-      node_.send_message(node, Seal{key, home.stage_count, true, races_.get_timestamp(key.writer)});
+      continue;
     }
+    Seal seal{key, home.stage_count, true, races_.get_timestamp(key.writer)};
+    if (node == node_.self) seal.unsent_pages = std::move(interval.unsent_pages);
+    node_.send_message(node, std::move(seal));
   }
   complete_if_acknowledged(key.writer);
 }

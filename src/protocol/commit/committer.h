@@ -71,6 +71,7 @@ class Committer {
     size_t confirmed_count = 0;
     // The commit and the acknowledgements fill the remaining fields.
     CommittedInterval result;
+    std::vector<PageSet> unsent_pages;
     bool is_committed = false;
     CommitHandler on_complete;
   };

@@ -52,7 +52,9 @@ struct Seal {
   uint32_t stage_count = 0;
   bool is_committed = false;
   RankTimestamp rank_timestamp;
-  TIDEMARK_FIELDS(key, stage_count, is_committed, rank_timestamp)
+  // Only for the writer's own node: see CommitEntry.
+  std::vector<PageSet> unsent_pages;
+  TIDEMARK_FIELDS(key, stage_count, is_committed, rank_timestamp, unsent_pages)
 };
 
 // Follows a Seal that was sent before the commit.

@@ -56,6 +56,7 @@ void Sequencer::handle_message(NodeId source, const Seal& seal) {
   interval.source = source;
   interval.stage_count = seal.stage_count;
   interval.rank_timestamp = seal.rank_timestamp;
+  interval.unsent_pages = seal.unsent_pages;
   interval.is_committed |= seal.is_committed;
   seal_if_complete(seal.key);
 }
@@ -78,12 +79,20 @@ void Sequencer::collect_diffs(IntervalKey key, PendingInterval& interval) const 
   for (const ShardId home : interval.prepared_homes) {
     merge_diffs(replicas_.get_replica(home).get_prepared_diffs().at(key));
   }
-  for (const HomeDiff& sealed : diffs) {
-    if (interval.pages.empty() || interval.pages.back().block != sealed.diff.block) {
-      interval.pages.push_back({sealed.diff.block});
+  const auto add_pages = [&](PageSet added) {
+    if (interval.pages.empty() || interval.pages.back().block != added.block) {
+      interval.pages.push_back({added.block});
     }
-    interval.pages.back().pages |= sealed.diff.pages;
+    interval.pages.back().pages |= added.pages;
+  };
+  auto unsent = interval.unsent_pages.begin();
+  for (const HomeDiff& sealed : diffs) {
+    while (unsent != interval.unsent_pages.end() && unsent->block <= sealed.diff.block) {
+      add_pages(*unsent++);
+    }
+    add_pages({sealed.diff.block, sealed.diff.pages});
   }
+  std::for_each(unsent, interval.unsent_pages.end(), add_pages);
 }
 
 void Sequencer::seal_if_complete(IntervalKey key) {
@@ -104,6 +113,18 @@ void Sequencer::seal_if_complete(IntervalKey key) {
   drain_queue();
 }
 
+// The backups need the page's whole contents before a diff, and those are not yet committed.
+bool Sequencer::overlaps_uncopied_writes(const PendingInterval& interval) const {
+  for (const ShardId shard : replicas_.get_primary_shards()) {
+    const std::vector<PageSet>& uncopied = replicas_.get_replica(shard).get_uncopied_writes();
+    if (uncopied.empty()) continue;
+    for (const PageSet& pages : interval.pages) {
+      if ((find_pages(uncopied, pages.block) & pages.pages) != 0) return true;
+    }
+  }
+  return false;
+}
+
 void Sequencer::drain_queue() {
   while (!queue_.empty()) {
     if (auto* pending_read = std::get_if<Continuation>(&queue_.front())) {
@@ -114,7 +135,7 @@ void Sequencer::drain_queue() {
     }
     const auto entry = intervals_.find(std::get<IntervalKey>(queue_.front()));
     PendingInterval& interval = entry->second;
-    if (!interval.is_committed) return;
+    if (!interval.is_committed || overlaps_uncopied_writes(interval)) return;
     observer_->handle_apply(interval);
     std::vector<HomeDiff> diffs;
     for (auto& [block, diff] : interval.outbox_diffs) diffs.push_back(std::move(diff));
@@ -165,12 +186,15 @@ void Sequencer::await_seals(Continuation continuation) {
   queue_.emplace_back(std::move(continuation));
 }
 
+void Sequencer::await_reads(Continuation continuation) {
+  const auto is_read = [](const auto& item) { return std::holds_alternative<Continuation>(item); };
+  if (std::ranges::none_of(queue_, is_read)) return continuation();
+  queue_.emplace_back([this, continuation] { node_.defer_continuation(continuation); });
+}
+
 PageMask Sequencer::get_unapplied_pages(BlockId block) const {
   PageMask unapplied = 0;
-  for (const auto& [key, interval] : intervals_) {
-    const auto pages = std::ranges::lower_bound(interval.pages, block, {}, &PageSet::block);
-    if (pages != interval.pages.end() && pages->block == block) unapplied |= pages->pages;
-  }
+  for (const auto& [key, interval] : intervals_) unapplied |= find_pages(interval.pages, block);
   return unapplied;
 }
 

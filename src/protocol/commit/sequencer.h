@@ -14,6 +14,9 @@ namespace tidemark {
 //
 // It applies intervals in seal order, each once it is known to be committed (I1, I3). A read waits
 // for the seals of its pages that preceded it.
+//
+// Unsent writes reach the replica at their commit, which may precede earlier seals. Their pages
+// were pinned, so no unapplied seal of those happened before them.
 class Sequencer {
  public:
   Sequencer(const Endpoint<CommitMessage>& node, ReplicatedLog& log, RaceDetector& races)
@@ -31,6 +34,8 @@ class Sequencer {
   void read_pages(PageSet pages, Continuation read);
   // Calls `continuation` when all seals so far are applied.
   void await_seals(Continuation continuation);
+  // Calls `continuation` after the reads that are waiting now.
+  void await_reads(Continuation continuation);
   // The pages of `block` that have seals which are not yet applied.
   PageMask get_unapplied_pages(BlockId block) const;
 
@@ -58,6 +63,7 @@ class Sequencer {
   // Fills the fields of SealedInterval that the stages determine.
   void collect_diffs(IntervalKey key, PendingInterval& interval) const;
   void seal_if_complete(IntervalKey key);
+  bool overlaps_uncopied_writes(const PendingInterval& interval) const;
   void drain_queue();
 
   const Endpoint<CommitMessage>& node_;

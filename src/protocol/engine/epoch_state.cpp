@@ -21,6 +21,7 @@ EpochState::EpochState(NodeState& node)
       commit_endpoint_(create_endpoint<CommitMessage>()),
       coherence_endpoint_(create_endpoint<CoherenceMessage>()),
       placement_endpoint_(create_endpoint<PlacementMessage>()),
+      replay_endpoint_(create_endpoint<ReplayMessage>()),
       sync_endpoint_(create_endpoint<SyncMessage>()),
       recovery_endpoint_(create_endpoint<RecoveryMessage>()) {
   barrier_.add_participant(races_);
@@ -30,6 +31,7 @@ EpochState::EpochState(NodeState& node)
   barrier_.add_participant(snapshots_);
   recovery_.start_recovery({node.sessions.list_held_locks(), node.previous_combined_pages}, [this] {
     is_running_ = true;
+    replay_.start_epoch();
     checkpoints_.resume_transfers();
     requests_.resume_workers();
   });
@@ -63,8 +65,8 @@ void EpochState::dispatch_message(NodeId source, Message& message) {
           coherence_.handle_message(source, std::move(alternative));
         } else {
           call_handler(source, alternative, replicator_, copier_, transfers_, checkpoints_,
-                       sequencer_, committer_, regions_, migration_, requests_, locks_, conditions_,
-                       barrier_, lock_manager_, snapshots_, recovery_);
+                       sequencer_, committer_, regions_, migration_, replay_, requests_, locks_,
+                       conditions_, barrier_, lock_manager_, snapshots_, recovery_);
         }
       },
       message);

@@ -58,10 +58,15 @@ class EpochState {
   Migration migration_{placement_endpoint_, node_.home_map, node_.replicas, replicator_,
                        transfers_,          sequencer_,     coherence_,     policy_};
 
+  const Endpoint<ReplayMessage> replay_endpoint_;
+  ReplayReplication replay_{replay_endpoint_, replicator_, sequencer_,
+                            coherence_,       committer_,  node_.replay_records};
+
   const Endpoint<SyncMessage> sync_endpoint_;
   // It only stores the references to the three components that follow it.
-  RequestHandler requests_{sync_endpoint_, replicator_, node_.sessions, coherence_, committer_,
-                           locks_,         conditions_, barrier_,       regions_,   checkpoints_};
+  RequestHandler requests_{sync_endpoint_, replicator_,  node_.sessions, coherence_,
+                           committer_,     locks_,       conditions_,    barrier_,
+                           regions_,       checkpoints_, replay_};
   LockTokens locks_{sync_endpoint_, coherence_, races_, requests_};
   Conditions conditions_{sync_endpoint_, requests_};
   Barrier barrier_{sync_endpoint_, node_.replicas, node_.barriers, requests_};
@@ -70,9 +75,10 @@ class EpochState {
   const Endpoint<RecoveryMessage> recovery_endpoint_;
   Snapshots snapshots_{recovery_endpoint_, replicator_, sequencer_, node_.snapshot_host,
                        node_.is_snapshot_requested};
-  Recovery recovery_{recovery_endpoint_,
-                     {replicator_, copier_, transfers_, sequencer_, coherence_, migration_,
-                      lock_manager_, locks_, barrier_, snapshots_}};
+  Recovery recovery_{
+      recovery_endpoint_,
+      {replicator_, copier_, transfers_, sequencer_, coherence_, migration_, lock_manager_, locks_,
+       barrier_, snapshots_, node_.rebuilder, [this] { node_.sessions.start_workers(); }}};
 
   bool is_running_ = false;
   std::vector<std::pair<NodeId, Envelope>> early_messages_;

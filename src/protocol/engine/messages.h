@@ -5,6 +5,7 @@
 
 #include "protocol/placement/messages.h"
 #include "protocol/recovery/messages.h"
+#include "protocol/replay/messages.h"
 #include "protocol/replication/messages.h"
 #include "protocol/restart/messages.h"
 #include "protocol/sync/messages.h"
@@ -20,7 +21,7 @@ struct JoinedVariant<std::variant<First...>, std::variant<Second...>, Variants..
     : JoinedVariant<std::variant<First..., Second...>, Variants...> {};
 
 using Message = JoinedVariant<ReplicationMessage, RestartMessage, CommitMessage, CoherenceMessage,
-                              PlacementMessage, SyncMessage, RecoveryMessage>::type;
+                              PlacementMessage, ReplayMessage, SyncMessage, RecoveryMessage>::type;
 
 struct Envelope {
   // A receiver drops messages of older epochs, which fences evicted nodes and dead workers.

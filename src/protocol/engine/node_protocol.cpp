@@ -53,6 +53,8 @@ void NodeProtocol::handle_configuration(std::shared_ptr<const Configuration> con
   node.epoch.reset();
   node.configuration = std::move(configuration);
   node.clock.observe_time(uint64_t{to_index(node.get_epoch())} << kEpochTimeShift);
+  node.replicas.copy_unsent_writes();
+  node.rebuilder.enter_epoch();
   node.sessions.enter_epoch();
   std::erase_if(node.prepared_diffs, [&](const auto& entry) {
     return !node.sessions.get_sessions().contains(entry.first);

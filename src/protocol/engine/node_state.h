@@ -5,6 +5,8 @@
 #include "protocol/commit/committer.h"
 #include "protocol/engine/node_host.h"
 #include "protocol/engine/worker_sessions.h"
+#include "protocol/replay/page_rebuilder.h"
+#include "protocol/replay/replay_replication.h"
 #include "protocol/sync/barrier.h"
 #include "protocol/types/snapshot_host.h"
 
@@ -60,6 +62,8 @@ struct NodeState {
 
   const NodeEnvironment environment;
   ReplicaSet replicas{environment};
+  ReplayRecords replay_records;
+  PageRebuilder rebuilder{environment, replicas};
   WorkerCopies copies{environment};
   WorkerSessions sessions{environment, replicas, copies};
 };

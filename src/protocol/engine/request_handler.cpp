@@ -138,6 +138,7 @@ void RequestHandler::handle_request(Rank rank, const DrainRequest& request) {
 }
 
 void RequestHandler::handle_request(Rank rank, const DropRequest& request) {
+  replay_.handle_drop(rank, request);
   coherence_.drop_pages(rank, request);
 }
 
@@ -204,7 +205,12 @@ void RequestHandler::grant_lock(Rank rank, tdm_status status) {
   session.acquire_cancellation.reset();
   ++node_.statistics.acquire_count;
   Granted granted{status, "", replicas_.get_record(rank).barrier_count};
-  coherence_.collect_stale_pages(rank, false, granted);
+  send_grant(rank, false, std::move(granted));
+}
+
+void RequestHandler::send_grant(Rank rank, bool is_barrier, Granted granted) {
+  coherence_.collect_stale_pages(rank, is_barrier, granted);
+  replay_.handle_grant(rank, granted);
   sessions_.send_reply(rank, std::move(granted));
 }
 
@@ -262,6 +268,13 @@ void RequestHandler::handle_request(Rank rank, const CommitRequest& request) {
                        "so it had finalized before the end of its computation",
                        to_index(rank)));
   }
+  session.open_request = request;
+  replay_.await_earlier_reads(request, [this, rank, request] { start_commit(rank, request); });
+}
+
+void RequestHandler::start_commit(Rank rank, CommitRequest request) {
+  WorkerSession& session = sessions_.get_session(rank);
+  replay_.select_unsent_pages(rank, request);
   if (!committer_.flush_stages(rank)) {
     session.open_request = request;
     return committer_.drain_stages(rank, [this, rank, request] { handle_request(rank, request); });
@@ -279,7 +292,11 @@ void RequestHandler::handle_request(Rank rank, const CommitRequest& request) {
   const CommitKind kind = is_repeated ? CommitKind::release : request.kind;
   const std::set<LockId> unclaimed_locks = cancel_unclaimed_locks(rank);
   committer_.commit_interval(
-      rank, {.kind = kind, .released_lock = lock, .contributions = request.contributions},
+      rank,
+      {.kind = kind,
+       .released_lock = lock,
+       .contributions = request.contributions,
+       .unsent_pages = std::move(request.omitted_pages)},
       [this, rank, kind, lock, unclaimed_locks](const std::vector<WrittenPages>& pages) {
         if (lock) locks_.release_lock(rank, *lock, pages);
         for (const LockId unclaimed : unclaimed_locks) locks_.release_lock(rank, unclaimed, {});
@@ -290,7 +307,8 @@ void RequestHandler::handle_request(Rank rank, const CommitRequest& request) {
 
 void RequestHandler::finish_commit(Rank rank) {
   WorkerSession& session = sessions_.get_session(rank);
-  sessions_.send_reply(rank, Committed{});
+  if (replay_.take_checkpoint_request(rank)) request_checkpoint(rank);
+  sessions_.send_reply(rank, replay_.finish_commit(rank));
   if (std::exchange(session.open_commit, std::nullopt) == CommitKind::release) return;
   session.awaited_barrier = {replicas_.get_record(rank).barrier_count, false};
   finish_barrier_if_passed(rank);
@@ -322,8 +340,7 @@ void RequestHandler::finish_barrier_if_passed(Rank rank) {
     granted.error_message =
         fmt::format("rank {} was lost, and is not restartable", to_index(*state.lost_rank));
   }
-  coherence_.collect_stale_pages(rank, true, granted);
-  sessions_.send_reply(rank, std::move(granted));
+  send_grant(rank, true, std::move(granted));
 }
 
 void RequestHandler::handle_exit(Rank rank) {

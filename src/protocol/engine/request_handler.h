@@ -3,6 +3,7 @@
 #include "protocol/commit/committer.h"
 #include "protocol/engine/worker_sessions.h"
 #include "protocol/placement/region_directory.h"
+#include "protocol/replay/replay_replication.h"
 #include "protocol/restart/checkpoints.h"
 #include "protocol/sync/barrier.h"
 #include "protocol/sync/conditions.h"
@@ -16,7 +17,7 @@ class RequestHandler final : public SyncListener {
   RequestHandler(const Endpoint<SyncMessage>& node, ReplicatedLog& log, WorkerSessions& sessions,
                  Coherence& coherence, Committer& committer, LockTokens& locks,
                  Conditions& conditions, Barrier& barrier, RegionDirectory& regions,
-                 Checkpoints& checkpoints)
+                 Checkpoints& checkpoints, ReplayReplication& replay)
       : node_(node),
         log_(log),
         replicas_(log.get_replicas()),
@@ -27,7 +28,8 @@ class RequestHandler final : public SyncListener {
         conditions_(conditions),
         barrier_(barrier),
         regions_(regions),
-        checkpoints_(checkpoints) {}
+        checkpoints_(checkpoints),
+        replay_(replay) {}
 
   // After recovery: completes or repeats whatever the previous epochs left open.
   void resume_workers();
@@ -82,7 +84,9 @@ class RequestHandler final : public SyncListener {
   void grant_lock(Rank rank, tdm_status status);
   void cancel_acquire(Rank rank, LockId lock);
   void finish_wait(Rank rank, tdm_status status);
+  void start_commit(Rank rank, CommitRequest request);
   void finish_commit(Rank rank);
+  void send_grant(Rank rank, bool is_barrier, Granted granted);
   void finish_barrier_if_passed(Rank rank);
 
   const Endpoint<SyncMessage>& node_;
@@ -96,6 +100,7 @@ class RequestHandler final : public SyncListener {
   Barrier& barrier_;
   RegionDirectory& regions_;
   Checkpoints& checkpoints_;
+  ReplayReplication& replay_;
   std::map<Rank, OpenAcquire> acquires_;
 };
 

@@ -87,8 +87,16 @@ void Migration::handle_message(NodeId /*source*/, MigrationPrepare& prepare) {
   });
   unready_count_ = node_.tree.get_children().size() + 1;
   // All replicas of the old home must be equal first: one may share a node with the new home.
-  sequencer_.await_seals(
-      [this] { log_.await_replication(replicas_.get_primary_shards(), [this] { send_pages(); }); });
+  sequencer_.await_seals([this] {
+    for (const ShardId shard : replicas_.get_primary_shards()) {
+      if (replicas_.get_replica(shard).get_header().unsent_pages.empty()) continue;
+      plan_.moves.for_each_block([&](BlockId block, const HomeTable::BlockHomes& moved) {
+        log_.resend_pages(shard, {block, moved.pages});
+      });
+      for (const auto& [home, pages] : plan_.combined_pages) log_.resend_pages(shard, pages);
+    }
+    log_.await_replication(replicas_.get_primary_shards(), [this] { send_pages(); });
+  });
 }
 
 void Migration::send_pages() {

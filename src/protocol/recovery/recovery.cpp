@@ -63,12 +63,31 @@ void Recovery::handle_message(NodeId /*source*/, RecoveryStart& start) {
   }
 
   components_.replicator.release_synchronized_entries();
+  resend_unprotected_pages();
   record_failures();
-  components_.snapshots.restore_pages([this] {
+  if (components_.rebuilder.has_missing_pages()) {
     components_.replicator.await_replication(replicas_.get_primary_shards(),
-                                             [this] { replay_outboxes(); });
+                                             components_.start_workers);
+  }
+  components_.rebuilder.rebuild_pages(components_.replicator, [this] {
+    components_.snapshots.restore_pages([this] {
+      components_.replicator.await_replication(replicas_.get_primary_shards(),
+                                               [this] { replay_outboxes(); });
+    });
+    components_.copier.start_copies();
   });
-  components_.copier.start_copies();
+}
+
+// A joining replica has no checkpoint, and a new worker has none of the pages in its view.
+void Recovery::resend_unprotected_pages() {
+  for (const ShardId shard : replicas_.get_primary_shards()) {
+    const ShardReplica& replica = replicas_.get_replica(shard);
+    const ShardPlacement& placement = node_.configuration->get_placement(shard);
+    const bool is_unchanged = placement.incarnation == replica.get_record().incarnation &&
+                              std::ranges::all_of(placement.replicas, &Replica::is_in_sync);
+    if (!is_unchanged && !replica.lacks_unsent_pages())
+      components_.replicator.resend_all_pages(shard);
+  }
 }
 
 void Recovery::record_failures() {

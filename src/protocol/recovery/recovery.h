@@ -2,6 +2,7 @@
 
 #include "protocol/placement/migration.h"
 #include "protocol/recovery/snapshots.h"
+#include "protocol/replay/page_rebuilder.h"
 #include "protocol/replication/shard_copier.h"
 #include "protocol/sync/barrier.h"
 #include "protocol/sync/lock_manager.h"
@@ -13,7 +14,8 @@ namespace tidemark {
 //
 // 1. The in-sync replicas of every shard make their logs equal. The root distributes the region
 //    table, and the moved homes to the nodes that lack some.
-// 2. The primaries record their dead workers, start to fill their joining replicas, and send their
+// 2. The primaries record their dead workers, rebuild the unsent pages that they lack, start to
+// fill their joining replicas, and send their
 //    outboxes to the homes and their locks to the managers. Writes to combined pages merge up the
 //    tree instead. Each home then applies what it has gathered in Lamport order (I3).
 //
@@ -32,6 +34,9 @@ class Recovery {
     LockTokens& locks;
     Barrier& barrier;
     Snapshots& snapshots;
+    PageRebuilder& rebuilder;
+    // Lets the failed ranks replay while their pages are rebuilt.
+    Continuation start_workers;
   };
   // What this node retains of earlier epochs, apart from its replicas.
   struct PreviousState {
@@ -61,6 +66,7 @@ class Recovery {
   void count_synchronized_part();
   // `move_count` is that of the destination's home map.
   void send_start(NodeId destination, const HomeMap& map, uint64_t move_count);
+  void resend_unprotected_pages();
   void record_failures();
   void replay_outboxes();
   void count_replayed_diffs(NodeId source, int64_t change);

@@ -80,7 +80,10 @@ struct CommitEntry {
   Contributions contributions;
   // All replicas of these shards have PrepareEntry entries with further diffs of the interval.
   std::set<ShardId> prepared_homes;
-  TIDEMARK_FIELDS(kind, released_lock, lamport_time, combined_pages, contributions, prepared_homes)
+  // Pages of this shard that the interval may have written without diffs, in ascending order.
+  std::vector<PageSet> unsent_pages;
+  TIDEMARK_FIELDS(kind, released_lock, lamport_time, combined_pages, contributions, prepared_homes,
+                  unsent_pages)
 };
 
 // Every replica of `homes` has applied the interval.
@@ -203,6 +206,12 @@ struct InstallEntry {
   TIDEMARK_FIELDS(image)
 };
 
+// The committed contents of pages that are no longer unsent.
+struct ResendEntry {
+  PageImage image;
+  TIDEMARK_FIELDS(image)
+};
+
 // The shard now holds its part of the snapshot from which the job starts.
 struct RestoreEntry {
   uint64_t barrier_count = 0;
@@ -251,7 +260,8 @@ using LogEntry =
                  ClearOrphanEntry, ExitEntry, ApplyOwnEntry, ApplyEntry, InstallEntry, RegionEntry,
                  MoveEntry, CollectCombinedEntry, ApplyCombinedEntry, RestoreEntry, CopyEntry,
                  PrepareEntry, DiscardPreparedEntry, InputEntry, OutputEntry, InheritLockEntry,
-                 CheckpointEntry, SelectCheckpointEntry, RetainHoldersEntry, UnprotectEntry>;
+                 CheckpointEntry, SelectCheckpointEntry, RetainHoldersEntry, UnprotectEntry,
+                 ResendEntry>;
 
 // Bytes of diffs, pages, inputs and moves.
 size_t get_payload_size(const LogEntry& entry);
@@ -278,8 +288,9 @@ struct ShardHeader {
   // The rank's commits that some home may have prepared but not applied.
   std::map<IntervalId, PreparedCommit> prepared_commits;
   RestartState restart;
+  std::map<BlockId, PageMask> unsent_pages;
   TIDEMARK_FIELDS(log_index, record, restart, applied_intervals, home_map, combined_writes,
-                  combined_time, is_restored, prepared_commits)
+                  combined_time, is_restored, prepared_commits, unsent_pages)
 };
 
 }  // namespace tidemark

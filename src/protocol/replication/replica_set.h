@@ -15,6 +15,10 @@ class ReplicaSet {
 
   // Creates and destroys replicas to match the current configuration.
   void enter_epoch();
+  // Precedes the end of the workers in a new epoch, which completes or outlasts their commits.
+  void copy_unsent_writes() {
+    for (auto& [shard, replica] : replicas_) replica.copy_unsent_writes();
+  }
   // Removes the pages of blocks [first, end) that the current home map does not assign to the
   // shards that store them.
   void remove_foreign_pages(BlockId first, BlockId end);

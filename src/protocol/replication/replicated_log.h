@@ -20,6 +20,14 @@ class ReplicatedLog {
   // The same, but without causing a message.
   virtual void observe_replication(const std::vector<ShardId>& shards,
                                    Continuation continuation) = 0;
+  // Appends the contents of the unsent pages among `pages`, which must have no uncopied writes.
+  // append_entry() does that itself for the pages that an entry changes.
+  virtual void resend_pages(ShardId shard, PageSet pages) = 0;
+  virtual void resend_all_pages(ShardId shard) = 0;
+  // Continues, at once if possible, while the shard has no uncopied writes.
+  virtual void await_copied_writes(ShardId shard, Continuation continuation) = 0;
+  // See ShardReplica::copy_unsent_writes().
+  virtual void copy_unsent_writes(ShardId shard) = 0;
   // Sends the small entries that are waiting for a message.
   virtual void expedite_entries() = 0;
   // Whether an acknowledgement may take much longer than a round trip.

@@ -90,10 +90,34 @@ void Replicator::handle_message(NodeId source, CopyStart& start) {
   handle_message(source, empty_append);
 }
 
+void Replicator::resend_pages(ShardId shard, PageSet pages) {
+  const ShardReplica& replica = replicas_.get_replica(shard);
+  pages.pages &= replica.get_unsent_pages(pages.block);
+  if (pages.pages == 0) return;
+  TIDEMARK_CHECK(!replica.lacks_unsent_pages());
+  node_.statistics.resent_page_count += count_pages(pages.pages);
+  append_entry(shard, ResendEntry{replica.read_pages(pages)});
+}
+
+void Replicator::resend_all_pages(ShardId shard) {
+  for (const PageSet& pages : replicas_.get_replica(shard).list_unsent_pages()) {
+    resend_pages(shard, pages);
+  }
+}
+
+// The commit's own continuation is earlier in the queue, and copies the writes.
+void Replicator::await_copied_writes(ShardId shard, Continuation continuation) {
+  if (replicas_.get_replica(shard).get_uncopied_writes().empty()) return continuation();
+  await_replication({shard}, [=, this] { await_copied_writes(shard, continuation); });
+}
+
 void Replicator::append_entry(ShardId shard, LogEntry entry) {
   PrimaryLog& log = logs_.at(shard);
   TIDEMARK_CHECK(log.is_sending);
   ShardReplica& replica = replicas_.get_replica(shard);
+  if (!replica.get_header().unsent_pages.empty()) {
+    for (const PageSet& pages : replica.list_required_pages(entry)) resend_pages(shard, pages);
+  }
   const size_t size = get_payload_size(entry);
   replica.execute_entry(std::move(entry));
   log.unacknowledged_size += size;

@@ -30,6 +30,12 @@ class Replicator final : public ReplicatedLog {
   void append_entry(ShardId shard, LogEntry entry) override;
   void await_replication(const std::vector<ShardId>& shards, Continuation continuation) override;
   void observe_replication(const std::vector<ShardId>& shards, Continuation continuation) override;
+  void resend_pages(ShardId shard, PageSet pages) override;
+  void resend_all_pages(ShardId shard) override;
+  void await_copied_writes(ShardId shard, Continuation continuation) override;
+  void copy_unsent_writes(ShardId shard) override {
+    replicas_.get_replica(shard).copy_unsent_writes();
+  }
   void expedite_entries() override;
   bool has_bulk_backlog(ShardId shard) const override;
 

@@ -84,7 +84,7 @@ void ShardReplica::execute(const FailureEntry& entry) {
       record.state = RankState::lost;
     }
   }
-  if (!can_replay) {
+  if (!can_replay && header_.unsent_pages.empty()) {
     restart = {.takes_checkpoints = restart.takes_checkpoints,
                .first_incarnation = entry.incarnation};
   }

@@ -31,7 +31,9 @@ void ShardReplica::execute_received_entry(LogEntry entry) {
     install_copy(*copy->copy);
     entry = CopyEntry{};
   }
+  if (const auto* resend = std::get_if<ResendEntry>(&entry)) execute(InstallEntry{resend->image});
   execute_entry(std::move(entry));
+  lacks_unsent_pages_ |= !std::exchange(uncopied_writes_, {}).empty();
 }
 
 const LogEntry& ShardReplica::get_entry(uint64_t index) const {
@@ -95,6 +97,7 @@ void ShardReplica::install_copy(const BlockCopy& copy) {
 }
 
 void ShardReplica::forget_pages(PageSet pages) {
+  remove_unsent_pages(pages);
   const auto stored = stored_pages_.find(pages.block);
   if (stored == stored_pages_.end()) return;
   stored->second &= ~pages.pages;
@@ -176,6 +179,7 @@ void ShardReplica::execute(const CommitEntry& entry) {
   header_.combined_writes.merge_runs(
       get_staged_writes(entry.combined_pages, entry.lamport_time, {}));
   for (const PageSet& pages : entry.combined_pages) supersede_pages(staged_, pages);
+  add_unsent_writes(entry.unsent_pages);
   if (!entry.prepared_homes.empty()) {
     header_.prepared_commits[record.interval] = {entry.lamport_time, entry.prepared_homes};
   }
@@ -202,6 +206,7 @@ void ShardReplica::execute(const ClearOrphanEntry& entry) {
 void ShardReplica::execute(const ExitEntry& /*entry*/) {
   staged_.clear();
   header_.record.state = RankState::exited;
+  if (!header_.unsent_pages.empty()) return;
   header_.restart = {.takes_checkpoints = header_.restart.takes_checkpoints};
   retain_checkpoints();
 }
@@ -235,6 +240,7 @@ void ShardReplica::execute(const InstallEntry& entry) {
   unpin_pages(store_, entry.image.get_page_set());
   write_image(store_, Area::replica, entry.image, kAllPages);
   stored_pages_[entry.image.contents.block] |= entry.image.pages;
+  remove_unsent_pages(entry.image.get_page_set());
 }
 
 void ShardReplica::execute(const RegionEntry& entry) { header_.home_map.add_region(entry.region); }

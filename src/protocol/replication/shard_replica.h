@@ -17,6 +17,10 @@ struct OutboxEntry {
 //
 // A delta record is valid while its page is unchanged. So before anything else changes a page,
 // every replica converts the page's waiting delta records to masked ones.
+//
+// A page is *unsent* from a commit that wrote it without a diff until an entry has its contents.
+// Only the primary has those meanwhile, and a backup gets them by replaying the rank to its last
+// commit. So no diff of an unsent page is in the log, and the checkpoint outlives such pages.
 class ShardReplica {
  public:
   ShardReplica(ShardId shard, PageStore& store, uint32_t worker_count,
@@ -54,6 +58,17 @@ class ShardReplica {
   // The blocks that have stored pages or any diffs.
   std::set<BlockId> get_used_blocks() const;
   BlockCopy copy_block(BlockId block) const;
+  PageMask get_unsent_pages(BlockId block) const;
+  std::vector<PageSet> list_unsent_pages() const;
+  // Whether the shard has unsent pages whose contents are not in this node's store.
+  bool lacks_unsent_pages() const { return lacks_unsent_pages_; }
+  // The pages that must not be unsent when `entry` is executed.
+  std::vector<PageSet> list_required_pages(const LogEntry& entry) const;
+  // At the primary: the unsent pages of the last CommitEntry, while only the worker has them.
+  const std::vector<PageSet>& get_uncopied_writes() const { return uncopied_writes_; }
+  // Copies those pages from the worker, once their commit is certain (I1).
+  void copy_unsent_writes();
+
   void add_statistics(ProtocolStatistics& statistics) const;
 
  private:
@@ -70,6 +85,7 @@ class ShardReplica {
   void execute(const DiscardPreparedEntry& /*entry*/) { prepared_.clear(); }
   void execute(const ApplyEntry& entry);
   void execute(const InstallEntry& entry);
+  void execute(const ResendEntry& entry);
   void execute(const RegionEntry& entry);
   void execute(const MoveEntry& entry);
   void execute(const RestoreEntry& entry);
@@ -88,6 +104,8 @@ class ShardReplica {
   void record_committed_locks();
   // Lets the host free all but the selected and the pending checkpoint.
   void retain_checkpoints();
+  void add_unsent_writes(const std::vector<PageSet>& writes);
+  void remove_unsent_pages(PageSet pages);
   void install_copy(const BlockCopy& copy);
   std::vector<BlockDiff> take_outbox_diffs(IntervalId interval, const std::vector<ShardId>& homes);
   void convert_deltas(DiffSet& diffs, PageSet pages);
@@ -103,6 +121,8 @@ class ShardReplica {
   std::map<IntervalId, OutboxEntry> outbox_;
   std::map<IntervalKey, DiffSet> prepared_;
   std::map<BlockId, PageMask> stored_pages_;
+  std::vector<PageSet> uncopied_writes_;
+  bool lacks_unsent_pages_ = false;
   // The end of the log, which some in-sync replica may lack.
   std::deque<LogEntry> retained_entries_;
 };

@@ -48,8 +48,10 @@ void Checkpoints::add_checkpoint(Rank rank, const CheckpointRequest& request) {
 
 void Checkpoints::remove_protection(Rank rank, const std::string& reason) {
   node_.host.report_unprotected_rank(rank, reason);
-  append_change(to_shard(rank), UnprotectEntry{reason});
-  advance_transfers();
+  log_.await_copied_writes(to_shard(rank), [this, rank, reason] {
+    append_change(to_shard(rank), UnprotectEntry{reason});
+    advance_transfers();
+  });
 }
 
 void Checkpoints::append_change(ShardId shard, LogEntry entry) {

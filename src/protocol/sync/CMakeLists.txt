@@ -1,1 +1,1 @@
-tidemark_add_module(protocol_sync tidemark_protocol_placement)
+tidemark_add_module(protocol_sync tidemark_protocol_replay)

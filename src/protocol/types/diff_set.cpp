@@ -1,5 +1,7 @@
 #include "protocol/types/diff_set.h"
 
+#include <algorithm>
+
 namespace tidemark {
 namespace {
 
@@ -34,6 +36,11 @@ void supersede_pages(BlockDiff& diff, PageMask pages) {
   if (2 * count_pages(diff.pages) < count_stored_records(diff)) {
     diff = select_pages(diff, diff.pages);
   }
+}
+
+PageMask find_pages(const std::vector<PageSet>& page_sets, BlockId block) {
+  const auto pages = std::ranges::lower_bound(page_sets, block, {}, &PageSet::block);
+  return pages != page_sets.end() && pages->block == block ? pages->pages : 0;
 }
 
 PageMask get_diff_pages(const DiffSet& diffs, BlockId block) {

@@ -48,6 +48,8 @@ auto get_block_diffs(Set& diffs, BlockId block) {
   return Range{diffs.equal_range(block)};
 }
 
+// `page_sets` names each block once, in ascending order.
+PageMask find_pages(const std::vector<PageSet>& page_sets, BlockId block);
 PageMask get_diff_pages(const DiffSet& diffs, BlockId block);
 void supersede_pages(DiffSet& diffs, PageSet pages);
 // Removes the pages of `later` from the waiting stages, whose memory would otherwise grow (I6).

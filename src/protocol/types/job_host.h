@@ -23,6 +23,8 @@ class JobHost {
   virtual void report_worker_failure(Rank /*rank*/, uint32_t /*incarnation*/) {}
   // The rank has no checkpoint until it takes another one. The same `reason` may be repeated.
   virtual void report_unprotected_rank(Rank /*rank*/, const std::string& /*reason*/) {}
+  // With ReplicationMode::replay: the rank sends all its diffs, for `reason`.
+  virtual void report_diff_fallback(Rank /*rank*/, const std::string& /*reason*/) {}
   // A failed rank that takes checkpoints is lost or starts again in main, as `description` says.
   virtual void report_missed_replay(const std::string& /*description*/) {}
 

@@ -11,14 +11,14 @@ namespace {
 
 alignas(64) constexpr std::array<std::byte, kPageSize> kZeroPage{};
 
+}  // namespace
+
 void copy_pages(std::byte* target_block, const std::byte* source_block, PageMask pages) {
   for_each_run(pages, [&](unsigned first, unsigned count) {
     std::memcpy(target_block + first * kPageSize, source_block + first * kPageSize,
                 count * kPageSize);
   });
 }
-
-}  // namespace
 
 std::span<std::byte> get_scratch_buffer() {
   thread_local std::vector<std::byte> buffer(kMaxBlockDiffSize);

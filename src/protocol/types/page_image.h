@@ -13,6 +13,8 @@ struct PageImage {
   TIDEMARK_FIELDS(pages, contents)
 };
 
+void copy_pages(std::byte* target_block, const std::byte* source_block, PageMask pages);
+
 // kMaxBlockDiffSize bytes of the calling thread, for use within one function.
 std::span<std::byte> get_scratch_buffer();
 

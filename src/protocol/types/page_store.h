@@ -33,6 +33,12 @@ class PageStore {
   // The kBlockSize bytes of `block`, with all earlier diffs applied. Valid until the next call that
   // changes the same block in the same area.
   virtual std::byte* get_block(Area area, BlockId block) = 0;
+  // The kBlockSize bytes of `block` in the view of the rank's latest worker, even if it has ended.
+  // Only the unsent pages of a commit may be read, until the reply to that commit.
+  virtual const std::byte* get_worker_block(Rank rank, BlockId block) = 0;
+  // Copies such pages to Area::replica, in the background like a diff. The worker does not change
+  // them until the block has no diffs in the background.
+  virtual void copy_worker_pages(Rank rank, PageSet pages) = 0;
   // Increments the block's discard count, then zeroes the pages and frees their memory.
   virtual void discard_pages(Area area, PageSet pages) = 0;
   // Frees all that the store keeps for `blocks`, which belong to no region and whose pages have

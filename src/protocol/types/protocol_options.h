@@ -58,6 +58,8 @@ struct ProtocolOptions {
   // Off by default because it pins no pages and keeps diffs; turn it on to debug a program.
   bool is_checking_races = false;
   ReplicationMode replication = ReplicationMode::diffs;
+  // The commits after each checkpoint that the backups replay; see ReplayReplication.
+  unsigned audit_commit_count = 4;
   // Bytes of a checkpoint in one message, and the messages that a node has in flight.
   size_t checkpoint_part_size = size_t{256} << 10;
   unsigned checkpoint_window_part_count = 2;

@@ -34,6 +34,13 @@ struct ProtocolStatistics {
   uint64_t restored_combined_page_count = 0;
   // Pages from lock grants that lacked only the writes under unrelated locks.
   uint64_t partial_image_count = 0;
+  // Pages that commits replicated as diffs, and by replay.
+  uint64_t diff_page_count = 0;
+  uint64_t unsent_page_count = 0;
+  // Unsent pages that were later sent whole, and those that a replay has rebuilt.
+  uint64_t resent_page_count = 0;
+  uint64_t rebuilt_page_count = 0;
+  uint64_t passed_audit_count = 0;
 
   // Current sizes. Outbox entries and log entries are collected in batches, so a few remain while
   // a rank is idle.

@@ -137,7 +137,12 @@ struct CommitRequest {
   Contributions contributions;
   // For the profiler: the worker's time in write faults and diffs since its previous commit.
   uint64_t tracking_ns = 0;
-  TIDEMARK_FIELDS(kind, lock, contributions, tracking_ns)
+  // Dirty pages that were not compared with their twins, in ascending block order. The worker
+  // believes them pinned, and has staged no diff of them. The node reads them from its view.
+  std::vector<PageSet> omitted_pages;
+  // It is empty unless a replay of this interval could compute other values.
+  std::string unreproducible_event;
+  TIDEMARK_FIELDS(kind, lock, contributions, tracking_ns, omitted_pages, unreproducible_event)
 };
 
 // Positions in a rank's standard streams, in bytes since its program started in main.
@@ -245,7 +250,12 @@ struct Drained {
 struct Committed {
   // See Initialized.
   bool is_checkpoint_due = false;
-  TIDEMARK_FIELDS(is_checkpoint_due)
+  // The next commit may have omitted pages. Before the worker changes or frees such a page again,
+  // it waits until the block has no diffs in the background.
+  bool may_omit_diffs = false;
+  // The omitted pages that another node caches. The node needed their diffs, and will again.
+  std::vector<PageSet> cached_pages;
+  TIDEMARK_FIELDS(is_checkpoint_due, may_omit_diffs, cached_pages)
 };
 
 struct Acknowledged {

@@ -24,6 +24,7 @@ class AddressSpace {
   // Throws WorkerError if a further `size` bytes would exceed such a limit.
   void check_growth(size_t size) const;
 
+  int get_descriptor() const { return file_.get(); }
   std::byte* get_address(size_t page) const { return base_ + page * kPageSize; }
   // Only the aliases within one aligned kChunkSize are adjacent.
   std::byte* get_alias(size_t page) const { return alias_.get_address(page * kPageSize); }

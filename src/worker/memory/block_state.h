@@ -69,6 +69,14 @@ struct StagingState {
   PageMask encoding;
   // These have a record at the node.
   PageMask staged;
+  // These are left to the commit without a comparison; see CommitRequest.
+  PageMask omitted;
+  // These are not omitted, until `omission_count` next reaches a multiple of its period.
+  PageMask cached_elsewhere;
+  // The intervals in which the block had omitted or such cached pages.
+  uint8_t omission_count;
+  // The node may still be copying the omitted pages of an earlier commit.
+  bool was_omitted;
   bool is_in_unstaged_list;
   bool is_queued;
   bool is_claimed;
@@ -79,7 +87,8 @@ struct StagingState {
   uint8_t backoff_remaining;
 
   // A page that was compared and found equal to its twin is clean again.
-  PageMask get_dirty_pages() const { return unstaged | encoding | staged; }
+  PageMask get_dirty_pages() const { return unstaged | encoding | staged | omitted; }
+  PageMask get_changed_pages() const { return staged | omitted; }
 };
 
 struct EvictionState {

@@ -81,7 +81,10 @@ void ResidentPages::invalidate_pages(BlockId block, PageMask pages) {
 }
 
 void ResidentPages::free_pages(std::span<const PageSet> page_sets) {
-  for (const auto& [block, pages] : page_sets) protection_.remove_pages(block, pages);
+  for (const auto& [block, pages] : page_sets) {
+    protection_.remove_pages(block, pages);
+    if (table_[block].was_omitted) wait_for_pending_diffs(node_memory_, block);
+  }
   protection_.apply_changes();
   PageRange hole;
   for (const auto& [block, pages] : page_sets) {

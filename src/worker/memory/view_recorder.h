@@ -26,6 +26,11 @@ class ViewRecorder {
   void record_removal(PageSet pages);
   // Stores hash_page() of `pages` as they were encoded, which saves hashing them at the commit.
   void store_hashes(PageSet pages, const BlockHashes& hashes);
+  // The program has written `pages` since they were encoded.
+  void forget_hashes(PageSet pages) {
+    const auto entry = encoded_pages_.find(pages.block);
+    if (entry != encoded_pages_.end()) entry->second.pages &= ~pages.pages;
+  }
 
   // These enclose the page changes of a grant, which precede all accesses of its segment.
   void begin_grant(const LoggedGrant& grant, bool has_opened_pages);

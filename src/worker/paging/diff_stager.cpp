@@ -13,6 +13,8 @@ constexpr size_t kMinParallelPageCount = 2 * kPagesPerBlock;
 constexpr unsigned kMaxBackoffLength = 128;
 // Superseded diffs in transit may take this fraction of a worker's share of the memory.
 constexpr size_t kSupersededSizeDivisor = 16;
+// After this many intervals, a block's pages that another node cached are omitted once more.
+constexpr unsigned kCachedPagePeriod = 64;
 
 }  // namespace
 
@@ -35,9 +37,52 @@ DiffStager::~DiffStager() {
 
 void DiffStager::add_unstaged_pages(BlockId block, PageMask pages) {
   StagingState& state = states_[block];
+  if (std::exchange(state.was_omitted, false)) {
+    wait_for_pending_diffs(context_.channel.get_node_memory(), block);
+  }
   state.encoding &= ~pages;
+  state.omitted &= ~pages;
   state.unstaged |= pages;
   if (!std::exchange(state.is_in_unstaged_list, true)) unstaged_blocks_.push_back(block);
+}
+
+void DiffStager::omit_pages(BlockId block) {
+  if (!may_omit_diffs_) return;
+  StagingState& state = states_[block];
+  const PageMask pages =
+      state.unstaged & context_.table[block].pinned & ~state.staged & ~state.cached_elsewhere;
+  if (pages == 0 || state.is_claimed) return;
+  context_.protection.forbid_writes(block, kAllPages);
+  context_.recorder.forget_hashes({block, pages});
+  state.unstaged &= ~pages;
+  state.omitted |= pages;
+  omitted_blocks_.push_back(block);
+}
+
+std::vector<PageSet> DiffStager::finish_interval(WorkerLock& lock) {
+  std::vector<PageSet> omitted_pages;
+  do {
+    flush_pages(lock);
+    std::ranges::sort(omitted_blocks_);
+    omitted_blocks_.erase(std::unique(omitted_blocks_.begin(), omitted_blocks_.end()),
+                          omitted_blocks_.end());
+    omitted_pages.clear();
+    for (const BlockId block : omitted_blocks_) {
+      // A page whose pin has ended may have merged other writes, which only its twin tells apart.
+      const BlockState& state = context_.table[block];
+      if (const PageMask unpinned = state.omitted & ~state.pinned) {
+        add_unstaged_pages(block, unpinned);
+      }
+      if (state.omitted != 0) omitted_pages.push_back({block, state.omitted});
+    }
+  } while (!unstaged_blocks_.empty());
+  omitted_blocks_.clear();
+  return omitted_pages;
+}
+
+void DiffStager::record_commit(const Committed& reply) {
+  may_omit_diffs_ = reply.may_omit_diffs;
+  for (const auto& [block, pages] : reply.cached_pages) states_[block].cached_elsewhere |= pages;
 }
 
 void DiffStager::queue_block(BlockId block, Clock::time_point start_time) {
@@ -93,7 +138,12 @@ void DiffStager::reset_block(BlockId block) {
   StagingState& state = states_[block];
   if (std::exchange(state.was_streamed, false)) state.backoff_length = 0;
   if (state.backoff_remaining != 0) --state.backoff_remaining;
-  state.staged = 0;
+  if ((state.omitted | state.cached_elsewhere) != 0 &&
+      ++state.omission_count % kCachedPagePeriod == 0) {
+    state.cached_elsewhere = 0;
+  }
+  state.was_omitted |= state.omitted != 0;
+  state.staged = state.omitted = 0;
 }
 
 void DiffStager::flush_pages(WorkerLock& lock) {
@@ -106,9 +156,11 @@ void DiffStager::flush_pages(WorkerLock& lock) {
       size_t page_count = 0;
       for (const BlockId block : unstaged_blocks_) {
         states_[block].is_in_unstaged_list = false;
+        omit_pages(block);
         page_count += count_pages(context_.table[block].unstaged);
         queue_block(block);
       }
+      context_.protection.apply_changes();
       unstaged_blocks_.clear();
       if (page_count >= kMinParallelPageCount) work_available_.notify_all();
     } else if (!queue_.empty()) {
@@ -180,8 +232,10 @@ size_t DiffStager::claim_blocks(std::span<BlockTask> tasks) {
     queue_.pop_front();
     context_.twins.end_cleared_pins(block);
     context_.twins.take_replaced_pages(block);
+    omit_pages(block);
     StagingState& state = states_[block];
     state.is_queued = false;
+    if (state.unstaged == 0) continue;
     state.is_claimed = true;
     state.encoding = std::exchange(state.unstaged, 0);
     BlockTask& task = tasks[task_count++];

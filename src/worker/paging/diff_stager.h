@@ -36,6 +36,11 @@ class DiffStager {
 
   // Returns when no page is unstaged. The last requests may still be queued in the channel.
   void flush_pages(WorkerLock& lock);
+  // Flushes, and returns the omitted pages of the commit that follows.
+  std::vector<PageSet> finish_interval(WorkerLock& lock);
+  // Precedes reset_block().
+  void record_commit(const Committed& reply);
+  bool may_omit_diffs() const { return may_omit_diffs_; }
   // A write fault calls this first, so that other threads cannot prolong a flush indefinitely.
   void wait_for_flush(WorkerLock& lock);
 
@@ -60,6 +65,8 @@ class DiffStager {
   };
 
   void run_background_thread();
+  // Write-protects and omits the unstaged pages of `block` that need no diff.
+  void omit_pages(BlockId block);
   void queue_block(BlockId block, Clock::time_point start_time = {});
   // Requires a queued block. Releases the mutex meanwhile. Records errors in the context.
   void process_batch(WorkerLock& lock, ArenaWriter& writer);
@@ -73,6 +80,9 @@ class DiffStager {
   ArenaWriter flush_writer_;
   // A superset of the blocks that have unstaged pages and are neither queued nor claimed.
   std::vector<BlockId> unstaged_blocks_;
+  // A superset of the blocks that have omitted pages, with repetitions.
+  std::vector<BlockId> omitted_blocks_;
+  bool may_omit_diffs_ = false;
   std::deque<QueuedBlock> queue_;
   size_t active_batch_count_ = 0;
   bool is_streaming_enabled_ = true;

@@ -54,7 +54,9 @@ void WriteTracker::handle_write_fault(size_t page, PageRange region) {
   const ExtentShape shape = table.measure_extent(extent);
   const size_t scale =
       shape.is_fragmented() ? std::bit_floor(kPagesPerExtent / shape.page_count) : 1;
-  const size_t span_page_count = std::min(scale * span_page_count_, kMaxSpanPageCount);
+  const size_t span_page_count = is_omitting_most_diffs_
+                                     ? kMaxSpanPageCount
+                                     : std::min(scale * span_page_count_, kMaxSpanPageCount);
   const size_t hole_page_count =
       shape.is_fragmented() ? 2 * (kPagesPerExtent - shape.page_count) / shape.run_count : 0;
 
@@ -88,20 +90,28 @@ void WriteTracker::handle_write_fault(size_t page, PageRange region) {
   if (is_dense) context_.protection.guard_holes(scope);
   scope.for_each_block([&](BlockId block, PageMask scope_pages) {
     const BlockState& state = table[block];
-    const PageMask expected_pages = is_dense ? kAllPages : is_predicted ? state.predicted : 0;
+    // Nothing ever shows that an omitted page is unchanged, so a gap would stay predicted.
+    const PageMask expected_pages = is_dense && (!is_omitting_most_diffs_ || state.predicted != 0 ||
+                                                 extent.contains_page(to_page(block)))
+                                        ? kAllPages
+                                    : is_predicted ? state.predicted
+                                                   : 0;
     open_pages(block, window.get_mask(block) | (expected_pages & scope_pages & ~state.opened));
   });
   states_[to_block(page)].faulted |= page_bit;
   context_.use.record_fault(page);
   context_.protection.apply_changes();
-  context_.protection.collapse_extent(extent);
+  (is_omitting_most_diffs_ ? scope : extent).for_each_extent([&](PageRange opened_extent) {
+    context_.protection.collapse_extent(opened_extent);
+  });
   context_.protection.populate_pages(scope);
   const PageRange ahead =
       stream.is_descending ? PageRange{scope.begin, page + 1} : PageRange{page, scope.end};
   stream.span = shape.is_fragmented() ? find_writable_hull(table, page, ahead)
                                       : table.find_run(page, ahead, &BlockState::writable);
 
-  if (is_first_write && is_bulk_interval && (is_predicted || stream.length >= kPagesPerBlock)) {
+  if (is_first_write && is_bulk_interval && !is_omitting_most_diffs_ &&
+      (is_predicted || stream.length >= kPagesPerBlock)) {
     stream_previous_spans(span, page, stream.is_descending, region);
   }
 }
@@ -168,7 +178,7 @@ void WriteTracker::protect_opened_pages() {
 
 void WriteTracker::update_prediction(BlockId block, bool is_bulk_interval) {
   WriteState& state = states_[block];
-  const PageMask changed_pages = context_.table[block].staged;
+  const PageMask changed_pages = context_.table[block].get_changed_pages();
   const bool is_confirmed = 8 * count_pages(changed_pages) >= count_pages(state.opened);
   const bool was_complete = (state.faulted & ~state.predicted) == 0;
   state.prediction_age = is_confirmed ? 0 : (state.prediction_age + 1) % kMaxPredictionAge;
@@ -196,22 +206,28 @@ void WriteTracker::adapt_span_size() {
 
 void WriteTracker::close_interval() {
   size_t changed_page_count = 0;
+  size_t omitted_page_count = 0;
   size_t new_page_count = 0;
   for (const BlockId block : opened_blocks_) {
     const BlockState& state = context_.table[block];
-    changed_page_count += count_pages(state.staged);
+    changed_page_count += count_pages(state.get_changed_pages());
+    omitted_page_count += count_pages(state.omitted);
     new_page_count += count_pages(state.staged & state.zero);
   }
   for (const BlockId block : opened_blocks_) {
     const BlockState& state = context_.table[block];
     update_prediction(block, changed_page_count >= kBulkPageCount);
-    context_.resident_pages.record_commit(block, state.staged);
-    context_.use.record_writes(block, state.staged);
+    context_.resident_pages.record_commit(block, state.get_changed_pages());
+    context_.use.record_writes(block, state.get_changed_pages());
     states_[block].opened = states_[block].faulted = 0;
     stager_.reset_block(block);
     context_.twins.reset_block(block);
   }
-  if (changed_page_count >= kBulkPageCount) adapt_span_size();
+  if (changed_page_count >= kBulkPageCount) {
+    adapt_span_size();
+    is_omitting_most_diffs_ = changed_page_count - omitted_page_count <= changed_page_count / 16;
+  }
+  is_omitting_most_diffs_ &= stager_.may_omit_diffs();
   opened_blocks_.clear();
   opened_page_count_ = 0;
   context_.twins.release_twins();

@@ -50,6 +50,8 @@ class WriteTracker {
   std::chrono::nanoseconds block_duration_{};
   // Of the thread that ended the previous bulk interval.
   std::chrono::nanoseconds last_cpu_time_{};
+  // With so few diffs nothing is worth streaming, and each fault opens as much as possible.
+  bool is_omitting_most_diffs_ = false;
 };
 
 }  // namespace tidemark

@@ -42,6 +42,18 @@ void Checkpointer::log_system_calls() {
   }
 }
 
+std::string Checkpointer::take_unreproducible_event() {
+  if (!context_.log.is_recording() ||
+      context_.channel.get_settings().restart.replication != ReplicationMode::replay) {
+    return {};
+  }
+  if (!event_before_checkpoint_.empty()) return std::exchange(event_before_checkpoint_, {});
+  if (context_.recorder.has_racy_refetch()) {
+    return "a page changed between two of its reads without synchronization";
+  }
+  return find_unreproducible_event().value_or("");
+}
+
 void Checkpointer::prepare_commit(CommitRequest& request) {
   trigger_.prepare_commit(request);
   is_in_barrier_ = request.kind != CommitKind::release;
@@ -166,6 +178,7 @@ SaveResult Checkpointer::write_checkpoint(int descriptor, const RegionMap& regio
   // The previous checkpoint and its log remain in use until the backups have this one.
   log_system_calls();
   context_.log.flush_records();
+  event_before_checkpoint_ = take_unreproducible_event();
   if (auto reason = save_call_state()) return {.message = std::move(*reason)};
   origin.view = SavedView(context_.table, regions);
   const uint64_t base_address = context_.channel.get_settings().base_address;

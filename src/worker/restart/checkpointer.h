@@ -22,6 +22,8 @@ class Checkpointer {
   // The synchronizing thread calls these with the mutex.
   // Also ends the protection after anything that a replay cannot repeat.
   void log_system_calls();
+  // See CommitRequest. It precedes ViewRecorder::record_commit().
+  std::string take_unreproducible_event();
   void prepare_commit(CommitRequest& request);
   void record_commit(const Committed& reply);
   void record_grant(bool is_acquire, Granted& grant);
@@ -58,6 +60,8 @@ class Checkpointer {
   bool has_attempted_in_barrier_ = false;
   // The node reserves only the locks that the rank held at a commit or an output.
   bool has_acquired_since_commit_ = false;
+  // A replay from the previous checkpoint would pass this event.
+  std::string event_before_checkpoint_;
 };
 
 }  // namespace tidemark

@@ -8,6 +8,8 @@ namespace {
 // A timed acquire waits this long for other nodes to hand over a free lock or to report a holder,
 // even if its timeout is shorter. Workers that poll would otherwise only pass the token around.
 constexpr std::chrono::milliseconds kLockQueryTimeout{500};
+// A commit hashes these of a block's omitted pages, rotated by one page each time.
+constexpr PageMask kSampledPages = get_page_bit(0) | get_page_bit(kPagesPerBlock / 2);
 
 template <class Operation>
 std::chrono::nanoseconds measure_time(Operation&& operation) {
@@ -43,6 +45,9 @@ Value LiveEngine::log_value(const std::string& label, Value value) {
 }
 
 Initialized LiveEngine::initialize_rank(const InitializeRequest& request) {
+  if (context_.channel.get_settings().restart.replication == ReplicationMode::replay) {
+    context_.channel.send_view_file(context_.space.get_descriptor());
+  }
   // No page is mapped yet, so the wait needs no mutex and may be interruptible.
   auto reply = context_.call_node<Initialized>(request);
   checkpointer_.record_initialization(request, reply);
@@ -148,7 +153,11 @@ void LiveEngine::signal_condition(const SignalRequest& request) {
 LoggedCommit LiveEngine::describe_commit(const CommitRequest& request) const {
   LoggedCommit commit{request.kind, request.lock, hash_contributions(request.contributions)};
   for (const BlockId block : tracker_.get_opened_blocks()) {
-    commit.blocks.push_back(context_.recorder.describe_block(block, context_.table[block].opened));
+    const BlockState& state = context_.table[block];
+    // Hashing all omitted pages would take a quarter as long as the flood kernel's computation.
+    const PageMask sampled_pages = std::rotl(kSampledPages, state.omission_count);
+    commit.blocks.push_back(
+        context_.recorder.describe_block(block, state.opened & (~state.omitted | sampled_pages)));
   }
   std::ranges::sort(commit.blocks, {}, &OpenedBlock::block);
   return commit;
@@ -156,17 +165,20 @@ LoggedCommit LiveEngine::describe_commit(const CommitRequest& request) const {
 
 void LiveEngine::commit_interval(CommitRequest request) {
   run_locked([&](WorkerLock& lock) {
-    tracking_time_ += measure_time([&] { stager_.flush_pages(lock); });
+    tracking_time_ += measure_time([&] { request.omitted_pages = stager_.finish_interval(lock); });
     if (request.kind == CommitKind::finalize) stager_.stop_streaming();
     fetcher_.expect_grant();
     request.tracking_ns = std::exchange(tracking_time_, {}).count();
     const bool is_release = request.kind == CommitKind::release;
     checkpointer_.log_system_calls();
+    request.unreproducible_event = checkpointer_.take_unreproducible_event();
     context_.recorder.record_commit(context_.log.is_recording() ? describe_commit(request)
                                                                 : LoggedCommit{});
     context_.log.flush_records();
     checkpointer_.prepare_commit(request);
-    checkpointer_.record_commit(context_.call_node<Committed>(std::move(request)));
+    const auto reply = context_.call_node<Committed>(std::move(request));
+    checkpointer_.record_commit(reply);
+    stager_.record_commit(reply);
     const auto closing_time = measure_time([&] { tracker_.close_interval(); });
     evictor_.finish_interval();
     // After an arrival, this time is part of the wait for the barrier.

@@ -1,0 +1,1 @@
+tidemark_add_module(protocol_replay tidemark_protocol_placement)

@@ -1,0 +1,28 @@
+// Messages between a shard's primary and the backups that audit its rank.
+#pragma once
+
+#include <variant>
+
+#include "protocol/types/replay_host.h"
+
+namespace tidemark {
+
+// The backup replays `commit_count` commits from the checkpoint. It does not answer if it has
+// replaced that checkpoint.
+struct AuditRequest {
+  ShardId shard{};
+  CheckpointId checkpoint{};
+  uint64_t commit_count = 0;
+  TIDEMARK_FIELDS(shard, checkpoint, commit_count)
+};
+
+struct AuditResult {
+  ShardId shard{};
+  // See ReplayOutcome.
+  std::string error;
+  TIDEMARK_FIELDS(shard, error)
+};
+
+using ReplayMessage = std::variant<AuditRequest, AuditResult>;
+
+}  // namespace tidemark

@@ -1,0 +1,80 @@
+#include "protocol/replay/page_rebuilder.h"
+
+#include <fmt/format.h>
+
+namespace tidemark {
+
+void PageRebuilder::enter_epoch() {
+  log_ = nullptr;
+  on_rebuilt_ = nullptr;
+  std::erase_if(rebuilds_, [this](const auto& entry) { return !node_.is_primary(entry.first); });
+}
+
+bool PageRebuilder::has_missing_pages() const {
+  return std::ranges::any_of(replicas_.get_primary_shards(), [this](ShardId shard) {
+    return replicas_.get_replica(shard).lacks_unsent_pages();
+  });
+}
+
+void PageRebuilder::rebuild_pages(ReplicatedLog& log, Continuation on_rebuilt) {
+  log_ = &log;
+  on_rebuilt_ = std::move(on_rebuilt);
+  // This node may have missed epochs in which another primary rebuilt the pages.
+  std::erase_if(rebuilds_, [this](const auto& entry) {
+    const ShardReplica& replica = replicas_.get_replica(entry.first);
+    return !replica.lacks_unsent_pages() || replica.get_record().interval != entry.second.interval;
+  });
+  for (const ShardId shard : replicas_.get_primary_shards()) {
+    if (replicas_.get_replica(shard).lacks_unsent_pages() && !rebuilds_.contains(shard)) {
+      start_replay(shard);
+    }
+  }
+  install_finished_pages();
+}
+
+void PageRebuilder::start_replay(ShardId shard) {
+  const ShardReplica& replica = replicas_.get_replica(shard);
+  Rebuild& rebuild = rebuilds_[shard] = {replica.get_record().interval};
+  rebuild.replay = node_.replay_host->start_detached_replay(
+      replica.get_restart_state().plan_replay(shard, rebuild.interval), replica.list_unsent_pages(),
+      [this, shard](ReplayOutcome outcome) {
+        rebuilds_.at(shard).outcome = std::move(outcome);
+        if (log_ != nullptr) install_finished_pages();
+      });
+}
+
+void PageRebuilder::install_finished_pages() {
+  for (auto rebuild = rebuilds_.begin(); rebuild != rebuilds_.end();) {
+    if (!rebuild->second.outcome) {
+      ++rebuild;
+      continue;
+    }
+    const ShardId shard = rebuild->first;
+    const std::string error = install_pages(shard, *rebuild->second.outcome);
+    if (!error.empty()) {
+      log_ = nullptr;
+      return node_.host.end_job(
+          1, fmt::format("the pages of rank {} cannot be rebuilt on node {}, so the job can "
+                         "continue only from a snapshot: {}",
+                         to_index(shard), to_index(node_.self), error));
+    }
+    rebuild = rebuilds_.erase(rebuild);
+  }
+  if (!rebuilds_.empty()) return;
+  log_ = nullptr;
+  std::exchange(on_rebuilt_, nullptr)();
+}
+
+std::string PageRebuilder::install_pages(ShardId shard, ReplayOutcome outcome) {
+  if (!outcome.error.empty()) return outcome.error;
+  const ShardReplica& replica = replicas_.get_replica(shard);
+  for (PageImage& image : outcome.pages) {
+    image.pages &= replica.get_unsent_pages(image.contents.block);
+    if (image.pages == 0) continue;
+    node_.statistics.rebuilt_page_count += count_pages(image.pages);
+    log_->append_entry(shard, InstallEntry{std::move(image)});
+  }
+  return replica.lacks_unsent_pages() ? "its replay has not returned all of them" : "";
+}
+
+}  // namespace tidemark

@@ -1,0 +1,184 @@
+#include "protocol/replay/replay_replication.h"
+
+#include <fmt/format.h>
+
+namespace tidemark {
+namespace {
+
+// An event after this many commits without one is taken for a rare one.
+constexpr uint64_t kRareEventCommitCount = 64;
+
+}  // namespace
+
+CheckpointId ReplayReplication::get_next_checkpoint(Rank rank) const {
+  return CheckpointId{replicas_.get_replica(to_shard(rank)).get_log_index() + 1};
+}
+
+void ReplayReplication::start_epoch() {
+  if (node_.options.replication != ReplicationMode::replay) return;
+  for (const Rank rank : replicas_.get_local_ranks()) {
+    const uint32_t incarnation = replicas_.get_record(rank).incarnation;
+    // The events of the previous process are unknown, so the new one needs its own checkpoint.
+    if (get_record(rank).incarnation == incarnation) continue;
+    get_record(rank) = {.incarnation = incarnation,
+                        .first_reproducible_checkpoint = get_next_checkpoint(rank),
+                        .needs_checkpoint = true};
+  }
+}
+
+void ReplayReplication::record_unreproducible_event(Rank rank, const std::string& event) {
+  ReplayRecord& record = get_record(rank);
+  record.first_reproducible_checkpoint = get_next_checkpoint(rank);
+  record.needs_checkpoint |=
+      std::exchange(record.reproducible_commit_count, 0) >= kRareEventCommitCount;
+  report_fallback(rank, event);
+}
+
+const Checkpoint* ReplayReplication::find_reproducible_checkpoint(Rank rank) {
+  const ReplayRecord& record = get_record(rank);
+  const ShardId shard = to_shard(rank);
+  const std::optional<Checkpoint>& checkpoint =
+      replicas_.get_replica(shard).get_restart_state().selected;
+  const ShardPlacement& placement = node_.configuration->get_placement(shard);
+  const bool is_reproducible = checkpoint && !record.has_failed_audit &&
+                               checkpoint->id >= record.first_reproducible_checkpoint &&
+                               checkpoint->is_held_by_all(placement) &&
+                               std::ranges::all_of(placement.replicas, &Replica::is_in_sync);
+  return is_reproducible ? &*checkpoint : nullptr;
+}
+
+bool ReplayReplication::can_omit_diffs(Rank rank) {
+  const auto has_audited = [&](const Replica& replica) {
+    return replica.node == node_.self || get_record(rank).auditors.contains(replica.node);
+  };
+  return find_reproducible_checkpoint(rank) != nullptr &&
+         std::ranges::all_of(node_.configuration->get_placement(to_shard(rank)).replicas,
+                             has_audited);
+}
+
+void ReplayReplication::await_earlier_reads(const CommitRequest& request,
+                                            Continuation continuation) {
+  if (request.omitted_pages.empty()) return continuation();
+  sequencer_.await_reads(std::move(continuation));
+}
+
+void ReplayReplication::select_unsent_pages(Rank rank, CommitRequest& request) {
+  if (node_.options.replication != ReplicationMode::replay) return;
+  const ShardId shard = to_shard(rank);
+  const ShardReplica& replica = replicas_.get_replica(shard);
+  ++get_record(rank).reproducible_commit_count;
+  if (!request.unreproducible_event.empty()) {
+    record_unreproducible_event(rank, request.unreproducible_event);
+  }
+  const bool can_omit = can_omit_diffs(rank);
+  if (!can_omit) log_.resend_all_pages(shard);
+  for (PageSet& omitted : request.omitted_pages) {
+    const BlockId block = omitted.block;
+    // Their diffs are smaller than the whole pages that the other nodes would get instead.
+    const PageMask cached = omitted.pages & coherence_.get_subscribed_pages(block);
+    if (cached != 0) cached_pages_[rank].push_back({block, cached});
+    // A page has a staged diff if the previous epoch ended after this function.
+    const PageMask unsent = can_omit
+                                ? omitted.pages & ~cached & node_.store.get_pinned_pages(block) &
+                                      ~get_diff_pages(replica.get_staged_diffs(), block)
+                                : 0;
+    if (unsent != omitted.pages) stage_worker_pages(rank, {block, omitted.pages & ~unsent});
+    omitted.pages = unsent;
+  }
+  std::erase_if(request.omitted_pages, [](const PageSet& pages) { return pages.pages == 0; });
+}
+
+void ReplayReplication::stage_worker_pages(Rank rank, PageSet pages) {
+  const std::byte* contents = node_.store.get_worker_block(rank, pages.block);
+  const PageMask pinned = node_.store.get_pinned_pages(pages.block);
+  const std::byte* replica = node_.store.get_block(Area::replica, pages.block);
+  const std::byte* twins = node_.store.get_block(Area::twin, pages.block);
+  const std::span<std::byte> scratch = get_scratch_buffer();
+  BlockDiffWriter writer(scratch);
+  for_each_page(pages.pages, [&](unsigned index) {
+    const size_t offset = index * kPageSize;
+    if ((pinned & get_page_bit(index)) != 0) {
+      writer.add_delta(index, contents + offset, replica + offset, DeltaEffort::fastest);
+    } else {
+      writer.add_masked(index, contents + offset, twins + offset);
+    }
+  });
+  StageRequest stage{pages.pages, {pages.block, writer.get_pages()}};
+  stage.diff.bytes = Bytes::copy_from(scratch.first(writer.finish()));
+  committer_.stage_diff(rank, std::move(stage));
+}
+
+Committed ReplayReplication::finish_commit(Rank rank) {
+  if (node_.options.replication != ReplicationMode::replay) return {};
+  start_audit_if_due(rank);
+  return {.may_omit_diffs = can_omit_diffs(rank),
+          .cached_pages = std::exchange(cached_pages_[rank], {})};
+}
+
+void ReplayReplication::handle_drop(Rank rank, const DropRequest& request) {
+  for (const PageSet& pages : request.pages) log_.resend_pages(to_shard(rank), pages);
+}
+
+void ReplayReplication::handle_grant(Rank rank, const Granted& granted) {
+  for (const PageSet& pages : granted.invalid_pages) log_.resend_pages(to_shard(rank), pages);
+  for (const PageSource& source : granted.refreshed_pages) {
+    log_.resend_pages(to_shard(rank), {source.block, source.replica_pages});
+  }
+}
+
+void ReplayReplication::start_audit_if_due(Rank rank) {
+  const Checkpoint* checkpoint = find_reproducible_checkpoint(rank);
+  const uint64_t commit_count = node_.options.audit_commit_count;
+  if (checkpoint == nullptr ||
+      to_index(replicas_.get_record(rank).interval) - to_index(checkpoint->interval) <
+          commit_count ||
+      std::exchange(audited_checkpoints_[rank], checkpoint->id) == checkpoint->id) {
+    return;
+  }
+  const AuditRequest request{to_shard(rank), checkpoint->id, commit_count};
+  log_.await_replication({request.shard}, [this, request] {
+    for (const Replica& replica : node_.configuration->get_placement(request.shard).replicas) {
+      if (replica.node != node_.self) node_.send_message(replica.node, request);
+    }
+  });
+}
+
+void ReplayReplication::handle_message(NodeId source, const AuditRequest& request) {
+  const ShardId shard = request.shard;
+  const std::optional<Checkpoint>& selected =
+      replicas_.get_replica(shard).get_restart_state().selected;
+  if (!selected || selected->id != request.checkpoint) return;
+  // With frequent checkpoints, no audit would finish if each replaced the previous one.
+  if (audits_.contains(shard)) return;
+  audits_[shard] = node_.replay_host->start_detached_replay(
+      {shard, request.checkpoint, request.commit_count}, {},
+      [this, source, shard](const ReplayOutcome& outcome) {
+        node_.send_message(source, AuditResult{shard, outcome.error});
+        audits_.erase(ShardId{shard});
+      });
+}
+
+void ReplayReplication::handle_message(NodeId source, const AuditResult& result) {
+  const Rank rank = to_rank(result.shard);
+  ReplayRecord& record = get_record(rank);
+  if (result.error.empty()) {
+    record.auditors.insert(source);
+    ++node_.statistics.passed_audit_count;
+    return;
+  }
+  record.has_failed_audit = true;
+  record.has_reported_fallback = false;
+  report_fallback(rank,
+                  fmt::format("its audit on node {} failed: {}", to_index(source), result.error));
+  log_.await_copied_writes(result.shard, [this, shard = result.shard] {
+    log_.resend_all_pages(shard);
+    log_.expedite_entries();
+  });
+}
+
+void ReplayReplication::report_fallback(Rank rank, const std::string& reason) {
+  if (std::exchange(get_record(rank).has_reported_fallback, true)) return;
+  node_.host.report_diff_fallback(rank, reason);
+}
+
+}  // namespace tidemark
