@@ -136,6 +136,22 @@ TEST_F(Adaptation, ColumnDoesNotContinueAStreamThatOvershot) {
   EXPECT_LT(node_.get_state().fetched_page_count - previous_count, kPageCount / 8);
 }
 
+TEST_F(Adaptation, GapsBetweenRowsThatOthersHaveWrittenAreFetchedInBatches) {
+  constexpr size_t kRowPageCount = 53;
+  constexpr size_t kRowCount = kPageCount / kRowPageCount;
+  const auto read_row_starts = [&] {
+    for (size_t row = 0; row < kRowCount; ++row)
+      read_pages(row * kRowPageCount, row * kRowPageCount + 28);
+  };
+  read_row_starts();
+  commit_remote_pages(0, kPageCount, 1);
+  wait_barrier();
+  read_row_starts();
+  const size_t previous_count = node_.get_state().fetch_count;
+  read_pages(0, kRowCount * kRowPageCount);
+  EXPECT_LT(node_.get_state().fetch_count - previous_count, kRowCount / 3);
+}
+
 TEST_F(Adaptation, InvalidatedColumnIsFetchedInBatches) {
   read_pages(0, 4096, 8);
   commit_remote_pages(0, 4096, 1);

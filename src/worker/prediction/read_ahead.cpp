@@ -67,7 +67,10 @@ FetchPlan ReadAhead::plan_fetch(size_t page, PageRange region) {
   current_stream_ = &sequential_streams_.find_stream(page);
   AccessStream& stream = *current_stream_;
   use_.record_traversal(stream.span);
-  if (has_left_outdated_pages(table_, stream)) {
+  // A stream that was already running in this pass has not overshot, whatever pages it has passed.
+  const bool is_running =
+      std::exchange(stream.has_faulted_since_grant, true) && stream.length > stream.span.size();
+  if (!is_running && has_left_outdated_pages(table_, stream)) {
     stream.length = 0;
     stream.first_page = page;
   }
@@ -122,6 +125,7 @@ void ReadAhead::finish_fault(const FetchPlan& plan, PageRange region) {
 
 void ReadAhead::record_grant(bool is_barrier) {
   remaining_section_fault_count_ = is_barrier ? 0 : kSmallSectionFaultCount;
+  sequential_streams_.record_grant();
   if (!is_barrier) return;
   for (StridedAccess& access : strided_accesses_) access.sweep = {};
 }

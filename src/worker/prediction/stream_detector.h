@@ -43,6 +43,8 @@ struct AccessStream {
   size_t first_page = 0;
   size_t last_page = 0;
   bool is_descending = false;
+  // Its user sets this, and StreamDetector::record_grant() clears it.
+  bool has_faulted_since_grant = false;
   uint64_t last_use = 0;
 
   // Up to `page_count` >= 1 pages from `page` in the stream's direction, and a much shorter gap
@@ -60,6 +62,9 @@ class StreamDetector {
   // The stream that a fault at `page` continues, or else a new one in place of the least recently
   // used. The caller then sets its span. Any stream may skip `hole_page_count` pages.
   AccessStream& find_stream(size_t page, size_t hole_page_count = 0);
+  void record_grant() {
+    for (AccessStream& stream : streams_) stream.has_faulted_since_grant = false;
+  }
   // Unused entries have an empty span.
   std::span<const AccessStream> get_streams() const { return streams_; }
 
