@@ -125,8 +125,10 @@ TEST(Restart, UnprotectedRankSaysWhyOnceAndRuns) {
   const ProcessResult result =
       run_job(describe_job("open_socket", {}, {"--max-replay-time", "0.05"}));
   EXPECT_EQ(result.exit_status, 0) << result;
-  EXPECT_EQ(count_occurrences(result.error_output, "rank 1 is not protected"), 1) << result;
-  EXPECT_THAT(result.error_output, HasSubstr("socket"));
+  const std::string prefix = "rank 1 is not protected: ";
+  EXPECT_EQ(count_occurrences(result.error_output, prefix + "the program called socketpair"), 1)
+      << result;
+  EXPECT_LE(count_occurrences(result.error_output, prefix + "descriptor"), 1) << result;
 }
 
 TEST(Restart, UnprotectedRankIsLostWithItsReason) {
