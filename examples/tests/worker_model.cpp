@@ -5,7 +5,6 @@
 #include <tidemark/tidemark.h>
 #include <unistd.h>
 
-#include <array>
 #include <csignal>
 #include <cstdio>
 #include <new>
@@ -83,8 +82,7 @@ tdm_status tdm_map_array(const char* name, const tdm_array_type* type, void** ad
 
 tdm_status tdm_map_position(const char* name, tdm_position** position) {
   tdm_map_region(name, sizeof(tdm_position), reinterpret_cast<void**>(position));
-  static std::array<uint8_t, 16> phase_history{};
-  position_tracker.add_position(*position, phase_history, false);
+  position_tracker.add_position(*position, false);
   return TDM_OK;
 }
 
