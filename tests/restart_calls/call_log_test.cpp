@@ -194,7 +194,7 @@ TEST_F(CallLogTest, ACheckpointRestoresProtectionAfterASubprocess) {
   EXPECT_EQ(read_file(files_ / "subprocess.txt"), "once\n");
 }
 
-TEST_F(CallLogTest, ARefusedConnectionIsReplayed) {
+TEST_F(CallLogTest, AnUnusedSocketOrEpollDescriptorIsReplayed) {
   ASSERT_EQ(record_scenario("connect_to_absent_daemon").exit_status, 0);
   const ProcessResult result = restore_process();
   EXPECT_EQ(result.exit_status, 0) << result;

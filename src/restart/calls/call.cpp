@@ -22,7 +22,7 @@ constexpr uint32_t kGetTerminalSettings2 = 0x802c542a;
 
 Call::Call(const CallDescription& description, const SystemCallArguments& arguments)
     : CallDescription(description), arguments(arguments) {
-  if (effect == Effect::open && number != SYS_socket) refine_open();
+  if (effect == Effect::open && path_index != kNoArgument) refine_open();
   if (number == SYS_fcntl) refine_fcntl();
   if (number == SYS_ioctl) refine_ioctl();
   // The exchange of two paths leaves no trace of whether it has happened.

@@ -1,5 +1,6 @@
 #include "restart/calls/call_filter.h"
 
+#include <dlfcn.h>
 #include <link.h>
 #include <linux/filter.h>
 #include <linux/futex.h>
@@ -195,6 +196,10 @@ int find_blocking_thread() {
 }  // namespace
 
 std::optional<std::string> prepare_filter(bool is_strict) {
+  // Go makes its own system calls, and blocks signals without the C library.
+  if (::dlsym(RTLD_DEFAULT, "crosscall2") != nullptr) return "the program contains the Go runtime";
+  // The failed lookup is no error of the program's.
+  ::dlerror();
   if (!has_address_randomization()) return "address space randomization is disabled";
   for (int count = 1; const int thread_id = find_blocking_thread(); ++count) {
     if (count == kMaskCheckCount) return fmt::format("thread {} blocks SIGSYS", thread_id);

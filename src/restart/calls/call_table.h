@@ -14,6 +14,7 @@ enum class Treatment : uint8_t {
   hint,          // Recorded, but an attached replay may execute it instead.
   memory,        // mmap() and mremap(), whose addresses are hints.
   emulated,      // Depends on identifiers, clocks or signals that the library manages.
+  copy,          // Copies between descriptors, and becomes an input and an output.
   clone,         // Creates a thread or a process.
   unreplayable,  // Leaves the rank unprotected until its next checkpoint.
 };

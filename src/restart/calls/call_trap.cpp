@@ -68,6 +68,36 @@ long run_logged_call(const Call& call) {
   return is_replaying() ? replay_call(call) : record_call(call);
 }
 
+// The log needs the copied bytes. Callers of sendfile() and copy_file_range() handle short counts.
+long run_copy(const Call& call) {
+  alignas(4096) static std::array<std::byte, size_t{256} << 10> buffer;
+  const bool is_sendfile = call.number == SYS_sendfile;
+  const long source = call.arguments[is_sendfile ? 1 : 0];
+  const long target = call.arguments[is_sendfile ? 0 : 2];
+  auto* const source_offset = reinterpret_cast<long*>(call.arguments[is_sendfile ? 2 : 1]);
+  auto* const target_offset = is_sendfile ? nullptr : reinterpret_cast<long*>(call.arguments[3]);
+  const auto transfer_bytes = [](int number, long descriptor, size_t size, const long* offset) {
+    return run_logged_call(Call(*find_call_description(number),
+                                {descriptor, reinterpret_cast<long>(buffer.data()),
+                                 static_cast<long>(size), offset != nullptr ? *offset : 0}));
+  };
+  const size_t max_size = std::min<size_t>(call.arguments[is_sendfile ? 3 : 4], buffer.size());
+  const long read_size = transfer_bytes(source_offset != nullptr ? SYS_pread64 : SYS_read, source,
+                                        max_size, source_offset);
+  if (read_size <= 0) return read_size;
+  const long result = transfer_bytes(target_offset != nullptr ? SYS_pwrite64 : SYS_write, target,
+                                     read_size, target_offset);
+  const long written_size = std::max(result, 0L);
+  if (target_offset != nullptr) *target_offset += written_size;
+  if (source_offset != nullptr) {
+    *source_offset += written_size;
+  } else if (written_size < read_size) {
+    run_logged_call(
+        Call(*find_call_description(SYS_lseek), {source, written_size - read_size, SEEK_CUR}));
+  }
+  return result;
+}
+
 long run_application_call(const Call& call) {
   switch (call.treatment) {
     case Treatment::input:
@@ -77,6 +107,9 @@ long run_application_call(const Call& call) {
       return run_hint_call(call);
     case Treatment::memory:
       return run_memory_call(call);
+    case Treatment::copy:
+      if (is_recorded_thread && is_log_active()) return run_copy(call);
+      [[fallthrough]];
     default:
       mark_descriptor_used(call.get_descriptor());
       note_unreplayable_operation(Message("the program called {}", call.name));

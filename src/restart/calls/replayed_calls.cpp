@@ -68,10 +68,11 @@ long repeat_write(const Call& call, const Record& record, size_t size) {
 
 void repeat_open(const Call& call, const Record& record) {
   const auto descriptor = static_cast<int>(record.result);
-  if (call.number == SYS_socket) {
-    const long socket = call.execute_call();
-    check_repetition(call, socket);
-    return move_descriptor(socket, descriptor, static_cast<int>(call.arguments[1]));
+  if (call.number != SYS_openat) {
+    const long created = call.execute_call();
+    check_repetition(call, created);
+    return move_descriptor(created, descriptor,
+                           call_kernel(SYS_fcntl, created, F_GETFD) != 0 ? O_CLOEXEC : 0);
   }
   if (record.is_unlinked) {
     return recreate_unlinked_file(call.get_path(), call.get_open_flags(), descriptor);

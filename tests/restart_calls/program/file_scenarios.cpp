@@ -113,6 +113,9 @@ void read_input_file() {
     REQUIRE(::read(input, &text.back(), 1) == 1);
   });
   std::ofstream("result.txt") << text;
+  // This calls sendfile() or copy_file_range().
+  std::filesystem::copy_file("result.txt", "copy.txt");
+  REQUIRE(std::filesystem::file_size("copy.txt") == text.size());
 }
 
 // The test appends to the same file while no process runs.

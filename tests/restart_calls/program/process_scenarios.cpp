@@ -1,5 +1,6 @@
 #include <fcntl.h>
 #include <sched.h>
+#include <sys/epoll.h>
 #include <sys/mman.h>
 #include <sys/random.h>
 #include <sys/resource.h>
@@ -156,6 +157,8 @@ void connect_to_absent_daemon() {
   const sockaddr_un address{AF_UNIX, "absent-daemon"};
   REQUIRE(::connect(socket, reinterpret_cast<const sockaddr*>(&address), sizeof address) == -1);
   REQUIRE(errno == ENOENT && ::close(socket) == 0);
+  // Python does this in `import subprocess`.
+  REQUIRE(::close(::epoll_create1(EPOLL_CLOEXEC)) == 0);
 }
 
 // The call log cannot see this call, as it cannot see RDRAND.
