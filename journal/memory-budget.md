@@ -83,3 +83,58 @@ Without the first change, the first job reached 371 MiB in 18 runs. The others w
   uses the third highest measured use between two barriers.
 - Eviction can keep a job alive that is far too large: `columns` at 600 MiB stayed at 542 MiB, but had not
   finished after 150 s. Nodes now report evictions that persist.
+
+## A forecast that is an upper bound
+
+A job at the limit that `doctor` named ended after one crash in 8 of 8 runs if its ranks moved to another
+strip. The forecast charged a rank for its pages and one diff per replica, 3 shards in all. A rank that
+writes another home's pages also has twins, and keeps its diffs while the home and the home's backups hold
+them too: the nodes measured 120 MiB for a strip of 24.
+
+| Option | Assessment |
+|---|---|
+| Evict staged pages and their twins | Not built. A second write to such a page needs its staged diff back, and the diffs remain |
+| One worst-case forecast for `doctor` and running jobs | Not chosen. It warns jobs with fixed strips that do fit, such as 112 MiB on 4 nodes under 272M |
+| **`doctor` names the bound; a running job warns from its expected or measured use** | The bound is pages, twins and diffs for each rank, and one diff of each replica. Diffs count with 9/8, for their masks |
+
+Migration could take half of the memory that the diffs need. It now grows shards only into what the bound leaves.
+
+For 192 MiB on 4 nodes with 8 workers, the forecast rose from 436 to 628 MiB, and the peaks through a crash
+were 516 to 541 MiB. Nine other shapes, with 3 to 8 nodes, 3 to 20 workers and 2 or 3 replicas, all finished.
+Eight peaked at 61% to 96% of their limits. The smallest, 32 MiB, took 114 MiB of 113, because the process
+reserve shrinks with the limit and a worker's fixed costs do not. The bound now adds 8 MiB per rank.
+
+An etcd member has 10 to 13 MiB of anonymous memory and maps 20 MiB of its executable. Any node may have to
+start one after a failure, so every node of a job on several hosts sets 32 MiB aside.
+
+Nodes measured only their direct children, and so missed a program under a wrapper script. They now walk
+`/proc/PID/task/*/children`. A scan of all of `/proc` would be quadratic in the nodes of one machine.
+
+## Small live diffs beside superseded ones
+
+A diff keeps its arena segment of 4 MiB, or its message, allocated. A program that appended 8 KiB to a log
+with each rewrite of 4 MiB took 787 MiB under a limit of 256.
+
+| Option | Assessment |
+|---|---|
+| Copy all small diffs | Not built. Any threshold leaves an amplification just above it |
+| Punch holes into the arena | Not built. It does not free messages, and the address space still grows |
+| Each set of diffs copies the survivors of its own superseded diffs | 57 MiB for that program. But with a foreign home the rewritten and the appended diffs are in different sets, and share segments: 90 to 106 MiB for 100 rewrites of 2 MiB |
+| **One sweep over all sets of a node** | It runs with each update of the limits. The foreign home takes 37 to 46 MiB in 20 runs |
+
+A sweep follows each time that more bytes were superseded than are live and uncopied, and copies the diffs
+that see their second sweep. So the diffs of pages that every round rewrites are never copied, and the others once.
+
+## A cache that evicted with free memory
+
+`PageCacheGrowsWithThePool` once evicted 576 pages. Its job ends just below the pool's target. Below the
+target, an account's allowance was the distance to the target; above it, the account could also grow into the
+slack of 1/16. A worker computes its allowance after it has grown, but the cache receives its own every 5 ms.
+If that happened just below the target, the next read-ahead window exceeded it. With limits of 930M to 960M,
+9 of 18 runs evicted 64 to 768 pages. The allowance no longer depends on the account's own usage. Then 0 of 18 did.
+
+## What the sanitizers found
+
+An assertion of `std::clamp` in the API tests showed that the home map's update after a recovery omitted
+the charged size. It restarted at 0, so a node accepted regions that did not fit, and it wrapped when a
+region was freed.

@@ -78,6 +78,7 @@ std::optional<std::string> MemoryController::update_limits() {
     return std::nullopt;
   }
   next_update_time_ = now + kUpdateInterval;
+  protocol_.free_superseded_diffs();
   MemoryDecision decision = publish_limits();
   const bool is_after_barrier =
       std::exchange(barrier_count_, protocol_.get_barrier_count()) != protocol_.get_barrier_count();

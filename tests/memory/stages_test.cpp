@@ -31,19 +31,21 @@ TEST(SupersededStages, OnlyDiffsThatOutliveThemAreCopiedFromTheirBuffers) {
   const auto live_buffer = std::make_shared<std::vector<std::byte>>(output);
   const auto rewritten_buffer = std::make_shared<std::vector<std::byte>>(output);
 
-  DiffSet diffs;
-  const auto stage_block = [&](uint32_t block, const auto& buffer) {
+  DiffSet live_diffs;
+  DiffSet rewritten_diffs;
+  const auto stage_block = [&](DiffSet& diffs, uint32_t block, const auto& buffer) {
     add_staged_diff(diffs, {1, {ShardId{0}, {BlockId{block}, 1, Bytes(buffer, *buffer)}}});
+    sweep_diffs({&live_diffs, &rewritten_diffs});
   };
   constexpr uint32_t kRewrittenBlockCount = 1000;
-  stage_block(kRewrittenBlockCount, live_buffer);
+  stage_block(live_diffs, kRewrittenBlockCount, live_buffer);
   for (int round = 0; round < 5; ++round) {
     for (uint32_t block = 0; block < kRewrittenBlockCount; ++block)
-      stage_block(block, rewritten_buffer);
+      stage_block(rewritten_diffs, block, rewritten_buffer);
     EXPECT_EQ(rewritten_buffer.use_count(), 1 + kRewrittenBlockCount);
   }
   EXPECT_EQ(live_buffer.use_count(), 1);
-  EXPECT_TRUE(std::ranges::equal(diffs.rbegin()->second.diff.bytes.get_view(), output));
+  EXPECT_TRUE(std::ranges::equal(live_diffs.begin()->second.diff.bytes.get_view(), output));
 }
 
 }  // namespace

@@ -198,6 +198,10 @@ PageMask Sequencer::get_unapplied_pages(BlockId block) const {
   return unapplied;
 }
 
+void Sequencer::collect_diff_sets(std::vector<DiffSet*>& sets) {
+  for (auto& [key, interval] : intervals_) sets.push_back(&interval.outbox_diffs);
+}
+
 void Sequencer::add_statistics(ProtocolStatistics& statistics) const {
   statistics.live_interval_count += intervals_.size();
   for (const auto& [key, interval] : intervals_) {

@@ -43,6 +43,8 @@ class Sequencer {
   // It has a diff without pages in place of those that a home has prepared.
   void apply_interval(IntervalKey key, const std::vector<HomeDiff>& diffs);
   void add_statistics(ProtocolStatistics& statistics) const;
+  // Appends the diffs of the open intervals, for sweep_diffs().
+  void collect_diff_sets(std::vector<DiffSet*>& sets);
 
  private:
   struct PendingInterval : SealedInterval {

@@ -25,6 +25,7 @@ class EpochState {
   Checkpoints& get_checkpoints() { return checkpoints_; }
   size_t get_cached_page_count() const { return coherence_.get_cached_page_count(); }
   void add_statistics(ProtocolStatistics& statistics) const;
+  void collect_diff_sets(std::vector<DiffSet*>& sets) { sequencer_.collect_diff_sets(sets); }
 
  private:
   template <class LayerMessage>

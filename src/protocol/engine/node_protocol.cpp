@@ -130,6 +130,16 @@ void NodeProtocol::set_cache_limit(size_t page_count) {
   components_->options.max_cached_page_count = page_count;
 }
 
+void NodeProtocol::free_superseded_diffs() {
+  std::vector<DiffSet*> sets;
+  for (auto& [rank, diffs] : components_->prepared_diffs) sets.push_back(&diffs);
+  for (const auto& [shard, replica] : components_->replicas.get_replicas()) {
+    components_->replicas.get_replica(shard).collect_diff_sets(sets);
+  }
+  if (components_->epoch) components_->epoch->collect_diff_sets(sets);
+  sweep_diffs(sets);
+}
+
 size_t NodeProtocol::get_cached_page_count() const {
   return components_->epoch ? components_->epoch->get_cached_page_count() : 0;
 }

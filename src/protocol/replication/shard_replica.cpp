@@ -118,6 +118,11 @@ PageImage ShardReplica::read_pages(PageSet pages) const {
   return read_image(store_, Area::replica, pages, get_stored_pages(pages.block));
 }
 
+void ShardReplica::collect_diff_sets(std::vector<DiffSet*>& sets) {
+  sets.push_back(&staged_);
+  for (auto& [key, diffs] : prepared_) sets.push_back(&diffs);
+}
+
 void ShardReplica::add_statistics(ProtocolStatistics& statistics) const {
   statistics.live_interval_count += outbox_.size() + header_.prepared_commits.size();
   statistics.live_log_entry_count += retained_entries_.size();

@@ -70,6 +70,8 @@ class ShardReplica {
   void copy_unsent_writes();
 
   void add_statistics(ProtocolStatistics& statistics) const;
+  // Appends the diffs of the open intervals, for sweep_diffs().
+  void collect_diff_sets(std::vector<DiffSet*>& sets);
 
  private:
   void execute(const InitializeEntry& entry);

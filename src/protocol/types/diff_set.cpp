@@ -15,7 +15,7 @@ unsigned count_stored_records(const BlockDiff& diff) {
 
 // A sweep period exceeds the size of the uncopied diffs, so the diffs of pages that are staged in
 // every round are superseded before their second sweep. Each other diff is copied once.
-void sweep_diffs(DiffSet& diffs) {
+void sweep_set(DiffSet& diffs) {
   diffs.superseded_size = diffs.uncopied_size = 0;
   for (auto& [block, retained] : diffs) {
     if (retained.sweep_count == kCopyingSweepNumber) continue;
@@ -57,7 +57,17 @@ void supersede_pages(DiffSet& diffs, PageSet pages) {
     if (diff.bytes.size() != previous_size) diffs.superseded_size += previous_size;
     entry = diff.pages == 0 ? diffs.erase(entry) : std::next(entry);
   }
-  if (diffs.superseded_size > diffs.uncopied_size + kMinSweepPeriodSize) sweep_diffs(diffs);
+}
+
+void sweep_diffs(const std::vector<DiffSet*>& sets) {
+  size_t superseded_size = 0;
+  size_t uncopied_size = 0;
+  for (const DiffSet* diffs : sets) {
+    superseded_size += diffs->superseded_size;
+    uncopied_size += diffs->uncopied_size;
+  }
+  if (superseded_size <= uncopied_size + kMinSweepPeriodSize) return;
+  for (DiffSet* diffs : sets) sweep_set(*diffs);
 }
 
 void add_staged_diff(DiffSet& diffs, const StagedDiff& staged) {

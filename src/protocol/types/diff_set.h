@@ -24,13 +24,11 @@ struct StagedDiff {
 
 struct RetainedDiff : HomeDiff {
   RetainedDiff(HomeDiff home_diff) : HomeDiff(std::move(home_diff)) {}  // NOLINT(*-explicit-*)
-  // The sweeps of its DiffSet that the diff has survived.
+  // The sweeps that the diff has survived.
   unsigned sweep_count = 0;
 };
 
-// Diffs with disjoint pages. A diff keeps its whole arena segment or receive buffer allocated, so
-// supersede_pages() periodically sweeps the set, and copies the diffs that outlive the superseded
-// ones into allocations of their own (I6).
+// Diffs with disjoint pages.
 struct DiffSet : std::multimap<BlockId, RetainedDiff> {
   // The bytes that were superseded since the last sweep, and those that it left in shared buffers.
   size_t superseded_size = 0;
@@ -54,6 +52,10 @@ PageMask get_diff_pages(const DiffSet& diffs, BlockId block);
 void supersede_pages(DiffSet& diffs, PageSet pages);
 // Removes the pages of `later` from the waiting stages, whose memory would otherwise grow (I6).
 void supersede_requests(std::deque<WorkerRequest>& requests, const StageRequest& later);
+// A diff keeps its whole arena segment or receive buffer allocated, which may otherwise hold only
+// superseded diffs of any set. Call this periodically with all sets of a node: it copies the diffs
+// that outlive the superseded ones into allocations of their own (I6).
+void sweep_diffs(const std::vector<DiffSet*>& sets);
 void add_staged_diff(DiffSet& diffs, const StagedDiff& staged);
 
 // Counts the diffs of an open interval.
