@@ -29,6 +29,14 @@ class RestartJob(Job):
     def __exit__(self, *_exception: object) -> None:
         self.stack.close()
 
+    def start_process(self, command: list[str]) -> subprocess.Popen[bytes]:
+        """A message must not split a line of the standard output."""
+        return super().start_process(["sh", "-c", 'exec "$@" >standard-output', "sh", *command])
+
+    def read_standard_output(self) -> str:
+        path = self.path / "standard-output"
+        return path.read_text() if path.exists() else ""
+
     def wait_until(self, condition: Callable[[], Any], description: str) -> Any:
         try:
             return super().wait_until(condition, description)
@@ -36,7 +44,7 @@ class RestartJob(Job):
             raise AssertionError(f"{str(error).splitlines()[0]}\n{self.read_messages()}") from None
 
     def read_steps(self) -> list[str]:
-        return re.findall(r"^step .*\n", self.read_output(), re.MULTILINE)
+        return re.findall(r"^step .*\n", self.read_standard_output(), re.MULTILINE)
 
     def get_step(self) -> int:
         return len(self.read_steps())
@@ -96,7 +104,8 @@ class RestartJob(Job):
             raise AssertionError(f"the job failed:\n{self.read_messages()}")
 
     def read_messages(self) -> str:
-        return re.sub(r"^step .*\n", "", self.read_output(), flags=re.MULTILINE)
+        output = re.sub(r"^step .*\n", "", self.read_standard_output(), flags=re.MULTILINE)
+        return self.read_output() + output
 
 
 def read_process_state(process_id: int) -> str:

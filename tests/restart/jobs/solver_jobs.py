@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import Any, Sequence
 
 from jobs import get_program
-from restart_jobs import WORKER_COUNT, RestartJob, is_saving_image
+from restart_jobs import DEFAULT_OPTIONS, WORKER_COUNT, RestartJob, is_saving_image
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parents[3]
 SOLVERS = ("c", "cpp", "fortran", "python", "openmp", "wrapper", "linux_4_18")
@@ -107,15 +107,15 @@ def is_restored(process_id: int) -> bool:
 
 
 def read_results(job: RestartJob) -> dict[str, bytes]:
-    return {"standard output": "".join(job.read_steps()).encode(),
+    return {"standard output": job.read_standard_output().encode(),
             **{path.name: path.read_bytes() for path in job.path.glob("*.out*")}}
 
 
-def run_with_faults(solver: str, faults: Sequence[str],
-                    generator: random.Random) -> collections.Counter[str]:
+def run_with_faults(solver: str, faults: Sequence[str], generator: random.Random,
+                    options: str = DEFAULT_OPTIONS) -> collections.Counter[str]:
     """Raises AssertionError if a result differs. Returns the number of faults of each kind."""
     fault_counts: collections.Counter[str] = collections.Counter()
-    with RestartJob([*get_solver_command(solver), "0"]) as job:
+    with RestartJob([*get_solver_command(solver), "0"], options) as job:
         for fault in faults:
             is_in_time = FaultInjector(job, generator).inject_fault(fault)
             fault_counts[fault if is_in_time else f"{fault} (missed)"] += 1
