@@ -25,7 +25,7 @@ TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 + 1 )))
 BUILD_PACKAGES := g++ cmake ninja-build pkgconf libasio-dev libbenchmark-dev libcairo2-dev \
   libcereal-dev libcli11-dev libcurl4-openssl-dev libfmt-dev libgdal-dev libhwy-dev liblz4-dev \
   libjemalloc-dev libspdlog-dev libssl-dev libxxhash-dev nlohmann-json3-dev python3-pip python3-setuptools \
-  python3-wheel valgrind
+  libprotobuf-c-dev protobuf-c-compiler protobuf-compiler python3-wheel valgrind
 DEMO_PACKAGES := ferret-datasets fonts-dejavu-core
 PACKAGING_PACKAGES := dpkg-dev file
 TEST_PACKAGES := $(PACKAGING_PACKAGES) etcd-client etcd-server fonts-dejavu-core gfortran iproute2 \

@@ -230,7 +230,9 @@ server with the server's certificate, which must then be valid for clients.
 |---|---|
 | Run `etcdctl` for each request | Not built. It must be on every host, and retries could not overlap cheaply |
 | The gRPC and Protocol Buffers libraries | Not built. They add a code generator and large dependencies for eight methods |
-| **libcurl's HTTP/2, and 100 lines for the wire format** | No new dependency. The managed members use it too, so there is one client |
+| libcurl's HTTP/2, and 100 lines for the wire format | The first version. It had no new dependency, but a parser of our own for network input |
+| protozero or nanopb | Not built. Neither was available from conda-forge, from which the tarball is built |
+| **libcurl's HTTP/2, and protobuf-c** | One small shared library, and a code generator for the build. The managed members use this client too |
 
 A wrong guess: that the peer port speaks HTTP/2 as well. Requests to it failed, which would have silently
 turned the wait for the preceding member into its timeout. That request uses HTTP/1.1.

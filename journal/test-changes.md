@@ -108,6 +108,11 @@ kernels instead of one, with the same assertions.
 | `LeaseTest` gives every node a rank, and partitions so that the side with the store has a copy of every shard. The exit test uses 5 replicas and waits 5 s | Yes. It isolated spares, whose leases protect no worker and are now free | Stricter: it adds minorities that evict, and the model checks every swap of every test |
 | `DoctorReportsWhetherTheJobFitsAfterAFailure` expects 1818 MiB instead of 1280 | Yes. It asserted a forecast that omitted twins and the diffs at other homes | Yes, with the same assertions. A new test runs a job through a crash at the forecast limit |
 
+## The etcd client
+
+`ProtobufTest` decodes the same byte strings through protobuf-c, because the parser that it called is gone.
+The tests of the managed store pass a version with each member list. No assertion was removed.
+
 ## Remaining gaps
 
 - Since e08491c, the simulated node repeats an acquire after any `TDM_TIMED_OUT`, even without a

@@ -30,8 +30,9 @@ outputs:
         - cmake >=3.25
         - ninja
         - pkg-config
+        - protobuf-c
       host: [asio, cereal, cli11, fmt, jemalloc, libcurl, libhwy, nlohmann_json, openssl,
-             spdlog >=1.16, xxhash]
+             protobuf-c, spdlog >=1.16, xxhash]
       run:
         - etcd >=3.4
       # Only the headers of these packages are used.
@@ -87,9 +88,10 @@ outputs:
         - cmake >=3.25
         - ninja
         - pkg-config
+        - protobuf-c
       # The pkg-config file of cairo requires those of the packages after it.
       host: [asio, cereal, cli11, fmt, jemalloc, libcurl, libhwy, nlohmann_json, openssl,
-             spdlog >=1.16, xxhash, libgdal-core, libgdal-netcdf, sqlite >=3.40,
+             protobuf-c, spdlog >=1.16, xxhash, libgdal-core, libgdal-netcdf, sqlite >=3.40,
              cairo, expat, freetype, glib, xorg-xorgproto, zlib]
       run:
         - ${{ pin_subpackage('tidemark', exact=True) }}
@@ -98,7 +100,7 @@ outputs:
         - sqlite >=3.40
       ignore_run_exports:
         from_package: [expat, fmt, freetype, glib, jemalloc, libcurl, libhwy, openssl,
-                       spdlog, sqlite, xxhash, zlib]
+                       protobuf-c, spdlog, sqlite, xxhash, zlib]
     tests:
       - script: [tidemark-flood --help]
     about:

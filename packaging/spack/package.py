@@ -29,6 +29,8 @@ class Tidemark(CMakePackage):
     depends_on("highway@1.0.3:")
     depends_on("jemalloc@5.3:")
     depends_on("nlohmann-json@3.11:")
+    depends_on("protobuf-c@1.4:")
+    depends_on("protobuf", type="build")
     depends_on("openssl@3:")
     depends_on("spdlog@1.10:")
     depends_on("xxhash@0.8.1:")

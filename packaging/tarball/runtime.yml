@@ -12,5 +12,6 @@ dependencies:
   - libhwy=1
   - nlohmann_json=3
   - openssl=3
+  - protobuf-c=1
   - spdlog>=1.16,<2
   - xxhash=0.8

@@ -3,9 +3,9 @@
 #include <optional>
 #include <set>
 
-#include "etcd/certificates.h"
-#include "etcd/cluster_layout.h"
-#include "etcd/etcd_api.h"
+#include "etcd/client/etcd_api.h"
+#include "etcd/managed/certificates.h"
+#include "etcd/managed/cluster_layout.h"
 
 namespace tidemark::test {
 

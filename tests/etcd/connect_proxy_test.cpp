@@ -1,4 +1,4 @@
-#include "etcd/connect_proxy.h"
+#include "etcd/managed/connect_proxy.h"
 
 #include <gmock/gmock.h>
 

@@ -10,8 +10,8 @@
 
 #include "cli/job/job_description.h"
 #include "etcd/cluster_observer.h"
-#include "etcd/data_directory.h"
 #include "etcd/loopback.h"
+#include "etcd/managed/data_directory.h"
 
 namespace tidemark::test {
 namespace {

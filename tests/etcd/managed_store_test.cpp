@@ -8,8 +8,8 @@
 #include <nlohmann/json.hpp>
 
 #include "etcd/cluster_observer.h"
-#include "etcd/discovery.h"
 #include "etcd/loopback.h"
+#include "etcd/managed/discovery.h"
 #include "support/process.h"
 
 namespace tidemark::test {

@@ -1,4 +1,4 @@
-#include "etcd/redundancy.h"
+#include "etcd/managed/redundancy.h"
 
 #include <gmock/gmock.h>
 

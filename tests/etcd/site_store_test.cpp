@@ -7,10 +7,12 @@
 #include <asio/write.hpp>
 #include <future>
 
-#include "etcd/data_directory.h"
-#include "etcd/etcd_store.h"
+#include "etcd/client/etcd_store.h"
+#include "etcd/client/protobuf.h"
 #include "etcd/loopback.h"
+#include "etcd/managed/data_directory.h"
 #include "support/process.h"
+#include "transport/transport.h"
 
 namespace tidemark::test {
 namespace {
@@ -186,13 +188,18 @@ TEST(SiteOptionsTest, InvalidOptionsAreNamed) {
 
 TEST(ProtobufTest, SkipsUnknownFieldsAndRejectsTruncatedOnes) {
   using namespace std::string_literals;
-  EXPECT_EQ(etcd::encode_integer_field(1, 300), "\x08\xac\x02");
-  const std::string last_field = etcd::encode_integer_field(4, UINT64_MAX);
-  for (const std::string& field :
-       {"\x0dwxyz"s, "\x11stuvwxyz"s, etcd::encode_bytes_field(300, "text"), last_field}) {
-    EXPECT_EQ(etcd::ProtobufMessage(field + last_field).get_integer(4), UINT64_MAX);
+  const auto decode_entry = [](const std::string& bytes) {
+    return etcd::decode_message(wire__entry__unpack, bytes);
+  };
+  Wire__MemberRequest request = WIRE__MEMBER_REQUEST__INIT;
+  request.id = 300;
+  EXPECT_EQ(etcd::encode_message(request.base), "\x08\xac\x02");
+  // Field 4 with the value UINT64_MAX.
+  const std::string last_field = " " + std::string(9, '\xff') + "\x01";
+  for (const std::string& field : {"\x0dwxyz"s, "\x11stuvwxyz"s, "\xe2\x12\x04text"s, last_field}) {
+    EXPECT_EQ(decode_entry(field + last_field)->version, UINT64_MAX);
     for (size_t size = 1; size < field.size(); ++size) {
-      EXPECT_THROW(etcd::ProtobufMessage(field.substr(0, size)), StoreUnavailable);
+      EXPECT_THROW(decode_entry(field.substr(0, size)), StoreUnavailable);
     }
   }
 }

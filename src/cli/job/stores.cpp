@@ -8,7 +8,7 @@
 #include "cli/job/files.h"
 #include "cli/job/hosts.h"
 #include "cli/job/secret.h"
-#include "etcd/etcd_stores.h"
+#include "etcd/managed/managed_store.h"
 #include "membership/directory_store.h"
 #include "membership/marked_store.h"
 

@@ -7,7 +7,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
-#include "etcd/etcd_stores.h"
+#include "etcd/managed/managed_store.h"
 
 namespace {
 

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <string>
+
+#include "etcd/client/etcd_client.h"
+#include "membership/membership_store.h"
+
+namespace tidemark::etcd {
+
+// A register in one etcd key, whose version is the register's. It uses no lease or watch.
+//
+// A swap may be executed twice, and the second execution then fails its comparison. So the stored
+// bytes begin with the nonces of the latest swaps, by which a swap recognizes its own success.
+class EtcdStore final : public MembershipStore {
+ public:
+  // A swap that is overtaken by this many others before it sees a response has an unknown outcome.
+  static constexpr size_t kHistoryLength = 64;
+
+  EtcdStore(ClientOptions options, const std::string& job_id);
+
+  std::optional<StoredValue> read_value() override;
+  [[nodiscard]] bool compare_and_swap(uint64_t expected_version, const std::string& value) override;
+
+ private:
+  struct Record {
+    StoredValue stored;
+    // The nonces of the swaps that installed this version and those before it, newest first.
+    std::string history;
+  };
+
+  // Splits the key's contents into `latest_`.
+  void update_latest(const StoredValue& contents);
+
+  EtcdClient client_;
+  std::string key_;
+  Record latest_;
+};
+
+}  // namespace tidemark::etcd

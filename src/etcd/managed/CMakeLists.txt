@@ -1,0 +1,2 @@
+tidemark_add_module(etcd_managed tidemark_etcd_client nlohmann_json::nlohmann_json)
+add_library(tidemark_etcd ALIAS tidemark_etcd_managed)

@@ -1,0 +1,185 @@
+#include "etcd/managed/cluster_state.h"
+
+#include "etcd/client/crypto.h"
+
+namespace tidemark::etcd {
+namespace {
+
+void replace_nonce(NodeStatus& status) {
+  status.identity.nonce = create_nonce();
+  status.has_complete_log = false;
+}
+
+}  // namespace
+
+std::vector<MemberIdentity> ClusterView::get_identities() const {
+  std::vector<MemberIdentity> identities;
+  identities.reserve(members.size());
+  for (const ClusterMember& member : members) identities.push_back(member.identity);
+  return identities;
+}
+
+std::vector<NodeId> ClusterView::get_nodes() const {
+  std::vector<NodeId> nodes;
+  nodes.reserve(members.size());
+  for (const ClusterMember& member : members) nodes.push_back(member.identity.node);
+  return nodes;
+}
+
+std::vector<MemberIdentity> ClusterView::get_voters() const {
+  std::vector<MemberIdentity> voters;
+  for (const ClusterMember& member : members) {
+    if (!member.is_learner) voters.push_back(member.identity);
+  }
+  return voters;
+}
+
+bool ClusterView::has_learner(uint64_t member_id) const {
+  return std::any_of(members.begin(), members.end(), [&](const ClusterMember& member) {
+    return member.is_learner && member.id == member_id;
+  });
+}
+
+ClusterState::ClusterState(NodeId self) : status_{.identity = {self, create_nonce()}} {}
+
+NodeStatus ClusterState::get_status() const {
+  const std::scoped_lock lock(mutex_);
+  return status_;
+}
+
+std::optional<std::vector<NodeId>> ClusterState::get_job_members() const {
+  const std::scoped_lock lock(mutex_);
+  return job_members_;
+}
+
+void ClusterState::set_job_members(uint64_t version, std::vector<NodeId> members) {
+  const std::scoped_lock lock(mutex_);
+  if (version <= status_.job_version) return;
+  job_members_ = std::move(members);
+  status_.job_version = version;
+  status_.live_evicted_members.clear();
+  for (auto& [node, contact] : contacts_) contact.is_outside_job = false;
+}
+
+void ClusterState::record_probe(NodeId node, const Probe& probe) {
+  const std::scoped_lock lock(mutex_);
+  if (probes_[node].start_time <= probe.start_time) probes_[node] = probe;
+}
+
+std::optional<Probe> ClusterState::get_probe(NodeId node) const {
+  const std::scoped_lock lock(mutex_);
+  const auto probe = probes_.find(node);
+  return probe == probes_.end() ? std::nullopt : std::optional(probe->second);
+}
+
+void ClusterState::record_contact(const NodeStatus& status) {
+  const std::scoped_lock lock(mutex_);
+  const NodeId node = status.identity.node;
+  if (node == status_.identity.node) return;
+  contacts_[node] = {status.identity, job_members_ && !contains_element(*job_members_, node),
+                     status.has_complete_log, status.job_version, status.live_evicted_members};
+  if (contacts_[node].is_outside_job &&
+      contains_element(status_.view.get_identities(), status.identity)) {
+    status_.live_evicted_members.insert(status.identity);
+  }
+}
+
+std::vector<NodeId> ClusterState::find_complete_logs() const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<NodeId> nodes;
+  if (status_.has_complete_log) nodes.push_back(status_.identity.node);
+  for (const auto& [node, contact] : contacts_) {
+    if (contact.has_complete_log) nodes.push_back(node);
+  }
+  return nodes;
+}
+
+void ClusterState::mark_log_complete(const NodeStatus& earlier_status) {
+  const std::scoped_lock lock(mutex_);
+  if (status_.announced_learner_id == earlier_status.announced_learner_id) {
+    status_.has_complete_log = true;
+  }
+}
+
+void ClusterState::merge_announced_learner(uint64_t member_id) {
+  const std::scoped_lock lock(mutex_);
+  if (!status_.view.has_learner(member_id)) return;
+  status_.announced_learner_id = member_id;
+  status_.has_complete_log = false;
+}
+
+bool ClusterState::record_pending_removal(const MemberIdentity& voter) {
+  const std::scoped_lock lock(mutex_);
+  if (status_.view.get_voters().size() <= kPairVoterCount) return false;
+  if (contains_element(status_.view.get_voters(), voter)) status_.pending_removals.insert(voter);
+  return true;
+}
+
+std::set<NodeId> ClusterState::find_live_nodes(const ClusterView& view,
+                                               const std::vector<NodeId>& job_members) const {
+  const std::scoped_lock lock(mutex_);
+  std::set<NodeId> nodes;
+  for (const MemberIdentity& identity : view.get_identities()) {
+    Contact contact{identity};
+    if (identity.node == status_.identity.node) {
+      contact = {status_.identity, true};
+    } else if (contacts_.contains(identity.node)) {
+      contact = contacts_.at(identity.node);
+    }
+    // After the failure of one link, the leader may reach a member that this node does not.
+    for (const auto& [node, peer] : contacts_) {
+      if (peer.job_version >= status_.job_version && peer.live_evicted_members.contains(identity) &&
+          contains_element(job_members, node)) {
+        contact.is_outside_job = true;
+      }
+    }
+    if (contact.identity == identity &&
+        (contact.is_outside_job || contains_element(job_members, identity.node))) {
+      nodes.insert(identity.node);
+    }
+  }
+  return nodes;
+}
+
+void ClusterState::merge_view(const ClusterView& view) {
+  const std::scoped_lock lock(mutex_);
+  const ClusterView& current = status_.view;
+  if (current.is_known() &&
+      (view.cluster_id != current.cluster_id || view.raft_index <= current.raft_index)) {
+    return;
+  }
+  if (contains_element(current.get_identities(), status_.identity) &&
+      !contains_element(view.get_identities(), status_.identity)) {
+    replace_nonce(status_);
+  }
+  status_.view = view;
+  std::erase_if(status_.pending_removals, [&](const MemberIdentity& voter) {
+    return !contains_element(view.get_voters(), voter);
+  });
+  view_changed_.notify_all();
+}
+
+void ClusterState::merge_proposal(const std::vector<MemberIdentity>& proposal) {
+  const std::scoped_lock lock(mutex_);
+  if (status_.is_fresh() && contains_element(proposal, status_.identity)) {
+    status_.proposal = proposal;
+  }
+}
+
+void ClusterState::renew_identity() {
+  const std::scoped_lock lock(mutex_);
+  replace_nonce(status_);
+}
+
+void ClusterState::adopt_identity(const MemberIdentity& identity) {
+  const std::scoped_lock lock(mutex_);
+  status_.identity = identity;
+}
+
+ClusterView ClusterState::wait_for_view(std::chrono::milliseconds timeout) const {
+  std::unique_lock lock(mutex_);
+  view_changed_.wait_for(lock, timeout, [&] { return status_.view.is_known(); });
+  return status_.view;
+}
+
+}  // namespace tidemark::etcd

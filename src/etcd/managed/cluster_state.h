@@ -1,0 +1,140 @@
+// What a node knows about the managed etcd cluster, and tells other nodes.
+#pragma once
+
+#include <algorithm>
+#include <chrono>
+#include <condition_variable>
+#include <map>
+#include <mutex>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "etcd/managed/cluster_layout.h"
+
+namespace tidemark::etcd {
+
+struct ClusterMember {
+  MemberIdentity identity;
+  // etcd's member ID.
+  uint64_t id = 0;
+  bool is_learner = false;
+  auto operator<=>(const ClusterMember&) const = default;
+};
+
+// The member list of a cluster that has elected a leader.
+struct ClusterView {
+  // Empty if no cluster is known.
+  std::string cluster_id;
+  // The Raft index at which a leader read the list. It orders the views of a cluster.
+  uint64_t raft_index = 0;
+  std::vector<ClusterMember> members;
+
+  bool is_known() const { return !cluster_id.empty(); }
+  std::vector<MemberIdentity> get_identities() const;
+  std::vector<NodeId> get_nodes() const;
+  std::vector<MemberIdentity> get_voters() const;
+  bool has_learner(uint64_t member_id) const;
+};
+
+struct NodeStatus {
+  // Of the node's running etcd process, or of its next one.
+  MemberIdentity identity;
+  // The initial members that this node has agreed to, at most once in its life, or none.
+  std::vector<MemberIdentity> proposal;
+  ClusterView view;
+  // The store's version of the latest configuration of the job that the node has seen, or 0.
+  uint64_t job_version = 0;
+  // The node runs a member of a voter pair that holds every committed entry.
+  bool has_complete_log = false;
+  // The member ID of the latest learner whose promotion a leader has announced, or 0.
+  uint64_t announced_learner_id = 0;
+  // The voters of `view` whose removal this node has requested. A request may take effect late.
+  std::set<MemberIdentity> pending_removals;
+  // The members whose nodes are outside the configuration of `job_version`, and have answered
+  // since.
+  std::set<MemberIdentity> live_evicted_members;
+
+  // The node has seen no sign of a cluster.
+  bool is_fresh() const { return proposal.empty() && !view.is_known() && job_version == 0; }
+};
+
+// The outcome of an exchange that this node started.
+struct Probe {
+  std::chrono::steady_clock::time_point start_time;
+  // Nothing if the node did not answer.
+  std::optional<MemberIdentity> identity;
+};
+
+// The status of this node. Thread-safe.
+class ClusterState {
+ public:
+  explicit ClusterState(NodeId self);
+
+  NodeStatus get_status() const;
+  // The members of the job's latest configuration, or nothing before the first.
+  std::optional<std::vector<NodeId>> get_job_members() const;
+  // Has no effect unless `version` is higher than that of the previous call.
+  void set_job_members(uint64_t version, std::vector<NodeId> members);
+
+  // Keeps the probe of `node` that started last.
+  void record_probe(NodeId node, const Probe& probe);
+  std::optional<Probe> get_probe(NodeId node) const;
+
+  // Called for each status that another node sends.
+  void record_contact(const NodeStatus& status);
+  // The nodes whose member in `view` is presumed to run: those in `job_members` that have reported
+  // no other identity, and the others if they have reported it since they left the job, to this
+  // node or to one of `job_members`. A report from an earlier configuration does not count, because
+  // its subject may have rejoined the job and failed since.
+  std::set<NodeId> find_live_nodes(const ClusterView& view,
+                                   const std::vector<NodeId>& job_members) const;
+
+  // The nodes, including this one, whose latest status has `has_complete_log`.
+  std::vector<NodeId> find_complete_logs() const;
+  // Has no effect if a promotion has been announced since `earlier_status`.
+  void mark_log_complete(const NodeStatus& earlier_status);
+  // If `member_id` is the learner of the view, records it and clears `has_complete_log`, because
+  // the promotion allows a quorum without this node.
+  void merge_announced_learner(uint64_t member_id);
+  // Adds `voter` to `pending_removals`. Returns false, without effect, if the view is a voter pair.
+  bool record_pending_removal(const MemberIdentity& voter);
+
+  // Adopts `view` if it is the first, or a newer one of the same cluster. If it removes this node's
+  // member, the identity is renewed in the same step, so that no leader adds the old one again.
+  void merge_view(const ClusterView& view);
+  // Adopts `proposal` if this node is fresh and its identity is in the list.
+  void merge_proposal(const std::vector<MemberIdentity>& proposal);
+  // Called when the etcd process has ended.
+  void renew_identity();
+  // Called before this node restarts its lost member of a voter pair.
+  void adopt_identity(const MemberIdentity& identity);
+
+  // Returns a known view, or an unknown one after `timeout`.
+  ClusterView wait_for_view(std::chrono::milliseconds timeout) const;
+
+ private:
+  struct Contact {
+    MemberIdentity identity;
+    // The contact is more recent than `job_members_`, which does not contain the node.
+    bool is_outside_job = false;
+    bool has_complete_log = false;
+    uint64_t job_version = 0;
+    std::set<MemberIdentity> live_evicted_members;
+  };
+
+  mutable std::mutex mutex_;
+  mutable std::condition_variable view_changed_;
+  NodeStatus status_;
+  std::optional<std::vector<NodeId>> job_members_;
+  std::map<NodeId, Contact> contacts_;
+  std::map<NodeId, Probe> probes_;
+};
+
+template <class Element>
+bool contains_element(const std::vector<Element>& elements, const Element& element) {
+  return std::find(elements.begin(), elements.end(), element) != elements.end();
+}
+
+}  // namespace tidemark::etcd

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "etcd/managed/cluster_state.h"
+
+namespace tidemark::etcd {
+
+using StatusMap = std::map<NodeId, NodeStatus>;
+
+// Exchanges NodeStatus with other nodes, over TLS with the job's key, and merges what they know
+// into `state`. Gossip with random nodes spreads each view, so a node finds the current members
+// through any other node, at a constant cost per node. Runs on its own thread.
+class Discovery {
+ public:
+  // `layout` and `state` outlive this object. Throws std::exception if the port is in use.
+  Discovery(const ClusterLayout& layout, const JobKey& key, ClusterState& state);
+  ~Discovery();
+
+  // Returns the URL of a ConnectProxy that reaches each host at the address that exchanges use.
+  const std::string& get_proxy_url() const;
+  // Returns the statuses of those of `nodes` that answer in time, each produced during this call.
+  // Blocks for at most 1 s per 256 nodes.
+  StatusMap exchange_statuses(const std::vector<NodeId>& nodes);
+  // Returns to the shortest gossip interval. Thread-safe.
+  void accelerate_gossip();
+  // Starts an exchange with each of `nodes`, unless this call has started one with it within
+  // `interval`. The outcomes become probes in `state`. Thread-safe. Does not block.
+  void poll_nodes(std::vector<NodeId> nodes, std::chrono::milliseconds interval);
+
+ private:
+  struct Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+// Up to `count` of `nodes`, chosen at random.
+std::vector<NodeId> sample_nodes(const std::vector<NodeId>& nodes, size_t count);
+
+}  // namespace tidemark::etcd

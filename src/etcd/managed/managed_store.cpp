@@ -1,0 +1,278 @@
+#include "etcd/managed/managed_store.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <thread>
+
+#include "etcd/client/crypto.h"
+#include "etcd/client/etcd_store.h"
+#include "etcd/managed/bootstrap.h"
+#include "etcd/managed/member_process.h"
+#include "etcd/managed/member_replacement.h"
+#include "etcd/managed/redundancy.h"
+#include "etcd/managed/voter_pair.h"
+
+namespace tidemark {
+namespace etcd {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr milliseconds kViewTimeout{2000};
+constexpr milliseconds kUrgentInterval{25};
+constexpr milliseconds kIdleInterval{100};
+// Limits the rate at which a member that cannot run is started again.
+constexpr milliseconds kRestartDelay{500};
+constexpr milliseconds kResourceTimeout{2000};
+// A restarted member of a voter pair normally fails once or twice.
+constexpr unsigned kReportedFailureCount = 5;
+// A member that cannot run fails sooner than this after its previous failure.
+constexpr milliseconds kFailureExpiry{5000};
+
+// Reports a port conflict or a full disk at the start, and not when the node is needed as a member.
+// The member of a node that has just been killed may hold both a little longer than its node.
+void wait_for_member_resources(const ClusterLayout& layout,
+                               const std::filesystem::path& directory) {
+  const auto is_sibling = [&](NodeId node) {
+    return node != layout.get_self() && layout.get_host(node) == layout.get_host(layout.get_self());
+  };
+  // Another node of this host may run the member of a voter pair on these ports.
+  const bool shares_ports =
+      layout.has_voter_pair() &&
+      std::any_of(layout.get_nodes().begin(), layout.get_nodes().end(), is_sibling);
+  const auto deadline = std::chrono::steady_clock::now() + kResourceTimeout;
+  while (true) {
+    try {
+      if (!shares_ports) check_member_ports(layout);
+      // A host runs one member, which may already occupy the space when a later node starts.
+      if (layout.is_first_on_host()) check_free_space(directory);
+      return;
+    } catch (const std::exception&) {
+      if (std::chrono::steady_clock::now() > deadline) throw;
+    }
+    std::this_thread::sleep_for(kUrgentInterval);
+  }
+}
+
+class ManagedStore final : public MembershipStore {
+ public:
+  ManagedStore(const ManagedEtcdOptions& options, MemberOptions member_options)
+      : layout_(options),
+        member_layout_(layout_.create_member_layout()),
+        member_options_(std::move(member_options)),
+        certificates_(options.key, layout_.get_host(options.node)),
+        state_(options.node),
+        discovery_(layout_, options.key, state_) {
+    wait_for_member_resources(layout_, member_options_.state_directory);
+    supervisor_ = std::jthread([this](const std::stop_token& token) { supervise_member(token); });
+  }
+
+  std::optional<StoredValue> read_value() override {
+    return call_store([](EtcdStore& store) { return store.read_value(); });
+  }
+  bool compare_and_swap(uint64_t expected_version, const std::string& value) override {
+    return call_store(
+        [&](EtcdStore& store) { return store.compare_and_swap(expected_version, value); });
+  }
+  void verify_storage() override {
+    {
+      const std::scoped_lock lock(mutex_);
+      if (count_recent_failures() >= kReportedFailureCount) {
+        throw StoreUnavailable("its etcd member cannot run: " + member_failure_);
+      }
+    }
+    const std::vector<NodeId> nodes = state_.get_status().view.get_nodes();
+    const bool has_local_member = std::any_of(nodes.begin(), nodes.end(), [&](NodeId node) {
+      return layout_.get_host(node) == layout_.get_host(layout_.get_self());
+    });
+    if (!has_local_member) check_free_space(member_options_.state_directory);
+  }
+  void set_members(uint64_t version, const std::vector<NodeId>& members) override {
+    state_.set_job_members(version, members);
+  }
+
+  bool is_restoring_redundancy(const std::vector<Member>& members) override {
+    std::vector<NodeId> nodes;
+    nodes.reserve(members.size());
+    for (const Member& member : members) nodes.push_back(member.node);
+    const ClusterView view = state_.get_status().view;
+    const std::set<NodeId> live_nodes = state_.find_live_nodes(view, nodes);
+    const std::vector<NodeId> complete_logs = state_.find_complete_logs();
+    const bool is_restoring =
+        layout_.has_voter_pair()
+            ? count_hosts(layout_, complete_logs) < layout_.get_target_voter_count()
+            : can_restore_redundancy(layout_, view, live_nodes, nodes) ||
+                  is_forming_voter_pair(view, live_nodes, complete_logs);
+    if (!is_restoring) return false;
+    discovery_.poll_nodes(view.get_nodes(), kUrgentInterval);
+    discovery_.accelerate_gossip();
+    return true;
+  }
+
+ private:
+  template <class Function>
+  std::invoke_result_t<Function, EtcdStore&> call_store(const Function& function) {
+    if (!store_) open_store();
+    try {
+      return function(*store_);
+    } catch (const StoreUnavailable&) {
+      // The view may be out of date.
+      discovery_.accelerate_gossip();
+      throw;
+    }
+  }
+
+  EtcdCredentials get_credentials() const {
+    EtcdCredentials credentials = certificates_.get_credentials();
+    credentials.proxy_url = discovery_.get_proxy_url();
+    return credentials;
+  }
+
+  void open_store() {
+    const ClusterView view = state_.wait_for_view(kViewTimeout);
+    if (!view.is_known()) {
+      const std::scoped_lock lock(mutex_);
+      throw StoreUnavailable(fmt::format("the job's etcd cluster has not been found: {}{}{}",
+                                         waiting_reason_, member_failure_.empty() ? "" : "; ",
+                                         member_failure_));
+    }
+    // The key differs between clusters, so that a request cannot change the register of a later
+    // run that has the same job key and ports.
+    store_ = std::make_unique<EtcdStore>(
+        ClientOptions{.get_endpoints = [this] { return get_voter_endpoints(); },
+                      .credentials = get_credentials(),
+                      .cluster_id = view.cluster_id},
+        view.cluster_id);
+  }
+
+  std::vector<std::string> get_voter_endpoints() const {
+    std::vector<std::string> endpoints;
+    for (const ClusterMember& member : state_.get_status().view.members) {
+      if (!member.is_learner) endpoints.push_back(layout_.get_client_url(member.identity.node));
+    }
+    return endpoints;
+  }
+
+  // The member is a child of this thread, which lasts as long as the store.
+  void supervise_member(const std::stop_token& token) {
+    Bootstrap bootstrap(layout_, state_, discovery_);
+    MemberReplacement replacement(member_layout_, get_credentials(), state_, discovery_);
+    VoterPair pair(member_layout_, get_credentials(), state_, discovery_);
+    std::unique_ptr<MemberProcess> member;
+    std::condition_variable_any stop_requested;
+    while (!token.stop_requested()) {
+      milliseconds interval = kUrgentInterval;
+      if (!state_.get_status().view.is_known()) {
+        const std::string reason = bootstrap.advance_bootstrap();
+        const std::scoped_lock lock(mutex_);
+        waiting_reason_ = reason;
+      }
+      if (!update_member(member, pair)) {
+        interval = kRestartDelay;
+      } else {
+        try {
+          if (member) pair.verify_log();
+          const bool is_urgent = member && replacement.advance_replacement();
+          if (!is_urgent && state_.get_status().view.is_known()) interval = kIdleInterval;
+        } catch (const std::exception& error) {
+          spdlog::trace("{}", error.what());
+        }
+      }
+      std::unique_lock lock(mutex_);
+      stop_requested.wait_for(lock, token, interval, [] { return false; });
+    }
+  }
+
+  // Returns the options of the member that this node is to run, or nothing.
+  std::optional<MemberOptions> plan_member(VoterPair& pair) const {
+    const NodeStatus status = state_.get_status();
+    MemberOptions options = member_options_;
+    options.proxy_url = discovery_.get_proxy_url();
+    options.identity = status.identity;
+    options.is_initial_member = contains_element(status.proposal, status.identity);
+    options.members = options.is_initial_member ? status.proposal : status.view.get_identities();
+    const bool is_listed = status.view.is_known()
+                               ? contains_element(status.view.get_identities(), status.identity)
+                               : options.is_initial_member;
+    if (is_listed) return options;
+    return pair.plan_restart(options);
+  }
+
+  // Runs `member` exactly while the cluster lists its identity. Returns false if it failed.
+  bool update_member(std::unique_ptr<MemberProcess>& member, VoterPair& pair) {
+    // The list of a voter pair never changes.
+    const bool is_permanent = member && layout_.has_voter_pair();
+    const std::optional<MemberOptions> options = is_permanent ? std::nullopt : plan_member(pair);
+    const bool is_listed =
+        is_permanent || (options && (!member || options->identity == member_identity_));
+
+    std::optional<std::string> failure;
+    try {
+      if (options && !member) {
+        if (options->is_initial_member) {
+          wait_for_preceding_member(member_layout_, get_credentials(), options->members);
+        }
+        member = std::make_unique<MemberProcess>(member_layout_, certificates_, *options);
+        member_identity_ = options->identity;
+        // Nothing is committed before both initial members of a pair have started.
+        const NodeStatus status = state_.get_status();
+        if (layout_.has_voter_pair() && options->identity == status.identity) {
+          state_.mark_log_complete(status);
+        }
+      }
+      if (is_listed) failure = member->poll_exit_reason();
+    } catch (const std::exception& error) {
+      failure = error.what();
+    }
+    if (failure || (member && !is_listed)) {
+      member.reset();
+      if (failure || state_.get_status().identity == member_identity_) state_.renew_identity();
+    }
+    if (!failure) return true;
+    spdlog::debug("{}", *failure);
+    const std::scoped_lock lock(mutex_);
+    member_failure_ = *failure;
+    failure_count_ = count_recent_failures() + 1;
+    failure_time_ = std::chrono::steady_clock::now();
+    return false;
+  }
+
+  // Requires `mutex_`.
+  unsigned count_recent_failures() const {
+    return std::chrono::steady_clock::now() - failure_time_ < kFailureExpiry ? failure_count_ : 0;
+  }
+
+  const ClusterLayout layout_;
+  const ClusterLayout member_layout_;
+  const MemberOptions member_options_;
+  const JobCertificates certificates_;
+  ClusterState state_;
+  Discovery discovery_;
+  // The identity of the latest etcd process. Used by the supervisor only.
+  MemberIdentity member_identity_;
+  // Used by the calling thread only.
+  std::unique_ptr<EtcdStore> store_;
+  // Protects the four members that follow it.
+  std::mutex mutex_;
+  std::string waiting_reason_;
+  std::string member_failure_;
+  unsigned failure_count_ = 0;
+  std::chrono::steady_clock::time_point failure_time_;
+  std::jthread supervisor_;
+};
+
+}  // namespace
+}  // namespace etcd
+
+std::shared_ptr<MembershipStore> start_managed_etcd(const ManagedEtcdOptions& options) {
+  const etcd::EtcdRelease release = etcd::find_etcd_release(options.executable);
+  const std::filesystem::path directory = options.state_directory.empty()
+                                              ? std::filesystem::temp_directory_path()
+                                              : options.state_directory;
+  initialize_crypto();
+  return std::make_shared<etcd::ManagedStore>(
+      options, etcd::MemberOptions{.release = release, .state_directory = directory});
+}
+
+}  // namespace tidemark

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/subprocess.h"
+#include "etcd/client/etcd_client.h"
+#include "etcd/managed/certificates.h"
+#include "etcd/managed/cluster_layout.h"
+#include "etcd/managed/data_directory.h"
+#include "etcd/managed/etcd_release.h"
+
+namespace tidemark::etcd {
+
+struct MemberOptions {
+  EtcdRelease release;
+  std::filesystem::path state_directory;
+  // See ConnectProxy.
+  std::string proxy_url;
+  MemberIdentity identity;
+  // All members, including this one.
+  std::vector<MemberIdentity> members;
+  // Whether `members` are the initial members of a new cluster.
+  bool is_initial_member = false;
+};
+
+// An etcd process in this node's process group. It is killed, and its data removed, when this
+// object is destroyed or the thread that created it ends.
+class MemberProcess {
+ public:
+  // Throws std::system_error.
+  MemberProcess(const ClusterLayout& layout, const JobCertificates& certificates,
+                const MemberOptions& options);
+
+  // Nothing while the process runs; then its status and the end of its log.
+  std::optional<std::string> poll_exit_reason();
+
+ private:
+  DataDirectory directory_;
+  FileDescriptor log_file_;
+  Subprocess process_;
+};
+
+// Throws std::exception if a port of this node's member is in use.
+void check_member_ports(const ClusterLayout& layout);
+
+// For single requests to the member of `node`.
+ClientOptions get_member_client_options(const ClusterLayout& layout, NodeId node,
+                                        const EtcdCredentials& credentials);
+
+}  // namespace tidemark::etcd

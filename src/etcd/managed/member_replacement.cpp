@@ -1,0 +1,191 @@
+#include "etcd/managed/member_replacement.h"
+
+#include <spdlog/spdlog.h>
+
+#include "etcd/client/etcd_api.h"
+#include "etcd/managed/member_process.h"
+
+namespace tidemark::etcd {
+namespace {
+
+constexpr std::chrono::milliseconds kLeaderPollInterval{50};
+constexpr std::chrono::milliseconds kFollowerPollInterval{250};
+// A learner that has not caught up by then is replaced.
+constexpr std::chrono::seconds kLearnerTimeout{20};
+constexpr size_t kCandidateSampleSize = 4;
+
+}  // namespace
+
+MemberReplacement::MemberReplacement(const ClusterLayout& layout,
+                                     const EtcdCredentials& credentials, ClusterState& state,
+                                     Discovery& discovery)
+    : layout_(layout),
+      credentials_(credentials),
+      state_(state),
+      discovery_(discovery),
+      client_(get_member_client_options(layout, layout.get_self(), credentials)) {}
+
+std::optional<ClusterView> MemberReplacement::read_leader_view() {
+  const MemberStatus status = read_member_status(client_);
+  if (!status.is_leader) return std::nullopt;
+  ClusterView view{status.cluster_id, status.applied_index};
+  for (const ListedMember& member : list_members(client_)) {
+    view.members.push_back({layout_.parse_peer_url(member.peer_url), member.id, member.is_learner});
+  }
+  std::sort(view.members.begin(), view.members.end());
+
+  const ClusterView known_view = state_.get_status().view;
+  if (view.members == known_view.members) return view;
+  // The list carries no index, so it is read between two equal ones.
+  if (read_member_status(client_).applied_index != view.raft_index) return std::nullopt;
+  state_.merge_view(view);
+  discovery_.accelerate_gossip();
+  // A deposed leader may be behind the known view.
+  return state_.get_status().view.members == view.members ? std::optional(view) : std::nullopt;
+}
+
+void MemberReplacement::poll_members(std::chrono::milliseconds interval) {
+  const ClusterView view = state_.get_status().view;
+  const auto now = std::chrono::steady_clock::now();
+  decltype(first_poll_times_) poll_times;
+  for (const ClusterMember& member : view.members) {
+    poll_times.insert(*first_poll_times_.try_emplace(member.id, now).first);
+  }
+  first_poll_times_ = std::move(poll_times);
+  discovery_.poll_nodes(view.get_nodes(), interval);
+}
+
+std::vector<ClusterMember> MemberReplacement::find_live_members(const ClusterView& view) const {
+  const std::optional<std::vector<NodeId>> job_members = state_.get_job_members();
+  std::vector<ClusterMember> live_members;
+  std::vector<ClusterMember> answering_members;
+  bool has_learner = false;
+  for (const ClusterMember& member : view.members) {
+    has_learner = has_learner || member.is_learner;
+    const auto first_poll = first_poll_times_.find(member.id);
+    std::optional<Probe> probe = state_.get_probe(member.identity.node);
+    if (!probe || first_poll == first_poll_times_.end() || probe->start_time < first_poll->second) {
+      probe = Probe{.identity = member.identity};
+    }
+    if (probe->identity == member.identity) {
+      answering_members.push_back(member);
+      live_members.push_back(member);
+    } else if (!probe->identity &&
+               (!job_members || contains_element(*job_members, member.identity.node))) {
+      live_members.push_back(member);
+    }
+  }
+  // Three voters survive as many failures as four, so the only silent one of four is removed before
+  // the job evicts it. The job does not wait for a voter that holds no shard.
+  const bool is_silence_sufficient = !has_learner &&
+                                     view.members.size() == kMinRedundantVoterCount + 1 &&
+                                     answering_members.size() == kMinRedundantVoterCount;
+  return is_silence_sufficient ? answering_members : live_members;
+}
+
+bool MemberReplacement::advance_replacement() {
+  poll_members(kFollowerPollInterval);
+  const std::optional<ClusterView> view = read_leader_view();
+  if (!view || layout_.has_voter_pair()) return false;
+  // The exchange also tells a new learner to start.
+  poll_members(kLeaderPollInterval);
+
+  const std::vector<ClusterMember> live_members = find_live_members(*view);
+  std::optional<ClusterMember> lost_voter;
+  std::optional<ClusterMember> learner;
+  for (const ClusterMember& member : view->members) {
+    if (member.is_learner) {
+      learner = member;
+    } else if (!contains_element(live_members, member)) {
+      lost_voter = member;
+    }
+  }
+  const size_t voter_count = view->members.size() - (learner ? 1 : 0);
+
+  // A removal leaves two voters or more, so one host never has a quorum. Bootstrap relies on it.
+  // The third voter is removed even without a replacement, because VoterPair needs exactly two.
+  if (lost_voter && state_.record_pending_removal(lost_voter->identity)) {
+    remove_member(*lost_voter);
+    return true;
+  }
+  if (learner) {
+    advance_learner(*view, *learner, !contains_element(live_members, *learner));
+    return true;
+  }
+  if (voter_count >= layout_.get_target_voter_count()) return false;
+  const std::optional<MemberIdentity> candidate = find_candidate(view->members);
+  if (!candidate) return false;
+  add_learner(client_, layout_.get_peer_url(*candidate));
+  return true;
+}
+
+std::optional<MemberIdentity> MemberReplacement::find_candidate(
+    const std::vector<ClusterMember>& members) {
+  std::vector<NodeId> nodes = state_.get_job_members().value_or(layout_.get_nodes());
+  // A restarted node need not wait until the job has admitted it.
+  std::vector<NodeId> other_nodes = layout_.get_nodes();
+  for (std::vector<NodeId>* candidates : {&nodes, &other_nodes}) {
+    std::erase_if(*candidates, [&](NodeId node) {
+      return std::any_of(members.begin(), members.end(), [&](const ClusterMember& member) {
+        return layout_.get_host(member.identity.node) == layout_.get_host(node);
+      });
+    });
+    // Waiting for a silent node would delay the reaction to the next failure.
+    const auto first_silent =
+        std::partition(candidates->begin(), candidates->end(), [&](NodeId node) {
+          const std::optional<Probe> probe = state_.get_probe(node);
+          return !probe || probe->identity;
+        });
+    discovery_.poll_nodes(sample_nodes({first_silent, candidates->end()}, kCandidateSampleSize),
+                          kFollowerPollInterval);
+    candidates->erase(first_silent, candidates->end());
+    const StatusMap statuses =
+        discovery_.exchange_statuses(sample_nodes(*candidates, kCandidateSampleSize));
+    std::vector<NodeId> answering_nodes;
+    for (const auto& [node, status] : statuses) {
+      if (status.view.cluster_id == state_.get_status().view.cluster_id) {
+        answering_nodes.push_back(node);
+      }
+    }
+    if (!answering_nodes.empty()) return statuses.at(sample_nodes(answering_nodes, 1)[0]).identity;
+  }
+  return std::nullopt;
+}
+
+bool MemberReplacement::announce_promotion(const ClusterView& view, const ClusterMember& learner) {
+  // A voter pair cannot be restored between the announcement and the promotion. This request throws
+  // until the learner has caught up, which keeps that interval short. A removed member of the same
+  // node may still answer on the learner's port.
+  EtcdClient learner_client(
+      get_member_client_options(layout_, learner.identity.node, credentials_));
+  if (read_member_status(learner_client).member_id != learner.id) return false;
+  // This request throws if the other voter has failed in the meantime.
+  read_key(client_, "/");
+
+  state_.merge_announced_learner(learner.id);
+  StatusMap statuses = discovery_.exchange_statuses(view.get_nodes());
+  std::erase_if(statuses,
+                [&](const auto& entry) { return entry.second.announced_learner_id != learner.id; });
+  return statuses.size() == view.members.size();
+}
+
+void MemberReplacement::advance_learner(const ClusterView& view, const ClusterMember& learner,
+                                        bool is_lost) {
+  const auto now = std::chrono::steady_clock::now();
+  if (std::exchange(learner_id_, learner.id) != learner.id)
+    learner_deadline_ = now + kLearnerTimeout;
+  if (is_lost || now > learner_deadline_) {
+    remove_member(learner);
+    return;
+  }
+  if (!announce_promotion(view, learner)) return;
+  promote_learner(client_, learner.id);
+  spdlog::debug("node {} has become an etcd member", to_index(learner.identity.node));
+}
+
+void MemberReplacement::remove_member(const ClusterMember& member) {
+  etcd::remove_member(client_, member.id);
+  spdlog::debug("removed the etcd member of node {}", to_index(member.identity.node));
+}
+
+}  // namespace tidemark::etcd
