@@ -1,19 +1,62 @@
 #include "protocol/placement/first_moves.h"
 
+#include <algorithm>
+
 namespace tidemark {
 namespace {
 
-// Removes the pages of a rank that is the first writer of most of them.
-HomeTable remove_initializer(const HomeTable& first_writers, uint32_t worker_count) {
+// A longer gap is unlikely to be the rest of a row.
+constexpr uint64_t kMaxGapPageCount = 1024;
+
+// Removes the pages without a sole writer, and those of a rank that is the first writer of most.
+HomeTable select_sole_writers(const HomeTable& first_writers, uint32_t worker_count) {
   std::vector<uint64_t> counts(worker_count);
   uint64_t total_count = 0;
-  first_writers.for_each_block([&](BlockId, const HomeTable::BlockHomes& homes) {
-    total_count += count_pages(homes.pages);
-    for_each_page(homes.pages, [&](unsigned index) { ++counts[to_index(homes.get_home(index))]; });
+  first_writers.for_each_block([&](BlockId, const HomeTable::BlockHomes& writers) {
+    writers.for_each_part([&](PageMask pages, ShardId writer) {
+      if (writer == kNoSoleWriter) return;
+      total_count += count_pages(pages);
+      counts[to_index(writer)] += count_pages(pages);
+    });
   });
-  return first_writers.select_pages([&](BlockId, unsigned, ShardId home) {
-    return 4 * counts[to_index(home)] <= 3 * total_count;
+  return first_writers.select_pages([&](BlockId, const HomeTable::BlockHomes& writers) {
+    PageMask selected_pages = 0;
+    writers.for_each_part([&](PageMask pages, ShardId writer) {
+      if (writer != kNoSoleWriter && 4 * counts[to_index(writer)] <= 3 * total_count) selected_pages |= pages;
+    });
+    return selected_pages;
   });
+}
+
+// Assigns each short gap after a page of `writers` to that page's writer. A gap ends at a page that
+// is in `listed_pages` or has moved, or with its region.
+HomeTable find_gaps(const HomeMap& map, const HomeTable& writers, const HomeTable& listed_pages) {
+  const auto get_free_pages = [&](const Region& region, BlockId block) {
+    const uint64_t offset = uint64_t{to_index(block) - to_index(region.first_block)} * kPagesPerBlock;
+    PageMask pages = get_page_range(0, std::clamp(region.get_page_count(), offset, offset + kPagesPerBlock) - offset);
+    if (const auto* listed = listed_pages.find_block(block)) pages &= ~listed->pages;
+    return map.get_unmoved_pages({block, pages});
+  };
+  HomeTable gaps;
+  std::vector<PageSet> gap;
+  writers.for_each_block([&](BlockId first_block, const HomeTable::BlockHomes& homes) {
+    const Region& region = *map.find_region(first_block);
+    for_each_run(homes.pages, [&](unsigned first, unsigned count) {
+      gap.clear();
+      uint64_t page_count = 0;
+      BlockId block = first_block;
+      for (unsigned index = first + count; page_count <= kMaxGapPageCount; index = 0, block = get_next(block)) {
+        if (index == kPagesPerBlock) continue;
+        const unsigned length = std::countr_one(get_free_pages(region, block) >> index);
+        gap.push_back({block, get_page_range(index, length)});
+        page_count += length;
+        if (index + length != kPagesPerBlock) break;
+      }
+      if (page_count > kMaxGapPageCount) return;
+      for (const PageSet& pages : gap) gaps.assign_pages(pages, homes.get_home(first + count - 1));
+    });
+  });
+  return gaps;
 }
 
 // For each size, the first block of the region with the fewest pages in `writers`. The others tend
@@ -34,19 +77,21 @@ std::map<uint64_t, BlockId> select_model_regions(const HomeMap& map, const HomeT
 
 }  // namespace
 
-HomeTable plan_first_moves(const HomeMap& map, uint32_t worker_count,
-                           const FirstWritersReply& first_writes) {
-  if (first_writes.writers.is_empty()) return {};
-  const HomeTable writers = remove_initializer(first_writes.writers, worker_count);
-  const std::map<uint64_t, BlockId> models = select_model_regions(map, writers);
-  HomeTable moves = writers;
+FirstMoves plan_first_moves(const HomeMap& map, uint32_t worker_count,
+                            const FirstWritersReply& first_writes) {
+  FirstMoves moves{select_sole_writers(first_writes.writers, worker_count)};
+  if (moves.written_pages.is_empty()) return {};
+  moves.gaps = find_gaps(map, moves.written_pages, first_writes.writers);
+  const std::map<uint64_t, BlockId> models = select_model_regions(map, moves.written_pages);
   for (const Region& region : map.get_regions()) {
     const auto model = models.find(region.size);
     if (model == models.end() || first_writes.written_regions.contains(region.first_block))
       continue;
     for (BlockId block = region.first_block, source = model->second; block < region.get_end_block();
          block = get_next(block), source = get_next(source)) {
-      if (const auto* homes = writers.find_block(source)) moves.assign_block(block, *homes);
+      for (HomeTable* table : {&moves.written_pages, &moves.gaps}) {
+        if (const auto* homes = table->find_block(source)) table->assign_block(block, *homes);
+      }
     }
   }
   return moves;

@@ -4,12 +4,19 @@
 
 namespace tidemark {
 
+struct FirstMoves {
+  HomeTable written_pages;
+  // Unwritten pages that lie between those. They move only while their new homes have room to spare.
+  HomeTable gaps;
+};
+
 // The moves that follow from the first bulk writes of a job with `worker_count` ranks.
 //
-// Pages move to their first writers, except to a rank that initializes the data for the others. The
+// Pages move to their first writers, except to a rank that initializes the data for the others. A
+// short gap of unwritten pages, such as the dry end of a row, follows the page before it. The
 // arrays of one grid have one size and one partition, so a region that nobody has written takes the
-// homes of a region of its size. That copies nothing, and later writes correct a wrong guess.
-HomeTable plan_first_moves(const HomeMap& map, uint32_t worker_count,
-                           const FirstWritersReply& first_writes);
+// homes of a region of its size. Those two copy nothing, and later writes correct a wrong guess.
+FirstMoves plan_first_moves(const HomeMap& map, uint32_t worker_count,
+                            const FirstWritersReply& first_writes);
 
 }  // namespace tidemark

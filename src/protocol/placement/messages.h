@@ -9,17 +9,33 @@
 
 namespace tidemark {
 
-// Goes down the tree. A node's arrival may precede the seals of other nodes, and this follows all.
-struct FirstWritersQuery {
-  TIDEMARK_FIELDS()
+// Goes up the tree: a rank has made a claim after `barrier_count` barriers.
+struct ClaimStart {
+  uint64_t barrier_count = 0;
+  TIDEMARK_FIELDS(barrier_count)
 };
 
-// Goes up the tree, with the first writers of the pages that are homed in the subtree.
+// Goes down the tree. A node's arrival may precede the seals of other nodes, and this follows all.
+struct FirstWritersQuery {
+  // Instead, the query precedes the commits, and a node answers with the claims of its ranks.
+  bool asks_for_claims = false;
+  TIDEMARK_FIELDS(asks_for_claims)
+};
+
+// In FirstWritersReply::writers: a page that has contents or several claims, and does not move.
+inline constexpr ShardId kNoSoleWriter{UINT16_MAX};
+
+// Goes up the tree, with the first writers that the subtree knows of.
 struct FirstWritersReply {
   HomeTable writers;
-  // The first blocks of the regions of which those homes store pages.
+  // The first blocks of the regions of which the subtree stores or claims pages.
   std::set<BlockId> written_regions;
   TIDEMARK_FIELDS(writers, written_regions)
+};
+
+// Goes down the tree, and commits the moves of the MigrationPrepare that followed the claims.
+struct ClaimRelease {
+  TIDEMARK_FIELDS()
 };
 
 struct MigrationPrepare {
@@ -61,7 +77,7 @@ struct RegionReply {
   TIDEMARK_FIELDS(request, region, error_message)
 };
 
-using PlacementMessage = std::variant<FirstWritersQuery, FirstWritersReply, MigrationPrepare,
+using PlacementMessage = std::variant<ClaimStart, FirstWritersQuery, FirstWritersReply, ClaimRelease, MigrationPrepare,
                                       MigrationPages, MigrationReady, RegionRequest, RegionReply>;
 
 }  // namespace tidemark

@@ -11,44 +11,49 @@ void Migration::merge_arrival(BarrierArrive& total, const BarrierArrive& part) {
 
 void Migration::prepare_release(BarrierArrive& total, BarrierRelease& release,
                                 Continuation on_prepared) {
-  if (!total.has_first_writes) return start_migration(total, release, std::move(on_prepared));
-  on_answered_ = [this, &total, &release, on_prepared] {
-    start_migration(total, release, on_prepared);
+  const SwitchHandler on_switched = [&release, on_prepared](std::vector<PageImage> images) {
+    release.new_combined_pages = std::move(images);
+    on_prepared();
   };
-  node_.send_message(node_.self, FirstWritersQuery{});
+  if (!total.has_first_writes) return start_migration({}, total, on_switched);
+  survey_.start_survey({}, [this, &total, on_switched](const FirstWritersReply& first_writes) {
+    start_migration(first_writes, total, on_switched);
+  });
 }
 
-void Migration::handle_message(NodeId /*source*/, const FirstWritersQuery& query) {
-  node_.send_to_children(query);
-  FirstWritersReply reply{policy_.take_first_writers()};
-  for (const ShardId shard : replicas_.get_primary_shards()) {
-    const auto& stored = replicas_.get_replica(shard).get_stored_pages();
-    for (auto entry = stored.begin(); entry != stored.end();) {
-      const Region& region = *home_map_.find_region(entry->first);
-      reply.written_regions.insert(region.first_block);
-      entry = stored.lower_bound(region.get_end_block());
-    }
-  }
-  handle_message(node_.self, reply);
+bool Migration::accepts_claims() const {
+  return claim_release_barrier_ != node_.barrier_count && !node_.configuration->is_degraded &&
+         !node_.configuration->has_joining_replicas();
 }
 
-void Migration::handle_message(NodeId /*source*/, const FirstWritersReply& reply) {
-  first_writers_.writers.merge_table(reply.writers);
-  first_writers_.written_regions.insert(reply.written_regions.begin(), reply.written_regions.end());
-  if (++answered_count_ <= node_.tree.get_children().size()) return;
-  answered_count_ = 0;
-  const auto parent = node_.tree.get_parent();
-  if (!parent) return on_answered_();
-  const size_t size = first_writers_.writers.count_bytes();
-  node_.send_message(*parent, std::exchange(first_writers_, {}), size);
+void Migration::claim_homes(Rank rank, const std::vector<PageSet>& pages, Continuation on_placed) {
+  claim_handlers_.push_back(std::move(on_placed));
+  survey_.add_claim(rank, pages);
+  handle_message(node_.self, ClaimStart{node_.barrier_count});
 }
 
-void Migration::start_migration(BarrierArrive& total, BarrierRelease& release,
-                                Continuation on_prepared) {
-  std::vector<PageSet>& combined_pages = total.proposed_combined_pages;
-  HomeTable moves = plan_first_moves(home_map_, node_.configuration->get_worker_count(),
-                                     std::exchange(first_writers_, {}));
-  moves.merge_table(total.proposed_moves);
+void Migration::handle_message(NodeId /*source*/, const ClaimStart& start) {
+  if (start.barrier_count != node_.barrier_count || claim_start_barrier_ == start.barrier_count) return;
+  claim_start_barrier_ = start.barrier_count;
+  if (const auto parent = node_.tree.get_parent()) return node_.send_message(*parent, start);
+  survey_.start_survey({.asks_for_claims = true}, [this](const FirstWritersReply& claims) {
+    start_migration(claims, {}, [this](const std::vector<PageImage>&) { node_.send_message(node_.self, ClaimRelease{}); });
+  });
+}
+
+void Migration::handle_message(NodeId /*source*/, const ClaimRelease& release) {
+  node_.send_to_children(release);
+  claim_release_barrier_ = node_.barrier_count;
+  //COUNT
+  apply_plan({});
+  for (const Continuation& on_placed : std::exchange(claim_handlers_, {})) on_placed();
+}
+
+void Migration::start_migration(const FirstWritersReply& first_writes, const BarrierArrive& total,
+                                SwitchHandler on_switched) {
+  std::vector<PageSet> combined_pages = total.proposed_combined_pages;
+  FirstMoves moves = plan_first_moves(home_map_, node_.configuration->get_worker_count(), first_writes);
+  moves.written_pages.merge_table(total.proposed_moves);
   MigrationPrepare plan;
   for (const BlockId first_block : total.contributions.freed_regions) {
     const Region* region = home_map_.find_region(first_block);
@@ -70,11 +75,8 @@ void Migration::start_migration(BarrierArrive& total, BarrierRelease& release,
              (entry == new_combined.end() ? 0 : entry->second);
     });
   }
-  if (plan.is_empty()) return on_prepared();
-  on_switched_ = [&release, on_prepared](std::vector<PageImage> images) {
-    release.new_combined_pages = std::move(images);
-    on_prepared();
-  };
+  if (plan.is_empty()) return on_switched({});
+  on_switched_ = std::move(on_switched);
   node_.send_message(node_.self, std::move(plan));
 }
 
@@ -173,6 +175,10 @@ void Migration::free_region(const Region& region) {
 }
 
 void Migration::apply_release(const BarrierRelease& release, BarrierGate& /*gate*/) {
+  apply_plan(release.new_combined_pages);
+}
+
+void Migration::apply_plan(const std::vector<PageImage>& new_combined_pages) {
   if (plan_.is_empty()) return;
   const MigrationPrepare plan = std::exchange(plan_, {});
   for (const Region& region : plan.freed_regions) free_region(region);
@@ -193,7 +199,7 @@ void Migration::apply_release(const BarrierRelease& release, BarrierGate& /*gate
     coherence_.handle_moved_pages({block, moved.pages});
   });
   for (const auto& [shard, pages] : old_copies) replicas_.remove_pages(shard, pages);
-  for (const PageImage& image : release.new_combined_pages) coherence_.combine_pages(image);
+  for (const PageImage& image : new_combined_pages) coherence_.combine_pages(image);
   coherence_.finish_placement();
 }
 

@@ -1,8 +1,7 @@
 #pragma once
 
 #include "protocol/coherence/coherence.h"
-#include "protocol/placement/messages.h"
-#include "protocol/placement/migration_policy.h"
+#include "protocol/placement/writer_survey.h"
 #include "protocol/replication/transfer_queue.h"
 
 namespace tidemark {
@@ -11,6 +10,10 @@ namespace tidemark {
 // homes, switches the map with one entry of the metadata shard, and then deletes the old copies.
 // Recovery deletes whichever copies the map does not name. The same pass over the tree
 // collects the contents of pages that become combined, and precedes the freeing of regions.
+//
+// Ranks may also *claim* the pages of their first writes before they commit them. Once every rank
+// has made a claim or has arrived, the claimed pages move while they are still empty. The ranks then
+// commit to their own shards, so their data crosses the network once instead of four times.
 class Migration final : public BarrierParticipant {
  public:
   Migration(const Endpoint<PlacementMessage>& node, HomeMap& home_map, ReplicaSet& replicas,
@@ -23,7 +26,16 @@ class Migration final : public BarrierParticipant {
         transfers_(transfers),
         sequencer_(sequencer),
         coherence_(coherence),
-        policy_(policy) {}
+        policy_(policy),
+        survey_(node, replicas, policy, {}) {}
+
+  // Whether claim_homes() may be called before the next barrier.
+  bool accepts_claims() const;
+  // The local `rank` has staged nothing, and is about to write `pages` in its commit for the next
+  // barrier. It stages nothing until `on_placed` is called.
+  void claim_homes(Rank rank, const std::vector<PageSet>& pages, Continuation on_placed);
+  // Call when a local rank has arrived; see WriterSurvey::ArrivalPredicate.
+  void handle_arrival() { survey_.answer_if_ready(); }
 
   void merge_arrival(BarrierArrive& total, const BarrierArrive& part) override;
   void build_arrival(BarrierArrive& total) override { policy_.add_proposals(total); }
@@ -35,20 +47,27 @@ class Migration final : public BarrierParticipant {
   // During recovery: adopts the metadata shard's map, and frees the pages that it does not name.
   void restore_home_map(HomeMap update);
 
-  void handle_message(NodeId source, const FirstWritersQuery& query);
-  void handle_message(NodeId source, const FirstWritersReply& reply);
+  void handle_message(NodeId source, const ClaimStart& start);
+  void handle_message(NodeId source, const FirstWritersQuery& query) { survey_.handle_message(source, query); }
+  void handle_message(NodeId source, const FirstWritersReply& reply) { survey_.handle_message(source, reply); }
+  void handle_message(NodeId source, const ClaimRelease& release);
   void handle_message(NodeId source, MigrationPrepare& prepare);
   void handle_message(NodeId source, MigrationPages& pages);
   void handle_message(NodeId source, const MigrationReady& ready);
 
  private:
+  // Receives the pages that become combined.
+  using SwitchHandler = std::function<void(std::vector<PageImage>)>;
   // The pages of one MigrationPages message, with their new homes.
   struct Batch {
     std::vector<std::pair<ShardId, PageSet>> pages;
     size_t page_count = 0;
   };
 
-  void start_migration(BarrierArrive& total, BarrierRelease& release, Continuation on_prepared);
+  // The root calls this.
+  void start_migration(const FirstWritersReply& first_writes, const BarrierArrive& total,
+                       SwitchHandler on_switched);
+  void apply_plan(const std::vector<PageImage>& new_combined_pages);
   void send_pages();
   void add_transfer(NodeId destination, Batch batch);
   void free_region(const Region& region);
@@ -61,16 +80,16 @@ class Migration final : public BarrierParticipant {
   Sequencer& sequencer_;
   Coherence& coherence_;
   MigrationPolicy& policy_;
-  FirstWritersReply first_writers_;
-  // How many of this node and its children have answered a FirstWritersQuery.
-  size_t answered_count_ = 0;
-  Continuation on_answered_;
+  WriterSurvey survey_;
+  // The barrier counts at which this node last forwarded a ClaimStart, and applied a ClaimRelease.
+  std::optional<uint64_t> claim_start_barrier_;
+  std::optional<uint64_t> claim_release_barrier_;
+  std::vector<Continuation> claim_handlers_;
   MigrationPrepare plan_;
   MigrationReady subtree_;
   // How many of this node and its children are still transferring pages.
   size_t unready_count_ = 0;
-  // At the root: receives the pages that become combined.
-  std::function<void(std::vector<PageImage>)> on_switched_;
+  SwitchHandler on_switched_;
 };
 
 }  // namespace tidemark

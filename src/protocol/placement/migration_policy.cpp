@@ -163,27 +163,41 @@ void MigrationPolicy::propose_block_moves(BlockId block, BlockUsage& usage, Home
 }
 
 HomeTable MigrationPolicy::admit_moves(
-    const HomeTable& moves, const std::function<PageMask(BlockId)>& get_fixed_pages) const {
-  if (moves.is_empty()) return {};
+    const FirstMoves& moves, const std::function<PageMask(BlockId)>& get_fixed_pages) const {
+  if (moves.written_pages.is_empty()) return {};
   const JobShape job = node_.get_job_shape(node_.home_map.get_charged_page_count() * kPageSize);
   const uint64_t growth_limit =
       MemoryBudget(node_.options.memory_limit_bytes).get_max_shard_growth_bytes(job) / kPageSize;
   const uint64_t imbalance_limit =
       kMaxImbalance * node_.home_map.get_total_page_count() / job.worker_count + kFreeMovePageCount;
   std::vector<MovedPageCounts> counts = node_.home_map.count_moved_pages();
-  PageSet fixed{BlockId{kBlockCount}};
-  return moves.select_pages([&](BlockId block, unsigned index, ShardId home) {
-    if (fixed.block != block) fixed = {block, get_fixed_pages(block)};
-    // The pages that leave a shard now stay there until all others have arrived, so they free
-    // nothing.
-    MovedPageCounts& target = counts[to_index(home)];
-    if ((fixed.pages & get_page_bit(index)) != 0 ||
-        target.incoming_count >= std::min(imbalance_limit, target.outgoing_count + growth_limit)) {
-      return false;
-    }
-    ++target.incoming_count;
-    return true;
-  });
+  // Admits pages while their home stays within `eighth_count` eighths of its limit.
+  const auto admit_pages = [&](const HomeTable& table, uint64_t eighth_count) {
+    return table.select_pages([&](BlockId block, const HomeTable::BlockHomes& homes) {
+      const PageMask movable = homes.pages & ~get_fixed_pages(block);
+      const std::vector<HomePages> current = node_.home_map.split_by_home({block, movable});
+      PageMask admitted = 0;
+      homes.for_each_part([&](PageMask pages, ShardId home) {
+        const auto staying = std::ranges::find(current, home, &HomePages::home);
+        if (staying != current.end()) admitted |= pages & staying->pages;
+        // The pages that leave a shard now stay there until all others have arrived, so they free
+        // nothing.
+        MovedPageCounts& target = counts[to_index(home)];
+        pages &= movable & ~admitted;
+        if (8 * (target.incoming_count + count_pages(pages)) >
+            eighth_count * std::min(imbalance_limit, target.outgoing_count + growth_limit)) {
+          return;
+        }
+        target.incoming_count += count_pages(pages);
+        admitted |= pages;
+      });
+      return admitted;
+    });
+  };
+  const HomeTable written_pages = admit_pages(moves.written_pages, 8);
+  HomeTable admitted = admit_pages(moves.gaps, 7);
+  admitted.merge_table(written_pages);
+  return admitted;
 }
 
 }  // namespace tidemark

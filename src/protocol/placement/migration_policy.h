@@ -6,6 +6,7 @@
 
 #include "protocol/coherence/page_use_observer.h"
 #include "protocol/coherence/worker_copies.h"
+#include "protocol/placement/first_moves.h"
 #include "protocol/types/barrier_participant.h"
 
 namespace tidemark {
@@ -30,7 +31,7 @@ class MigrationPolicy final : public PageUseObserver {
 
   // The root calls this. It returns the proposals that overload no shard, without the
   // pages of get_fixed_pages().
-  HomeTable admit_moves(const HomeTable& moves,
+  HomeTable admit_moves(const FirstMoves& moves,
                         const std::function<PageMask(BlockId)>& get_fixed_pages) const;
 
  private:

@@ -64,7 +64,7 @@ class HomeMap {
   PageMask get_pages_at_home(PageSet pages, ShardId home) const;
   // The subset of `pages` that has never moved.
   PageMask get_unmoved_pages(PageSet pages) const;
-  // The result has an element for each rank's shard.
+  // The result has an element for each rank's shard. Pages at their initial homes do not count.
   std::vector<MovedPageCounts> count_moved_pages() const;
 
   void add_region(const Region& region);

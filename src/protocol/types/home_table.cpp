@@ -16,10 +16,7 @@ void add_home_pages(std::vector<HomePages>& groups, ShardId home, PageMask pages
 
 void HomeTable::BlockHomes::group_pages(PageMask selected_pages,
                                         std::vector<HomePages>& groups) const {
-  if (homes.size() == 1) return add_home_pages(groups, get_home(0), pages & selected_pages);
-  for_each_page(pages & selected_pages, [&](unsigned index) {
-    add_home_pages(groups, get_home(index), get_page_bit(index));
-  });
+  for_each_part([&](PageMask part, ShardId home) { add_home_pages(groups, home, part & selected_pages); });
 }
 
 const HomeTable::BlockHomes* HomeTable::find_block(BlockId block) const {
@@ -41,36 +38,56 @@ size_t HomeTable::count_bytes() const {
 void HomeTable::assign_pages(PageSet pages, const std::array<ShardId, kPagesPerBlock>& homes) {
   if (pages.pages == 0) return;
   const BlockHomes* previous = find_block(pages.block);
-  Run run{get_next(pages.block), {pages.pages | (previous == nullptr ? 0 : previous->pages)}};
+  BlockHomes merged{pages.pages | (previous == nullptr ? 0 : previous->pages)};
   std::array<uint16_t, kPagesPerBlock> indices{};
   auto end = indices.begin();
-  for_each_page(run.homes.pages, [&](unsigned index) {
+  for_each_page(merged.pages, [&](unsigned index) {
     const bool is_assigned = (pages.pages & get_page_bit(index)) != 0;
     *end++ =
         static_cast<uint16_t>(to_index(is_assigned ? homes[index] : previous->get_home(index)));
   });
   const bool is_uniform = std::equal(indices.begin() + 1, end, indices.begin());
-  run.homes.homes.assign(indices.begin(), is_uniform ? indices.begin() + 1 : end);
+  merged.homes.assign(indices.begin(), is_uniform ? indices.begin() + 1 : end);
+  replace_block(pages.block, std::move(merged));
+}
 
-  if (previous != nullptr) remove_blocks({pages.block, run.end_block});
-  auto next = runs_.lower_bound(pages.block);
+void HomeTable::assign_pages(PageSet pages, ShardId home) {
+  if (pages.pages == 0) return;
+  const BlockHomes* previous = find_block(pages.block);
+  BlockHomes merged{pages.pages, {static_cast<uint16_t>(to_index(home))}};
+  if (previous != nullptr && (previous->pages & ~pages.pages) != 0) {
+    if (previous->homes != merged.homes) {
+      std::array<ShardId, kPagesPerBlock> homes{};
+      homes.fill(home);
+      return assign_pages(pages, homes);
+    }
+    merged.pages |= previous->pages;
+  }
+  replace_block(pages.block, std::move(merged));
+}
+
+void HomeTable::replace_block(BlockId block, BlockHomes homes) {
+  Run run{get_next(block), std::move(homes)};
+  if (find_block(block) != nullptr) remove_blocks({block, run.end_block});
+  auto next = runs_.lower_bound(block);
   if (next != runs_.end() && next->first == run.end_block && next->second.homes == run.homes) {
     run.end_block = next->second.end_block;
     next = runs_.erase(next);
   }
   Run* before = next == runs_.begin() ? nullptr : &std::prev(next)->second;
-  if (before != nullptr && before->end_block == pages.block && before->homes == run.homes) {
+  if (before != nullptr && before->end_block == block && before->homes == run.homes) {
     before->end_block = run.end_block;
   } else {
-    runs_.emplace_hint(next, pages.block, std::move(run));
+    runs_.emplace_hint(next, block, std::move(run));
   }
 }
 
-void HomeTable::assign_block(BlockId block, const BlockHomes& block_homes) {
+void HomeTable::assign_block(BlockId block, const BlockHomes& block_homes, PageMask selected_pages) {
+  const PageSet pages{block, block_homes.pages & selected_pages};
+  if (block_homes.homes.size() == 1) return assign_pages(pages, block_homes.get_home(0));
   std::array<ShardId, kPagesPerBlock> homes{};
-  for_each_page(block_homes.pages,
-                [&](unsigned index) { homes[index] = block_homes.get_home(index); });
-  assign_pages({block, block_homes.pages}, homes);
+  for_each_page(pages.pages, [&](unsigned index) { homes[index] = block_homes.get_home(index); });
+  assign_pages(pages, homes);
 }
 
 void HomeTable::merge_table(const HomeTable& other) {

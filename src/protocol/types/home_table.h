@@ -32,6 +32,12 @@ class HomeTable {
     }
     // Adds `pages & selected_pages` to `groups`.
     void group_pages(PageMask selected_pages, std::vector<HomePages>& groups) const;
+    // Calls visit(PageMask, ShardId) for parts of `pages` that have one home, in ascending order.
+    template <class Visitor>
+    void for_each_part(Visitor&& visit) const {
+      if (homes.size() == 1) return visit(pages, get_home(0));
+      for_each_page(pages, [&](unsigned index) { visit(get_page_bit(index), get_home(index)); });
+    }
     bool operator==(const BlockHomes&) const = default;
     TIDEMARK_FIELDS(pages, homes)
   };
@@ -53,21 +59,16 @@ class HomeTable {
 
   // Sets the home of each of `pages` to homes[index].
   void assign_pages(PageSet pages, const std::array<ShardId, kPagesPerBlock>& homes);
-  void assign_block(BlockId block, const BlockHomes& block_homes);
+  void assign_pages(PageSet pages, ShardId home);
+  void assign_block(BlockId block, const BlockHomes& block_homes, PageMask selected_pages = kAllPages);
   // The homes in `other` replace those in this table.
   void merge_table(const HomeTable& other);
-  // The pages for which is_selected(block, index, home) holds. It is called in ascending order.
-  template <class Predicate>
-  HomeTable select_pages(Predicate&& is_selected) const {
+  // The pages that select(BlockId, const BlockHomes&) returns. It is called in ascending order.
+  template <class Selector>
+  HomeTable select_pages(Selector&& select) const {
     HomeTable selection;
-    for_each_block([&](BlockId block, const BlockHomes& block_homes) {
-      std::array<ShardId, kPagesPerBlock> homes{};
-      PageMask pages = 0;
-      for_each_page(block_homes.pages, [&](unsigned index) {
-        homes[index] = block_homes.get_home(index);
-        if (is_selected(block, index, homes[index])) pages |= get_page_bit(index);
-      });
-      selection.assign_pages({block, pages}, homes);
+    for_each_block([&](BlockId block, const BlockHomes& homes) {
+      selection.assign_block(block, homes, select(block, homes));
     });
     return selection;
   }
@@ -83,6 +84,7 @@ class HomeTable {
   };
 
   void split_run(BlockId block);
+  void replace_block(BlockId block, BlockHomes homes);
 
   // The key is a run's first block. Runs do not overlap.
   std::map<BlockId, Run> runs_;

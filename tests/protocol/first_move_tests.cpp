@@ -1,0 +1,77 @@
+#include <gmock/gmock.h>
+
+#include "protocol/placement/first_moves.h"
+
+namespace tidemark {
+namespace {
+
+// Two regions of one size for 4 ranks. Only the first is written.
+class FirstMovePlan : public testing::Test {
+ protected:
+  static constexpr uint32_t kRankCount = 4;
+  static constexpr uint64_t kPageCount = 4000;
+  static constexpr ShardId kUnmoved{kRankCount};
+
+  FirstMovePlan() {
+    map_.add_region({"written", kPageCount * kPageSize});
+    second_region_page_ = uint64_t{to_index(map_.get_end_block())} * kPagesPerBlock;
+    map_.add_region({"unwritten", kPageCount * kPageSize, map_.get_end_block()});
+  }
+
+  static BlockId get_block(uint64_t page) { return static_cast<BlockId>(page / kPagesPerBlock); }
+
+  static void assign_range(HomeTable& table, uint64_t first_page, uint64_t end_page, ShardId home) {
+    for (uint64_t page = first_page; page < end_page; ++page) {
+      table.assign_pages({get_block(page), get_page_bit(page % kPagesPerBlock)}, home);
+    }
+  }
+
+  // Expects that both regions get `homes`, which lists the end of each range with its home.
+  void expect_homes(const std::vector<std::pair<uint64_t, ShardId>>& homes) {
+    FirstMoves moves = plan_first_moves(map_, kRankCount, {writers_, {BlockId{0}}});
+    moves.gaps.merge_table(moves.written_pages);
+    auto range = homes.begin();
+    for (uint64_t offset = 0; offset < second_region_page_; ++offset) {
+      if (range != homes.end() && range->first == offset) ++range;
+      for (const uint64_t page : {offset, second_region_page_ + offset}) {
+        const HomeTable::BlockHomes* moved = moves.gaps.find_block(get_block(page));
+        const unsigned index = page % kPagesPerBlock;
+        const bool has_moved = moved != nullptr && (moved->pages & get_page_bit(index)) != 0;
+        ASSERT_EQ(has_moved ? moved->get_home(index) : kUnmoved, range == homes.end() ? kUnmoved : range->second) << page;
+      }
+    }
+  }
+
+  HomeMap map_{kRankCount};
+  uint64_t second_region_page_ = 0;
+  HomeTable writers_;
+};
+
+TEST_F(FirstMovePlan, UnwrittenEndsOfRowsFollowTheirRows) {
+  constexpr uint64_t kRowPageCount = 100;
+  for (uint64_t page = 0; page < kPageCount; page += kRowPageCount) {
+    assign_range(writers_, page, page + 28, ShardId{page < 1500 ? 3U : 1U});
+  }
+  expect_homes({{1500, ShardId{3}}, {kPageCount, ShardId{1}}});
+}
+
+TEST_F(FirstMovePlan, LongGapsAndPagesThatHaveContentsOrHaveMovedStay) {
+  assign_range(writers_, 10, 64, ShardId{1});
+  assign_range(writers_, 70, 71, kNoSoleWriter);
+  assign_range(writers_, 100, 150, ShardId{2});
+  assign_range(writers_, 2000, 2050, ShardId{0});
+  HomeTable earlier_moves;
+  assign_range(earlier_moves, 2100, 2101, ShardId{3});
+  map_.move_homes(earlier_moves);
+  expect_homes({{10, kUnmoved}, {70, ShardId{1}}, {100, kUnmoved}, {150, ShardId{2}}, {2000, kUnmoved}, {2100, ShardId{0}}});
+}
+
+TEST_F(FirstMovePlan, NothingFollowsARankThatInitializesTheDataForTheOthers) {
+  assign_range(writers_, 0, 3000, ShardId{0});
+  assign_range(writers_, 3010, 3020, ShardId{1});
+  assign_range(writers_, 3030, kPageCount, ShardId{0});
+  expect_homes({{3010, kUnmoved}, {3030, ShardId{1}}});
+}
+
+}  // namespace
+}  // namespace tidemark
