@@ -37,7 +37,9 @@ class FirstMovePlan : public testing::Test {
         const HomeTable::BlockHomes* moved = moves.gaps.find_block(get_block(page));
         const unsigned index = page % kPagesPerBlock;
         const bool has_moved = moved != nullptr && (moved->pages & get_page_bit(index)) != 0;
-        ASSERT_EQ(has_moved ? moved->get_home(index) : kUnmoved, range == homes.end() ? kUnmoved : range->second) << page;
+        ASSERT_EQ(has_moved ? moved->get_home(index) : kUnmoved,
+                  range == homes.end() ? kUnmoved : range->second)
+            << page;
       }
     }
   }
@@ -63,7 +65,12 @@ TEST_F(FirstMovePlan, LongGapsAndPagesThatHaveContentsOrHaveMovedStay) {
   HomeTable earlier_moves;
   assign_range(earlier_moves, 2100, 2101, ShardId{3});
   map_.move_homes(earlier_moves);
-  expect_homes({{10, kUnmoved}, {70, ShardId{1}}, {100, kUnmoved}, {150, ShardId{2}}, {2000, kUnmoved}, {2100, ShardId{0}}});
+  expect_homes({{10, kUnmoved},
+                {70, ShardId{1}},
+                {100, kUnmoved},
+                {150, ShardId{2}},
+                {2000, kUnmoved},
+                {2100, ShardId{0}}});
 }
 
 TEST_F(FirstMovePlan, NothingFollowsARankThatInitializesTheDataForTheOthers) {

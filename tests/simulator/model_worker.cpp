@@ -14,6 +14,7 @@ ModelWorker::ModelWorker(EventLoop& loop, HistoryChecker& checker, MemoryPageSto
       rank_program_(program_.ranks.at(to_index(rank))),
       behavior_(scenario.behavior),
       uses_conditions_(scenario.has_conditions_and_snapshots),
+      claims_homes_(scenario.options.min_first_write_count == 1),
       request_sender_(std::move(send_request)),
       process_(checker.add_process(rank)),
       memory_(loop, node_store),
@@ -65,6 +66,7 @@ void ModelWorker::send_request(WorkerRequest request) {
       !std::holds_alternative<DropRequest>(request) &&
       !std::holds_alternative<SignalRequest>(request) &&
       !std::holds_alternative<CancelRequest>(request) &&
+      !std::holds_alternative<ClaimRequest>(request) &&
       !std::holds_alternative<AcquireRequest>(request)) {
     outstanding_request_ = request;
   }
@@ -85,6 +87,7 @@ void ModelWorker::process_immediate_reply(const WorkerReply& reply) {
           [&](const MapRegionRequest&, const RegionMapped& mapped) {
             TIDEMARK_CHECK(mapped.status == TDM_OK);
             region_blocks_[region_being_mapped_] = mapped.first_block;
+            has_unclaimed_region_ = claims_homes_;
           },
           [&](const FetchRequest& request, const Fetched& fetched) {
             memory_.apply_fetched(request, fetched);
@@ -100,7 +103,7 @@ void ModelWorker::process_immediate_reply(const WorkerReply& reply) {
 }
 
 void ModelWorker::process_granted() {
-  if (std::exchange(is_awaiting_condition_, false)) {
+  if (std::exchange(awaits_empty_grant_, false)) {
     steps_until_timeout_ = 0;
   } else {
     memory_.apply_granted(*granted_);
@@ -230,6 +233,12 @@ bool ModelWorker::start_commit(const Instruction& instruction) {
     return false;
   }
   stage_pages(100);
+  if (kind == CommitKind::barrier && std::exchange(has_unclaimed_region_, false)) {
+    send_request(ClaimRequest{});
+    awaits_empty_grant_ = true;
+    await_granted();
+    return false;
+  }
   send_request(
       CommitRequest{kind, instruction.lock, std::exchange(uncommitted_contributions_, {})});
   is_awaiting_barrier_ = kind != CommitKind::release;
@@ -253,7 +262,7 @@ void ModelWorker::use_condition() {
   const ConditionId condition{random.draw_below(2)};
   if (random.draw_chance(50)) return send_request(SignalRequest{condition, random.draw_chance(50)});
   send_request(WaitRequest{condition});
-  is_awaiting_condition_ = awaits_granted_ = true;
+  awaits_empty_grant_ = awaits_granted_ = true;
   second_thread_step_count_ = 0;
   steps_until_timeout_ = random.draw_between(1, 50);
 }

@@ -19,7 +19,7 @@ class ModelWorker {
   ProcessIndex get_process() const { return process_; }
   bool has_finished() const { return has_finished_; }
   // The replies to such a wait neither commit nor acquire.
-  bool is_awaiting_condition() const { return is_awaiting_condition_; }
+  bool awaits_empty_grant() const { return awaits_empty_grant_; }
 
   // Keeps `reply` for a later step.
   void receive_reply(WorkerReply reply);
@@ -53,6 +53,7 @@ class ModelWorker {
   const RankProgram& rank_program_;
   const WorkerBehavior& behavior_;
   bool uses_conditions_;
+  bool claims_homes_;
   RequestSender request_sender_;
   ProcessIndex process_;
   WorkerMemory memory_;
@@ -77,7 +78,9 @@ class ModelWorker {
   bool awaits_granted_ = false;
   std::optional<Granted> granted_;
   unsigned second_thread_step_count_ = 0;
-  bool is_awaiting_condition_ = false;
+  // For a condition or a claim.
+  bool awaits_empty_grant_ = false;
+  bool has_unclaimed_region_ = false;
   unsigned steps_until_timeout_ = 0;
 };
 

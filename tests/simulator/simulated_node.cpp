@@ -153,7 +153,7 @@ void SimulatedNode::send_reply(Rank rank, WorkerReply reply) {
   } else if (const auto* initialized = std::get_if<Initialized>(&reply)) {
     check_reduction(initialized->get_resumed_barrier_count(), initialized->barrier_results);
   }
-  if (!worker.model->is_awaiting_condition()) {
+  if (!worker.model->awaits_empty_grant()) {
     context_.history_checker.check_reply(worker.model->get_process(), reply);
     if (std::holds_alternative<Committed>(reply)) {
       context_.replication_checker.check_commit(member_, rank, *configuration_);

@@ -43,7 +43,8 @@ bool EpochState::can_dispatch(const Envelope& envelope) const {
       std::holds_alternative<TransferAck>(envelope.message)) {
     return true;
   }
-  return is_running_ && envelope.barrier_count <= node_.barriers.barrier_count;
+  return is_running_ && std::pair(envelope.barrier_count, envelope.follows_claims) <=
+                            std::pair(node_.barriers.barrier_count, node_.follows_claims());
 }
 
 void EpochState::receive_message(NodeId source, Envelope envelope) {
@@ -52,7 +53,9 @@ void EpochState::receive_message(NodeId source, Envelope envelope) {
     return;
   }
   dispatch_message(source, envelope.message);
-  if (!holds_one_of<RecoveryEnd, CombinedPagesRestore, BarrierRelease>(envelope.message)) return;
+  if (!holds_one_of<RecoveryEnd, CombinedPagesRestore, BarrierRelease, ClaimRelease>(
+          envelope.message))
+    return;
   for (auto& [early_source, early] : std::exchange(early_messages_, {})) {
     receive_message(early_source, std::move(early));
   }

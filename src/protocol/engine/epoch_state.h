@@ -56,8 +56,17 @@ class EpochState {
 
   const Endpoint<PlacementMessage> placement_endpoint_;
   RegionDirectory regions_{placement_endpoint_, node_.home_map, replicator_};
-  Migration migration_{placement_endpoint_, node_.home_map, node_.replicas, replicator_,
-                       transfers_,          sequencer_,     coherence_,     policy_};
+  Migration migration_{placement_endpoint_,
+                       node_.home_map,
+                       node_.replicas,
+                       replicator_,
+                       transfers_,
+                       sequencer_,
+                       coherence_,
+                       policy_,
+                       [this](Rank rank) { return node_.sessions.has_arrived(rank); },
+                       node_.claim_release_barrier};
+  FirstWrites first_writes_{node_.environment, node_.sessions, committer_, migration_};
 
   const Endpoint<ReplayMessage> replay_endpoint_;
   ReplayReplication replay_{replay_endpoint_, replicator_, sequencer_,
@@ -67,7 +76,7 @@ class EpochState {
   // It only stores the references to the three components that follow it.
   RequestHandler requests_{sync_endpoint_, replicator_,  node_.sessions, coherence_,
                            committer_,     locks_,       conditions_,    barrier_,
-                           regions_,       checkpoints_, replay_};
+                           regions_,       checkpoints_, replay_,        first_writes_};
   LockTokens locks_{sync_endpoint_, coherence_, races_, requests_};
   Conditions conditions_{sync_endpoint_, requests_};
   Barrier barrier_{sync_endpoint_, node_.replicas, node_.barriers, requests_};

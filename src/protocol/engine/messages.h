@@ -30,7 +30,9 @@ struct Envelope {
   // Barriers that had completed at the sender.
   uint64_t barrier_count = 0;
   Message message;
-  TIDEMARK_FIELDS(epoch, lamport_time, barrier_count, message)
+  // Whether the sender has applied a ClaimRelease since the last of those barriers.
+  bool follows_claims = false;
+  TIDEMARK_FIELDS(epoch, lamport_time, barrier_count, follows_claims, message)
 };
 
 enum class TrafficClass : uint8_t { replication, coherence, migration, recovery, checkpoint };

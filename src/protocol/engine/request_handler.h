@@ -1,7 +1,6 @@
 #pragma once
 
-#include "protocol/commit/committer.h"
-#include "protocol/engine/worker_sessions.h"
+#include "protocol/engine/first_writes.h"
 #include "protocol/placement/region_directory.h"
 #include "protocol/replay/replay_replication.h"
 #include "protocol/restart/checkpoints.h"
@@ -17,7 +16,7 @@ class RequestHandler final : public SyncListener {
   RequestHandler(const Endpoint<SyncMessage>& node, ReplicatedLog& log, WorkerSessions& sessions,
                  Coherence& coherence, Committer& committer, LockTokens& locks,
                  Conditions& conditions, Barrier& barrier, RegionDirectory& regions,
-                 Checkpoints& checkpoints, ReplayReplication& replay)
+                 Checkpoints& checkpoints, ReplayReplication& replay, FirstWrites& first_writes)
       : node_(node),
         log_(log),
         replicas_(log.get_replicas()),
@@ -29,7 +28,8 @@ class RequestHandler final : public SyncListener {
         barrier_(barrier),
         regions_(regions),
         checkpoints_(checkpoints),
-        replay_(replay) {}
+        replay_(replay),
+        first_writes_(first_writes) {}
 
   // After recovery: completes or repeats whatever the previous epochs left open.
   void resume_workers();
@@ -61,6 +61,9 @@ class RequestHandler final : public SyncListener {
   void handle_request(Rank rank, const DrainRequest& request);
   void handle_request(Rank rank, const DropRequest& request);
   void handle_request(Rank rank, const AcquireRequest& request);
+  void handle_request(Rank rank, const ClaimRequest& /*request*/) {
+    first_writes_.claim_homes(rank);
+  }
   void handle_request(Rank rank, const CommitRequest& request);
   void handle_request(Rank rank, const WaitRequest& request);
   void handle_request(Rank rank, const SignalRequest& request);
@@ -101,6 +104,7 @@ class RequestHandler final : public SyncListener {
   RegionDirectory& regions_;
   Checkpoints& checkpoints_;
   ReplayReplication& replay_;
+  FirstWrites& first_writes_;
   std::map<Rank, OpenAcquire> acquires_;
 };
 

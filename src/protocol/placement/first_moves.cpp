@@ -22,7 +22,8 @@ HomeTable select_sole_writers(const HomeTable& first_writers, uint32_t worker_co
   return first_writers.select_pages([&](BlockId, const HomeTable::BlockHomes& writers) {
     PageMask selected_pages = 0;
     writers.for_each_part([&](PageMask pages, ShardId writer) {
-      if (writer != kNoSoleWriter && 4 * counts[to_index(writer)] <= 3 * total_count) selected_pages |= pages;
+      if (writer != kNoSoleWriter && 4 * counts[to_index(writer)] <= 3 * total_count)
+        selected_pages |= pages;
     });
     return selected_pages;
   });
@@ -32,8 +33,10 @@ HomeTable select_sole_writers(const HomeTable& first_writers, uint32_t worker_co
 // is in `listed_pages` or has moved, or with its region.
 HomeTable find_gaps(const HomeMap& map, const HomeTable& writers, const HomeTable& listed_pages) {
   const auto get_free_pages = [&](const Region& region, BlockId block) {
-    const uint64_t offset = uint64_t{to_index(block) - to_index(region.first_block)} * kPagesPerBlock;
-    PageMask pages = get_page_range(0, std::clamp(region.get_page_count(), offset, offset + kPagesPerBlock) - offset);
+    const uint64_t offset =
+        uint64_t{to_index(block) - to_index(region.first_block)} * kPagesPerBlock;
+    PageMask pages = get_page_range(
+        0, std::clamp(region.get_page_count(), offset, offset + kPagesPerBlock) - offset);
     if (const auto* listed = listed_pages.find_block(block)) pages &= ~listed->pages;
     return map.get_unmoved_pages({block, pages});
   };
@@ -45,7 +48,8 @@ HomeTable find_gaps(const HomeMap& map, const HomeTable& writers, const HomeTabl
       gap.clear();
       uint64_t page_count = 0;
       BlockId block = first_block;
-      for (unsigned index = first + count; page_count <= kMaxGapPageCount; index = 0, block = get_next(block)) {
+      for (unsigned index = first + count; page_count <= kMaxGapPageCount;
+           index = 0, block = get_next(block)) {
         if (index == kPagesPerBlock) continue;
         const unsigned length = std::countr_one(get_free_pages(region, block) >> index);
         gap.push_back({block, get_page_range(index, length)});

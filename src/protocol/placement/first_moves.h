@@ -6,7 +6,8 @@ namespace tidemark {
 
 struct FirstMoves {
   HomeTable written_pages;
-  // Unwritten pages that lie between those. They move only while their new homes have room to spare.
+  // Unwritten pages that lie between those. They move only while their new homes have room to
+  // spare.
   HomeTable gaps;
 };
 

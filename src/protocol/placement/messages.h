@@ -77,7 +77,8 @@ struct RegionReply {
   TIDEMARK_FIELDS(request, region, error_message)
 };
 
-using PlacementMessage = std::variant<ClaimStart, FirstWritersQuery, FirstWritersReply, ClaimRelease, MigrationPrepare,
-                                      MigrationPages, MigrationReady, RegionRequest, RegionReply>;
+using PlacementMessage =
+    std::variant<ClaimStart, FirstWritersQuery, FirstWritersReply, ClaimRelease, MigrationPrepare,
+                 MigrationPages, MigrationReady, RegionRequest, RegionReply>;
 
 }  // namespace tidemark

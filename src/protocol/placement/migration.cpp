@@ -1,6 +1,6 @@
 #include "protocol/placement/migration.h"
 
-#include "protocol/placement/first_moves.h"
+#include "common/check.h"
 
 namespace tidemark {
 
@@ -26,25 +26,28 @@ bool Migration::accepts_claims() const {
          !node_.configuration->has_joining_replicas();
 }
 
-void Migration::claim_homes(Rank rank, const std::vector<PageSet>& pages, Continuation on_placed) {
+void Migration::claim_homes(Rank rank, const std::map<BlockId, PageMask>& pages,
+                            Continuation on_placed) {
   claim_handlers_.push_back(std::move(on_placed));
   survey_.add_claim(rank, pages);
   handle_message(node_.self, ClaimStart{node_.barrier_count});
 }
 
 void Migration::handle_message(NodeId /*source*/, const ClaimStart& start) {
-  if (start.barrier_count != node_.barrier_count || claim_start_barrier_ == start.barrier_count) return;
+  if (start.barrier_count != node_.barrier_count || claim_start_barrier_ == start.barrier_count)
+    return;
   claim_start_barrier_ = start.barrier_count;
   if (const auto parent = node_.tree.get_parent()) return node_.send_message(*parent, start);
   survey_.start_survey({.asks_for_claims = true}, [this](const FirstWritersReply& claims) {
-    start_migration(claims, {}, [this](const std::vector<PageImage>&) { node_.send_message(node_.self, ClaimRelease{}); });
+    start_migration(claims, {}, [this](const std::vector<PageImage>&) {
+      node_.send_message(node_.self, ClaimRelease{});
+    });
   });
 }
 
 void Migration::handle_message(NodeId /*source*/, const ClaimRelease& release) {
   node_.send_to_children(release);
   claim_release_barrier_ = node_.barrier_count;
-  //COUNT
   apply_plan({});
   for (const Continuation& on_placed : std::exchange(claim_handlers_, {})) on_placed();
 }
@@ -52,7 +55,8 @@ void Migration::handle_message(NodeId /*source*/, const ClaimRelease& release) {
 void Migration::start_migration(const FirstWritersReply& first_writes, const BarrierArrive& total,
                                 SwitchHandler on_switched) {
   std::vector<PageSet> combined_pages = total.proposed_combined_pages;
-  FirstMoves moves = plan_first_moves(home_map_, node_.configuration->get_worker_count(), first_writes);
+  FirstMoves moves =
+      plan_first_moves(home_map_, node_.configuration->get_worker_count(), first_writes);
   moves.written_pages.merge_table(total.proposed_moves);
   MigrationPrepare plan;
   for (const BlockId first_block : total.contributions.freed_regions) {
@@ -193,11 +197,15 @@ void Migration::apply_plan(const std::vector<PageImage>& new_combined_pages) {
       if (pages != 0) old_copies.emplace_back(shard, PageSet{block, pages});
     }
   });
+  // The copies of a page that its home's rank has claimed stay valid.
+  std::vector<PageSet> moved_pages;
+  plan.moves.for_each_block([&](BlockId block, const HomeTable::BlockHomes& moved) {
+    TIDEMARK_CHECK(home_map_.find_region(block) != nullptr);
+    moved_pages.push_back({block, moved.pages & ~home_map_.get_pages_at_homes(block, moved)});
+  });
   home_map_.move_homes(plan.moves);
   coherence_.unpin_moved_pages();
-  plan.moves.for_each_block([&](BlockId block, const HomeTable::BlockHomes& moved) {
-    coherence_.handle_moved_pages({block, moved.pages});
-  });
+  for (const PageSet& pages : moved_pages) coherence_.handle_moved_pages(pages);
   for (const auto& [shard, pages] : old_copies) replicas_.remove_pages(shard, pages);
   for (const PageImage& image : new_combined_pages) coherence_.combine_pages(image);
   coherence_.finish_placement();

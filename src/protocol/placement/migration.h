@@ -12,13 +12,15 @@ namespace tidemark {
 // collects the contents of pages that become combined, and precedes the freeing of regions.
 //
 // Ranks may also *claim* the pages of their first writes before they commit them. Once every rank
-// has made a claim or has arrived, the claimed pages move while they are still empty. The ranks then
-// commit to their own shards, so their data crosses the network once instead of four times.
+// has made a claim or has arrived, the claimed pages move while they are still empty. The ranks
+// then commit to their own shards, so their data crosses the network once instead of four times.
 class Migration final : public BarrierParticipant {
  public:
   Migration(const Endpoint<PlacementMessage>& node, HomeMap& home_map, ReplicaSet& replicas,
             ReplicatedLog& log, TransferQueue& transfers, Sequencer& sequencer,
-            Coherence& coherence, MigrationPolicy& policy)
+            Coherence& coherence, MigrationPolicy& policy,
+            WriterSurvey::ArrivalPredicate has_arrived,
+            std::optional<uint64_t>& claim_release_barrier)
       : node_(node),
         home_map_(home_map),
         replicas_(replicas),
@@ -27,13 +29,16 @@ class Migration final : public BarrierParticipant {
         sequencer_(sequencer),
         coherence_(coherence),
         policy_(policy),
-        survey_(node, replicas, policy, {}) {}
+        survey_(node, replicas, policy, std::move(has_arrived)),
+        claim_release_barrier_(claim_release_barrier) {
+    claim_release_barrier_.reset();
+  }
 
   // Whether claim_homes() may be called before the next barrier.
   bool accepts_claims() const;
   // The local `rank` has staged nothing, and is about to write `pages` in its commit for the next
   // barrier. It stages nothing until `on_placed` is called.
-  void claim_homes(Rank rank, const std::vector<PageSet>& pages, Continuation on_placed);
+  void claim_homes(Rank rank, const std::map<BlockId, PageMask>& pages, Continuation on_placed);
   // Call when a local rank has arrived; see WriterSurvey::ArrivalPredicate.
   void handle_arrival() { survey_.answer_if_ready(); }
 
@@ -48,8 +53,12 @@ class Migration final : public BarrierParticipant {
   void restore_home_map(HomeMap update);
 
   void handle_message(NodeId source, const ClaimStart& start);
-  void handle_message(NodeId source, const FirstWritersQuery& query) { survey_.handle_message(source, query); }
-  void handle_message(NodeId source, const FirstWritersReply& reply) { survey_.handle_message(source, reply); }
+  void handle_message(NodeId source, const FirstWritersQuery& query) {
+    survey_.handle_message(source, query);
+  }
+  void handle_message(NodeId source, const FirstWritersReply& reply) {
+    survey_.handle_message(source, reply);
+  }
   void handle_message(NodeId source, const ClaimRelease& release);
   void handle_message(NodeId source, MigrationPrepare& prepare);
   void handle_message(NodeId source, MigrationPages& pages);
@@ -83,7 +92,7 @@ class Migration final : public BarrierParticipant {
   WriterSurvey survey_;
   // The barrier counts at which this node last forwarded a ClaimStart, and applied a ClaimRelease.
   std::optional<uint64_t> claim_start_barrier_;
-  std::optional<uint64_t> claim_release_barrier_;
+  std::optional<uint64_t>& claim_release_barrier_;
   std::vector<Continuation> claim_handlers_;
   MigrationPrepare plan_;
   MigrationReady subtree_;

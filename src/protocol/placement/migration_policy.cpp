@@ -32,6 +32,12 @@ uint16_t compute_write_weight(const BlockDiff& diff, unsigned index, Rank writer
 
 }  // namespace
 
+uint64_t get_max_moved_page_count(const NodeEnvironment& node) {
+  return kMaxImbalance * node.home_map.get_total_page_count() /
+             node.configuration->get_worker_count() +
+         kFreeMovePageCount;
+}
+
 PageMask MigrationPolicy::get_own_writes(BlockId block) const {
   const auto own = own_writes_.find(block);
   return own == own_writes_.end() ? 0 : own->second.front() | own->second.back();
@@ -168,18 +174,14 @@ HomeTable MigrationPolicy::admit_moves(
   const JobShape job = node_.get_job_shape(node_.home_map.get_charged_page_count() * kPageSize);
   const uint64_t growth_limit =
       MemoryBudget(node_.options.memory_limit_bytes).get_max_shard_growth_bytes(job) / kPageSize;
-  const uint64_t imbalance_limit =
-      kMaxImbalance * node_.home_map.get_total_page_count() / job.worker_count + kFreeMovePageCount;
+  const uint64_t imbalance_limit = get_max_moved_page_count(node_);
   std::vector<MovedPageCounts> counts = node_.home_map.count_moved_pages();
   // Admits pages while their home stays within `eighth_count` eighths of its limit.
   const auto admit_pages = [&](const HomeTable& table, uint64_t eighth_count) {
     return table.select_pages([&](BlockId block, const HomeTable::BlockHomes& homes) {
       const PageMask movable = homes.pages & ~get_fixed_pages(block);
-      const std::vector<HomePages> current = node_.home_map.split_by_home({block, movable});
-      PageMask admitted = 0;
+      PageMask admitted = movable & node_.home_map.get_pages_at_homes(block, homes);
       homes.for_each_part([&](PageMask pages, ShardId home) {
-        const auto staying = std::ranges::find(current, home, &HomePages::home);
-        if (staying != current.end()) admitted |= pages & staying->pages;
         // The pages that leave a shard now stay there until all others have arrived, so they free
         // nothing.
         MovedPageCounts& target = counts[to_index(home)];

@@ -25,13 +25,14 @@ void WriterSurvey::start_survey(FirstWritersQuery query, Handler on_complete) {
   node_.send_message(node_.self, query);
 }
 
-void WriterSurvey::add_claim(Rank rank, const std::vector<PageSet>& pages) {
-  for (const PageSet& set : pages) {
-    const Region* region = node_.home_map.find_region(set.block);
-    if (region == nullptr) continue;
+void WriterSurvey::add_claim(Rank rank, const std::map<BlockId, PageMask>& pages) {
+  for (const auto& [block, block_pages] : pages) {
+    const Region* region = node_.home_map.find_region(block);
+    if (region == nullptr || block_pages == 0) continue;
     claims_.written_regions.insert(region->first_block);
-    add_writers(claims_.writers, set.block,
-                {node_.home_map.get_unmoved_pages(set), {static_cast<uint16_t>(to_index(rank))}});
+    add_writers(claims_.writers, block,
+                {node_.home_map.get_unmoved_pages({block, block_pages}),
+                 {static_cast<uint16_t>(to_index(rank))}});
   }
   claiming_ranks_.insert(rank);
   answer_if_ready();

@@ -24,7 +24,7 @@ class WriterSurvey {
   // rank has made a claim or has arrived.
   void start_survey(FirstWritersQuery query, Handler on_complete);
   // The local `rank` is about to commit `pages`, and waits for a survey of claims.
-  void add_claim(Rank rank, const std::vector<PageSet>& pages);
+  void add_claim(Rank rank, const std::map<BlockId, PageMask>& pages);
   // Call when a local rank has arrived.
   void answer_if_ready();
 

@@ -122,6 +122,16 @@ PageMask HomeMap::get_pages_at_home(PageSet pages, ShardId home) const {
   return 0;
 }
 
+PageMask HomeMap::get_pages_at_homes(BlockId block, const HomeTable::BlockHomes& homes) const {
+  const std::vector<HomePages> groups = split_by_home({block, homes.pages});
+  PageMask matching_pages = 0;
+  homes.for_each_part([&](PageMask pages, ShardId home) {
+    const auto group = std::ranges::find(groups, home, &HomePages::home);
+    if (group != groups.end()) matching_pages |= pages & group->pages;
+  });
+  return matching_pages;
+}
+
 PageMask HomeMap::get_unmoved_pages(PageSet pages) const {
   const HomeTable::BlockHomes* moved = moved_pages_.find_block(pages.block);
   return moved == nullptr ? pages.pages : pages.pages & ~moved->pages;
@@ -135,6 +145,7 @@ std::vector<MovedPageCounts> HomeMap::count_moved_pages() const {
     for_each_page(moved.pages, [&](unsigned index) {
       const uint64_t page = get_first_page(block) + index;
       if (page >= initial.end_page) initial = find_initial_run(region, page);
+      if (moved.get_home(index) == initial.home) return;
       ++counts[to_index(moved.get_home(index))].incoming_count;
       ++counts[to_index(initial.home)].outgoing_count;
     });

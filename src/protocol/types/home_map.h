@@ -62,6 +62,8 @@ class HomeMap {
   // Appends the parts of `diff` for each home.
   void split_diff(const BlockDiff& diff, std::vector<HomeDiff>& parts) const;
   PageMask get_pages_at_home(PageSet pages, ShardId home) const;
+  // The pages of `block` whose homes are already those in `homes`.
+  PageMask get_pages_at_homes(BlockId block, const HomeTable::BlockHomes& homes) const;
   // The subset of `pages` that has never moved.
   PageMask get_unmoved_pages(PageSet pages) const;
   // The result has an element for each rank's shard. Pages at their initial homes do not count.

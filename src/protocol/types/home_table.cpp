@@ -16,7 +16,8 @@ void add_home_pages(std::vector<HomePages>& groups, ShardId home, PageMask pages
 
 void HomeTable::BlockHomes::group_pages(PageMask selected_pages,
                                         std::vector<HomePages>& groups) const {
-  for_each_part([&](PageMask part, ShardId home) { add_home_pages(groups, home, part & selected_pages); });
+  for_each_part(
+      [&](PageMask part, ShardId home) { add_home_pages(groups, home, part & selected_pages); });
 }
 
 const HomeTable::BlockHomes* HomeTable::find_block(BlockId block) const {
@@ -82,7 +83,8 @@ void HomeTable::replace_block(BlockId block, BlockHomes homes) {
   }
 }
 
-void HomeTable::assign_block(BlockId block, const BlockHomes& block_homes, PageMask selected_pages) {
+void HomeTable::assign_block(BlockId block, const BlockHomes& block_homes,
+                             PageMask selected_pages) {
   const PageSet pages{block, block_homes.pages & selected_pages};
   if (block_homes.homes.size() == 1) return assign_pages(pages, block_homes.get_home(0));
   std::array<ShardId, kPagesPerBlock> homes{};

@@ -60,7 +60,8 @@ class HomeTable {
   // Sets the home of each of `pages` to homes[index].
   void assign_pages(PageSet pages, const std::array<ShardId, kPagesPerBlock>& homes);
   void assign_pages(PageSet pages, ShardId home);
-  void assign_block(BlockId block, const BlockHomes& block_homes, PageMask selected_pages = kAllPages);
+  void assign_block(BlockId block, const BlockHomes& block_homes,
+                    PageMask selected_pages = kAllPages);
   // The homes in `other` replace those in this table.
   void merge_table(const HomeTable& other);
   // The pages that select(BlockId, const BlockHomes&) returns. It is called in ascending order.
