@@ -29,6 +29,13 @@ class WorkerChannel {
   // Throws std::invalid_argument if they are not open, or if another process has taken them over.
   explicit WorkerChannel(const std::string& descriptor_list);
 
+  // Replaces the destructor in a restored process, which lacks the descriptors and mappings.
+  void free_buffers() {
+    requests_.input.free_storage();
+    grants_.input.free_storage();
+    std::exchange(output_, {});
+  }
+
   const WorkerSettings& get_settings() const { return settings_; }
   const NodeMemory& get_node_memory() const { return node_memory_; }
   NodeMemory& get_node_memory() { return node_memory_; }

@@ -47,6 +47,8 @@ class ViewRecorder {
   // replace writes of the program that it has reverted, so even a race-free replay may differ.
   bool has_ambiguous_refetch() const { return has_ambiguous_refetch_; }
 
+  void free_buffer() { std::exchange(replaced_contents_, {}); }
+
  private:
   struct HashedPages {
     PageMask pages = 0;

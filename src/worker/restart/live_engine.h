@@ -29,6 +29,12 @@ class LiveEngine final : public Engine {
   uint32_t resume_rank(const InitializeRequest& request, const RegionMap& regions,
                        const ReplayEnd& replay_end);
 
+  // Replaces the destructor in a restored process, which lacks the threads and mappings.
+  void free_buffers() {
+    context_.log.free_buffer();
+    context_.recorder.free_buffer();
+  }
+
   Checkpointer& get_checkpointer() { return checkpointer_; }
   KernelRunner& get_kernels() { return kernels_; }
 

@@ -114,9 +114,12 @@ void RestartController::take_checkpoint_if_due(bool is_in_barrier) {
 // It starts no thread and calls no malloc(), so the program's allocations get their old addresses.
 void RestartController::start_replay(const std::string& restore_message) {
   // The threads, mappings and descriptors of these objects do not exist in this process.
-  live_engine_ = nullptr;
+  LiveEngine* const abandoned_engine = live_engine_.exchange(nullptr);
+  abandoned_engine->free_buffers();
+  get_channel().free_buffers();
   std::ignore = engine_.release();
-  std::ignore = link_.release();
+  ::operator delete(abandoned_engine);
+  ::operator delete(link_.release());
   record_process_identity();
   const RestoreInputs inputs = decode_restore_inputs(restore_message);
   link_ = std::make_unique<NodeLink>(inputs.channel_descriptors);

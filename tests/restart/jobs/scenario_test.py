@@ -1,5 +1,6 @@
 """The kinds of failure that users report against other checkpoint and replay systems."""
 
+import os
 import shutil
 import subprocess
 import tempfile
@@ -8,7 +9,7 @@ from pathlib import Path
 from typing import Sequence
 
 from jobs import get_program
-from restart_jobs import RestartJob
+from restart_jobs import RestartJob, list_open_files
 
 
 class ScenarioTest(unittest.TestCase):
@@ -90,3 +91,19 @@ class ScenarioTest(unittest.TestCase):
         job.kill_rank(1)
         self.finish_job(job, 1)
         self.assertNotIn("evicted", job.read_messages())
+
+    def test_ten_restarts_leave_nothing_behind(self) -> None:
+        job = self.start_job("count_steps")
+        samples = []
+        for _ in range(10):
+            job.kill_rank(1)
+            rank = job.wait_for_protection()[1]
+            process_id = rank["process_id"]
+            samples.append((rank["checkpoint_bytes"] >> 16,
+                            Path(f"/proc/{process_id}/maps").read_text().count("\n"),
+                            len(list_open_files(process_id)),
+                            len(os.listdir(f"/proc/{process_id}/task"))))
+        self.finish_job(job, 10)
+        # A sample may include the temporary resources of a checkpoint.
+        for values in zip(*samples):
+            self.assertLessEqual(min(values[-3:]), max(values[:3]) + 1, samples)
