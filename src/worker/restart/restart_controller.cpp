@@ -126,7 +126,8 @@ void RestartController::start_replay(const std::string& restore_message) {
   try {
     settings_ = get_channel().get_settings();
     const ReplaySettings& replay = settings_.replay.value();
-    link_->enforce_lease();
+    // A detached replay has no effect that a lease would fence.
+    if (!replay.is_detached) link_->enforce_lease();
     const Mapping checkpoint =
         map_file(inputs.checkpoint,
                  check_system_call(::lseek(inputs.checkpoint.get(), 0, SEEK_END), "lseek"));
