@@ -35,8 +35,12 @@ class Worker:
             sys.stdout.reconfigure(line_buffering=True)
         self.rank: int = library.tdm_get_rank()
         self.worker_count: int = library.tdm_get_worker_count()
-        self.restart_count: int = library.tdm_get_restart_count()
         self._is_finalized = False
+
+    @property
+    def restart_count(self) -> int:
+        """How often this rank has been restarted. An automatic restart increases it."""
+        return int(load_library().tdm_get_restart_count())
 
     @property
     def barrier_count(self) -> int:
