@@ -56,7 +56,13 @@ struct ReplayFinished {
   TIDEMARK_FIELDS()
 };
 
-using ReplayReport =
-    std::variant<ReplayStarted, ReplayProgress, ReplayFailed, ReplayedPages, ReplayFinished>;
+// From a live worker: it has written a file that a replay on another host cannot reach. No reply.
+struct HostLocalOutput {
+  std::string path;
+  TIDEMARK_FIELDS(path)
+};
+
+using ReplayReport = std::variant<ReplayStarted, ReplayProgress, ReplayFailed, ReplayedPages,
+                                  ReplayFinished, HostLocalOutput>;
 
 }  // namespace tidemark

@@ -29,7 +29,7 @@ void DetachedReplay::handle_report(ReplayReport report) {
   watchdog_->record_progress();
   std::visit(
       Overloaded{[&](ReplayStarted) { channel_->send_reply(Acknowledged{}); },
-                 [](ReplayProgress) {},
+                 [](ReplayProgress) {}, [](const HostLocalOutput&) {},
                  [&](ReplayedPages& replayed) { pages_.push_back(std::move(replayed.image)); },
                  [&](ReplayFailed& failed) { finish_replay(std::move(failed.reason)); },
                  [&](ReplayFinished) { finish_replay({}); }},

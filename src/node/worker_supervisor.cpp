@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <sched.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <csignal>
@@ -143,10 +144,23 @@ void WorkerSupervisor::handle_replay_report(Rank rank, const ReplayReport& repor
   Worker& worker = workers_.at(rank);
   if (const auto* failed = std::get_if<ReplayFailed>(&report))
     return fail_replay(rank, failed->reason);
+  if (const auto* output = std::get_if<HostLocalOutput>(&report))
+    warn_of_local_file(rank, output->path);
   if (worker.watchdog) worker.watchdog->record_progress();
   if (!std::holds_alternative<ReplayStarted>(report)) return;
   worker.streams->start_repetition();
   worker.channel->send_reply(Acknowledged{});
+}
+
+void WorkerSupervisor::warn_of_local_file(Rank rank, const std::string& path) {
+  const bool has_one_host = std::ranges::all_of(
+      options_.addresses,
+      [&](const NodeAddress& address) { return address.host == options_.addresses.front().host; });
+  if (has_one_host || std::exchange(has_warned_of_local_file_, true)) return;
+  spdlog::warn(
+      "rank {} writes {} on a local file system, so the file will not survive the loss of this "
+      "host, and a rank that has it open cannot continue elsewhere",
+      to_index(rank), path);
 }
 
 void WorkerSupervisor::fail_replay(Rank rank, const std::string& reason) {

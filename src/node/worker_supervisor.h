@@ -102,6 +102,7 @@ class WorkerSupervisor {
   };
 
   void handle_replay_report(Rank rank, const ReplayReport& report);
+  void warn_of_local_file(Rank rank, const std::string& path);
   void fail_replay(Rank rank, const std::string& reason);
   void handle_request(Rank rank, WorkerRequest request);
   void handle_exit(Rank rank, int wait_status);
@@ -117,6 +118,7 @@ class WorkerSupervisor {
   std::optional<Refused> commit_refusal_;
   std::optional<std::chrono::steady_clock::time_point> grace_deadline_;
   bool has_interrupted_rank_ = false;
+  bool has_warned_of_local_file_ = false;
 };
 
 }  // namespace tidemark

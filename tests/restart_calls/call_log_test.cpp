@@ -244,9 +244,8 @@ TEST_F(CallLogTest, StrictModeNamesEachUnreproducibleEvent) {
         std::pair{"handle_signal", "handled signal 10"},
         std::pair{"read_timestamp", "time-stamp counter"},
         std::pair{"map_private_file", "mapped.bin"}, std::pair{"keep_mapped_file", "mapped.bin"},
-        std::pair{"map_shared_file", "mapped.bin"},
-        std::pair{"make_unlisted_call", "system call 140"},
-        std::pair{"make_inline_call", "system call 124"}}) {
+        std::pair{"map_shared_file", "mapped.bin"}, std::pair{"make_unlisted_call", "number 140"},
+        std::pair{"make_inline_call", "number 124"}}) {
     SCOPED_TRACE(scenario);
     expect_failure(record_scenario(scenario, kNoKill, "record-strict"), kUnreproducibleStatus,
                    reason);

@@ -84,6 +84,7 @@ std::vector<RankStatus> WorkerSessions::get_rank_statuses() const {
       status.activity = get_activity(session->second);
       status.held_locks = session->second.held_locks;
       status.awaited_lock = session->second.awaited_lock;
+      status.is_replicated_by_replay = session->second.may_omit_diffs;
       describe_protection(replicas_.get_replica(to_shard(rank)).get_restart_state(),
                           node_.configuration->get_placement(to_shard(rank)), status);
     }
@@ -98,6 +99,8 @@ void WorkerSessions::request_checkpoint(Rank rank) {
 
 void WorkerSessions::send_reply(Rank rank, WorkerReply reply) {
   WorkerSession& session = get_session(rank);
+  if (const auto* committed = std::get_if<Committed>(&reply))
+    session.may_omit_diffs = committed->may_omit_diffs;
   const auto announce_demand = [&session](auto& alternative) {
     if constexpr (requires { alternative.is_checkpoint_due; }) {
       alternative.is_checkpoint_due = true;

@@ -36,6 +36,8 @@ struct WorkerSession {
   // The process has ended. A failed worker keeps its locks until a configuration replaces it.
   bool has_failed = false;
   bool has_exited = false;
+  // From the last Committed.
+  bool may_omit_diffs = false;
   // The worker has restored a checkpoint.
   bool is_restored = false;
   std::optional<std::string> replay_failure;

@@ -1,5 +1,6 @@
 #include "restart/calls/call_log.h"
 
+#include <sys/time.h>
 #include <sys/wait.h>
 
 #include <cstring>
@@ -144,11 +145,6 @@ void start_call_log() {
   if (log_state.options.is_strict) start_strict_checks();
 }
 
-std::optional<std::string> find_host_local_file() {
-  const std::string path = get_host_local_output();
-  return path.empty() ? std::nullopt : std::optional(path);
-}
-
 std::array<uint64_t, 3> get_stream_offsets() {
   return {log_state.stream_offsets[0], log_state.stream_offsets[1], log_state.stream_offsets[2]};
 }
@@ -164,7 +160,11 @@ void restore_call_state(std::span<const std::byte> committed_records,
   log_state.writer.map_buffer(log_state.options.max_pending_size_bytes);
   const size_t dropped_size = log_state.reader.load_records(committed_records, tail_records);
   restore_clock_origins();
-  if (!log_state.is_detached) {
+  if (log_state.is_detached) {
+    // The default action of an alarm would end a replay that is slower than the original.
+    const itimerval never{};
+    call_kernel(SYS_setitimer, ITIMER_REAL, &never, nullptr);
+  } else {
     if (const Record* record = log_state.reader.get_unreplayable_record()) {
       fail_replay(Message("after the last checkpoint, {}",
                           reinterpret_cast<const char*>(record->get_data())));

@@ -75,7 +75,7 @@ std::optional<std::string> find_unreproducible_event();
 [[nodiscard]] std::optional<std::string> save_call_state();
 // Follows a successful checkpoint in the process that took it, after the release of its threads.
 void start_call_log();
-// Returns the path of an open output file on a file system that other hosts cannot reach.
+// The first file that the program has written on a file system local to this host. Thread-safe.
 std::optional<std::string> find_host_local_file();
 
 // The bytes that the application has read from descriptor 0, and written to 1 and 2, since

@@ -120,7 +120,7 @@ long run_application_call(const Call& call) {
 long run_unlisted_call(int number, const SystemCallArguments& arguments) {
   if (number == SYS_futex) return emulate_timed_futex(arguments);
   if (is_application_code()) {
-    note_unreproducible_event(Message("the program made system call {}", number));
+    note_unreproducible_event(Message("the program made the system call with number {}", number));
   }
   return invoke_system_call(number, arguments);
 }

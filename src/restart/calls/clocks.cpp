@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "common/check.h"
 #include "interpose/redirection.h"
 #include "restart/calls/hints.h"
 #include "restart/image/vdso.h"
@@ -157,6 +158,18 @@ ssize_t wrap_getrandom(void* buffer, size_t size, unsigned flags) {
   return ::syscall(SYS_getrandom, buffer, size, flags);
 }
 
+long serve_vdso_random(void* buffer, size_t size, unsigned flags) {
+  const ssize_t result = wrap_getrandom(buffer, size, flags);
+  return result < 0 ? -errno : result;
+}
+
+// The original executes RDSEED or RDRAND, which nothing can trap.
+unsigned wrap_random_device(void* /*device*/) {
+  unsigned value = 0;
+  while (wrap_getrandom(&value, sizeof value, 0) < 0) TIDEMARK_CHECK(errno == EINTR);
+  return value;
+}
+
 }  // namespace
 
 void redirect_clock_functions() {
@@ -165,7 +178,9 @@ void redirect_clock_functions() {
                       {"time", wrap_time},
                       {"clock", wrap_clock},
                       {"timespec_get", wrap_timespec_get},
-                      {"getrandom", wrap_getrandom}});
+                      {"getrandom", wrap_getrandom},
+                      // std::random_device::_M_getval() of libstdc++.
+                      {"_ZNSt13random_device9_M_getvalEv", wrap_random_device}});
   if (log_state.options.is_strict) {
     redirect_functions({{"sched_getcpu", wrap_sched_getcpu}, {"getcpu", wrap_getcpu}});
   }
@@ -175,7 +190,8 @@ void redirect_vdso() {
   has_redirected_vdso =
       redirect_vdso_function(SYS_clock_gettime, reinterpret_cast<void*>(serve_vdso_clock)) &&
       redirect_vdso_function(SYS_gettimeofday, reinterpret_cast<void*>(wrap_gettimeofday)) &&
-      redirect_vdso_function(SYS_time, reinterpret_cast<void*>(wrap_time));
+      redirect_vdso_function(SYS_time, reinterpret_cast<void*>(wrap_time)) &&
+      redirect_vdso_function(SYS_getrandom, reinterpret_cast<void*>(serve_vdso_random));
 }
 
 bool is_vdso_redirected() { return has_redirected_vdso; }

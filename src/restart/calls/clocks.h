@@ -6,7 +6,7 @@
 
 namespace tidemark {
 
-// The C library reads clocks without a system call, so its functions are redirected. Call it once.
+// Redirects the functions that read clocks or random values without a system call. Call it once.
 void redirect_clock_functions();
 // Strict mode also records the readings that the C library takes for itself. Call it again after a
 // restore. It fails on kernels that seal the vDSO.

@@ -39,6 +39,8 @@ unsigned long remove_library_signals(unsigned long mask) {
 }
 
 void run_wrapped_handler(int signal, siginfo_t* info, void* context) {
+  // A restored timer may expire sooner than it did in the intervals that are being replayed.
+  if (log_state.is_detached) return;
   note_unreproducible_event(Message("the program handled signal {}", signal));
   reinterpret_cast<SignalHandler>(wrapped_handlers[signal].load())(signal, info, context);
 }

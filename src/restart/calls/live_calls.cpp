@@ -16,7 +16,7 @@ namespace {
 constinit bool must_sync_at_commit = false;
 constinit bool has_stale_path = false;
 constinit std::atomic<int> unrecorded_effect_count = 0;
-constinit Message host_local_output;
+constinit FirstReason host_local_output;
 
 // For a call that reads or writes through a descriptor.
 bool transfers_data(const Call& call) {
@@ -102,9 +102,8 @@ void track_write(const Call& call, Record& record, const DescriptorStatus& descr
       record.offset != state.write_end || record.offset != descriptor.status.st_size;
   state.write_end = record.offset + record.result;
   state.is_dirty = true;
-  if (state.is_host_local && descriptor.status.st_nlink != 0 &&
-      *host_local_output.get_text() == '\0') {
-    host_local_output = get_descriptor_path(call.get_descriptor());
+  if (state.is_host_local && descriptor.status.st_nlink != 0 && !host_local_output.is_set()) {
+    host_local_output.set_reason(get_descriptor_path(call.get_descriptor()));
   }
 }
 
@@ -255,6 +254,6 @@ bool finish_interval_writes() {
 
 void request_sync_at_commit() { must_sync_at_commit = true; }
 
-const char* get_host_local_output() { return host_local_output.get_text(); }
+std::optional<std::string> find_host_local_file() { return host_local_output.get_reason(); }
 
 }  // namespace tidemark

@@ -21,8 +21,6 @@ bool is_unrecorded_effect_in_progress();
 // Precedes the record of a live commit. Returns whether all writes so far are durable.
 bool finish_interval_writes();
 void request_sync_at_commit();
-// The first file that the application has written on a file system local to this host, or "".
-const char* get_host_local_output();
 
 // The status of the call's path, if that exists.
 std::optional<struct stat> find_path_status(const Call& call);

@@ -84,6 +84,10 @@ void dispatch_signal(int signal, siginfo_t* info, void* context) {
   if (!is_handled) forward_signal(signal, info, static_cast<ucontext_t*>(context));
 }
 
+// An application's handler needs the alternate stack to report a stack overflow, and Go's handler
+// of SIGURG because a goroutine's stack is small.
+bool follows_application_stack(int signal) { return is_fault_signal(signal) || signal == SIGURG; }
+
 int set_kernel_action(int signal, int application_flags) {
   SignalAction action{};
   action.sa_sigaction = dispatch_signal;
@@ -95,8 +99,7 @@ int set_kernel_action(int signal, int application_flags) {
     ::sigfillset(&action.sa_mask);
     ::sigdelset(&action.sa_mask, SIGSYS);
   }
-  // An application's handler needs the alternate stack to report a stack overflow.
-  if (is_fault_signal(signal)) action.sa_flags |= application_flags & SA_ONSTACK;
+  if (follows_application_stack(signal)) action.sa_flags |= application_flags & SA_ONSTACK;
   return ::sigaction(signal, &action, nullptr);
 }
 
@@ -116,7 +119,7 @@ int exchange_kernel_action(int signal, const SignalAction* action, SignalAction*
 
 int wrap_sigaction(int signal, const SignalAction* action, SignalAction* old_action) {
   if (!is_virtual_signal(signal)) return exchange_kernel_action(signal, action, old_action);
-  if (action != nullptr && is_fault_signal(signal) &&
+  if (action != nullptr && follows_application_stack(signal) &&
       set_kernel_action(signal, action->sa_flags) != 0)
     return -1;
   ApplicationAction& current = get_application_action(signal);

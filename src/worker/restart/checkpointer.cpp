@@ -33,6 +33,10 @@ void Checkpointer::log_system_calls() {
   const std::vector<std::byte> records = take_records();
   if (!context_.log.is_recording()) return;
   context_.log.append_system_calls({Bytes(nullptr, records), get_stream_offsets()[0]});
+  if (auto path = has_reported_local_file_ ? std::nullopt : find_host_local_file()) {
+    has_reported_local_file_ = true;
+    context_.channel.send_replay_report(HostLocalOutput{std::move(*path)});
+  }
   if (const auto reason = get_unreplayable_reason()) {
     end_protection(*reason);
   } else if (context_.recorder.has_ambiguous_refetch()) {

@@ -62,6 +62,7 @@ class Checkpointer {
   bool has_acquired_since_commit_ = false;
   // A replay from the previous checkpoint would pass this event.
   std::string event_before_checkpoint_;
+  bool has_reported_local_file_ = false;
 };
 
 }  // namespace tidemark

@@ -5,11 +5,12 @@ import os
 import secrets
 import shutil
 import signal
+import tempfile
 import unittest
 from pathlib import Path
 from typing import Sequence
 
-from jobs import get_program
+from jobs import Job, get_loopback_hosts, get_program
 from restart_jobs import DEFAULT_OPTIONS, NODE_COUNT, WORKER_COUNT, RestartJob
 
 ONE_CHECKPOINT_OPTIONS = "--restart auto --max-replay-time 600"
@@ -80,6 +81,13 @@ class CallTest(unittest.TestCase):
         os.kill(process_id, signal.SIGKILL)
         self.expect_lost_rank(job, "results/appended-1.out cannot be opened")
         self.assertEqual(list((job.path / "results").iterdir()), [])
+
+    def test_job_on_several_hosts_warns_of_a_local_file(self) -> None:
+        with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
+            job = Job(get_loopback_hosts(NODE_COUNT), DEFAULT_OPTIONS,
+                      ["env", "-C", directory, get_program("restart_calls"), "write_files"])
+            with job.stack:
+                job.wait_for_output(f"rank 1 writes {directory}/results/appended-1.out on a local")
 
     def test_files_that_grew_or_changed_end_as_without_faults(self) -> None:
         job = self.start_job("write_files")

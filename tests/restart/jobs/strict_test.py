@@ -1,0 +1,62 @@
+"""Replication by replay loses no acknowledged value of a nondeterministic program."""
+
+import json
+import os
+import unittest
+from pathlib import Path
+
+from jobs import get_program
+from restart_jobs import RestartJob
+
+# The program stays deterministic for this many steps after its audit.
+DETERMINISTIC_STEP_COUNT = int(os.environ.get("TIDEMARK_DETERMINISTIC_STEPS", 100))
+OPTIONS = "--restart auto --replication replay --max-replay-time 600 --report report.json"
+
+
+def sum_counter(job: RestartJob, name: str) -> int:
+    return json.loads((job.path / "report.json").read_text())["totals"][name]
+
+
+class StrictTest(unittest.TestCase):
+    def crash_nondeterministic_rank(self, *sources: str) -> RestartJob:
+        command = ["env", "OMP_WAIT_POLICY=passive", get_program("restart_private_values")]
+        job = self.enterContext(RestartJob([*command, *sources], OPTIONS))
+        node = job.wait_for_protection()[1]["node"]
+        job.wait_until(lambda: job.wait_for_protection()[1]["is_replicated_by_replay"], "an audit")
+        job.wait_for_steps(DETERMINISTIC_STEP_COUNT)
+        (job.path / "begin").touch()
+        job.wait_for_steps(30)
+        job.kill_nodes(node)
+        job.request_stop()
+        job.wait_for_exit()
+        return job
+
+    def expect_fallback_to_diffs(self, source: str) -> None:
+        """The rank may be lost, because its private state cannot be replayed."""
+        job = self.crash_nondeterministic_rank(source)
+        self.assertIn("is replicated by diffs", job.read_messages())
+        self.assertIn("rank 0 has verified all values", job.read_messages())
+        self.assertGreater(sum_counter(job, "unsent_page_count"), 0)
+
+    def test_logged_values_are_rebuilt(self) -> None:
+        job = self.crash_nondeterministic_rank("clocks", "random_bytes", "process_ids",
+                                               "addresses", "racy_reads")
+        self.assertEqual(job.wait_for_exit(), {0}, job.read_messages())
+        self.assertEqual(job.read_messages().count("has verified all values"), 3)
+        self.assertGreater(sum_counter(job, "rebuilt_page_count"), 0)
+
+    def test_signal_counts_are_sent(self) -> None:
+        self.expect_fallback_to_diffs("signal_counts")
+
+    def test_thread_sums_are_sent(self) -> None:
+        self.expect_fallback_to_diffs("thread_sums")
+
+    def test_timestamps_are_sent(self) -> None:
+        self.expect_fallback_to_diffs("timestamps")
+
+    def test_untrappable_instruction_ends_the_job(self) -> None:
+        if "rdrand" not in Path("/proc/cpuinfo").read_text():
+            self.skipTest("this processor has no RDRAND")
+        job = self.crash_nondeterministic_rank("rdrand")
+        self.assertNotIn(0, job.wait_for_exit())
+        self.assertRegex(job.read_messages(), "pages of rank 1 cannot be rebuilt.*diverged")
