@@ -6,6 +6,7 @@
 
 #include "channel/unnamed_file.h"
 #include "common/files.h"
+#include "restart/image/process_image.h"
 
 namespace tidemark {
 namespace {
@@ -129,6 +130,8 @@ void CheckpointStore::store_part(ShardId shard, CheckpointId checkpoint, uint64_
   run_task(
       shard, checkpoint,
       [this, offset, bytes = std::move(bytes)](Files& files) {
+        // A backup that could not restore the checkpoint says so while the rank is healthy.
+        if (offset == 0) check_image_processor(bytes.get_view());
         files.checkpoint.write_at(offset, bytes, options_.directory);
       },
       std::move(on_stored));

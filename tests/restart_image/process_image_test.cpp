@@ -98,6 +98,15 @@ TEST_F(ProcessImageTest, RaisesTheSoftDescriptorLimitAndNamesTheHardOne) {
   expect_refusal(run_program({"prlimit", "--nofile=64"}, "read_clocks"), "ulimit -Hn is 64");
 }
 
+TEST_F(ProcessImageTest, SurvivesTheFileSizeLimit) {
+  expect_refusal(run_program({"prlimit", "--fsize=100000"}, "read_clocks"), "exceeds ulimit -f");
+}
+
+TEST_F(ProcessImageTest, KeepsBoundThreadsOnTheirProcessors) {
+  const Command prefix{"env", "OMP_PROC_BIND=true"};
+  expect_scenario_passes("run_openmp_regions", prefix, prefix);
+}
+
 TEST_F(ProcessImageTest, RefusesACorruptImage) {
   ASSERT_EQ(run_program({}, "read_clocks").exit_status, kSavedStatus);
   std::string image = read_file(directory_.get_path() / "image");

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <csignal>
 #include <cstring>
 #include <stdexcept>
 
@@ -16,6 +17,13 @@ using Kind = ImageRecord::Kind;
 bool is_zero_page(const std::byte* page) {
   static constexpr std::array<std::byte, kImagePageSize> kZeroPage{};
   return std::memcmp(page, kZeroPage.data(), kImagePageSize) == 0;
+}
+
+// The signal that accompanies EFBIG would end the program once it is unblocked.
+void discard_file_size_signal() {
+  const unsigned long signals = to_signal_bit(SIGXFSZ);
+  const timespec no_delay{};
+  call_kernel(SYS_rt_sigtimedwait, &signals, nullptr, &no_delay, sizeof signals);
 }
 
 class ImageReader {
@@ -144,6 +152,7 @@ void ImageWriter::flush_buffer() {
   for (size_t offset = 0; offset < buffer_size_ && result_ >= 0;) {
     const long count = call_kernel(SYS_write, descriptor_, &buffer_[offset], buffer_size_ - offset);
     if (count == -EINTR) continue;
+    if (count == -EFBIG) discard_file_size_signal();
     result_ = count < 0 ? count : result_ + count;
     offset += count;
   }

@@ -114,10 +114,7 @@ void restore_image(int descriptor, uint64_t offset, std::string_view message) {
         fmt::format("a process with {} threads cannot restore an image", thread_count));
   }
   const ImageIndex index = read_image_index(descriptor, offset);
-  if (const auto difference =
-          find_processor_difference(index.header.processor.data(), describe_processor())) {
-    throw std::runtime_error(*difference);
-  }
+  check_image_processor(std::as_bytes(std::span(&index.header, 1)));
   locate_restartable_sequences();
   replace_memory(descriptor, index, message);
 }

@@ -14,6 +14,7 @@
 #include <csignal>
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -68,6 +69,10 @@ struct SaveResult {
 // Throws std::runtime_error, with the process unchanged, if the image is corrupt or this processor
 // is incompatible.
 [[noreturn]] void restore_image(int descriptor, uint64_t offset, std::string_view message);
+
+// Throws std::runtime_error if `first_bytes` begin with an image that this processor cannot run.
+// Any process may call it.
+void check_image_processor(std::span<const std::byte> first_bytes);
 
 // For a restored process that uses the program's files. Returns the reason of a failure.
 [[nodiscard]] std::optional<std::string> restore_working_directory();

@@ -4,7 +4,11 @@
 #include <fmt/format.h>
 
 #include <array>
+#include <cstring>
+#include <stdexcept>
 
+#include "restart/image/image_format.h"
+#include "restart/image/process_image.h"
 #include "restart/system/proc_files.h"
 
 namespace tidemark {
@@ -86,6 +90,17 @@ std::optional<std::string> find_processor_difference(std::string_view required,
   if (missing_words.empty()) return std::nullopt;
   return fmt::format("the process image needs a processor with{}, but this one has {}",
                      missing_words, available);
+}
+
+void check_image_processor(std::span<const std::byte> first_bytes) {
+  ImageHeader header;
+  if (first_bytes.size() < sizeof header) return;
+  std::memcpy(&header, first_bytes.data(), sizeof header);
+  if (header.magic != kImageMagic) return;
+  header.processor.back() = 0;
+  if (auto difference = find_processor_difference(header.processor.data(), describe_processor())) {
+    throw std::runtime_error(*difference);
+  }
 }
 
 }  // namespace tidemark

@@ -54,6 +54,7 @@ void ThreadState::save_state() {
   call_kernel(SYS_prctl, PR_GET_TID_ADDRESS, &exit_word);
   call_kernel(SYS_prctl, PR_GET_NAME, name.data());
   call_kernel(SYS_get_robust_list, 0, &robust_list, &robust_list_size);
+  call_kernel(SYS_sched_getaffinity, 0, sizeof affinity, &affinity);
   // A thread that is starting has not registered yet, and fails if it then finds a registration.
   const long result = call_rseq(kRegisterSequences);
   if (result == 0) call_rseq(kUnregisterSequences);
@@ -67,6 +68,13 @@ void ThreadState::restore_state() const {
                      "set_robust_list");
   // With a negative cpu_id, sched_getcpu() makes a system call.
   if (has_restartable_sequences && call_rseq(kRegisterSequences) != 0) get_sequence_area()[1] = -2;
+}
+
+void ThreadState::restore_affinity(int thread_id) const {
+  if (call_kernel(SYS_sched_setaffinity, thread_id, sizeof affinity, &affinity) == 0) return;
+  std::array<uint8_t, sizeof affinity> all_processors{};
+  all_processors.fill(0xff);
+  call_kernel(SYS_sched_setaffinity, thread_id, all_processors.size(), all_processors.data());
 }
 
 void unregister_restartable_sequences() { call_rseq(kUnregisterSequences); }

@@ -2,6 +2,8 @@
 // floating-point state, signal mask and alternate stack.
 #pragma once
 
+#include <sched.h>
+
 #include <array>
 #include <cstddef>
 #include <cstdint>
@@ -16,10 +18,13 @@ struct ThreadState {
   size_t robust_list_size;
   bool has_restartable_sequences;
   std::array<char, 16> name;
+  cpu_set_t affinity;
 
   void save_state();
   // The thread pointer is already set.
   void restore_state() const;
+  // Any thread may call it. If this machine allows none of the saved processors, allows all.
+  void restore_affinity(int thread_id) const;
 };
 
 // Precedes the other functions of this header. Calls malloc().

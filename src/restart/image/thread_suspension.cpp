@@ -139,6 +139,19 @@ void recreate_threads() {
   while (starting_thread_count != 0) pause_briefly();
 }
 
+// Threads normally get the processors of the new process. If the program has bound its threads, its
+// OpenMP runtime may have bound that process to one processor before the restore.
+void restore_thread_bindings() {
+  const auto has_own_binding = [](const SuspendedThread& thread) {
+    return thread.phase == Phase::suspended &&
+           !CPU_EQUAL(&thread.state.affinity, &threads[0].state.affinity);
+  };
+  if (std::ranges::none_of(get_threads(), has_own_binding)) return;
+  for (const SuspendedThread& thread : get_threads()) {
+    if (thread.phase == Phase::suspended) thread.state.restore_affinity(thread.thread_id);
+  }
+}
+
 [[gnu::noinline]] void save_from_handler() {
   process_pending_signals = read_status_field("ShdPnd:", 16);
   ImageHeader header{.thread_pointer = threads[0].state.thread_pointer,
@@ -149,6 +162,7 @@ void recreate_threads() {
 
 [[gnu::noinline]] void restore_from_handler() {
   recreate_threads();
+  restore_thread_bindings();
   restore_function(restorer_result->message);
   const AddressRange range = restorer_result->restorer_range;
   call_kernel(SYS_munmap, range.begin, range.size());

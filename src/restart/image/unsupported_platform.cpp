@@ -19,6 +19,7 @@ unsigned get_interruption_count() { return 0; }
 SaveResult save_image(int, AddressRange) { return {.message = kReason}; }
 void restore_image(int, uint64_t, std::string_view) { throw std::runtime_error(kReason); }
 std::optional<std::string> restore_working_directory() { return kReason; }
+void check_image_processor(std::span<const std::byte>) {}
 int translate_thread_id(int thread_id) { return thread_id; }
 
 }  // namespace tidemark

@@ -72,9 +72,19 @@ class ScenarioTest(unittest.TestCase):
         job.crash_node_of_rank(1)
         self.finish_job(job, 1)
 
-    def test_another_processor_model_is_named(self) -> None:
+    def require_cpuid_trap(self) -> None:
         if "cpuid_fault" not in Path("/proc/cpuinfo").read_text():
             self.skipTest("this processor cannot trap CPUID")
+
+    def test_backup_with_another_processor_model_is_named_at_the_start(self) -> None:
+        self.require_cpuid_trap()
+        job = self.start_job("count_steps", ["bash", "-c", 'exec -a with-xop "$@"', "bash"])
+        job.wait_for_output("rank 1 is not protected: node . .*needs a processor with xop,")
+        self.finish_job(job, 0)
+        self.assertEqual(job.read_messages().count("rank 1 is not protected"), 1)
+
+    def test_another_processor_model_is_named_at_a_restore(self) -> None:
+        self.require_cpuid_trap()
         job = self.start_job("count_steps")
         job.wait_for_protection()
         (job.path / "older-processor").touch()

@@ -24,10 +24,12 @@ namespace {
 using namespace std::chrono_literals;
 
 thread_local int thread_value = 0;
+thread_local cpu_set_t first_affinity;
 
 void check_processor_index() {
   cpu_set_t allowed;
   ::sched_getaffinity(0, sizeof allowed, &allowed);
+  TIDEMARK_CHECK(CPU_EQUAL(&allowed, &first_affinity));
   for (int index = 0, checked_count = 0; index < CPU_SETSIZE && checked_count < 2; ++index) {
     if (!CPU_ISSET(index, &allowed)) continue;
     cpu_set_t selected{};
@@ -41,7 +43,10 @@ void check_processor_index() {
 
 void run_openmp_regions() {
 #pragma omp parallel num_threads(4)
-  thread_value = 100 + omp_get_thread_num();
+  {
+    thread_value = 100 + omp_get_thread_num();
+    ::sched_getaffinity(0, sizeof first_affinity, &first_affinity);
+  }
   for (int cycle = 0; cycle < 2; ++cycle) {
     continue_in_new_process();
     int sum = 0;

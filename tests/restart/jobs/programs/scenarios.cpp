@@ -121,13 +121,17 @@ void use_large_heap() {
   std::free(bytes);
 }
 
+bool is_processor_older = false;
+
 void emulate_cpuid(int, siginfo_t*, void* context) {
   greg_t* const registers = static_cast<ucontext_t*>(context)->uc_mcontext.gregs;
   std::array<unsigned, 4> values{};
   ::syscall(SYS_arch_prctl, ARCH_SET_CPUID, 1);
   __cpuid_count(registers[REG_RAX], registers[REG_RCX], values[0], values[1], values[2], values[3]);
   ::syscall(SYS_arch_prctl, ARCH_SET_CPUID, 0);
-  if (registers[REG_RAX] == 1) values[2] &= ~bit_SSE4_2;
+  if (is_processor_older && registers[REG_RAX] == 1) values[2] &= ~bit_SSE4_2;
+  if (!is_processor_older && static_cast<unsigned>(registers[REG_RAX]) == 0x80000001)
+    values[2] |= bit_XOP;
   registers[REG_RAX] = values[0];
   registers[REG_RBX] = values[1];
   registers[REG_RCX] = values[2];
@@ -135,9 +139,10 @@ void emulate_cpuid(int, siginfo_t*, void* context) {
   registers[REG_RIP] += 2;
 }
 
-// Runs before libtidemark's constructor. While a file exists, new processes see no SSE 4.2.
-void imitate_older_processor() {
-  if (::access("older-processor", F_OK) != 0) return;
+// Runs before libtidemark's constructor. The new process lacks SSE 4.2, or has the obsolete XOP.
+void imitate_other_processor(int, char** arguments, char**) {
+  is_processor_older = ::access("older-processor", F_OK) == 0;
+  if (!is_processor_older && std::string_view(arguments[0]) != "with-xop") return;
   struct sigaction action {};
   action.sa_sigaction = emulate_cpuid;
   action.sa_flags = SA_SIGINFO;
@@ -146,7 +151,7 @@ void imitate_older_processor() {
 }
 
 [[gnu::section(".preinit_array"),
-  gnu::used]] void (*const kEarlyFunction)() = imitate_older_processor;
+  gnu::used]] void (*const kEarlyFunction)(int, char**, char**) = imitate_other_processor;
 
 }  // namespace
 
