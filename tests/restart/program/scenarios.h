@@ -28,6 +28,10 @@ void run_column_stencil();
 void run_threaded_stencil();
 void run_message_queue();
 void run_region_cycles();
+// Rank 0 sums its standard input. All ranks wait in step 5 until the file "stop" exists.
+void sum_standard_input();
+// Runs until the file "stop" exists.
+void count_until_stopped();
 
 // These do what a replay cannot repeat.
 void write_timestamp_counter();

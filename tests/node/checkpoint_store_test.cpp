@@ -1,0 +1,126 @@
+#include "node/checkpoint_store.h"
+
+#include <gmock/gmock.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+
+#include <filesystem>
+
+#include "channel/unnamed_file.h"
+#include "common/files.h"
+
+namespace tidemark {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr ShardId kShard{3};
+constexpr CheckpointId kOlder{10};
+constexpr CheckpointId kNewer{20};
+
+Bytes to_bytes(std::string_view text) { return Bytes::copy_from(std::as_bytes(std::span(text))); }
+
+std::string read_text(const FileDescriptor& file) {
+  std::string text(4096, '\0');
+  text.resize(check_system_call(::read(file.get(), text.data(), text.size()), "read"));
+  return text;
+}
+
+class CheckpointStoreTest : public testing::Test {
+ protected:
+  CheckpointStoreTest() { std::filesystem::create_directory(directory_); }
+  ~CheckpointStoreTest() override { std::filesystem::remove_all(directory_); }
+
+  // Also runs the callbacks of all earlier operations.
+  ReplayFiles open_files(CheckpointId checkpoint) {
+    std::optional<ReplayFiles> result;
+    store_.open_replay_files(kShard, checkpoint,
+                             [&](ReplayFiles files) { result = std::move(files); });
+    const auto work = asio::make_work_guard(io_context_);
+    io_context_.restart();
+    while (!result) io_context_.run_one();
+    return std::move(*result);
+  }
+
+  const std::string directory_ = testing::TempDir() + "checkpoints-" + std::to_string(::getpid());
+  asio::io_context io_context_;
+  std::vector<ShardId> failed_shards_;
+  CheckpointStore store_{io_context_, {directory_, 1 << 20}, [this](ShardId shard) {
+                           failed_shards_.push_back(shard);
+                         }};
+};
+
+TEST_F(CheckpointStoreTest, EachCheckpointHasTheInputsAfterIt) {
+  store_.store_inputs(kShard, to_bytes("without a checkpoint"));
+  store_.open_checkpoint(kShard, kOlder);
+  store_.store_inputs(kShard, to_bytes("first,"));
+  store_.open_checkpoint(kShard, kNewer);
+  store_.store_inputs(kShard, to_bytes("second"));
+  EXPECT_EQ(read_text(open_files(kOlder).log), "first,second");
+  EXPECT_EQ(store_.count_bytes(), 18);
+
+  store_.retain_checkpoints(kShard, {kNewer});
+  const ReplayFiles files = open_files(kNewer);
+  EXPECT_EQ(read_text(files.log), "second");
+  EXPECT_EQ(files.log_size, 6);
+  EXPECT_EQ(store_.count_bytes(), 6);
+}
+
+TEST_F(CheckpointStoreTest, PartsMayArriveInAnyOrderAndLeaveOnlyPrivateFilesWithoutNames) {
+  unsigned stored_count = 0;
+  store_.open_checkpoint(kShard, kOlder);
+  store_.store_part(kShard, kOlder, 3, to_bytes("def"), [&] { ++stored_count; });
+  store_.store_part(kShard, kOlder, 0, to_bytes("abc"), [&] { ++stored_count; });
+  const ReplayFiles files = open_files(kOlder);
+  EXPECT_EQ(stored_count, 2);
+  // A replay keeps its files, and its own offsets.
+  EXPECT_EQ(read_text(open_files(kOlder).checkpoint), "abcdef");
+  store_.retain_checkpoints(kShard, {});
+  EXPECT_EQ(read_text(files.checkpoint), "abcdef");
+
+  struct stat status {};
+  ASSERT_EQ(::fstat(files.checkpoint.get(), &status), 0);
+  EXPECT_EQ(status.st_mode & 0777, 0600);
+  EXPECT_TRUE(std::filesystem::is_empty(directory_));
+}
+
+TEST_F(CheckpointStoreTest, AdoptedFileIsReadInParts) {
+  FileDescriptor file = create_unnamed_file(directory_);
+  write_text(file.get(), "0123456789", "the checkpoint");
+  store_.open_checkpoint(kShard, kOlder);
+  store_.adopt_checkpoint(kShard, kOlder, std::move(file), 10);
+  std::string part;
+  store_.read_part(kShard, kOlder, 4, 3, [&](const Bytes& bytes) {
+    part.assign(reinterpret_cast<const char*>(bytes.data()), bytes.size());
+  });
+  EXPECT_EQ(read_text(open_files(kOlder).checkpoint), "0123456789");
+  EXPECT_EQ(part, "456");
+}
+
+TEST_F(CheckpointStoreTest, FailedWriteIsReportedOnceAndPreventsReplays) {
+  rlimit original{};
+  ASSERT_EQ(::getrlimit(RLIMIT_FSIZE, &original), 0);
+  const rlimit limit{1 << 20, original.rlim_max};
+  ASSERT_EQ(::setrlimit(RLIMIT_FSIZE, &limit), 0);
+  store_.open_checkpoint(kShard, kOlder);
+  store_.store_part(kShard, kOlder, 1 << 20, to_bytes("x"), [] { ADD_FAILURE(); });
+  store_.store_inputs(kShard, to_bytes("later"));
+  const ReplayFiles files = open_files(kOlder);
+  ASSERT_EQ(::setrlimit(RLIMIT_FSIZE, &original), 0);
+  EXPECT_THAT(files.error, HasSubstr("ulimit -f"));
+  EXPECT_EQ(store_.get_error(kShard), files.error);
+  EXPECT_THAT(failed_shards_, testing::ElementsAre(kShard));
+
+  store_.retain_checkpoints(kShard, {});
+  store_.open_checkpoint(kShard, kNewer);
+  EXPECT_EQ(open_files(kNewer).error, "");
+}
+
+TEST_F(CheckpointStoreTest, ErrorNamesAMissingDirectory) {
+  std::filesystem::remove(directory_);
+  store_.open_checkpoint(kShard, kOlder);
+  EXPECT_THAT(open_files(kOlder).error, HasSubstr(directory_));
+}
+
+}  // namespace
+}  // namespace tidemark
