@@ -56,6 +56,23 @@ void add_joining_replicas(std::vector<ShardPlacement>& shards, const ShardNodes&
   }
 }
 
+// Lists the ranks that `target` moves, if they need checkpoints for that.
+std::vector<Rank> list_moving_ranks(const JobLayout& layout, const Configuration& configuration,
+                                    const ShardNodes& target) {
+  std::vector<Rank> ranks;
+  for (uint32_t index = 0; layout.has_checkpoints && index < layout.worker_count; ++index) {
+    if (target[index].front() != configuration.get_primary(ShardId{index}))
+      ranks.push_back(Rank{index});
+  }
+  return ranks;
+}
+
+bool may_change_primary(const JobLayout& layout, const Configuration& configuration,
+                        uint32_t index) {
+  return !layout.has_checkpoints || ShardId{index} == configuration.get_metadata_shard() ||
+         std::ranges::binary_search(configuration.moving_ranks, Rank{index});
+}
+
 // Removes the joining replicas and those on `is_lost` nodes, and promotes the least loaded backups.
 // Returns false if a shard has no replica left.
 bool remove_lost_replicas(std::vector<ShardPlacement>& shards, const std::vector<bool>& is_lost) {
@@ -130,9 +147,11 @@ std::optional<Configuration> plan_change(const JobLayout& layout, const Configur
   const Topology topology(layout, next.members);
   next.state = get_job_state(topology);
   if (topology.is_under_replicated()) return next;
-  add_joining_replicas(next.shards, plan_target(topology, next.shards, change.can_move_ranks));
+  const ShardNodes target = plan_target(topology, next.shards, change.can_move_ranks);
+  add_joining_replicas(next.shards, target);
   next.is_degraded = layout.replica_count > 1 &&
                      std::any_of(next.shards.begin(), next.shards.end(), has_single_copy);
+  if (!next.is_degraded) next.moving_ranks = list_moving_ranks(layout, next, target);
   return next;
 }
 
@@ -142,7 +161,9 @@ Configuration plan_withdrawal(const JobLayout& layout, const Configuration& curr
                      .members = current.members,
                      .shards = current.shards};
   const Topology topology(layout, current.members, node);
-  add_joining_replicas(next.shards, plan_target(topology, current.shards, true, node));
+  const ShardNodes target = plan_target(topology, current.shards, true, node);
+  add_joining_replicas(next.shards, target);
+  next.moving_ranks = list_moving_ranks(layout, next, target);
   return next;
 }
 
@@ -161,8 +182,10 @@ Configuration plan_completed_copies(const JobLayout& layout, const Configuration
     ShardPlacement& shard = next.shards[index];
     const NodeId old_primary = shard.replicas.front().node;
     // The target differs from the copied one if plan_change() had another `can_move_ranks`.
-    const bool is_copied = std::all_of(target[index].begin(), target[index].end(),
-                                       [&](NodeId node) { return has_replica_on(shard, node); });
+    const bool is_copied =
+        std::all_of(target[index].begin(), target[index].end(),
+                    [&](NodeId node) { return has_replica_on(shard, node); }) &&
+        (target[index].front() == old_primary || may_change_primary(layout, current, index));
     TIDEMARK_CHECK(is_copied || !withdrawing_node);
     set_in_sync_replicas(shard,
                          is_copied ? target[index] : select_existing_replicas(topology, shard));

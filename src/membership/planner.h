@@ -19,6 +19,8 @@ struct JobLayout {
   std::vector<uint32_t> host_indices;
   // The number of ranks, at least 1, of each node that is not a spare. If empty, they are equal.
   std::vector<uint32_t> rank_counts;
+  // If true, ranks move only in the successor of an epoch that has them in `moving_ranks`.
+  bool has_checkpoints = false;
 };
 
 struct MembershipChange {

@@ -239,7 +239,7 @@ std::optional<JobRecord> Proposer::plan_requested_withdrawal() const {
                     to_index(origin), static_cast<double>(withdrawal->paused_ms) / 1000,
                     static_cast<double>(withdrawal->window_ms) / 1000);
     JobRecord record = view_.create_successor(plan_withdrawal(layout, current, origin));
-    if (record.configuration.has_joining_replicas()) {
+    if (record.configuration.is_transitional()) {
       record.configuration.reason = "moving the shards of " + cause;
       record.withdrawing = {origin, withdrawal->quarantine_ms};
     } else {
@@ -336,10 +336,10 @@ std::optional<JobRecord> Proposer::plan_rebalancing() {
   }
   const MembershipChange change{.can_move_ranks = true};
   auto next = plan_change(view_.options.layout, current, change);
-  if (!next->has_joining_replicas()) {
+  if (!next->is_transitional()) {
     next = plan_completed_copies(view_.options.layout, current, true);
   }
-  is_balance_verified_ = next->shards == current.shards;
+  is_balance_verified_ = next->shards == current.shards && next->moving_ranks.empty();
   if (is_balance_verified_) return std::nullopt;
   next->reason = "moving ranks to balance the nodes";
   return create_record(std::move(*next), change);

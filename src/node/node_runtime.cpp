@@ -444,7 +444,7 @@ void NodeRuntime::report_diff_fallback(Rank rank, const std::string& reason) {
   spdlog::warn("rank {} is replicated by diffs: {}", to_index(rank), reason);
 }
 
-void NodeRuntime::report_missed_replay(const std::string& description) {
+void NodeRuntime::report_missed_replay(Rank /*rank*/, const std::string& description) {
   spdlog::warn("{}", description);
 }
 

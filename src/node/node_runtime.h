@@ -44,7 +44,7 @@ class NodeRuntime final : private NodeHost, private ShadowHost {
   void report_worker_failure(Rank rank, uint32_t incarnation) override;
   void report_unprotected_rank(Rank rank, const std::string& reason) override;
   void report_diff_fallback(Rank rank, const std::string& reason) override;
-  void report_missed_replay(const std::string& description) override;
+  void report_missed_replay(Rank rank, const std::string& description) override;
   void report_copies_complete(Epoch epoch, bool can_move_ranks) override;
   void report_race(const std::string& description) override;
   void end_job(int exit_status, const std::string& reason) override;

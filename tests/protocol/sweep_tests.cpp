@@ -46,6 +46,13 @@ TEST(Simulator, ReachesEveryMessageTypeAndRareBranch) {
                              "node: reordered local diffs",
                              "node: deferred refreshes",
                              "node: partial images",
+                             "checkpoint: disk full",
+                             "checkpoint: unprotected worker",
+                             "replay: holds a lock",
+                             "replay: claims a reserved lock",
+                             "replay: failed",
+                             "replay: missed",
+                             "replay: rank moved",
                              "read: proves a commit",
                              "read: proves a discard",
                              "worker: killed by its node",
@@ -61,8 +68,11 @@ TEST(Simulator, ReachesEveryMessageTypeAndRareBranch) {
       {.seed_count = kSeedsPerTest, .job_count = 2, .has_conditions_and_snapshots = true});
   EXPECT_THAT(extended.violations, IsEmpty());
   EXPECT_GT(extended.coverage["snapshot: completed"], 0);
+  SweepResult replayed =
+      run_sweep({.seed_count = 4 * kSeedsPerTest, .job_count = 2, .has_checkpoints = true});
+  EXPECT_THAT(replayed.violations, IsEmpty());
   for (const std::string_view name : names) {
-    EXPECT_GT(basic.coverage[name] + extended.coverage[name], 0) << name;
+    EXPECT_GT(basic.coverage[name] + extended.coverage[name] + replayed.coverage[name], 0) << name;
   }
 }
 

@@ -78,7 +78,7 @@ INSTANTIATE_TEST_SUITE_P(MaxReplayTimes, InterruptedStreams, ::testing::Values("
 TEST(CheckpointStorage, RanksAreProtectedAgainAfterAFailureAndMoveToASpare) {
   const TemporaryDirectory directory;
   Job job({.options = {"--restart", "auto", "--spares", "1", "--checkpoint-directory",
-                       directory.get_path()},
+                       directory.get_scratch_path()},
            .command = {RESTART_TEST_PROGRAM, "counter"}});
   wait_for_ranks(job, is_protected);
   job.signal_node(1, SIGKILL);
@@ -87,7 +87,7 @@ TEST(CheckpointStorage, RanksAreProtectedAgainAfterAFailureAndMoveToASpare) {
   });
   EXPECT_EQ(std::set({ranks[0]["node"], ranks[1]["node"], ranks[2]["node"]}).size(), 3) << ranks;
   job.signal_node(ranks[1]["node"], SIGKILL);
-  EXPECT_TRUE(std::filesystem::is_empty(directory.get_path()));
+  EXPECT_TRUE(std::filesystem::is_empty(directory.get_scratch_path()));
   expect_complete_count(job, 3);
   const json summary = job.read_report()["summary"]["checkpoints"];
   EXPECT_GT(summary["file_bytes"], 1 << 20);

@@ -11,7 +11,7 @@ Cluster::Cluster(EventLoop& loop, const Scenario& scenario, StepHandler handle_s
     : loop_(loop),
       scenario_(scenario),
       handle_step_(std::move(handle_step)),
-      history_checker_(loop, scenario.program),
+      history_checker_(loop, scenario.program, scenario.checkpoints.has_value()),
       replication_checker_(loop, scenario.layout),
       shadows_(loop, scenario.timing, [this](Packet packet) { deliver_packet(std::move(packet)); }),
       network_(loop, scenario.timing, [this](Packet packet) {
@@ -133,8 +133,23 @@ void Cluster::report_copies_complete(Epoch epoch, bool can_move_ranks) {
     Configuration next = plan_completed_copies(scenario_.layout, *configuration_, can_move_ranks);
     if (!can_survive(next, {})) return;
     loop_.count_branch("membership: copies completed");
+    for (const Rank rank : configuration_->moving_ranks) {
+      if (next.get_primary(to_shard(rank)) == configuration_->get_primary(to_shard(rank))) continue;
+      loop_.count_branch("replay: rank moved");
+      moves_[rank] = next;
+    }
     submit_swap(std::move(next));
   });
+}
+
+void Cluster::report_missed_replay(Rank rank, const Configuration& configuration) {
+  history_checker_.record_missed_replay(rank);
+  const auto move = moves_.find(rank);
+  if (move != moves_.end() && move->second == configuration &&
+      scenario_.checkpoints->divergence_percent == 0) {
+    loop_.report_violation("moves",
+                           fmt::format("rank {} has moved without its checkpoint", to_index(rank)));
+  }
 }
 
 void Cluster::end_job(const Member& member, int exit_status, const std::string& reason) {
@@ -227,7 +242,8 @@ bool Cluster::is_crash_covered(const std::vector<NodeId>& nodes) const {
 }
 
 Configuration Cluster::plan_successor(MembershipChange change) {
-  change.can_move_ranks = scenario_.program.is_restartable && loop_.get_random().draw_chance(70);
+  change.can_move_ranks = (scenario_.program.is_restartable || scenario_.checkpoints) &&
+                          loop_.get_random().draw_chance(70);
   std::optional<Configuration> next = plan_change(scenario_.layout, *configuration_, change);
   TIDEMARK_CHECK(next.has_value() && can_survive(*next, {}));
   return std::move(*next);

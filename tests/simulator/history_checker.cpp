@@ -6,10 +6,11 @@
 
 namespace tidemark::simulator {
 
-HistoryChecker::HistoryChecker(EventLoop& loop, const Program& program)
+HistoryChecker::HistoryChecker(EventLoop& loop, const Program& program, bool has_checkpoints)
     : loop_(loop),
       memory_(loop, program.cells),
       is_restartable_(program.is_restartable),
+      has_checkpoints_(has_checkpoints),
       ranks_(program.ranks.size()) {}
 
 ProcessIndex HistoryChecker::add_process(Rank rank) {
@@ -27,7 +28,8 @@ void HistoryChecker::fence_process(ProcessIndex process) {
     lock.failed_processes.push_back(process);
     if (lock.holder != process) continue;
     lock.holder.reset();
-    lock.requires_owner_died = true;
+    // A replay does not repeat the acquire, unless the lock is reserved.
+    lock.requires_owner_died = !has_checkpoints_ || state.inherited_locks.contains(entry.first);
   }
   if (state.awaited_lock) locks_[*state.awaited_lock].failed_processes.push_back(process);
 }
@@ -46,6 +48,9 @@ void HistoryChecker::record_request(ProcessIndex process, const WorkerRequest& r
     state.is_request_fenced = state.is_fenced;
   } else if (const auto* commit = std::get_if<CommitRequest>(&request)) {
     record_commit(process, *commit);
+  } else if (std::holds_alternative<OutputRequest>(request)) {
+    state.awaits_output = true;
+    state.is_request_fenced = state.is_fenced;
   }
 }
 
@@ -54,6 +59,7 @@ void HistoryChecker::record_commit(ProcessIndex process, const CommitRequest& re
   const IntervalName interval = memory_.close_interval(process);
   const bool repeats_finalize = state.barrier_count == final_barrier_;
   state.unacknowledged_request = request;
+  state.inherited_locks.clear();
   state.awaits_barrier = request.kind != CommitKind::release;
   state.is_request_fenced = state.is_fenced && !repeats_finalize;
   if (state.is_request_fenced) return memory_.resolve_interval(interval, false, "the fence");
@@ -61,6 +67,7 @@ void HistoryChecker::record_commit(ProcessIndex process, const CommitRequest& re
   if (request.kind == CommitKind::release) {
     Lock& lock = locks_[request.lock];
     lock.holder.reset();
+    lock.reserving_rank.reset();
     lock.clock.merge_clock(state.last_commit.clock);
     lock.last_release = interval;
   } else if (!repeats_finalize) {
@@ -76,6 +83,13 @@ void HistoryChecker::check_reply(ProcessIndex process, const WorkerReply& reply)
                  [&](const Initialized& initialized) { check_initialized(process, initialized); },
                  [&](const Committed&) { check_committed(process); },
                  [&](const Granted& granted) { check_granted(process, granted); },
+                 [&](const Acknowledged&) {
+                   Process& state = processes_[process];
+                   if (!std::exchange(state.awaits_output, false)) return;
+                   if (state.is_request_fenced)
+                     report_violation("fencing", process, "made an output after its eviction");
+                   reserve_held_locks(process);
+                 },
                  [&](const Refused& refused) {
                    report_violation("progress", process, "was refused: " + refused.error_message);
                  },
@@ -90,8 +104,11 @@ void HistoryChecker::check_initialized(ProcessIndex process, const Initialized& 
   state.barrier_count = reply.barrier_count;
   if (state.is_fenced) return;
   RankHistory& rank = ranks_[to_index(state.rank)];
+  const bool can_restart = has_checkpoints_ ? state.is_replayed || !rank.has_effects ||
+                                                  (is_restartable_ && rank.has_missed_replay)
+                                            : is_restartable_;
   for (const ProcessIndex predecessor : rank.processes) {
-    if (!processes_[predecessor].is_fenced || !is_restartable_) {
+    if (!processes_[predecessor].is_fenced || !can_restart) {
       report_violation("restart", process, fmt::format("replaces process {}", predecessor));
     }
     state.granted_clock.merge_clock(processes_[predecessor].last_commit.clock);
@@ -106,7 +123,8 @@ void HistoryChecker::check_initialized(ProcessIndex process, const Initialized& 
   for (size_t index = reply.barrier_count; index < rank.arrivals.size(); ++index) {
     memory_.resolve_interval(rank.arrivals[index].interval, false, "barrier_count at a restart");
   }
-  if (reply.barrier_count > 0) check_barrier_completion(process, reply.barrier_count, TDM_OK);
+  if (reply.barrier_count > 0)
+    check_barrier_completion(process, reply.barrier_count, reply.barrier_status);
 }
 
 void HistoryChecker::check_committed(ProcessIndex process) {
@@ -118,6 +136,7 @@ void HistoryChecker::check_committed(ProcessIndex process) {
   }
   if (state.is_fenced) loop_.count_branch("zombie: late Committed");
   memory_.resolve_interval(state.last_commit.interval, true, "Committed");
+  reserve_held_locks(process);
   if (request->kind != CommitKind::release) return;
   size_t& reported_count = locks_[request->lock].reported_failure_count;
   reported_count = std::max(reported_count, state.held_locks[request->lock]);
@@ -156,6 +175,7 @@ void HistoryChecker::check_lock_grant(ProcessIndex process, LockId lock_id, tdm_
                                  static_cast<int>(status), problem));
   };
   const bool reports_failure = status == TDM_OWNER_DIED;
+  check_reservation(process, lock, reports_failure);
   if (lock.holder) {
     report_grant("mutual exclusion", fmt::format("while process {} holds it", *lock.holder));
   } else if (lock.requires_owner_died && !reports_failure) {
@@ -164,12 +184,13 @@ void HistoryChecker::check_lock_grant(ProcessIndex process, LockId lock_id, tdm_
              (!reports_failure || lock.failed_processes.size() == lock.reported_failure_count)) {
     report_grant("P4", "without an unreported failure");
   }
-  if (lock.last_release &&
-      (!reports_failure || !processes_[lock.last_release->process].is_fenced)) {
+  if (lock.last_release && ((!reports_failure && !has_checkpoints_) ||
+                            !processes_[lock.last_release->process].is_fenced)) {
     memory_.resolve_interval(*lock.last_release, true, "the next grant of its lock");
   }
   if (reports_failure) {
     loop_.count_branch("lock: TDM_OWNER_DIED");
+    processes_[process].inherited_locks.insert(lock_id);
     for (const ProcessIndex failed_process : lock.failed_processes) {
       lock.clock.merge_clock(processes_[failed_process].last_commit.clock);
     }
@@ -203,7 +224,7 @@ void HistoryChecker::check_barrier_completion(ProcessIndex process, uint64_t bar
     const RankHistory& rank = ranks_[index];
     if (reports_loss && is_lost(rank)) {
       if (!rank.processes.empty())
-        clock.merge_clock(processes_[rank.processes[0]].last_commit.clock);
+        clock.merge_clock(processes_[rank.processes.back()].last_commit.clock);
     } else if (rank.arrivals.size() < barrier) {
       report_barrier(fmt::format("before rank {} arrived", index));
     } else {
@@ -241,7 +262,14 @@ void HistoryChecker::check_job_end(int exit_status, const std::string& reason) {
   }
 }
 
+bool HistoryChecker::may_have_lost_worker() const {
+  if (is_restartable_) return false;
+  return has_checkpoints_ ? std::ranges::any_of(ranks_, &RankHistory::has_missed_replay)
+                          : has_fenced_process_;
+}
+
 bool HistoryChecker::is_lost(const RankHistory& rank) const {
+  if (has_checkpoints_) return !is_restartable_ && rank.has_missed_replay;
   const Rank rank_id{static_cast<uint32_t>(&rank - ranks_.data())};
   const auto last_process =
       std::find_if(processes_.rbegin(), processes_.rend(),

@@ -7,7 +7,7 @@
 #include <set>
 
 #include "protocol/types/worker_messages.h"
-#include "simulator/memory_model.h"
+#include "simulator/model_log.h"
 
 namespace tidemark::simulator {
 
@@ -15,9 +15,11 @@ namespace tidemark::simulator {
 // may still run on an evicted node, and receive replies to its earlier requests.
 class HistoryChecker {
  public:
-  HistoryChecker(EventLoop& loop, const Program& program);
+  HistoryChecker(EventLoop& loop, const Program& program, bool has_checkpoints = false);
 
   MemoryModel& get_memory_model() { return memory_; }
+
+  CommitStates& get_commit_states() { return commit_states_; }
 
   ProcessIndex add_process(Rank rank);
   void fence_process(ProcessIndex process);
@@ -33,9 +35,13 @@ class HistoryChecker {
   // Exactly-once execution: without a lost worker, a result equals that of a serial run.
   void check_result(ProcessIndex process, CellIndex cell, uint64_t value, uint64_t expected);
   void record_exit(ProcessIndex process);
+  // Called when a node starts `process` from a replay that ends in `state`.
+  void record_replay(ProcessIndex process, const CommitState& state);
+  // Called when a node reports that the rank is lost or starts again in main.
+  void record_missed_replay(Rank rank);
 
-  // Whether a process of a non-restartable program has been fenced.
-  bool may_have_lost_worker() const { return has_fenced_process_ && !is_restartable_; }
+  // Whether a process of a non-restartable program has been fenced, and cannot be replayed.
+  bool may_have_lost_worker() const;
   // `exit_status` must be 0 if every rank finished, and otherwise a rank must have been lost.
   void check_job_end(int exit_status, const std::string& reason);
 
@@ -48,6 +54,10 @@ class HistoryChecker {
     Rank rank{};
     bool is_initialized = false;
     bool is_fenced = false;
+    bool is_replayed = false;
+    bool awaits_output = false;
+    // The locks that were granted with TDM_OWNER_DIED since the last commit request.
+    std::set<LockId> inherited_locks;
     // Whether the request that awaits Committed or Granted was sent after the fence.
     bool is_request_fenced = false;
     uint64_t barrier_count = 0;
@@ -66,6 +76,8 @@ class HistoryChecker {
     // The last release, until the next grant.
     std::optional<IntervalName> last_release;
     bool requires_owner_died = false;
+    // With checkpoints: the rank that held the lock at an acknowledged commit or output.
+    std::optional<Rank> reserving_rank;
     // Processes that were fenced while they held, awaited or were releasing the lock.
     std::vector<ProcessIndex> failed_processes;
     // How many of them were reported to a holder whose release has been acknowledged.
@@ -77,6 +89,9 @@ class HistoryChecker {
     // The latest arrival at each barrier. Index 0 is barrier 1.
     std::vector<Commit> arrivals;
     bool has_exited = false;
+    bool has_missed_replay = false;
+    // Whether a commit or an output of the rank has been acknowledged.
+    bool has_effects = false;
   };
 
   void record_commit(ProcessIndex process, const CommitRequest& request);
@@ -85,12 +100,16 @@ class HistoryChecker {
   void check_granted(ProcessIndex process, const Granted& reply);
   void check_lock_grant(ProcessIndex process, LockId lock_id, tdm_status status);
   void check_barrier_completion(ProcessIndex process, uint64_t barrier, tdm_status status);
+  void reserve_held_locks(ProcessIndex process);
+  void check_reservation(ProcessIndex process, Lock& lock, bool reports_failure);
   bool is_lost(const RankHistory& rank) const;
   void report_violation(std::string_view rule, ProcessIndex process, const std::string& text);
 
   EventLoop& loop_;
   MemoryModel memory_;
   bool is_restartable_;
+  bool has_checkpoints_;
+  CommitStates commit_states_;
   bool has_fenced_process_ = false;
   std::optional<uint64_t> final_barrier_;
   // The first barrier that reported TDM_ERROR_WORKER_LOST to some rank.

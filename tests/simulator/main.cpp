@@ -9,10 +9,7 @@ namespace {
 int replay_seed(uint64_t seed, const SweepOptions& options) {
   // Keeps the trace complete if the process crashes.
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
-  Scenario scenario = generate_scenario(seed);
-  scenario.defect = options.defect;
-  scenario.has_conditions_and_snapshots = options.has_conditions_and_snapshots;
-  scenario.has_shadows = options.has_shadows;
+  const Scenario scenario = generate_scenario(seed, options);
   const std::string violation = run_simulation(scenario, seed, stdout).violation;
   fmt::print("seed {}: {}\n", seed, violation.empty() ? "passed" : violation);
   return violation.empty() ? 0 : 1;
@@ -68,6 +65,7 @@ int main(int argc, char** argv) {
   app.add_flag("--conditions-and-snapshots", options.has_conditions_and_snapshots,
                "Also use condition variables and timed acquires, and request snapshots");
   app.add_flag("--shadows", options.has_shadows, "Replicate through unreliable shadows");
+  app.add_flag("--checkpoints", options.has_checkpoints, "Continue failed ranks from checkpoints");
   CLI11_PARSE(app, argc, argv);
   if (!defect_name.empty()) options.defect = defects.at(defect_name);
   return seed ? replay_seed(*seed, options) : sweep_seeds(options);

@@ -14,6 +14,8 @@ ModelWorker::ModelWorker(EventLoop& loop, HistoryChecker& checker, MemoryPageSto
       rank_program_(program_.ranks.at(to_index(rank))),
       behavior_(scenario.behavior),
       uses_conditions_(scenario.has_conditions_and_snapshots),
+      checkpoints_(scenario.checkpoints),
+      keeps_replayed_pages_(scenario.options.replication == ReplicationMode::replay),
       claims_homes_(scenario.options.min_first_write_count == 1),
       request_sender_(std::move(send_request)),
       process_(checker.add_process(rank)),
@@ -21,6 +23,11 @@ ModelWorker::ModelWorker(EventLoop& loop, HistoryChecker& checker, MemoryPageSto
       has_position_(!program_.is_restartable) {}
 
 void ModelWorker::receive_reply(WorkerReply reply) {
+  const auto record_demand = [this](const auto& alternative) {
+    if constexpr (requires { alternative.is_checkpoint_due; })
+      is_checkpoint_due_ |= alternative.is_checkpoint_due;
+  };
+  std::visit(record_demand, reply);
   if (auto* granted = std::get_if<Granted>(&reply)) {
     TIDEMARK_CHECK(awaits_granted_ && !granted_);
     granted_ = std::move(*granted);
@@ -35,16 +42,19 @@ bool ModelWorker::run_step() {
   if (outstanding_request_) {
     if (!immediate_reply_) return false;
     process_immediate_reply(*immediate_reply_);
-    immediate_reply_.reset();
     outstanding_request_.reset();
+    if (std::holds_alternative<Initialized>(*std::exchange(immediate_reply_, std::nullopt)))
+      start_log();
   } else if (!is_initialized_) {
-    send_request(InitializeRequest{program_.is_restartable});
+    send_request(InitializeRequest{program_.is_restartable, checkpoints_.has_value()});
   } else if (granted_ && loop_.get_random().draw_chance(70)) {
     process_granted();
   } else if (steps_until_timeout_ > 0) {
     if (--steps_until_timeout_ == 0) send_request(CancelRequest{});
   } else if (awaits_granted_) {
     return run_second_thread() || granted_;
+  } else if (run_checkpoint_actions()) {
+    return true;
   } else if (!has_position_) {
     restore_position();
   } else if (!locks_to_restore_.empty()) {
@@ -64,6 +74,7 @@ void ModelWorker::send_request(WorkerRequest request) {
   checker_.record_request(process_, request);
   if (!std::holds_alternative<StageRequest>(request) &&
       !std::holds_alternative<DropRequest>(request) &&
+      !std::holds_alternative<InputLogRequest>(request) &&
       !std::holds_alternative<SignalRequest>(request) &&
       !std::holds_alternative<CancelRequest>(request) &&
       !std::holds_alternative<ClaimRequest>(request) &&
@@ -95,6 +106,9 @@ void ModelWorker::process_immediate_reply(const WorkerReply& reply) {
           [&](const CommitRequest&, const Committed&) { memory_.finish_commit(); },
           [&](const WaitRequest&, const Committed&) {},
           [&](const DrainRequest&, const Drained&) { loop_.count_branch("worker: drained"); },
+          [&](const OutputRequest&, const Acknowledged&) {},
+          [&](const CheckpointRequest&, const Acknowledged&) {},
+          [&](const UnprotectRequest&, const Acknowledged&) {},
           [&](const auto&, const auto&) {
             loop_.report_violation("replies", "a reply does not match its request");
           },
@@ -217,6 +231,8 @@ bool ModelWorker::execute_instruction(const Instruction& instruction) {
     case Opcode::acquire:
       if (loop_.get_random().draw_chance(70)) stage_pages(100);
       send_request(AcquireRequest{instruction.lock});
+      held_locks_.insert(instruction.lock);
+      has_acquired_since_commit_ = true;
       await_granted();
       return true;
     default:
@@ -239,6 +255,7 @@ bool ModelWorker::start_commit(const Instruction& instruction) {
     await_granted();
     return false;
   }
+  log_commit(kind, instruction.lock);
   send_request(
       CommitRequest{kind, instruction.lock, std::exchange(uncommitted_contributions_, {})});
   is_awaiting_barrier_ = kind != CommitKind::release;

@@ -21,6 +21,11 @@ class ModelWorker {
   // The replies to such a wait neither commit nor acquire.
   bool awaits_empty_grant() const { return awaits_empty_grant_; }
 
+  // Before the first step: makes this worker the one that a replay has brought to `point`.
+  void continue_replay(ReplayPoint point);
+  // The bytes of the last CheckpointRequest.
+  const Bytes& get_checkpoint() const { return checkpoint_; }
+
   // Keeps `reply` for a later step.
   void receive_reply(WorkerReply reply);
   // Returns false if the worker has finished or waits for a reply.
@@ -41,6 +46,12 @@ class ModelWorker {
   void await_granted();
   void use_condition();
 
+  void start_log();
+  uint64_t add_commit_state(CommitState state);
+  void log_commit(CommitKind kind, LockId lock);
+  // Returns whether it has sent a request.
+  bool run_checkpoint_actions();
+
   // Returns whether all `cells` are accessible, and otherwise sends a request for one of them.
   bool prepare_cells(std::initializer_list<CellIndex> cells);
   PageAddress get_page_address(const Cell& cell) const;
@@ -53,6 +64,8 @@ class ModelWorker {
   const RankProgram& rank_program_;
   const WorkerBehavior& behavior_;
   bool uses_conditions_;
+  const std::optional<CheckpointBehavior>& checkpoints_;
+  bool keeps_replayed_pages_;
   bool claims_homes_;
   RequestSender request_sender_;
   ProcessIndex process_;
@@ -82,6 +95,15 @@ class ModelWorker {
   bool awaits_empty_grant_ = false;
   bool has_unclaimed_region_ = false;
   unsigned steps_until_timeout_ = 0;
+
+  // It is set for an initialized or replayed worker that takes checkpoints.
+  std::optional<ModelLogWriter> log_;
+  Bytes checkpoint_;
+  std::set<LockId> held_locks_;
+  uint32_t commit_count_ = 0;
+  bool has_replayed_ = false;
+  bool is_checkpoint_due_ = false;
+  bool has_acquired_since_commit_ = false;
 };
 
 }  // namespace tidemark::simulator

@@ -130,6 +130,24 @@ Scenario generate_scenario(uint64_t seed) {
   return scenario;
 }
 
+void enable_checkpoints(Scenario& scenario, const CheckpointBehavior& behavior) {
+  scenario.checkpoints = behavior;
+  scenario.layout.has_checkpoints = true;
+  scenario.options.checkpoint_part_size = 150;
+}
+
+void enable_random_checkpoints(Scenario& scenario, uint64_t seed) {
+  Random random(seed ^ 0x5555'5555'5555'5555);
+  enable_checkpoints(scenario,
+                     {.output_percent = random.draw_one_of<unsigned>({0, 10, 30}),
+                      .refusals_per_mille = random.draw_one_of<unsigned>({0, 0, 0, 10}),
+                      .request_percent = random.draw_one_of<unsigned>({0, 10, 100}),
+                      .disk_errors_per_mille = random.draw_one_of<unsigned>({0, 0, 0, 10}),
+                      .divergence_percent = random.draw_one_of<unsigned>({0, 0, 0, 30})});
+  scenario.options.checkpoint_window_part_count = random.draw_between(1, 3);
+  if (random.draw_chance(30)) scenario.options.max_input_log_bytes = random.draw_between(1, 1000);
+}
+
 std::string describe_scenario(const Scenario& scenario) {
   const JobLayout& layout = scenario.layout;
   const ProtocolOptions& options = scenario.options;

@@ -24,6 +24,18 @@ struct WorkerBehavior {
   bool polls_locks = false;
 };
 
+// How often the workers and disks of a job with checkpoints do what its program does not require.
+struct CheckpointBehavior {
+  // These two are per step of a worker.
+  unsigned output_percent = 10;
+  unsigned refusals_per_mille = 0;
+  // A node asks for a checkpoint after this share of the commits.
+  unsigned request_percent = 20;
+  // These two are per write and per replay.
+  unsigned disk_errors_per_mille = 0;
+  unsigned divergence_percent = 0;
+};
+
 // Typical delays; see EventLoop::draw_delay().
 struct Timing {
   Ticks control_delay = 10;
@@ -105,12 +117,18 @@ struct Scenario {
   bool has_conditions_and_snapshots = false;
   // See ShadowModel.
   bool has_shadows = false;
+  // It is set for a job with automatic restart; see enable_checkpoints().
+  std::optional<CheckpointBehavior> checkpoints;
 };
 
 // `node_count` nodes, each on its own machine.
 JobLayout create_layout(uint32_t node_count, uint32_t worker_count, uint32_t replica_count);
 
 Scenario generate_scenario(uint64_t seed);
+// Selects automatic restart, with parts small enough that a checkpoint needs several.
+void enable_checkpoints(Scenario& scenario, const CheckpointBehavior& behavior = {});
+// The same with a random behavior and random bounds.
+void enable_random_checkpoints(Scenario& scenario, uint64_t seed);
 
 std::string describe_scenario(const Scenario& scenario);
 // Has static storage duration.

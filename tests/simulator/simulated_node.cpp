@@ -16,10 +16,28 @@ SimulatedNode::SimulatedNode(const NodeContext& context, const Member& member)
       member_(member),
       bounds_checker_(loop_, context.scenario, member.node),
       store_(loop_),
+      replay_host_(loop_, context.scenario, context.history_checker.get_commit_states(),
+                   build_replay_handlers()),
       protocol_(new NodeProtocol(member.node, context.scenario.options, *this, store_,
                                  context.scenario.has_conditions_and_snapshots
                                      ? static_cast<SnapshotHost*>(this)
-                                     : nullptr)) {}
+                                     : nullptr,
+                                 &replay_host_)) {}
+
+MemoryReplayHost::Handlers SimulatedNode::build_replay_handlers() {
+  return {[this](Ticks delay, Action action) {
+            schedule_event(delay, [this, action = std::move(action)] {
+              protocol_->run_continuation(action);
+              finish_event();
+            });
+          },
+          [this](Ticks delay, ShardId shard) {
+            schedule_event(delay, [this, shard] {
+              protocol_->handle_storage_error(shard);
+              finish_event();
+            });
+          }};
+}
 
 template <class Variant>
 void SimulatedNode::record_step(std::string_view action, uint32_t peer_index,
@@ -108,7 +126,7 @@ void SimulatedNode::send_message(NodeId destination, Envelope envelope, bool is_
   context_.environment.send_packet({member_, *member, std::move(envelope), is_bulk});
 }
 
-void SimulatedNode::start_worker(Rank rank, const WorkerStart& /*start*/) {
+void SimulatedNode::start_worker(Rank rank, const WorkerStart& start) {
   TIDEMARK_CHECK(configuration_->get_primary(to_shard(rank)) == member_.node);
   TIDEMARK_CHECK(!latest_workers_.contains(rank) || !latest_workers_[rank]->is_attached);
   WorkerProcess& worker = workers_.emplace_back();
@@ -127,7 +145,38 @@ void SimulatedNode::start_worker(Rank rank, const WorkerStart& /*start*/) {
   loop_.write_trace("node {} starts rank {} as process {}", to_index(member_.node), to_index(rank),
                     worker.model->get_process());
   fence_worker_if_excluded(worker);
-  schedule_worker_step(worker);
+  if (!start.replay || replay_worker(worker, *start.replay)) schedule_worker_step(worker);
+}
+
+bool SimulatedNode::replay_worker(WorkerProcess& worker, const ReplayPlan& plan) {
+  const std::optional<ReplayPoint> point = replay_host_.replay_rank(plan);
+  if (point) worker.model->continue_replay(*point);
+  if (point && !loop_.get_random().draw_chance(context_.scenario.checkpoints->divergence_percent))
+    return true;
+  loop_.count_branch("replay: failed");
+  worker.is_running = false;
+  send_to_node(worker, [this, &worker] {
+    worker.is_attached = false;
+    protocol_->handle_replay_failure(worker.rank, "its replay failed");
+  });
+  return false;
+}
+
+void SimulatedNode::schedule_checkpoint_request(WorkerProcess& worker) {
+  const std::optional<CheckpointBehavior>& behavior = context_.scenario.checkpoints;
+  if (!behavior || !loop_.get_random().draw_chance(behavior->request_percent)) return;
+  schedule_event(loop_.draw_delay(worker.step_delay), [this, &worker] {
+    if (worker.is_attached) protocol_->request_checkpoint(worker.rank);
+  });
+}
+
+void SimulatedNode::report_worker_failure(Rank rank, uint32_t incarnation) {
+  context_.environment.report_worker_failure(member_, rank, incarnation);
+}
+
+void SimulatedNode::report_missed_replay(Rank rank, const std::string& description) {
+  loop_.write_trace("node {}: {}", to_index(member_.node), description);
+  context_.environment.report_missed_replay(rank, *configuration_);
 }
 
 void SimulatedNode::kill_worker(Rank rank) {
@@ -151,12 +200,15 @@ void SimulatedNode::send_reply(Rank rank, WorkerReply reply) {
       check_reduction(granted->barrier_count, granted->barrier_results);
     }
   } else if (const auto* initialized = std::get_if<Initialized>(&reply)) {
-    check_reduction(initialized->get_resumed_barrier_count(), initialized->barrier_results);
+    if (initialized->barrier_status == TDM_OK) {
+      check_reduction(initialized->get_resumed_barrier_count(), initialized->barrier_results);
+    }
   }
   if (!worker.model->awaits_empty_grant()) {
     context_.history_checker.check_reply(worker.model->get_process(), reply);
     if (std::holds_alternative<Committed>(reply)) {
       context_.replication_checker.check_commit(member_, rank, *configuration_);
+      schedule_checkpoint_request(worker);
       if (configuration_->has_joining_replicas()) loop_.count_branch("copy: commit during a copy");
     }
   }
@@ -226,6 +278,8 @@ void SimulatedNode::receive_request(WorkerProcess& worker, WorkerRequest request
     schedule_acquire_timeout(worker);
   } else if (const auto* fetch = std::get_if<FetchRequest>(&request)) {
     bounds_checker_.record_fetch(worker.rank, *fetch);
+  } else if (std::holds_alternative<CheckpointRequest>(request)) {
+    replay_host_.offer_checkpoint(worker.rank, worker.model->get_checkpoint());
   }
   const bool is_poll =
       context_.scenario.behavior.polls_locks && std::holds_alternative<AcquireRequest>(request);

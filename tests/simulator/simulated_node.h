@@ -5,6 +5,7 @@
 
 #include "protocol/engine/node_protocol.h"
 #include "simulator/bounds_checker.h"
+#include "simulator/memory_replay_host.h"
 #include "simulator/model_worker.h"
 #include "simulator/replication_checker.h"
 
@@ -20,6 +21,7 @@ class NodeEnvironment {
   virtual void record_step(NodeId node, std::string_view name) = 0;
   virtual void report_worker_failure(const Member& member, Rank rank, uint32_t incarnation) = 0;
   virtual void report_copies_complete(Epoch epoch, bool can_move_ranks) = 0;
+  virtual void report_missed_replay(Rank rank, const Configuration& configuration) = 0;
   virtual void end_job(const Member& member, int exit_status, const std::string& reason) = 0;
 };
 
@@ -83,6 +85,8 @@ class SimulatedNode final : private NodeHost, private SnapshotHost {
   void start_worker(Rank rank, const WorkerStart& start) override;
   void kill_worker(Rank rank) override;
   void send_reply(Rank rank, WorkerReply reply) override;
+  void report_worker_failure(Rank rank, uint32_t incarnation) override;
+  void report_missed_replay(Rank rank, const std::string& description) override;
   void report_copies_complete(Epoch epoch, bool can_move_ranks) override;
   void end_job(int exit_status, const std::string& reason) override;
 
@@ -90,6 +94,11 @@ class SimulatedNode final : private NodeHost, private SnapshotHost {
   void write_part(uint64_t barrier_count, std::vector<PageSet> pages) override;
   void complete_snapshot(SnapshotHeader header, std::vector<std::string> parts) override;
   const std::optional<SnapshotHeader>& get_initial_header() const override;
+
+  MemoryReplayHost::Handlers build_replay_handlers();
+  // Returns false if the replay fails.
+  bool replay_worker(WorkerProcess& worker, const ReplayPlan& plan);
+  void schedule_checkpoint_request(WorkerProcess& worker);
 
   void send_to_node(WorkerProcess& worker, Action action);
   void receive_request(WorkerProcess& worker, WorkerRequest request);
@@ -113,6 +122,7 @@ class SimulatedNode final : private NodeHost, private SnapshotHost {
   Member member_;
   BoundsChecker bounds_checker_;
   MemoryPageStore store_;
+  MemoryReplayHost replay_host_;
   std::unique_ptr<NodeProtocol> protocol_;
   std::shared_ptr<const Configuration> configuration_;
   std::shared_ptr<const Configuration> fencing_configuration_;

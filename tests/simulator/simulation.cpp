@@ -68,6 +68,15 @@ SimulationResult run_simulation(const Scenario& scenario, uint64_t seed, std::FI
           loop.get_coverage()};
 }
 
+Scenario generate_scenario(uint64_t seed, const SweepOptions& options) {
+  Scenario scenario = generate_scenario(seed);
+  scenario.defect = options.defect;
+  scenario.has_conditions_and_snapshots = options.has_conditions_and_snapshots;
+  scenario.has_shadows = options.has_shadows;
+  if (options.has_checkpoints) enable_random_checkpoints(scenario, seed);
+  return scenario;
+}
+
 SweepResult run_sweep(const SweepOptions& options) {
   // Reuses block images instead of mapping new ones, which would take most of the time.
   mallopt(M_MMAP_THRESHOLD, 32 << 20);
@@ -82,11 +91,7 @@ SweepResult run_sweep(const SweepOptions& options) {
     for (uint64_t index = 0; (index = next_index++) < options.seed_count;) {
       const uint64_t seed = options.first_seed + index;
       *fmt::format_to(fatal_signal_message.data(), "seed {}: fatal signal\n", seed) = '\0';
-      Scenario scenario = generate_scenario(seed);
-      scenario.defect = options.defect;
-      scenario.has_conditions_and_snapshots = options.has_conditions_and_snapshots;
-      scenario.has_shadows = options.has_shadows;
-      const SimulationResult result = run_simulation(scenario, seed);
+      const SimulationResult result = run_simulation(generate_scenario(seed, options), seed);
       const std::scoped_lock lock(total_mutex);
       add_result(total, seed, result);
     }

@@ -26,7 +26,11 @@ struct SweepOptions {
   Defect defect = Defect::none;
   bool has_conditions_and_snapshots = false;
   bool has_shadows = false;
+  bool has_checkpoints = false;
 };
+
+// The scenario of one seed of a sweep.
+Scenario generate_scenario(uint64_t seed, const SweepOptions& options);
 
 struct SweepResult {
   // By seed.

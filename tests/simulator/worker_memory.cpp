@@ -126,6 +126,15 @@ DropRequest WorkerMemory::drop_selected_pages(const std::function<bool(PageAddre
   return request;
 }
 
+std::map<std::pair<BlockId, unsigned>, Bytes> WorkerMemory::copy_usable_pages() const {
+  std::map<std::pair<BlockId, unsigned>, Bytes> copies;
+  for (const auto& [address, page] : pages_) {
+    if (page.is_valid || page.is_dirty)
+      copies[{address.block, address.index}] = Bytes::copy_from(page.contents);
+  }
+  return copies;
+}
+
 void WorkerMemory::finish_commit() {
   for (auto& [address, page] : pages_) {
     if (std::exchange(page.is_dirty, false)) check_pin(address, page);

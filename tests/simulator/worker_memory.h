@@ -44,6 +44,8 @@ class WorkerMemory {
   // Evicts all pages from `first` up to `end`, which must be clean, and reports the valid ones.
   DropRequest drop_blocks(BlockId first, BlockId end);
   void finish_commit();
+  // The valid and the dirty pages, by block and index.
+  std::map<std::pair<BlockId, unsigned>, Bytes> copy_usable_pages() const;
 
  private:
   using PageBytes = std::array<std::byte, kPageSize>;

@@ -32,6 +32,7 @@ EpochState::EpochState(NodeState& node)
   recovery_.start_recovery({node.sessions.list_held_locks(), node.previous_combined_pages}, [this] {
     is_running_ = true;
     replay_.start_epoch();
+    moves_.start_epoch();
     checkpoints_.resume_transfers();
     requests_.resume_workers();
   });
@@ -67,7 +68,7 @@ void EpochState::dispatch_message(NodeId source, Message& message) {
         if constexpr (std::is_convertible_v<Alternative, CoherenceMessage>) {
           coherence_.handle_message(source, std::move(alternative));
         } else {
-          call_handler(source, alternative, replicator_, copier_, transfers_, checkpoints_,
+          call_handler(source, alternative, replicator_, copier_, transfers_, checkpoints_, moves_,
                        sequencer_, committer_, regions_, migration_, replay_, requests_, locks_,
                        conditions_, barrier_, lock_manager_, snapshots_, recovery_);
         }

@@ -3,6 +3,7 @@
 #include "protocol/engine/node_state.h"
 #include "protocol/engine/request_handler.h"
 #include "protocol/recovery/recovery.h"
+#include "protocol/restart/rank_moves.h"
 
 namespace tidemark {
 
@@ -38,12 +39,18 @@ class EpochState {
 
   const Endpoint<ReplicationMessage> replication_endpoint_;
   Replicator replicator_{replication_endpoint_, node_.replicas};
-  ShardCopier copier_{replication_endpoint_, node_.replicas, replicator_};
+  ShardCopier copier_{
+      replication_endpoint_, node_.replicas, replicator_,
+      [this](bool can_move_ranks) { moves_.handle_copies_complete(can_move_ranks); }};
   TransferQueue transfers_{replication_endpoint_};
 
   const Endpoint<RestartMessage> restart_endpoint_;
-  Checkpoints checkpoints_{restart_endpoint_, replicator_,
-                           [this](Rank rank) { requests_.handle_checkpoint_change(rank); }};
+  Checkpoints checkpoints_{restart_endpoint_, replicator_, [this](Rank rank) {
+                             requests_.handle_checkpoint_change(rank);
+                             moves_.handle_rank_change();
+                           }};
+  RankMoves moves_{restart_endpoint_, replicator_, checkpoints_,
+                   [this](Rank rank) { requests_.request_checkpoint(rank); }};
 
   const Endpoint<CommitMessage> commit_endpoint_;
   RaceDetector races_{node_.environment};

@@ -66,6 +66,8 @@ void RequestHandler::resume_synchronization(Rank rank) {
 
 bool RequestHandler::must_wait(Rank rank, const WorkerRequest& request) {
   if (is_degraded() && is_synchronization(request)) return true;
+  if (std::holds_alternative<UnprotectRequest>(request))
+    return checkpoints_.is_protection_pinned(rank);
   if (std::holds_alternative<StageRequest>(request)) {
     return sessions_.get_session(rank).awaited_barrier.has_value();
   }
@@ -337,19 +339,21 @@ void RequestHandler::finish_barrier_if_passed(Rank rank) {
   if (wait.barrier_count > node_.barrier_count || (is_degraded() && !wait.is_restart)) return;
   session.awaited_barrier.reset();
   const BarrierState& state = barrier_.get_state();
-  if (wait.is_restart) {
-    const bool is_finalized = replicas_.get_record(rank).is_finalized;
-    const BarrierResults& results = is_finalized ? state.previous_results : state.results;
-    return sessions_.send_reply(
-        rank, Initialized{session.incarnation, wait.barrier_count, results, is_finalized});
-  }
   Granted granted{.barrier_count = wait.barrier_count, .barrier_results = state.results};
   if (state.lost_rank) {
     granted.status = TDM_ERROR_WORKER_LOST;
     granted.error_message =
         fmt::format("rank {} was lost, and is not restartable", to_index(*state.lost_rank));
   }
-  send_grant(rank, true, std::move(granted));
+  if (!wait.is_restart) return send_grant(rank, true, std::move(granted));
+  const bool is_finalized = replicas_.get_record(rank).is_finalized;
+  sessions_.send_reply(
+      rank, Initialized{.restart_count = session.incarnation,
+                        .barrier_count = wait.barrier_count,
+                        .barrier_results = is_finalized ? state.previous_results : state.results,
+                        .is_finalized = is_finalized,
+                        .barrier_status = granted.status,
+                        .error_message = granted.error_message});
 }
 
 void RequestHandler::handle_exit(Rank rank) {

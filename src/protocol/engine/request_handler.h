@@ -78,7 +78,7 @@ class RequestHandler final : public SyncListener {
   void resume_synchronization(Rank rank);
   void finish_acquire_if_ready(Rank rank);
   bool must_wait(Rank rank, const WorkerRequest& request);
-  void acknowledge_when_replicated(Rank rank);
+  void acknowledge_request(Rank rank);
   void request_needed_checkpoint(Rank rank);
   void claim_reserved_lock(Rank rank);
   // Returns the reserved locks that the worker has not acquired again. Its commit frees them.

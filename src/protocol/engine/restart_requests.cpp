@@ -12,7 +12,7 @@ void RequestHandler::handle_request(Rank rank, const OutputRequest& request) {
   WorkerSession& session = sessions_.get_session(rank);
   session.open_request = request;
   log_.append_entry(to_shard(rank), OutputEntry{session.held_locks});
-  acknowledge_when_replicated(rank);
+  log_.await_replication({to_shard(rank)}, [this, rank] { acknowledge_request(rank); });
 }
 
 void RequestHandler::handle_request(Rank rank, const CheckpointRequest& request) {
@@ -25,19 +25,18 @@ void RequestHandler::handle_request(Rank rank, const UnprotectRequest& request) 
   WorkerSession& session = sessions_.get_session(rank);
   session.open_request = request;
   session.checkpoint_demand = CheckpointDemand::none;
-  checkpoints_.remove_protection(rank, request.reason);
-  acknowledge_when_replicated(rank);
+  checkpoints_.remove_protection(rank, request.reason, [this, rank] { acknowledge_request(rank); });
 }
 
-void RequestHandler::acknowledge_when_replicated(Rank rank) {
-  log_.await_replication({to_shard(rank)}, [this, rank] {
-    sessions_.get_session(rank).open_request.reset();
-    sessions_.send_reply(rank, Acknowledged{});
-  });
+void RequestHandler::acknowledge_request(Rank rank) {
+  sessions_.get_session(rank).open_request.reset();
+  sessions_.send_reply(rank, Acknowledged{});
 }
 
 void RequestHandler::request_checkpoint(Rank rank) {
-  if (!checkpoints_.is_transferring(rank)) sessions_.request_checkpoint(rank);
+  if (sessions_.get_sessions().contains(rank) && !checkpoints_.is_transferring(rank)) {
+    sessions_.request_checkpoint(rank);
+  }
 }
 
 void RequestHandler::request_needed_checkpoint(Rank rank) {
@@ -55,10 +54,10 @@ void RequestHandler::handle_checkpoint_change(Rank rank) {
 void RequestHandler::report_replay_failure(Rank rank) {
   WorkerSession& session = sessions_.get_session(rank);
   if (!session.replay_failure) return;
-  checkpoints_.remove_protection(rank, *session.replay_failure);
-  log_.await_replication({to_shard(rank)}, [this, rank, incarnation = session.incarnation] {
-    node_.host.report_worker_failure(rank, incarnation);
-  });
+  checkpoints_.remove_protection(rank, *session.replay_failure,
+                                 [this, rank, incarnation = session.incarnation] {
+                                   node_.host.report_worker_failure(rank, incarnation);
+                                 });
 }
 
 void RequestHandler::claim_reserved_lock(Rank rank) {

@@ -106,10 +106,12 @@ void Recovery::record_failures() {
     if (placement.incarnation == replica.get_record().incarnation) continue;
     if (replica.get_record().state == RankState::alive && restart.takes_checkpoints &&
         restart.has_effects && !restart.can_replay_on(node_.self)) {
-      node_.host.report_missed_replay(fmt::format(
-          "rank {} {}, because it cannot continue from a checkpoint: {}", to_index(rank),
-          replica.get_record().mode == RankMode::plain ? "is lost" : "starts again in main",
-          restart.explain_missing_protection(placement)));
+      node_.host.report_missed_replay(
+          rank,
+          fmt::format(
+              "rank {} {}, because it cannot continue from a checkpoint: {}", to_index(rank),
+              replica.get_record().mode == RankMode::plain ? "is lost" : "starts again in main",
+              restart.explain_missing_protection(placement)));
     }
     components_.replicator.append_entry(shard, FailureEntry{placement.incarnation, node_.self});
   }

@@ -35,7 +35,8 @@ void ShardCopier::finish_stream() {
   for (const Rank rank : replicas_.get_local_ranks()) {
     const CommitRecord& record = replicas_.get_record(rank);
     local.can_move_ranks &=
-        record.state != RankState::alive || record.mode == RankMode::restartable;
+        record.state != RankState::alive || record.mode == RankMode::restartable ||
+        replicas_.get_replica(to_shard(rank)).get_restart_state().takes_checkpoints;
   }
   handle_message(node_.self, local);
 }
@@ -44,7 +45,7 @@ void ShardCopier::handle_message(NodeId /*source*/, const CopiesComplete& comple
   subtree_.can_move_ranks &= complete.can_move_ranks;
   if (++reported_count_ <= node_.tree.get_children().size()) return;
   if (const auto parent = node_.tree.get_parent()) return node_.send_message(*parent, subtree_);
-  node_.host.report_copies_complete(node_.configuration->epoch, subtree_.can_move_ranks);
+  on_complete_(subtree_.can_move_ranks);
 }
 
 }  // namespace tidemark

@@ -11,9 +11,13 @@ namespace tidemark {
 // that entries treat blocks independently, so no page moves or is combined in such an epoch.
 class ShardCopier {
  public:
+  // The root calls `on_complete` when the copies of all nodes are complete.
   ShardCopier(const Endpoint<ReplicationMessage>& node, const ReplicaSet& replicas,
-              Replicator& replicator)
-      : node_(node), replicas_(replicas), replicator_(replicator) {}
+              Replicator& replicator, std::function<void(bool can_move_ranks)> on_complete)
+      : node_(node),
+        replicas_(replicas),
+        replicator_(replicator),
+        on_complete_(std::move(on_complete)) {}
 
   // Requires synchronized logs, and that foreign pages have been removed.
   void start_copies();
@@ -26,6 +30,7 @@ class ShardCopier {
   const Endpoint<ReplicationMessage>& node_;
   const ReplicaSet& replicas_;
   Replicator& replicator_;
+  const std::function<void(bool)> on_complete_;
   std::map<ShardId, std::set<BlockId>> uncopied_blocks_;
   // A stream has one unacknowledged block at a time, which bounds the memory of a copy (I6).
   size_t stream_count_ = 0;

@@ -28,7 +28,7 @@ void Checkpoints::add_inputs(Rank rank, InputLogRequest request) {
   // The result of an output is not followed by a request that waits for the backups.
   log_.await_replication({shard}, [] {});
   const uint64_t size = state.get_log_size(state.pending ? *state.pending : *state.selected);
-  if (size > kMaxLogFactor * node_.options.max_input_log_bytes) {
+  if (size > kMaxLogFactor * node_.options.max_input_log_bytes && !is_protection_pinned(rank)) {
     remove_protection(
         rank, fmt::format("its input log has reached {} MiB without a checkpoint", size >> 20));
   }
@@ -46,10 +46,13 @@ void Checkpoints::add_checkpoint(Rank rank, const CheckpointRequest& request) {
   start_transfer(shard);
 }
 
-void Checkpoints::remove_protection(Rank rank, const std::string& reason) {
+void Checkpoints::remove_protection(Rank rank, const std::string& reason, Continuation on_removed) {
+  removals_.insert(rank);
   node_.host.report_unprotected_rank(rank, reason);
-  log_.await_copied_writes(to_shard(rank), [this, rank, reason] {
+  log_.await_copied_writes(to_shard(rank), [this, rank, reason, on_removed] {
+    removals_.erase(removals_.find(rank));
     append_change(to_shard(rank), UnprotectEntry{reason});
+    log_.await_replication({to_shard(rank)}, on_removed);
     advance_transfers();
   });
 }
@@ -68,7 +71,7 @@ void Checkpoints::report_storage_error(ShardId shard) {
 
 void Checkpoints::handle_message(NodeId source, const StorageFailed& failure) {
   const RestartState& state = get_state(failure.shard);
-  if (!state.selected && !state.pending) return;
+  if ((!state.selected && !state.pending) || is_protection_pinned(to_rank(failure.shard))) return;
   remove_protection(to_rank(failure.shard),
                     fmt::format("node {} cannot store its checkpoint and input log: {}",
                                 to_index(source), failure.reason));

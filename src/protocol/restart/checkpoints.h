@@ -25,10 +25,17 @@ class Checkpoints {
 
   void add_inputs(Rank rank, InputLogRequest request);
   void add_checkpoint(Rank rank, const CheckpointRequest& request);
-  // Discards the rank's checkpoints and its input log.
-  void remove_protection(Rank rank, const std::string& reason);
+  // Discards the rank's checkpoints and its input log. Calls `on_removed` once the backups know.
+  void remove_protection(
+      Rank rank, const std::string& reason, Continuation on_removed = [] {});
+  bool is_removing_protection(Rank rank) const { return removals_.contains(rank); }
   // Passes ReplayHost::get_storage_error() of a local replica to its primary.
   void report_storage_error(ShardId shard);
+
+  // Until the epoch ends, only a failed replay removes the rank's protection. Its UnprotectRequest
+  // must wait.
+  void pin_protection(Rank rank) { pinned_ranks_.insert(rank); }
+  bool is_protection_pinned(Rank rank) const { return pinned_ranks_.contains(rank); }
 
   // Whether the pending checkpoint is going to all replicas. A newer one would only delay it.
   bool is_transferring(Rank rank) const;
@@ -65,6 +72,9 @@ class Checkpoints {
   ReplicatedLog& log_;
   const ReplicaSet& replicas_;
   const std::function<void(Rank)> on_change_;
+  std::set<Rank> pinned_ranks_;
+  // The ranks whose UnprotectEntry waits for a commit.
+  std::multiset<Rank> removals_;
   // The oldest transfer takes the whole window.
   std::list<Transfer> transfers_;
   // The host's callbacks have weak references to this, because they may outlive the epoch.

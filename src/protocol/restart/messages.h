@@ -1,4 +1,5 @@
-// Messages that carry checkpoints from a primary to its backups, outside the shard's log.
+// Messages that carry checkpoints from a primary to its backups, outside the shard's log, and that
+// prepare ranks for a move.
 #pragma once
 
 #include <variant>
@@ -30,6 +31,18 @@ struct StorageFailed {
   TIDEMARK_FIELDS(shard, reason)
 };
 
-using RestartMessage = std::variant<CheckpointPart, CheckpointPartAck, StorageFailed>;
+// From the root to the primaries of the moving ranks; see RankMoves.
+struct MoveQuery {
+  bool is_final = false;
+  TIDEMARK_FIELDS(is_final)
+};
+
+struct MoveAnswer {
+  bool can_move_ranks = false;
+  TIDEMARK_FIELDS(can_move_ranks)
+};
+
+using RestartMessage =
+    std::variant<CheckpointPart, CheckpointPartAck, StorageFailed, MoveQuery, MoveAnswer>;
 
 }  // namespace tidemark

@@ -60,6 +60,8 @@ struct Configuration {
   // A shard or the membership store would not survive another failure. Workers start, fetch and
   // stage, but acquires, releases and barriers wait for the successor epoch (P1, P5).
   bool is_degraded = false;
+  // In a job with checkpoints: the only ranks that the successor may move to another primary.
+  std::vector<Rank> moving_ranks;
 
   uint32_t get_worker_count() const { return static_cast<uint32_t>(shards.size() - 1); }
   ShardId get_metadata_shard() const { return ShardId{get_worker_count()}; }
@@ -78,10 +80,12 @@ struct Configuration {
   }
 
   // Whether the epoch ends with NodeHost::report_copies_complete(), even if it copies nothing.
-  bool is_transitional() const { return is_degraded || has_joining_replicas(); }
+  bool is_transitional() const {
+    return is_degraded || !moving_ranks.empty() || has_joining_replicas();
+  }
 
   bool operator==(const Configuration&) const = default;
-  TIDEMARK_FIELDS(epoch, state, members, shards, exit_status, reason, is_degraded)
+  TIDEMARK_FIELDS(epoch, state, members, shards, exit_status, reason, is_degraded, moving_ranks)
 };
 
 }  // namespace tidemark

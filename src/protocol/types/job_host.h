@@ -26,10 +26,10 @@ class JobHost {
   // With ReplicationMode::replay: the rank sends all its diffs, for `reason`.
   virtual void report_diff_fallback(Rank /*rank*/, const std::string& /*reason*/) {}
   // A failed rank that takes checkpoints is lost or starts again in main, as `description` says.
-  virtual void report_missed_replay(const std::string& /*description*/) {}
+  virtual void report_missed_replay(Rank /*rank*/, const std::string& /*description*/) {}
 
   // All joining replicas of `epoch` are complete, and may be in-sync in its successor.
-  // `can_move_ranks` says that every rank may be restarted.
+  // `can_move_ranks` says that the ranks may be restarted on other replicas.
   virtual void report_copies_complete(Epoch epoch, bool can_move_ranks) = 0;
   // The protocol reports races only with options.is_checking_races.
   virtual void report_race(const std::string& /*description*/) {}

@@ -62,7 +62,9 @@ uint32_t LiveEngine::resume_rank(const InitializeRequest& request, const RegionM
   // The node has no WaitRequest of this process, so a condition wait ends spuriously.
   if (replay_end.awaited_grant == AwaitedGrant::condition) resumed_grant_.emplace();
   if (is_in_barrier) {
-    resumed_grant_ = {.barrier_count = reply.barrier_count,
+    resumed_grant_ = {.status = reply.barrier_status,
+                      .error_message = reply.error_message,
+                      .barrier_count = reply.barrier_count,
                       .barrier_results = reply.barrier_results};
   }
   if (is_in_barrier) checkpointer_.record_resumed_barrier();

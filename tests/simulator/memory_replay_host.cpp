@@ -1,0 +1,103 @@
+#include "simulator/memory_replay_host.h"
+
+#include "common/check.h"
+
+namespace tidemark::simulator {
+namespace {
+
+ReplayOutcome read_pages(const CommitState& state, const std::vector<PageSet>& page_sets) {
+  ReplayOutcome outcome;
+  std::vector<std::byte> block(kBlockSize);
+  for (const PageSet& pages : page_sets) {
+    for (unsigned index = 0; index < kPagesPerBlock; ++index) {
+      if ((pages.pages >> index & 1) == 0) continue;
+      const auto page = state.pages.find({pages.block, index});
+      if (page == state.pages.end()) return {"the worker has no valid copy of a requested page"};
+      std::memcpy(block.data() + index * kPageSize, page->second.data(), kPageSize);
+    }
+    outcome.pages.push_back(encode_image(pages, block.data()));
+  }
+  return outcome;
+}
+
+}  // namespace
+
+std::optional<ReplayPoint> MemoryReplayHost::replay_rank(const ReplayPlan& plan) const {
+  const StoredCheckpoint& stored = shards_.at(plan.shard).at(plan.checkpoint);
+  if (failed_shards_.contains(plan.shard)) return std::nullopt;
+  return replay_model_log(stored.bytes, stored.log, plan.commit_count);
+}
+
+bool MemoryReplayHost::begin_write(ShardId shard) {
+  if (failed_shards_.contains(shard)) return false;
+  if (loop_.get_random().draw_below(1000) >= scenario_.checkpoints->disk_errors_per_mille)
+    return true;
+  loop_.count_branch("checkpoint: disk full");
+  failed_shards_.insert(shard);
+  handlers_.schedule_error(draw_disk_delay(), shard);
+  return false;
+}
+
+void MemoryReplayHost::open_checkpoint(ShardId shard, CheckpointId checkpoint) {
+  const bool is_new = shards_[shard].try_emplace(checkpoint).second;
+  TIDEMARK_CHECK(is_new);
+}
+
+void MemoryReplayHost::adopt_checkpoint(ShardId shard, CheckpointId checkpoint) {
+  const std::span<const std::byte> bytes = offers_.at(shard).get_view();
+  shards_.at(shard).at(checkpoint).bytes.assign(bytes.begin(), bytes.end());
+}
+
+void MemoryReplayHost::read_checkpoint_part(ShardId shard, CheckpointId checkpoint, uint64_t offset,
+                                            size_t size, std::function<void(Bytes)> on_read) {
+  const std::vector<std::byte>& bytes = shards_.at(shard).at(checkpoint).bytes;
+  TIDEMARK_CHECK(offset + size <= bytes.size());
+  if (failed_shards_.contains(shard)) return;
+  const Bytes part = Bytes::copy_from(std::span(bytes).subspan(offset, size));
+  handlers_.schedule_continuation(draw_disk_delay(), [on_read, part] { on_read(part); });
+}
+
+void MemoryReplayHost::store_checkpoint_part(ShardId shard, CheckpointId checkpoint,
+                                             uint64_t offset, Bytes bytes,
+                                             std::function<void()> on_stored) {
+  std::vector<std::byte>& stored = shards_.at(shard).at(checkpoint).bytes;
+  if (!begin_write(shard)) return;
+  stored.resize(std::max<size_t>(stored.size(), offset + bytes.size()));
+  std::memcpy(stored.data() + offset, bytes.data(), bytes.size());
+  handlers_.schedule_continuation(draw_disk_delay(), std::move(on_stored));
+}
+
+void MemoryReplayHost::store_inputs(ShardId shard, Bytes bytes) {
+  if (shards_[shard].empty() || !begin_write(shard)) return;
+  for (auto& [checkpoint, stored] : shards_[shard]) {
+    stored.log.insert(stored.log.end(), bytes.data(), bytes.data() + bytes.size());
+  }
+}
+
+void MemoryReplayHost::retain_checkpoints(ShardId shard, std::vector<CheckpointId> checkpoints) {
+  TIDEMARK_CHECK(checkpoints.size() <= 2);
+  std::erase_if(shards_[shard], [&](const auto& entry) {
+    return std::ranges::find(checkpoints, entry.first) == checkpoints.end();
+  });
+  if (shards_[shard].empty()) failed_shards_.erase(shard);
+}
+
+std::string MemoryReplayHost::get_storage_error(ShardId shard) const {
+  return failed_shards_.contains(shard) ? "the disk is full" : "";
+}
+
+std::shared_ptr<void> MemoryReplayHost::start_detached_replay(
+    const ReplayPlan& plan, std::vector<PageSet> pages,
+    std::function<void(ReplayOutcome)> on_finished) {
+  const std::optional<ReplayPoint> point = replay_rank(plan);
+  const ReplayOutcome outcome = point ? read_pages(states_.at(point->state_index), pages)
+                                      : ReplayOutcome{get_storage_error(plan.shard)};
+  const auto handle = std::make_shared<bool>();
+  handlers_.schedule_continuation(loop_.draw_delay(scenario_.timing.bulk_delay),
+                                  [on_finished, outcome, weak_handle = std::weak_ptr(handle)] {
+                                    if (!weak_handle.expired()) on_finished(outcome);
+                                  });
+  return handle;
+}
+
+}  // namespace tidemark::simulator

@@ -1,0 +1,65 @@
+// The part of ModelWorker that serves automatic restart.
+#include "simulator/model_worker.h"
+
+namespace tidemark::simulator {
+
+void ModelWorker::continue_replay(ReplayPoint point) {
+  const CommitState& state = checker_.get_commit_states().at(point.state_index);
+  checker_.record_replay(process_, state);
+  log_.emplace(loop_.get_random(), point);
+  has_replayed_ = true;
+  held_locks_ = state.held_locks;
+  if (!state.position) return;
+  position_ = *state.position;
+  has_position_ = true;
+}
+
+void ModelWorker::start_log() {
+  if (!checkpoints_) return;
+  if (!has_replayed_) {
+    log_.emplace(loop_.get_random(), ReplayPoint{add_commit_state({.interval = {process_, 0}})});
+    return;
+  }
+  send_request(log_->record_restart());
+  // Initialized completes the final barrier.
+  has_finished_ = has_position_ && position_ == rank_program_.instructions.size();
+  if (has_finished_) checker_.record_exit(process_);
+}
+
+uint64_t ModelWorker::add_commit_state(CommitState state) {
+  CommitStates& states = checker_.get_commit_states();
+  states.push_back(std::move(state));
+  return states.size() - 1;
+}
+
+void ModelWorker::log_commit(CommitKind kind, LockId lock) {
+  if (kind == CommitKind::release) held_locks_.erase(lock);
+  has_acquired_since_commit_ = false;
+  if (!log_) return;
+  CommitState state{{process_, ++commit_count_}, position_ + 1, held_locks_};
+  if (keeps_replayed_pages_) state.pages = memory_.copy_usable_pages();
+  send_request(log_->record_commit(add_commit_state(std::move(state))));
+}
+
+bool ModelWorker::run_checkpoint_actions() {
+  if (!log_) return false;
+  Random& random = loop_.get_random();
+  const bool can_checkpoint = is_checkpoint_due_ && !has_acquired_since_commit_;
+  if (random.draw_below(1000) < checkpoints_->refusals_per_mille) {
+    loop_.count_branch("checkpoint: unprotected worker");
+    is_checkpoint_due_ = false;
+    send_request(UnprotectRequest{"it has called fork"});
+  } else if (can_checkpoint) {
+    is_checkpoint_due_ = false;
+    checkpoint_ = log_->create_checkpoint();
+    send_request(CheckpointRequest{checkpoint_.size()});
+  } else if (random.draw_chance(checkpoints_->output_percent)) {
+    send_request(log_->record_input());
+    if (random.draw_chance(70)) send_request(OutputRequest{});
+  } else {
+    return false;
+  }
+  return true;
+}
+
+}  // namespace tidemark::simulator
