@@ -177,6 +177,12 @@ TEST_F(CallLogTest, SignalMasksAndIdentifiersWorkAfterARestore) {
   EXPECT_EQ(result.exit_status, 0) << result;
 }
 
+TEST_F(CallLogTest, ABlockedThreadCanBeCanceledAfterARestore) {
+  ASSERT_EQ(record_scenario("cancel_blocked_thread", 1).exit_status, kKilledStatus);
+  const ProcessResult result = restore_process();
+  EXPECT_EQ(result.exit_status, 0) << result;
+}
+
 TEST_F(CallLogTest, ReplayRefusesALogWithAnUnreplayableOperation) {
   for (const auto& [scenario, reason] :
        {std::pair{"run_subprocess", "started a subprocess"},

@@ -99,6 +99,8 @@ void Call::refine_ioctl() {
   }
 }
 
+long Call::execute_call() const { return invoke_system_call(number, arguments); }
+
 const char* Call::get_path() const {
   if (path_index == kNoArgument || arguments[path_index] == 0) return "";
   return reinterpret_cast<const char*>(arguments[path_index]);

@@ -14,7 +14,8 @@ class Call : public CallDescription {
  public:
   Call(const CallDescription& description, const SystemCallArguments& arguments);
 
-  long execute_call() const { return invoke_system_call(number, arguments); }
+  // Not inline: cancellation can unwind a function with destructors only from a call.
+  long execute_call() const;
 
   int get_descriptor() const { return has_descriptor ? static_cast<int>(arguments[0]) : -1; }
   // Empty if the call has no path.

@@ -74,10 +74,12 @@ bool is_on_host_local_file_system(int descriptor) {
 DescriptorState& get_descriptor_state(int descriptor) { return descriptor_states[descriptor]; }
 
 DescriptorState& track_descriptor(int descriptor) {
-  DescriptorState& state = descriptor_states[descriptor] = {};
+  DescriptorState& state = descriptor_states[descriptor];
+  const DescriptorState previous_state = std::exchange(state, {});
   struct stat status {};
   if (call_kernel(SYS_fstat, descriptor, &status) != 0 || !S_ISREG(status.st_mode)) return state;
   state.identity = get_identity(status);
+  if (state.identity == previous_state.identity) state.sync_error = previous_state.sync_error;
   state.is_host_local = is_on_host_local_file_system(descriptor);
   state.is_fresh = status.st_size == 0;
   return state;

@@ -69,7 +69,7 @@ bool is_on_host_local_file_system(int descriptor);
 
 // Requires is_application_descriptor().
 DescriptorState& get_descriptor_state(int descriptor);
-// Resets the state of a descriptor that was just opened.
+// Resets the state of a descriptor that was just opened, or that a checkpoint saves.
 DescriptorState& track_descriptor(int descriptor);
 // Makes the file's writes survive the loss of this host, if other hosts can reach it.
 void sync_descriptor(int descriptor);

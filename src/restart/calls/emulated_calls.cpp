@@ -18,6 +18,9 @@ constexpr unsigned long kUnwrappedSignals =
     to_signal_bit(SIGSEGV) | to_signal_bit(SIGBUS) | to_signal_bit(SIGILL) | to_signal_bit(SIGFPE) |
     to_signal_bit(SIGTRAP) | to_signal_bit(SIGSYS) | to_signal_bit(kSuspendSignal);
 
+// For pthread_cancel() and setuid().
+constexpr unsigned long kThreadingSignals = to_signal_bit(32) | to_signal_bit(33);
+
 using SignalHandler = void (*)(int, siginfo_t*, void*);
 
 constinit int original_process_id = 0;
@@ -212,6 +215,10 @@ long emulate_call(Call call, unsigned long& signal_mask) {
       return change_signal_action(static_cast<int>(call.arguments[0]),
                                   reinterpret_cast<KernelSignalAction*>(call.arguments[1]),
                                   reinterpret_cast<KernelSignalAction*>(call.arguments[2]));
+    case SYS_getpid:
+      // Only the C library blocks these signals. Their handlers compare the sender with getpid().
+      if ((signal_mask & kThreadingSignals) != 0) return call.execute_call();
+      break;
     case SYS_kill:
     case SYS_tkill:
     case SYS_tgkill:
@@ -219,9 +226,10 @@ long emulate_call(Call call, unsigned long& signal_mask) {
     case SYS_rt_tgsigqueueinfo:
       return is_child_process() ? call.execute_call() : send_signal(call);
     default:
-      return is_application_code() && !is_child_process() ? emulate_application_call(call)
-                                                          : call.execute_call();
+      break;
   }
+  return is_application_code() && !is_child_process() ? emulate_application_call(call)
+                                                      : call.execute_call();
 }
 
 long emulate_timed_futex(SystemCallArguments arguments) {

@@ -68,7 +68,11 @@ int note_removed_path(const Call& call, const struct stat& status) {
   int fresh_descriptor = -1;
   for (int descriptor = 0; descriptor < kFirstLibraryDescriptor; ++descriptor) {
     DescriptorState& state = get_descriptor_state(descriptor);
-    if (state.identity != get_identity(status)) continue;
+    // Another thread may have closed the descriptor.
+    if (state.identity != get_identity(status) ||
+        state.identity != get_identity(get_descriptor_status(descriptor).status)) {
+      continue;
+    }
     if (state.is_fresh && !is_rename(call) && status.st_nlink == 1 && fresh_descriptor < 0) {
       fresh_descriptor = descriptor;
     } else {

@@ -136,6 +136,29 @@ void block_all_signals() {
   std::thread([] { REQUIRE(::access(".", F_OK) == 0); }).join();
 }
 
+void wait_until_blocked(const std::atomic<long>& thread_id, long system_call) {
+  for (std::string number; number != std::to_string(system_call);) {
+    std::ifstream("/proc/self/task/" + std::to_string(thread_id) + "/syscall") >> number;
+  }
+}
+
+// Cancellation unwinds the SIGSYS handler, and the C library verifies its signal's sender.
+void cancel_blocked_thread() {
+  take_checkpoint();
+  commit_interval();
+  static std::array<int, 2> pipe{};
+  static std::atomic<long> thread_id = 0;
+  REQUIRE(::pipe(pipe.data()) == 0);
+  std::thread thread([] {
+    thread_id = call_kernel(SYS_gettid);
+    char byte = 0;
+    REQUIRE(::read(pipe[0], &byte, 1) == 2);
+  });
+  wait_until_blocked(thread_id, SYS_read);
+  REQUIRE(::pthread_cancel(thread.native_handle()) == 0);
+  thread.join();
+}
+
 // Runs `operation` in the second of three intervals.
 std::function<void()> run_once(std::function<void()> operation, bool takes_checkpoint = false) {
   return [=] {
@@ -194,9 +217,7 @@ void keep_pool_thread(bool has_task) {
     thread_id = call_kernel(SYS_gettid);
     for (;; has_worked = true) ::pthread_barrier_wait(&barrier);
   }).detach();
-  for (long number = 0; number != SYS_futex;) {
-    std::ifstream("/proc/self/task/" + std::to_string(thread_id) + "/syscall") >> number;
-  }
+  wait_until_blocked(thread_id, SYS_futex);
   run_once([&] {
     if (has_task) ::pthread_barrier_wait(&barrier);
     while (has_task && !has_worked) ::sched_yield();
@@ -209,6 +230,7 @@ Scenarios get_process_scenarios() {
   return {{"read_values", [] { read_nondeterministic_values(false); }},
           {"read_values_of_strict_mode", [] { read_nondeterministic_values(true); }},
           {"wait_for_deadlines", wait_for_deadlines},
+          {"cancel_blocked_thread", cancel_blocked_thread},
           {"block_all_signals", block_all_signals},
           {"run_subprocess", run_once(run_subprocess)},
           {"run_subprocess_before_checkpoint", run_once(run_subprocess, true)},
