@@ -11,7 +11,7 @@ using namespace std::chrono_literals;
 // The initial value of the time of an event that has not happened.
 inline constexpr Duration kDistantPast = -24h;
 inline constexpr Duration kTickInterval = 25ms;
-// Formation, record distribution and barriers have the same fan-out, so they use the same links.
+// Formation and record distribution have the same fan-out, so they use the same links.
 inline constexpr uint32_t kTreeFanOut = 8;
 
 double to_seconds(Duration duration);

@@ -6,7 +6,8 @@
 namespace tidemark::simulator {
 namespace {
 
-// The trees have two full levels below the root, and three levels.
+// The smallest job whose barrier tree is not flat. In both jobs, some node has a parent and the
+// maximum number of children.
 constexpr uint32_t kSmallNodeCount = 73;
 constexpr uint32_t kLargeNodeCount = 8 * kSmallNodeCount;
 
@@ -37,6 +38,15 @@ TEST_P(Scaling, TrafficPerNodeIsBoundedWithEightTimesTheNodes) {
 
 INSTANTIATE_TEST_SUITE_P(Workloads, Scaling,
                          testing::Values("barrier", "stencil", "shifted-stencil", "hot-page"));
+
+TEST(BarrierTree, HasOneLevelForSixtyFourNodesAndTwoForOneThousand) {
+  const auto count_hops = [](uint32_t node_count) {
+    return measure_traffic(Workload::barrier, node_count, 1).step.hop_count;
+  };
+  const double flat_hop_count = count_hops(3);
+  EXPECT_EQ(count_hops(64), flat_hop_count);
+  EXPECT_EQ(count_hops(1000), flat_hop_count + 2);
+}
 
 }  // namespace
 }  // namespace tidemark::simulator

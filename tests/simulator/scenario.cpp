@@ -47,7 +47,10 @@ ProtocolOptions generate_options(Random& random) {
   // Derived, so that it leaves the other choices of each seed as they are.
   if (options.max_grant_page_count % 3 == 0) options.max_logged_page_size = 400;
   if (options.max_grant_page_count % 2 == 1) options.max_refreshed_block_count = 1;
-  if (options.tree_fanout != 8) options.max_outbox_size = (options.tree_fanout - 1) * 40;
+  if (options.tree_fanout != ProtocolOptions{}.tree_fanout) {
+    options.max_flat_tree_size = 1;
+    options.max_outbox_size = (options.tree_fanout - 1) * 40;
+  }
   if (options.copy_window_block_count % 2 == 1)
     options.large_write_size = options.min_first_write_count = 1;
   if (options.migration_period < 3) options.max_exact_notice_count = options.migration_period;

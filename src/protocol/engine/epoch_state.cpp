@@ -15,7 +15,8 @@ Endpoint<LayerMessage> EpochState::create_endpoint() {
 
 EpochState::EpochState(NodeState& node)
     : node_(node),
-      tree_(*node.configuration, node.environment.self, node.options.tree_fanout),
+      tree_(*node.configuration, node.environment.self,
+            node.options.get_tree_fanout(node.configuration->members.size())),
       replication_endpoint_(create_endpoint<ReplicationMessage>()),
       restart_endpoint_(create_endpoint<RestartMessage>()),
       commit_endpoint_(create_endpoint<CommitMessage>()),

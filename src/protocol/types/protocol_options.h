@@ -24,8 +24,10 @@ struct ProtocolOptions {
   unsigned max_local_handover_count = 4;
   // Pages whose contents a lock grant carries.
   unsigned max_grant_page_count = 4;
-  // Children of a node in the tree of barriers and recovery.
-  unsigned tree_fanout = 8;
+  // Children of a node in the tree of barriers and recovery. Each level costs a round trip.
+  unsigned tree_fanout = 32;
+  // In a job of at most this many nodes, all others are children of the root instead.
+  unsigned max_flat_tree_size = 72;
   // Blocks in flight in a shard copy or a home migration.
   unsigned copy_window_block_count = 32;
   // Barriers between decisions to move homes.
@@ -68,6 +70,9 @@ struct ProtocolOptions {
 
   // The payload at which a message that collects many diffs or pages is full.
   size_t get_batch_size() const { return 8 * max_control_payload_size; }
+  size_t get_tree_fanout(size_t node_count) const {
+    return node_count <= max_flat_tree_size ? node_count : tree_fanout;
+  }
 };
 
 }  // namespace tidemark
