@@ -1,16 +1,17 @@
 #include <gmock/gmock.h>
 
 #include "protocol/placement/first_moves.h"
+#include "protocol/scenario_runner.h"
 
-namespace tidemark {
+namespace tidemark::simulator {
 namespace {
 
 // Two regions of one size for 4 ranks. Only the first is written.
 class FirstMovePlan : public testing::Test {
  protected:
-  static constexpr uint32_t kRankCount = 4;
+  static constexpr uint32_t kWorkerCount = 4;
   static constexpr uint64_t kPageCount = 4000;
-  static constexpr ShardId kUnmoved{kRankCount};
+  static constexpr ShardId kUnmoved{kWorkerCount};
 
   FirstMovePlan() {
     map_.add_region({"written", kPageCount * kPageSize});
@@ -28,7 +29,7 @@ class FirstMovePlan : public testing::Test {
 
   // Expects that both regions get `homes`, which lists the end of each range with its home.
   void expect_homes(const std::vector<std::pair<uint64_t, ShardId>>& homes) {
-    FirstMoves moves = plan_first_moves(map_, kRankCount, {writers_, {BlockId{0}}});
+    FirstMoves moves = plan_first_moves(map_, kWorkerCount, {writers_, {BlockId{0}}});
     moves.gaps.merge_table(moves.written_pages);
     auto range = homes.begin();
     for (uint64_t offset = 0; offset < second_region_page_; ++offset) {
@@ -44,7 +45,7 @@ class FirstMovePlan : public testing::Test {
     }
   }
 
-  HomeMap map_{kRankCount};
+  HomeMap map_{kWorkerCount};
   uint64_t second_region_page_ = 0;
   HomeTable writers_;
 };
@@ -80,5 +81,37 @@ TEST_F(FirstMovePlan, NothingFollowsARankThatInitializesTheDataForTheOthers) {
   expect_homes({{3010, kUnmoved}, {3030, ShardId{1}}});
 }
 
+// Each rank first writes a page of a second region whose initial home is the next rank.
+Scenario create_claiming_scenario() {
+  constexpr CellIndex kFirstCell = 2 * kRankCount;
+  std::array<Instructions, kRankCount> instructions;
+  for (uint32_t rank = 0; rank < kRankCount; ++rank) {
+    instructions[rank] = {write_cell(kFirstCell + (rank + 1) % kRankCount, 7), kBarrier,
+                          verify_cell(kFirstCell + rank, 7), kBarrier};
+  }
+  Scenario scenario = create_scenario(instructions);
+  scenario.program.region_sizes.push_back(kRankCount * kPageSize);
+  for (size_t page = 0; page < kRankCount; ++page)
+    scenario.program.cells.push_back({1, page * kPageSize});
+  scenario.options.min_first_write_count = scenario.options.large_write_size = 1;
+  scenario.behavior.staging_percent = 0;
+  return scenario;
+}
+
+TEST(Claims, MovePagesWithoutCopyingThem) {
+  Scenario scenario = create_claiming_scenario();
+  Coverage total = run_with_many_schedules(scenario, 50);
+  EXPECT_GT(total["ClaimRelease"], 0);
+  EXPECT_EQ(total["node: migrated pages"], 0);
+  EXPECT_GT(total["MigrationPrepare"], 0);
+}
+
+TEST(Claims, LoseNoWriteWhenTheirEpochEnds) {
+  for (const FaultKind kind :
+       {FaultKind::machine_crash, FaultKind::worker_kill, FaultKind::spurious_epoch}) {
+    EXPECT_GT(run_with_fault_at_every_step(create_claiming_scenario(), kind)["ClaimRelease"], 0);
+  }
+}
+
 }  // namespace
-}  // namespace tidemark
+}  // namespace tidemark::simulator

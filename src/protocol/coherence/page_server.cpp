@@ -5,7 +5,8 @@
 namespace tidemark {
 
 void PageServer::fetch_pages(Rank rank, const FetchRequest& request, FetchHandler on_fetched) {
-  PendingFetch& fetch = fetches_[rank] = {};
+  const uint64_t request_index = fetches_.contains(rank) ? fetches_.at(rank).request_index + 1 : 0;
+  PendingFetch& fetch = fetches_[rank] = {.request_index = request_index};
   for (const FetchRequest::Item& item : request.items) {
     fetch.blocks.insert(item.block);
     WorkerCopies::Holder& holder = copies_.get_holder(rank, item.block);
@@ -15,6 +16,7 @@ void PageServer::fetch_pages(Rank rank, const FetchRequest& request, FetchHandle
   // The requests for the awaited pages go first, in messages of their own.
   cache_.send_requests();
   for (const FetchRequest::Item& item : request.prefetched_items) {
+    if (can_assume_zero(rank)) break;
     const PageSet pages{item.block, item.pages & ~combined_.get_pages(item.block)};
     for (const HomePages& group : node_.home_map.split_by_home(pages)) {
       if (node_.is_primary(group.home)) continue;
@@ -24,6 +26,16 @@ void PageServer::fetch_pages(Rank rank, const FetchRequest& request, FetchHandle
   cache_.send_requests();
   fetch.on_fetched = std::move(on_fetched);
   reply_if_complete(rank);
+}
+
+bool PageServer::can_assume_zero(Rank rank) const {
+  // The first few fetches subscribe, so that the first barrier can combine widely shared pages.
+  constexpr size_t kTypicalFetchPageCount = 8;
+  const CommitRecord& record = replicas_.get_record(rank);
+  return record.incarnation == 0 && record.interval == IntervalId{0} && record.locks.empty() &&
+         node_.barrier_count == 0 &&
+         fetches_.at(rank).request_index >=
+             node_.options.min_first_write_count / kTypicalFetchPageCount;
 }
 
 void PageServer::serve_pages(Rank rank, BlockId block, MissingPages missing) {
@@ -36,6 +48,13 @@ void PageServer::serve_pages(Rank rank, BlockId block, MissingPages missing) {
     const PageSet pages{block, group.pages};
     if (node_.is_primary(group.home)) {
       serve_local_pages(rank, group.home, pages, missing.pinnable_pages);
+      continue;
+    }
+    if (can_assume_zero(rank)) {
+      cached.zero_pages |= pages.pages;
+      copies_.add_pages(rank, pages);
+      // The home reports no changes of these copies, so they last until the next grant.
+      copies_.mark_stale(pages);
       continue;
     }
     const PageMask valid = cache_.locate_pages(pages, cached);

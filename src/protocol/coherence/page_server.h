@@ -43,6 +43,8 @@ class PageServer {
     PageMask pinnable_pages = 0;
   };
   struct PendingFetch {
+    // Counts the rank's requests in this epoch.
+    uint64_t request_index = 0;
     // It is empty while the request is being started, and after the reply.
     FetchHandler on_fetched;
     // Pages that the cache must supply.
@@ -53,6 +55,9 @@ class PageServer {
     std::set<BlockId> blocks;
   };
 
+  // No write happens before the accesses of a rank that has never synchronized (P2), so it
+  // initializes its part without a round trip.
+  bool can_assume_zero(Rank rank) const;
   void serve_pages(Rank rank, BlockId block, MissingPages missing);
   void serve_local_pages(Rank rank, ShardId home, PageSet pages, PageMask pinnable_pages);
   void locate_local_pages(ShardId home, PageSet pages, PageSource& source) const;

@@ -253,6 +253,23 @@ void update_strips_after_initialization(const Arguments& arguments) {
   check_version(strips.get_strip(get_rank()), kLastVersion);
 }
 
+// Each rank writes the first half of every row of the next rank's strip, and then reads all of it.
+void initialize_partial_rows(const Arguments& arguments) {
+  constexpr size_t kRowWordCount = 32 * kWordsPerPage;
+  const Strips strips(std::stoul(arguments.at(0)) * kWordsPerPage);
+  const std::span strip = strips.get_strip(get_rank() + 1);
+  for (size_t row = 0; row < strip.size(); row += kRowWordCount) {
+    write_version(strip.subspan(row, kRowWordCount / 2), 1);
+  }
+  tdm_wait_barrier();
+  for (size_t row = 0; row < strip.size(); row += kRowWordCount) {
+    check_version(strip.subspan(row, kRowWordCount / 2), 1);
+    for (size_t index = row + kRowWordCount / 2; index < row + kRowWordCount; ++index) {
+      check_equal(strip[index], uint64_t{0}, "strip", index);
+    }
+  }
+}
+
 }  // namespace
 
 Scenarios get_consistency_scenarios() {
@@ -265,6 +282,7 @@ Scenarios get_consistency_scenarios() {
           {"race_on_bytes", {race_on_bytes}},
           {"write_distinct_bytes", {write_distinct_bytes}},
           {"contend_for_lock", {contend_for_lock}},
+          {"initialize_partial_rows", {initialize_partial_rows}},
           {"update_strips_after_initialization", {update_strips_after_initialization}}};
 }
 
