@@ -58,12 +58,14 @@ TEST(Api, HeapQueueLosesAndLeaksNothingWhenNodesAreKilled) {
 
 TEST(Api, RankThatRestartsAfterFinalizingResumesBeforeTheFinalBarrier) {
   expect_success(
-      run_job({.command = {API_TEST_WORKER, "two_failures_after_finalization", "restartable"}}));
+      run_job({.options = {"--restart=phases"},
+               .command = {API_TEST_WORKER, "two_failures_after_finalization", "restartable"}}));
 }
 
 TEST(Api, RankThatKeepsFailingAfterFinalizingEndsTheJob) {
   const ProcessResult result =
-      run_job({.command = {API_TEST_WORKER, "many_failures_after_finalization", "restartable"}});
+      run_job({.options = {"--restart=phases"},
+               .command = {API_TEST_WORKER, "many_failures_after_finalization", "restartable"}});
   EXPECT_EQ(result.exit_status, 1) << result;
   EXPECT_THAT(result.error_output,
               testing::HasSubstr("rank 1 failed 9 times after calling tdm_finalize_worker"));

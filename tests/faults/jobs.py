@@ -23,6 +23,8 @@ TIMEOUT_SECONDS = 150
 FIRST_PORT = 16000 + os.getpid() % 2000 * 8
 # With this variable, every test runs its programs' kernels in shadows too.
 SHADOW_OPTIONS = ["--shadows", "always"] if "TIDEMARK_FAULT_SHADOWS" in os.environ else []
+# The value of --restart, unless a test passes its own.
+RESTART_MODE = os.environ.get("TIDEMARK_FAULT_RESTART", "phases")
 # Large enough that copying the shards usually outlasts the injection of a second fault.
 LARGE_STRIP_WORD_COUNT = 1_000_000
 MAX_OVERLAP_ATTEMPT_COUNT = 12
@@ -61,6 +63,8 @@ class Job:
         directory = tempfile.TemporaryDirectory(prefix="faults-", ignore_cleanup_errors=True)
         self.path = Path(self.stack.enter_context(directory))
         self.network = nodes if isinstance(nodes, Network) else None
+        if "--restart" not in options:
+            options += f" --restart {RESTART_MODE}"
         self.arguments = [*options.split(), *SHADOW_OPTIONS, "--run-directory", ".", "--",
                           *(program or get_workload())]
         self.environment = {**os.environ, "TMPDIR": str(self.path),

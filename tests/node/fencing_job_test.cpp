@@ -15,7 +15,7 @@ using testing::HasSubstr;
 class FencingJobTest : public testing::Test {
  protected:
   Job& start_job(const std::string& failure_timeout) {
-    job_.emplace(JobOptions{.options = {"--failure-timeout", failure_timeout},
+    job_.emplace(JobOptions{.options = {"--failure-timeout", failure_timeout, "--restart=phases"},
                             .command = {NODE_TEST_WRITER}});
     job_->wait_for_output("writer is waiting");
     return *job_;

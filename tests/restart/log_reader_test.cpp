@@ -18,8 +18,9 @@ class LogReaderTest : public ::testing::Test {
   void append_commit(uint64_t lock_id) {
     append_record(InputKind::commit, LoggedCommit{.lock = LockId{lock_id}});
   }
-  void append_call(std::byte record) {
-    append_record(InputKind::system_calls, LoggedCalls{Bytes::copy_from({&record, 1})});
+  void append_call(std::byte record, bool is_last_part = true) {
+    append_record(InputKind::system_calls,
+                  LoggedCalls{Bytes::copy_from({&record, 1}), 0, is_last_part});
   }
   void append_restart(size_t committed_size) {
     append_record(InputKind::restart, LoggedRestart{log_.size() - committed_size});
@@ -49,6 +50,16 @@ TEST_F(LogReaderTest, SkipsCommitsThatFailuresDiscardedButKeepsTheirCalls) {
   EXPECT_EQ(reader.get_tail_size(), log_.size() - final_committed_size);
   EXPECT_EQ(reader.collect_system_calls().committed_records, std::vector{std::byte{1}});
   EXPECT_EQ(reader.collect_system_calls().tail_records, std::vector{std::byte{2}});
+}
+
+TEST_F(LogReaderTest, IgnoresCallsWhoseLastPartWasLost) {
+  append_call(std::byte{1}, false);
+  append_restart(0);
+  append_call(std::byte{2}, false);
+  append_call(std::byte{3});
+  append_call(std::byte{4}, false);
+  EXPECT_THAT(LogReader(log_, 0).collect_system_calls().tail_records,
+              ::testing::ElementsAre(std::byte{2}, std::byte{3}));
 }
 
 TEST_F(LogReaderTest, RejectsALogThatEndsEarly) {

@@ -21,8 +21,6 @@ using Results = std::map<std::string, std::multiset<std::string>>;
 
 JobOptions describe_job(const std::string& scenario, std::vector<std::string> environment = {},
                         std::vector<std::string> options = {}) {
-  if (options.empty() || options[0] != "--restart")
-    options.insert(options.end(), {"--restart", "auto"});
   return {.options = std::move(options),
           .command = {RESTART_TEST_PROGRAM, scenario},
           .environment = std::move(environment)};

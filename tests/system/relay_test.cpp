@@ -16,8 +16,11 @@ constexpr unsigned kOpenFileLimit = 128;
 constexpr unsigned kNodeCount = 40;
 
 JobOptions create_options(std::vector<std::string> command) {
-  return {
-      .node_count = kNodeCount, .command = std::move(command), .open_file_limit = kOpenFileLimit};
+  // Automatic restart would report that it needs a higher limit.
+  return {.node_count = kNodeCount,
+          .options = {"--restart=phases"},
+          .command = std::move(command),
+          .open_file_limit = kOpenFileLimit};
 }
 
 TEST(RelayedLaunch, OutputAndReportsOfAllNodesArrive) {

@@ -9,6 +9,9 @@ namespace {
 
 using testing::HasSubstr;
 
+// A rank that starts again in main reads its input from the start.
+const std::vector<std::string> kPhasesOptions{"run", "--nodes=3", "--restart=phases"};
+
 // A job whose workers append their input to the file "received", and then run until they are
 // stopped.
 class StandardInput : public testing::Test {
@@ -57,19 +60,19 @@ TEST_F(StandardInput, LongPipeReachesRank0OfAStandaloneNode) {
 }
 
 TEST_F(StandardInput, RestartedRank0ReadsAShortPipeAgain) {
-  start_job(R"(cat input | "$@")", 200'000);
+  start_job(R"(cat input | "$@")", 200'000, kPhasesOptions);
   kill_first_node();
   expect_received_input(input + input);
 }
 
 TEST_F(StandardInput, RestartedRank0ReadsALongFileAgain) {
-  start_job(R"("$@" <input)", 3'000'000);
+  start_job(R"("$@" <input)", 3'000'000, kPhasesOptions);
   kill_first_node();
   expect_received_input(input + input);
 }
 
 TEST_F(StandardInput, RestartAfterALongPipeIsAnError) {
-  start_job(R"(cat input | "$@")", 3'000'000);
+  start_job(R"(cat input | "$@")", 3'000'000, kPhasesOptions);
   kill_first_node();
   const ProcessResult result = shell->wait_for_exit();
   EXPECT_EQ(result.exit_status, 1);

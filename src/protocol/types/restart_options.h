@@ -22,7 +22,7 @@ enum class ReplicationMode : uint8_t {
 };
 
 struct RestartOptions {
-  RestartMode mode = RestartMode::phases;
+  RestartMode mode = RestartMode::automatic;
   ReplicationMode replication = ReplicationMode::diffs;
   // The time between two checkpoints of a rank, which bounds the work that a replay repeats.
   int64_t max_replay_time_ms = 45'000;

@@ -52,6 +52,10 @@ bool handle_timestamp_fault(const siginfo_t& info, void* context);
 
 // ---- Recording ----
 
+// A prepare handler for pthread_atfork(). It must run before the one that locks the library's heap,
+// because replicate_records allocates. Call it outside any LibraryScope, on any thread.
+void announce_fork();
+
 // Returns the records since its last call; loaded records are not among them. Thread-safe.
 std::vector<std::byte> take_records();
 // Ends the interval, once per commit and before take_records(). In replay it reports a failure

@@ -127,6 +127,8 @@ long run_unlisted_call(int number, const SystemCallArguments& arguments) {
 
 }  // namespace
 
+void announce_fork() { note_unreplayable_operation(Message("the program started a subprocess")); }
+
 bool handle_call_trap(const siginfo_t& info, void* context) {
   if (info.si_code != kSeccompSignalCode || info.si_errno != kTrapTag) return false;
   auto& user_context = *static_cast<ucontext_t*>(context);

@@ -12,6 +12,7 @@ std::optional<std::string> install_call_filter(const CallLogOptions&) { return k
 bool handle_call_trap(const siginfo_t&, void*) { return false; }
 bool handle_timestamp_fault(const siginfo_t&, void*) { return false; }
 std::vector<std::byte> take_records() { return {}; }
+void announce_fork() {}
 void mark_commit() {}
 void mark_grant() {}
 std::optional<std::string> get_unreplayable_reason() { return kReason; }

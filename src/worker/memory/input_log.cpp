@@ -32,10 +32,16 @@ void InputLog::stop_recording() {
 
 void InputLog::append_system_calls(const LoggedCalls& calls) {
   if (calls.records.empty() || !is_recording_) return;
+  Bytes rest = calls.records;
+  for (; rest.size() > kRequestSizeBytes;
+       rest = rest.get_slice(kRequestSizeBytes, rest.size() - kRequestSizeBytes)) {
+    append_value(InputKind::system_calls,
+                 LoggedCalls{rest.get_slice(0, kRequestSizeBytes), 0, /*is_last_part=*/false});
+  }
   const uint64_t previous_offset =
       std::exchange(input_offset_, std::max(input_offset_, calls.input_offset));
   buffered_input_bytes_ += input_offset_ - previous_offset;
-  append_value(InputKind::system_calls, calls);
+  append_value(InputKind::system_calls, LoggedCalls{rest, calls.input_offset});
 }
 
 void InputLog::append_record(InputKind kind, PageSet pages, std::span<const std::byte> payload) {

@@ -51,11 +51,12 @@ struct LoggedValue {
 };
 
 struct LoggedCalls {
-  // A result of take_records().
+  // A part of a result of take_records(). The parts count only if the log has the last one.
   Bytes records;
   // The bytes of the standard input that these and all earlier records contain.
   uint64_t input_offset = 0;
-  TIDEMARK_FIELDS(records, input_offset)
+  bool is_last_part = true;
+  TIDEMARK_FIELDS(records, input_offset, is_last_part)
 };
 
 // The first record of a process that has replayed this log.

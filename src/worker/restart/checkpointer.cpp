@@ -32,14 +32,13 @@ void Checkpointer::log_system_calls() {
   if (!takes_checkpoints_) return;
   const std::vector<std::byte> records = take_records();
   if (!context_.log.is_recording()) return;
+  if (const auto reason = get_unreplayable_reason()) return end_protection(*reason);
   context_.log.append_system_calls({Bytes(nullptr, records), get_stream_offsets()[0]});
   if (auto path = has_reported_local_file_ ? std::nullopt : find_host_local_file()) {
     has_reported_local_file_ = true;
     context_.channel.send_replay_report(HostLocalOutput{std::move(*path)});
   }
-  if (const auto reason = get_unreplayable_reason()) {
-    end_protection(*reason);
-  } else if (context_.recorder.has_ambiguous_refetch()) {
+  if (context_.recorder.has_ambiguous_refetch()) {
     end_protection("a page that it was writing was evicted and changed; raise --memory-limit");
   } else if (context_.log.get_size_bytes() > kMaxLogSizeBytes) {
     end_protection(fmt::format("its input log exceeds {} bytes", kMaxLogSizeBytes));

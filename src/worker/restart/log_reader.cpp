@@ -49,16 +49,22 @@ InputRecord LogReader::find_next_commit() const { return find_commit(offset_); }
 
 LogReader::SystemCalls LogReader::collect_system_calls() const {
   SystemCalls calls;
+  std::vector<Bytes> parts;
   for (size_t offset = 0; offset < log_.size();) {
     const InputRecord record = read_record(offset);
-    if (record.kind == InputKind::system_calls) {
-      auto& records = offset < committed_size_ ? calls.committed_records : calls.tail_records;
-      const auto logged = record.decode_payload<LoggedCalls>();
-      records.insert(records.end(), logged.records.data(),
-                     logged.records.data() + logged.records.size());
-      calls.input_offset = std::max(calls.input_offset, logged.input_offset);
-    }
+    auto& records = offset < committed_size_ ? calls.committed_records : calls.tail_records;
     offset = record.end_offset;
+    if (record.kind != InputKind::system_calls) {
+      parts.clear();
+      continue;
+    }
+    const auto logged = record.decode_payload<LoggedCalls>();
+    parts.push_back(logged.records);
+    if (!logged.is_last_part) continue;
+    for (const Bytes& part : std::exchange(parts, {})) {
+      records.insert(records.end(), part.data(), part.data() + part.size());
+    }
+    calls.input_offset = std::max(calls.input_offset, logged.input_offset);
   }
   return calls;
 }

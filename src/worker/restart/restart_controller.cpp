@@ -1,6 +1,7 @@
 #include "worker/restart/restart_controller.h"
 
 #include <fmt/format.h>
+#include <pthread.h>
 #include <sys/wait.h>
 
 #include "restart/calls/call_log.h"
@@ -51,6 +52,8 @@ void RestartController::install_call_log() {
                            .report_replay_failure = [](const char* reason) { fail_replay(reason); },
                            .is_strict = settings_.restart.replication == ReplicationMode::replay});
   has_call_log_ = !options_.unsupported_reason;
+  // Prepare handlers run in the reverse order of their registration.
+  if (has_call_log_) ::pthread_atfork(announce_fork, nullptr, nullptr);
 }
 
 void RestartController::start_live_engine() {

@@ -10,6 +10,7 @@
 #include <filesystem>
 #include <fstream>
 #include <thread>
+#include <utility>
 
 #include "scenario.h"
 
@@ -47,10 +48,16 @@ void run_until_stopped(const Arguments& arguments) {
   };
   const uint64_t tag = std::stoull(arguments.at(0));
   if (arguments.size() > 1) handle_sigterm(arguments[1]);
-  std::ofstream(fmt::format("rank-{}.pid", get_rank())) << ::getpid();
+  int recorded_restart_count = -1;
   const std::array slots = {map_array<Slot>("even", get_worker_count()),
                             map_array<Slot>("odd", get_worker_count())};
   for (uint64_t step = tdm_get_barrier_count();; ++step) {
+    if (const int count = tdm_get_restart_count();
+        count != std::exchange(recorded_restart_count, count)) {
+      // After an automatic restart, getpid() returns the identifier of the first process.
+      std::ofstream(fmt::format("rank-{}.pid", get_rank()))
+          << std::filesystem::read_symlink("/proc/self").string();
+    }
     const Slot* previous = slots.at((step + 1) % 2);
     for (unsigned rank = 0; rank < get_worker_count(); ++rank) {
       check_equal(previous[rank].value, step * tag, "value", rank);
