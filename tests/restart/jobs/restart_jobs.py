@@ -63,7 +63,7 @@ class RestartJob(Job):
         """Waits until every rank would survive the next fault. Returns the ranks' status."""
         def read_protected_ranks() -> list[dict[str, Any]]:
             ranks = self.read_ranks()
-            return ranks if all(rank["is_protected"] for rank in ranks) else []
+            return ranks if all(rank.get("is_protected") for rank in ranks) else []
         self.wait_for_steps(3)
         return self.wait_until(read_protected_ranks, "the protection of all ranks")
 
