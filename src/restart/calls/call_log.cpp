@@ -20,6 +20,9 @@
 namespace tidemark {
 namespace {
 
+// The suspension makes the idle threads run. If the checkpoint fails, the next commit reports that.
+constinit bool is_checkpoint_in_progress = false;
+
 void append_unreplayable_record(std::vector<std::byte>& records, const std::string& reason) {
   const Record record{.kind = RecordKind::unreplayable, .data_size = reason.size() + 1};
   const size_t position = records.size();
@@ -80,6 +83,7 @@ std::vector<std::byte> take_records() {
 void mark_grant() { end_write_run(); }
 
 void mark_commit() {
+  is_checkpoint_in_progress = false;
   end_write_run();
   log_state.hint_count = 0;
   if (!is_log_active()) return;
@@ -110,7 +114,7 @@ std::optional<std::string> find_unreproducible_event() {
   if (!log_state.options.is_strict) return "the call log is not strict";
   if (!log_state.has_started) return "the rank has no checkpoint";
   if (log_state.is_detached) return std::nullopt;
-  check_idle_threads();
+  if (!is_checkpoint_in_progress) check_idle_threads();
   if (auto reason = log_state.unreproducible_reason.get_reason()) return reason;
   return get_unreplayable_reason();
 }
@@ -121,9 +125,9 @@ std::optional<std::string> prepare_call_checkpoint() {
   finish_replay();
   sync_open_files();
   if (log_state.options.is_strict) {
-    // The suspension makes the idle threads run, whether or not the checkpoint succeeds.
     if (log_state.has_started) check_idle_threads();
     inspect_threads_before_checkpoint();
+    is_checkpoint_in_progress = true;
   }
   return std::nullopt;
 }
@@ -140,6 +144,7 @@ std::optional<std::string> save_call_state() {
 }
 
 void start_call_log() {
+  is_checkpoint_in_progress = false;
   discard_saved_descriptors();
   log_state.unreproducible_reason.clear_reason();
   if (log_state.options.is_strict) start_strict_checks();
@@ -154,9 +159,10 @@ void restore_call_state(std::span<const std::byte> committed_records,
   log_state.process_id = get_real_process_id();
   log_state.is_detached = mode == ReplayMode::detached;
   log_state.unreproducible_reason.clear_reason();
-  log_state.unreproducible_reason.set_reason(Message("the process was restored"));
-  set_timestamp_trap(false);
-  if (log_state.options.is_strict) redirect_vdso();
+  if (log_state.options.is_strict) {
+    stop_strict_checks();
+    redirect_vdso();
+  }
   log_state.writer.map_buffer(log_state.options.max_pending_size_bytes);
   const size_t dropped_size = log_state.reader.load_records(committed_records, tail_records);
   restore_clock_origins();

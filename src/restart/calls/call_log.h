@@ -67,7 +67,8 @@ void mark_grant();
 // stopped, and the next checkpoint restores protection. Thread-safe.
 std::optional<std::string> get_unreplayable_reason();
 // Strict mode: names an event since start_call_log() after which a replay may compute other values.
-// It makes one system call per idle application thread.
+// It makes one system call per idle application thread. A restored process misses events until its
+// own first checkpoint, so its predecessor's checkpoint must not count as reproducible.
 std::optional<std::string> find_unreproducible_event();
 
 // ---- Checkpoints ----

@@ -149,6 +149,11 @@ void start_strict_checks() {
   check_mappings();
 }
 
+void stop_strict_checks() {
+  set_timestamp_trap(false);
+  idle_threads->clear();
+}
+
 void check_idle_threads() {
   if (log_state.unreproducible_reason.is_set()) return;
   for (const IdleThread& thread : *idle_threads) {

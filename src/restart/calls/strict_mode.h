@@ -14,6 +14,8 @@ void inspect_threads_before_checkpoint();
 // Follows the release of the threads. Notes an unreproducible event unless all other application
 // threads are blocked as before, and no mapping can change.
 void start_strict_checks();
+// For a restored process, until its first checkpoint.
+void stop_strict_checks();
 // Notes an unreproducible event if another application thread has run since then.
 void check_idle_threads();
 

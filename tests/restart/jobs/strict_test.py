@@ -4,25 +4,38 @@ import json
 import os
 import unittest
 from pathlib import Path
+from typing import Any
 
 from jobs import get_program
 from restart_jobs import RestartJob
 
 # The program stays deterministic for this many steps after its audit.
 DETERMINISTIC_STEP_COUNT = int(os.environ.get("TIDEMARK_DETERMINISTIC_STEPS", 100))
-OPTIONS = "--restart auto --replication replay --max-replay-time 600 --report report.json"
+OPTIONS = "--restart auto --replication replay --report report.json"
 
 
 def sum_counter(job: RestartJob, name: str) -> int:
     return json.loads((job.path / "report.json").read_text())["totals"][name]
 
 
+def wait_for_replay(job: RestartJob, checkpoint_count: int = 1) -> dict[str, Any]:
+    """Waits until rank 1 omits diffs, and returns its status."""
+    def read_rank() -> dict[str, Any]:
+        rank = job.wait_for_protection()[1]
+        is_ready = rank["is_replicated_by_replay"] and rank["checkpoint_count"] >= checkpoint_count
+        return rank if is_ready else {}
+    return job.wait_until(read_rank, "replication by replay")
+
+
 class StrictTest(unittest.TestCase):
-    def crash_nondeterministic_rank(self, *sources: str) -> RestartJob:
+    def start_job(self, *sources: str, max_replay_time: float = 600) -> RestartJob:
         command = ["env", "OMP_WAIT_POLICY=passive", get_program("restart_private_values")]
-        job = self.enterContext(RestartJob([*command, *sources], OPTIONS))
-        node = job.wait_for_protection()[1]["node"]
-        job.wait_until(lambda: job.wait_for_protection()[1]["is_replicated_by_replay"], "an audit")
+        options = f"{OPTIONS} --max-replay-time {max_replay_time}"
+        return self.enterContext(RestartJob([*command, *sources], options))
+
+    def crash_nondeterministic_rank(self, *sources: str) -> RestartJob:
+        job = self.start_job(*sources)
+        node = wait_for_replay(job)["node"]
         job.wait_for_steps(DETERMINISTIC_STEP_COUNT)
         (job.path / "begin").touch()
         job.wait_for_steps(30)
@@ -44,6 +57,13 @@ class StrictTest(unittest.TestCase):
         self.assertEqual(job.wait_for_exit(), {0}, job.read_messages())
         self.assertEqual(job.read_messages().count("has verified all values"), 3)
         self.assertGreater(sum_counter(job, "rebuilt_page_count"), 0)
+
+    def test_idle_threads_and_a_restart_are_no_unreproducible_events(self) -> None:
+        job = self.start_job(max_replay_time=0.3)
+        job.crash_node(wait_for_replay(job, checkpoint_count=3)["node"])
+        wait_for_replay(job)
+        job.finish_steps()
+        self.assertNotIn("replicated by diffs", job.read_messages())
 
     def test_signal_counts_are_sent(self) -> None:
         self.expect_fallback_to_diffs("signal_counts")

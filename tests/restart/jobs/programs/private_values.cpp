@@ -3,14 +3,15 @@
 // the nondeterministic SOURCEs. At the end each surviving rank verifies every rank's values.
 #include <immintrin.h>
 #include <sched.h>
-#include <sys/mman.h>
 #include <sys/random.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
 #include <sys/time.h>
 
 #include <atomic>
 #include <bit>
 #include <csignal>
+#include <fstream>
 #include <map>
 #include <mutex>
 #include <random>
@@ -100,6 +101,18 @@ uint64_t read_timestamp() { return __builtin_ia32_rdtsc(); }
   return value;
 }
 
+// Libraries such as OpenBLAS keep a pool of blocked threads.
+void start_idle_thread() {
+  static std::atomic<int> thread_id = 0;
+  std::thread([] {
+    thread_id = ::gettid();
+    thread_id.wait(thread_id);
+  }).detach();
+  for (std::string call; call != std::to_string(SYS_futex);) {
+    std::ifstream(fmt::format("/proc/self/task/{}/syscall", thread_id.load())) >> call;
+  }
+}
+
 uint64_t get_weight(size_t index) { return 2 * index + 1; }
 
 void verify_values(std::span<const uint64_t> values, std::span<const Summary> summaries,
@@ -127,6 +140,7 @@ int main(int argument_count, char** arguments) {
                                                       {"thread_sums", sum_in_threads},
                                                       {"timestamps", read_timestamp},
                                                       {"rdrand", read_hardware_random_value}};
+  start_idle_thread();
   Worker worker;
   const size_t rank = worker.get_rank();
   const auto values = map_array<uint64_t>("values", worker.get_worker_count() * kValueCount);
