@@ -50,6 +50,41 @@ TEST(Patches, AreReplacedByWholePagesBeyondTheLogLimit) {
   EXPECT_EQ(coverage["node: patched pages"], 0);
 }
 
+// Rank 0 alone writes its page in the first steps, so its diffs become early delta records. Then
+// rank 1 also writes that page, before or after rank 0 according to the schedule.
+Scenario create_early_update_scenario() {
+  constexpr uint64_t kSoleWriterStepCount = 4;
+  std::array<Instructions, kRankCount> programs;
+  for (uint32_t rank = 0; rank < kRankCount; ++rank) {
+    Instructions& program = programs[rank];
+    for (uint64_t step = 1; step <= kSoleWriterStepCount + kStepCount; ++step) {
+      const uint64_t shared_step_count = step - std::min(step, kSoleWriterStepCount);
+      if (rank == 0 || (rank == 1 && shared_step_count != 0)) {
+        program.push_back(write_cell(rank, rank == 0 ? step : shared_step_count));
+      }
+      program.insert(program.end(), {kBarrier, verify_cell(kCellAtRank0, step),
+                                     verify_cell(kCellAtRank1, shared_step_count), kBarrier});
+    }
+  }
+  Scenario scenario = create_scenario(programs);
+  scenario.program.cells[kCellAtRank0] = {.offset = 0, .size = 1};
+  scenario.program.cells[kCellAtRank1] = {.offset = 1, .size = 1};
+  scenario.options.max_combined_page_count = 0;
+  return scenario;
+}
+
+TEST(EarlyUpdates, MergeWithTheSubscribersOwnLaterWrites) {
+  Coverage coverage = run_with_many_schedules(create_early_update_scenario());
+  EXPECT_GT(coverage["node: early pages"], 0);
+  EXPECT_GT(coverage["node: pages patched with deltas"], 0);
+}
+
+TEST(EarlyUpdates, InvalidateThePagesWhoseDiffsWereDropped) {
+  Scenario scenario = create_early_update_scenario();
+  scenario.options.max_logged_page_size = 1;
+  EXPECT_EQ(run_with_many_schedules(scenario, 100)["node: early pages"], 0);
+}
+
 TEST(Patches, DelayTheBarrierThatOvertakesThem) {
   Scenario scenario = create_shared_page_scenario(1);
   scenario.options.max_control_payload_size = 1;

@@ -19,6 +19,7 @@ void Copysets::remove_subscriber(NodeId node, PageSet pages) {
   subscription.pages &= ~pages.pages;
   subscription.pushed &= ~pages.pages;
   subscription.outdated &= ~pages.pages;
+  subscription.changed_once &= ~pages.pages;
   if (subscription.pages == 0) subscriptions.erase(entry);
   if (subscriptions.empty()) blocks_.erase(block);
 }
@@ -31,7 +32,18 @@ void Copysets::remove_pages(PageSet pages) {
   }
 }
 
-void Copysets::record_seal(NodeId writer_node, PageSet pages, SealAck& ack) {
+PageMask Copysets::record_change(Subscription& subscription, PageMask pages) {
+  const PageMask first_changes = pages & ~subscription.changed;
+  const PageMask early = first_changes & subscription.changed_once & subscription.pushed;
+  subscription.changed |= pages;
+  subscription.changed_once = (subscription.changed_once & ~pages) | first_changes;
+  if (early_page_count_ >= options_.max_early_page_count) return 0;
+  early_page_count_ += count_pages(early);
+  return early;
+}
+
+void Copysets::record_seal(NodeId writer_node, PageSet pages, PageMask delta_pages, SealAck& ack,
+                           EarlyPages& early_pages) {
   const auto block = blocks_.find(pages.block);
   if (block == blocks_.end()) return;
   for_each_page(pages.pages, [&](unsigned index) {
@@ -41,9 +53,22 @@ void Copysets::record_seal(NodeId writer_node, PageSet pages, SealAck& ack) {
   });
   PageMask shared = 0;
   for (auto& [node, subscription] : block->second.subscriptions) {
-    const PageMask affected = subscription.pages & pages.pages;
-    if (node == writer_node || affected == 0) continue;
-    shared |= affected;
+    if (std::exchange(subscription.barrier_index, barrier_index_) != barrier_index_) {
+      subscription.changed = subscription.early_deltas = 0;
+    }
+    PageMask affected = subscription.pages & pages.pages;
+    if (node == writer_node) {
+      // The node's own diff destroys the base of an early delta record, so it needs the whole page.
+      affected &= subscription.early_deltas;
+      subscription.changed_once &= ~affected;
+    } else {
+      shared |= affected;
+      const PageMask early = record_change(subscription, affected);
+      if (early != 0) early_pages[node].push_back({pages.block, early});
+      subscription.early_deltas |= early & delta_pages;
+      affected &= ~early;
+    }
+    if (affected == 0) continue;
     if (subscription.outdated == 0) {
       const auto [blocks, is_new] = outdated_blocks_.try_emplace(node);
       if (is_new) ack.outdated_nodes.push_back(node);
@@ -78,6 +103,8 @@ PageMask Copysets::get_widely_shared_pages(PageSet pages, size_t node_count) con
 }
 
 std::map<NodeId, Copysets::Changes> Copysets::take_changes() {
+  ++barrier_index_;
+  early_page_count_ = 0;
   std::map<NodeId, Changes> all_changes;
   for (const auto& [node, outdated_blocks] : std::exchange(outdated_blocks_, {})) {
     Changes& changes = all_changes[node];

@@ -5,24 +5,33 @@
 #include <unordered_map>
 
 #include "protocol/commit/messages.h"
+#include "protocol/types/protocol_options.h"
 
 namespace tidemark {
 
 // The other nodes that cache the pages homed on this node, and what each must hear at the next
 // barrier.
+//
+// A pushed page that changes once between two barriers is an *early page*: its diff is sent when it
+// is committed, while the workers still synchronize. The subscriber applies it at the barrier.
 class Copysets {
  public:
+  using EarlyPages = std::map<NodeId, std::vector<PageSet>>;
   struct Changes {
     std::vector<PageSet> invalid_pages;
     std::vector<PageSet> pushed_pages;
   };
 
+  explicit Copysets(const ProtocolOptions& options) : options_(options) {}
+
   // The node gets the pages with all seals so far.
   void add_subscriber(NodeId node, PageSet pages, PageMask pushed_pages);
   void remove_subscriber(NodeId node, PageSet pages);
   void remove_pages(PageSet pages);
-  // Records a seal with ack.version from `writer_node`, and fills in the rest of `ack`.
-  void record_seal(NodeId writer_node, PageSet pages, SealAck& ack);
+  // Records a seal with ack.version from `writer_node`, and fills in the rest of `ack`. The subset
+  // `delta_pages` has delta records. The caller must send what this adds to `early_pages`.
+  void record_seal(NodeId writer_node, PageSet pages, PageMask delta_pages, SealAck& ack,
+                   EarlyPages& early_pages);
   PageMask get_subscribed_pages(BlockId block) const {
     return merge_subscriptions(block, &Subscription::pages);
   }
@@ -41,6 +50,13 @@ class Copysets {
     PageMask pages = 0;
     PageMask pushed = 0;
     PageMask outdated = 0;
+    // The pages that other nodes have changed after `barrier_index` barriers, and the subset that
+    // was sent early as delta records.
+    uint64_t barrier_index = 0;
+    PageMask changed = 0;
+    PageMask early_deltas = 0;
+    // The pages whose latest change was the only one between two barriers.
+    PageMask changed_once = 0;
   };
   struct BlockCopyset {
     std::map<NodeId, Subscription> subscriptions;
@@ -48,7 +64,13 @@ class Copysets {
   };
 
   PageMask merge_subscriptions(BlockId block, PageMask Subscription::*field) const;
+  // Records another node's change of `pages`, and returns the early ones.
+  PageMask record_change(Subscription& subscription, PageMask pages);
 
+  const ProtocolOptions& options_;
+  uint64_t barrier_index_ = 0;
+  // Since the last barrier.
+  size_t early_page_count_ = 0;
   std::unordered_map<BlockId, BlockCopyset> blocks_;
   std::map<NodeId, std::set<BlockId>> outdated_blocks_;
 };

@@ -78,7 +78,10 @@ struct PageUpdate {
   // The receiver is no longer subscribed to these.
   std::vector<PageSet> invalid_pages;
   std::vector<VersionedUpdate> updates;
-  TIDEMARK_FIELDS(part_count, version, invalid_pages, updates)
+  // Marks an *early* update, which is complete in itself and has only the diffs of one interval.
+  // The receiver keeps it for the barrier with this number. A page without a diff becomes invalid.
+  std::optional<uint64_t> barrier_number;
+  TIDEMARK_FIELDS(part_count, version, invalid_pages, updates, barrier_number)
 };
 
 // The Lamport time of each node's latest known interval. Sparse: it has only the nodes that have

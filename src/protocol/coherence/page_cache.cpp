@@ -102,6 +102,11 @@ void PageCache::handle_update(const PageUpdate& update) {
   send_requests();
 }
 
+void PageCache::record_missing_diffs(PageSet pages, uint64_t version) {
+  const PageMask outdated = invalidate_copies(pages, version);
+  if (outdated != 0) blocks_.at(pages.block).patchable &= ~outdated;
+}
+
 void PageCache::finish_barrier(uint64_t version) {
   local_diffs_.clear_entries();
   // The homes have reported every change, so the other copies that a range covered are current.

@@ -38,6 +38,8 @@ class PageCache {
   // Returns false for a reply from before homes moved.
   bool handle_reply(const PageReply& reply);
   void handle_update(const PageUpdate& update);
+  // Copies of `pages` that are older than `version` lack a diff that no update will deliver.
+  void record_missing_diffs(PageSet pages, uint64_t version);
   // Follows the last update of a barrier. All seals before that barrier have at most `version`.
   void finish_barrier(uint64_t version);
   // Installs a lock grant's images, and calls `apply_notices` for its notices. An image has all

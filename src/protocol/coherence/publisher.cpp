@@ -42,10 +42,18 @@ void Publisher::handle_seal(SealedInterval& interval) {
   const size_t combining_node_count =
       std::min<size_t>(node_.options.min_combining_node_count,
                        std::max<size_t>(node_.configuration->members.size(), 3) - 1);
+  Copysets::EarlyPages early_pages;
+  auto next_diff = interval.diffs.begin();
   for (const auto& [block, pages] : interval.pages) {
-    copysets_.record_seal(interval.source, {block, pages}, interval.ack);
+    const bool has_subscriber = copysets_.get_subscribed_pages(block) != 0;
+    PageMask delta_pages = 0;
+    for (; next_diff != interval.diffs.end() && next_diff->diff.block == block; ++next_diff) {
+      if (has_subscriber) delta_pages |= get_delta_pages(next_diff->diff);
+    }
+    copysets_.record_seal(interval.source, {block, pages}, delta_pages, interval.ack, early_pages);
     copies_.mark_stale({block, pages}, key.writer);
   }
+  promise_early_updates(early_pages, interval.ack);
   std::vector<WrittenPages>& shared = interval.ack.shared_pages;
   for (const WrittenPages& pages : shared)
     uses_.record_other_users({pages.first_block, pages.pages});
@@ -80,6 +88,41 @@ void Publisher::handle_apply(const SealedInterval& interval) {
     // Only the outbox has converted the delta records whose base has changed since the stage.
     const OutboxEntry& entry = replicas_.get_replica(staged.home).get_outbox().at(key.interval);
     for (const auto& current : get_block_diffs(entry.diffs, block)) log_diff(current.second.diff);
+  }
+  send_early_updates(key);
+}
+
+void Publisher::promise_early_updates(const Copysets::EarlyPages& early_pages, SealAck& ack) {
+  for (const auto& [node, page_sets] : early_pages) {
+    auto& updates = early_updates_[ack.key];
+    size_t max_size = SIZE_MAX;
+    for (const PageSet& pages : page_sets) {
+      if (max_size >= node_.options.get_batch_size()) {
+        updates.emplace_back(
+            node, PageUpdate{.version = ack.version, .barrier_number = node_.barrier_count + 1});
+        ack.outdated_nodes.push_back(node);
+        max_size = 0;
+      }
+      updates.back().second.updates.push_back({pages, ack.version});
+      max_size += count_pages(pages.pages) * kPageSize;
+    }
+  }
+}
+
+void Publisher::send_early_updates(IntervalKey key) {
+  auto updates = early_updates_.extract(key);
+  if (!updates) return;
+  for (auto& [node, update] : updates.mapped()) {
+    size_t size = 0;
+    for (VersionedUpdate& patch : update.updates) {
+      for (const DiffLog::Entry& entry : pushed_diffs_.get_entries(patch.pages.block)) {
+        const PageMask pages = entry.diff.pages & patch.pages.pages;
+        if (entry.version != update.version || pages == 0) continue;
+        patch.diffs.push_back({entry.version, select_pages(entry.diff, pages)});
+      }
+      size += patch.count_bytes();
+    }
+    node_.send_message(node, std::move(update), size);
   }
 }
 

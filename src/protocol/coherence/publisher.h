@@ -22,6 +22,7 @@ class Publisher final : public SealObserver {
         copies_(copies),
         combined_(combined),
         uses_(uses),
+        copysets_(node.options),
         pushed_diffs_(node.options) {}
 
   void handle_seal(SealedInterval& interval) override;
@@ -40,6 +41,10 @@ class Publisher final : public SealObserver {
   void advance_placement_version() { ++placement_version_; }
 
  private:
+  // Adds the updates that will carry `early_pages` to the promises in `ack`.
+  void promise_early_updates(const Copysets::EarlyPages& early_pages, SealAck& ack);
+  // Requires that the interval's diffs are logged.
+  void send_early_updates(IntervalKey key);
   // Covers those of `pages` that the logged diffs can bring up to date on `node`.
   VersionedUpdate build_patch(NodeId node, PageSet pages, uint64_t version) const;
   void send_update(NodeId node, uint64_t version, const Copysets::Changes& changes);
@@ -52,6 +57,8 @@ class Publisher final : public SealObserver {
   PageUseObserver& uses_;
   Copysets copysets_;
   DiffLog pushed_diffs_;
+  // Those of the sealed intervals that are not yet applied, still without diffs.
+  std::map<IntervalKey, std::vector<std::pair<NodeId, PageUpdate>>> early_updates_;
   uint64_t placement_version_ = 0;
 };
 

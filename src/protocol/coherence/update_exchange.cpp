@@ -37,6 +37,7 @@ void UpdateExchange::apply_release(const BarrierRelease& release, BarrierGate& g
 }
 
 void UpdateExchange::handle_message(NodeId source, const PageUpdate& update) {
+  if (update.barrier_number) return add_early_update(source, update);
   cache_.handle_update(update);
   if ((missing_part_counts_[source] += int64_t{update.part_count.value_or(0)} - 1) != 0) return;
   missing_part_counts_.erase(source);
@@ -44,8 +45,44 @@ void UpdateExchange::handle_message(NodeId source, const PageUpdate& update) {
   finish_if_complete();
 }
 
+UpdateExchange::EarlyUpdates& UpdateExchange::get_early_updates(uint64_t barrier_number) {
+  return early_updates_.try_emplace(barrier_number, node_.options).first->second;
+}
+
+void UpdateExchange::add_early_update(NodeId source, const PageUpdate& update) {
+  EarlyUpdates& early = get_early_updates(*update.barrier_number);
+  ++early.update_count;
+  for (const VersionedUpdate& patch : update.updates) {
+    early.pages[patch.pages.block] |= patch.pages.pages;
+    for (const VersionedDiff& sealed : patch.diffs) {
+      early.diffs.add_entry({sealed.version, source, sealed.diff});
+    }
+  }
+  if (*update.barrier_number == node_.barrier_count) finish_if_complete();
+}
+
+// The other updates have covered every page that changed again, so an early diff is all that its
+// page can still lack of the seals before the barrier.
+void UpdateExchange::apply_early_updates(const EarlyUpdates& early) {
+  PageUpdate update{.version = barrier_time_};
+  for (const auto& [block, pages] : early.pages) {
+    VersionedUpdate patch{{block, 0}, barrier_time_};
+    for (const DiffLog::Entry& entry : early.diffs.get_entries(block)) {
+      patch.pages.pages |= entry.diff.pages;
+      patch.diffs.push_back({entry.version, entry.diff});
+    }
+    cache_.record_missing_diffs({block, pages & ~patch.pages.pages}, barrier_time_);
+    node_.statistics.early_page_count += count_pages(patch.pages.pages);
+    update.updates.push_back(std::move(patch));
+  }
+  cache_.handle_update(update);
+}
+
 void UpdateExchange::finish_if_complete() {
-  if (missing_update_count_ != 0) return;
+  const EarlyUpdates& early = get_early_updates(node_.barrier_count);
+  if (missing_update_count_ != early.update_count) return;
+  apply_early_updates(early);
+  early_updates_.erase(node_.barrier_count);
   cache_.finish_barrier(barrier_time_);
   std::exchange(on_complete_, {})();
 }

@@ -8,8 +8,8 @@
 namespace tidemark {
 
 // Counts the PageUpdate messages that follow each barrier, for one epoch. The release tells each
-// node how many homes will send it one, so a barrier needs no second pass, and no message between
-// nodes that share nothing.
+// node how many it gets, so a barrier needs no second pass, and no message between nodes that share
+// nothing. Early updates (see Copysets) count too, and wait here until all others are applied.
 class UpdateExchange final : public BarrierParticipant {
  public:
   UpdateExchange(const Endpoint<CoherenceMessage>& node, PageCache& cache)
@@ -26,6 +26,16 @@ class UpdateExchange final : public BarrierParticipant {
   void handle_message(NodeId source, const PageUpdate& update);
 
  private:
+  struct EarlyUpdates {
+    explicit EarlyUpdates(const ProtocolOptions& options) : diffs(options) {}
+    uint32_t update_count = 0;
+    std::map<BlockId, PageMask> pages;
+    DiffLog diffs;
+  };
+
+  EarlyUpdates& get_early_updates(uint64_t barrier_number);
+  void add_early_update(NodeId source, const PageUpdate& update);
+  void apply_early_updates(const EarlyUpdates& early);
   void finish_if_complete();
 
   const Endpoint<CoherenceMessage>& node_;
@@ -37,6 +47,8 @@ class UpdateExchange final : public BarrierParticipant {
   uint32_t missing_update_count_ = 0;
   // A count is negative until the last part has arrived.
   std::map<NodeId, int64_t> missing_part_counts_;
+  // By barrier number. A home may be one barrier ahead of this node.
+  std::map<uint64_t, EarlyUpdates> early_updates_;
   uint64_t barrier_time_ = 0;
   Continuation on_complete_;
 };

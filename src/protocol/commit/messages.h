@@ -83,7 +83,7 @@ struct SealAck {
   uint64_t previous_version = 0;
   // Sealed pages that a third node caches. Only these need write notices.
   std::vector<WrittenPages> shared_pages;
-  // Nodes that this seal has added to those that get a PageUpdate at the next barrier.
+  // The receiver of each PageUpdate for the next barrier that this seal has caused.
   std::vector<NodeId> outdated_nodes;
   std::optional<Race> race;
   TIDEMARK_FIELDS(key, version, previous_version, shared_pages, outdated_nodes, race)

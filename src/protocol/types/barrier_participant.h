@@ -9,7 +9,7 @@
 
 namespace tidemark {
 
-// For each node, the number of homes that owe it a PageUpdate.
+// For each node, the number of page updates that it gets.
 using UpdateCounts = std::map<NodeId, uint32_t>;
 
 struct BarrierArrive {

@@ -49,6 +49,8 @@ struct ProtocolOptions {
   // Bytes of the diffs of one page between two barriers, beyond which its home pushes the whole
   // page instead (see DiffLog).
   size_t max_logged_page_size = 6144;
+  // Pages that a home sends early between two barriers (see Copysets).
+  size_t max_early_page_count = 4096;
   // A message with a larger payload is bulk data.
   size_t max_control_payload_size = 16384;
   // Bytes of diffs for other homes that a rank puts in its own log between two synchronizations.

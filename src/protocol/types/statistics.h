@@ -20,6 +20,8 @@ struct ProtocolStatistics {
   uint64_t patched_page_count = 0;
   uint64_t delta_patched_page_count = 0;
   uint64_t unpatched_page_count = 0;
+  // Pushed pages whose diffs were sent before the barrier.
+  uint64_t early_page_count = 0;
   // Pages to which two or more local diffs were applied again after an earlier diff.
   uint64_t reordered_page_count = 0;
   // Pages whose refresh an acquire left to the next barrier.
