@@ -11,8 +11,11 @@
 namespace tidemark {
 namespace {
 
-// Waking a thread takes longer than applying this many pages.
-constexpr unsigned kMaxInlinePageCount = 4;
+// The calling thread applies diffs up to this size itself. Larger ones, even of a few pages, come
+// in thousands with tiles, and would delay its messages.
+constexpr size_t kMaxInlineDiffSize = 256;
+// Up to this many new pages are allocated by their faults.
+constexpr unsigned kMaxFaultedPageCount = 4;
 // Beyond this the caller applies the block's diffs itself, which bounds the backlog (I6).
 constexpr uint32_t kMaxPendingDiffCount = 16;
 
@@ -67,7 +70,8 @@ void SharedPageStore::queue_change(PageSet pages, Change change) {
   record_progress();
   std::atomic<uint32_t>& pending_count = memory_.get_block_state(pages.block).pending_diff_count;
   if (pending_count >= kMaxPendingDiffCount) finish_block(pages.block);
-  if (pending_count == 0 && count_pages(pages.pages) <= kMaxInlinePageCount) {
+  const auto* diff = std::get_if<BlockDiff>(&change);
+  if (pending_count == 0 && diff != nullptr && diff->bytes.size() <= kMaxInlineDiffSize) {
     return write_change(change);
   }
   // A background thread could not report a failure to map the block.
@@ -106,7 +110,7 @@ void SharedPageStore::write_change(const Change& change) {
 std::byte* SharedPageStore::prepare_pages(PageSet pages) {
   const PageMask new_pages =
       pages.pages & ~get_block_mask(populated_pages_, pages.block).fetch_or(pages.pages);
-  if (count_pages(new_pages) > kMaxInlinePageCount) populate_pages({pages.block, new_pages});
+  if (count_pages(new_pages) > kMaxFaultedPageCount) populate_pages({pages.block, new_pages});
   return memory_.get_block(Area::replica, pages.block);
 }
 
