@@ -36,7 +36,16 @@ void Profiler::enter_phase(Rank rank, Timeline& timeline, Phase phase, Clock::ti
   timeline.phase_start = now;
 }
 
+void Profiler::record_writes(Rank rank, const WorkerRequest& request) {
+  if (const auto* stage = std::get_if<StageRequest>(&request)) {
+    writer_sample_.record_write(rank, {stage->diff.block, stage->diff.pages});
+  } else if (const auto* commit = std::get_if<CommitRequest>(&request)) {
+    for (const PageSet& pages : commit->omitted_pages) writer_sample_.record_write(rank, pages);
+  }
+}
+
 void Profiler::record_request(Rank rank, const WorkerRequest& request, Clock::time_point now) {
+  if (options_.is_profiling) record_writes(rank, request);
   Timeline& timeline = timelines_[rank];
   if (std::holds_alternative<FetchRequest>(request)) {
     enter_phase(rank, timeline, Phase::fetch, now);
@@ -136,7 +145,8 @@ json Profiler::build_profile(const HomeMap& home_map) const {
   }
   return {{"ranks", ranks},
           {"pages", hot_spots_.list_pages(home_map)},
-          {"locks", hot_spots_.list_locks()}};
+          {"locks", hot_spots_.list_locks()},
+          {"sampled_writes", writer_sample_.list_writes()}};
 }
 
 // Each span is [rank, phase, Unix time in ns, duration in ns, lock].

@@ -7,6 +7,7 @@
 
 #include "diagnosis/diagnosis_options.h"
 #include "diagnosis/hot_spots.h"
+#include "diagnosis/writer_sample.h"
 
 namespace tidemark {
 
@@ -65,6 +66,7 @@ class Profiler {
   };
 
   void enter_phase(Rank rank, Timeline& timeline, Phase phase, Clock::time_point now);
+  void record_writes(Rank rank, const WorkerRequest& request);
   void record_grant(Timeline& timeline, const Granted& granted, Clock::time_point now);
   nlohmann::json build_profile(const HomeMap& home_map) const;
   nlohmann::json encode_spans() const;
@@ -74,6 +76,7 @@ class Profiler {
   size_t max_race_count_;
   std::map<Rank, Timeline> timelines_;
   HotSpots hot_spots_;
+  WriterSample writer_sample_;
   // The latest ones.
   std::deque<Span> spans_;
   std::set<std::string> races_;

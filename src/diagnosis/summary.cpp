@@ -142,6 +142,8 @@ json build_summary(const std::vector<json>& node_reports) {
   summary["pages"] = select_highest_entries(collect_entries(node_reports, "pages"), {"copy_count"});
   summary["locks"] = select_highest_entries(collect_entries(node_reports, "locks"),
                                             {"wait_seconds", "acquire_count"});
+  summary["many_writer_page_fraction"] =
+      compute_many_writer_fraction(collect_entries(node_reports, "sampled_writes"));
   for (const json& report : node_reports) {
     if (!report.contains("races")) continue;
     summary["race_count"] = summary.value("race_count", uint64_t{0}) +
@@ -164,6 +166,12 @@ std::string format_summary(const json& summary) {
     text += fmt::format("  hot lock: {}, {} acquires, {:.3f} s of waiting in all\n",
                         lock.at("lock").dump(), lock.at("acquire_count").dump(),
                         lock.at("wait_seconds").get<double>());
+  }
+  if (const double fraction = summary.at("many_writer_page_fraction"); fraction > 0.5) {
+    text += fmt::format(
+        "  layout: {:.0f}% of the written pages have {} or more writers. If the ranks divide an "
+        "array along its contiguous index, dividing it along the other index would be faster\n",
+        100 * fraction, kManyWriterCount);
   }
   if (summary.contains("checkpoints")) text += format_checkpoints(summary["checkpoints"]);
   if (summary.contains("race_count")) text += "  races: " + summary["race_count"].dump() + "\n";

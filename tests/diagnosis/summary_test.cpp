@@ -50,6 +50,33 @@ TEST(HotSpots, KeepsTheHottestLockAmongManyOthers) {
   EXPECT_EQ(hot_spots.list_locks()[0]["acquire_count"], 30);
 }
 
+// Four ranks on two nodes write 1,000 blocks `step_count` times, each rank all or a quarter of
+// them.
+std::string summarize_layout(bool shares_pages, int step_count) {
+  std::vector<json> reports(2);
+  for (uint32_t node = 0; node < reports.size(); ++node) {
+    Profiler profiler({.is_profiling = true}, reports.size());
+    for (int step = 0; step < step_count; ++step) {
+      for (uint32_t block = 0; block < 1000; ++block) {
+        for (const uint32_t rank : {2 * node, 2 * node + 1}) {
+          if (!shares_pages && block / 250 != rank) continue;
+          profiler.record_request(Rank{rank}, StageRequest{kAllPages, {BlockId{block}, kAllPages}},
+                                  {});
+        }
+      }
+    }
+    profiler.extend_report(reports[node], HomeMap());
+  }
+  return format_summary(build_summary(reports));
+}
+
+TEST(Summary, ReportsALayoutInWhichMostPagesHaveManyWriters) {
+  EXPECT_THAT(summarize_layout(true, 2),
+              HasSubstr("100% of the written pages have 3 or more writers"));
+  EXPECT_THAT(summarize_layout(false, 2), testing::Not(HasSubstr("layout")));
+  EXPECT_THAT(summarize_layout(true, 1), testing::Not(HasSubstr("layout")));
+}
+
 TEST(Summary, NamesTheHottestPageAndLock) {
   Job job(
       {.options = {"--summary", "--trace=trace.json"}, .command = {kWorker, "write_with_lock"}});
