@@ -71,6 +71,15 @@ TEST(Simulator, ReachesEveryMessageTypeAndRareBranch) {
   SweepResult replayed =
       run_sweep({.seed_count = 4 * kSeedsPerTest, .job_count = 2, .has_checkpoints = true});
   EXPECT_THAT(replayed.violations, IsEmpty());
+  SweepResult unsent =
+      run_sweep({.seed_count = 4 * kSeedsPerTest, .job_count = 2, .has_replay_replication = true});
+  EXPECT_THAT(unsent.violations, IsEmpty());
+  for (const char* name :
+       {"unsent: pages", "unsent: resent pages", "unsent: rebuilt pages", "unsent: failed audit",
+        "unsent: unreproducible event", "AuditRequest", "AuditResult"}) {
+    EXPECT_GT(unsent.coverage[name], 0) << name;
+    std::erase(names, name);
+  }
   for (const std::string_view name : names) {
     EXPECT_GT(basic.coverage[name] + extended.coverage[name] + replayed.coverage[name], 0) << name;
   }

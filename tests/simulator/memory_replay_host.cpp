@@ -22,10 +22,11 @@ ReplayOutcome read_pages(const CommitState& state, const std::vector<PageSet>& p
 
 }  // namespace
 
-std::optional<ReplayPoint> MemoryReplayHost::replay_rank(const ReplayPlan& plan) const {
+std::optional<ReplayPoint> MemoryReplayHost::replay_rank(const ReplayPlan& plan,
+                                                         bool is_audit) const {
   const StoredCheckpoint& stored = shards_.at(plan.shard).at(plan.checkpoint);
   if (failed_shards_.contains(plan.shard)) return std::nullopt;
-  return replay_model_log(stored.bytes, stored.log, plan.commit_count);
+  return replay_model_log(stored.bytes, stored.log, plan.commit_count, is_audit);
 }
 
 bool MemoryReplayHost::begin_write(ShardId shard) {
@@ -89,9 +90,20 @@ std::string MemoryReplayHost::get_storage_error(ShardId shard) const {
 std::shared_ptr<void> MemoryReplayHost::start_detached_replay(
     const ReplayPlan& plan, std::vector<PageSet> pages,
     std::function<void(ReplayOutcome)> on_finished) {
-  const std::optional<ReplayPoint> point = replay_rank(plan);
-  const ReplayOutcome outcome = point ? read_pages(states_.at(point->state_index), pages)
-                                      : ReplayOutcome{get_storage_error(plan.shard)};
+  const bool is_audit = pages.empty();
+  ReplayOutcome outcome{get_storage_error(plan.shard)};
+  if (const std::optional<ReplayPoint> point = replay_rank(plan, is_audit)) {
+    const CommitState& state = states_.at(point->state_index);
+    const uint64_t first_index = replay_rank({plan.shard, plan.checkpoint, 0}, true)->state_index;
+    if (state.unreproducible_state_index > first_index) {
+      loop_.report_violation("P1", "a replay depends on an unreproducible event");
+    }
+    outcome = read_pages(state, pages);
+  }
+  if (is_audit && loop_.get_random().draw_chance(scenario_.checkpoints->divergence_percent)) {
+    loop_.count_branch("unsent: failed audit");
+    outcome.error = "its replay diverged";
+  }
   const auto handle = std::make_shared<bool>();
   handlers_.schedule_continuation(loop_.draw_delay(scenario_.timing.bulk_delay),
                                   [on_finished, outcome, weak_handle = std::weak_ptr(handle)] {

@@ -23,7 +23,7 @@ class MemoryReplayHost final : public ReplayHost {
   // Precedes a CheckpointRequest of the rank's worker.
   void offer_checkpoint(Rank rank, Bytes bytes) { offers_[to_shard(rank)] = std::move(bytes); }
   // Returns nothing after a storage error.
-  std::optional<ReplayPoint> replay_rank(const ReplayPlan& plan) const;
+  std::optional<ReplayPoint> replay_rank(const ReplayPlan& plan, bool is_audit = false) const;
 
   void open_checkpoint(ShardId shard, CheckpointId checkpoint) override;
   void adopt_checkpoint(ShardId shard, CheckpointId checkpoint) override;

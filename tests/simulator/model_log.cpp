@@ -62,7 +62,7 @@ Bytes ModelLogWriter::create_checkpoint() {
 }
 
 ReplayPoint replay_model_log(std::span<const std::byte> checkpoint, std::span<const std::byte> log,
-                             uint64_t commit_count) {
+                             uint64_t commit_count, bool is_audit) {
   const Record image = take_record(checkpoint);
   TIDEMARK_CHECK(image.kind == kCheckpoint && checkpoint.empty());
   std::vector<uint64_t> state_indices{image.previous.state_index};
@@ -77,7 +77,8 @@ ReplayPoint replay_model_log(std::span<const std::byte> checkpoint, std::span<co
     state_indices.erase(std::next(resumed), state_indices.end());
   }
   // Only the last commit record can lack its CommitEntry.
-  TIDEMARK_CHECK(commit_count < state_indices.size() && state_indices.size() <= commit_count + 2);
+  TIDEMARK_CHECK(commit_count < state_indices.size() &&
+                 (is_audit || state_indices.size() <= commit_count + 2));
   return {state_indices[commit_count], last_record};
 }
 

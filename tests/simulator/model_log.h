@@ -20,6 +20,8 @@ struct CommitState {
   std::set<LockId> held_locks;
   // With ReplicationMode::replay: the worker's valid and dirty pages, by block and index.
   std::map<std::pair<BlockId, unsigned>, Bytes> pages;
+  // The rank's last state that no replay from an earlier one reaches with the same pages, or 0.
+  uint64_t unreproducible_state_index = 0;
 };
 
 // The states of all workers of a simulation.
@@ -50,8 +52,9 @@ class ModelLogWriter {
   ReplayPoint point_;
 };
 
-// Throws std::logic_error if a byte is wrong, or if the log lacks a record or a commit.
+// Throws std::logic_error if a byte is wrong, or if the log lacks a record or a commit. Only
+// an audit may end before the log's last two commits.
 ReplayPoint replay_model_log(std::span<const std::byte> checkpoint, std::span<const std::byte> log,
-                             uint64_t commit_count);
+                             uint64_t commit_count, bool is_audit = false);
 
 }  // namespace tidemark::simulator

@@ -20,7 +20,9 @@ ModelWorker::ModelWorker(EventLoop& loop, HistoryChecker& checker, MemoryPageSto
       request_sender_(std::move(send_request)),
       process_(checker.add_process(rank)),
       memory_(loop, node_store),
-      has_position_(!program_.is_restartable) {}
+      has_position_(!program_.is_restartable) {
+  node_store.attach_worker(rank, std::bind_front(&WorkerMemory::find_page, &memory_));
+}
 
 void ModelWorker::receive_reply(WorkerReply reply) {
   const auto record_demand = [this](const auto& alternative) {
@@ -103,7 +105,9 @@ void ModelWorker::process_immediate_reply(const WorkerReply& reply) {
           [&](const FetchRequest& request, const Fetched& fetched) {
             memory_.apply_fetched(request, fetched);
           },
-          [&](const CommitRequest&, const Committed&) { memory_.finish_commit(); },
+          [&](const CommitRequest&, const Committed& committed) {
+            memory_.finish_commit(committed.may_omit_diffs);
+          },
           [&](const WaitRequest&, const Committed&) {},
           [&](const DrainRequest&, const Drained&) { loop_.count_branch("worker: drained"); },
           [&](const OutputRequest&, const Acknowledged&) {},
@@ -255,9 +259,10 @@ bool ModelWorker::start_commit(const Instruction& instruction) {
     await_granted();
     return false;
   }
-  log_commit(kind, instruction.lock);
-  send_request(
-      CommitRequest{kind, instruction.lock, std::exchange(uncommitted_contributions_, {})});
+  CommitRequest request{kind, instruction.lock, std::exchange(uncommitted_contributions_, {})};
+  request.omitted_pages = memory_.list_omitted_pages();
+  log_commit(request);
+  send_request(std::move(request));
   is_awaiting_barrier_ = kind != CommitKind::release;
   if (kind != CommitKind::release) await_granted();
   if (kind == CommitKind::finalize) {

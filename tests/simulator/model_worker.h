@@ -48,7 +48,7 @@ class ModelWorker {
 
   void start_log();
   uint64_t add_commit_state(CommitState state);
-  void log_commit(CommitKind kind, LockId lock);
+  void log_commit(CommitRequest& request);
   // Returns whether it has sent a request.
   bool run_checkpoint_actions();
 
@@ -101,6 +101,8 @@ class ModelWorker {
   Bytes checkpoint_;
   std::set<LockId> held_locks_;
   uint32_t commit_count_ = 0;
+  // See CommitState.
+  uint64_t unreproducible_state_index_ = 0;
   bool has_replayed_ = false;
   bool is_checkpoint_due_ = false;
   bool has_acquired_since_commit_ = false;

@@ -9,6 +9,7 @@ void ModelWorker::continue_replay(ReplayPoint point) {
   log_.emplace(loop_.get_random(), point);
   has_replayed_ = true;
   held_locks_ = state.held_locks;
+  unreproducible_state_index_ = state.unreproducible_state_index;
   if (!state.position) return;
   position_ = *state.position;
   has_position_ = true;
@@ -32,12 +33,20 @@ uint64_t ModelWorker::add_commit_state(CommitState state) {
   return states.size() - 1;
 }
 
-void ModelWorker::log_commit(CommitKind kind, LockId lock) {
-  if (kind == CommitKind::release) held_locks_.erase(lock);
+void ModelWorker::log_commit(CommitRequest& request) {
+  if (request.kind == CommitKind::release) held_locks_.erase(request.lock);
   has_acquired_since_commit_ = false;
   if (!log_) return;
   CommitState state{{process_, ++commit_count_}, position_ + 1, held_locks_};
-  if (keeps_replayed_pages_) state.pages = memory_.copy_usable_pages();
+  if (keeps_replayed_pages_) {
+    state.pages = memory_.copy_usable_pages();
+    if (loop_.get_random().draw_below(1000) < checkpoints_->unreproducible_events_per_mille) {
+      loop_.count_branch("unsent: unreproducible event");
+      request.unreproducible_event = "it has handled a signal";
+      unreproducible_state_index_ = checker_.get_commit_states().size();
+    }
+    state.unreproducible_state_index = unreproducible_state_index_;
+  }
   send_request(log_->record_commit(add_commit_state(std::move(state))));
 }
 

@@ -151,6 +151,16 @@ void enable_random_checkpoints(Scenario& scenario, uint64_t seed) {
   if (random.draw_chance(30)) scenario.options.max_input_log_bytes = random.draw_between(1, 1000);
 }
 
+void enable_random_replay(Scenario& scenario, uint64_t seed) {
+  enable_random_checkpoints(scenario, seed);
+  Random random(seed ^ 0x3333'3333'3333'3333);
+  scenario.options.replication = ReplicationMode::replay;
+  scenario.options.audit_commit_count = random.draw_one_of<unsigned>({0, 0, 1, 2});
+  scenario.checkpoints->unreproducible_events_per_mille = random.draw_one_of<unsigned>({0, 0, 50});
+  // A backup whose disk fails is a failure of its own, which a crash must not follow at once.
+  if (!scenario.faults.empty()) scenario.checkpoints->disk_errors_per_mille = 0;
+}
+
 std::string describe_scenario(const Scenario& scenario) {
   const JobLayout& layout = scenario.layout;
   const ProtocolOptions& options = scenario.options;

@@ -34,6 +34,8 @@ struct CheckpointBehavior {
   // These two are per write and per replay.
   unsigned disk_errors_per_mille = 0;
   unsigned divergence_percent = 0;
+  // Per commit, with ReplicationMode::replay.
+  unsigned unreproducible_events_per_mille = 0;
 };
 
 // Typical delays; see EventLoop::draw_delay().
@@ -129,6 +131,9 @@ Scenario generate_scenario(uint64_t seed);
 void enable_checkpoints(Scenario& scenario, const CheckpointBehavior& behavior = {});
 // The same with a random behavior and random bounds.
 void enable_random_checkpoints(Scenario& scenario, uint64_t seed);
+
+// Also selects replication by replay.
+void enable_random_replay(Scenario& scenario, uint64_t seed);
 
 std::string describe_scenario(const Scenario& scenario);
 // Has static storage duration.

@@ -390,6 +390,9 @@ void SimulatedNode::count_statistics() {
   loop_.count_branch("node: partial images", statistics.partial_image_count);
   loop_.count_branch("node: combined pages", statistics.combined_page_count);
   loop_.count_branch("node: restored combined pages", statistics.restored_combined_page_count);
+  loop_.count_branch("unsent: pages", statistics.unsent_page_count);
+  loop_.count_branch("unsent: resent pages", statistics.resent_page_count);
+  loop_.count_branch("unsent: rebuilt pages", statistics.rebuilt_page_count);
   loop_.count_branch("node: cache revalidations", statistics.revalidation_count);
 }
 

@@ -32,6 +32,8 @@ const std::byte* WorkerMemory::read_page(PageAddress address) const {
 std::byte* WorkerMemory::write_page(PageAddress address) {
   TIDEMARK_CHECK(is_valid(address));
   Page& page = pages_.at(address);
+  if (std::exchange(page.was_omitted, false)) store_.finish_background_diffs(address.block);
+  page.is_omitted = false;
   if (!page.is_dirty) {
     if (loop_.get_random().draw_chance(30)) check_pin(address, page);
     if (!page.is_pinned) page.private_twin = page.contents;
@@ -92,6 +94,10 @@ std::vector<StageRequest> WorkerMemory::stage_pages(unsigned percent) {
   for (auto& [address, page] : pages_) {
     if (!page.needs_staging || !loop_.get_random().draw_chance(percent)) continue;
     page.needs_staging = false;
+    page.is_omitted =
+        may_omit_diffs_ && page.is_pinned && !page.is_staged && loop_.get_random().draw_chance(90);
+    if (page.is_omitted) continue;
+    page.is_staged = true;
     selected_pages[address.block] |= get_page_bit(address.index);
   }
   std::vector<StageRequest> requests;
@@ -105,6 +111,10 @@ DropRequest WorkerMemory::drop_pages() {
 }
 
 DropRequest WorkerMemory::drop_blocks(BlockId first, BlockId end) {
+  for (auto entry = pages_.lower_bound({first, 0});
+       entry != pages_.end() && entry->first.block < end; ++entry) {
+    if (entry->second.was_omitted) store_.finish_background_diffs(entry->first.block);
+  }
   // The node must not rely on a drop of the pages that it has invalidated.
   std::erase_if(pages_, [&](const auto& entry) {
     return first <= entry.first.block && entry.first.block < end && !entry.second.is_valid;
@@ -117,6 +127,7 @@ DropRequest WorkerMemory::drop_selected_pages(const std::function<bool(PageAddre
   DropRequest request;
   std::erase_if(pages_, [&](const auto& entry) {
     if (entry.second.is_dirty || !is_selected(entry.first)) return false;
+    if (entry.second.was_omitted) store_.finish_background_diffs(entry.first.block);
     if (request.pages.empty() || request.pages.back().block != entry.first.block) {
       request.pages.push_back({entry.first.block, 0});
     }
@@ -135,8 +146,28 @@ std::map<std::pair<BlockId, unsigned>, Bytes> WorkerMemory::copy_usable_pages() 
   return copies;
 }
 
-void WorkerMemory::finish_commit() {
+std::vector<PageSet> WorkerMemory::list_omitted_pages() const {
+  std::vector<PageSet> page_sets;
+  for (const auto& [address, page] : pages_) {
+    if (!page.is_omitted) continue;
+    if (page_sets.empty() || page_sets.back().block != address.block) {
+      page_sets.push_back({address.block});
+    }
+    page_sets.back().pages |= get_page_bit(address.index);
+  }
+  return page_sets;
+}
+
+const std::byte* WorkerMemory::find_page(BlockId block, unsigned index) const {
+  const auto entry = pages_.find({block, index});
+  return entry == pages_.end() ? nullptr : entry->second.contents.data();
+}
+
+void WorkerMemory::finish_commit(bool may_omit_diffs) {
+  may_omit_diffs_ = may_omit_diffs;
   for (auto& [address, page] : pages_) {
+    page.is_staged = false;
+    page.was_omitted |= std::exchange(page.is_omitted, false);
     if (std::exchange(page.is_dirty, false)) check_pin(address, page);
   }
 }
@@ -154,6 +185,7 @@ const std::byte* WorkerMemory::read_pinned_twin(PageAddress address) {
 
 void WorkerMemory::end_pin(PageAddress address, Page& page) {
   if (!std::exchange(page.is_pinned, false) || !page.is_dirty) return;
+  page.needs_staging |= std::exchange(page.is_omitted, false);
   std::memcpy(page.private_twin.data(), read_pinned_twin(address), kPageSize);
 }
 

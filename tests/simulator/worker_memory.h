@@ -43,7 +43,11 @@ class WorkerMemory {
   DropRequest drop_pages();
   // Evicts all pages from `first` up to `end`, which must be clean, and reports the valid ones.
   DropRequest drop_blocks(BlockId first, BlockId end);
-  void finish_commit();
+  // The omitted pages of the commit that follows stage_pages(100).
+  std::vector<PageSet> list_omitted_pages() const;
+  void finish_commit(bool may_omit_diffs = false);
+  // Returns null for a page that the worker does not have.
+  const std::byte* find_page(BlockId block, unsigned index) const;
   // The valid and the dirty pages, by block and index.
   std::map<std::pair<BlockId, unsigned>, Bytes> copy_usable_pages() const;
 
@@ -54,6 +58,10 @@ class WorkerMemory {
     bool is_valid = false;
     bool is_dirty = false;
     bool needs_staging = false;
+    bool is_staged = false;
+    bool is_omitted = false;
+    // The node may still be copying the page.
+    bool was_omitted = false;
     bool was_invalidated = false;
     // The worker's belief, which may be out of date.
     bool is_pinned = false;
@@ -74,6 +82,7 @@ class WorkerMemory {
   EventLoop& loop_;
   MemoryPageStore& store_;
   std::map<PageAddress, Page> pages_;
+  bool may_omit_diffs_ = false;
 };
 
 }  // namespace tidemark::simulator

@@ -31,7 +31,12 @@ void ShardReplica::execute_received_entry(LogEntry entry) {
     install_copy(*copy->copy);
     entry = CopyEntry{};
   }
-  if (const auto* resend = std::get_if<ResendEntry>(&entry)) execute(InstallEntry{resend->image});
+  if (const auto* resend = std::get_if<ResendEntry>(&entry)) {
+    // This node may have freed the region before the primary.
+    InstallEntry install{resend->image};
+    install.image.pages &= get_unsent_pages(install.image.contents.block);
+    if (install.image.pages != 0) execute(install);
+  }
   execute_entry(std::move(entry));
   lacks_unsent_pages_ |= !std::exchange(uncopied_writes_, {}).empty();
 }
