@@ -5,7 +5,12 @@
 
 namespace tidemark {
 
-void initialize_crypto() { check_openssl(OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr)); }
+void initialize_crypto() {
+  check_openssl(OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr));
+  // The host's openssl.cnf may have options that only its distribution's OpenSSL knows. The call
+  // that loads the file then fails, and that must not be a handshake.
+  if (OPENSSL_init_crypto(OPENSSL_INIT_LOAD_CONFIG, nullptr) == 0) ERR_clear_error();
+}
 
 JobKey derive_key(const JobKey& key, std::string_view purpose) {
   initialize_crypto();

@@ -9,8 +9,8 @@
 
 namespace tidemark {
 
-// Keeps OpenSSL usable during exit(), when other threads may still use it. It must precede every
-// other use of OpenSSL in the process.
+// Loads OpenSSL's configuration, and keeps OpenSSL usable during exit(), when other threads may
+// still use it. It must precede every other use of OpenSSL in the process.
 void initialize_crypto();
 
 // Returns HMAC-SHA-256 of `purpose`, so distinct purposes give independent keys.

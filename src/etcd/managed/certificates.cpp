@@ -20,9 +20,18 @@ constexpr const char* kAuthorityName = "Tidemark job";
 constexpr long kX509Version3 = 2;
 
 PrivateKey derive_private_key(const JobKey& key, std::string_view purpose) {
-  const JobKey seed = derive_key(key, purpose);
-  return {check_openssl(
-              EVP_PKEY_new_raw_private_key(EVP_PKEY_ED25519, nullptr, seed.data(), seed.size())),
+  // The DER form of an ECPrivateKey (RFC 5915) has the scalar between these bytes. It names the
+  // curve P-256, which FIPS policies accept, and omits the public key, which OpenSSL computes.
+  std::vector<unsigned char> encoding{0x30, 0x31, 0x02, 0x01, 0x01, 0x04, 0x20};
+  constexpr std::array<unsigned char, 12> kCurve{0xa0, 0x0a, 0x06, 0x08, 0x2a, 0x86,
+                                                 0x48, 0xce, 0x3d, 0x03, 0x01, 0x07};
+  JobKey scalar = derive_key(key, purpose);
+  // The scalar must be below the order of the curve.
+  scalar[0] &= 0x7f;
+  encoding.insert(encoding.end(), scalar.begin(), scalar.end());
+  encoding.insert(encoding.end(), kCurve.begin(), kCurve.end());
+  const unsigned char* data = encoding.data();
+  return {check_openssl(d2i_PrivateKey(EVP_PKEY_EC, nullptr, &data, std::ssize(encoding))),
           EVP_PKEY_free};
 }
 
@@ -54,7 +63,7 @@ Certificate issue_certificate(const char* subject, const PrivateKey& subject_key
         X509_EXTENSION_free);
     check_openssl(X509_add_ext(handle, extension.get(), -1));
   }
-  check_openssl(X509_sign(handle, authority_key.get(), nullptr));
+  check_openssl(X509_sign(handle, authority_key.get(), EVP_sha256()));
   return certificate;
 }
 
