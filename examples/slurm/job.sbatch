@@ -10,8 +10,6 @@
 #SBATCH --no-kill
 #SBATCH --requeue
 #SBATCH --open-mode=append
-# Only this script gets the warning. 600 s cover the timeout of the last snapshot, below.
-#SBATCH --signal=B:USR1@600
 set -u
 
 state_directory=${STATE_DIRECTORY:-tidemark-$SLURM_JOB_ID}
@@ -33,7 +31,27 @@ requeue_job() {
   exit 1
 }
 
-options=(--workers $((SLURM_JOB_NUM_NODES * workers_per_node))
+# Prints the seconds until the time limit, which an administrator may change.
+get_remaining_seconds() {
+  local end_time
+  end_time=$(SLURM_TIME_FORMAT=%s squeue --noheader --jobs="$SLURM_JOB_ID" --format=%e)
+  [[ $end_time =~ ^[0-9]+$ ]] && echo $((end_time - $(date +%s)))
+}
+
+# Sends SIGUSR1 to this script once the time limit is at most $1 seconds away.
+watch_time_limit() {
+  local remaining_seconds
+  until remaining_seconds=$(get_remaining_seconds) && ((remaining_seconds <= $1)); do
+    sleep $((${remaining_seconds:-0} > $1 && remaining_seconds < $1 + 60 ? remaining_seconds - $1 : 60))
+  done
+  kill -USR1 $$
+}
+
+mapfile -t hosts < <(scontrol show hostnames "$SLURM_JOB_NODELIST")
+# A node needs four ports. Jobs that share a machine rarely get the same ones.
+options=(--hosts "$(IFS=, && echo "${hosts[*]}")" --port $((10000 + SLURM_JOB_ID * 37 % 1500 * 4))
+  --job-id "slurm-$SLURM_JOB_ID.${SLURM_RESTART_COUNT:-0}"
+  --workers $((SLURM_JOB_NUM_NODES * workers_per_node))
   --run-directory "$run_directory" --report "$run_directory/report-%n.json"
   --snapshot-directory "$snapshot_directory" --snapshot-interval "$snapshot_interval_seconds")
 if [[ -n $(find "$snapshot_directory" -name '*.manifest' 2>/dev/null) ]]; then
@@ -42,19 +60,35 @@ fi
 mkdir -p "$run_directory"
 rm -f "$run_directory"/report-*.json
 
+# Each node opens this copy, so rank 0 can continue to read it on any machine.
+input_path=$state_directory/input
+(umask 077 && cat >"$input_path") || exit 1
+
 trap 'is_expiring=true' USR1
 is_expiring=false
-srun --no-kill --kill-on-bad-exit=0 --wait=0 --cpus-per-task="${SLURM_CPUS_PER_TASK:-1}" \
-  tidemark node "${options[@]}" -- "$@" &
-step_process_id=$!
-wait "$step_process_id"
+# The last snapshot gets a quarter of the job's time, and at most 10 minutes.
+limit_seconds=$(get_remaining_seconds) || limit_seconds=2400
+margin_seconds=$((limit_seconds < 2400 ? limit_seconds / 4 : 600))
+watch_time_limit "$margin_seconds" &
+watcher_process_id=$!
+trap 'kill "$watcher_process_id" 2>/dev/null' EXIT
+
+# Each machine has its own step, because srun ends a whole step when one of its machines reboots.
+step_process_ids=()
+for index in "${!hosts[@]}"; do
+  srun --nodes=1 --ntasks=1 --nodelist="${hosts[index]}" --cpus-per-task="${SLURM_CPUS_PER_TASK:-1}" \
+    sh -c 'exec "$@" <"$0"' "$input_path" \
+    tidemark node --node-index "$index" "${options[@]}" -- "$@" &
+  step_process_ids+=($!)
+done
+$is_expiring || wait "${step_process_ids[@]}"
 
 if $is_expiring; then
   # If this fails, the next run continues from the previous snapshot.
-  timeout 480 tidemark snapshot --run-directory "$run_directory"
+  timeout $((margin_seconds * 4 / 5 + 1)) tidemark snapshot --run-directory "$run_directory"
 fi
 
-# srun's own status is not 0 if any node was lost, so ask the nodes that saw the end.
+# The status of a lost node's srun is not 0, so ask the nodes that saw the end.
 if grep -qs '^  "exit_status": 0,' "$run_directory"/report-*.json; then
   exit 0
 fi

@@ -132,6 +132,17 @@ check_lost_run() {
   finish_requeued_job "$job"
 }
 
+# The time limit is shorter than the usual margin for the last snapshot.
+check_short_job_with_input() {
+  local job
+  head -c 3M /dev/urandom >input.bin
+  job=$(sbatch --parsable --nodes=3 --time=5 --input=input.bin "$batch_script" \
+    sh -c 'cat >>received.bin && sleep 3')
+  wait_until has_job_state "$job" COMPLETED
+  scontrol show job "$job" | grep Restarts=0
+  cmp input.bin received.bin
+}
+
 check_scancel() {
   local job
   job=$(sbatch --parsable --nodes=3 "$batch_script" diagnosis_test_worker run_steps)
@@ -143,7 +154,7 @@ check_scancel() {
 }
 
 for step in start_slurm check_plain_srun check_ordinary_user check_time_limit check_scancel \
-  check_node_failure check_lost_run; do
+  check_short_job_with_input check_node_failure check_lost_run; do
   $step
   echo "$step passed after $SECONDS s"
 done
