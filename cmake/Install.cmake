@@ -15,6 +15,9 @@ install(DIRECTORY include/tidemark TYPE INCLUDE)
 # The manual and the examples keep the repository's layout, because they link to each other.
 set(manual_directory ${CMAKE_INSTALL_DATADIR}/doc/tidemark)
 install(FILES CHANGELOG.md LICENSE README.md DESTINATION ${manual_directory})
+install(FILES bench/README.md DESTINATION ${manual_directory}/bench)
+install(FILES tests/bindings/workers/kernel.f90
+        DESTINATION ${manual_directory}/tests/bindings/workers)
 install(DIRECTORY docs examples journal DESTINATION ${manual_directory}
         PATTERN CMakeLists.txt EXCLUDE PATTERN tests EXCLUDE PATTERN __pycache__ EXCLUDE)
 
@@ -28,6 +31,11 @@ file(RELATIVE_PATH include_from_library ${CMAKE_INSTALL_FULL_LIBDIR}
      ${CMAKE_INSTALL_FULL_INCLUDEDIR})
 configure_file(cmake/tidemark.pc.in tidemark.pc @ONLY)
 install(FILES ${PROJECT_BINARY_DIR}/tidemark.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
+if(TARGET tidemark_fortran)
+  configure_file(cmake/tidemark-fortran.pc.in tidemark-fortran.pc @ONLY)
+  install(FILES ${PROJECT_BINARY_DIR}/tidemark-fortran.pc
+          DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
+endif()
 
 if(PROJECT_IS_TOP_LEVEL)
   include(${CMAKE_CURRENT_LIST_DIR}/Package.cmake)

@@ -66,6 +66,15 @@ TEST_F(Installation, ProgramBuildsWithCMakePackage) {
   expect_program_runs("build/sum");
 }
 
+TEST_F(Installation, LinksOfTheManualResolve) {
+  EXPECT_EQ(run_script(R"sh(cd moved/share/doc/tidemark
+      grep -oE '\]\([^)#:]+' README.md docs/*.md | while IFS=: read -r page link; do
+        case $link in *http | *https) continue ;; esac
+        [ -e "$(dirname "$page")/${link#??}" ] || echo "$page $link"
+      done)sh"),
+            "");
+}
+
 TEST_F(Installation, BinariesNeedOnlyBaseLibraries) {
   const std::string list_libraries = R"(readelf -d {} | sed -n 's/.*NEEDED.*\[\(.*\)\.so.*/\1/p')";
   const std::string base_libraries = R"(ld-linux[-a-z0-9]*|libc|libm|libgcc_s|libstdc\+\+)";
