@@ -2,6 +2,7 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
+#include "channel/channel_handover.h"
 #include "cli/commands/command_line.h"
 #include "cli/commands/node_command.h"
 #include "cli/job/hosts.h"
@@ -72,6 +73,9 @@ int run_subcommand(CommandLine& command_line) {
           DelegateKind::relay, command_line.launch,
           list_nodes(to_index(command_line.node),
                      to_index(command_line.node) + command_line.relayed_node_count));
+    case Subcommand::channel_proxy:
+      run_channel_proxy();
+      return 0;
     case Subcommand::supervised_node:
       return run_supervised_node(command_line.node, command_line.launch.command);
   }

@@ -7,23 +7,36 @@
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <array>
 #include <charconv>
 #include <csignal>
+#include <cstring>
 #include <fstream>
 #include <sstream>
 
 namespace tidemark {
 namespace {
 
-// `suffix` is null, or an array that ends with a null pointer, as the result does.
-std::vector<char*> get_pointers(const std::vector<std::string>& strings, char** suffix = nullptr) {
+// The result ends with a null pointer.
+std::vector<char*> get_pointers(const std::vector<std::string>& strings) {
   std::vector<char*> pointers;
   pointers.reserve(strings.size() + 1);
   for (const std::string& text : strings) pointers.push_back(const_cast<char*>(text.c_str()));
-  for (; suffix != nullptr && *suffix != nullptr; ++suffix) pointers.push_back(*suffix);
   pointers.push_back(nullptr);
   return pointers;
+}
+
+// Each name occurs once, because getenv() takes the first of several entries and shells the last.
+std::vector<std::string> build_environment(const SubprocessOptions& options) {
+  std::vector<std::string> entries = options.environment;
+  if (options.is_isolated) return entries;
+  for (char** entry = environ; *entry != nullptr; ++entry) {
+    const std::string_view prefix(*entry, std::strcspn(*entry, "=") + 1);
+    const auto has_name = [prefix](const std::string& text) { return text.starts_with(prefix); };
+    if (std::ranges::none_of(options.environment, has_name)) entries.emplace_back(*entry);
+  }
+  return entries;
 }
 
 // Returns -1 for a name in /proc that is not a number.
@@ -41,6 +54,10 @@ int execute_command(const SubprocessOptions& options, pid_t parent_id, char** ar
     ::prctl(PR_SET_PDEATHSIG, SIGKILL);
     if (::getppid() != parent_id) return ESRCH;
   } else if ((options.scope == ProcessScope::group ? ::setpgid(0, 0) : ::setsid()) < 0) {
+    return errno;
+  }
+  if (const auto& mask = options.affinity_mask;
+      mask && ::sched_setaffinity(0, sizeof *mask, &*mask) != 0) {
     return errno;
   }
   if (options.is_isolated && !set_close_on_exec_for_all()) return errno;
@@ -130,11 +147,9 @@ Pipe create_pipe() {
   return {FileDescriptor(ends[0]), FileDescriptor(ends[1])};
 }
 
-// getenv() returns the first of several entries with one name.
 Subprocess::Subprocess(const SubprocessOptions& options)
-    : process_id_(spawn_process(
-          options, get_pointers(options.command).data(),
-          get_pointers(options.environment, options.is_isolated ? nullptr : environ).data())) {}
+    : process_id_(spawn_process(options, get_pointers(options.command).data(),
+                                get_pointers(build_environment(options)).data())) {}
 
 Subprocess::~Subprocess() {
   if (poll_status()) return;

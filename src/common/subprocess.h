@@ -1,5 +1,6 @@
 #pragma once
 
+#include <sched.h>
 #include <sys/types.h>
 
 #include <filesystem>
@@ -39,7 +40,7 @@ enum class ProcessScope {
 struct SubprocessOptions {
   // The executable, which is searched in PATH unless it contains a slash, then its arguments.
   std::vector<std::string> command;
-  // Entries NAME=VALUE, which take precedence over inherited ones.
+  // Entries NAME=VALUE, which replace inherited ones.
   std::vector<std::string> environment;
   // If true, the child gets no variable and no descriptor besides those named here.
   bool is_isolated = false;
@@ -47,6 +48,8 @@ struct SubprocessOptions {
   // order of those. Standard streams that are absent are /dev/null.
   std::map<int, int> descriptors;
   ProcessScope scope = ProcessScope::thread;
+  // Without a value the child inherits the mask.
+  std::optional<cpu_set_t> affinity_mask;
 };
 
 // Owns a child process, which starts with no signal blocked, and with the default actions for

@@ -52,6 +52,15 @@ bool Formation::is_complete() const {
          !Topology(layout, get_present_members()).is_under_replicated();
 }
 
+bool Formation::are_missing_nodes_lost() const {
+  const auto& has_launch_failed = view_.options.has_launch_failed;
+  if (!has_launch_failed || ended_record_) return false;
+  for (uint32_t index = 0; index < view_.get_node_count(); ++index) {
+    if (!present_.contains(NodeId{index}) && !has_launch_failed(NodeId{index})) return false;
+  }
+  return true;
+}
+
 std::vector<Member> Formation::get_present_members() const {
   std::vector<Member> members;
   members.reserve(present_.size());
@@ -130,9 +139,9 @@ bool Formation::has_timed_out(Duration grace_period) const {
 }
 
 std::optional<JobRecord> Formation::plan_record() const {
-  if (!store_.has_read() || !(is_complete() || (has_majority() && has_timed_out(0s)))) {
-    return std::nullopt;
-  }
+  const bool is_due =
+      is_complete() || (has_majority() && (has_timed_out(0s) || are_missing_nodes_lost()));
+  if (!store_.has_read() || !is_due) return std::nullopt;
   JobRecord record{
       .version = ended_record_ ? ended_record_->version + 1 : 1,
       .job_id = view_.options.self.incarnation,
@@ -177,6 +186,11 @@ std::optional<JobResult> Formation::get_start_result() const {
     return JobResult{1, ended_record_->configuration.reason};
   }
   const bool can_start = has_majority() || is_complete();
+  if (!can_start && are_missing_nodes_lost()) {
+    return JobResult{1, fmt::format("the job could not start: the launch of {} failed, and more "
+                                    "than half of the {} nodes are required",
+                                    describe_nodes(get_missing_nodes()), view_.get_node_count())};
+  }
   if (!has_timed_out(can_start ? kStoreGracePeriod : 0s)) return std::nullopt;
   if (can_start) return JobResult{1, "the job could not start: " + store_.describe_state()};
   if (is_late()) {

@@ -38,6 +38,8 @@ class Formation {
   bool is_parent_overdue() const;
   // Whether all nodes are present, or all but some spares that the job can do without.
   bool is_complete() const;
+  // Whether the launch of each missing node has failed.
+  bool are_missing_nodes_lost() const;
   std::vector<Member> get_present_members() const;
   std::vector<NodeId> get_missing_nodes() const;
   // Whether the present nodes come from an unfinished job. A smaller share of restarted nodes is

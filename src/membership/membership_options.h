@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <functional>
 #include <optional>
 
 #include "membership/planner.h"
@@ -31,6 +32,8 @@ struct MembershipOptions {
   NetworkFault network_fault = NetworkFault::none;
   // MembershipService sets this to MembershipStore::has_unfinished_job().
   bool is_restarted = false;
+  // If set, it tells from any thread whether a node cannot start, so that no node waits for it.
+  std::function<bool(NodeId)> has_launch_failed;
 };
 
 }  // namespace tidemark

@@ -42,10 +42,13 @@ struct NodeOptions {
   // See MembershipOptions.
   std::optional<std::chrono::milliseconds> failure_timeout;
   std::chrono::milliseconds start_timeout{60'000};
+  std::function<bool(NodeId)> has_launch_failed;
   // How long calls wait during an outage before they fail with TDM_ERROR_UNAVAILABLE.
   std::chrono::milliseconds unavailable_timeout{600'000};
   // Memory for this node and its workers.
   uint64_t memory_limit_bytes = 0;
+  // The cores that a scheduler has allocated to this node, or 0.
+  uint32_t allocated_core_count = 0;
   // Start of the shared address space in every worker; a multiple of kHugePageSize.
   uint64_t base_address = uint64_t{1} << 45;
   ShadowPolicy shadow_policy = ShadowPolicy::if_faster;

@@ -41,6 +41,8 @@ std::shared_ptr<void> ProcessLauncher::start_shadow(const ShadowProgram& program
                             .environment = program.environment,
                             .is_isolated = true,
                             .descriptors = {{input_descriptor, input_descriptor}}};
+  // All shadows of a node would bind their threads to the same cores.
+  options.environment.insert(options.environment.begin(), "OMP_PROC_BIND=false");
   options.environment.push_back(fmt::format("{}={}", kShadowVariable, input_descriptor));
   return start_process(std::move(options), channel,
                        [on_exit = std::move(on_exit)](int) { on_exit(); });

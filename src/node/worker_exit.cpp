@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <sys/wait.h>
 
+#include <csignal>
 #include <cstring>
 
 #include "common/subprocess.h"
@@ -12,9 +13,12 @@ namespace {
 
 bool is_kill_signal(int number) { return number == SIGKILL || number == SIGTERM; }
 
-// A further command, a pipeline or `|| exit 1` hides the signal that ended a wrapper's program.
-// Python's subprocess module reports its negated number.
-bool can_hide_kill_signal(int status) { return status <= 1 || is_kill_signal(256 - status); }
+// A wrapper's status is that of its last command, and so says nothing about the program unless it
+// names a signal. Python's subprocess module reports the negated number, here only of a crash.
+bool can_hide_kill_signal(int status) {
+  const bool names_signal = status > kSignalStatusOffset && status < kSignalStatusOffset + NSIG;
+  return !names_signal && status != 256 - SIGSEGV && status != 256 - SIGBUS;
+}
 
 }  // namespace
 

@@ -1,11 +1,11 @@
 #include "node/worker_supervisor.h"
 
 #include <fmt/format.h>
-#include <sched.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <csignal>
+#include <set>
 #include <thread>
 
 #include "common/memory_budget.h"
@@ -23,29 +23,6 @@ constexpr auto kGracePeriod = 5s;
 constexpr auto kShutdownSignalDelay = 500ms;
 
 }  // namespace
-
-uint32_t count_usable_cores() {
-  cpu_set_t cores;
-  return ::sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
-}
-
-HostShare compute_host_share(const NodeOptions& options) {
-  const JobLayout& layout = options.layout;
-  const auto active_node_count =
-      static_cast<uint32_t>(layout.host_indices.size() - layout.spare_count);
-  const auto host_node_count =
-      static_cast<uint32_t>(std::count(layout.host_indices.begin(), layout.host_indices.end(),
-                                       layout.host_indices.at(to_index(options.node))));
-  const uint32_t core_count = count_usable_cores();
-  uint32_t workers_per_node = (layout.worker_count + active_node_count - 1) / active_node_count;
-  if (!layout.rank_counts.empty()) {
-    const bool is_spare = to_index(options.node) >= active_node_count;
-    workers_per_node = is_spare ? std::ranges::max(layout.rank_counts)
-                                : layout.rank_counts[to_index(options.node)];
-  }
-  return {workers_per_node, core_count / host_node_count,
-          core_count / (host_node_count * workers_per_node)};
-}
 
 WorkerSettings build_worker_settings(const NodeOptions& options, Rank rank) {
   const HostShare share = compute_host_share(options);
@@ -90,6 +67,8 @@ void WorkerSupervisor::start_worker(Rank rank, bool is_restart, const WorkerStar
     worker.streams = std::make_unique<WorkerStreams>(io_context_, options_, output_, rank, start,
                                                      std::bind_front(handlers_.on_error, 1));
     SubprocessOptions process{.command = options_.command};
+    worker.slot_index = find_free_slot();
+    add_worker_environment(process, options_, rank, worker.slot_index, start.replay.has_value());
     const std::map<int, FileDescriptor> pipe_ends = worker.streams->take_worker_ends();
     for (const auto& [number, pipe_end] : pipe_ends) process.descriptors[number] = pipe_end.get();
     // The rank's previous process can no longer write, but keeps its file locks while it is
@@ -108,6 +87,14 @@ void WorkerSupervisor::start_worker(Rank rank, bool is_restart, const WorkerStar
   } catch (const std::system_error& error) {
     handlers_.on_error(127, fmt::format("rank {}: {}", to_index(rank), error.what()));
   }
+}
+
+uint32_t WorkerSupervisor::find_free_slot() const {
+  std::set<uint32_t> used_indices;
+  for (const auto& [rank, worker] : workers_) used_indices.insert(worker.slot_index);
+  uint32_t index = 0;
+  while (used_indices.contains(index)) ++index;
+  return index;
 }
 
 void WorkerSupervisor::handle_request(Rank rank, WorkerRequest request) {

@@ -7,23 +7,12 @@
 #include "node/checkpoint_store.h"
 #include "node/node_metrics.h"
 #include "node/replay_watchdog.h"
+#include "node/worker_environment.h"
 #include "node/worker_exit.h"
 #include "node/worker_process.h"
 #include "node/worker_streams.h"
 
 namespace tidemark {
-
-// This node's share of its host.
-struct HostShare {
-  uint32_t workers_per_node = 1;
-  uint32_t cores_per_node = 0;
-  uint32_t cores_per_worker = 0;
-};
-
-// Returns the number of cores in this process's affinity mask.
-uint32_t count_usable_cores();
-
-HostShare compute_host_share(const NodeOptions& options);
 
 WorkerSettings build_worker_settings(const NodeOptions& options, Rank rank);
 
@@ -90,6 +79,8 @@ class WorkerSupervisor {
     std::unique_ptr<WorkerProcess> process;
     std::chrono::steady_clock::time_point start_time;
     bool is_restart = false;
+    // See add_worker_environment().
+    uint32_t slot_index = 0;
     bool has_replayed = false;
     bool has_checkpoint = false;
     // It is set while the worker replays.
@@ -101,6 +92,7 @@ class WorkerSupervisor {
     std::shared_ptr<asio::steady_timer> exit_timer;
   };
 
+  uint32_t find_free_slot() const;
   void handle_replay_report(Rank rank, const ReplayReport& report);
   void warn_of_local_file(Rank rank, const std::string& path);
   void fail_replay(Rank rank, const std::string& reason);

@@ -74,6 +74,12 @@ struct InputReader::State {
     }
   }
 
+  // Requests take turns with the chunks, so that they are answered.
+  void discard_chunk() {
+    if (read_chunk(read_size, kReplicatedInputSize).bytes.empty()) return;
+    asio::post(tasks, [this] { discard_chunk(); });
+  }
+
   const int descriptor;
   // The position is negative for a pipe or a socket.
   const off_t start_position;
@@ -95,6 +101,11 @@ InputReader::InputReader(int descriptor, Handler on_chunk)
 InputReader::~InputReader() {
   const std::scoped_lock lock(state_->mutex);
   state_->tasks.stop();
+}
+
+void InputReader::discard_remainder() {
+  if (state_->start_position >= 0) return;
+  asio::post(state_->tasks, [state = state_.get()] { state->discard_chunk(); });
 }
 
 void InputReader::request_chunk(uint64_t offset, Handler on_chunk) {

@@ -44,6 +44,10 @@ class InputReader {
   // No handler runs after the destructor, which does not wait for a blocked read.
   ~InputReader();
 
+  // Consumes a pipe beyond its replicated part. A source that broadcasts the input, such as srun,
+  // stalls for all its readers if one of them does not read.
+  void discard_remainder();
+
   // Only a seekable input can repeat bytes. Any thread may call this.
   void request_chunk(uint64_t offset, Handler on_chunk);
 

@@ -59,8 +59,12 @@ TEST_F(Fortran, ProgramBuildsWithMovedInstallation) {
     export PKG_CONFIG_PATH="$(dirname "$(find "$PWD/moved" -name tidemark.pc)")"
     gfortran moved/include/tidemark/fortran/tidemark.f90 "$project/sum.f90" -o sum \
       $(pkg-config --libs tidemark)
-    moved/bin/tidemark run --nodes 2 --workers 3 -- ./sum)sh"),
-            "sum 10\nsum 6\n");
+    moved/bin/tidemark run --nodes 2 --workers 3 -- ./sum
+
+    mkdir make && cd make
+    gfortran "$project/sum.f90" -o sum $(pkg-config --cflags --libs tidemark-fortran)
+    ./sum)sh"),
+            "sum 10\nsum 6\nsum 1\n");
 }
 
 TEST_F(Fortran, WiderDefaultKindsWorkWithTheSourceAndWithTheCompiledModule) {

@@ -61,10 +61,11 @@ TEST(Python, LibraryVariableTakesPrecedence) {
                  "/absent/libtidemark.so");
 }
 
-TEST(Python, StartOutsideJobNamesTheLauncher) {
+TEST(Python, StartByAnotherLauncherNamesTheRightOne) {
   const TemporaryDirectory directory;
-  expect_failure(Process(directory, build_scenario_command({"share_arrays"})).wait_for_exit(),
-                 "`tidemark run");
+  expect_failure(
+      Process(directory, build_scenario_command({"share_arrays"}), {"PMI_SIZE=2"}).wait_for_exit(),
+      "`tidemark run");
 }
 
 TEST(Python, PackageInstallsWithPipAndFindsMovedLibraryThroughWrapper) {

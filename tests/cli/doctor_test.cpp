@@ -62,6 +62,17 @@ TEST(Doctor, MeasuresTheLinksOfRealNodes) {
   EXPECT_EQ(result.error_output, "");
 }
 
+TEST(Doctor, ChecksTheSnapshotDirectory) {
+  const TemporaryDirectory directory;
+  const std::string path = directory.get_path() / "snapshots";
+  EXPECT_EQ(run_doctor({"--snapshot-directory", path}).exit_status, 0);
+  EXPECT_TRUE(std::filesystem::is_empty(path));
+  write_file(path + "/file", "");
+  const ProcessResult result = run_doctor({"--snapshot-directory", path + "/file/snapshots"});
+  EXPECT_EQ(result.exit_status, 1);
+  EXPECT_THAT(result.error_output, HasSubstr("--snapshot-directory"));
+}
+
 TEST(Doctor, FailsIfAJobCannotStart) {
   const TemporaryDirectory directory;
   const std::string path = directory.get_path() / "regular-file";

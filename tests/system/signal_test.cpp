@@ -119,9 +119,22 @@ TEST(Signals, TerminalSignalsReachANodeThatAScriptHasStarted) {
   expect_no_leftovers(directory);
 }
 
+TEST(Signals, SigintEndsTheScriptThatStartedTheLauncher) {
+  const TemporaryDirectory directory;
+  Process script(directory, {"env", "--default-signal=INT", "bash", "-c", R"("$@"; echo continued)",
+                             "script", get_tidemark_executable(), "run", "--nodes=2", "--", kWorker,
+                             "run_until_stopped", "1"});
+  script.wait_for_output("is running");
+  ASSERT_EQ(::kill(-script.get_process_id(), SIGINT), 0);
+  const ProcessResult result = script.wait_for_exit();
+  EXPECT_EQ(result.exit_status, 128 + SIGINT);
+  EXPECT_THAT(result.output, testing::Not(HasSubstr("continued")));
+  expect_no_leftovers(directory);
+}
+
 TEST(Wrapper, KilledProgramRestarts) {
-  for (const char* script :
-       {R"("$@"; exit)", R"("$@"; echo done)", R"("$@" | cat)", R"("$@" || exit 1)"}) {
+  for (const char* script : {R"("$@"; exit)", R"("$@"; echo done)", R"("$@" | cat)",
+                             R"("$@" || exit 1)", R"("$@"; exit 2)"}) {
     SCOPED_TRACE(script);
     Job job({.command = wrap_worker(script, {"run_until_stopped", "1"})});
     job.wait_for_output("is running");

@@ -59,6 +59,15 @@ TEST_F(StandardInput, LongPipeReachesRank0OfAStandaloneNode) {
   expect_received_input(input);
 }
 
+// Like srun, tee stalls unless both nodes read.
+TEST_F(StandardInput, LongBroadcastReachesRank0UnderSlurm) {
+  start_job(R"sh(export SLURM_STEP_NODELIST=unused; command=("${@:1:2}") options=("${@:3}")
+                 tee <input >("${command[@]}" --node-index=1 "${options[@]}") |
+                   "${command[@]}" --node-index=0 "${options[@]}")sh",
+            3'000'000, {"node", "--hosts", get_private_host(0) + "," + get_private_host(0)});
+  expect_received_input(input);
+}
+
 TEST_F(StandardInput, RestartedRank0ReadsAShortPipeAgain) {
   start_job(R"(cat input | "$@")", 200'000, kPhasesOptions);
   kill_first_node();

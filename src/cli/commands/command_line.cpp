@@ -90,9 +90,13 @@ int parse_snapshot_signal(const std::string& text) {
       fmt::format("--snapshot-signal '{}' is not USR1, USR2, HUP, URG or XCPU", text));
 }
 
-void add_snapshot_options(CLI::App& app, SnapshotOptions& snapshots) {
+void add_snapshot_directory(CLI::App& app, SnapshotOptions& snapshots) {
   add_directory(app, "--snapshot-directory", snapshots.directory,
                 "Write snapshots to this directory, shared or on each host");
+}
+
+void add_snapshot_options(CLI::App& app, SnapshotOptions& snapshots) {
+  add_snapshot_directory(app, snapshots);
   add_timeout(app, "--snapshot-interval", snapshots.interval_ms,
               "Time between snapshots (default: only on request)");
   add_text(app, "--snapshot-signal", "NAME", "Signal that requests a snapshot (default: USR1)",
@@ -253,7 +257,7 @@ void add_status_options(CLI::App& app, RequestOptions& request) {
   app.add_flag("--watch", request.is_watching, "Repeat every 2 s until the job ends");
   app.add_flag("--json", request.is_json, "Print one JSON object per line");
   add_number(app, "--barriers-per-step", request.barriers_per_step, 1, UINT32_MAX,
-             "For the steps per hour (default: 1)");
+             "Also show the steps per hour");
 }
 
 void add_doctor_options(CLI::App& app, CommandLine& result, RawOptions& raw) {
@@ -266,6 +270,7 @@ void add_doctor_options(CLI::App& app, CommandLine& result, RawOptions& raw) {
   add_launcher_options(app, raw);
   add_environment_options(app, result.launch.variables);
   add_node_options(app, result, raw);
+  add_snapshot_directory(app, job.snapshots);
   app.get_option("--nodes")->excludes("--node-index");
   app.get_option("--start-timeout")->description("Wait for nodes to answer (default: 15)");
   app.preparse_callback([&job](size_t) {
@@ -311,6 +316,7 @@ void add_subcommands(CLI::App& app, CommandLine& result, RawOptions& raw) {
                                      "Write a region of a snapshot as .npy or raw bytes"),
                      result.export_options);
 
+  add_subcommand(Subcommand::channel_proxy, "channel-proxy", "")->group("");
   CLI::App* relay = add_subcommand(Subcommand::relay, "relay", "");
   add_relay_options(*relay, result, raw);
   for (CLI::App* internal : {relay, add_subcommand(Subcommand::agent, "agent", ""),

@@ -19,7 +19,8 @@ enum class Subcommand : uint8_t {
   export_region,
   agent,
   relay,
-  supervised_node
+  supervised_node,
+  channel_proxy
 };
 
 // Checked options with their defaults filled in. For `node`, the job lacks its secret, and its ID

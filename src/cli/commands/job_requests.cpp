@@ -74,8 +74,10 @@ void print_statuses(std::map<fs::path, json>& statuses, const RequestOptions& op
   if (options.is_watching && !options.is_json) text = ::isatty(STDOUT_FILENO) ? "\33[H\33[J" : "\n";
   for (auto& [directory, status] : statuses) {
     status["directory"] = directory.string();
-    status["steps_per_hour"] =
-        status.at("barriers_per_hour").get<double>() / options.barriers_per_step;
+    if (options.barriers_per_step != 0 || options.is_json) {
+      status["steps_per_hour"] =
+          status.at("barriers_per_hour").get<double>() / std::max(options.barriers_per_step, 1U);
+    }
     if (options.is_json) {
       text += status.dump(-1, ' ', false, json::error_handler_t::replace) + "\n";
       continue;

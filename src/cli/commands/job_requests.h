@@ -11,7 +11,8 @@ struct RequestOptions {
   std::string run_directory;
   // A job has this long to accept the request.
   int64_t timeout_ms = 5000;
-  uint32_t barriers_per_step = 1;
+  // 0 means that the number is unknown.
+  uint32_t barriers_per_step = 0;
   bool is_watching = false;
   bool is_json = false;
 };

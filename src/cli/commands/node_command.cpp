@@ -12,11 +12,12 @@
 #include "cli/job/hosts.h"
 #include "cli/job/ports.h"
 #include "cli/job/resources.h"
+#include "cli/job/slurm.h"
 #include "cli/job/stores.h"
 #include "cli/launch/local_nodes.h"
 #include "cli/launch/supervisor_connection.h"
 #include "cli/launch/terminal.h"
-#include "node/worker_supervisor.h"
+#include "node/worker_environment.h"
 #include "stdio/input_pipe.h"
 #include "stdio/output_forwarder.h"
 
@@ -53,6 +54,7 @@ NodeOptions make_node_options(const JobDescription& job, NodeId node,
   options.start_timeout = milliseconds(job.start_timeout_ms);
   options.unavailable_timeout = milliseconds(job.unavailable_timeout_ms);
   options.memory_limit_bytes = get_memory_limit_bytes(job, node);
+  if (!job.has_launcher) options.allocated_core_count = read_slurm_core_count(std::getenv);
   options.base_address = job.base_address;
   options.snapshots = job.snapshots;
   options.diagnosis = job.diagnosis;
@@ -80,11 +82,19 @@ void warn_about_core_binding(const NodeOptions& options) {
       to_index(options.node), share.workers_per_node, usable_count, online_count);
 }
 
+// What a node learns from its launcher, or from its own standard input.
+struct NodeInputs {
+  InputCache& standard_input;
+  std::function<bool(NodeId)> has_launch_failed;
+};
+
 NodeResult run_program(const JobDescription& job, NodeId node,
                        const std::vector<std::string>& command, const FileDescriptor& listener,
-                       const ScratchDirectory& scratch_directory, InputCache& input) {
+                       const ScratchDirectory& scratch_directory, const NodeInputs& inputs) {
   NodeOptions options = make_node_options(job, node, command);
-  options.input = &input;
+  if (node == NodeId{0}) warn_about_core_binding(options);
+  options.input = &inputs.standard_input;
+  options.has_launch_failed = inputs.has_launch_failed;
   if (job.has_launcher) {
     options.send_stream_text = [node](const StreamText& piece) {
       write_output(STDOUT_FILENO, encode_control_message(create_stream_event(node, piece)));
@@ -99,7 +109,7 @@ NodeResult run_program(const JobDescription& job, NodeId node,
 
 NodeResult serve_job(const JobDescription& job, NodeId node,
                      const std::vector<std::string>& command, const FileDescriptor& listener,
-                     const ScratchDirectory& scratch_directory, InputCache& input) {
+                     const ScratchDirectory& scratch_directory, const NodeInputs& inputs) {
   spdlog::set_level(job.is_verbose ? spdlog::level::debug : spdlog::level::warn);
   if (job.is_verbose) spdlog::set_pattern(fmt::format("tidemark: %T.%e [{}] %v", to_index(node)));
   const BackgroundLog log;
@@ -108,30 +118,38 @@ NodeResult serve_job(const JobDescription& job, NodeId node,
     publish_file(get_node_file_path(job.run_directory, node, "pid"),
                  fmt::format("{}\n", ::getpid()), {.mode = 0644});
   }
-  if (!job.is_doctor) return run_program(job, node, command, listener, scratch_directory, input);
+  if (!job.is_doctor) return run_program(job, node, command, listener, scratch_directory, inputs);
   // The survey and the trial job have different keys, so nodes reject each other's connections
   // while they change over. Real failures appear in the findings and in the result.
   if (!job.is_verbose) spdlog::set_level(spdlog::level::err);
   NodeResult survey = run_doctor_node(job, make_node_options(job, node, command), listener);
   if (survey.exit_status != 0) return survey;
   return run_program(describe_trial_job(job), node, {get_trial_program()}, listener,
-                     scratch_directory, input);
+                     scratch_directory, inputs);
 }
 
-// Starts a thread that receives rank 0's input, and kills the node's process group when the
-// supervisor closes the connection.
+using NodeFlags = std::array<std::atomic<bool>, kMaxNodeCount>;
+
+// Starts a thread that receives rank 0's input and the failed launches, and kills the node's
+// process group when the supervisor closes the connection.
 void start_receiving_commands(std::shared_ptr<SupervisorConnection> supervisor,
                               std::shared_ptr<InputCache> input,
+                              std::shared_ptr<NodeFlags> failed_launches,
                               std::weak_ptr<ScratchDirectory> scratch_directory) {
   // The signal wakes a stopped node, so that it sees the closed socket.
   ::prctl(PR_SET_PDEATHSIG, SIGCONT);
   std::thread([supervisor = std::move(supervisor), input = std::move(input),
+               failed_launches = std::move(failed_launches),
                scratch_directory = std::move(scratch_directory)] {
     sigset_t signals;
     ::sigfillset(&signals);
     ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
     while (const std::optional<ControlMessage> command = supervisor->receive_command()) {
-      input->add_chunk(decode_input_command(*command));
+      if (command->kind == ControlKind::skip_node) {
+        failed_launches->at(std::stoul(command->text)) = true;
+      } else {
+        input->add_chunk(decode_input_command(*command));
+      }
     }
     if (const auto directory = scratch_directory.lock()) directory->release_directory();
     ::kill(0, SIGKILL);
@@ -141,7 +159,11 @@ void start_receiving_commands(std::shared_ptr<SupervisorConnection> supervisor,
 // Supplies rank 0 from this process's standard input.
 class OwnInput {
  public:
-  void start_reading() { reader_ = std::make_unique<InputReader>(STDIN_FILENO, create_handler()); }
+  void start_reading(NodeId node) {
+    reader_ = std::make_unique<InputReader>(STDIN_FILENO, create_handler());
+    // Rank 0 starts on node 0.
+    if (node != NodeId{0} && is_slurm_task(std::getenv)) reader_->discard_remainder();
+  }
   InputCache& get_cache() { return cache_; }
 
  private:
@@ -164,12 +186,11 @@ int run_standalone_node(const JobDescription& job, NodeId node,
   }
   const Reporter reporter(reports);
   const ScratchDirectory scratch_directory(get_job_fingerprint(job));
-  if (node == NodeId{0}) warn_about_core_binding(make_node_options(job, node, command));
   OwnInput input;
-  if (!job.is_doctor) input.start_reading();
+  if (!job.is_doctor) input.start_reading(node);
   NodeResult result;
   try {
-    result = serve_job(job, node, command, listener, scratch_directory, input.get_cache());
+    result = serve_job(job, node, command, listener, scratch_directory, {input.get_cache()});
   } catch (const std::exception&) {
     // Only a lost node leaves its report empty.
     reporter.write_reports({}, 1);
@@ -192,8 +213,13 @@ int run_supervised_node(NodeId node, const std::vector<std::string>& command) {
     const auto input = std::make_shared<InputCache>([supervisor](uint64_t offset) {
       supervisor->send_event(ControlKind::input_requested, std::to_string(offset));
     });
-    start_receiving_commands(supervisor, input, scratch_directory);
-    result = serve_job(job, node, command, listener, *scratch_directory, *input);
+    const auto failed_launches = std::make_shared<NodeFlags>();
+    start_receiving_commands(supervisor, input, failed_launches, scratch_directory);
+    const auto has_launch_failed = [failed_launches](NodeId other) {
+      return failed_launches->at(to_index(other)).load();
+    };
+    result =
+        serve_job(job, node, command, listener, *scratch_directory, {*input, has_launch_failed});
   } catch (const std::exception& error) {
     result = {1, error.what(), nullptr};
   }

@@ -95,8 +95,18 @@ std::vector<std::string> expand_slurm_hosts(const std::string& text) {
   return hosts;
 }
 
+bool is_slurm_task(const VariableReader& read_variable) {
+  return read_variable(kHostsVariable) != nullptr;
+}
+
+uint32_t read_slurm_core_count(const VariableReader& read_variable) {
+  constexpr const char* kCoresVariable = "SLURM_CPUS_PER_TASK";
+  const char* text = is_slurm_task(read_variable) ? read_variable(kCoresVariable) : nullptr;
+  return text == nullptr ? 0 : parse_number(text, kCoresVariable);
+}
+
 std::optional<SlurmStep> read_slurm_step(const VariableReader& read_variable) {
-  if (read_variable(kHostsVariable) == nullptr) return std::nullopt;
+  if (!is_slurm_task(read_variable)) return std::nullopt;
   const auto read_text = [&](const char* name) -> std::string {
     if (const char* value = read_variable(name)) return value;
     throw std::invalid_argument(fmt::format("{} is set, but {} is not", kHostsVariable, name));

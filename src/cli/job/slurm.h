@@ -24,6 +24,11 @@ using VariableReader = std::function<const char*(const char* name)>;
 // Returns nothing outside a task of srun. Throws std::invalid_argument.
 std::optional<SlurmStep> read_slurm_step(const VariableReader& read_variable);
 
+bool is_slurm_task(const VariableReader& read_variable);
+
+// Returns the cores of this task of srun, or 0 if they are unknown. Throws std::invalid_argument.
+uint32_t read_slurm_core_count(const VariableReader& read_variable);
+
 // Expands a list such as "a[01-03,7],rack[1-2]n[1-4]". Throws std::invalid_argument.
 std::vector<std::string> expand_slurm_hosts(const std::string& text);
 

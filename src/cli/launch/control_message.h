@@ -29,6 +29,8 @@ enum class ControlKind : char {
   signal_group = 'G',
   // The text is an encoded InputChunk.
   add_input = 'I',
+  // The text is the index of a node whose ssh has exited, so that no node waits for its start.
+  skip_node = 'S',
   // The job has ended. From now on, nodes that are stopped or do not exit in time are killed.
   finish_job = 'F',
   // The launcher's machine is shutting down, and the job is to continue without it.

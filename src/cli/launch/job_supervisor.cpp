@@ -124,6 +124,9 @@ class JobSupervisor {
       input_->request_chunk(std::stoull(event.text), create_input_sender(event.node));
     } else {
       if (event.kind == ControlKind::exited) output_.finish_lines(event.node);
+      if (event.kind == ControlKind::exited && options_.ssh) {
+        send_command({ControlKind::skip_node, kAllNodes, std::to_string(to_index(event.node))});
+      }
       outcome_.record_event(event);
     }
   }

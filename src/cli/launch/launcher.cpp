@@ -10,14 +10,25 @@
 namespace tidemark {
 namespace {
 
+// A shell continues its script after Ctrl-C unless the command has died of the signal.
+void raise_sigint() {
+  std::signal(SIGINT, SIG_DFL);
+  ::raise(SIGINT);
+  const sigset_t signals = block_signals({SIGINT});
+  ::pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
+}
+
 int wait_for_supervisor(pid_t supervisor, const sigset_t& signals, const FileDescriptor& pipe) {
   int status = 0;
+  bool is_interrupted = false;
   while (check_system_call(::waitpid(supervisor, &status, WNOHANG), "waitpid") == 0) {
-    forward_next_signal(signals, [&pipe](int number) {
+    forward_next_signal(signals, [&](int number) {
+      is_interrupted |= number == SIGINT;
       const auto byte = static_cast<char>(number);
       if (number != SIGCHLD) std::ignore = ::write(pipe.get(), &byte, 1);
     });
   }
+  if (is_interrupted && status == W_EXITCODE(kSignalStatusOffset + SIGINT, 0)) raise_sigint();
   if (WIFEXITED(status)) return WEXITSTATUS(status);
   spdlog::error("the job's supervisor process was killed by signal {}", WTERMSIG(status));
   return kSignalStatusOffset + WTERMSIG(status);

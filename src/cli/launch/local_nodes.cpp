@@ -83,7 +83,7 @@ void LocalNodes::send_command(const ControlMessage& command) {
   if (is_input && command.node == kAllNodes) initial_commands_ += encoded_command;
   for (auto& [node, process] : processes_) {
     if (!process || (command.node != kAllNodes && command.node != node)) continue;
-    if (is_input) process->send_commands(encoded_command);
+    if (is_input || command.kind == ControlKind::skip_node) process->send_commands(encoded_command);
     if (command.kind == ControlKind::signal_node) process->signal_leader(std::stoi(command.text));
     if (command.kind == ControlKind::signal_group) process->signal_group(std::stoi(command.text));
   }

@@ -29,14 +29,27 @@ size_t compute_group_size(size_t node_count) {
                   node_count));
 }
 
+// Hosts may mount a directory at the path of a symbolic link that leads to it here. The directory
+// in which this host finds the program is the last resort of the hosts' PATH.
+std::string build_remote_setup(const std::string& program) {
+  const std::unique_ptr<char, decltype(&std::free)> logical_path(::get_current_dir_name(),
+                                                                 std::free);
+  std::string setup = fmt::format("{{ cd {} 2>/dev/null || cd {}; }}",
+                                  quote_for_shell(std::filesystem::current_path().string()),
+                                  quote_for_shell(logical_path ? logical_path.get() : ""));
+  if (const auto path = find_executable(program); path && program.find('/') == std::string::npos) {
+    setup += " && export PATH=\"$PATH\":" + quote_for_shell(path->parent_path().string());
+  }
+  return setup;
+}
+
 std::vector<std::string> build_ssh_command(const LaunchOptions& options, const SshOptions& ssh,
                                            NodeId node) {
   const std::string executable =
       ssh.remote_executable.empty() ? get_own_executable().string() : ssh.remote_executable;
-  std::string remote_command =
-      fmt::format("cd {} && exec {} agent --node-index {} --",
-                  quote_for_shell(std::filesystem::current_path().string()),
-                  quote_for_shell(executable), to_index(node));
+  std::string remote_command = fmt::format("{} && exec {} agent --node-index {} --",
+                                           build_remote_setup(options.command.front()),
+                                           quote_for_shell(executable), to_index(node));
   for (const std::string& argument : options.command) {
     remote_command.append(" ").append(quote_for_shell(argument));
   }

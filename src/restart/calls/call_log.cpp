@@ -157,6 +157,7 @@ std::array<uint64_t, 3> get_stream_offsets() {
 void restore_call_state(std::span<const std::byte> committed_records,
                         std::span<const std::byte> tail_records, ReplayMode mode) {
   log_state.process_id = get_real_process_id();
+  log_state.is_restored = true;
   log_state.is_detached = mode == ReplayMode::detached;
   log_state.unreproducible_reason.clear_reason();
   if (log_state.options.is_strict) {

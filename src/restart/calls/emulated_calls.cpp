@@ -160,9 +160,11 @@ long run_sleep(Call& call) {
 // For the calls whose argument 0 is a process or thread, and that only strict mode records.
 long run_query(Call& call, const iovec& buffer) {
   call.arguments[0] = translate_thread_id(static_cast<int>(call.arguments[0]));
-  if (!log_state.options.is_strict) return call.execute_call();
-  return run_hint(call.number, buffer.iov_len, call.name, buffer,
-                  [&] { return call.execute_call(); });
+  // A restored program binds threads to the cores of its first process, which may be absent here.
+  const bool is_ignored = call.number == SYS_sched_setaffinity && log_state.is_restored;
+  const auto execute = [&] { return is_ignored ? 0 : call.execute_call(); };
+  if (!log_state.options.is_strict) return execute();
+  return run_hint(call.number, buffer.iov_len, call.name, buffer, execute);
 }
 
 long emulate_application_call(Call& call) {

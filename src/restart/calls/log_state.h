@@ -50,6 +50,7 @@ struct LogState {
   int process_id = 0;
   // Whether a checkpoint precedes the present moment.
   bool has_started = false;
+  bool is_restored = false;
   bool is_detached = false;
   RecordWriter writer;
   RecordReader reader;

@@ -8,6 +8,7 @@
 
 #include "common/system_page_size.h"
 #include "interpose/system_calls.h"
+#include "worker/api/singleton_job.h"
 #include "worker/process/exit_reporter.h"
 #include "worker/process/fault_handler.h"
 #include "worker/process/signal_blocker.h"
@@ -57,12 +58,7 @@ void connect_worker(bool may_take_checkpoints) {
   if (const auto error = find_page_size_error())
     throw std::invalid_argument(fmt::to_string(*error));
   const char* descriptor_list = std::getenv(kChannelVariable);
-  if (descriptor_list == nullptr) {
-    throw std::invalid_argument(
-        fmt::format("{} is not set: start the program with `tidemark run [options] -- PROGRAM`",
-                    kChannelVariable));
-  }
-  const std::string descriptors = descriptor_list;
+  const std::string descriptors = descriptor_list ? descriptor_list : start_singleton_job();
   // A program that this worker starts is not a worker.
   ::unsetenv(kChannelVariable);
   ProcessOptions options{[] { exit_immediately(ChannelClosed().what()); }, may_take_checkpoints};
