@@ -70,8 +70,22 @@ the log closes is never opened for writing, because after write-then-rename its 
   sees, such as those through a copied function pointer.
 - **Signals.** Handlers are wrapped, only to note that one ran. Replaying them would need an instruction
   counter, which virtual machines often lack.
+- **False events.** The first version reported a restore, and a checkpoint's suspension of idle threads, as
+  unreproducible. Nothing was lost, so every test passed, but a NumPy rank would have stayed on diffs after its
+  second checkpoint. The counters of a stress run showed it, and a test now requires that no rank falls back.
+
+## What real programs showed
+
+| Program | Problem | Fix |
+|---|---|---|
+| Python's `import socket` | Creates and closes an epoll descriptor, which left the rank unprotected | Such descriptors are logged; only their use is unreplayable |
+| `shutil.copy` | `sendfile` hides the bytes from the log | It becomes a logged read and write |
+| `std::random_device` | Executes `RDSEED` | Redirected to `getrandom` |
+| `pthread_cancel` after a restore | Hung: glibc ignores the signal unless its sender equals `getpid()` | `getpid()` is the real one inside that handler |
+| Go | Makes its own system calls, so its output would repeat | Never protected |
 
 ## Tests
 
-`tests/restart_calls` kills each scenario before and after every append to the log, kills the first successor
-too, and compares all files with an undisturbed run's.
+`tests/restart_calls` kills its scenarios before and after appends to the log, kills the first successor too,
+and compares all files with an undisturbed run's. In `tests/restart/jobs`, `call_test.py` does so with real
+jobs, and `strict_test.py` stores nondeterministic values in unsent pages.

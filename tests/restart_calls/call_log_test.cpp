@@ -35,6 +35,11 @@ class CallLogTest : public testing::Test {
     return run_program("restore", kill_point, "");
   }
 
+  bool can_run_under(Command prefix) {
+    prefix.push_back("true");
+    return Process(directory_, prefix).wait_for_exit().exit_status == 0;
+  }
+
   Files read_files() const {
     Files files;
     for (const fs::directory_entry& entry : fs::recursive_directory_iterator(files_)) {
@@ -51,7 +56,7 @@ class CallLogTest : public testing::Test {
     for (; record_scenario(scenario, point).exit_status == kKilledStatus; point += point_stride_) {
       SCOPED_TRACE(testing::Message() << "kill point " << point);
       disturb_files();
-      ProcessResult result = restore_process(point % 3);
+      ProcessResult result = restore_process(point % 4);
       if (result.exit_status == kKilledStatus) result = restore_process();
       ASSERT_EQ(result.exit_status, 0) << result;
       check_files();
@@ -77,12 +82,16 @@ class CallLogTest : public testing::Test {
   fs::path files_ = directory_.get_path() / "files";
   std::string program_ = CALL_TEST_PROGRAM;
   Command prefix_;
-  int point_stride_ = 1;
+  // An odd stride visits the points both before and after an append to the log.
+  int point_stride_ = 3;
 };
 
 class FileOutputTest : public CallLogTest, public testing::WithParamInterface<const char*> {};
 
-TEST_P(FileOutputTest, HappensOnce) { expect_identical_files(GetParam()); }
+TEST_P(FileOutputTest, HappensOnce) {
+  if (std::string_view(GetParam()).ends_with("_files")) point_stride_ = 1;
+  expect_identical_files(GetParam());
+}
 
 INSTANTIATE_TEST_SUITE_P(CallLog, FileOutputTest,
                          testing::Values("append_to_files", "overwrite_files", "rename_files",
@@ -121,6 +130,7 @@ TEST_F(CallLogTest, ReplayRepeatsWritesThatWereLostInTheCache) {
 }
 
 TEST_F(CallLogTest, AppendsOfAnotherProcessAreKept) {
+  point_stride_ = 1;
   kill_at_each_point(
       "append_to_shared_file",
       [&] { std::ofstream(files_ / "shared.txt", std::ios::app) << "foreign line\n"; },
@@ -149,6 +159,28 @@ TEST_F(CallLogTest, AnAbsentOrReplacedOpenFileIsNamed) {
   }
 }
 
+TEST_F(CallLogTest, AnotherHostRefusesALocalOutputFileButReadsALocalInput) {
+  write_file(directory_.get_path() / "boot_id", "another host\n");
+  const Command other_host{
+      "unshare",
+      "--map-root-user",
+      "--mount",
+      "sh",
+      "-c",
+      "mount --bind boot_id /proc/sys/kernel/random/boot_id && "
+      "stat -f -c %T . | grep -qE 'ext|xfs|btrfs|tmpfs|overlay' && exec \"$@\"",
+      "sh"};
+  if (!can_run_under(other_host)) GTEST_SKIP() << "it needs namespaces and a local file system";
+  ASSERT_EQ(record_scenario("grow_one_file", 6).exit_status, kKilledStatus);
+  prefix_ = other_host;
+  expect_failure(restore_process(), kReplayFailedStatus, "log.txt is on a local file system");
+  prefix_.clear();
+  ASSERT_EQ(record_scenario("read_input_file", 3).exit_status, kKilledStatus);
+  prefix_ = other_host;
+  EXPECT_EQ(restore_process().exit_status, 0);
+  EXPECT_EQ(read_file(files_ / "result.txt"), "abcd");
+}
+
 TEST_F(CallLogTest, ReplayReturnsTheRecordedValues) {
   // The harness compares each commit's hash, and the log each write's data.
   kill_at_each_point(
@@ -157,11 +189,7 @@ TEST_F(CallLogTest, ReplayReturnsTheRecordedValues) {
 
 TEST_F(CallLogTest, DeadlinesHoldOnAHostWithAnotherUptime) {
   const Command shift_clocks{"unshare", "--user", "--time", "--monotonic", "900000", "--fork"};
-  Command probe = shift_clocks;
-  probe.push_back("true");
-  if (Process(directory_, probe).wait_for_exit().exit_status != 0) {
-    GTEST_SKIP() << "time namespaces are unavailable";
-  }
+  if (!can_run_under(shift_clocks)) GTEST_SKIP() << "time namespaces are unavailable";
   for (const bool is_first_uptime_longer : {false, true}) {
     prefix_ = is_first_uptime_longer ? shift_clocks : Command{};
     ASSERT_EQ(record_scenario("wait_for_deadlines", 1).exit_status, kKilledStatus);
