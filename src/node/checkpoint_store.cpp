@@ -1,6 +1,8 @@
 #include "node/checkpoint_store.h"
 
 #include <fmt/format.h>
+#include <linux/magic.h>
+#include <sys/vfs.h>
 
 #include <asio/post.hpp>
 
@@ -13,8 +15,15 @@ namespace {
 
 // The protocol's thread waits this long for a disk that is behind, far less than a failure timeout.
 constexpr std::chrono::milliseconds kMaxQueueWait{250};
+// Smaller inputs are collected, so that a commit does not wake the disk thread.
+constexpr size_t kInputBufferSize = size_t{64} << 10;
 // Only a failure reads these files, so they should not displace the program's in the page cache.
 constexpr uint64_t kMaxCachedBytes = uint64_t{32} << 20;
+
+bool is_memory_file_system(const std::string& directory) {
+  struct statfs status {};
+  return ::statfs(directory.c_str(), &status) == 0 && status.f_type == TMPFS_MAGIC;
+}
 
 struct StoredFile {
   void write_at(uint64_t offset, const Bytes& bytes, const std::string& directory) {
@@ -64,7 +73,10 @@ struct CheckpointStore::Files {
 
 CheckpointStore::CheckpointStore(asio::io_context& io_context, Options options,
                                  std::function<void(ShardId)> on_error)
-    : io_context_(io_context), options_(std::move(options)), on_error_(std::move(on_error)) {}
+    : io_context_(io_context),
+      options_(std::move(options)),
+      on_error_(std::move(on_error)),
+      is_in_memory_(is_memory_file_system(options_.directory)) {}
 
 CheckpointStore::~CheckpointStore() {
   disk_thread_.stop();
@@ -96,7 +108,24 @@ void CheckpointStore::fail_checkpoint(ShardId shard, CheckpointId checkpoint,
   on_error_(shard);
 }
 
+void CheckpointStore::fail_shard(ShardId shard, std::string error) {
+  shards_.at(shard).error = std::move(error);
+  asio::post(io_context_, [this, shard] {
+    if (shards_.contains(shard)) on_error_(shard);
+  });
+}
+
+bool CheckpointStore::check_size(ShardId shard) {
+  if (!shards_.at(shard).error.empty()) return false;
+  if (!is_in_memory_ || count_bytes() <= options_.max_memory_bytes) return true;
+  fail_shard(shard, fmt::format("{} is in memory, where --memory-limit allows them {} MiB; set "
+                                "--checkpoint-directory to a local disk",
+                                options_.directory, options_.max_memory_bytes >> 20));
+  return false;
+}
+
 void CheckpointStore::open_checkpoint(ShardId shard, CheckpointId checkpoint) {
+  if (shards_.contains(shard)) write_inputs(shard, {});
   shards_[shard].checkpoints[checkpoint] = {.files = std::make_shared<Files>(),
                                             .last_input_time = Clock::now()};
   run_task(shard, checkpoint, [this](Files& files) {
@@ -108,6 +137,7 @@ void CheckpointStore::open_checkpoint(ShardId shard, CheckpointId checkpoint) {
 void CheckpointStore::adopt_checkpoint(ShardId shard, CheckpointId checkpoint, FileDescriptor file,
                                        uint64_t size) {
   shards_.at(shard).checkpoints.at(checkpoint).size = size;
+  if (!check_size(shard)) return release_file(std::move(file));
   run_task(shard, checkpoint,
            [file = std::make_shared<FileDescriptor>(std::move(file))](Files& files) {
              if (file->get() < 0) throw std::runtime_error("it has no free descriptor (ulimit -n)");
@@ -117,6 +147,7 @@ void CheckpointStore::adopt_checkpoint(ShardId shard, CheckpointId checkpoint, F
 
 void CheckpointStore::read_part(ShardId shard, CheckpointId checkpoint, uint64_t offset,
                                 size_t size, std::function<void(Bytes)> on_read) {
+  if (!get_error(shard).empty()) return;
   const auto part = std::make_shared<Bytes>();
   run_task(
       shard, checkpoint, [=](Files& files) { *part = files.checkpoint.read_at(offset, size); },
@@ -127,6 +158,7 @@ void CheckpointStore::store_part(ShardId shard, CheckpointId checkpoint, uint64_
                                  Bytes bytes, std::function<void()> on_stored) {
   uint64_t& size = shards_.at(shard).checkpoints.at(checkpoint).size;
   size = std::max(size, offset + bytes.size());
+  if (!check_size(shard)) return;
   run_task(
       shard, checkpoint,
       [this, offset, bytes = std::move(bytes)](Files& files) {
@@ -151,27 +183,36 @@ std::shared_ptr<void> CheckpointStore::reserve_queue(size_t size) {
           }};
 }
 
-// While a checkpoint is pending, the inputs go into two logs. A replay thus reads a single file.
 void CheckpointStore::store_inputs(ShardId shard, const Bytes& bytes) {
   const auto entry = shards_.find(shard);
-  if (entry == shards_.end()) return;
-  const bool has_failed = !entry->second.error.empty();
-  const std::shared_ptr<void> room = has_failed ? nullptr : reserve_queue(bytes.size());
-  if (!room) {
-    if (has_failed) return;
-    entry->second.error = fmt::format("the disk of {} is too slow", options_.directory);
-    return asio::post(io_context_, [this, shard] {
-      if (shards_.contains(shard)) on_error_(shard);
-    });
-  }
+  if (entry == shards_.end() || !check_size(shard)) return;
   const Clock::time_point now = Clock::now();
   for (auto& [checkpoint, stored] : entry->second.checkpoints) {
-    run_task(shard, checkpoint, [this, bytes, room, offset = stored.log_size](Files& files) {
-      files.log.write_at(offset, bytes, options_.directory);
-    });
     stored.log_size += bytes.size();
     stored.longest_input_gap =
         std::max(stored.longest_input_gap, now - std::exchange(stored.last_input_time, now));
+  }
+  if (bytes.size() >= kInputBufferSize) return write_inputs(shard, bytes);
+  std::vector<std::byte>& buffer = entry->second.buffered_inputs;
+  buffer.insert(buffer.end(), bytes.data(), bytes.data() + bytes.size());
+  if (buffer.size() >= kInputBufferSize) write_inputs(shard, {});
+}
+
+// While a checkpoint is pending, the inputs go into two logs. A replay thus reads a single file.
+void CheckpointStore::write_inputs(ShardId shard, const Bytes& last_bytes) {
+  Shard& entry = shards_.at(shard);
+  const Bytes buffered = Bytes::copy_from(std::exchange(entry.buffered_inputs, {}));
+  const size_t size = buffered.size() + last_bytes.size();
+  if (size == 0 || !entry.error.empty()) return;
+  const std::shared_ptr<void> room = reserve_queue(size);
+  if (!room)
+    return fail_shard(shard, fmt::format("the disk of {} is too slow", options_.directory));
+  for (const auto& [checkpoint, stored] : entry.checkpoints) {
+    run_task(shard, checkpoint,
+             [this, buffered, last_bytes, room, offset = stored.log_size - size](Files& files) {
+               files.log.write_at(offset, buffered, options_.directory);
+               files.log.write_at(offset + buffered.size(), last_bytes, options_.directory);
+             });
   }
 }
 
@@ -195,6 +236,7 @@ std::string CheckpointStore::get_error(ShardId shard) const {
 
 void CheckpointStore::open_replay_files(ShardId shard, CheckpointId checkpoint,
                                         std::function<void(ReplayFiles)> on_opened) {
+  write_inputs(shard, {});
   const StoredCheckpoint stored = shards_.at(shard).checkpoints.at(checkpoint);
   asio::post(disk_thread_, [this, stored, shard_error = get_error(shard),
                             on_opened = std::move(on_opened)]() mutable {

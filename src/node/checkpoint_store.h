@@ -35,6 +35,8 @@ class CheckpointStore {
     std::string directory;
     // The bound on the inputs that wait for the disk (I6).
     size_t max_queued_bytes = 0;
+    // The bound on all files if the directory is on a tmpfs, where they take memory.
+    uint64_t max_memory_bytes = UINT64_MAX;
   };
 
   CheckpointStore(asio::io_context& io_context, Options options,
@@ -72,6 +74,8 @@ class CheckpointStore {
   };
   struct Shard {
     std::map<CheckpointId, StoredCheckpoint> checkpoints;
+    // These are the end of each checkpoint's log, and are counted in its size.
+    std::vector<std::byte> buffered_inputs;
     std::string error;
   };
 
@@ -79,12 +83,19 @@ class CheckpointStore {
   void run_task(ShardId shard, CheckpointId checkpoint, std::function<void(Files&)> task,
                 std::function<void()> on_done = {});
   void fail_checkpoint(ShardId shard, CheckpointId checkpoint, const std::string& error);
+  // Reports an error that the caller has found, after the current event.
+  void fail_shard(ShardId shard, std::string error);
+  // Returns false if the shard has an error, or gets one because the files have become too large.
+  bool check_size(ShardId shard);
+  // Writes the buffered inputs, followed by `last_bytes`.
+  void write_inputs(ShardId shard, const Bytes& last_bytes);
   // Waits briefly for room in the queue. The result holds that room, and is null without any.
   std::shared_ptr<void> reserve_queue(size_t size);
 
   asio::io_context& io_context_;
   const Options options_;
   const std::function<void(ShardId)> on_error_;
+  const bool is_in_memory_;
   std::map<ShardId, Shard> shards_;
   std::mutex queue_mutex_;
   std::condition_variable queue_shrunk_;

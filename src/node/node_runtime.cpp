@@ -253,9 +253,9 @@ void NodeRuntime::handle_request(Rank rank, WorkerRequest request) {
     membership_.report_worker_mode(initialize->is_restartable || initialize->takes_checkpoints);
     if (initialize->takes_checkpoints) replays_.add_worker(rank, workers_.has_replayed(rank));
   } else if (std::holds_alternative<UnprotectRequest>(request)) {
-    // The short failure timeout would lose a rank that may never have a checkpoint.
+    // The short failure timeout would lose a rank that may never have a checkpoint again.
     const RankMode mode = protocol_.get_replica(to_shard(rank)).get_record().mode;
-    if (mode == RankMode::plain && !workers_.has_taken_checkpoint(rank))
+    if (mode == RankMode::plain && workers_.is_persistently_unprotected(rank))
       membership_.report_worker_mode(false);
   } else if (const auto* stage = std::get_if<StageRequest>(&request)) {
     staged_bytes_ += stage->diff.bytes.size();

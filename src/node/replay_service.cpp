@@ -22,7 +22,8 @@ ReplayService::ReplayService(asio::io_context& io_context, const NodeOptions& op
       profiler_(profiler),
       statistics_(statistics),
       store_(io_context,
-             {options.restart.directory, compute_max_queued_bytes(options.memory_limit_bytes)},
+             {options.restart.directory, compute_max_queued_bytes(options.memory_limit_bytes),
+              options.memory_limit_bytes / 4},
              [this](ShardId shard) { protocol_.handle_storage_error(shard); }),
       timer_(std::chrono::milliseconds(options.restart.max_replay_time_ms)) {}
 

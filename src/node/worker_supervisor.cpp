@@ -21,6 +21,8 @@ constexpr auto kGracePeriod = 5s;
 // A machine that shuts down signals its processes in any order, and a worker's handler may exit
 // with any status. The node waits this long for its own signal before such an exit ends the job.
 constexpr auto kShutdownSignalDelay = 500ms;
+// A subprocess or a full disk that ends sooner does not change the job's failure timeout.
+constexpr auto kPersistentLossDuration = 30s;
 
 }  // namespace
 
@@ -114,17 +116,30 @@ void WorkerSupervisor::handle_request(Rank rank, WorkerRequest request) {
     if (commit_refusal_) return worker.channel->refuse_requests(*commit_refusal_);
     worker.is_finalized |= commit->kind == CommitKind::finalize;
   }
-  if (auto* input = std::get_if<InputLogRequest>(&request)) {
+  // A launcher knows itself what has been printed.
+  if (auto* input = std::get_if<InputLogRequest>(&request);
+      input != nullptr && !options_.send_stream_text) {
     const StreamOffsets offsets = workers_.at(rank).streams->get_offsets();
     input->streams = {input->streams.input, offsets.output, offsets.error};
   }
   if (auto* checkpoint = std::get_if<CheckpointRequest>(&request)) {
     Worker& worker = workers_.at(rank);
     worker.has_checkpoint = true;
+    worker.unprotect_time.reset();
     checkpoint->streams = worker.streams->get_offsets();
     handlers_.on_checkpoint(rank, *checkpoint, worker.channel->take_checkpoint_file());
   }
+  if (std::holds_alternative<UnprotectRequest>(request) && !workers_.at(rank).unprotect_time) {
+    workers_.at(rank).unprotect_time = std::chrono::steady_clock::now();
+  }
   handlers_.on_request(rank, std::move(request));
+}
+
+bool WorkerSupervisor::is_persistently_unprotected(Rank rank) const {
+  const Worker& worker = workers_.at(rank);
+  return !worker.has_checkpoint ||
+         std::chrono::steady_clock::now() - worker.unprotect_time.value() >=
+             kPersistentLossDuration;
 }
 
 void WorkerSupervisor::handle_replay_report(Rank rank, const ReplayReport& report) {

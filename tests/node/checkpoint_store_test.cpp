@@ -21,7 +21,7 @@ constexpr CheckpointId kNewer{20};
 Bytes to_bytes(std::string_view text) { return Bytes::copy_from(std::as_bytes(std::span(text))); }
 
 std::string read_text(const FileDescriptor& file) {
-  std::string text(4096, '\0');
+  std::string text(4 << 20, '\0');
   text.resize(check_system_call(::read(file.get(), text.data(), text.size()), "read"));
   return text;
 }
@@ -84,6 +84,17 @@ TEST_F(CheckpointStoreTest, PartsMayArriveInAnyOrderAndLeaveOnlyPrivateFilesWith
   EXPECT_TRUE(std::filesystem::is_empty(directory_));
 }
 
+TEST_F(CheckpointStoreTest, SmallAndLargeInputsKeepTheirOrder) {
+  store_.open_checkpoint(kShard, kOlder);
+  std::string expected;
+  for (const size_t size : {10, 70'000, 40'000, 40'000, 1, 2'000'000, 5}) {
+    const std::string input(size, static_cast<char>('a' + expected.size() % 26));
+    store_.store_inputs(kShard, to_bytes(input));
+    expected += input;
+  }
+  EXPECT_TRUE(read_text(open_files(kOlder).log) == expected);
+}
+
 TEST_F(CheckpointStoreTest, AdoptedFileIsReadInParts) {
   FileDescriptor file = create_unnamed_file(directory_);
   write_text(file.get(), "0123456789", "the checkpoint");
@@ -114,6 +125,15 @@ TEST_F(CheckpointStoreTest, FailedWriteIsReportedOnceAndPreventsReplays) {
   store_.retain_checkpoints(kShard, {});
   store_.open_checkpoint(kShard, kNewer);
   EXPECT_EQ(open_files(kNewer).error, "");
+}
+
+TEST_F(CheckpointStoreTest, FilesInMemoryHaveABound) {
+  CheckpointStore store(io_context_, {"/dev/shm", 1 << 20, 5}, [](ShardId) {});
+  store.open_checkpoint(kShard, kOlder);
+  store.store_part(kShard, kOlder, 0, to_bytes("12345"), [] {});
+  EXPECT_EQ(store.get_error(kShard), "");
+  store.store_part(kShard, kOlder, 5, to_bytes("6"), [] {});
+  EXPECT_THAT(store.get_error(kShard), HasSubstr("/dev/shm is in memory"));
 }
 
 TEST_F(CheckpointStoreTest, ErrorNamesAMissingDirectory) {

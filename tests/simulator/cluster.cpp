@@ -145,7 +145,7 @@ void Cluster::report_copies_complete(Epoch epoch, bool can_move_ranks) {
 void Cluster::report_missed_replay(Rank rank, const Configuration& configuration) {
   history_checker_.record_missed_replay(rank);
   const auto move = moves_.find(rank);
-  if (move != moves_.end() && move->second == configuration &&
+  if (move != moves_.end() && move->second == configuration && !scenario_.program.is_restartable &&
       scenario_.checkpoints->divergence_percent == 0) {
     loop_.report_violation("moves",
                            fmt::format("rank {} has moved without its checkpoint", to_index(rank)));

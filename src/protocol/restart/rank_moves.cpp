@@ -39,8 +39,12 @@ RankMoves::Readiness RankMoves::get_readiness(Rank rank) const {
   }
   if (checkpoints_.is_removing_protection(rank)) return Readiness::immovable;
   if (!restart.selected) {
-    const bool is_unprotected = !restart.pending && !restart.unprotected_reason.empty();
-    return is_unprotected ? Readiness::immovable : Readiness::awaiting_checkpoint;
+    if (restart.pending || restart.unprotected_reason.empty())
+      return Readiness::awaiting_checkpoint;
+    // A restartable program that allows no checkpoint at all moves as with --restart phases.
+    const bool uses_phases =
+        replica.get_record().mode == RankMode::restartable && restart.selected_count == 0;
+    return uses_phases ? Readiness::ready : Readiness::immovable;
   }
   const bool is_fresh =
       to_index(restart.selected->id) > start_indices_.at(rank) &&

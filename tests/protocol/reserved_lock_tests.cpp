@@ -1,0 +1,88 @@
+// Two ranks on one node, driven request by request.
+#include "protocol/engine/node_protocol.h"
+#include "protocol/node_fixture.h"
+#include "simulator/memory_replay_host.h"
+
+namespace tidemark::simulator {
+namespace {
+
+constexpr Rank kFailingRank{0};
+constexpr Rank kOtherRank{1};
+constexpr LockId kLock{7};
+
+class ReservedLocks : public testing::Test {
+ protected:
+  ReservedLocks() {
+    enable_checkpoints(scenario_);
+    ON_CALL(host_, send_reply).WillByDefault([this](Rank rank, const WorkerReply& reply) {
+      if (const auto* granted = std::get_if<Granted>(&reply)) grants_[rank] = granted->status;
+    });
+    enter_epoch(0);
+    for (const Rank rank : {kFailingRank, kOtherRank}) {
+      protocol_.handle_request(rank, InitializeRequest{.takes_checkpoints = true});
+      replay_host_.offer_checkpoint(rank, {});
+      protocol_.handle_request(rank, CheckpointRequest{});
+    }
+    protocol_.handle_request(kFailingRank, AcquireRequest{kLock});
+    grants_.clear();
+    protocol_.handle_request(kOtherRank, AcquireRequest{kLock});
+  }
+
+  void enter_epoch(uint32_t incarnation) {
+    const std::vector<Replica> replicas{{NodeId{0}, true}};
+    protocol_.handle_configuration(std::make_shared<Configuration>(
+        Configuration{.epoch = Epoch{incarnation + 1},
+                      .members = {{NodeId{0}, 1}},
+                      .shards = {{replicas, incarnation}, {replicas}, {replicas}}}));
+  }
+
+  void restart_rank() {
+    enter_epoch(protocol_.handle_worker_failure(kFailingRank) + 1);
+    protocol_.handle_request(kFailingRank, InitializeRequest{.takes_checkpoints = true});
+  }
+
+  using Grants = std::map<Rank, tdm_status>;
+
+  EventLoop loop_{1, nullptr};
+  Scenario scenario_;
+  CommitStates states_;
+  MemoryPageStore store_{loop_};
+  MemoryReplayHost replay_host_{loop_, scenario_, states_, {}};
+  testing::NiceMock<MockHost> host_;
+  NodeProtocol protocol_{NodeId{0}, {}, host_, store_, nullptr, &replay_host_};
+  Grants grants_;
+};
+
+TEST_F(ReservedLocks, LockWithoutAnEffectIsFreedAtOnce) {
+  restart_rank();
+  EXPECT_EQ(grants_, (Grants{{kOtherRank, TDM_OK}}));
+}
+
+TEST_F(ReservedLocks, LockOfAnOutputGoesBackToItsRank) {
+  protocol_.handle_request(kFailingRank, OutputRequest{});
+  restart_rank();
+  protocol_.handle_request(kFailingRank, AcquireRequest{kLock});
+  EXPECT_EQ(grants_, (Grants{{kFailingRank, TDM_OK}}));
+  protocol_.handle_request(kFailingRank, CommitRequest{CommitKind::release, kLock});
+  EXPECT_EQ(grants_, (Grants{{kFailingRank, TDM_OK}, {kOtherRank, TDM_OK}}));
+}
+
+TEST_F(ReservedLocks, NextCommitFreesALockThatWasNotAcquiredAgain) {
+  protocol_.handle_request(kFailingRank, OutputRequest{});
+  restart_rank();
+  EXPECT_EQ(grants_, Grants{});
+  protocol_.handle_request(kFailingRank, CommitRequest{CommitKind::barrier});
+  EXPECT_EQ(grants_, (Grants{{kOtherRank, TDM_OK}}));
+}
+
+TEST_F(ReservedLocks, FailedReplayFreesThemOnlyInTheNextEpoch) {
+  protocol_.handle_request(kFailingRank, OutputRequest{});
+  restart_rank();
+  protocol_.handle_replay_failure(kFailingRank, "its replay failed");
+  EXPECT_EQ(grants_, Grants{});
+  enter_epoch(2);
+  EXPECT_EQ(grants_, (Grants{{kOtherRank, TDM_OWNER_DIED}}));
+}
+
+}  // namespace
+}  // namespace tidemark::simulator
