@@ -1,6 +1,12 @@
 #include "protocol/commit/committer.h"
 
 namespace tidemark {
+namespace {
+
+// The largest backlog of a log, in full messages, with which its rank seals before the commit.
+constexpr size_t kMaxSealedBacklogBatchCount = 16;
+
+}  // namespace
 
 void Committer::stage_diff(Rank rank, StageRequest request) {
   const BlockId block = request.diff.block;
@@ -153,12 +159,18 @@ void Committer::commit_interval(Rank rank, CommitEntry entry, CommitHandler on_c
   races_.merge_timestamp(rank, {{rank, key.interval}});
   log_.await_replication({shard}, [this, key] { handle_commit(key); });
 
-  // A seal that precedes its commit saves a round trip, but blocks its home until the commit.
-  if (log_.has_bulk_backlog(shard)) return;
-  for (auto& [node, home] : interval.homes) {
-    if (node == node_.self) continue;
-    home.is_sealed = true;
-    node_.send_message(node, Seal{key, home.stage_count, false, races_.get_timestamp(rank)});
+  // A seal that precedes its commit saves a round trip, but blocks its home until the commit. The
+  // local one would otherwise wait for the commits of other nodes' later seals.
+  const size_t max_backlog_size = kMaxSealedBacklogBatchCount * node_.options.get_batch_size();
+  if (log_.get_backlog_size(shard) <= max_backlog_size) send_seals(key, interval);
+}
+
+void Committer::send_seals(IntervalKey key, OpenInterval& interval) {
+  interval.is_sealed = true;
+  for (const auto& [node, home] : interval.homes) {
+    Seal seal{key, home.stage_count, interval.is_committed, races_.get_timestamp(key.writer)};
+    if (node == node_.self) seal.unsent_pages = std::move(interval.unsent_pages);
+    node_.send_message(node, std::move(seal));
   }
 }
 
@@ -166,14 +178,10 @@ void Committer::handle_commit(IntervalKey key) {
   OpenInterval& interval = intervals_.at(key.writer);
   interval.is_committed = true;
   log_.copy_unsent_writes(to_shard(key.writer));
-  for (const auto& [node, home] : interval.homes) {
-    if (home.is_sealed) {
-      node_.send_message(node, SealCommit{key});
-      continue;
-    }
-    Seal seal{key, home.stage_count, true, races_.get_timestamp(key.writer)};
-    if (node == node_.self) seal.unsent_pages = std::move(interval.unsent_pages);
-    node_.send_message(node, std::move(seal));
+  if (interval.is_sealed) {
+    for (const auto& [node, home] : interval.homes) node_.send_message(node, SealCommit{key});
+  } else {
+    send_seals(key, interval);
   }
   complete_if_acknowledged(key.writer);
 }

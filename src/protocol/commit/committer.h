@@ -58,7 +58,6 @@ class Committer {
     uint32_t stage_count = 0;
     StageDiff unsent;
     size_t unsent_size = 0;
-    bool is_sealed = false;
   };
   struct OpenInterval {
     std::map<NodeId, HomeNode> homes;
@@ -72,6 +71,7 @@ class Committer {
     // The commit and the acknowledgements fill the remaining fields.
     CommittedInterval result;
     std::vector<PageSet> unsent_pages;
+    bool is_sealed = false;
     bool is_committed = false;
     CommitHandler on_complete;
   };
@@ -85,6 +85,7 @@ class Committer {
   }
   void send_to_home(Rank rank, StagedDiff staged, bool is_prepared);
   void send_stage(Rank rank, NodeId node, HomeNode& home);
+  void send_seals(IntervalKey key, OpenInterval& interval);
   void handle_commit(IntervalKey key);
   void complete_if_acknowledged(Rank rank);
 

@@ -30,6 +30,8 @@ class ReplicatedLog {
   virtual void copy_unsent_writes(ShardId shard) = 0;
   // Sends the small entries that are waiting for a message.
   virtual void expedite_entries() = 0;
+  // The payload bytes that some backup has not acknowledged.
+  virtual size_t get_backlog_size(ShardId shard) const = 0;
   // Whether an acknowledgement may take much longer than a round trip.
   virtual bool has_bulk_backlog(ShardId shard) const = 0;
 };

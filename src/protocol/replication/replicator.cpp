@@ -156,7 +156,7 @@ void Replicator::expedite_entries() {
 }
 
 bool Replicator::has_bulk_backlog(ShardId shard) const {
-  return logs_.at(shard).unacknowledged_size > node_.options.max_control_payload_size;
+  return get_backlog_size(shard) > node_.options.max_control_payload_size;
 }
 
 void Replicator::advance_stable_index(ShardId shard) {

@@ -37,6 +37,9 @@ class Replicator final : public ReplicatedLog {
     replicas_.get_replica(shard).copy_unsent_writes();
   }
   void expedite_entries() override;
+  size_t get_backlog_size(ShardId shard) const override {
+    return logs_.at(shard).unacknowledged_size;
+  }
   bool has_bulk_backlog(ShardId shard) const override;
 
   void handle_message(NodeId source, LogAppend& append);
