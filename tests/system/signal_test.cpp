@@ -134,7 +134,7 @@ TEST(Signals, SigintEndsTheScriptThatStartedTheLauncher) {
 
 TEST(Wrapper, KilledProgramRestarts) {
   for (const char* script : {R"("$@"; exit)", R"("$@"; echo done)", R"("$@" | cat)",
-                             R"("$@" || exit 1)", R"("$@"; exit 2)"}) {
+                             R"("$@" || exit 1)", R"("$@" || exit 2)"}) {
     SCOPED_TRACE(script);
     Job job({.command = wrap_worker(script, {"run_until_stopped", "1"})});
     job.wait_for_output("is running");

@@ -62,7 +62,7 @@ TEST_F(StandardInput, LongPipeReachesRank0OfAStandaloneNode) {
 // Like srun, tee stalls unless both nodes read.
 TEST_F(StandardInput, LongBroadcastReachesRank0UnderSlurm) {
   start_job(R"sh(export SLURM_STEP_NODELIST=unused; command=("${@:1:2}") options=("${@:3}")
-                 tee <input >("${command[@]}" --node-index=1 "${options[@]}") |
+                 tee <input >("${command[@]}" --node-index=1 "${options[@]}" >&2) |
                    "${command[@]}" --node-index=0 "${options[@]}")sh",
             3'000'000, {"node", "--hosts", get_private_host(0) + "," + get_private_host(0)});
   expect_received_input(input);
