@@ -7,6 +7,8 @@ namespace {
 
 // An event after this many commits without one is taken for a rare one.
 constexpr uint64_t kRareEventCommitCount = 64;
+// A rank takes a checkpoint after this many commits with events. Each costs several steps' diffs.
+constexpr std::array<uint64_t, 3> kRetryCommitCounts{16, 256, 4096};
 
 }  // namespace
 
@@ -29,8 +31,13 @@ void ReplayReplication::start_epoch() {
 void ReplayReplication::record_unreproducible_event(Rank rank, const std::string& event) {
   ReplayRecord& record = get_record(rank);
   record.first_reproducible_checkpoint = get_next_checkpoint(rank);
-  record.needs_checkpoint |=
-      std::exchange(record.reproducible_commit_count, 0) >= kRareEventCommitCount;
+  if (std::exchange(record.reproducible_commit_count, 0) >= kRareEventCommitCount) {
+    record.needs_checkpoint = true;
+    record.unreproducible_commit_count = 0;
+  }
+  // A worker repeats an event until its next checkpoint, so only that shows whether it recurs.
+  const uint64_t count = ++record.unreproducible_commit_count;
+  record.needs_checkpoint |= std::ranges::count(kRetryCommitCounts, count) != 0;
   report_fallback(rank, event);
 }
 

@@ -13,6 +13,8 @@ struct ReplayRecord {
   CheckpointId first_reproducible_checkpoint{};
   // The commits since the last such event.
   uint64_t reproducible_commit_count = 0;
+  // The commits with such events since the last rare one.
+  uint64_t unreproducible_commit_count = 0;
   bool needs_checkpoint = false;
   // The backups on which a replay has given the worker's hashes.
   std::set<NodeId> auditors;
