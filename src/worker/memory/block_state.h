@@ -59,8 +59,6 @@ struct WriteState {
   // These are expected to be written together.
   PageMask predicted;
   uint8_t prediction_age;
-  // The first block of an extent holds this for the extent; see WriteTracker::take_gaps().
-  bool were_gaps_taken;
 };
 
 struct StagingState {

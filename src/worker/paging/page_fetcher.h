@@ -14,10 +14,6 @@ class PageFetcher {
 
   // Makes `page` and its read-ahead within `region` readable. The access may have to fault again.
   void handle_read_fault(size_t page, PageRange region);
-  // Fetches invalid `pages` without making them accessible.
-  void fetch_pages(std::map<BlockId, PageMask> pages) {
-    if (!pages.empty()) fetch_pages(FetchPlan{std::move(pages)});
-  }
 
   // Call before sending a request that Granted answers.
   void expect_grant() { has_fetched_during_wait_ = false; }

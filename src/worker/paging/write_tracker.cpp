@@ -116,29 +116,6 @@ void WriteTracker::handle_write_fault(size_t page, PageRange region) {
   }
 }
 
-std::map<BlockId, PageMask> WriteTracker::take_gaps(size_t page, PageRange region) {
-  std::map<BlockId, PageMask> gaps;
-  if (!is_omitting_most_diffs_) return gaps;
-  get_aligned_range(page, kMaxSpanPageCount).for_each_extent([&](PageRange extent) {
-    WriteState& first = states_[to_block(extent.begin)];
-    if (first.were_gaps_taken || extent.begin < region.begin || extent.end > region.end) return;
-    size_t predicted_count = 0;
-    bool is_interior = true;
-    extent.for_each_block([&](BlockId block, PageMask) {
-      const BlockState& state = context_.table[block];
-      predicted_count += count_pages(state.predicted);
-      is_interior &= state.predicted != 0 && state.pinned == state.resident;
-    });
-    // The gaps at most double the extent's memory.
-    if (!is_interior || 2 * predicted_count < kPagesPerExtent) return;
-    first.were_gaps_taken = true;
-    extent.for_each_block([&](BlockId block, PageMask) {
-      if (const PageMask absent = ~context_.table[block].resident) gaps[block] = absent;
-    });
-  });
-  return gaps;
-}
-
 void WriteTracker::stream_previous_spans(PageRange span, size_t page, bool is_descending,
                                          PageRange region) {
   const PageRange current = span.extend_to(get_aligned_range(page, kPagesPerBlock));

@@ -17,9 +17,6 @@ class WriteTracker {
 
   // Requires a readable `page` of `region`. The access may have to fault again.
   void handle_write_fault(size_t page, PageRange region);
-  // Returns, once each, the absent pages between those that a write fault at `page` is about to
-  // omit. With them the extents become huge pages, which are much cheaper to protect and to access.
-  std::map<BlockId, PageMask> take_gaps(size_t page, PageRange region);
   // Makes the next write to any page fault, and leaves the interval open.
   void protect_opened_pages();
   // Call after Committed, before the mutex is released.

@@ -278,7 +278,6 @@ bool LiveEngine::handle_fault(const PageFault& fault) {
   if ((state.resident & to_page_bit(page)) == 0) return false;
   if (is_write && is_readable() && (state.writable & to_page_bit(page)) == 0) {
     context_.throw_if_failed();
-    fetcher_.fetch_pages(tracker_.take_gaps(page, region));
     tracking_time_ += measure_time([&] { tracker_.handle_write_fault(page, region); });
   }
   return true;
