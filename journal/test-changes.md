@@ -113,6 +113,13 @@ kernels instead of one, with the same assertions.
 `ProtobufTest` decodes the same byte strings through protobuf-c, because the parser that it called is gone.
 The tests of the managed store pass a version with each member list. No assertion was removed.
 
+## Repeated grants of reserved locks
+
+The history checker allowed one `TDM_OWNER_DIED` per failure and epoch. A replayed rank that acquires a reserved
+lock again repeats a report of an earlier epoch, and the checker counted it for the current one (2 of 30,000
+seeds). Grants before a replayed process's first commit no longer count. That a report arrives at least once,
+and only after a failure, is checked as before.
+
 ## Remaining gaps
 
 - Since e08491c, the simulated node repeats an acquire after any `TDM_TIMED_OUT`, even without a

@@ -198,7 +198,11 @@ void HistoryChecker::check_lock_grant(ProcessIndex process, LockId lock_id, tdm_
   lock.holder = process;
   lock.last_release.reset();
   lock.requires_owner_died = false;
-  processes_[process].held_locks[lock_id] = reports_failure ? lock.failed_processes.size() : 0;
+  // Before its first commit, a replayed process may repeat a grant of an earlier epoch.
+  const bool may_repeat_grant =
+      processes_[process].is_replayed && processes_[process].last_commit.interval.number == 0;
+  processes_[process].held_locks[lock_id] =
+      reports_failure && !may_repeat_grant ? lock.failed_processes.size() : 0;
   processes_[process].granted_clock = lock.clock;
 }
 

@@ -367,6 +367,7 @@ void RequestHandler::handle_exit(Rank rank) {
         1, fmt::format("rank {} exited without completing tdm_finalize_worker", to_index(rank)));
   }
   log_.append_entry(to_shard(rank), ExitEntry{});
+  checkpoints_.handle_exit(rank);
   first_writes_.close_interval(rank);
   log_.await_replication({to_shard(rank)}, [this, rank] { barrier_.add_arrival(rank); });
 }

@@ -57,6 +57,11 @@ void Checkpoints::remove_protection(Rank rank, const std::string& reason, Contin
   });
 }
 
+void Checkpoints::handle_exit(Rank rank) {
+  advance_transfers();
+  node_.defer_continuation([this, rank] { on_change_(rank); });
+}
+
 void Checkpoints::append_change(ShardId shard, LogEntry entry) {
   log_.append_entry(shard, std::move(entry));
   log_.await_replication({shard}, [] {});

@@ -29,6 +29,8 @@ class Checkpoints {
   void remove_protection(
       Rank rank, const std::string& reason, Continuation on_removed = [] {});
   bool is_removing_protection(Rank rank) const { return removals_.contains(rank); }
+  // The rank's ExitEntry has discarded its checkpoints, so no part in flight is acknowledged.
+  void handle_exit(Rank rank);
   // Passes ReplayHost::get_storage_error() of a local replica to its primary.
   void report_storage_error(ShardId shard);
 
