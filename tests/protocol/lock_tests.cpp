@@ -25,6 +25,9 @@ TEST(LockManagers, AnEvictionMovesOnlyThoseOfTheEvictedNode) {
   for (uint64_t index = 0; index < uint64_t{100} * kNodeCount; ++index) {
     const NodeId manager = get_lock_manager(before, LockId{index});
     ++lock_counts[manager];
+    if (index < before.get_worker_count()) {
+      EXPECT_EQ(to_index(manager), index);
+    }
     EXPECT_EQ(get_lock_manager(after, LockId{index}) == manager, manager != kEvictedNode);
   }
   for (const auto& [node, lock_count] : lock_counts) EXPECT_NEAR(lock_count, 100, 5);

@@ -5,6 +5,11 @@
 namespace tidemark {
 
 NodeId get_lock_manager(const Configuration& configuration, LockId lock) {
+  // A lock with the number of a rank usually guards that rank's data. A token reaches or leaves its
+  // manager's node in two hops instead of three.
+  if (to_index(lock) < configuration.get_worker_count()) {
+    return configuration.get_primary(ShardId{static_cast<uint32_t>(to_index(lock))});
+  }
   // Fibonacci hashing spreads consecutive and strided identifiers evenly.
   constexpr uint64_t kMultiplier = 0x9e3779b97f4a7c15;
   const uint64_t hash = (to_index(lock) * kMultiplier) >> 32;

@@ -10,7 +10,7 @@ namespace tidemark {
 
 NodeId get_lock_manager(const Configuration& configuration, LockId lock);
 
-// The locks that hash to this node, for one epoch. Each has a first-come, first-served queue of
+// The locks that this node manages, for one epoch. Each has a first-come, first-served queue of
 // nodes. The manager tells the last node its successor, and does not see the token's handovers.
 class LockManager {
  public:
