@@ -79,4 +79,5 @@ replication traffic on every node.
 Extents of 64 KiB would put the homes of column strips on random nodes, so the home map has page
 granularity, stored as runs. It lives in a metadata shard and not in the membership store, so that a
 store outage cannot stall a migration. A region starts as equal contiguous parts, which is nearly
-right for row strips: 8,000 of 131,000 pages moved at 512 MiB.
+right for row strips: 8,000 of 131,000 pages moved at 512 MiB. At 48 GB most pages move; see
+[first-writes](first-writes.md).
