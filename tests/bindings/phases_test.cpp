@@ -16,9 +16,11 @@
 namespace tidemark::test {
 namespace {
 
-ProcessResult run_steps(const std::string& language, const Command& arguments) {
+ProcessResult run_steps(const std::string& language, const Command& arguments,
+                        const std::string& restart_mode = "phases") {
   return run_job(
-      {.command = language == "python"
+      {.options = {"--restart", restart_mode},
+       .command = language == "python"
                       ? build_python_command("tests/bindings/workers/phases.py", arguments)
                       : build_native_command("bindings_phases_" + language, arguments)});
 }
@@ -57,11 +59,14 @@ TEST_P(Phases, CommitWithoutPhaseFailsInTheFirstStep) {
 TEST_P(Phases, RestartDetectsWhatAMissingEndOfPhaseHides) {
   expect_failure(run_steps(GetParam(), {"(w]lK"}), "phase 1 is missing in step 2");
   expect_failure(run_steps(GetParam(), {"(w]bK"}), "phase 1 is missing in step 2");
+  // The C program assigns to its position, so the library does not see its skipped phases.
+  if (GetParam() == "c") return;
   expect_failure(run_steps(GetParam(), {"(w]w(l]K"}), "after a restart, this rank repeat");
-  for (const char* step : {"(lKw]", "(bKw](w]"}) {
-    expect_failure(run_steps(GetParam(), {step}),
-                   "skipped the writes that follow the commit of phase 0");
-  }
+}
+
+TEST_P(Phases, AutomaticRestartNeedsNoEndOfPhase) {
+  expect_writes_per_step(run_steps(GetParam(), {"(lKw]"}, "auto"), 2);
+  expect_writes_per_step(run_steps(GetParam(), {"(w]w(l]K"}, "auto"), 3);
 }
 
 TEST_P(Phases, RestartAcceptsCorrectStepsWithoutEndOfPhase) {
@@ -73,11 +78,10 @@ TEST_P(Phases, RestartAcceptsCorrectStepsWithoutEndOfPhase) {
 INSTANTIATE_TEST_SUITE_P(Languages, Phases, testing::Values("c", "cpp", "fortran", "python"),
                          [](const auto& information) { return information.param; });
 
-TEST(Restart, DetectsWritesOutsideTheAssignmentsOfAPosition) {
-  for (const char* step : {"w(l]K", "w(l]K(l]", "(l]w(l]K"}) {
-    expect_failure(run_steps("c", {step}), "repeated writes that phase");
-  }
-  expect_failure(run_steps("c", {"(lKw](l]"}), "skipped the writes");
+TEST(Restart, AutomaticRestartRepeatsNoWriteOutsideTheAssignmentsOfAPosition) {
+  expect_writes_per_step(run_steps("c", {"w(l]K"}, "auto"), 2);
+  expect_writes_per_step(run_steps("c", {"(l]w(l]K"}, "auto"), 3);
+  expect_writes_per_step(run_steps("c", {"(lKw](l]"}, "auto"), 3);
 }
 
 TEST(Restart, DoesNotRepeatABarrierAfterTheLastStep) {

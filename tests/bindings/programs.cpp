@@ -34,7 +34,7 @@ void expect_failure(const ProcessResult& result, const std::string& text) {
 }
 
 ProcessResult run_with_kill_at_pause(const Command& command) {
-  Job job({.command = command});
+  Job job({.options = {"--restart=phases"}, .command = command});
   job.wait_for_output("paused");
   EXPECT_TRUE(job.signal_node(1, SIGKILL));
   return job.wait_for_exit();

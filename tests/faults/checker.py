@@ -28,7 +28,7 @@ def read_histories(directory):
 
 
 class Process:
-    """One incarnation of a rank."""
+    """One start of a rank in main, with the processes that automatic restart continued it in."""
 
     def __init__(self, history):
         self.events = collections.defaultdict(list)
@@ -37,6 +37,7 @@ class Process:
         start = self.events["start"][0]
         self.rank = start["rank"]
         self.restart_count = start["restart_count"]
+        self.last_restart_count = (self.events["continued"] or [start])[-1]["restart_count"]
         self.is_restartable = start["is_restartable"]
         self.mark = self.restart_count % 255 + 1
 
@@ -165,7 +166,7 @@ class Checker:
         latest = {process.rank: process for process
                   in sorted(self.processes, key=lambda process: process.restart_count)}
         absent_count = len(self.journals or latest) - len(latest)
-        return absent_count + sum(process.restart_count + (not process.events["finalized"])
+        return absent_count + sum(process.last_restart_count + (not process.events["finalized"])
                                   for process in latest.values())
 
     def check_locks(self):

@@ -133,7 +133,7 @@ MUTATIONS = [
 
 class CheckerTest(FaultTest):
     def setUp(self):
-        self.job = self.start_running_job(3, "--workers 3")
+        self.job = self.start_running_job(3, "--workers 3 --restart phases")
         self.job.stop_at_breakpoint("release-2")
         self.job.kill_nodes(2)
         self.finish_job(self.job)

@@ -20,13 +20,13 @@ class CrashTest(FaultTest):
         job.kill_nodes(1)
         checker = self.finish_job(job)
         self.assert_restarted(checker, 2, 3)
-        self.assertGreater(checker.counts["TDM_OWNER_DIED"], 0)
+        self.assert_owner_died(checker)
 
     def test_kill_between_releases_of_nested_locks(self):
         job = self.start_running_job(4, "--workers 8")
         job.stop_at_breakpoint("second-release-5")
         job.kill_nodes(2)
-        self.assertGreater(self.finish_job(job).counts["TDM_OWNER_DIED"], 0)
+        self.assert_owner_died(self.finish_job(job))
 
     def test_kill_at_random_times_in_releases_and_barriers(self):
         generator = create_generator()
@@ -135,7 +135,7 @@ class CrashTest(FaultTest):
         self.assertNotIn("evicted", job.read_output())
 
     def test_plain_program_loses_machines(self):
-        job = self.start_running_job(4, "--workers 8", get_workload("plain"))
+        job = self.start_running_job(4, "--workers 8 --restart phases", get_workload("plain"))
         job.stop_at_breakpoint("release-1")
         job.kill_nodes(0)
         job.wait_for_steps()
@@ -144,7 +144,7 @@ class CrashTest(FaultTest):
         self.assertGreater(self.finish_job_with_lost_worker(job).counts["TDM_OWNER_DIED"], 0)
 
     def test_plain_program_loses_lone_worker(self):
-        job = self.start_running_job(4, "--workers 8", get_workload("plain"))
+        job = self.start_running_job(4, "--workers 8 --restart phases", get_workload("plain"))
         job.stop_at_breakpoint("second-release-4")
         job.kill_worker(4)
         self.assertGreater(self.finish_job_with_lost_worker(job).counts["TDM_OWNER_DIED"], 0)

@@ -6,12 +6,13 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <array>
 #include <chrono>
 #include <csignal>
-#include <filesystem>
-#include <fstream>
 #include <string>
 #include <thread>
+
+#include "restart/system/raw_system_call.h"
 
 namespace tidemark::faults {
 
@@ -54,18 +55,26 @@ class History {
 
 // Renames the file NAME.breakpoint, if it exists, to NAME.reached. If the file holds a number, the
 // worker continues, and its node is killed that many microseconds later. Otherwise the worker
-// waits until NAME.reached is removed.
+// waits until NAME.reached is removed. The system calls bypass the input log, because a replay must
+// not stop at the breakpoint again.
 inline void pass_breakpoint(const std::string& name) {
   const std::string reached_path = name + ".reached";
-  if (std::rename((name + ".breakpoint").c_str(), reached_path.c_str()) != 0) return;
-  if (int64_t delay_us = 0; std::ifstream(reached_path) >> delay_us) {
-    std::thread([delay_us] {
-      std::this_thread::sleep_for(std::chrono::microseconds(delay_us));
-      ::killpg(::getpgrp(), SIGKILL);
+  const std::string breakpoint_path = name + ".breakpoint";
+  if (call_kernel(SYS_renameat, AT_FDCWD, breakpoint_path.c_str(), AT_FDCWD,
+                  reached_path.c_str()) != 0)
+    return;
+  std::array<char, 32> delay_text{};
+  const long file = call_kernel(SYS_openat, AT_FDCWD, reached_path.c_str(), O_RDONLY);
+  const bool has_delay = call_kernel(SYS_read, file, delay_text.data(), delay_text.size() - 1) > 0;
+  call_kernel(SYS_close, file);
+  if (has_delay) {
+    std::thread([delay = std::chrono::microseconds(std::stol(delay_text.data()))] {
+      std::this_thread::sleep_for(delay);
+      call_kernel(SYS_kill, 0, SIGKILL);
     }).detach();
     return;
   }
-  while (std::filesystem::exists(reached_path)) {
+  while (call_kernel(SYS_faccessat, AT_FDCWD, reached_path.c_str(), F_OK) == 0) {
     std::this_thread::sleep_for(std::chrono::milliseconds(1));
   }
 }

@@ -65,7 +65,8 @@ class IsolationTest(FaultTest):
         self.assertEqual(self.finish_job(job).count_failures(), 0)
 
     def test_lost_workers_of_plain_program_wake_up(self):
-        job = self.start_running_job(4, "--workers 8 --failure-timeout 2", get_workload("plain"))
+        job = self.start_running_job(4, "--workers 8 --failure-timeout 2 --restart phases",
+                                     get_workload("plain"))
         job.stop_at_breakpoint("release-2")
         job.signal_node(1, signal.SIGSTOP)
         job.clear_breakpoint("release-2")

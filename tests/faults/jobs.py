@@ -186,14 +186,19 @@ class Job:
             return sizes == [path.stat().st_size for path in self.path.glob("history-*")]
         self.wait_until(is_blocked, "all workers block")
 
-    def get_launch(self, rank):
-        """The launch record of the rank's latest process."""
+    def find_history(self, rank):
+        """The history of the rank's latest start in main."""
         for path in sorted(self.path.glob("history-*"), reverse=True):
             with open(path) as file:
-                launch, start = file.readline(), file.readline()
+                _, start = file.readline(), file.readline()
             if f'"rank":{rank},' in start:
-                return json.loads(launch)
+                return path
         raise AssertionError(f"rank {rank} has not started")
+
+    def get_launch(self, rank):
+        """The record with the identifiers of the rank's latest process."""
+        history = self.find_history(rank).read_text()
+        return json.loads(re.findall(r'.*"node_process_id".*}', history)[-1])
 
     def get_latest_launch(self):
         """The launch record of the newest process, which need not have initialized."""
@@ -225,7 +230,7 @@ class Job:
 
     def wait_for_event(self, rank, name):
         """Waits until the latest record of `rank` is the event `name`."""
-        path, = self.path.glob(f"history-*-{self.get_launch(rank)['process_id']}.jsonl")
+        path = self.find_history(rank)
         self.wait_until(lambda: f'"event":"{name}"' in path.read_text().splitlines()[-1],
                         f"the event {name} of rank {rank}")
 
@@ -314,8 +319,13 @@ class FaultTest(unittest.TestCase):
         return self.check_history(job)
 
     def assert_restarted(self, checker, *ranks):
-        restarted = {process.rank for process in checker.processes if process.restart_count > 0}
+        restarted = {process.rank for process in checker.processes if process.last_restart_count > 0}
         self.assertLessEqual(set(ranks), restarted)
+
+    def assert_owner_died(self, checker):
+        """Automatic restart reserves or frees the locks of a failed rank without that status."""
+        if RESTART_MODE == "phases":
+            self.assertGreater(checker.counts["TDM_OWNER_DIED"], 0)
 
     def assert_no_success_between(self, processes, start_us, end_us):
         """P5, for calls that were invoked and completed within the period."""

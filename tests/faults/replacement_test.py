@@ -109,7 +109,7 @@ class ReplacementTest(FaultTest):
             self.repeat_until_faults_overlap(self.survive_or_report_kill_during_recovery, node)
 
     def test_kill_of_restarted_rank_before_it_initializes(self):
-        job = self.start_running_job(4, "--workers 4")
+        job = self.start_running_job(4, "--workers 4 --restart phases")
         job.set_breakpoint("init")
         job.kill_nodes(1)
         job.wait_for_breakpoint("init")
@@ -120,7 +120,7 @@ class ReplacementTest(FaultTest):
         self.assert_restarted(self.finish_job(job), 1)
 
     def kill_node_of_starting_rank(self):
-        job = self.start_large_job("--replicas 3")
+        job = self.start_large_job("--replicas 3 --restart phases")
         job.set_breakpoint("init", 0)
         job.kill_nodes(1)
         job.wait_for_output("was killed by signal", 2)
@@ -131,7 +131,7 @@ class ReplacementTest(FaultTest):
         self.repeat_until_faults_overlap(self.kill_node_of_starting_rank)
 
     def kill_starting_worker(self):
-        job = self.start_large_job("")
+        job = self.start_large_job("--restart phases")
         job.set_breakpoint("init")
         job.kill_nodes(1)
         job.wait_for_breakpoint("init")
@@ -143,7 +143,7 @@ class ReplacementTest(FaultTest):
         self.repeat_until_faults_overlap(self.kill_starting_worker)
 
     def test_restarts_without_progress_are_limited(self):
-        job = self.start_running_job(3, "--workers 3")
+        job = self.start_running_job(3, "--workers 3 --restart phases")
         job.stop_at_breakpoint("release-1")
         breakpoint_path = job.path / "map-1.breakpoint"
         while not job.has_ended():

@@ -10,10 +10,13 @@
 #include <fmt/ranges.h>
 
 #include <array>
+#include <filesystem>
+#include <fstream>
 #include <optional>
 #include <random>
 #include <span>
 #include <tidemark/tidemark.hpp>
+#include <utility>
 #include <vector>
 
 #include "extended_checks.h"
@@ -52,8 +55,11 @@ Element* map_array(const char* name, size_t count) {
 
 class Workload {
  public:
-  Workload(const History& history, size_t strip_word_count, size_t zone_page_count)
+  Workload(const History& history, int restart_count, size_t strip_word_count,
+           size_t zone_page_count)
       : history_(history),
+        mark_(restart_count % 255 + 1),
+        recorded_restart_count_(restart_count),
         strip_word_count_(strip_word_count),
         slabs_(map_array<uint64_t>("slabs", worker_count_ * get_slab_word_count())) {
     if (zone_page_count == 0) return;
@@ -74,6 +80,7 @@ class Workload {
     pass_rank_breakpoint("finalize");
     history_.record_event("finalize", R"("sequence":{})", position_.sequence);
     history_.record_event("finalized", R"("status":{})", static_cast<int>(tdm_finalize_worker()));
+    record_continuation();
   }
 
  private:
@@ -100,7 +107,22 @@ class Workload {
                         : journals_[1][rank * kJournalSize + sequence];
   }
 
-  void pass_rank_breakpoint(const char* name) const {
+  // After an automatic restart, another process continues this history.
+  void record_continuation() {
+    const int restart_count = tdm_get_restart_count();
+    if (std::exchange(recorded_restart_count_, restart_count) == restart_count) return;
+    // getpid() returns the identifier of the first process.
+    std::string process_id;
+    std::string skipped_field;
+    std::string group_id;
+    std::ifstream("/proc/self/stat") >> process_id >> skipped_field >> skipped_field >>
+        skipped_field >> group_id;
+    history_.record_event("continued", R"("restart_count":{},"process_id":{},"node_process_id":{})",
+                          restart_count, process_id, group_id);
+  }
+
+  void pass_rank_breakpoint(const char* name) {
+    record_continuation();
     pass_breakpoint(fmt::format("{}-{}", name, rank_));
   }
 
@@ -290,7 +312,8 @@ class Workload {
   const History& history_;
   const size_t rank_ = tdm_get_rank();
   const size_t worker_count_ = tdm_get_worker_count();
-  const uint8_t mark_ = tdm_get_restart_count() % 255 + 1;
+  const uint8_t mark_;
+  int recorded_restart_count_;
   const size_t strip_word_count_;
   uint64_t* const slabs_;
   Position* const positions_ = map_array<Position>("positions", worker_count_);
@@ -325,11 +348,12 @@ int main(int argument_count, char** arguments) try {
   if (tdm_get_worker_count() > static_cast<int>(kMaxWorkerCount)) {
     throw std::invalid_argument(fmt::format("--workers exceeds {}", kMaxWorkerCount));
   }
+  const int restart_count = tdm_get_restart_count();
   history.record_event("start", R"("rank":{},"restart_count":{},"is_restartable":{})",
-                       tdm_get_rank(), tdm_get_restart_count(), is_restartable);
+                       tdm_get_rank(), restart_count, is_restartable);
   pass_breakpoint(fmt::format("map-{}", tdm_get_rank()));
   const size_t zone_page_count = argument_count == 4 ? std::stoul(arguments[3]) : 0;
-  Workload(history, std::stoul(arguments[2]), zone_page_count).run_steps();
+  Workload(history, restart_count, std::stoul(arguments[2]), zone_page_count).run_steps();
   return 0;
 } catch (const std::exception& error) {
   fmt::print(stderr, "fault_workload: {}\n", error.what());

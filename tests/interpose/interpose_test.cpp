@@ -45,7 +45,9 @@ TEST(SystemCalls, BufferMayExceedTheMemoryLimit) {
 }
 
 TEST(SignalHandlers, LaterHandlersDoNotBreakSharing) {
-  expect_success(run_worker_tests("Handlers.*"));
+  const std::string filter = "--gtest_filter=Handlers.*";
+  expect_success(run_program({INTERPOSE_TEST_WORKER, filter}, {"--restart=phases"}));
+  expect_success(run_program({"env", "HAS_CALL_FILTER=1", INTERPOSE_TEST_WORKER, filter}));
 }
 
 TEST(SignalHandlers, HandlerThatRaisesTheSignalAgainEndsTheJob) {
