@@ -82,6 +82,7 @@ the log closes is never opened for writing, because after write-then-rename its 
 | `shutil.copy` | `sendfile` hides the bytes from the log | It becomes a logged read and write |
 | `std::random_device` | Executes `RDSEED` | Redirected to `getrandom` |
 | `pthread_cancel` after a restore | Hung: glibc ignores the signal unless its sender equals `getpid()` | `getpid()` is the real one inside that handler |
+| A handler on a small alternate stack | A trapped call's second signal frame overflowed it | The kernel gets a substitute of 256 KiB |
 | Go | Makes its own system calls, so its output would repeat | Never protected |
 
 ## Tests

@@ -171,8 +171,8 @@ TEST_F(CallLogTest, AnotherHostRefusesALocalOutputFileButReadsALocalInput) {
       "stat -f -c %T . | grep -qE 'ext|xfs|btrfs|tmpfs|overlay' && exec \"$@\"",
       "sh"};
   if (!can_run_under(other_host)) GTEST_SKIP() << "it needs namespaces and a local file system";
-  // The standard streams of a Process are local files too.
-  const Command first_host{"sh", "-c", "exec \"$@\" > /dev/null 2>&1", "sh"};
+  // The standard streams of a Process are local files too. Descriptor 7 is never used.
+  const Command first_host{"sh", "-c", "exec \"$@\" > /dev/null 2>&1 7>> unused", "sh"};
   prefix_ = first_host;
   ASSERT_EQ(record_scenario("grow_one_file", 6).exit_status, kKilledStatus);
   prefix_ = other_host;

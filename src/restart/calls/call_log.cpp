@@ -64,6 +64,9 @@ std::optional<std::string> install_call_filter(const CallLogOptions& options) {
   const unsigned long signals = to_signal_bit(SIGSYS);
   call_kernel(SYS_rt_sigprocmask, SIG_UNBLOCK, &signals, nullptr, sizeof signals);
   if (auto reason = apply_filter(options.is_strict, false)) return reason;
+  // The trap of this query enlarges the calling thread's stack.
+  stack_t signal_stack{};
+  ::sigaltstack(nullptr, &signal_stack);
   is_recorded_thread = true;
   redirect_clock_functions();
   if (options.is_strict) redirect_vdso();

@@ -49,6 +49,9 @@ struct CallLogOptions {
 bool handle_call_trap(const siginfo_t& info, void* context);
 // The SIGSEGV handler calls this first, and returns if it returns true.
 bool handle_timestamp_fault(const siginfo_t& info, void* context);
+// The handler of kSuspendSignal calls this first, for threads that had an alternate signal stack
+// before install_call_filter(); see signal_stacks.h.
+void enlarge_signal_stack(void* context);
 
 // ---- Recording ----
 

@@ -175,6 +175,7 @@ constexpr CallDescription kDescriptions[] = {
     Row(TIDEMARK_CALL(clock_nanosleep), emulated),
     Row(TIDEMARK_CALL(rt_sigprocmask), emulated),
     Row(TIDEMARK_CALL(rt_sigaction), emulated),
+    Row(TIDEMARK_CALL(sigaltstack), emulated),
     Row(TIDEMARK_CALL(rt_sigsuspend), emulated).add_mask(0),
     Row(TIDEMARK_CALL(rt_sigtimedwait), emulated).add_mask(0),
     Row(TIDEMARK_CALL(ppoll), emulated).add_mask(3),
@@ -230,11 +231,11 @@ constexpr auto kDescriptionsByNumber = [] {
 }();
 
 // futex() is here because another thread that answers it has run, which strict mode detects.
-constexpr int kDeterministicCalls[] = {
-    SYS_futex,      SYS_mprotect,        SYS_madvise,     SYS_sched_yield,     SYS_munmap,
-    SYS_brk,        SYS_rt_sigreturn,    SYS_sigaltstack, SYS_umask,           SYS_exit,
-    SYS_exit_group, SYS_set_robust_list, SYS_rseq,        SYS_set_tid_address, SYS_restart_syscall,
-    SYS_mbind};
+constexpr int kDeterministicCalls[] = {SYS_futex,           SYS_mprotect,        SYS_madvise,
+                                       SYS_sched_yield,     SYS_munmap,          SYS_brk,
+                                       SYS_rt_sigreturn,    SYS_umask,           SYS_exit,
+                                       SYS_exit_group,      SYS_set_robust_list, SYS_rseq,
+                                       SYS_set_tid_address, SYS_restart_syscall, SYS_mbind};
 
 }  // namespace
 

@@ -146,7 +146,7 @@ bool handle_call_trap(const siginfo_t& info, void* context) {
     registers[REG_RAX] = call.number;
     registers[REG_RIP] = static_cast<greg_t>(get_clone_stub(registers[REG_RIP]));
   } else if (call.treatment == Treatment::emulated) {
-    registers[REG_RAX] = emulate_call(call, user_context.uc_sigmask.__val[0]);
+    registers[REG_RAX] = emulate_call(call, user_context);
   } else {
     registers[REG_RAX] = is_application_code() ? run_application_call(call) : call.execute_call();
   }

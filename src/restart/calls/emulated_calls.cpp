@@ -5,6 +5,7 @@
 
 #include "restart/calls/clocks.h"
 #include "restart/calls/hints.h"
+#include "restart/calls/signal_stacks.h"
 #include "restart/calls/strict_mode.h"
 #include "restart/image/process_image.h"
 
@@ -208,11 +209,15 @@ void prepare_call_emulation() {
   }
 }
 
-long emulate_call(Call call, unsigned long& signal_mask) {
+long emulate_call(Call call, ucontext_t& context) {
+  unsigned long& signal_mask = context.uc_sigmask.__val[0];
   if (call.mask_index != kNoArgument || call.number == SYS_pselect6) return wait_with_mask(call);
   switch (call.number) {
     case SYS_rt_sigprocmask:
       return change_signal_mask(call, signal_mask);
+    case SYS_sigaltstack:
+      return change_signal_stack(reinterpret_cast<stack_t*>(call.arguments[0]),
+                                 reinterpret_cast<stack_t*>(call.arguments[1]), context);
     case SYS_rt_sigaction:
       return change_signal_action(static_cast<int>(call.arguments[0]),
                                   reinterpret_cast<KernelSignalAction*>(call.arguments[1]),

@@ -1,6 +1,8 @@
 // Calls that involve identifiers, clocks or signals that the library manages.
 #pragma once
 
+#include <ucontext.h>
+
 #include "restart/calls/call.h"
 
 namespace tidemark {
@@ -9,8 +11,8 @@ namespace tidemark {
 // wraps those handlers.
 void prepare_call_emulation();
 
-// `signal_mask` is the mask that the return from the SIGSYS handler installs.
-long emulate_call(Call call, unsigned long& signal_mask);
+// The return from the SIGSYS handler installs the signal mask and stack of `context`.
+long emulate_call(Call call, ucontext_t& context);
 // A futex() with a deadline on the monotonic clock.
 long emulate_timed_futex(SystemCallArguments arguments);
 

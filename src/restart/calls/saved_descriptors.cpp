@@ -154,6 +154,13 @@ void restore_contents(const SavedDescriptor& saved) {
   if (result < 0) fail_to_open(saved.path.c_str(), result);
 }
 
+bool is_reachable(const SavedDescriptor& saved) {
+  struct stat status {};
+  if (call_kernel(SYS_stat, saved.path.c_str(), &status) != 0) return false;
+  if (!saved.is_host_local) return true;
+  return is_same_host ? status.st_ino == saved.identity.inode : !is_writable(saved.flags);
+}
+
 void restore_descriptor(const SavedDescriptor& saved) {
   RecordReader::Outcome outcome;
   for (const SavedDescriptor& other : checkpoint->descriptors) {
@@ -161,8 +168,7 @@ void restore_descriptor(const SavedDescriptor& saved) {
     outcome.is_needed |= log_state.reader.get_outcome(other.descriptor).is_needed;
     outcome.has_lock_operation |= log_state.reader.get_outcome(other.descriptor).has_lock_operation;
   }
-  if (saved.is_unused && !saved.contents &&
-      call_kernel(SYS_access, saved.path.c_str(), F_OK) != 0) {
+  if (saved.is_unused && !saved.contents && !is_reachable(saved)) {
     move_descriptor(call_kernel(SYS_open, "/dev/null", O_PATH), saved.descriptor, 0);
   } else if (saved.stream >= 0) {
     call_kernel(SYS_dup2, stream_copies[saved.stream], saved.descriptor);

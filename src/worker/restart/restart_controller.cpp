@@ -45,7 +45,10 @@ void RestartController::install_call_log() {
     return;
   }
   install_signal_handler(SIGSYS, handle_call_trap);
-  install_signal_handler(kSuspendSignal, handle_suspend_signal);
+  install_signal_handler(kSuspendSignal, [](const siginfo_t& info, void* context) {
+    enlarge_signal_stack(context);
+    return handle_suspend_signal(info, context);
+  });
   options_.unsupported_reason =
       install_call_filter({.replicate_records = replicate_log,
                            .report_divergence = report_call_divergence,

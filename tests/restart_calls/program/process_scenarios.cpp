@@ -115,6 +115,7 @@ void count_signals() {
   action.sa_handler = [](int) {
     if (::access(".", F_OK) == 0) ++signal_count;
   };
+  action.sa_flags = SA_ONSTACK;
   ::sigfillset(&action.sa_mask);
   ::sigaction(SIGUSR1, &action, nullptr);
 }
@@ -122,8 +123,14 @@ void count_signals() {
 // A trap is fatal while SIGSYS is blocked.
 void block_all_signals() {
   count_signals();
+  // It has no room for a trap's signal frame.
+  static std::array<char, 4096> memory;
+  stack_t stack{.ss_sp = memory.data(), .ss_size = memory.size()};
+  REQUIRE(::sigaltstack(&stack, nullptr) == 0);
   take_checkpoint();
   commit_interval();
+  REQUIRE(::sigaltstack(nullptr, &stack) == 0);
+  REQUIRE(stack.ss_sp == memory.data() && stack.ss_size == memory.size() && stack.ss_flags == 0);
   sigset_t signals;
   ::sigfillset(&signals);
   ::sigprocmask(SIG_SETMASK, &signals, nullptr);
