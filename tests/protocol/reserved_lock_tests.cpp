@@ -28,12 +28,12 @@ class ReservedLocks : public testing::Test {
     protocol_.handle_request(kOtherRank, AcquireRequest{kLock});
   }
 
-  void enter_epoch(uint32_t incarnation) {
+  void enter_epoch(uint32_t incarnation, uint32_t other_incarnation = 0) {
     const std::vector<Replica> replicas{{NodeId{0}, true}};
-    protocol_.handle_configuration(std::make_shared<Configuration>(
-        Configuration{.epoch = Epoch{incarnation + 1},
-                      .members = {{NodeId{0}, 1}},
-                      .shards = {{replicas, incarnation}, {replicas}, {replicas}}}));
+    protocol_.handle_configuration(std::make_shared<Configuration>(Configuration{
+        .epoch = Epoch{incarnation + other_incarnation + 1},
+        .members = {{NodeId{0}, 1}},
+        .shards = {{replicas, incarnation}, {replicas, other_incarnation}, {replicas}}}));
   }
 
   void restart_rank() {
@@ -81,6 +81,16 @@ TEST_F(ReservedLocks, FailedReplayFreesThemOnlyInTheNextEpoch) {
   protocol_.handle_replay_failure(kFailingRank, "its replay failed");
   EXPECT_EQ(grants_, Grants{});
   enter_epoch(2);
+  EXPECT_EQ(grants_, (Grants{{kOtherRank, TDM_OWNER_DIED}}));
+}
+
+TEST_F(ReservedLocks, ReplayedRankIsToldAgainThatTheOwnerDied) {
+  protocol_.handle_request(kFailingRank, UnprotectRequest{"it has called fork"});
+  enter_epoch(protocol_.handle_worker_failure(kFailingRank) + 1);
+  ASSERT_EQ(std::exchange(grants_, {}), (Grants{{kOtherRank, TDM_OWNER_DIED}}));
+  enter_epoch(1, protocol_.handle_worker_failure(kOtherRank) + 1);
+  protocol_.handle_request(kOtherRank, InitializeRequest{.takes_checkpoints = true});
+  protocol_.handle_request(kOtherRank, AcquireRequest{kLock});
   EXPECT_EQ(grants_, (Grants{{kOtherRank, TDM_OWNER_DIED}}));
 }
 
