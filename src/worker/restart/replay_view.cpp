@@ -5,9 +5,23 @@
 #include "diff/page_codec.h"
 
 namespace tidemark {
+namespace {
+
+// Unchanged pages take at most this fraction of the worker's memory, or that of kMinWindowCount
+// faults, which is more than one instruction needs.
+constexpr size_t kCopyMemoryDivisor = 4;
+constexpr size_t kMinWindowCount = 16;
+
+}  // namespace
+
+ReplayView::ReplayView(uint64_t base_address, uint64_t memory_limit_bytes)
+    : space_(base_address),
+      window_page_count_(std::bit_floor(std::max<size_t>(
+          memory_limit_bytes / kPageSize / kCopyMemoryDivisor / kMinWindowCount, kPagesPerBlock))),
+      deferred_pages_(space_, protection_, kMinWindowCount * window_page_count_) {}
 
 void ReplayView::load_view(const SavedView& view, std::span<const std::byte> file) {
-  view.load_pages(file, space_);
+  view.locate_pages(file, deferred_pages_);
   for (const SavedView::Block& saved : view.get_blocks()) {
     rights_[saved.block].valid = saved.valid_pages;
   }
@@ -20,6 +34,7 @@ void ReplayView::invalidate_pages(PageSet pages) {
 
 void ReplayView::remove_pages(PageSet pages) {
   invalidate_pages(pages);
+  deferred_pages_.remove_pages(pages);
   for_each_page_range(pages.block, pages.pages, [&](PageRange run) { space_.free_pages(run); });
 }
 
@@ -37,14 +52,17 @@ void ReplayView::apply_record(const InputRecord& record) {
     case InputKind::whole_pages:
       is_well_formed = record.payload.size() == count_pages(pages) * kPageSize;
       if (!is_well_formed) break;
-      space_.fill_pages({first_page, first_page + count_pages(pages)}, record.payload.data());
+      remove_pages({block, pages & (rights.valid | rights.dropped)});
+      deferred_pages_.add_pages({first_page, first_page + count_pages(pages)},
+                                record.payload.data());
       rights.dropped &= ~pages;
       break;
     case InputKind::zero_pages:
-      for_each_page_range(block, pages, [&](PageRange run) { space_.free_pages(run); });
+      remove_pages(record.pages);
       rights.dropped &= ~pages;
       break;
     case InputKind::masked_page:
+      deferred_pages_.load_mutable_pages(record.pages);
       is_well_formed = apply_masked_record(record.payload, space_.get_alias(first_page));
       break;
     case InputKind::valid_pages:
@@ -90,12 +108,15 @@ bool ReplayView::handle_fault(const PageFault& fault) {
   const PageMask allowed_pages =
       faulting.valid & (fault.is_known_write ? faulting.opened : kAllPages);
   if ((allowed_pages & to_page_bit(fault.page)) == 0) return false;
-  get_aligned_range(fault.page, protection_.get_restored_page_count())
+  deferred_pages_.evict_copies();
+  get_aligned_range(fault.page, std::min(window_page_count_, protection_.get_restored_page_count()))
       .intersect_with(fault.region)
       .for_each_block([&](BlockId block, PageMask) {
         const auto entry = rights_.find(block);
         if (entry == rights_.end()) return;
         const Rights& rights = entry->second;
+        deferred_pages_.load_pages({block, rights.valid});
+        deferred_pages_.remove_pages({block, rights.valid & rights.opened});
         protection_.allow_reads(block, rights.valid);
         protection_.allow_writes(block, rights.valid & rights.opened);
       });
@@ -103,10 +124,17 @@ bool ReplayView::handle_fault(const PageFault& fault) {
   return true;
 }
 
-uint64_t ReplayView::hash_pages(PageSet pages) const {
+const std::byte* ReplayView::load_block(PageSet pages) {
+  deferred_pages_.evict_copies();
+  deferred_pages_.load_pages(pages);
+  return space_.get_alias(to_page(pages.block));
+}
+
+uint64_t ReplayView::hash_pages(PageSet pages) {
+  const std::byte* block = load_block(pages);
   uint64_t hash = 0;
   for_each_page(pages.pages, [&](unsigned index) {
-    hash += to_block_hash_term(index, hash_page(space_.get_alias(to_page(pages.block, index))));
+    hash += to_block_hash_term(index, hash_page(block + index * kPageSize));
   });
   return hash;
 }

@@ -13,7 +13,8 @@ namespace tidemark {
 // the hashes of the opened pages cover all its writes. Not thread-safe.
 class ReplayView {
  public:
-  explicit ReplayView(uint64_t base_address) : space_(base_address) {}
+  // The checkpoint's file and the records must outlive the view.
+  ReplayView(uint64_t base_address, uint64_t memory_limit_bytes);
 
   void reserve_pages(size_t end_page) { space_.reserve_pages(end_page); }
   // `file` is the checkpoint's.
@@ -31,9 +32,10 @@ class ReplayView {
 
   // Returns false if the recorded process could not make this access.
   bool handle_fault(const PageFault& fault);
-  uint64_t hash_pages(PageSet pages) const;
+  uint64_t hash_pages(PageSet pages);
   PageMask get_valid_pages(BlockId block) { return rights_[block].valid; }
-  const std::byte* get_block(BlockId block) const { return space_.get_alias(to_page(block)); }
+  // Returns the block's address, at which `pages` stay until the next call.
+  const std::byte* load_block(PageSet pages);
 
  private:
   struct Rights {
@@ -49,6 +51,9 @@ class ReplayView {
   PageTable table_;
   AddressSpace space_;
   PageProtection protection_{table_, space_, PageProtection::get_default_budget()};
+  // A fault makes this many pages accessible.
+  size_t window_page_count_;
+  DeferredPages deferred_pages_;
   std::unordered_map<BlockId, Rights> rights_;
   std::vector<BlockId> dropped_blocks_;
 };

@@ -30,7 +30,7 @@ Replayer::Replayer(const Inputs& inputs, const ReplayOrigin& origin, const Regio
     : regions_(regions),
       failure_handler_(failure_handler),
       log_(inputs.log, inputs.commit_count),
-      view_(inputs.base_address),
+      view_(inputs.base_address, inputs.memory_limit_bytes),
       next_commit_number_(origin.commit_count + 1),
       remaining_commit_count_(inputs.commit_count),
       awaited_grant_(origin.awaited_grant),
@@ -179,7 +179,7 @@ PageImage Replayer::get_page_image(PageSet pages) {
       const size_t page = to_page(pages.block, std::countr_zero(absent_pages));
       throw std::runtime_error("the replayed view lacks " + describe_pages({page, page + 1}));
     }
-    return encode_image(pages, view_.get_block(pages.block));
+    return encode_image(pages, view_.load_block(pages));
   });
 }
 

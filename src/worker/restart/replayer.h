@@ -24,9 +24,10 @@ class Replayer final : public Engine {
     // The number of commits to repeat.
     uint64_t commit_count = 0;
     uint64_t base_address = 0;
+    uint64_t memory_limit_bytes = 0;
   };
 
-  // `regions` and the log must outlive the replayer. Throws std::runtime_error.
+  // `regions` and the bytes of `inputs` must outlive the replayer. Throws std::runtime_error.
   Replayer(const Inputs& inputs, const ReplayOrigin& origin, const RegionMap& regions,
            FailureHandler failure_handler);
 

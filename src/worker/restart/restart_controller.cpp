@@ -134,14 +134,15 @@ void RestartController::start_replay(const std::string& restore_message) {
     const ReplaySettings& replay = settings_.replay.value();
     // A detached replay has no effect that a lease would fence.
     if (!replay.is_detached) link_->enforce_lease();
-    const Mapping checkpoint =
+    checkpoint_ =
         map_file(inputs.checkpoint,
                  check_system_call(::lseek(inputs.checkpoint.get(), 0, SEEK_END), "lseek"));
     log_ = map_file(inputs.log, replay.log_size);
-    engine_ = std::make_unique<Replayer>(Replayer::Inputs{{checkpoint.data(), checkpoint.size()},
+    engine_ = std::make_unique<Replayer>(Replayer::Inputs{{checkpoint_.data(), checkpoint_.size()},
                                                           {log_.data(), log_.size()},
                                                           replay.commit_count,
-                                                          settings_.base_address},
+                                                          settings_.base_address,
+                                                          settings_.memory_limit_bytes},
                                          origin_, session_.regions, fail_replay);
     origin_.view = {};
     restart_count_ = recorded_restart_count_ = get_replayer().get_restart_count();
@@ -180,6 +181,7 @@ void RestartController::finish_replay() {
     free_abandoned_threads();
     start_live_engine();
     start_lease_thread();
+    checkpoint_ = {};
     log_ = {};
     auto& engine = static_cast<LiveEngine&>(*engine_);
     restart_count_ = engine.resume_rank(initialize_request_, session_.regions, replay_end);

@@ -86,6 +86,7 @@ class RestartController {
 
   // These are meaningful from a checkpoint until the end of its replay.
   ReplayOrigin origin_;
+  Mapping checkpoint_;
   Mapping log_;
   uint64_t logged_input_offset_ = 0;
   std::chrono::steady_clock::time_point progress_time_;

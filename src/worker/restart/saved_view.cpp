@@ -49,7 +49,7 @@ int SavedView::write_pages(int descriptor, const AddressSpace& space) const {
   return write_pieces(descriptor, pieces);
 }
 
-void SavedView::load_pages(std::span<const std::byte> file, const AddressSpace& space) const {
+void SavedView::locate_pages(std::span<const std::byte> file, DeferredPages& deferred_pages) const {
   if (file.size() < get_size_bytes()) {
     throw std::runtime_error(fmt::format("the checkpoint has {} bytes, but its pages alone have {}",
                                          file.size(), get_size_bytes()));
@@ -57,7 +57,7 @@ void SavedView::load_pages(std::span<const std::byte> file, const AddressSpace& 
   const std::byte* source = file.last(get_size_bytes()).data();
   for (const Block& saved : blocks_) {
     for_each_page_range(saved.block, saved.stored_pages, [&](PageRange run) {
-      space.fill_pages(run, source);
+      deferred_pages.add_pages(run, source);
       source += run.size() * kPageSize;
     });
   }

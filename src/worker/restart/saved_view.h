@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "worker/memory/address_space.h"
+#include "worker/restart/deferred_pages.h"
 #include "worker/restart/engine.h"
 
 namespace tidemark {
@@ -27,8 +27,8 @@ class SavedView {
 
   // Appends the stored pages to the file. Returns 0 or an error number, and never throws.
   [[nodiscard]] int write_pages(int descriptor, const AddressSpace& space) const;
-  // Copies the stored pages from the end of `file`. Throws std::runtime_error.
-  void load_pages(std::span<const std::byte> file, const AddressSpace& space) const;
+  // Adds the stored pages at the end of `file` to `deferred_pages`. Throws std::runtime_error.
+  void locate_pages(std::span<const std::byte> file, DeferredPages& deferred_pages) const;
 
  private:
   std::vector<Block> blocks_;
