@@ -40,3 +40,36 @@ page cache.
   registered, and the kernel ended every restore with `SIGSEGV`. They are now found with `dlsym`.
 - Only `tgkill` seemed to need translated identifiers. `pthread_getattr_np` passes one to
   `sched_getaffinity`.
+- Leaking the library's old state at a restore seemed free. Ten restarts of one rank grew its image from 9.2 to
+  9.6 MB and its mappings from 73 to 84. Its destructors cannot run, because its descriptors' numbers have new
+  owners and its condition variables have waiters that no longer exist. The restore now frees the large buffers
+  and the two owning objects. The small allocations of the old engine remain.
+- A restarted Python program ran again up to its first call, which loads the library, and so repeated its
+  appends. The import now loads the library in a restarted process. A detached replay starts the doctor's worker
+  instead of the job's command.
+
+## Campaigns
+
+`tests/restart/jobs/campaign.py`, on one machine with a load average of 60 to 90 on 32 cores. Each job has three
+nodes, three ranks and five faults. Its standard output and files are compared with those of an undisturbed run.
+The seven programs, in equal shares, are C, C with OpenMP, C++ with an open NetCDF-4 file, Fortran with OpenMP,
+Python with NumPy, C under a shell wrapper with an unlimited stack, and C with Linux 4.18's system calls.
+
+| Seeds | Configuration | Identical jobs | Faults |
+|---|---|---|---|
+| 400 to 441 | `--max-replay-time 0.5` | 42 of 42 | 210 |
+| 200 to 206 | The same, as an ordinary user | 7 of 7 | 35 |
+| 300 to 306 | The default interval, so replays begin at the first checkpoint | 7 of 7 | 35 |
+| 600 to 613 | `--max-replay-time 0.05`, as an ordinary user | 14 of 14 | 70 |
+| 500 to 513 | `--replication replay --max-replay-time 2` | 14 of 14 | 70 |
+
+The first row's faults were 42 worker kills, 39 node kills, 28 pauses beyond the eviction, and 27 kills while an
+image was being written, 43 of a restored process before the job's next step, and 26 just after a write to a
+file. Five more kills missed their intended moment.
+
+An earlier campaign had two failures in 28 jobs. A rank was lost because it was moved before its new backup had a
+checkpoint; moves now wait for one. The other was the test's: it sent both standard streams to one file, where an
+eviction message split a line.
+
+One machine has one kernel, one processor and one page cache. The tests imitate another processor by trapping
+`CPUID`, and another uptime with a time namespace. No test restores under a really different kernel.

@@ -9,7 +9,6 @@ import concurrent.futures
 import random
 import sys
 
-from restart_jobs import DEFAULT_OPTIONS
 from solver_jobs import FAULTS, SOLVERS, run_with_faults
 
 
@@ -18,7 +17,7 @@ def run_job(seed: int, options: argparse.Namespace) -> collections.Counter[str]:
     solver = options.solvers[seed % len(options.solvers)]
     faults = generator.choices(options.kinds, k=options.faults_per_job)
     try:
-        counts = run_with_faults(solver, faults, generator, options.job_options)
+        counts = run_with_faults(solver, faults, generator, f"--restart auto {options.job_options}")
     except (AssertionError, OSError) as error:
         print(f"seed {seed}, {solver}, {faults}: FAILED: {error}", flush=True)
         return collections.Counter({"failed jobs": 1})
@@ -34,7 +33,7 @@ def main() -> int:
     parser.add_argument("--parallel", type=int, default=2, help="jobs at a time")
     parser.add_argument("--solvers", nargs="+", choices=SOLVERS, default=SOLVERS)
     parser.add_argument("--kinds", nargs="+", choices=FAULTS, default=FAULTS)
-    parser.add_argument("--job-options", default=DEFAULT_OPTIONS, help="for tidemark run")
+    parser.add_argument("--job-options", default="--max-replay-time 0.5", help="of tidemark run")
     options = parser.parse_args()
     seeds = range(options.seed, options.seed + options.jobs)
     totals: collections.Counter[str] = collections.Counter()
