@@ -24,7 +24,23 @@ std::atomic<Phase> phase = Phase::uninitialized;
 // Never destroyed: other threads and exit handlers may access shared memory until the process ends.
 std::atomic<Worker*> worker = nullptr;
 std::atomic<bool> should_return_errors = false;
-thread_local std::array<char, 1024> error_message{};
+
+using ErrorMessage = std::array<char, 1024>;
+
+// Of each thread's last ErrorMessage. The library's thread-local variables must fit the 1.6 KB that
+// the C library reserves for all libraries that a program such as Python loads later.
+pthread_key_t get_error_key() {
+  static const pthread_key_t kKey = [] {
+    pthread_key_t key{};
+    ::pthread_key_create(&key, [](void* message) { delete static_cast<ErrorMessage*>(message); });
+    return key;
+  }();
+  return kKey;
+}
+
+ErrorMessage* find_error_message() {
+  return static_cast<ErrorMessage*>(::pthread_getspecific(get_error_key()));
+}
 
 // Avoids stdio, whose lock a faulting thread may hold.
 void print_error(const char* message) {
@@ -126,7 +142,10 @@ Worker& get_worker() { return *worker; }
 
 const WorkerSettings& get_settings() { return worker.load()->get_settings(); }
 
-const char* get_error_message() { return error_message.data(); }
+const char* get_error_message() {
+  const ErrorMessage* message = find_error_message();
+  return message == nullptr ? "" : message->data();
+}
 
 void exit_immediately(const char* message) {
   const LibraryScope scope;
@@ -136,7 +155,13 @@ void exit_immediately(const char* message) {
 }
 
 tdm_status report_error(const char* function, tdm_status status, const char* message) {
+  ErrorMessage error_message{};
   std::snprintf(error_message.data(), error_message.size(), "%s: %s", function, message);
+  if (ErrorMessage* stored_message = find_error_message()) {
+    *stored_message = error_message;
+  } else {
+    ::pthread_setspecific(get_error_key(), new (std::nothrow) ErrorMessage(error_message));
+  }
   if (should_return_errors) return status;
   print_error(error_message.data());
   std::exit(EXIT_FAILURE);
