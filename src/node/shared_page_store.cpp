@@ -16,6 +16,7 @@ namespace {
 constexpr size_t kMaxInlineDiffSize = 256;
 // Up to this many new pages are allocated by their faults.
 constexpr unsigned kMaxFaultedPageCount = 4;
+constexpr unsigned kMaxInlineCopyPageCount = 4;
 // Beyond this the caller applies the block's diffs itself, which bounds the backlog (I6).
 constexpr uint32_t kMaxPendingDiffCount = 16;
 
@@ -71,9 +72,10 @@ void SharedPageStore::queue_change(PageSet pages, Change change) {
   std::atomic<uint32_t>& pending_count = memory_.get_block_state(pages.block).pending_diff_count;
   if (pending_count >= kMaxPendingDiffCount) finish_block(pages.block);
   const auto* diff = std::get_if<BlockDiff>(&change);
-  if (pending_count == 0 && diff != nullptr && diff->bytes.size() <= kMaxInlineDiffSize) {
-    return write_change(change);
-  }
+  // A critical section that writes such pages again must not wait behind the bulk copies.
+  const bool is_small = diff != nullptr ? diff->bytes.size() <= kMaxInlineDiffSize
+                                        : count_pages(pages.pages) <= kMaxInlineCopyPageCount;
+  if (pending_count == 0 && is_small) return write_change(change);
   // A background thread could not report a failure to map the block.
   memory_.get_block(Area::replica, pages.block);
   const std::lock_guard lock(mutex_);

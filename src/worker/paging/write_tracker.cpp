@@ -23,6 +23,7 @@ constexpr int kStreamingDelayBlockCount = 4;
 // A slow kernel is the critical path. With this delay, a background thread protects its spans,
 // after the faults in all of its arrays.
 constexpr std::chrono::nanoseconds kSlowKernelStreamingDelay = std::chrono::microseconds(400);
+constexpr std::chrono::nanoseconds kCachedPageStreamingDelay = std::chrono::milliseconds(3);
 // Buffers are trimmed after a bulk interval of first writes, and the following ones up to this
 // many.
 constexpr unsigned kTrimmedIntervalCount = 4;
@@ -113,6 +114,11 @@ void WriteTracker::handle_write_fault(size_t page, PageRange region) {
   if (is_first_write && is_bulk_interval && !is_omitting_most_diffs_ &&
       (is_predicted || stream.length >= kPagesPerBlock)) {
     stream_previous_spans(span, page, stream.is_descending, region);
+  }
+  // No fault follows within the span, so the diffs at the start of a strip leave after a delay.
+  if (is_first_write && is_omitting_most_diffs_ && (faulting.cached_elsewhere & page_bit) != 0) {
+    stager_.stream_blocks(PageRange{page, page + kPagesPerBlock}.intersect_with(region), false,
+                          kCachedPageStreamingDelay);
   }
 }
 

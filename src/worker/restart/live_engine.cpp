@@ -246,6 +246,11 @@ Granted LiveEngine::receive_grant(std::optional<LockId> lock_id,
     context_.recorder.begin_grant(logged, !tracker_.get_opened_blocks().empty());
     tracking_time_ += measure_time([&] { fetcher_.apply_grant(grant); });
     context_.recorder.end_grant();
+    // A barrier's inputs travel during the computation, instead of delaying the next acquire.
+    if (!lock_id && context_.log.is_recording()) {
+      context_.log.flush_records();
+      context_.channel.send_requests();
+    }
     return std::move(logged.grant);
   });
 }
