@@ -44,7 +44,8 @@ The first complete version, tagged `baseline`, is commit `b86ede7aaed59bdeee3793
 | | [membership-directory-store](membership-directory-store.md) | Compare-and-swap in a directory |
 | | [etcd](etcd.md) | The store on etcd members that the nodes run |
 | | [Checking the store](store-checks.md) | How a job and `doctor` prove that the membership store would work |
-| Restart | [process-image](process-image.md) | Saving and restoring a process without privileges |
+| Restart | [automatic-restart](automatic-restart.md) | The input log and the replay of a worker |
+| | [process-image](process-image.md) | Saving and restoring a process without privileges |
 | | [call-log](call-log.md) | Output that happens once, and enforced determinism |
 | | [checkpoint-transfer](checkpoint-transfer.md) | Getting checkpoints and inputs to the backups, reserved locks, moves and standard output |
 | Snapshots | [snapshots](snapshots.md) | Design and cost of snapshots on disk |

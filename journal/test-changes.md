@@ -120,6 +120,16 @@ lock again repeats a report of an earlier epoch, and the checker counted it for 
 seeds). Grants before a replayed process's first commit no longer count. That a report arrives at least once,
 and only after a failure, is checked as before.
 
+## Automatic restart as the default
+
+| Change | As strict? |
+|---|---|
+| The fault suite, the fencing job tests, and tests of a rank that starts again in `main` (finalization, standard input, bindings) pass `--restart phases`. So do the relay tests, whose `ulimit -n` is too low for checkpoints | Yes: that is the mode that they ran in |
+| With `TIDEMARK_FAULT_RESTART=auto` the fault suite requires no `TDM_OWNER_DIED`, and counts the processes that continue a history as failures | An addition |
+| Breakpoints and their kills use raw system calls, which a replay does not repeat | Yes |
+| `run_until_stopped` writes its real process identifier after each restart | Yes. Its tests now run with automatic restart |
+| Six steps of the bindings' tests expected the error of the deleted check by comparison | Replaced: five such steps must give the exact result with automatic restart. With `phases` those mistakes are no longer detected |
+
 ## Remaining gaps
 
 - Since e08491c, the simulated node repeats an acquire after any `TDM_TIMED_OUT`, even without a

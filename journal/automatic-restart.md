@@ -1,0 +1,66 @@
+# Automatic restart: the worker
+
+**Problem.** A real flood model ran on Tidemark after 71 added lines, but surviving a failure took 81 more
+and a search for all its hidden state. The first attempt lost 4 of 7 maps with status 0. Checking
+[phases](phases.md) could not make them safe: four kinds of mistakes passed silently, and the check that
+compared a resumed step with the others failed three correct programs. With automatic restart all seven give
+the exact result, and that check is deleted.
+
+[process-image](process-image.md), [call-log](call-log.md) and [checkpoint-transfer](checkpoint-transfer.md)
+describe the other parts.
+
+## Design
+
+| Question | Choice | Alternative, and why not |
+|---|---|---|
+| Who repeats work | Only the failed rank, from its own log | A global rollback repeats every rank's work, and must undo their output |
+| The library's state in an image | A session is kept. The engine, with its threads, mappings and twins, is abandoned and rebuilt | Restoring it needs the old node's memory and the same pins |
+| What the log records | Each change of the view, applied at the start of its segment | Replaying faults in order fails, because read-ahead, streaming and eviction depend on timing |
+| Detecting a divergence | A hash per block of opened pages. Other pages are write-protected | A hash of the diffs needs twins in the replay. One hash per commit cannot name the bytes |
+| Where pages are hashed | In the encoder, while the page is in the cache | A prototype hashed at the commit: 7 ms on the critical path for 188 MB |
+| When to take a checkpoint | A rank that is due raises a flag in a reserved reduction of its next barrier | Pauses at different barriers add up, because each delays all ranks. A new message would touch the barrier tree and its recovery; a reduction is already exact across failures |
+| A second failure | The restored process appends a marker to the same log, so the old checkpoint stays valid | Waiting for a new checkpoint leaves a gap after every restart |
+| The lease during a replay | The signal handler sets the timers again | A thread would call `malloc`, and shift the program's addresses |
+
+An evicted page can return within its segment. If its hash is unchanged, the log only marks it valid.
+Otherwise the replay sees the later contents from the start of the segment. That is harmless without a data
+race, except for a page that the program had already written in that interval; then the rank gives up its
+protection until the next checkpoint.
+
+## Cost
+
+Three nodes on one 32-core machine, with a load average of 60 to 85 from other work, so only the profile
+and the sizes are precise. Runs alternate between `--restart phases` and `auto`. All checksums were equal.
+
+| | `phases` | `auto` |
+|---|---|---|
+| `tidemark-bench --plain --scheme staged --size 564MB`, median step of 4 runs | 142, 165, 185, 199 ms | 151, 173, 185, 244 ms |
+| Its processor time | 55 to 62 s | 53 to 59 s |
+| Hashing and recording in its profile | | 1.8% of the samples |
+| Its log | | 0.1 MB per rank and step |
+| Columns, 128 MB, one run: step and processor time | 113 ms, 27.8 s | 137 ms, 36.1 s |
+| Tiles, likewise | 57 ms, 17.3 s | 64 ms, 20.4 s |
+| Release of a private lock, medians of 3 runs | 42, 47, 56 us | 53, 65, 65 us |
+| Barrier | 138, 141, 162 us | 158, 168, 180 us |
+
+Columns and tiles miss the target of 5%: most of their pages are shared, so the other ranks' changes travel
+once more, to the backup's log.
+
+The first checkpoint of `staged` has 9.7 MB and pauses for 8 to 45 ms. A later one has about 200 MB and
+pauses for 0.25 to 0.38 s on average. With `--max-replay-time 1`, the step in which a node was killed took
+3.4 and 3.8 s instead of 0.26, and the fullest node had 1.4 GB on disk.
+
+## What failed
+
+- **Loading a whole segment.** A rank that reads the whole grid under eviction names more pages in one
+  segment than it ever holds. Its replay took a node to 331 MiB under a limit of 272. Pages now stay in the
+  files until they are used, and unchanged copies are evicted again: 239 MiB.
+- **One request per batch of system calls.** A polling loop collected 256 MiB of results, and the message
+  ended the node. Batches are split, and count only with their last part.
+- **`fork` deadlocked.** Its handler locks the library's heap, and the trapped call then allocated to tell
+  the backup. An earlier handler announces the subprocess.
+- **The restart count.** Raising it at the last commit makes a program diverge that printed it afterwards,
+  so it rises once that output has been repeated. Keeping the last commit's value was wrong too: a process
+  that killed itself "at count k" did so forever. The output is repeated with the count of the latest marker.
+- **Giving up on an overdue checkpoint by time alone.** One long wait for a lock made a rank unprotected.
+  It now also takes 16 commits without an opportunity.
