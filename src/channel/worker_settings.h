@@ -20,10 +20,12 @@ struct WorkerSettings {
   // node may poll briefly before they sleep, and encode on several threads.
   uint32_t cores_per_worker = 0;
   RestartOptions restart;
+  // The worker fills CommitRequest::read_offsets.
+  bool is_checking_races = false;
   // It is set for a process with kRestoreVariable.
   std::optional<ReplaySettings> replay;
   TIDEMARK_FIELDS(rank, worker_count, base_address, memory_limit_bytes, cores_per_worker, restart,
-                  replay)
+                  is_checking_races, replay)
 };
 
 }  // namespace tidemark

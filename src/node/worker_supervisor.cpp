@@ -33,7 +33,8 @@ WorkerSettings build_worker_settings(const NodeOptions& options, Rank rank) {
           options.base_address,
           MemoryBudget(options.memory_limit_bytes).get_worker_share_bytes(share.workers_per_node),
           share.cores_per_worker,
-          options.restart};
+          options.restart,
+          options.diagnosis.is_checking_races};
 }
 
 WorkerSupervisor::WorkerSupervisor(asio::io_context& io_context, const NodeOptions& options,

@@ -118,6 +118,19 @@ TEST(Races, AreReportedWithRegionOffsetAndRanksUpToABound) {
   EXPECT_EQ(job.read_report().at("summary").at("race_count"), 50);
 }
 
+TEST(Races, MissingBarrierBetweenAReadAndAWriteIsReported) {
+  const auto run_scenario = [](const char* name) {
+    const ProcessResult result =
+        run_job({.options = {"--check-races"}, .command = {kWorker, name}});
+    EXPECT_EQ(result.exit_status, 0) << result;
+    return result.error_output;
+  };
+  EXPECT_THAT(run_scenario("exchange_without_barrier"),
+              testing::ContainsRegex(
+                  "rank [012] read and rank [012] wrote region \"cells\" at offset (0|8|16) "));
+  EXPECT_EQ(run_scenario("exchange_with_barrier"), "");
+}
+
 TEST(Races, AreNotReportedForLockedWritesOrNeighbouringCells) {
   Job job(
       {.worker_count = 6, .options = {"--check-races"}, .command = {kWorker, "write_with_lock"}});

@@ -156,7 +156,7 @@ void add_diagnosis_options(CLI::App& app, LaunchOptions& launch) {
   app.add_flag("--summary", reports.is_printing_summary, "Print where the workers' time went");
   app.add_option("--trace", reports.trace_path, "Write a timeline for Perfetto")->type_name("FILE");
   app.add_flag("--check-races", launch.job.diagnosis.is_checking_races,
-               "Report unordered writes of two ranks to the same byte (slow)");
+               "Report accesses of two ranks that lack a barrier or a lock (slow)");
   add_timeout(app, "--long-wait", launch.job.diagnosis.long_wait_ms,
               "Wait for a lock or barrier after which the status is logged (default: 60)");
 }

@@ -125,6 +125,17 @@ void Committer::handle_message(NodeId /*source*/, const StageProbeAck& ack) {
   drains_.extract(ack.drain_index).mapped().on_drained();
 }
 
+void Committer::add_reads(Rank rank, const std::vector<uint64_t>& read_offsets) {
+  for (const uint64_t offset : read_offsets) {
+    const PageSet page = get_byte_page(offset);
+    // The barrier during which the worker read may have freed the region.
+    if (node_.home_map.find_region(page.block) == nullptr) continue;
+    for (const HomePages& group : node_.home_map.split_by_home(page)) {
+      intervals_[rank].homes[node_.get_primary(group.home)].read_offsets.push_back(offset);
+    }
+  }
+}
+
 void Committer::commit_interval(Rank rank, CommitEntry entry, CommitHandler on_complete) {
   const ShardId shard = to_shard(rank);
   OpenInterval& interval = intervals_[rank];
@@ -169,6 +180,7 @@ void Committer::send_seals(IntervalKey key, OpenInterval& interval) {
   interval.is_sealed = true;
   for (const auto& [node, home] : interval.homes) {
     Seal seal{key, home.stage_count, interval.is_committed, races_.get_timestamp(key.writer)};
+    seal.read_offsets = home.read_offsets;
     if (node == node_.self) seal.unsent_pages = std::move(interval.unsent_pages);
     node_.send_message(node, std::move(seal));
   }
@@ -202,7 +214,7 @@ void Committer::complete_if_acknowledged(Rank rank) {
   observer_.handle_commit(interval.result);
   std::vector<WrittenPages> shared_pages;
   for (const auto& [node, ack] : interval.result.acks) {
-    if (ack.race) races_.report_race(rank, *ack.race);
+    if (ack.race) races_.report_race(*ack.race);
     shared_pages.insert(shared_pages.end(), ack.shared_pages.begin(), ack.shared_pages.end());
   }
   interval.on_complete(std::move(shared_pages));

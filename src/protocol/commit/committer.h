@@ -45,6 +45,8 @@ class Committer {
   // Continues once the rank's backups and the homes have all that it has staged so far. The rank
   // commits nothing meanwhile.
   void drain_stages(Rank rank, Continuation on_drained);
+  // Lets the homes check CommitRequest::read_offsets for races at the next commit.
+  void add_reads(Rank rank, const std::vector<uint64_t>& read_offsets);
   // Completes `entry` and appends it at once, so the commit survives the end of the epoch. Requires
   // that flush_stages() has returned true since the last stage.
   void commit_interval(Rank rank, CommitEntry entry, CommitHandler on_complete);
@@ -58,6 +60,7 @@ class Committer {
     uint32_t stage_count = 0;
     StageDiff unsent;
     size_t unsent_size = 0;
+    std::vector<uint64_t> read_offsets;
   };
   struct OpenInterval {
     std::map<NodeId, HomeNode> homes;

@@ -12,9 +12,12 @@ namespace tidemark {
 using RankTimestamp = std::map<Rank, IntervalId>;
 
 struct Race {
-  Rank other_writer{};
+  Rank writer{};
+  // It has written the byte too, unless it has read it.
+  Rank other_rank{};
+  bool has_other_rank_read = false;
   uint64_t address = 0;
-  TIDEMARK_FIELDS(other_writer, address)
+  TIDEMARK_FIELDS(writer, other_rank, has_other_rank_read, address)
 };
 
 // The next diffs of an interval, in the order of their staging.
@@ -54,7 +57,9 @@ struct Seal {
   RankTimestamp rank_timestamp;
   // Only for the writer's own node: see CommitEntry.
   std::vector<PageSet> unsent_pages;
-  TIDEMARK_FIELDS(key, stage_count, is_committed, rank_timestamp, unsent_pages)
+  // The part of CommitRequest::read_offsets that is in the pages of the receiver.
+  std::vector<uint64_t> read_offsets;
+  TIDEMARK_FIELDS(key, stage_count, is_committed, rank_timestamp, unsent_pages, read_offsets)
 };
 
 // Follows a Seal that was sent before the commit.

@@ -56,6 +56,7 @@ void Sequencer::handle_message(NodeId source, const Seal& seal) {
   interval.source = source;
   interval.stage_count = seal.stage_count;
   interval.rank_timestamp = seal.rank_timestamp;
+  interval.read_offsets = seal.read_offsets;
   interval.unsent_pages = seal.unsent_pages;
   interval.is_committed |= seal.is_committed;
   seal_if_complete(seal.key);
@@ -105,6 +106,8 @@ void Sequencer::seal_if_complete(IntervalKey key) {
     const std::optional<Race> race = races_.check_diff(key, interval.rank_timestamp, diff.diff);
     if (race && !interval.ack.race) interval.ack.race = race;
   }
+  const auto read_race = races_.check_reads(key, interval.rank_timestamp, interval.read_offsets);
+  if (!interval.ack.race) interval.ack.race = read_race;
   observer_->handle_seal(interval);
   if (interval.source != node_.self) {
     node_.send_message(interval.source, std::move(interval.ack));

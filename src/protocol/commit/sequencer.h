@@ -58,6 +58,7 @@ class Sequencer {
     std::optional<uint32_t> stage_count;
     bool is_committed = false;
     RankTimestamp rank_timestamp;
+    std::vector<uint64_t> read_offsets;
   };
 
   void add_stage(PendingInterval& interval, StageDiff stage);

@@ -300,6 +300,7 @@ void RequestHandler::start_commit(Rank rank, CommitRequest request) {
       request.kind == CommitKind::finalize && replicas_.get_record(rank).is_finalized;
   const CommitKind kind = is_repeated ? CommitKind::release : request.kind;
   const std::set<LockId> unclaimed_locks = cancel_unclaimed_locks(rank);
+  committer_.add_reads(rank, request.read_offsets);
   committer_.commit_interval(
       rank,
       {.kind = kind,

@@ -149,7 +149,10 @@ struct CommitRequest {
   std::vector<PageSet> omitted_pages;
   // It is empty unless a replay of this interval could compute other values.
   std::string unreproducible_event;
-  TIDEMARK_FIELDS(kind, lock, contributions, tracking_ns, omitted_pages, unreproducible_event)
+  // For RaceDetector: some bytes that the interval has read, as offsets in the address space.
+  std::vector<uint64_t> read_offsets;
+  TIDEMARK_FIELDS(kind, lock, contributions, tracking_ns, omitted_pages, unreproducible_event,
+                  read_offsets)
 };
 
 // Positions in a rank's standard streams, in bytes since its program started in main.

@@ -114,6 +114,13 @@ std::optional<uint64_t> WriteRuns::find_common_address(const WriteRuns& other) c
   return std::nullopt;
 }
 
+bool WriteRuns::contains_address(uint64_t address) const {
+  const auto next = runs_.upper_bound(address);
+  if (next == runs_.begin()) return false;
+  const auto& [start, run] = *std::prev(next);
+  return address < start + run.bytes.size();
+}
+
 std::vector<BlockDiff> WriteRuns::build_diffs() const {
   std::vector<BlockDiff> diffs;
   const std::span<std::byte> scratch = get_scratch_buffer();

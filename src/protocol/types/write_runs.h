@@ -31,6 +31,7 @@ class WriteRuns {
   WriteRuns select_runs(const std::function<bool(const Run&)>& is_selected) const;
   // The lowest offset that both have written.
   std::optional<uint64_t> find_common_address(const WriteRuns& other) const;
+  bool contains_address(uint64_t address) const;
   // One diff of masked records per block.
   std::vector<BlockDiff> build_diffs() const;
   // The writes of each Lamport time.

@@ -59,6 +59,13 @@ void PageProtection::change_access(BlockId block, PageMask added_readable, PageM
                       [&](PageRange run) { pending_unguarded_runs_.push_back(run); });
 }
 
+void PageProtection::allow_reads(BlockId block, PageMask pages) {
+  if (only_read_page_) {
+    pages &= to_block(*only_read_page_) == block ? to_page_bit(*only_read_page_) : 0;
+  }
+  change_access(block, pages, 0, 0, 0);
+}
+
 void PageProtection::forbid_access(BlockId block, PageMask pages) {
   if (count_runs(pages & table_[block].readable) > kMaxForbiddenRunCount) pages = kAllPages;
   change_access(block, 0, 0, pages, pages);

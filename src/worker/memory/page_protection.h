@@ -1,6 +1,7 @@
 // The application's access rights to pages, within the kernel's limit on mappings.
 #pragma once
 
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -20,7 +21,7 @@ class PageProtection {
       : table_(table), space_(space), mapping_budget_(mapping_budget) {}
 
   // These take effect by the next apply_changes(). Calls in ascending block order are coalesced.
-  void allow_reads(BlockId block, PageMask pages) { change_access(block, pages, 0, 0, 0); }
+  void allow_reads(BlockId block, PageMask pages);
   void allow_writes(BlockId block, PageMask pages) { change_access(block, pages, pages, 0, 0); }
   void forbid_writes(BlockId block, PageMask pages) { change_access(block, 0, 0, 0, pages); }
   // May revoke the access to the other pages of `block` too.
@@ -33,6 +34,11 @@ class PageProtection {
   void apply_changes();
   // Revokes all access to `blocks`, whose entries the caller is about to clear.
   void remove_blocks(BlockRange blocks);
+
+  // These two let the first read of each page be observed. The first requires apply_changes()
+  // before. From the second on, allow_reads() ignores all other pages than `page`.
+  void revoke_all_blocks();
+  void restrict_reads_to(size_t page) { only_read_page_ = page; }
 
   // Optional accelerations; see journal/write-tracking.md.
   // Guards the inaccessible pages of the blocks of `range` that are in fragmented extents, so that
@@ -73,7 +79,6 @@ class PageProtection {
   unsigned count_boundaries(BlockId block) const;
   void reduce_budget();
   void revoke_fragmented_blocks();
-  void revoke_all_blocks();
 
   const PageTable& table_;
   OwnedStates<ProtectionState> states_{table_};
@@ -87,6 +92,7 @@ class PageProtection {
   // Their guards are removed once their mappings have the right protection.
   std::vector<PageRange> pending_unguarded_runs_;
   BlockId last_block_{};
+  std::optional<size_t> only_read_page_;
   bool has_guard_markers_ = true;
   bool has_page_trap_ = true;
   bool has_exhausted_mappings_ = false;

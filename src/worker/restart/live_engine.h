@@ -38,6 +38,17 @@ class LiveEngine final : public Engine {
   Checkpointer& get_checkpointer() { return checkpointer_; }
   KernelRunner& get_kernels() { return kernels_; }
 
+  // See PageProtection.
+  void revoke_all_access() {
+    const WorkerLock lock(context_.mutex);
+    context_.protection.apply_changes();
+    context_.protection.revoke_all_blocks();
+  }
+  void restrict_reads_to(size_t page) {
+    const WorkerLock lock(context_.mutex);
+    context_.protection.restrict_reads_to(page);
+  }
+
   void throw_if_failed() override;
   std::string find_growth_error(size_t size) override;
   RegionMapped map_region(const MapRegionRequest& request) override;

@@ -3,8 +3,14 @@
 #include <fmt/format.h>
 
 #include "restart/calls/call_log.h"
+#include "restart/calls/library_scope.h"
 
 namespace tidemark {
+namespace {
+
+constexpr size_t kMaxReadSampleCount = size_t{1} << 16;
+
+}  // namespace
 
 void Worker::initialize_rank(bool is_restartable, bool is_resumable) {
   const Initialized reply = controller_.initialize_rank(is_restartable);
@@ -245,6 +251,10 @@ void Worker::pass_barrier(Granted& grant) {
   reduction_results_ = std::move(grant.barrier_results.reductions);
   for (const BlockId first_block : grant.barrier_results.freed_regions) remove_region(first_block);
   get_engine().finish_barrier();
+  if (LiveEngine* engine = controller_.get_live_engine();
+      engine && get_settings().is_checking_races) {
+    engine->revoke_all_access();
+  }
 }
 
 void Worker::contribute_value(ReductionKey key, double value) {
@@ -266,6 +276,7 @@ double Worker::get_reduction(ReductionKey key) {
 void Worker::commit_interval(CommitRequest request) {
   WorkerLock lock(mutex_);
   request.contributions = std::exchange(uncommitted_contributions_, {});
+  request.read_offsets = std::exchange(read_offsets_, {});
   lock.unlock();
   controller_.commit_interval(std::move(request));
   positions_.record_commit();
@@ -300,6 +311,15 @@ bool Worker::handle_fault(const void* address, bool is_known_write, bool is_bus_
   if (region == nullptr) return false;
   // A replay has other faults, and repeats only commits that have passed the checks.
   if (is_known_write && controller_.get_live_engine() != nullptr) positions_.record_write();
+  if (LiveEngine* engine = controller_.get_live_engine();
+      engine && get_settings().is_checking_races) {
+    engine->restrict_reads_to(page);
+    // The heap polls its flags without a lock. The fault handler itself has one LibraryScope.
+    const bool is_application_read = !is_known_write && library_depth <= 1;
+    if (is_application_read && read_offsets_.size() < kMaxReadSampleCount) {
+      read_offsets_.push_back(offset);
+    }
+  }
   return get_engine().handle_fault({page, region->pages, is_known_write, is_bus_error});
 }
 

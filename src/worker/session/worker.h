@@ -90,12 +90,14 @@ class Worker final : private HeapHost, private RegionHost {
   [[noreturn]] void reject_call(const std::string& reason);
   void check_lock_held(LockId lock_id);
 
-  // Guards the next three members. It precedes the engine's mutex, and only threads that block
+  // Guards the next four members. It precedes the engine's mutex, and only threads that block
   // asynchronous signals hold it.
   std::mutex mutex_;
   RegionMap regions_;
   Contributions uncommitted_contributions_;
   ReductionResults reduction_results_;
+  // With WorkerSettings::is_checking_races, the first read of each page after a barrier faults.
+  std::vector<uint64_t> read_offsets_;
   std::atomic<uint64_t> barrier_count_ = 0;
   RestartController controller_;
   PositionTracker positions_{[this] { protect_written_pages(); }};

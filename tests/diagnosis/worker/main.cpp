@@ -45,6 +45,17 @@ void write_with_lock(int rank) {
   }
 }
 
+// Each rank reads the cell of its successor, and then updates its own.
+void exchange_cells(int rank, bool has_second_barrier) {
+  const std::span<uint64_t> cells = map_cells();
+  for (uint64_t step = 1; step <= kStepCount; ++step) {
+    const uint64_t value = cells[(rank + 1) % tdm_get_worker_count()];
+    if (has_second_barrier) wait_barrier();
+    cells[rank] = 8 * step + value % 8;
+    wait_barrier();
+  }
+}
+
 // Rank 1 holds the lock, rank 2 awaits it, and rank 0 awaits both at the barrier.
 void hold_lock(int rank) {
   tidemark::Lock lock(kLockId);
@@ -74,10 +85,13 @@ void run_steps(int rank) {
 }  // namespace
 
 int main(int argument_count, char** arguments) {
-  const std::map<std::string, void (*)(int)> scenarios{{"write_without_lock", write_without_lock},
-                                                       {"write_with_lock", write_with_lock},
-                                                       {"hold_lock", hold_lock},
-                                                       {"run_steps", run_steps}};
+  const std::map<std::string, void (*)(int)> scenarios{
+      {"write_without_lock", write_without_lock},
+      {"write_with_lock", write_with_lock},
+      {"exchange_with_barrier", [](int rank) { exchange_cells(rank, true); }},
+      {"exchange_without_barrier", [](int rank) { exchange_cells(rank, false); }},
+      {"hold_lock", hold_lock},
+      {"run_steps", run_steps}};
   const auto run_scenario = scenarios.at(arguments[argument_count - 1]);
   const tidemark::Worker worker(run_scenario == run_steps ? TDM_RESTARTABLE : 0);
   run_scenario(worker.get_rank());
