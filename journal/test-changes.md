@@ -130,6 +130,9 @@ and only after a failure, is checked as before.
 | `run_until_stopped` writes its real process identifier after each restart | Yes. Its tests now run with automatic restart |
 | Six steps of the bindings' tests expected the error of the deleted check by comparison | Replaced: five such steps must give the exact result with automatic restart. With `phases` those mistakes are no longer detected |
 
+`Api/NodeKill` runs with `--restart=phases` too. Its rank prints a line and pauses until it is killed, which an
+automatic restart repeats faithfully, and its scenarios check a start in `main`. Its assertions are unchanged.
+
 ## Remaining gaps
 
 - Since e08491c, the simulated node repeats an acquire after any `TDM_TIMED_OUT`, even without a

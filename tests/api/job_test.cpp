@@ -31,7 +31,8 @@ INSTANTIATE_TEST_SUITE_P(Regions, Scenario,
 class NodeKill : public testing::TestWithParam<const char*> {};
 
 TEST_P(NodeKill, Passes) {
-  Job job({.command = {API_TEST_WORKER, GetParam(), "restartable"}});
+  Job job(
+      {.options = {"--restart=phases"}, .command = {API_TEST_WORKER, GetParam(), "restartable"}});
   job.wait_for_output("paused");
   EXPECT_TRUE(job.signal_node(1, SIGKILL));
   expect_success(job.wait_for_exit());
