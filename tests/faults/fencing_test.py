@@ -5,7 +5,7 @@ from jobs import FaultTest, get_program
 
 class FencingTest(FaultTest):
     def check_fenced_writer(self, inject_fault):
-        job = self.start_job(self.create_namespaces(5), "--workers 5 --replicas 3",
+        job = self.start_job(self.create_namespaces(5), "--workers 5 --replicas 3 --restart phases",
                              [get_program("node_test_writer")])
         job.wait_for_output("writer is waiting")
         inject_fault(job)

@@ -87,7 +87,8 @@ class IsolationTest(FaultTest):
         return self.finish_job(job)
 
     def test_minority_of_one_node(self):
-        job = self.start_job_in_namespaces(5)
+        # The isolated process and its successor need separate histories.
+        job = self.start_job_in_namespaces(5, "--restart phases")
         job.stop_at_breakpoint("release-0")
         job.partition_network([0], [1, 2, 3, 4])
         start_us = get_time_us()

@@ -19,7 +19,7 @@ std::string describe_grant(std::optional<LockId> lock_id) {
 
 std::string describe_divergence(uint64_t commit_number, const std::string& difference) {
   return fmt::format(
-      "its replay diverged at commit {}: {}. Likely causes are a data race on shared memory, "
+      "it diverged at commit {}: {}. Likely causes are a data race on shared memory, "
       "threads whose order changes a result (such as a dynamic OpenMP schedule), uninitialized "
       "memory, and the instructions RDRAND and RDTSC; see docs/restart.md",
       commit_number, difference);
