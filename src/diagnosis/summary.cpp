@@ -135,6 +135,14 @@ std::string format_checkpoints(const json& total) {
       total.at("replay_count").dump());
 }
 
+uint64_t sum_counters(const std::vector<json>& node_reports, const char* name) {
+  uint64_t total = 0;
+  for (const json& report : node_reports) {
+    total += report.value("counters", json::object()).value(name, uint64_t{0});
+  }
+  return total;
+}
+
 }  // namespace
 
 json build_summary(const std::vector<json>& node_reports) {
@@ -151,6 +159,13 @@ json build_summary(const std::vector<json>& node_reports) {
   }
   if (json total = summarize_checkpoints(node_reports); !total.is_null()) {
     summary["checkpoints"] = std::move(total);
+  }
+  if (const auto unsent_count =
+          static_cast<double>(sum_counters(node_reports, "unsent_page_count"));
+      unsent_count != 0) {
+    summary["replayed_page_fraction"] =
+        unsent_count /
+        (unsent_count + static_cast<double>(sum_counters(node_reports, "diff_page_count")));
   }
   return summary;
 }
@@ -172,6 +187,10 @@ std::string format_summary(const json& summary) {
         "  layout: {:.0f}% of the written pages have {} or more writers. If the ranks divide an "
         "array along its contiguous index, dividing it along the other index would be faster\n",
         100 * fraction, kManyWriterCount);
+  }
+  if (const double fraction = summary.value("replayed_page_fraction", 0.0); fraction != 0) {
+    text += fmt::format("  written pages: {:.1f}% replicated by replay, {:.1f}% by diffs\n",
+                        100 * fraction, 100 * (1 - fraction));
   }
   if (summary.contains("checkpoints")) text += format_checkpoints(summary["checkpoints"]);
   if (summary.contains("race_count")) text += "  races: " + summary["race_count"].dump() + "\n";
