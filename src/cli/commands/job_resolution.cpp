@@ -102,6 +102,9 @@ void resolve_job(CommandLine& command_line, RawOptions& raw) {
                       slot_count, kMaxWorkerCount);
     job.worker_count = static_cast<uint32_t>(slot_count);
   }
+  require_condition(job.restart.replication != ReplicationMode::replay ||
+                        job.restart.mode == RestartMode::automatic,
+                    "--replication replay needs --restart auto, whose checkpoints it replays");
   job.rank_counts = divide_ranks(slot_counts, job.worker_count);
   if (command_line.subcommand == Subcommand::run) {
     job.has_launcher = true;

@@ -1,0 +1,63 @@
+// The benchmark under --replication replay.
+#include <gmock/gmock.h>
+
+#include <csignal>
+
+#include "flood/programs.h"
+
+namespace tidemark::test {
+namespace {
+
+using testing::HasSubstr;
+
+std::string extract_checksum(const ProcessResult& result) {
+  EXPECT_EQ(result.exit_status, 0) << result;
+  return nlohmann::json::parse(result.output).at("checksum");
+}
+
+// Returns whether every rank's last commit was allowed to omit diffs.
+bool is_replicated_by_replay(const Job& job) {
+  const ProcessResult status = run_program(
+      {get_tidemark_executable(), "status", "--json", "--run-directory", job.get_path() / "run"});
+  const auto json = nlohmann::json::parse(status.output, nullptr, false);
+  return json.contains("ranks") && json["ranks"].size() == 6 &&
+         std::ranges::all_of(json["ranks"], [](const nlohmann::json& rank) {
+           return rank.value("is_replicated_by_replay", false);
+         });
+}
+
+class ReplicationByReplay : public testing::TestWithParam<std::tuple<std::string, std::string>> {};
+
+TEST_P(ReplicationByReplay, RebuildsThePagesOfAKilledNode) {
+  const auto& [scheme, layout] = GetParam();
+  const Arguments workload{"--size",   "8MiB", "--steps",  "1500",
+                           "--scheme", scheme, "--layout", layout};
+  Job job({.node_count = 3,
+           .worker_count = 6,
+           .options = {"--replication", "replay", "--summary"},
+           .command = build_command("tidemark-bench", join_arguments(workload, {"--plain"}))});
+  job.wait_for_condition([&] { return is_replicated_by_replay(job); }, "the audits");
+  // The ranks commit again before this call returns.
+  ASSERT_TRUE(is_replicated_by_replay(job));
+  ASSERT_TRUE(job.signal_node(1, SIGKILL));
+  const ProcessResult result = job.wait_for_exit();
+  EXPECT_EQ(extract_checksum(result),
+            extract_checksum(run_program(
+                build_command("tidemark-bench", join_arguments(workload, {"--serial"})))));
+  EXPECT_GT(job.read_report()["totals"]["rebuilt_page_count"], 0);
+  EXPECT_THAT(result.error_output, HasSubstr("% replicated by replay"));
+}
+
+INSTANTIATE_TEST_SUITE_P(, ReplicationByReplay,
+                         testing::Values(std::tuple{"buffered", "rows"},
+                                         std::tuple{"staged", "rows"}));
+
+TEST(ReplicationByReplayOptions, RequireAutomaticRestart) {
+  const ProcessResult result = run_job({.options = {"--replication=replay", "--restart=phases"},
+                                        .command = build_command("tidemark-bench", {})});
+  EXPECT_EQ(result.exit_status, 2);
+  EXPECT_THAT(result.error_output, HasSubstr("--replication replay needs --restart auto"));
+}
+
+}  // namespace
+}  // namespace tidemark::test
