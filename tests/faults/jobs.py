@@ -25,6 +25,8 @@ FIRST_PORT = 16000 + os.getpid() % 2000 * 8
 SHADOW_OPTIONS = ["--shadows", "always"] if "TIDEMARK_FAULT_SHADOWS" in os.environ else []
 # The value of --restart, unless a test passes its own.
 RESTART_MODE = os.environ.get("TIDEMARK_FAULT_RESTART", "phases")
+# The value of --replication in the same tests. "replay" needs the restart mode "auto".
+REPLICATION_MODE = os.environ.get("TIDEMARK_FAULT_REPLICATION", "diffs")
 # Large enough that copying the shards usually outlasts the injection of a second fault.
 LARGE_STRIP_WORD_COUNT = 1_000_000
 MAX_OVERLAP_ATTEMPT_COUNT = 12
@@ -64,7 +66,7 @@ class Job:
         self.path = Path(self.stack.enter_context(directory))
         self.network = nodes if isinstance(nodes, Network) else None
         if "--restart" not in options:
-            options += f" --restart {RESTART_MODE}"
+            options += f" --restart {RESTART_MODE} --replication {REPLICATION_MODE}"
         self.arguments = [*options.split(), *SHADOW_OPTIONS, "--run-directory", ".", "--",
                           *(program or get_workload())]
         self.environment = {**os.environ, "TMPDIR": str(self.path),
@@ -319,7 +321,7 @@ class FaultTest(unittest.TestCase):
         return self.check_history(job)
 
     def assert_restarted(self, checker, *ranks):
-        restarted = {process.rank for process in checker.processes if process.last_restart_count > 0}
+        restarted = {process.rank for process in checker.processes if process.last_restart_count}
         self.assertLessEqual(set(ranks), restarted)
 
     def assert_owner_died(self, checker):
