@@ -1,15 +1,24 @@
 #include "transport/crypto.h"
 
+#include <openssl/conf.h>
 #include <openssl/err.h>
 #include <openssl/hmac.h>
+
+#include <mutex>
 
 namespace tidemark {
 
 void initialize_crypto() {
-  check_openssl(OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr));
-  // The host's openssl.cnf may have options that only its distribution's OpenSSL knows. The call
-  // that loads the file then fails, and that must not be a handshake.
-  if (OPENSSL_init_crypto(OPENSSL_INIT_LOAD_CONFIG, nullptr) == 0) ERR_clear_error();
+  // The host's openssl.cnf may have options that only its distribution's OpenSSL knows. If OpenSSL
+  // loaded such a file itself, the first handshake of each thread would fail.
+  static std::once_flag once;
+  std::call_once(once, [] {
+    check_openssl(
+        OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT | OPENSSL_INIT_NO_LOAD_CONFIG, nullptr));
+    CONF_modules_load_file(nullptr, nullptr,
+                           CONF_MFLAGS_DEFAULT_SECTION | CONF_MFLAGS_IGNORE_MISSING_FILE);
+    ERR_clear_error();
+  });
 }
 
 JobKey derive_key(const JobKey& key, std::string_view purpose) {
