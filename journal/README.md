@@ -62,6 +62,7 @@ The first complete version, tagged `baseline`, is commit `b86ede7aaed59bdeee3793
 | Measurement | [flood-kernel](flood-kernel.md) | The flood kernel and its solver |
 | | [raster-input](raster-input.md) | Units, directions and axes of real rasters |
 | | [step-time](step-time.md) | Where a step's time goes, and the missed targets |
+| | [site-conventions](site-conventions.md) | OpenMP, Slurm, a start without a launcher, OpenSSL and missing barriers |
 | | [baselines](baselines.md) | The message-passing baselines |
 | | [staged-scheme](staged-scheme.md) | A benchmark in the structure of production solvers |
 | | [breadth](breadth.md) | Workloads beyond the flood solver |
