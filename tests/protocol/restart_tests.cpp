@@ -31,6 +31,21 @@ TEST_P(AutomaticRestart, OneFaultAtAnyStepLosesNoRank) {
   EXPECT_GT(total["replay: claims a reserved lock"], 0);
 }
 
+// The first two releases have no writes. The last has none either, but its lock is reserved.
+TEST_P(AutomaticRestart, AReleaseWithoutWritesMayBeUndone) {
+  const Instructions instructions{
+      acquire_lock(1), read_cell(kCellAtRank0), release_lock(1), acquire_lock(1),
+      release_lock(1), acquire_lock(1),         acquire_lock(2), increment_cell(kCellAtRank0),
+      release_lock(2), release_lock(1),         kBarrier,        verify_cell(kCellAtRank0, 3)};
+  Scenario scenario = create_scenario({instructions, instructions, instructions});
+  scenario.program.is_restartable = false;
+  enable_checkpoints(scenario, {.output_percent = 10});
+  Coverage total = run_with_fault_at_every_step(scenario, GetParam());
+  EXPECT_GT(total["node: immediate releases"], 0);
+  EXPECT_EQ(total["replay: missed"], 0);
+  EXPECT_EQ(total["lock: TDM_OWNER_DIED"], 0);
+}
+
 INSTANTIATE_TEST_SUITE_P(Fault, AutomaticRestart,
                          testing::Values(FaultKind::machine_crash, FaultKind::worker_kill,
                                          FaultKind::false_eviction),

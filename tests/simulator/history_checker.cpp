@@ -32,6 +32,8 @@ void HistoryChecker::fence_process(ProcessIndex process) {
     lock.requires_owner_died = !has_checkpoints_ || state.inherited_locks.contains(entry.first);
   }
   if (state.awaited_lock) locks_[*state.awaited_lock].failed_processes.push_back(process);
+  // The replay may fail.
+  for (const LockId lock : state.unsaved_releases) locks_[lock].failed_processes.push_back(process);
 }
 
 void HistoryChecker::record_new_epoch() {
@@ -48,6 +50,10 @@ void HistoryChecker::record_request(ProcessIndex process, const WorkerRequest& r
     state.is_request_fenced = state.is_fenced;
   } else if (const auto* commit = std::get_if<CommitRequest>(&request)) {
     record_commit(process, *commit);
+  } else if (const auto* stage = std::get_if<StageRequest>(&request)) {
+    PageMask& pages = state.changed_pages[stage->diff.block];
+    pages = (pages & ~stage->compared_pages) | stage->diff.pages;
+    if (pages == 0) state.changed_pages.erase(stage->diff.block);
   } else if (std::holds_alternative<OutputRequest>(request)) {
     state.awaits_output = true;
     state.is_request_fenced = state.is_fenced;
@@ -62,14 +68,18 @@ void HistoryChecker::record_commit(ProcessIndex process, const CommitRequest& re
   state.inherited_locks.clear();
   state.awaits_barrier = request.kind != CommitKind::release;
   state.is_request_fenced = state.is_fenced && !repeats_finalize;
+  state.is_release_undoable = std::exchange(state.changed_pages, {}).empty() && has_checkpoints_ &&
+                              request.kind == CommitKind::release &&
+                              request.omitted_pages.empty() && request.contributions.is_empty() &&
+                              (state.is_fenced || !locks_[request.lock].reserving_rank);
   if (state.is_request_fenced) return memory_.resolve_interval(interval, false, "the fence");
-  state.last_commit = {interval, memory_.get_clock(process)};
+  if (!state.is_release_undoable) state.last_commit = {interval, memory_.get_clock(process)};
   if (request.kind == CommitKind::release) {
     Lock& lock = locks_[request.lock];
     lock.holder.reset();
     lock.reserving_rank.reset();
-    lock.clock.merge_clock(state.last_commit.clock);
-    lock.last_release = interval;
+    lock.clock.merge_clock(memory_.get_clock(process));
+    if (!state.is_release_undoable) lock.last_release = interval;
   } else if (!repeats_finalize) {
     std::vector<Commit>& arrivals = ranks_[to_index(state.rank)].arrivals;
     arrivals.resize(state.barrier_count);
@@ -131,12 +141,15 @@ void HistoryChecker::check_committed(ProcessIndex process) {
   Process& state = processes_[process];
   const auto request = std::exchange(state.unacknowledged_request, std::nullopt);
   if (!request) return report_violation("replies", process, "got Committed without a request");
-  if (state.is_request_fenced) {
+  if (state.is_release_undoable) {
+    state.unsaved_releases.insert(request->lock);
+  } else if (state.is_request_fenced) {
     return report_violation("fencing", process, "committed an interval after its eviction");
+  } else {
+    if (state.is_fenced) loop_.count_branch("zombie: late Committed");
+    memory_.resolve_interval(state.last_commit.interval, true, "Committed");
+    reserve_held_locks(process);
   }
-  if (state.is_fenced) loop_.count_branch("zombie: late Committed");
-  memory_.resolve_interval(state.last_commit.interval, true, "Committed");
-  reserve_held_locks(process);
   if (request->kind != CommitKind::release) return;
   size_t& reported_count = locks_[request->lock].reported_failure_count;
   reported_count = std::max(reported_count, state.held_locks[request->lock]);
@@ -150,6 +163,7 @@ void HistoryChecker::check_granted(ProcessIndex process, const Granted& reply) {
   if ((!lock && !is_barrier) || state.unacknowledged_request) {
     return report_violation("replies", process, "got an unexpected Granted");
   }
+  state.unsaved_releases.clear();
   if (is_barrier && state.barrier_count != final_barrier_) ++state.barrier_count;
   if (reply.barrier_count != state.barrier_count) {
     report_violation(

@@ -30,6 +30,11 @@ class HistoryChecker {
   void record_request(ProcessIndex process, const WorkerRequest& request);
   // Called when the node sends `reply`.
   void check_reply(ProcessIndex process, const WorkerReply& reply);
+  // Whether the last commit request is a release that need not be saved: it has no writes, and a
+  // replay repeats its critical section.
+  bool is_release_undoable(ProcessIndex process) const {
+    return processes_[process].is_release_undoable;
+  }
   // Called when the worker has processed an Initialized or a Granted.
   void finish_acquire(ProcessIndex process);
   // Exactly-once execution: without a lost worker, a result equals that of a serial run.
@@ -56,6 +61,12 @@ class HistoryChecker {
     bool is_fenced = false;
     bool is_replayed = false;
     bool awaits_output = false;
+    // The pages that differ from their contents at the last commit request.
+    std::map<BlockId, PageMask> changed_pages;
+    // See is_release_undoable().
+    bool is_release_undoable = false;
+    // The locks of such releases since the last grant.
+    std::set<LockId> unsaved_releases;
     // The locks that were granted with TDM_OWNER_DIED since the last commit request.
     std::set<LockId> inherited_locks;
     // Whether the request that awaits Committed or Granted was sent after the fence.

@@ -132,6 +132,7 @@ void RequestHandler::handle_request(Rank rank, const FetchRequest& request) {
 }
 
 void RequestHandler::handle_request(Rank rank, StageRequest& request) {
+  sessions_.get_session(rank).has_writes |= request.diff.pages != 0;
   first_writes_.stage_diff(rank, std::move(request));
 }
 
@@ -277,6 +278,7 @@ void RequestHandler::handle_request(Rank rank, const CommitRequest& request) {
                        to_index(rank)));
   }
   first_writes_.stage_deferred_diffs(rank);
+  session.has_writes |= !request.omitted_pages.empty();
   session.open_request = request;
   replay_.await_earlier_reads(request, [this, rank, request] { start_commit(rank, request); });
 }
@@ -295,6 +297,8 @@ void RequestHandler::start_commit(Rank rank, CommitRequest request) {
     lock = request.lock;
     session.held_locks.erase(request.lock);
   }
+  if (is_undoable_release(rank, request)) return release_without_waiting(rank, request.lock);
+  session.has_writes = false;
   // A restarted rank that finalizes again has already arrived at the final barrier.
   const bool is_repeated =
       request.kind == CommitKind::finalize && replicas_.get_record(rank).is_finalized;

@@ -81,6 +81,9 @@ class RequestHandler final : public SyncListener {
   void acknowledge_request(Rank rank);
   void request_needed_checkpoint(Rank rank);
   void claim_reserved_lock(Rank rank);
+  // Whether a failure may undo the commit after its acknowledgement, without a visible effect.
+  bool is_undoable_release(Rank rank, const CommitRequest& request);
+  void release_without_waiting(Rank rank, LockId lock);
   // Returns the reserved locks that the worker has not acquired again. Its commit frees them.
   std::set<LockId> cancel_unclaimed_locks(Rank rank);
   void report_dead_owners(Rank rank, LockId lock, const std::vector<Rank>& dead_owners);
