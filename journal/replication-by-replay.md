@@ -1,1 +1,75 @@
 # Replication by replay
+
+## Problem
+
+With row strips at 48 GB, a machine sent 123 MB of diffs per step, and the step took 1.39 s against 0.06 s
+for `halo`. Two rounds of work on the codec and the data path had not changed that, because the link is the
+limit. A spike that sent only the pages that several ranks use made 26,000 to 30,000 steps per hour instead of
+2,600, without any safety mechanism. [Shadows](shadows.md) reached 0.38 s, but needed a changed program.
+
+## Design
+
+A page is *unsent* from a commit without its diff until a log entry has its whole contents. The backup
+rebuilds it from the checkpoint and input log of [automatic restart](automatic-restart.md). These choices
+differ from the first plan:
+
+| First plan | Built | Reason |
+|---|---|---|
+| A page becomes unsent after 8 barriers without another holder or writer | Any pinned page may be omitted, and the node decides at each commit | The pin already proves that no other rank has written the page. No history is needed, and the mode begins at the step after the audit. Eight steps with diffs would cost 10 s of a 240 s run |
+| A commit that has missed a change of state is retried with the diff | The node encodes the missing diffs from the worker's memory | It maps that memory anyway. There is no retry protocol, and the input log has one record per commit |
+| Another rank's fetch ends the state | Only a diff, a move, or the page's removal from the view does | The reader logs what it read, and the writer's replay still rebuilds the page. So the halo rows between the ranks of one machine are unsent too: 6 of the 8 strip edges |
+| The copy into the primary starts at the commit entry | It starts at the acknowledgement | Local workers read the replica without asking, so an earlier copy would show them uncommitted bytes (I1). Another rank's diff for such a page waits for that acknowledgement |
+| The restarted rank supplies its pages | A separate process without files does, beside it | A missing output file must lose a rank at most, never committed data. The audit is the same process |
+| Pages are sent in windows when a rank falls back | They are appended in one event | The order of the log then is the whole argument for P1. It takes as much memory as one interval's diffs |
+
+A snapshot that waits behind earlier seals could have seen a later unsent commit, since the copy does not
+pass through the home's queue. Such a commit therefore waits for the reads that are queued.
+
+## What went wrong
+
+- The simulator found one defect in its first 3,000 seeds: a backup that had already freed a region stored
+  resent pages of it. 30,000 seeds then gave two reports, both a flaw of the checker for reserved locks.
+- On real machines every third audit failed with "the program handled signal 23". That was the library's own
+  lease timer in the replaying process. Audits on one machine had ended before it fired.
+- An audit first ran the user's command line, so a wrapper would have repeated its side effects in a healthy
+  job. It now runs a stub, because the image contains all code.
+- After a restart, the restore itself counted as an unreproducible event. Four ranks sent diffs until their next
+  periodic checkpoint, and the job ran at 0.45 s per step. An event during set-up had the same effect. A rank
+  now takes a checkpoint at once after a rare event, and otherwise after 16, 256 and 4,096 commits with events.
+
+## Where a step's time goes
+
+Rows at 12 GB on 16 four-core virtual machines, median step of 110 to 400 steps, in ms. The machines'
+speed drifted by 10 ms and more within minutes: `halo` took 35 at first and 47 later. So only alternating runs
+count, and a difference below about 8 ms is noise.
+
+| Change, alone | With | Without | Verdict |
+|---|---|---|---|
+| The mode itself | 84 | 750 | Kept |
+| Copy threads in `SCHED_IDLE`, separate runs | 74 | 85 | A wrong conclusion |
+| The same, switched every 3 s within one run | 92.1 | 93.2 | No gain |
+| Workers in `SCHED_IDLE` too | 80 | 85 | No gain |
+| Copy threads yield after each block | 100 | 85 earlier | Dropped |
+| No copy at all, which gives wrong results | 94, 100 | 97, 90 | The copy is hidden |
+| Copy with non-temporal stores | 88, 89 | 97, 90 | Within the noise; dropped |
+| Fetch the dry gaps of each row, so that extents become huge pages (commit `4dab229`) | 102, 102 | 100, 95 | Dropped: the first steps also took 2.5 s longer |
+| Stream the diffs of a strip's first row after 3 ms | 88, 99 | 96, 87 | Kept: that rank's first acquire fell from 7.4 and 8.2 ms to 6.0 and 6.3 |
+| Copy up to 4 pages on the protocol thread | | | Kept: on the slowest rank a critical section had waited up to 41 ms behind the bulk copies, and now takes 1 to 4 |
+
+The guess that write protection comes next was wrong at this size. `mprotect` takes 3.3% of the processor
+time and the copy 9.2%, but huge pages did not shorten the step. On the rank that arrives last, a step of 88 ms has:
+
+| Part | ms | Roofline |
+|---|---|---|
+| Computation with write faults, on the slowest machine | 45 to 55 | `halo`'s whole step, 45 |
+| Two acquires | 10 to 15 | 2 round trips, 4 |
+| Three commits | 14 to 18 | 2 round trips, 4 |
+| The library between these calls | 5 | |
+| The barrier | 1 to 5 | 1 round trip, 2 |
+
+So a round trip of 2 ms takes 4 to 7 on that machine, whose four cores also run three computing workers, the
+copy and the network's tunnel. [round-trips.md](round-trips.md) has their number.
+
+In some runs, one or two ranks at the edge of a machine waited 55 to 65 ms in the first acquire of many steps. It
+followed the run and not the machine, so the state of a TCP connection is the suspect; the machines use BBR,
+which paces each stream at 40 to 100 MB/s. The one run with socket statistics did not show it. The cause is open.
