@@ -31,7 +31,7 @@ class LeaseTest : public testing::TestWithParam<uint64_t> {
           return std::ranges::any_of(cluster_->get_absent_nodes(),
                                      [&](uint32_t index) { return has_lease(index); });
         },
-        25s));
+        15s));
     EXPECT_EQ(cluster_->get_absent_nodes().size(), eviction_count);
     EXPECT_EQ(count_leases(), node_count_ - eviction_count);
   }
