@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sched.h>
 #include <spawn.h>
 #include <sys/wait.h>
 
@@ -24,6 +25,16 @@ std::string get_last_bytes(const std::string& text) {
 std::string describe_output(const std::string& output, const std::string& error_output) {
   return fmt::format("\nstdout:\n{}\nstderr:\n{}", get_last_bytes(output),
                      get_last_bytes(error_output));
+}
+
+// Removes a job's warning about the affinity mask that it has inherited from the test run.
+std::string remove_affinity_warning(std::string text) {
+  cpu_set_t mask{};
+  ::sched_getaffinity(0, sizeof mask, &mask);
+  const size_t index = text.find(fmt::format("workers, but may use only {} of", CPU_COUNT(&mask)));
+  if (index == std::string::npos) return text;
+  const size_t start = text.rfind('\n', index) + 1;
+  return text.erase(start, text.find('\n', index) + 1 - start);
 }
 
 }  // namespace
@@ -157,7 +168,7 @@ void Process::wait_for_output(const std::string& text) {
 
 ProcessResult Process::wait_for_exit() {
   wait_for_condition([this] { return has_exited(); }, "the exit of the process");
-  return {exit_status_.value_or(0), read_output(), read_error_output()};
+  return {exit_status_.value_or(0), read_output(), remove_affinity_warning(read_error_output())};
 }
 
 }  // namespace tidemark::test

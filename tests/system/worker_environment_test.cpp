@@ -36,11 +36,11 @@ class OpenMp : public testing::Test {
     const TemporaryDirectory directory;
     const std::string script = fmt::format(R"(env -u OMP_NUM_THREADS {} taskset -c {} "$0" run {})",
                                            variables, core_list, arguments);
-    const ProcessResult result =
-        Process(directory, {"sh", "-c", script, get_tidemark_executable(), OPENMP_TEST_WORKER})
-            .wait_for_exit();
+    Process launcher(directory,
+                     {"sh", "-c", script, get_tidemark_executable(), OPENMP_TEST_WORKER});
+    const ProcessResult result = launcher.wait_for_exit();
     EXPECT_EQ(result.exit_status, 0) << result;
-    error_output = result.error_output;
+    error_output = launcher.read_error_output();
     std::vector<ThreadBinding> threads;
     std::istringstream lines(result.output);
     for (ThreadBinding thread; lines >> thread.rank >> thread.core_count >> thread.first_core;) {
