@@ -137,6 +137,8 @@ void enable_checkpoints(Scenario& scenario, const CheckpointBehavior& behavior) 
   scenario.checkpoints = behavior;
   scenario.layout.has_checkpoints = true;
   scenario.options.checkpoint_part_size = 150;
+  scenario.options.urgent_checkpoint_window_part_count =
+      scenario.options.checkpoint_window_part_count;
 }
 
 void enable_random_checkpoints(Scenario& scenario, uint64_t seed) {
@@ -148,6 +150,8 @@ void enable_random_checkpoints(Scenario& scenario, uint64_t seed) {
                       .disk_errors_per_mille = random.draw_one_of<unsigned>({0, 0, 0, 10}),
                       .divergence_percent = random.draw_one_of<unsigned>({0, 0, 0, 30})});
   scenario.options.checkpoint_window_part_count = random.draw_between(1, 3);
+  scenario.options.urgent_checkpoint_window_part_count =
+      2 * scenario.options.checkpoint_window_part_count;
   if (random.draw_chance(30)) scenario.options.max_input_log_bytes = random.draw_between(1, 1000);
 }
 

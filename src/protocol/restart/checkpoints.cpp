@@ -132,9 +132,13 @@ void Checkpoints::advance_transfers() {
   size_t part_count = 0;
   for (const Transfer& transfer : transfers_) part_count += transfer.missing_ack_counts.size();
   for (Transfer& transfer : transfers_) {
-    const uint64_t size = get_state(transfer.shard).pending->size_bytes;
-    for (; transfer.next_offset < size && part_count < node_.options.checkpoint_window_part_count;
-         ++part_count) {
+    const RestartState& state = get_state(transfer.shard);
+    const bool is_urgent =
+        !state.selected ||
+        !state.selected->is_held_by_all(node_.configuration->get_placement(transfer.shard));
+    const size_t window = is_urgent ? node_.options.urgent_checkpoint_window_part_count
+                                    : node_.options.checkpoint_window_part_count;
+    for (; transfer.next_offset < state.pending->size_bytes && part_count < window; ++part_count) {
       send_next_part(transfer);
     }
   }
