@@ -16,6 +16,7 @@ The first complete version, tagged `baseline`, is commit `b86ede7aaed59bdeee3793
 | | [first-writes](first-writes.md) | The start and the end of a job: claims, gaps and pins |
 | | [regions](regions.md) | Freeing and mapping many regions |
 | | [locks](locks.md) | Handovers, many locks, and pages in grants |
+| | [round-trips](round-trips.md) | The sequential round trips of a step |
 | | [reductions](reductions.md) | Many reductions at one barrier |
 | | [shadows](shadows.md) | Replicating a step by running it again |
 | Diffs | [diff-predictors](diff-predictors.md) | Predictors and packing of delta records |

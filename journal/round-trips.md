@@ -1,0 +1,68 @@
+# The round trips of a step
+
+## Problem
+
+With replication by replay, a step of the 48 GB job on 64 machines computes for about 45 ms and synchronizes for
+as long; `halo` synchronizes for 12 ms. A step of `buffered` made 9.7 sequential round trips there, and one of
+`staged` 11.6. The targets were 6 and 7.
+
+## Method
+
+8 nodes in network namespaces, joined by `tidemark-delay-relay --delay-us 25000`, with 2 workers each:
+
+    tidemark node ... --replication diffs|replay -- tidemark-bench --size 16MiB --steps 16 --warmup-steps 24 --scheme ...
+
+A count is the mean step divided by 50 ms. It includes 0.2 to 0.4 for computation and wake-ups on a loaded machine.
+Every checksum was the same before and after. Eight nodes always had a flat tree, so the first row is the
+simulator's count. These runs do not show what a round trip costs on real machines.
+
+## What each change gains
+
+| Change | `buffered`, diffs / replay | `staged`, diffs / replay |
+|---|---|---|
+| A flat tree up to 72 nodes: 2 hops less per barrier at 64 nodes, 4 at 1,000 | 8.2 / 8.2 | 9.7 / 9.6 |
+| Early page updates | 7.7 / 7.6 | 8.8 / 8.7 |
+| Seals before the commit | 6.9 / 6.9 | 7.0 / 7.2 |
+| A rank's lock is managed on its node (range of 8 runs) | 6.3 to 6.5 | 6.8 to 7.3 |
+
+What remains in `buffered` is one round trip for each of two acquires, two releases, the barrier's commit and the tree.
+`staged` has a commit and the tree for each of three barriers, and 0.5 for late updates of the pages that rank 0
+reads. In some steps rank 0 takes one more round trip; the cause was not found.
+
+**The tree.** The fan-out is 32 above 72 nodes, which gives two levels up to 1,057 nodes. A fan-out of the square
+root would make a node's traffic grow with the job. The cost is at the inner nodes: an empty barrier is 70 messages
+instead of 22, and 130 at the root of 64 nodes. The first step after a failure also opens more connections.
+
+**Early updates.** A home used to send its diffs when the release reached it. Now a page that changed exactly once
+between two barriers is sent when its next change commits. In `buffered` that is four round trips before the
+release, so the transfer of the boundary rows is hidden too.
+
+- The subscriber keeps the diff until the barrier, and applies it after the late updates. Applying it at once would
+  have needed new rules for copies that workers read, and for the subscriber's own commits in flight.
+- A second change makes the page late again. So does the subscriber's own write after an early delta record,
+  because it destroys the base.
+- Invalidations stay late. They end a subscription, after which the node would get no write notices.
+- A counter that changes several times per step is never early, so it is not sent twice.
+
+**Seals.** There were two delays. A backlog above 16 KiB, which a boundary row or the input log causes, made the
+remote seals follow the commit (1 round trip). The limit is now 2 MiB. And the local seal followed the commit, so it
+queued behind a neighbour's seal, whose commit arrived half a round trip later.
+
+**Lock managers.** A token took three hops: to the manager, to the last holder, and back. If one of the two nodes is
+the manager it takes two, and the acquire's confirmation hides them. So a lock whose number is a rank is managed on
+that rank's node. Programs that number their locks otherwise gain nothing and lose nothing.
+
+**A release without writes** returns at once if the rank has a checkpoint and the lock is not reserved. If the machine
+fails, the replay ends earlier and the rank repeats the critical section, as if it had been slower. That halves a
+read-only critical section's round trips; the flood solver has none. A rank without a checkpoint still waits, because
+its lock would get a false `TDM_OWNER_DIED`.
+
+## Considered and not built
+
+| Option | Why not |
+|---|---|
+| Request the last step's token during the computation | It gains the same 0.5 as the managers' placement, but only if ranks are in step. A rank that is one to two round trips ahead takes the token from a slower neighbour, which then waits for its whole critical section |
+| Arrive while an empty commit is replicated | An empty commit still has inputs. A rank that replays to its previous commit would read pages that others have overwritten since the barrier, and might take another path |
+| Send the commit's entries to the root as a second copy | Two failures that the job survives today, of the root and of one other node, could lose an acknowledged barrier unnoticed |
+| Let the backups report the commit to the root | It gains 0.5 only for commits without remote seals, and the root would get a message per rank instead of per node |
+| Omit the acquire's confirmation | Safety would rest on the lease's clock (I5) |
