@@ -5,3 +5,10 @@ target_link_libraries(tidemark-example-groundwater PRIVATE Tidemark::fortran Ope
 # Without fused operations, every language gives the same bits.
 target_compile_options(tidemark-example-groundwater
                        PRIVATE $<$<Fortran_COMPILER_ID:GNU>:-ffp-contract=off>)
+
+pkg_check_modules(EXAMPLE_NETCDF QUIET IMPORTED_TARGET netcdf)
+if(EXAMPLE_NETCDF_FOUND)
+  add_executable(tidemark-example-aquifer map_file.f90 aquifer.f90)
+  target_link_libraries(tidemark-example-aquifer PRIVATE Tidemark::fortran OpenMP::OpenMP_Fortran
+                                                         PkgConfig::EXAMPLE_NETCDF)
+endif()

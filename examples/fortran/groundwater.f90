@@ -1,6 +1,6 @@
 ! Usage: tidemark-example-groundwater [SIDE_LENGTH [STEP_COUNT]]
 !
-! The restartable solver of docs/tutorial.md, in column strips, with OpenMP inside each worker.
+! The restartable solver of docs/restartable.md, in column strips, with OpenMP inside each worker.
 program groundwater
   use, intrinsic :: iso_fortran_env, only: int64, real64
   use tidemark
@@ -44,20 +44,7 @@ program groundwater
 
 contains
 
-  integer function parse_argument(argument_index, name, minimum, default_value) result(number)
-    integer, intent(in) :: argument_index, minimum, default_value
-    character(*), intent(in) :: name
-    character(64) :: text, minimum_text
-    integer :: status
-
-    number = default_value
-    if (argument_index > command_argument_count()) return
-    call get_command_argument(argument_index, text)
-    read (text, '(i64)', iostat=status) number
-    if (status == 0 .and. number >= minimum) return
-    write (minimum_text, '(i0)') minimum
-    error stop name//' is "'//trim(text)//'"; expected an integer of at least '//trim(minimum_text)
-  end function
+  include 'parse_argument.inc'
 
   subroutine initialize_heights(h)
     real(real64), intent(inout) :: h(side, side)

@@ -1,5 +1,6 @@
-// docs/tutorial.md, and its solver in each language.
+// The programs of docs/tutorial.md, docs/restartable.md and docs/porting.md.
 #include <csignal>
+#include <functional>
 
 #include "bindings/programs.h"
 
@@ -10,14 +11,36 @@ std::string get_last_line(const std::string& output) {
   return output.substr(output.rfind('\n', output.size() - 2) + 1);
 }
 
-void expect_serial_checksum(const ProcessResult& result, const Command& arguments) {
+ProcessResult run_serial_solver(const Command& arguments) {
   const TemporaryDirectory directory;
-  const ProcessResult serial_result =
-      Process(directory, build_native_command("tidemark-tutorial-serial", arguments))
-          .wait_for_exit();
+  return Process(directory, build_native_command("tidemark-tutorial-serial", arguments))
+      .wait_for_exit();
+}
+
+void expect_serial_checksum(const ProcessResult& result, const Command& arguments) {
+  const ProcessResult serial_result = run_serial_solver(arguments);
   ASSERT_THAT(serial_result.output, testing::HasSubstr("checksum"));
   ASSERT_EQ(result.exit_status, 0) << result;
   EXPECT_EQ(get_last_line(result.output), get_last_line(serial_result.output));
+}
+
+// Kills `node_index` after step 100, and calls `check_job` with the job and its arguments.
+void run_with_node_kill(unsigned node_index,
+                        const std::function<JobOptions(const Command&)>& build_options,
+                        const std::function<void(Job&, const Command&)>& check_job) {
+  // A job that ends before the signal arrives has restarted no rank, so a longer one follows.
+  for (unsigned step_count = 400; step_count <= 25600; step_count *= 4) {
+    const Command arguments = {"150", std::to_string(step_count)};
+    Job job(build_options(arguments));
+    job.wait_for_output("step 100\n");
+    job.signal_node(node_index, SIGKILL);
+    ASSERT_NO_FATAL_FAILURE(check_job(job, arguments));
+    const nlohmann::json report = job.read_report();
+    for (const nlohmann::json& node : report.at("nodes")) {
+      if (!node.at("restarts").empty()) return;
+    }
+  }
+  FAIL() << "no rank was restarted";
 }
 
 TEST(Tutorial, ListingsEqualTheSources) {
@@ -29,7 +52,9 @@ TEST(Tutorial, ListingsEqualTheSources) {
     diff -U 100 parallel.cpp restartable.cpp | tail -n +4)");
   const std::string listings = run_script(directory, R"(
     awk '/^```/ { is_listing = /^```(cpp|diff)$/; next } is_listing' \
-      "$SOURCE_DIRECTORY/docs/tutorial.md")");
+      "$SOURCE_DIRECTORY/docs/tutorial.md"
+    awk '/^```/ { is_listing = /^```diff$/; next } is_listing' \
+      "$SOURCE_DIRECTORY/docs/restartable.md")");
   EXPECT_EQ(listings, expected_listings);
 }
 
@@ -39,6 +64,54 @@ TEST(Tutorial, PortEqualsSerialRun) {
       run_job({.worker_count = 7,
                .command = build_native_command("tidemark-tutorial-parallel", arguments)}),
       arguments);
+}
+
+TEST(Tutorial, PortPrintsTheSerialOutputAfterNodeKill) {
+  const auto build_options = [](const Command& arguments) {
+    return JobOptions{.node_count = 4,
+                      .worker_count = 8,
+                      .command = build_native_command("tidemark-tutorial-parallel", arguments)};
+  };
+  run_with_node_kill(0, build_options, [](Job& job, const Command& arguments) {
+    const ProcessResult result = job.wait_for_exit();
+    ASSERT_EQ(result.exit_status, 0) << result;
+    EXPECT_EQ(result.output, run_serial_solver(arguments).output);
+  });
+}
+
+JobOptions build_aquifer_options(const Command& arguments) {
+  return {.node_count = 4,
+          .worker_count = 5,
+          .command = build_native_command("tidemark-example-aquifer", arguments),
+          .environment = {"OMP_NUM_THREADS=2", "OMP_WAIT_POLICY=passive"}};
+}
+
+void expect_undisturbed_aquifer_files(Job& job, const Command& arguments) {
+  const ProcessResult result = job.wait_for_exit();
+  ASSERT_EQ(result.exit_status, 0) << result;
+  JobOptions options = build_aquifer_options(arguments);
+  options.worker_count = 1;
+  options.node_count = 1;
+  Job undisturbed_job(options);
+  const ProcessResult expected_result = undisturbed_job.wait_for_exit();
+  ASSERT_EQ(expected_result.exit_status, 0) << expected_result;
+  EXPECT_EQ(result.output, expected_result.output);
+  const std::string script = "sha256sum gauges.txt maps.nc";
+  EXPECT_EQ(run_script(job, script), run_script(undisturbed_job, script));
+
+  const size_t side_length = std::stoul(arguments[0]);
+  const size_t step_count = std::stoul(arguments[1]);
+  EXPECT_EQ(std::stoul(run_script(job, "wc -l < gauges.txt")), step_count / 5);
+  EXPECT_GT(std::filesystem::file_size(job.get_path() / "maps.nc"),
+            step_count / 50 * side_length * side_length * sizeof(double));
+}
+
+TEST(Aquifer, FilesEqualAnUndisturbedRunAfterNodeKill) {
+  if (!kHasFortran) GTEST_SKIP() << "no Fortran compiler";
+  // Node 0 runs the rank that has both files open.
+  for (const unsigned node_index : {0, 2}) {
+    run_with_node_kill(node_index, build_aquifer_options, expect_undisturbed_aquifer_files);
+  }
 }
 
 class RestartableSolver : public testing::TestWithParam<std::string> {
@@ -65,19 +138,9 @@ TEST_P(RestartableSolver, WorksWithFewerRowsThanWorkers) {
 }
 
 TEST_P(RestartableSolver, EqualsSerialRunAfterNodeKill) {
-  // A job that ends before the signal arrives has restarted no rank, so a longer one follows.
-  for (unsigned step_count = 400; step_count <= 25600; step_count *= 4) {
-    const Command arguments = {"150", std::to_string(step_count)};
-    Job job(build_options(arguments));
-    job.wait_for_output("step 100\n");
-    job.signal_node(0, SIGKILL);
-    ASSERT_NO_FATAL_FAILURE(expect_serial_checksum(job.wait_for_exit(), arguments));
-    const nlohmann::json report = job.read_report();
-    for (const nlohmann::json& node : report.at("nodes")) {
-      if (!node.at("restarts").empty()) return;
-    }
-  }
-  FAIL() << "no rank was restarted";
+  run_with_node_kill(0, build_options, [](Job& job, const Command& arguments) {
+    expect_serial_checksum(job.wait_for_exit(), arguments);
+  });
 }
 
 TEST_P(RestartableSolver, ResumesWithOtherWorkerCounts) {
