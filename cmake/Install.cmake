@@ -16,8 +16,6 @@ install(DIRECTORY include/tidemark TYPE INCLUDE)
 set(manual_directory ${CMAKE_INSTALL_DATADIR}/doc/tidemark)
 install(FILES CHANGELOG.md LICENSE README.md DESTINATION ${manual_directory})
 install(FILES bench/README.md DESTINATION ${manual_directory}/bench)
-install(FILES tests/bindings/workers/kernel.f90
-        DESTINATION ${manual_directory}/tests/bindings/workers)
 install(DIRECTORY docs examples journal DESTINATION ${manual_directory}
         PATTERN CMakeLists.txt EXCLUDE PATTERN tests EXCLUDE PATTERN __pycache__ EXCLUDE)
 

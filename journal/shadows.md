@@ -1,5 +1,9 @@
 # Replicating a step by running it again
 
+**Outcome.** Shadows were removed; `78710e6` has them with their manual, tests and benchmark. On 16 machines,
+`--replication replay` takes 0.09 s per step and shadows took 0.38 s. Replay also needs no change to the program,
+no second process per rank, and never runs a kernel's effects twice.
+
 **Problem.** On a 1 Gbit/s link, a step of 64 MiB per worker computes for 11 ms and sends for 117 ms.
 The backup already holds the strip, so it can compute the bytes itself. Safety must not depend on the
 kernel being deterministic.

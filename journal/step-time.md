@@ -198,7 +198,7 @@ alternately, three times, at commits `60b6695` to `04c7905` (with shadows, only 
 | System | Saved steps per hour, min / median / max | / `partner` | Sent per machine and step | Target |
 |---|---|---|---|---|
 | Tidemark | 2,984 / **3,003** / 3,042 | 3.8 | 96 MB | 2,000, and twice `partner`: met |
-| With [shadows](../docs/kernels.md) | 7,454 / **7,683** / 8,336 | 9.6 | 2.9 MB | 8,000: **missed** by 4% |
+| With [shadows](shadows.md) | 7,454 / **7,683** / 8,336 | 9.6 | 2.9 MB | 8,000: **missed** by 4% |
 | `partner` | 731 / 798 / 948 | 1 | | |
 
 With shadows the step is bound by the slowest machine's four cores, which run eight kernels and encode,

@@ -133,6 +133,12 @@ and only after a failure, is checked as before.
 `Api/NodeKill` runs with `--restart=phases` too. Its rank prints a line and pauses until it is killed, which an
 automatic restart repeats faithfully, and its scenarios check a start in `main`. Its assertions are unchanged.
 
+## Removal of shadows
+
+`tests/shadow`, the fault test of shadows, the simulator's sweep with shadows and their fuzz target went with the
+feature. The Fortran test of kernels keeps its check of the values and no longer counts elided pages. The test of
+discarded diffs with three replicas runs without `--shadows always`.
+
 ## Remaining gaps
 
 - Since e08491c, the simulated node repeats an acquire after any `TDM_TIMED_OUT`, even without a

@@ -29,7 +29,7 @@ function(tidemark_add_python_tests label)
 endfunction()
 
 foreach(directory support common diff protocol simulator transport membership etcd worker node cli
-                  diagnosis system flood faults api bindings snapshot interpose user_failures shadow
+                  diagnosis system flood faults api bindings snapshot interpose user_failures
                   fuzz memory restart restart_image restart_calls)
   add_subdirectory(${directory})
 endforeach()

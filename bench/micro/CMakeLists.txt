@@ -1,6 +1,5 @@
 add_subdirectory(codec)
 add_subdirectory(first_read)
-add_subdirectory(kernels)
 add_subdirectory(network)
 add_subdirectory(synchronization)
 add_subdirectory(tracking)

@@ -40,8 +40,6 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
     # mpirun cannot start ranks in other network namespaces.
     uses_mpi = options.setting == "loopback"
     available = [name for name in SYSTEMS if uses_mpi or not name.endswith(MPI_SUFFIX)]
-    if options.scheme == "staged":
-        available.remove("tidemark-kernel")
     options.systems = options.systems.split(",") if options.systems else available
     for system in options.systems:
         if system not in available:

@@ -202,7 +202,7 @@ contains
     call report_status(c_free_memory(address), status)
   end subroutine
 
-  ! `kernel` is a module or external procedure, and receives the address of `arguments` or of a copy.
+  ! `kernel` is a module or external procedure, and receives the address of `arguments`.
   subroutine tdm_run_kernel(kernel, arguments, status)
     procedure(tdm_kernel) :: kernel
     class(*), intent(in), target :: arguments

@@ -130,13 +130,11 @@ inline double get_reduction(uint32_t slot, Reduction operation) {
   return result;
 }
 
-// Calls `kernel` through tdm_run_kernel. A lambda captures by value, and only numbers and pointers
-// or spans into shared memory.
+// Calls `kernel` through tdm_run_kernel.
 template <class Kernel>
 void run_kernel(const Kernel& kernel) {
-  static_assert(std::is_class_v<Kernel> && std::is_trivially_copyable_v<Kernel>,
-                "a kernel is a lambda or function object whose bytes can be copied to a shadow");
-  const auto call_kernel = [](const void* copy) { (*static_cast<const Kernel*>(copy))(); };
+  static_assert(std::is_class_v<Kernel>, "a kernel is a lambda or a function object");
+  const auto call_kernel = [](const void* object) { (*static_cast<const Kernel*>(object))(); };
   detail::check_status(tdm_run_kernel(call_kernel, &kernel, sizeof kernel));
 }
 

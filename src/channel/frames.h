@@ -12,7 +12,6 @@
 #include <span>
 #include <vector>
 
-#include "channel/kernel_messages.h"
 #include "channel/replay_messages.h"
 #include "channel/staging_arena.h"
 #include "common/serialization.h"
@@ -37,13 +36,11 @@ struct Notice {
 };
 
 struct RequestFrame {
-  std::variant<WorkerRequest, KernelRequest, ReplayReport> request;
+  std::variant<WorkerRequest, ReplayReport> request;
   // Unless empty, the bytes of a StageRequest. The node takes over their reference.
   ArenaRange diff_range;
   TIDEMARK_FIELDS(request, diff_range)
 };
-
-using ReplyFrame = std::variant<WorkerReply, KernelReply>;
 
 using FrameSize = uint32_t;
 

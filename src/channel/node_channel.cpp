@@ -97,11 +97,7 @@ struct NodeChannel::Implementation : std::enable_shared_from_this<Implementation
       extend_polling(kPollingDuration);
     }
     if (request != nullptr) return on_request(std::move(*request));
-    if (auto* report = std::get_if<ReplayReport>(&frame->request)) {
-      if (on_replay_report) on_replay_report(std::move(*report));
-    } else if (on_kernel_request) {
-      on_kernel_request(std::get<KernelRequest>(std::move(frame->request)));
-    }
+    if (on_replay_report) on_replay_report(std::get<ReplayReport>(std::move(frame->request)));
   }
 
   void receive_notices() {
@@ -143,8 +139,8 @@ struct NodeChannel::Implementation : std::enable_shared_from_this<Implementation
 
   void refuse_requests(const Refused& refusal) {
     if (std::exchange(is_ignoring_requests, true)) return;
-    send_frame(requests, ReplyFrame(refusal));
-    send_frame(grants, ReplyFrame(refusal));
+    send_frame(requests, WorkerReply(refusal));
+    send_frame(grants, WorkerReply(refusal));
   }
 
   // While a handler is ready, the event loop polls all of its descriptors instead of sleeping.
@@ -170,7 +166,6 @@ struct NodeChannel::Implementation : std::enable_shared_from_this<Implementation
   std::shared_ptr<StagingArena> arena;
   int node_memory_descriptor;
   RequestHandler on_request;
-  KernelHandler on_kernel_request;
   ReplayHandler on_replay_report;
   ConnectedProcess process;
   std::map<Notice::Kind, FileDescriptor> files;
@@ -183,10 +178,9 @@ struct NodeChannel::Implementation : std::enable_shared_from_this<Implementation
 
 NodeChannel::NodeChannel(asio::io_context& io_context, const WorkerSettings& settings,
                          int node_memory_descriptor, RequestHandler on_request,
-                         KernelHandler on_kernel_request, ReplayHandler on_replay_report)
+                         ReplayHandler on_replay_report)
     : implementation_(std::make_shared<Implementation>(io_context, settings, node_memory_descriptor,
                                                        std::move(on_request))) {
-  implementation_->on_kernel_request = std::move(on_kernel_request);
   implementation_->on_replay_report = std::move(on_replay_report);
   implementation_->send_frame(implementation_->requests, settings);
   implementation_->receive_requests();
@@ -243,18 +237,13 @@ void NodeChannel::send_reply(const WorkerReply& reply) {
   if (const auto* refusal = std::get_if<Refused>(&reply)) return channel.refuse_requests(*refusal);
   if (channel.is_ignoring_requests) return;
   const auto* granted = std::get_if<Granted>(&reply);
-  channel.send_frame(granted != nullptr ? channel.grants : channel.requests, ReplyFrame(reply));
+  channel.send_frame(granted != nullptr ? channel.grants : channel.requests, reply);
   // A computation usually follows a barrier, and its threads need the core.
   if (granted != nullptr && granted->barrier_count > channel.barrier_count) {
     channel.barrier_count = granted->barrier_count;
     channel.polling_deadline = {};
   }
   channel.extend_polling(kPollingDuration);
-}
-
-void NodeChannel::send_kernel_reply(const KernelReply& reply) {
-  Implementation& channel = *implementation_;
-  if (!channel.is_ignoring_requests) channel.send_frame(channel.requests, ReplyFrame(reply));
 }
 
 void NodeChannel::refuse_requests(const Refused& refusal) {

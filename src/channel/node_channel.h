@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "channel/kernel_messages.h"
+#include "channel/replay_messages.h"
 #include "channel/worker_settings.h"
 #include "common/posix.h"
 #include "protocol/types/worker_messages.h"
@@ -30,12 +30,11 @@ struct ConnectedProcess {
 class NodeChannel {
  public:
   using RequestHandler = std::function<void(WorkerRequest)>;
-  using KernelHandler = std::function<void(KernelRequest)>;
   using ReplayHandler = std::function<void(ReplayReport)>;
 
   NodeChannel(asio::io_context& io_context, const WorkerSettings& settings,
               int node_memory_descriptor, RequestHandler on_request,
-              KernelHandler on_kernel_request = {}, ReplayHandler on_replay_report = {});
+              ReplayHandler on_replay_report = {});
   ~NodeChannel();
 
   // The descriptors that the worker's process must inherit under the same numbers, and the
@@ -55,7 +54,6 @@ class NodeChannel {
   bool has_unread_requests() const;
 
   void send_reply(const WorkerReply& reply);
-  void send_kernel_reply(const KernelReply& reply);
   // Answers every current and future wait of the worker with `refusal`, and ignores its requests.
   void refuse_requests(const Refused& refusal);
 

@@ -60,13 +60,4 @@ void NodeMemory::free_blocks(BlockRange blocks) const {
              blocks.size() * sizeof(SharedBlockState));
 }
 
-void NodeMemory::enter_shadow_mode(int input_descriptor) {
-  areas_[to_index(Area::cache)].emplace(
-      ChunkedMapping::Layout{.chunk_count = kAddressSpaceSize / kChunkSize,
-                             .protection = PROT_READ,
-                             .descriptor = input_descriptor});
-  is_shadow_ = true;
-  fix_delta_effort(true);
-}
-
 }  // namespace tidemark

@@ -5,10 +5,10 @@
 #include <atomic>
 #include <optional>
 
-#include "channel/kernel_messages.h"
 #include "channel/memory_ledger.h"
 #include "common/boot_clock.h"
 #include "common/chunked_mapping.h"
+#include "diff/block_diff.h"
 #include "protocol/types/page_store.h"
 
 namespace tidemark {
@@ -53,10 +53,9 @@ class NodeMemory {
     return reinterpret_cast<SharedBlockState*>(states_.data() + kBlockStateOffset)[to_index(block)];
   }
   PageMask get_pinned_pages(BlockId block) const {
-    return is_shadow_ ? kAllPages : get_block_state(block).pinned_pages.load();
+    return get_block_state(block).pinned_pages.load();
   }
   SharedNodeState& get_node_state() const {
-    if (is_effort_fixed_) return fixed_node_state_;
     return *reinterpret_cast<SharedNodeState*>(states_.data() + kNodeStateOffset);
   }
 
@@ -65,19 +64,10 @@ class NodeMemory {
   // For the node: also frees the pages and the states of `blocks`.
   void free_blocks(BlockRange blocks) const;
 
-  // While it is set, this process encodes with kShadowedEffort, whatever its node prefers.
-  void fix_delta_effort(bool is_fixed) { is_effort_fixed_ = is_fixed; }
-  // For a shadow: puts the file of its input pages in place of Area::cache. Its pins never end,
-  // because a wrong twin only gives a record that is not verified.
-  void enter_shadow_mode(int input_descriptor);
-
  private:
   FileDescriptor file_;
   Mapping states_;
   std::array<std::optional<ChunkedMapping>, std::size(kAreas)> areas_;
-  bool is_shadow_ = false;
-  std::atomic<bool> is_effort_fixed_ = false;
-  mutable SharedNodeState fixed_node_state_{kShadowedEffort};
 };
 
 }  // namespace tidemark

@@ -92,11 +92,6 @@ void WorkerChannel::queue_request(WorkerRequest request, ArenaRange diff_range) 
   if (queued_size_ >= kSendThresholdBytes) send_requests();
 }
 
-void WorkerChannel::send_kernel_request(KernelRequest request) {
-  append_frame(output_, RequestFrame{std::move(request)});
-  send_requests();
-}
-
 void WorkerChannel::send_requests() {
   for (size_t offset = 0; offset < output_.size();) {
     const ssize_t size = ::send(requests_.socket.get(), output_.data() + offset,

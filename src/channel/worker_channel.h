@@ -46,18 +46,14 @@ class WorkerChannel {
   void send_requests();
   // Passes the memory file of the worker's view. It precedes the InitializeRequest.
   void send_view_file(int descriptor) const { send_notice({Notice::Kind::view_file}, descriptor); }
-  // Also sends the queued requests.
-  void send_kernel_request(KernelRequest request);
   // Blocks until an immediate reply or Refused arrives.
-  WorkerReply receive_reply() { return std::get<WorkerReply>(receive_reply_frame()); }
-  // The same for a KernelReply or Refused.
-  ReplyFrame receive_reply_frame() { return receive_value<ReplyFrame>(requests_); }
+  WorkerReply receive_reply() { return receive_value<WorkerReply>(requests_); }
   // Returns true once receive_grant() has something to read, or false at `deadline`. Meanwhile the
   // calling thread's signal mask is `blocked_signals`, and it is outside malloc(), so handlers may
   // access shared memory.
   bool wait_for_grant(const sigset_t& blocked_signals, Deadline deadline = kNoDeadline) const;
   // Blocks until Granted or Refused arrives.
-  WorkerReply receive_grant() { return std::get<WorkerReply>(receive_value<ReplyFrame>(grants_)); }
+  WorkerReply receive_grant() { return receive_value<WorkerReply>(grants_); }
   void wait_until_closed() const;
   // Tells the node that this process ends by itself. A wrapper may hide its `wait_status`.
   void send_exit_notice(int wait_status) const {

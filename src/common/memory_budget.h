@@ -1,11 +1,11 @@
-// The division of --memory-limit, which covers a node with its workers and shadows. See
+// The division of --memory-limit, which covers a node with its workers. See
 // journal/memory-budget.md.
 //
 //   limit = reserve + replicas + snapshot copies + etcd member + pool
 //
 // The reserve is for the kernel's tables and socket buffers, and for the windows of transfers. The
-// replicas follow the mapped size. The workers' pages, twins and diffs, the node's page cache and
-// the shadows share the pool on demand (see MemoryLedger). Whatever else the node measures, such as
+// replicas follow the mapped size. The workers' pages, twins and diffs and the node's page cache
+// share the pool on demand (see MemoryLedger). Whatever else the node measures, such as
 // its logs and queues and the program's private memory, displaces clean pages from the pool.
 #pragma once
 

@@ -12,7 +12,7 @@ void DetachedReplay::start_process(const ReplayFiles& files) try {
   channel_ = std::make_unique<NodeChannel>(
       context_.io_context, settings, context_.node_memory_descriptor,
       [this](const WorkerRequest&) { finish_replay("the program started instead of its replay"); },
-      nullptr, std::bind_front(&DetachedReplay::handle_report, this));
+      std::bind_front(&DetachedReplay::handle_report, this));
   // The image replaces any program that loads libtidemark. The job's own command might repeat what
   // it does before that, such as truncating a file in a wrapper.
   SubprocessOptions options{.command = {get_trial_program()}};

@@ -53,7 +53,6 @@ MemoryController::MemoryController(const NodeOptions& options, int memory_descri
 
 void MemoryController::handle_configuration(const Configuration& configuration) {
   state_.load = {};
-  shadow_bytes_ = 0;
   for (ShardId shard{0}; shard != configuration.get_metadata_shard(); shard = get_next(shard)) {
     state_.load.rank_count += configuration.get_primary(shard) == options_.node ? 1 : 0;
     state_.load.shard_count += std::ranges::count(configuration.get_placement(shard).replicas,
@@ -114,9 +113,7 @@ void MemoryController::measure_node() {
 
 MemoryDecision MemoryController::publish_limits() {
   measure_node();
-  MemoryState state = state_;
-  state.untracked_child_bytes = std::max(state.untracked_child_bytes, shadow_bytes_);
-  MemoryDecision decision = decide_memory_limits(budget_, state);
+  MemoryDecision decision = decide_memory_limits(budget_, state_);
   ledger_.set_limits(decision.limits);
   protocol_.set_cache_limit(ledger_.get_allowance(MemoryLedger::kCacheAccount) / kPageSize + 1);
   if (!ledger_.is_under_pressure()) return decision;
@@ -186,21 +183,6 @@ uint64_t MemoryController::sample_memory() {
                                               : kMinSampleInterval,
                                           kMaxSampleInterval);
   return total_bytes;
-}
-
-// A shadow needs about as much as its backup, and gains nothing if it evicts pages. The node may
-// hold as much again in copies of the shadow's records. The workers keep the same for each rank.
-std::optional<uint64_t> MemoryController::reserve_shadow_memory() {
-  const uint64_t backup_count =
-      std::max<uint64_t>(state_.load.shard_count - state_.load.rank_count, 1);
-  const uint64_t process_bytes = 2 * state_.stored_bytes / (state_.load.rank_count + backup_count);
-  const uint64_t free_bytes = subtract_saturating(
-      ledger_.get_limits().hard_bytes,
-      std::max(state_.load.rank_count * process_bytes, ledger_.get_total_usage().required_bytes));
-  shadow_bytes_ = 0;
-  if (backup_count * process_bytes >= free_bytes) return std::nullopt;
-  shadow_bytes_ = backup_count * process_bytes;
-  return free_bytes / 2 / backup_count;
 }
 
 }  // namespace tidemark

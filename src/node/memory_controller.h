@@ -41,10 +41,6 @@ class MemoryController {
   // Measures the node with all its descendant processes, and returns their bytes.
   uint64_t sample_memory();
 
-  // Sets memory aside for the shadows of all backups until the epoch ends. Returns the limit of one
-  // shadow, or nothing if the pool is too small for shadows.
-  std::optional<uint64_t> reserve_shadow_memory();
-
  private:
   using Clock = std::chrono::steady_clock;
 
@@ -73,7 +69,6 @@ class MemoryController {
 
   // The part of MemoryState::stored_bytes whose diffs have not reached the file.
   uint64_t backlog_bytes_ = 0;
-  uint64_t shadow_bytes_ = 0;
 
   Clock::time_point forecast_time_;
   Clock::time_point next_update_time_;

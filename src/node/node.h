@@ -13,7 +13,6 @@
 #include "membership/membership_store.h"
 #include "membership/planner.h"
 #include "protocol/types/restart_options.h"
-#include "shadow/shadow_policy.h"
 #include "snapshot/snapshot_options.h"
 #include "transport/transport.h"
 
@@ -51,7 +50,6 @@ struct NodeOptions {
   uint32_t allocated_core_count = 0;
   // Start of the shared address space in every worker; a multiple of kHugePageSize.
   uint64_t base_address = uint64_t{1} << 45;
-  ShadowPolicy shadow_policy = ShadowPolicy::if_faster;
   RestartOptions restart;
   // The caller of run_node() has called reserve_snapshot_signal().
   SnapshotOptions snapshots;

@@ -85,8 +85,6 @@ NodeRuntime::NodeRuntime(const NodeOptions& options, const FileDescriptor& liste
                   build_membership_handlers()),
       protocol_(options.node, build_protocol_options(options), *this, snapshots_.get_store(),
                 &snapshots_, &replays_),
-      shadows_({io_context_, *this, protocol_, store_, store_.get_descriptor(), options.node,
-                options.shadow_policy}),
       workers_(io_context_, options, store_.get_descriptor(), output, metrics,
                build_worker_handlers()),
       status_(options.node, options.layout.replica_count, options.addresses,
@@ -103,9 +101,6 @@ NodeRuntime::NodeRuntime(const NodeOptions& options, const FileDescriptor& liste
   snapshots_.connect_peers(
       transport_, {[this](const auto& continuation) { protocol_.run_continuation(continuation); },
                    [this](const std::string& reason) { end_job(1, reason); }});
-  transport_.set_handler(Service::shadow, [this](Peer source, Bytes message) {
-    handle_shadow_message(source, std::move(message));
-  });
   schedule_tick();
 }
 
@@ -133,9 +128,6 @@ void NodeRuntime::end_node(int exit_status, const std::string& reason) {
 
 WorkerSupervisor::Handlers NodeRuntime::build_worker_handlers() {
   return {[this](Rank rank, WorkerRequest request) { handle_request(rank, std::move(request)); },
-          [this](Rank rank, KernelRequest request) {
-            shadows_.handle_kernel_request(rank, std::move(request));
-          },
           [this](Rank rank) {
             remove_worker(rank);
             if (fencing_reason_) return;
@@ -186,13 +178,8 @@ std::optional<NodeResult> NodeRuntime::run_event_loop() {
     result_->report["node"] = to_index(self_.node);
     profiler_.extend_report(result_->report, protocol_.get_home_map());
     const TransportStatistics transport = membership_.get_transport_statistics();
-    const ShadowStatistics& shadows = shadows_.get_statistics();
     result_->report["counters"].update(
-        {{"shadowed_call_count", shadows.shadowed_call_count},
-         {"elided_page_count", shadows.elided_page_count},
-         {"requested_page_count", shadows.requested_page_count},
-         {"started_shadow_count", shadows.started_shadow_count},
-         {"received_bytes", transport.received_bytes},
+        {{"received_bytes", transport.received_bytes},
          {"received_message_count", transport.received_message_count},
          {"connection_count", transport.connection_count},
          {"rejected_connection_count", transport.rejected_connection_count}});
@@ -216,7 +203,6 @@ void NodeRuntime::handle_configuration(std::shared_ptr<const Configuration> conf
   memory_.handle_configuration(*configuration);
   try {
     snapshots_.handle_configuration(*configuration);
-    shadows_.handle_configuration(configuration);
     protocol_.handle_configuration(std::move(configuration));
   } catch (const ResumeError& error) {
     // This node's recovery stays incomplete, so no worker of the job starts.
@@ -229,25 +215,16 @@ void NodeRuntime::handle_network_message(Peer source, Bytes message) try {
   if (has_job_failed_) return;
   std::optional<Envelope> envelope =
       decode_value<Envelope>(resume_point_.check_id(std::move(message)));
-  if (!envelope) return reject_message(source);
+  if (!envelope) {
+    return end_job(1, fmt::format("node {} sent a message that node {} cannot decode",
+                                  to_index(source.node), to_index(self_.node)));
+  }
   protocol_.handle_message(source.node, std::move(*envelope));
 } catch (const ResumeError& error) {
   end_job(1, error.what());
 }
 
-void NodeRuntime::handle_shadow_message(Peer source, Bytes message) {
-  std::optional<ShadowEnvelope> envelope = decode_value<ShadowEnvelope>(std::move(message));
-  if (!envelope) return reject_message(source);
-  shadows_.handle_message(source.node, std::move(*envelope));
-}
-
-void NodeRuntime::reject_message(Peer source) {
-  end_job(1, fmt::format("node {} sent a message that node {} cannot decode", to_index(source.node),
-                         to_index(self_.node)));
-}
-
 void NodeRuntime::handle_request(Rank rank, WorkerRequest request) {
-  shadows_.observe_request(rank, request);
   profiler_.record_request(rank, request, Clock::now());
   if (const auto* initialize = std::get_if<InitializeRequest>(&request)) {
     membership_.report_worker_mode(initialize->is_restartable || initialize->takes_checkpoints);
@@ -289,7 +266,6 @@ void NodeRuntime::adapt_delta_effort() {
 void NodeRuntime::flush_batch() {
   record_progress();
   if (const std::optional<std::string> reason = memory_.update_limits()) end_job(1, *reason);
-  shadows_.start_ready_calls();
   protocol_.flush_messages();
   transport_.flush_messages();
   store_.start_background_diffs();
@@ -368,46 +344,16 @@ void NodeRuntime::watch_outage(Clock::time_point now) {
 }
 
 void NodeRuntime::send_message(NodeId destination, Envelope envelope, bool is_bulk) {
-  if (is_bulk && shadows_.send_elided_message(destination, envelope)) return;
   std::vector<Bytes> pieces = encode_pieces(envelope);
   resume_point_.append_id(pieces);
-  send_pieces(destination, Service::protocol, get_traffic_class(envelope.message),
-              std::move(pieces), is_bulk);
-}
-
-void NodeRuntime::send_shadow_message(NodeId destination, const ShadowEnvelope& envelope,
-                                      bool is_bulk) {
-  send_pieces(destination, Service::shadow, TrafficClass::replication, encode_pieces(envelope),
-              is_bulk);
-}
-
-void NodeRuntime::send_pieces(NodeId destination, Service service, TrafficClass traffic_class,
-                              std::vector<Bytes> pieces, bool is_bulk) {
   const std::vector<Member>& members = configuration_->members;
   const Member& member = *std::lower_bound(members.begin(), members.end(), Member{destination, 0});
   size_t size = 0;
   for (const Bytes& piece : pieces) size += piece.size();
   record_progress();
-  metrics_.record_message(traffic_class, size);
-  transport_.send_message({member.node, member.incarnation}, service,
+  metrics_.record_message(get_traffic_class(envelope.message), size);
+  transport_.send_message({member.node, member.incarnation}, Service::protocol,
                           is_bulk ? Lane::bulk : Lane::control, std::move(pieces));
-}
-
-void NodeRuntime::send_plan(Rank rank, KernelPlan plan) {
-  workers_.send_kernel_reply(rank, std::move(plan));
-}
-
-std::optional<WorkerSettings> NodeRuntime::get_shadow_settings(Rank rank) {
-  const std::optional<uint64_t> limit_bytes = memory_.reserve_shadow_memory();
-  if (!limit_bytes) return std::nullopt;
-  return WorkerSettings{rank, options_.layout.worker_count, options_.base_address, *limit_bytes,
-                        share_.cores_per_worker};
-}
-
-std::shared_ptr<void> NodeRuntime::start_shadow(const ShadowProgram& program,
-                                                const NodeChannel& channel, int input_descriptor,
-                                                std::function<void()> on_exit) {
-  return launcher_.start_shadow(program, channel, input_descriptor, std::move(on_exit));
 }
 
 void NodeRuntime::start_worker(Rank rank, const WorkerStart& start) {
@@ -428,7 +374,6 @@ void NodeRuntime::kill_worker(Rank rank) {
 
 void NodeRuntime::send_reply(Rank rank, WorkerReply reply) {
   if (std::holds_alternative<Acknowledged>(reply)) replays_.withdraw_checkpoint(rank);
-  shadows_.observe_reply(rank, reply);
   workers_.send_reply(rank, reply);
   profiler_.record_reply(rank, reply, Clock::now());
 }

@@ -11,14 +11,13 @@
 #include "node/stop_signal_handler.h"
 #include "node/worker_supervisor.h"
 #include "protocol/engine/node_protocol.h"
-#include "shadow/shadow_service.h"
 #include "snapshot/snapshot_service.h"
 
 namespace tidemark {
 
 // One incarnation of a node: connects the protocol to the network, the membership service, the
 // page store and the workers, on one event loop.
-class NodeRuntime final : private NodeHost, private ShadowHost {
+class NodeRuntime final : private NodeHost {
  public:
   NodeRuntime(const NodeOptions& options, const FileDescriptor& listener,
               const std::shared_ptr<MembershipStore>& store, unsigned eviction_count,
@@ -49,23 +48,12 @@ class NodeRuntime final : private NodeHost, private ShadowHost {
   void report_race(const std::string& description) override;
   void end_job(int exit_status, const std::string& reason) override;
 
-  void send_shadow_message(NodeId destination, const ShadowEnvelope& envelope,
-                           bool is_bulk) override;
-  void send_plan(Rank rank, KernelPlan plan) override;
-  std::optional<WorkerSettings> get_shadow_settings(Rank rank) override;
-  std::shared_ptr<void> start_shadow(const ShadowProgram& program, const NodeChannel& channel,
-                                     int input_descriptor, std::function<void()> on_exit) override;
-
-  void send_pieces(NodeId destination, Service service, TrafficClass traffic_class,
-                   std::vector<Bytes> pieces, bool is_bulk);
   MembershipHandlers build_membership_handlers();
   WorkerSupervisor::Handlers build_worker_handlers();
   StopSignalHandler::Handlers build_stop_handlers();
   void end_node(int exit_status, const std::string& reason);
   void handle_configuration(std::shared_ptr<const Configuration> configuration);
   void handle_network_message(Peer source, Bytes message);
-  void handle_shadow_message(Peer source, Bytes message);
-  void reject_message(Peer source);
   void handle_request(Rank rank, WorkerRequest request);
   // Ends the accounts of a worker whose process has ended.
   void remove_worker(Rank rank);
@@ -90,7 +78,7 @@ class NodeRuntime final : private NodeHost, private ShadowHost {
   SnapshotService snapshots_;
   MembershipThread membership_;
   Transport& transport_ = membership_.get_protocol_transport();
-  ProcessLauncher launcher_{io_context_, options_.node};
+  ProcessLauncher launcher_{io_context_};
   ReplayService replays_{io_context_,
                          options_,
                          protocol_,
@@ -100,7 +88,6 @@ class NodeRuntime final : private NodeHost, private ShadowHost {
                          metrics_.get_checkpoint_statistics()};
   NodeProtocol protocol_;
   MemoryController memory_{options_, store_.get_descriptor(), protocol_};
-  ShadowService shadows_;
   WorkerSupervisor workers_;
   StatusService status_;
   StopSignalHandler stop_signals_;

@@ -7,22 +7,16 @@
 
 namespace tidemark {
 
-// Starts the node's auxiliary processes: shadows and detached replays. A killed one is reaped in
-// the background, because freeing its memory may take longer than the failure timeout.
+// Starts the node's detached replays. A killed process is reaped in the background, because freeing
+// its memory may take longer than the failure timeout.
 class ProcessLauncher {
  public:
-  ProcessLauncher(asio::io_context& io_context, NodeId node)
-      : io_context_(io_context), node_(node) {}
+  explicit ProcessLauncher(asio::io_context& io_context) : io_context_(io_context) {}
 
   // Destroying the result kills the process and cancels `on_exit`. Throws std::system_error.
   [[nodiscard]] std::shared_ptr<void> start_process(SubprocessOptions options,
                                                     const NodeChannel& channel,
                                                     WorkerProcess::ExitHandler on_exit);
-  // See ShadowHost.
-  [[nodiscard]] std::shared_ptr<void> start_shadow(const ShadowProgram& program,
-                                                   const NodeChannel& channel, int input_descriptor,
-                                                   std::function<void()> on_exit);
-  std::vector<pid_t> get_process_ids() const;
   // Kills and reaps all processes, so that the node's processor time includes theirs.
   void end_processes() { children_.clear(); }
 
@@ -34,9 +28,7 @@ class ProcessLauncher {
   };
 
   asio::io_context& io_context_;
-  const NodeId node_;
   std::list<std::shared_ptr<Child>> children_;
-  bool has_logged_shadow_error_ = false;
 };
 
 // Makes the process restore the checkpoint of `files`; see kRestoreVariable.

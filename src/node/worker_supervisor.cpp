@@ -63,9 +63,6 @@ void WorkerSupervisor::start_worker(Rank rank, bool is_restart, const WorkerStar
     worker.channel = std::make_unique<NodeChannel>(
         io_context_, settings, node_memory_descriptor_,
         [this, rank](WorkerRequest request) { handle_request(rank, std::move(request)); },
-        [this, rank](KernelRequest request) {
-          handlers_.on_kernel_request(rank, std::move(request));
-        },
         std::bind_front(&WorkerSupervisor::handle_replay_report, this, rank));
     worker.streams = std::make_unique<WorkerStreams>(io_context_, options_, output_, rank, start,
                                                      std::bind_front(handlers_.on_error, 1));
@@ -258,11 +255,6 @@ void WorkerSupervisor::send_reply(Rank rank, const WorkerReply& reply) {
     worker->second.is_finalized = initialized->is_finalized;
   }
   worker->second.channel->send_reply(reply);
-}
-
-void WorkerSupervisor::send_kernel_reply(Rank rank, const KernelReply& reply) {
-  const auto worker = workers_.find(rank);
-  if (worker != workers_.end()) worker->second.channel->send_kernel_reply(reply);
 }
 
 void WorkerSupervisor::refuse_requests(const Refused& refusal) {

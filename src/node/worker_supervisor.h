@@ -21,7 +21,6 @@ class WorkerSupervisor {
  public:
   struct Handlers {
     std::function<void(Rank, WorkerRequest)> on_request;
-    std::function<void(Rank, KernelRequest)> on_kernel_request;
     // These three report the kinds of WorkerExit: succeeded, killed and failed.
     std::function<void(Rank)> on_exit;
     std::function<void(Rank)> on_failure;
@@ -50,7 +49,6 @@ class WorkerSupervisor {
   bool is_persistently_unprotected(Rank rank) const;
   void kill_worker(Rank rank) { workers_.erase(rank); }
   void send_reply(Rank rank, const WorkerReply& reply);
-  void send_kernel_reply(Rank rank, const KernelReply& reply);
   void refuse_requests(const Refused& refusal);
 
   // Refuses all requests of each worker from its next commit on.

@@ -36,7 +36,7 @@ struct Peer {
   auto operator<=>(const Peer&) const = default;  // NOLINT(modernize-use-nullptr)
 };
 
-enum class Service : uint8_t { protocol, membership, snapshot, shadow, diagnosis };
+enum class Service : uint8_t { protocol, membership, snapshot, diagnosis };
 
 enum class Lane : uint8_t {
   // In order, and never behind bulk data.

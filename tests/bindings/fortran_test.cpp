@@ -24,12 +24,8 @@ TEST_F(Fortran, DocumentedFileTransfersWork) { expect_success(run_scenario("file
 
 TEST_F(Fortran, StatusArgumentReceivesErrors) { expect_success(run_scenario("statuses")); }
 
-TEST_F(Fortran, ShadowsRepeatKernelsWithOpenMp) {
-  Job job({.options = {"--shadows", "always"},
-           .command = build_native_command("bindings_kernel_fortran", {})});
-  expect_success(job.wait_for_exit());
-  const nlohmann::json totals = job.read_report()["totals"];
-  EXPECT_LT(2 * totals["requested_page_count"].get<int>(), totals["elided_page_count"]);
+TEST_F(Fortran, RunsKernelsWithOpenMp) {
+  expect_success(run_job({.command = build_native_command("bindings_kernel_fortran", {})}));
 }
 
 TEST_F(Fortran, NullDereferenceReachesTheRuntimeHandler) {

@@ -8,6 +8,4 @@ if(TIDEMARK_BUILD_BENCHMARKS)
 endif()
 
 tidemark_add_python_tests(faults cached_pages checker crash fencing isolation network replacement
-                          shadow site_etcd)
-set_property(TEST faults.shadow.shadows_and_nodes_fail_at_random APPEND
-             PROPERTY ENVIRONMENT TIDEMARK_FAULT_SHADOWS=1)
+                          site_etcd)

@@ -35,6 +35,6 @@ class CachedPagesTest(FaultTest):
     def test_discarded_diffs_stay_invisible(self):
         self.kill_writers("")
 
-    def test_discarded_diffs_stay_invisible_with_three_replicas_and_shadows(self):
+    def test_discarded_diffs_stay_invisible_with_three_replicas(self):
         # Locks are granted during each of the two copies, and a copy ends with a reconfiguration.
-        self.kill_writers("--replicas 3 --shadows always", repetition_count=2)
+        self.kill_writers("--replicas 3", repetition_count=2)

@@ -24,8 +24,7 @@ from runner.networks import create_gigabit_network
 # Longer than the default failure timeout.
 OUTAGE_SECONDS = 2.5
 PATH_COUNTERS = ("patched_page_count", "partial_image_count",
-                 "combined_page_count", "migrated_page_count", "shadowed_call_count",
-                 "elided_page_count")
+                 "combined_page_count", "migrated_page_count")
 
 
 class Campaign:
@@ -100,7 +99,7 @@ class Campaign:
         faults += [self.isolate_nodes] if self.options.gigabit else []
         faults += [] if self.options.flood else [self.kill_workers, *2 * [self.crash_during_commit]]
         for _ in range(self.options.fault_count):
-            # Pushes and shadows resume only some barriers after a recovery.
+            # Pushes resume only some barriers after a recovery.
             self.wait_for_steps(self.generator.randint(4, 25))
             self.job.wait_until(lambda: self.job.count_missing_nodes() <= 1, "nodes rejoin")
             time.sleep(self.generator.uniform(0, 0.05))

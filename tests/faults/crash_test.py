@@ -6,7 +6,7 @@ import signal
 import subprocess
 import time
 
-from jobs import SHADOW_OPTIONS, FaultTest, create_generator, get_program, get_workload
+from jobs import FaultTest, create_generator, get_program, get_workload
 
 
 class CrashTest(FaultTest):
@@ -151,7 +151,6 @@ class CrashTest(FaultTest):
 
     def kill_flood_nodes(self, generator, arguments, min_gap_steps, max_gap_steps):
         program = [get_program("tidemark-bench"), *arguments.split()]
-        program += ["--run-kernel"] if SHADOW_OPTIONS else []
         job = self.start_job(5, "--workers 10 --spares 3", [*program, "--progress", "1"])
         for node in generator.sample(range(8), 6):
             gap_steps = generator.randint(min_gap_steps, max_gap_steps)

@@ -21,8 +21,6 @@ from runner.networks import Network, create_gigabit_network
 TIMEOUT_SECONDS = 150
 # Below the ephemeral ports, and different for concurrent tests.
 FIRST_PORT = 16000 + os.getpid() % 2000 * 8
-# With this variable, every test runs its programs' kernels in shadows too.
-SHADOW_OPTIONS = ["--shadows", "always"] if "TIDEMARK_FAULT_SHADOWS" in os.environ else []
 # The value of --restart, unless a test passes its own.
 RESTART_MODE = os.environ.get("TIDEMARK_FAULT_RESTART", "phases")
 # The value of --replication in the same tests. "replay" needs the restart mode "auto".
@@ -67,7 +65,7 @@ class Job:
         self.network = nodes if isinstance(nodes, Network) else None
         if "--restart" not in options:
             options += f" --restart {RESTART_MODE} --replication {REPLICATION_MODE}"
-        self.arguments = [*options.split(), *SHADOW_OPTIONS, "--run-directory", ".", "--",
+        self.arguments = [*options.split(), "--run-directory", ".", "--",
                           *(program or get_workload())]
         self.environment = {**os.environ, "TMPDIR": str(self.path),
                             "TIDEMARK_SECRET": secrets.token_hex(16)}

@@ -1,6 +1,5 @@
 // fault_workload restartable|plain STRIP_WORD_COUNT [ZONE_PAGE_COUNT]: runs until a file named
-// `stop` exists, and records a history for checker.py. It uses only the public API. With
-// TIDEMARK_FAULT_SHADOWS in its environment, it updates its strip through tdm_run_kernel.
+// `stop` exists, and records a history for checker.py. It uses only the public API.
 // ZONE_PAGE_COUNT adds ExtendedChecks, timed acquires and split barriers.
 //
 // A step updates a dense strip, runs transactions under skewed and nested locks, and ends with a
@@ -162,15 +161,8 @@ class Workload {
       verify_strip(neighbour, step - 1);
     }
     const std::span<uint64_t> strip = get_strip(rank_, step);
-    const auto add_increments = [strip, rank = rank_] {
-      for (size_t index = 0; index < strip.size(); ++index) {
-        strip[index] += get_increment(rank, index);
-      }
-    };
-    if (std::getenv("TIDEMARK_FAULT_SHADOWS") == nullptr) {
-      add_increments();
-    } else {
-      run_kernel(add_increments);
+    for (size_t index = 0; index < strip.size(); ++index) {
+      strip[index] += get_increment(rank_, index);
     }
     verify_strip(rank_, step);
     if (extended_checks_) extended_checks_->begin_step(step);

@@ -85,16 +85,6 @@ TEST(Simulator, ReachesEveryMessageTypeAndRareBranch) {
   }
 }
 
-TEST(Simulator, KeepsThePromisesWithUnreliableShadows) {
-  SweepResult result =
-      run_sweep({.seed_count = 2 * kSeedsPerTest, .job_count = 2, .has_shadows = true});
-  EXPECT_THAT(result.violations, IsEmpty());
-  for (const char* name : {"shadow: killed", "shadow: too slow", "shadow: different bytes"}) {
-    EXPECT_GT(result.coverage[name], 0) << name;
-  }
-  EXPECT_GT(result.coverage["shadow: elided pages"], result.coverage["shadow: requested pages"]);
-}
-
 TEST(Simulator, RepeatsARunExactly) {
   const auto record_trace = [](uint64_t seed) {
     testing::internal::CaptureStdout();

@@ -5,7 +5,7 @@ list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
 add_library(tidemark_simulator STATIC ${sources})
 target_include_directories(tidemark_simulator PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(tidemark_simulator PUBLIC tidemark_protocol_engine tidemark_membership
-                                                tidemark_shadow Threads::Threads)
+                                                Threads::Threads)
 
 add_executable(tidemark-simulate main.cpp)
 target_link_libraries(tidemark-simulate PRIVATE tidemark_simulator CLI11::CLI11)

@@ -13,11 +13,8 @@ Cluster::Cluster(EventLoop& loop, const Scenario& scenario, StepHandler handle_s
       handle_step_(std::move(handle_step)),
       history_checker_(loop, scenario.program, scenario.checkpoints.has_value()),
       replication_checker_(loop, scenario.layout),
-      shadows_(loop, scenario.timing, [this](Packet packet) { deliver_packet(std::move(packet)); }),
-      network_(loop, scenario.timing, [this](Packet packet) {
-        if (scenario_.has_shadows) return shadows_.forward_packet(std::move(packet));
-        deliver_packet(std::move(packet));
-      }) {}
+      network_(loop, scenario.timing,
+               [this](Packet packet) { deliver_packet(std::move(packet)); }) {}
 
 void Cluster::start_job() {
   std::vector<Member> members;

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "simulator/shadow_model.h"
 #include "simulator/simulated_node.h"
 
 namespace tidemark::simulator {
@@ -65,7 +64,6 @@ class Cluster final : private NodeEnvironment {
   StepHandler handle_step_;
   HistoryChecker history_checker_;
   ReplicationChecker replication_checker_;
-  ShadowModel shadows_;
   Network network_;
   // Every incarnation so far, indexed by Member::incarnation - 1, and the latest one of each node.
   std::deque<SimulatedNode> incarnations_;

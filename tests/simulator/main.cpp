@@ -64,7 +64,6 @@ int main(int argc, char** argv) {
       ->check(CLI::IsMember(defects));
   app.add_flag("--conditions-and-snapshots", options.has_conditions_and_snapshots,
                "Also use condition variables and timed acquires, and request snapshots");
-  app.add_flag("--shadows", options.has_shadows, "Replicate through unreliable shadows");
   app.add_flag("--checkpoints", options.has_checkpoints, "Continue failed ranks from checkpoints");
   app.add_flag("--replay", options.has_replay_replication, "Also replicate by replay");
   CLI11_PARSE(app, argc, argv);

@@ -117,8 +117,6 @@ struct Scenario {
   // Workers signal and await conditions and time out acquires at random, and nodes request a
   // snapshot in each epoch.
   bool has_conditions_and_snapshots = false;
-  // See ShadowModel.
-  bool has_shadows = false;
   // It is set for a job with automatic restart; see enable_checkpoints().
   std::optional<CheckpointBehavior> checkpoints;
 };

@@ -72,7 +72,6 @@ Scenario generate_scenario(uint64_t seed, const SweepOptions& options) {
   Scenario scenario = generate_scenario(seed);
   scenario.defect = options.defect;
   scenario.has_conditions_and_snapshots = options.has_conditions_and_snapshots;
-  scenario.has_shadows = options.has_shadows;
   if (options.has_checkpoints) enable_random_checkpoints(scenario, seed);
   if (options.has_replay_replication) enable_random_replay(scenario, seed);
   return scenario;

@@ -25,7 +25,6 @@ struct SweepOptions {
   unsigned job_count = 1;
   Defect defect = Defect::none;
   bool has_conditions_and_snapshots = false;
-  bool has_shadows = false;
   bool has_checkpoints = false;
   bool has_replay_replication = false;
 };

@@ -1,7 +1,6 @@
 #include "flood/kernel/kernel.h"
 
 #include <cmath>
-#include <cstring>
 #include <memory>
 #include <span>
 
@@ -123,25 +122,10 @@ Kernel::Kernel(const Model& model, const GridView& grid, const Rectangle& part)
     : setup_{model, model.terrain->get_extent().expand(-1), grid, part} {
   active_runs_ = find_active_runs(grid, part.intersect(setup_.interior));
   setup_.model.terrain = nullptr;
-  setup_.run_count = active_runs_.size();
-}
-
-Kernel::Kernel(const std::byte* bytes) {
-  std::memcpy(&setup_, bytes, sizeof setup_);
-  active_runs_.resize(setup_.run_count);
-  const auto runs = std::as_writable_bytes(std::span(active_runs_));
-  std::copy_n(bytes + sizeof setup_, runs.size(), runs.data());
-}
-
-void Kernel::append_bytes(std::vector<std::byte>& bytes) const {
-  for (const auto part :
-       {std::as_bytes(std::span(&setup_, 1)), std::as_bytes(std::span(active_runs_))}) {
-    bytes.insert(bytes.end(), part.begin(), part.end());
-  }
 }
 
 BoundaryInflows Kernel::advance_rows(int64_t step_index, Range rows) const {
-  const auto& [model, interior, grid, part, run_count] = setup_;
+  const auto& [model, interior, grid, part] = setup_;
   const Step step = prepare_step(model, grid, step_index);
   const Range interior_rows = rows.intersect(interior.rows);
   const auto north_discharges = std::make_unique_for_overwrite<double[]>(part.columns.size());

@@ -26,10 +26,6 @@ class Kernel {
   BoundaryInflows advance_rows(int64_t step, Range rows) const;
   BoundaryInflows advance_part(int64_t step) const { return advance_rows(step, setup_.part.rows); }
 
-  // Appends a copy of this object, which is valid wherever the grid has the same addresses.
-  void append_bytes(std::vector<std::byte>& bytes) const;
-  explicit Kernel(const std::byte* bytes);
-
  private:
   struct Setup {
     // Without its terrain.
@@ -37,7 +33,6 @@ class Kernel {
     Rectangle interior;
     GridView grid;
     Rectangle part;
-    size_t run_count = 0;
   };
 
   Setup setup_;

@@ -69,18 +69,6 @@ uint64_t hash_inputs(const Model& model) {
   return hash;
 }
 
-// The arguments of tdm_run_kernel: this, followed by the bytes of a Kernel.
-struct StepArguments {
-  int64_t step;
-  BoundaryInflows* inflows;
-};
-
-void run_step_kernel(const void* bytes) {
-  const auto* arguments = static_cast<const StepArguments*>(bytes);
-  *arguments->inflows =
-      Kernel(reinterpret_cast<const std::byte*>(arguments + 1)).advance_part(arguments->step);
-}
-
 // Counts the phases of all steps. It is -1 during the initialization.
 int64_t count_completed_phases() { return static_cast<int64_t>(tdm_get_barrier_count()) - 1; }
 
@@ -110,14 +98,14 @@ class Worker {
     tdm_wait_barrier();
   }
 
-  void run_steps(bool uses_shadows, const StepObserver& observe_step) {
+  void run_steps(const StepObserver& observe_step) {
     const bool is_staged = model_.time_scheme == TimeScheme::kStaged;
     const int phases_per_step = is_staged ? StagedStepper::kPhaseCount : 1;
     if (count_completed_phases() > schedule_.step_count * phases_per_step) return;
     if (is_staged) {
       run_staged_steps(observe_step);
     } else {
-      run_buffered_steps(uses_shadows, observe_step);
+      run_buffered_steps(observe_step);
     }
     record_step(schedule_.step_count);
     summaries_[rank_] = summarize_part(grid_, part_, schedule_.step_count, model_.time_scheme);
@@ -161,26 +149,20 @@ class Worker {
     }
   }
 
-  void run_buffered_steps(bool uses_shadows, const StepObserver& observe_step) {
-    std::vector<std::byte> arguments(sizeof(StepArguments));
-    Kernel(model_, grid_, part_).append_bytes(arguments);
+  void run_buffered_steps(const StepObserver& observe_step) {
+    const Kernel kernel(model_, grid_, part_);
     for (int64_t step = count_completed_phases(); step < schedule_.step_count; ++step) {
       if (progress_.step != step || progress_.updated_counter_count == 0) {
-        new (arguments.data()) StepArguments{step, &progress_.inflows};
-        advance_part(arguments, uses_shadows, step, observe_step);
+        advance_part(kernel, step, observe_step);
       }
       update_counters();
       tdm_wait_barrier();
     }
   }
 
-  void advance_part(std::span<const std::byte> arguments, bool uses_shadows, int64_t step,
-                    const StepObserver& observe_step) {
+  void advance_part(const Kernel& kernel, int64_t step, const StepObserver& observe_step) {
     record_step(step, observe_step);
-    const double seconds = measure_seconds([&] {
-      if (!uses_shadows) return run_step_kernel(arguments.data());
-      tdm_run_kernel(run_step_kernel, arguments.data(), arguments.size());
-    });
+    const double seconds = measure_seconds([&] { progress_.inflows = kernel.advance_part(step); });
     if (step >= schedule_.warmup_step_count) progress_.compute_seconds += seconds;
     progress_.step = step;
     progress_.updated_counter_count = 0;
@@ -246,16 +228,11 @@ class Worker {
 int solve_on_shared_memory(const Model& model, const Schedule& schedule,
                            const SolverOptions& options, const StepObserver& observe_step,
                            const ResultHandler& handle_result) {
-  if (options.uses_shadows && model.time_scheme == TimeScheme::kStaged) {
-    throw std::invalid_argument(
-        "--run-kernel needs --scheme buffered: a shadow does not have the private arrays of "
-        "staged");
-  }
   const int64_t start_time_ns = read_wall_clock_ns();
   tdm_init_worker(options.is_plain ? 0 : TDM_RESTARTABLE);
   Worker worker(model, schedule, options.layout);
   worker.initialize_grid(options.initializes_on_rank_zero, start_time_ns);
-  worker.run_steps(options.uses_shadows, observe_step);
+  worker.run_steps(observe_step);
   const int exit_status = worker.report_result(handle_result);
   tdm_finalize_worker();
   return exit_status;

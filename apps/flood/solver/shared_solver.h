@@ -12,10 +12,6 @@ struct SolverOptions {
   Layout layout = Layout::kRows;
   // By default each rank initializes its own part.
   bool initializes_on_rank_zero = false;
-  // Advances each part through tdm_run_kernel, which is 2.4 times as fast on a 1 Gbit/s link. Off
-  // by default because shadows add 40% to a machine's memory; turn it on if the network limits the
-  // job. See journal/shadows.md.
-  bool uses_shadows = false;
   // Omits TDM_RESTARTABLE, so a rank never starts again in main: the loops always begin at step 0,
   // and only automatic restart continues them.
   bool is_plain = false;

@@ -22,8 +22,6 @@ inline void add_solver_flags(CLI::App& parser, SolverOptions& options, bool& is_
   parser.add_flag("--serial", is_serial, "Run in this process alone, without Tidemark nodes");
   parser.add_flag("--initialize-on-rank-zero", options.initializes_on_rank_zero,
                   "Rank 0 initializes the whole grid, instead of each rank its own part");
-  parser.add_flag("--run-kernel", options.uses_shadows,
-                  "Advance through tdm_run_kernel, so that backups may compute their own copies");
   parser.add_flag("--plain", options.is_plain,
                   "Run without TDM_RESTARTABLE, so that only automatic restart continues a rank");
 }

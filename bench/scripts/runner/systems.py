@@ -19,7 +19,7 @@ Result = dict[str, Any]
 
 BASELINES = ["halo", "partner", "partner-lz4", "periodic"]
 MPI_SUFFIX = "-mpi"
-SYSTEMS = ["tidemark", "tidemark-kernel", *BASELINES, *(name + MPI_SUFFIX for name in BASELINES)]
+SYSTEMS = ["tidemark", *BASELINES, *(name + MPI_SUFFIX for name in BASELINES)]
 MPIRUN = (
     "mpirun --allow-run-as-root --oversubscribe --bind-to none --mca pml ob1 --mca btl tcp,self"
     " --mca btl_tcp_if_include lo --mca oob_tcp_if_include lo"
@@ -46,8 +46,6 @@ class Launcher:
             return self._run_commands([self._build_command("tidemark-bench", "--serial")])
         if system == "tidemark":
             return self.run_on_tidemark("tidemark-bench")
-        if system == "tidemark-kernel":
-            return self.run_on_tidemark("tidemark-bench", "--run-kernel")
         if system.endswith(MPI_SUFFIX):
             return self._run_mpi_baseline(system.removesuffix(MPI_SUFFIX))
         command = self._build_command("tidemark-baseline", "--system", system)

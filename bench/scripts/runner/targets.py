@@ -14,7 +14,6 @@ from pathlib import Path
 
 from runner.command_line import Recorder, add_subset_option, create_integer_type, create_parser
 from runner.flood import run_checked, run_systems
-from runner.kernel_targets import check_kernels
 from runner.latency import OPERATIONS, compute_round_trips, run_latency
 from runner.networks import NETWORK_FACTORIES
 from runner.systems import Launcher, create_launcher
@@ -139,8 +138,6 @@ def check_setting(
     options: argparse.Namespace, recorder: Recorder, setting: str
 ) -> Iterator[TargetResult]:
     with create_launcher(options, setting, options.nodes, options.nodes) as launcher:
-        if "kernels" in options.groups:
-            yield from check_kernels(recorder, setting, launcher, options.loopback_size)
         if "flood" in options.groups and setting in MIN_SPEEDUPS:
             rows_size = options.loopback_size if setting == "loopback" else options.size
             yield from FloodTargets(recorder, setting, launcher, rows_size).check_rows()
@@ -159,9 +156,9 @@ def check_targets() -> None:
     parser = create_parser(__doc__)
     parser.add_argument("command", choices=["targets"])
     add_subset_option(parser, "--settings", NETWORK_FACTORIES)
-    add_subset_option(parser, "--groups", ["flood", "latency", "kernels"])
+    add_subset_option(parser, "--groups", ["flood", "latency"])
     parser.add_argument("--nodes", type=create_integer_type(2), default=8)
-    parser.add_argument("--loopback-size", default="512MiB", help="also for the kernels")
+    parser.add_argument("--loopback-size", default="512MiB", help="grid of the rows on loopback")
     parser.add_argument("--size", default="128MiB", help="grid of the other cases")
     parser.add_argument("--plot", type=Path, help="also write a PNG chart; needs matplotlib")
     options = parser.parse_args()
@@ -175,7 +172,7 @@ def check_targets() -> None:
     ]
     print(
         f"{options.nodes} nodes with one worker each. Grid: {options.size}, or "
-        f"{options.loopback_size} for the kernels and the wet fractions on loopback.\n\n"
+        f"{options.loopback_size} for the wet fractions on loopback.\n\n"
         + format_target_results(targets)
     )
     if options.plot:

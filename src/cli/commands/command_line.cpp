@@ -142,14 +142,6 @@ void add_restart_options(CLI::App& app, RestartOptions& restart) {
              {{"diffs", ReplicationMode::diffs}, {"replay", ReplicationMode::replay}});
 }
 
-void add_shadow_option(CLI::App& app, ShadowPolicy& policy) {
-  add_choice(app, "--shadows", "WHEN",
-             "Repeat tdm_run_kernel on the backups: if-faster (default), always or never", policy,
-             {{"if-faster", ShadowPolicy::if_faster},
-              {"always", ShadowPolicy::always},
-              {"never", ShadowPolicy::never}});
-}
-
 void add_diagnosis_options(CLI::App& app, LaunchOptions& launch) {
   ReportOptions& reports = launch.reports;
   app.add_option("--report", reports.report_path, "Write metrics as JSON")->type_name("FILE");
@@ -194,7 +186,6 @@ void add_program_options(CLI::App& app, LaunchOptions& launch) {
   add_directory(app, "--run-directory", launch.job.run_directory,
                 "Write node-I.pid to this directory, and accept requests there");
   add_restart_options(app, launch.job.restart);
-  add_shadow_option(app, launch.job.shadow_policy);
   add_snapshot_options(app, launch.job.snapshots);
   add_diagnosis_options(app, launch);
   app.footer("The options are followed by: -- PROGRAM [ARGUMENTS]");

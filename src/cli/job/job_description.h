@@ -40,7 +40,6 @@ struct JobDescription {
   bool is_verbose = false;
   // If true, the job's output goes to a terminal.
   bool is_interactive = false;
-  ShadowPolicy shadow_policy = NodeOptions{}.shadow_policy;
   RestartOptions restart;
   SnapshotOptions snapshots;
   DiagnosisOptions diagnosis;

@@ -291,10 +291,8 @@ tdm_status tdm_free_memory(void* address) {
 
 tdm_status tdm_run_kernel(void (*kernel)(const void* arguments), const void* arguments,
                           size_t size) {
-  // A shadow is already repeating the enclosing kernel.
-  const bool is_shadow = is_shadow_process();
   const tdm_status status = call_checked(__func__, [&] {
-    if (!is_shadow) get_running_worker();
+    get_running_worker();
     if (kernel == nullptr) throw std::invalid_argument("kernel is NULL");
     if (arguments == nullptr && size != 0) {
       throw std::invalid_argument(fmt::format("arguments is NULL, but size is {}", size));
@@ -302,11 +300,7 @@ tdm_status tdm_run_kernel(void (*kernel)(const void* arguments), const void* arg
     return TDM_OK;
   });
   if (status != TDM_OK) return status;
-  if (is_shadow) {
-    kernel(arguments);
-  } else {
-    get_worker().run_kernel(kernel, arguments, size);
-  }
+  kernel(arguments);
   return TDM_OK;
 }
 

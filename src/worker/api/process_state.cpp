@@ -13,12 +13,11 @@
 #include "worker/process/fault_handler.h"
 #include "worker/process/signal_blocker.h"
 #include "worker/restart/restore_startup.h"
-#include "worker/restart/shadow_program.h"
 
 namespace tidemark {
 namespace {
 
-enum class Phase { uninitialized, running, finalized, forked, shadow };
+enum class Phase { uninitialized, running, finalized, forked };
 
 std::atomic<Phase> phase = Phase::uninitialized;
 // Never destroyed: other threads and exit handlers may access shared memory until the process ends.
@@ -70,15 +69,14 @@ void send_exit_notice(int wait_status) {
   worker.load()->report_exit(wait_status);
 }
 
-void connect_worker(bool may_take_checkpoints) {
+void connect_worker() {
   if (const auto error = find_page_size_error())
     throw std::invalid_argument(fmt::to_string(*error));
   const char* descriptor_list = std::getenv(kChannelVariable);
   const std::string descriptors = descriptor_list ? descriptor_list : start_singleton_job();
   // A program that this worker starts is not a worker.
   ::unsetenv(kChannelVariable);
-  ProcessOptions options{[] { exit_immediately(ChannelClosed().what()); }, may_take_checkpoints};
-  if (may_take_checkpoints) options.unsupported_reason = prepare_images();
+  ProcessOptions options{[] { exit_immediately(ChannelClosed().what()); }, prepare_images()};
   const SignalBlocker signal_blocker;
   worker = new Worker(descriptors, std::move(options));
   install_exit_reporter(send_exit_notice);
@@ -90,16 +88,8 @@ void connect_worker(bool may_take_checkpoints) {
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
 }
 
-int run_shadow(int input_descriptor) {
-  connect_worker(/*may_take_checkpoints=*/false);
-  phase = Phase::shadow;
-  worker.load()->serve_as_shadow(input_descriptor);
-  return EXIT_FAILURE;
-}
-
 [[gnu::constructor]] void prepare_process(int /*argument_count*/, char** arguments) {
   restore_checkpoint_if_requested(arguments);
-  replace_main_in_shadow(run_shadow);
 }
 
 }  // namespace
@@ -113,7 +103,7 @@ tdm_status initialize_worker(unsigned flags) {
         flags));
   }
   if (worker != nullptr) throw std::invalid_argument("called again after it failed");
-  connect_worker(/*may_take_checkpoints=*/true);
+  connect_worker();
   worker.load()->initialize_rank((flags & TDM_RESTARTABLE) != 0, (flags & TDM_RESUMABLE) != 0);
   phase = Phase::running;
   return TDM_OK;
@@ -133,8 +123,6 @@ tdm_status finalize_worker() {
 void take_checkpoint_if_due() {
   if (phase == Phase::running || phase == Phase::finalized) get_worker().take_checkpoint_if_due();
 }
-
-bool is_shadow_process() { return phase == Phase::shadow; }
 
 bool is_finalized() { return phase == Phase::finalized; }
 
@@ -175,8 +163,6 @@ Worker& get_running_worker() {
       throw std::invalid_argument("called before tdm_init_worker succeeded");
     case Phase::finalized:
       throw std::invalid_argument("called after tdm_finalize_worker");
-    case Phase::shadow:
-      throw std::invalid_argument("called by a kernel");
     default:
       throw std::invalid_argument("called in a child process that a worker forked");
   }

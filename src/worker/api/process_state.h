@@ -20,7 +20,6 @@ tdm_status finalize_worker();
 // Ends each synchronization function. It returns again in a process that restores the checkpoint.
 void take_checkpoint_if_due();
 
-bool is_shadow_process();
 bool is_finalized();
 
 // Reports an error for `function` before initialization. Getters work after finalization too.

@@ -8,7 +8,7 @@ namespace {
 // Memory that stays unused for this many barriers is freed.
 constexpr uint32_t kIdleBarrierCount = 8;
 
-// A shadow has no account in its node's ledger, and keeps to the limit of its settings.
+// A worker without an account in its node's ledger keeps to the limit of its settings.
 MemoryLedger open_ledger(const WorkerChannel& channel) {
   const WorkerSettings& settings = channel.get_settings();
   MemoryLedger ledger(channel.get_node_memory().get_descriptor());

@@ -125,9 +125,8 @@ std::optional<std::string> Checkpointer::find_temporary_obstacle() {
   return std::nullopt;
 }
 
-std::optional<std::string> Checkpointer::take_checkpoint(
-    const RegionMap& regions, ReplayOrigin& origin,
-    const std::function<std::optional<std::string>()>& find_obstacle) {
+std::optional<std::string> Checkpointer::take_checkpoint(const RegionMap& regions,
+                                                         ReplayOrigin& origin) {
   const Clock::time_point start_time = Clock::now();
   std::optional<std::string> obstacle = find_temporary_obstacle();
   if (obstacle) return postpone_checkpoint(*obstacle), std::nullopt;
@@ -142,7 +141,6 @@ std::optional<std::string> Checkpointer::take_checkpoint(
   if (!refusal) refusal = suspend_threads(kSuspensionTimeout);
   if (refusal) return refuse_checkpoint(*refusal), std::nullopt;
   obstacle = find_temporary_obstacle();
-  if (!obstacle) obstacle = find_obstacle();
   if (obstacle) return resume_threads(), postpone_checkpoint(*obstacle), std::nullopt;
 
   WorkerLock lock(context_.mutex);

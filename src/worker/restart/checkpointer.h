@@ -32,10 +32,8 @@ class Checkpointer {
   bool is_checkpoint_due() const { return trigger_.is_due(CheckpointTrigger::Clock::now()); }
   // Takes a checkpoint, or postpones it, or refuses it. `origin` gets the view. In a process that
   // restores the checkpoint, it returns the message of restore_image() instead, with the other
-  // threads suspended; the engine must then be abandoned. `find_obstacle` runs while they are.
-  std::optional<std::string> take_checkpoint(
-      const RegionMap& regions, ReplayOrigin& origin,
-      const std::function<std::optional<std::string>()>& find_obstacle);
+  // threads suspended; the engine must then be abandoned.
+  std::optional<std::string> take_checkpoint(const RegionMap& regions, ReplayOrigin& origin);
   void refuse_checkpoint(const std::string& reason);
 
   // Any thread calls these without the mutex. The first precedes an output of the program.

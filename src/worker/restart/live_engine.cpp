@@ -262,8 +262,6 @@ void LiveEngine::finish_barrier() {
 bool LiveEngine::handle_fault(const PageFault& fault) {
   const size_t page = fault.page;
   WorkerLock lock(context_.mutex);
-  // A shadow has mapped no region.
-  context_.space.reserve_pages(page + 1);
   const PageRange region =
       fault.region.intersect_with({0, context_.space.get_reserved_page_count()});
 

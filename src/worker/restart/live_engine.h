@@ -4,7 +4,6 @@
 #include "worker/paging/page_fetcher.h"
 #include "worker/paging/write_tracker.h"
 #include "worker/restart/checkpointer.h"
-#include "worker/restart/kernel_runner.h"
 
 namespace tidemark {
 
@@ -19,9 +18,8 @@ struct ReplayEnd {
 
 class LiveEngine final : public Engine {
  public:
-  // Both arguments must outlive the engine.
-  LiveEngine(WorkerChannel& channel, const std::atomic<uint64_t>& barrier_count)
-      : context_(channel), kernels_(context_, stager_, barrier_count) {}
+  // `channel` must outlive the engine.
+  explicit LiveEngine(WorkerChannel& channel) : context_(channel) {}
 
   // A process calls one of these two first.
   Initialized initialize_rank(const InitializeRequest& request);
@@ -36,7 +34,6 @@ class LiveEngine final : public Engine {
   }
 
   Checkpointer& get_checkpointer() { return checkpointer_; }
-  KernelRunner& get_kernels() { return kernels_; }
 
   // See PageProtection.
   void revoke_all_access() {
@@ -85,7 +82,6 @@ class LiveEngine final : public Engine {
   PageFetcher fetcher_{context_, evictor_};
   DiffStager stager_{context_, evictor_};
   WriteTracker tracker_{context_, stager_};
-  KernelRunner kernels_;
   Checkpointer checkpointer_{context_, tracker_};
   // It completes the barrier or the condition wait in which a replay has ended.
   std::optional<Granted> resumed_grant_;

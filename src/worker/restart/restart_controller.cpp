@@ -30,8 +30,7 @@ RestartController::RestartController(const std::string& descriptor_list, Process
       session_(session),
       link_(std::make_unique<NodeLink>(descriptor_list)),
       settings_(get_channel().get_settings()) {
-  initialize_request_.takes_checkpoints =
-      options_.may_take_checkpoints && settings_.restart.mode == RestartMode::automatic;
+  initialize_request_.takes_checkpoints = settings_.restart.mode == RestartMode::automatic;
   // The filter must precede the library's threads.
   if (initialize_request_.takes_checkpoints && !options_.unsupported_reason) install_call_log();
   start_live_engine();
@@ -62,7 +61,7 @@ void RestartController::install_call_log() {
 void RestartController::start_live_engine() {
   // The two views have the same addresses.
   engine_.reset();
-  engine_ = std::make_unique<LiveEngine>(get_channel(), session_.barrier_count);
+  engine_ = std::make_unique<LiveEngine>(get_channel());
   if (options_.close_handler != nullptr) link_->watch_node(options_.close_handler);
 }
 
@@ -106,11 +105,8 @@ void RestartController::take_checkpoint_if_due(bool is_in_barrier) {
     origin_ = {.commit_count = commit_count_,
                .awaited_grant = is_in_barrier ? AwaitedGrant::barrier : AwaitedGrant::none,
                .restart_count = restart_count_};
-    const auto restore_message = engine.get_checkpointer().take_checkpoint(
-        session_.regions, origin_, [&]() -> std::optional<std::string> {
-          if (engine.get_kernels().is_in_call()) return "it is inside tdm_run_kernel";
-          return std::nullopt;
-        });
+    const auto restore_message =
+        engine.get_checkpointer().take_checkpoint(session_.regions, origin_);
     if (!restore_message) return;
     start_replay(*restore_message);
     if (get_replayer().is_finished()) finish_replay();
@@ -232,12 +228,6 @@ void RestartController::replicate_log() {
   } catch (const ChannelClosed&) {
     recording_controller->options_.close_handler();
   }
-}
-
-void RestartController::run_kernel(KernelFunction kernel, const void* arguments, size_t size) {
-  LiveEngine* engine = live_engine_;
-  if (engine == nullptr) return kernel(arguments);
-  engine->get_kernels().run_kernel(kernel, arguments, size);
 }
 
 void RestartController::report_exit(int wait_status) {

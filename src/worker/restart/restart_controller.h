@@ -14,7 +14,6 @@ namespace tidemark {
 struct ProcessOptions {
   NodeLink::CloseHandler close_handler = nullptr;
   // At most one worker of a process may take checkpoints.
-  bool may_take_checkpoints = false;
   // The result of prepare_images().
   std::optional<std::string> unsupported_reason;
 };
@@ -24,10 +23,9 @@ struct SessionState {
   // It guards `regions`, and the use of the engine by other threads than the synchronizing one.
   std::mutex& mutex;
   const RegionMap& regions;
-  const std::atomic<uint64_t>& barrier_count;
 };
 
-// Any thread may call the getters, run_kernel() and report_exit(). The synchronizing thread calls
+// Any thread may call the getters and report_exit(). The synchronizing thread calls
 // the other functions, with asynchronous signals blocked and without the session's mutex.
 class RestartController {
  public:
@@ -43,7 +41,6 @@ class RestartController {
   // checkpoint.
   void take_checkpoint_if_due(bool is_in_barrier);
 
-  void run_kernel(KernelFunction kernel, const void* arguments, size_t size);
   // The process is about to end by itself with `wait_status`.
   void report_exit(int wait_status);
 

@@ -293,15 +293,6 @@ tdm_status Worker::check_grant(const Granted& grant) {
   return grant.status;
 }
 
-void Worker::serve_as_shadow(int input_descriptor) {
-  controller_.get_channel().get_node_memory().enter_shadow_mode(input_descriptor);
-  regions_[kAddressSpaceSize / kPageSize] = {{0, kAddressSpaceSize / kPageSize}};
-  for (;;) {
-    wait_barrier(CommitKind::barrier);
-    controller_.get_live_engine()->get_kernels().repeat_kernel();
-  }
-}
-
 bool Worker::handle_fault(const void* address, bool is_known_write, bool is_bus_error) {
   const uintptr_t offset = reinterpret_cast<uintptr_t>(address) - get_settings().base_address;
   if (offset >= kAddressSpaceSize) return false;

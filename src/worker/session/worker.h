@@ -19,7 +19,7 @@ class Worker final : private HeapHost, private RegionHost {
  public:
   // Connects to the node through `descriptor_list`, the value of kChannelVariable.
   explicit Worker(const std::string& descriptor_list, ProcessOptions options = {})
-      : controller_(descriptor_list, std::move(options), {mutex_, regions_, barrier_count_}) {}
+      : controller_(descriptor_list, std::move(options), {mutex_, regions_}) {}
 
   void initialize_rank(bool is_restartable, bool is_resumable = false);
   void* map_region(const std::string& name, size_t size) override {
@@ -47,13 +47,6 @@ class Worker final : private HeapHost, private RegionHost {
   void map_heap(size_t arena_size);
   // Throws before map_heap(). The caller must block asynchronous signals while it uses the heap.
   SharedHeap& get_heap();
-
-  // Any thread may call it. Errors are left to the next synchronization.
-  void run_kernel(KernelFunction kernel, const void* arguments, size_t size) {
-    controller_.run_kernel(kernel, arguments, size);
-  }
-  // Makes this process a shadow, in place of initialize_rank(). Returns only by an exception.
-  void serve_as_shadow(int input_descriptor);
 
   // Returns false if `address` is in no mapped region, or if no trapped hole explains a bus error.
   // Otherwise the caller repeats the access, which may fault again. The caller must block

@@ -85,10 +85,6 @@ uint64_t tdm_get_barrier_count() { return model_memory->get_barrier_count(); }
 tdm_status tdm_acquire_lock(uint64_t) { return TDM_OK; }
 tdm_status tdm_release_lock(uint64_t) { return model_memory->commit_writes(false); }
 tdm_status tdm_wait_barrier() { return model_memory->commit_writes(true); }
-tdm_status tdm_run_kernel(void (*kernel)(const void*), const void* arguments, size_t /*size*/) {
-  kernel(arguments);
-  return TDM_OK;
-}
 tdm_status tdm_contribute_value(uint32_t /*slot*/, tdm_reduction /*operation*/, double value) {
   model_memory->pending_minimum = std::min(model_memory->pending_minimum, value);
   return TDM_OK;

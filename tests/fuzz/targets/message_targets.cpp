@@ -5,7 +5,6 @@
 #include "membership/messages.h"
 #include "membership/string_codec.h"
 #include "protocol/engine/messages.h"
-#include "shadow/messages.h"
 
 namespace tidemark::test {
 namespace {
@@ -45,7 +44,6 @@ FuzzTarget create_target(const char* name) {
 
 std::vector<FuzzTarget> get_message_targets() {
   return {create_target<Envelope>("protocol_message"),
-          create_target<ShadowEnvelope>("shadow_message"),
           create_target<membership::Message>("membership_message"),
           create_target<membership::JobRecord>("job_record"),
           create_target<RequestFrame>("worker_request"),

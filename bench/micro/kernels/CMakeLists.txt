@@ -1,2 +1,0 @@
-add_executable(tidemark-kernels kernels_main.cpp)
-target_link_libraries(tidemark-kernels PRIVATE tidemark_bench_harness)
