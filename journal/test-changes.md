@@ -139,6 +139,13 @@ automatic restart repeats faithfully, and its scenarios check a start in `main`.
 feature. The Fortran test of kernels keeps its check of the values and no longer counts elided pages. The test of
 discarded diffs with three replicas runs without `--shadows always`.
 
+## Releases without writes
+
+With checkpoints, the history and replication checkers no longer require that a release is saved or fenced if its
+interval changed no page, it has no contributions, and its lock is not reserved. They derive that from the requests
+alone. Until its process's next grant, a failure after such a release may cause a `TDM_OWNER_DIED`. All other
+commits are checked as before.
+
 ## Remaining gaps
 
 - Since e08491c, the simulated node repeats an acquire after any `TDM_TIMED_OUT`, even without a
