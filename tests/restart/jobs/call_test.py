@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import Sequence
 
 from jobs import Job, get_loopback_hosts, get_program
-from restart_jobs import DEFAULT_OPTIONS, NODE_COUNT, WORKER_COUNT, RestartJob
+from restart_jobs import DEFAULT_OPTIONS, JOB_SIZE, WORKER_COUNT, RestartJob
 
 ONE_CHECKPOINT_OPTIONS = "--restart auto --max-replay-time 600"
 
@@ -84,7 +84,7 @@ class CallTest(unittest.TestCase):
 
     def test_job_on_several_hosts_warns_of_a_local_file(self) -> None:
         with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
-            job = Job(get_loopback_hosts(NODE_COUNT), DEFAULT_OPTIONS,
+            job = Job(get_loopback_hosts(JOB_SIZE), DEFAULT_OPTIONS,
                       ["env", "-C", directory, get_program("restart_calls"), "write_files"])
             with job.stack:
                 job.wait_for_output(f"rank 1 writes {directory}/results/appended-1.out on a local")
@@ -129,7 +129,7 @@ class CallTest(unittest.TestCase):
         job.wait_for_protection()
 
         def list_modes_of_copies() -> list[int]:
-            links = [link for node in range(NODE_COUNT)
+            links = [link for node in range(JOB_SIZE)
                      for link in Path(f"/proc/{job.get_node_process_id(node)}/fd").iterdir()]
             modes = []
             for path in [*links, *job.path.rglob("*")]:

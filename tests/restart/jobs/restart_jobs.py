@@ -12,7 +12,7 @@ from typing import Any, Callable, Sequence
 
 from jobs import TIMEOUT_SECONDS, Job, get_program
 
-NODE_COUNT = 3
+JOB_SIZE = 3
 WORKER_COUNT = 3
 DEFAULT_OPTIONS = "--restart auto --max-replay-time 0.5"
 
@@ -21,7 +21,7 @@ class RestartJob(Job):
     """`program` prints "step N" in every step, and ends once the file "stop" exists."""
 
     def __init__(self, program: Sequence[str], options: str = DEFAULT_OPTIONS) -> None:
-        super().__init__(NODE_COUNT, f"--workers {WORKER_COUNT} {options}", list(program))
+        super().__init__(JOB_SIZE, f"--workers {WORKER_COUNT} {options}", list(program))
 
     def __enter__(self) -> "RestartJob":
         return self
