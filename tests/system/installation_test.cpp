@@ -78,9 +78,9 @@ TEST_F(Installation, LinksOfTheManualResolve) {
 TEST_F(Installation, BinariesNeedOnlyBaseLibraries) {
   const std::string list_libraries = R"(readelf -d {} | sed -n 's/.*NEEDED.*\[\(.*\)\.so.*/\1/p')";
   const std::string base_libraries = R"(ld-linux[-a-z0-9]*|libc|libm|libgcc_s|libstdc\+\+)";
-  EXPECT_THAT(
-      run_script(fmt::format(fmt::runtime(list_libraries), "moved/bin/tidemark")),
-      testing::MatchesRegex("((" + base_libraries + "|libcurl|libcrypto|libssl|libjemalloc)\n)+"));
+  EXPECT_THAT(run_script(fmt::format(fmt::runtime(list_libraries), "moved/bin/tidemark")),
+              testing::MatchesRegex("((" + base_libraries +
+                                    "|libcurl|libcrypto|libssl|libjemalloc|libprotobuf-c)\n)+"));
   EXPECT_THAT(
       run_script(fmt::format(fmt::runtime(list_libraries), "$(find moved -name libtidemark.so)")),
       testing::MatchesRegex("((" + base_libraries + ")\n)+"));

@@ -92,14 +92,22 @@ TEST_F(StandaloneNodes, WorkersDoNotInheritTheSecret) {
   EXPECT_FALSE(std::filesystem::exists(directory.get_path() / ".tidemark-secret"));
 }
 
-TEST_F(StandaloneNodes, KilledNodesLeaveNoProcessAndDoNotAffectTheNextRun) {
+TEST_F(StandaloneNodes, KilledNodesLeaveNoProcessAndOnlyTheNextRunReportsTheLostJob) {
   start_nodes({"run_until_stopped", "1"});
   nodes.front().wait_for_output("is running");
+  for (unsigned index = 0; index < nodes.size(); ++index) {
+    const auto marker_path = directory.get_path() / fmt::format("run/node-{}.unfinished", index);
+    wait_until([&] { return std::filesystem::exists(marker_path); }, marker_path.string());
+  }
   for (Process& node : nodes) node.send_signal(SIGSTOP);
   for (Process& node : nodes) node.send_signal(SIGKILL);
   wait_for_nodes(128 + SIGKILL);
   wait_until([&] { return directory.find_processes().empty(); }, "the end of the workers");
   write_file(directory.get_path() / "stop", "");
+  start_nodes({"run_until_stopped", "1"});
+  const ProcessResult refusal = wait_for_nodes(1);
+  EXPECT_THAT(refusal.error_output, HasSubstr("were lost when all of its nodes stopped"));
+  EXPECT_EQ(refusal.output, "");
   start_nodes({"run_until_stopped", "1"});
   expect_success(wait_for_nodes(0));
   expect_no_leftovers(directory);

@@ -96,10 +96,13 @@ TEST(WorkerProcess, MisuseEndsTheJobByDefault) {
                  "tidemark: rank 1: tdm_release_lock: lock_id 17 is not held");
 }
 
+// A process that is not one of several workers starts its own job instead.
 TEST(WorkerProcess, StartWithoutANodeNamesTheCommand) {
   const TemporaryDirectory directory;
-  expect_failure(Process(directory, {WORKER_TEST_PROGRAM, "release_unheld_lock"}).wait_for_exit(),
-                 "tidemark run");
+  expect_failure(
+      Process(directory, {WORKER_TEST_PROGRAM, "release_unheld_lock"}, {"TIDEMARK_WORKER_COUNT=2"})
+          .wait_for_exit(),
+      "tidemark run");
 }
 
 }  // namespace
