@@ -10,7 +10,7 @@
 #include "cli/job/files.h"
 #include "cli/job/hosts.h"
 #include "cli/job/stores.h"
-#include "cli/launch/child_process.h"
+#include "cli/launch/local_nodes.h"
 #include "common/pages.h"
 #include "diagnosis/link_survey.h"
 #include "node/memory_controller.h"
@@ -183,7 +183,10 @@ NodeResult run_doctor_node(const JobDescription& job, const NodeOptions& options
   const SurveyResult survey =
       survey_links(listener, build_transport_options(options, kSurveyIncarnation),
                    options.start_timeout, std::move(findings));
-  write_text(STDOUT_FILENO, format_findings(job, survey.nodes), "writing the findings");
+  std::string text = format_findings(job, survey.nodes);
+  if (has_output_events(job))
+    text = encode_control_message({ControlKind::output, options.node, text});
+  write_text(STDOUT_FILENO, text, "writing the findings");
   const json report{{"node", to_index(options.node)}};
   if (survey.is_healthy) return {0, "", report};
   return {1, failure, report};
