@@ -45,9 +45,7 @@ TEST(SystemCalls, BufferMayExceedTheMemoryLimit) {
 }
 
 TEST(SignalHandlers, LaterHandlersDoNotBreakSharing) {
-  const std::string filter = "--gtest_filter=Handlers.*";
-  expect_success(run_program({INTERPOSE_TEST_WORKER, filter}, {"--restart=phases"}));
-  expect_success(run_program({"env", "HAS_CALL_FILTER=1", INTERPOSE_TEST_WORKER, filter}));
+  expect_success(run_worker_tests("Handlers.*"));
 }
 
 TEST(SignalHandlers, HandlerThatRaisesTheSignalAgainEndsTheJob) {

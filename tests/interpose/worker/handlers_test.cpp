@@ -83,11 +83,9 @@ size_t measure_signal_frame() {
 
 TEST(Handlers, SmallAlternateStackSuffices) {
   std::thread([] {
-    // A signal frame and 2 KiB for each nested handler, above a guard area. With automatic restart,
-    // a system call inside a handler runs another one.
-    const size_t handler_count = std::getenv("HAS_CALL_FILTER") != nullptr ? 2 : 1;
+    // A signal frame and 2 KiB, above a guard area.
     constexpr size_t kGuardSize = 64 * kPageSize;
-    const size_t size = handler_count * (measure_signal_frame() + 2048);
+    const size_t size = measure_signal_frame() + 2048;
     const Mapping memory(kGuardSize + size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS);
     ASSERT_EQ(::mprotect(memory.data(), kGuardSize, PROT_NONE), 0);
     const stack_t stack{.ss_sp = memory.data() + kGuardSize, .ss_size = size};
