@@ -62,6 +62,16 @@ TEST_F(LogReaderTest, IgnoresCallsWhoseLastPartWasLost) {
               ::testing::ElementsAre(std::byte{2}, std::byte{3}));
 }
 
+TEST_F(LogReaderTest, FindsOnlyTheGrantThatCompletesTheLastCommit) {
+  append_commit(1);
+  append_record(InputKind::grant, LoggedGrant{std::nullopt, {.status = TDM_TIMED_OUT}});
+  append_commit(2);
+  EXPECT_FALSE(LogReader(log_, 2).find_tail_grant());
+  append_record(InputKind::grant, LoggedGrant{LockId{3}});
+  EXPECT_FALSE(LogReader(log_, 2).find_tail_grant());
+  EXPECT_EQ(LogReader(log_, 1).find_tail_grant().value_or(Granted{}).status, TDM_TIMED_OUT);
+}
+
 TEST_F(LogReaderTest, RejectsALogThatEndsEarly) {
   append_commit(1);
   EXPECT_THROW(LogReader(log_, 2), std::runtime_error);

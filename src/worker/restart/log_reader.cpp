@@ -47,6 +47,18 @@ InputRecord LogReader::find_commit(size_t offset) const {
 
 InputRecord LogReader::find_next_commit() const { return find_commit(offset_); }
 
+std::optional<Granted> LogReader::find_tail_grant() const {
+  for (size_t offset = committed_size_; offset < log_.size();) {
+    const InputRecord record = read_record(offset);
+    if (record.kind == InputKind::grant) {
+      auto logged = record.decode_payload<LoggedGrant>();
+      return logged.lock ? std::nullopt : std::optional(std::move(logged.grant));
+    }
+    offset = record.end_offset;
+  }
+  return std::nullopt;
+}
+
 LogReader::SystemCalls LogReader::collect_system_calls() const {
   SystemCalls calls;
   std::vector<Bytes> parts;
