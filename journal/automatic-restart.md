@@ -61,6 +61,7 @@ pauses for 0.25 to 0.38 s on average. With `--max-replay-time 1`, the step in wh
   the backup. An earlier handler announces the subprocess.
 - **The restart count.** Raising it at the last commit makes a program diverge that printed it afterwards,
   so it rises once that output has been repeated. Keeping the last commit's value was wrong too: a process
-  that killed itself "at count k" did so forever. The output is repeated with the count of the latest marker.
+  that killed itself "at count k" did so forever. Deriving it from the log's markers still lost a rank that printed it
+  between two failures. Each result is now logged like a clock reading.
 - **Giving up on an overdue checkpoint by time alone.** One long wait for a lock made a rank unprotected.
   It now also takes 16 commits without an opportunity.

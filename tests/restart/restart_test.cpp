@@ -80,6 +80,13 @@ TEST(Restart, ContinuesBeforeTheFirstCommitAndAfterTheLast) {
   EXPECT_THAT(job.read_error_output(), HasSubstr("restart count 2\n"));
 }
 
+TEST(Restart, ReplaysTheRestartCountsThatEarlierProcessesSaw) {
+  const ProcessResult result = run_job(describe_job("restart_counts", {"KILL_POINTS=0,1,3"}));
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_EQ(result.output,
+            "before 0\nafter 1\nbefore 1\nafter 2\nbefore 2\nafter 3\nbefore 3\nafter 3\n");
+}
+
 TEST(Restart, ReplaysEvictedPages) {
   const std::vector<std::string> size{"ROW_COUNT=1500", "STEP_COUNT=4"};
   Job job(describe_job("column_stencil", {size[0], size[1], "KILL_POINTS=9,5,2"},

@@ -59,6 +59,10 @@ void enlarge_signal_stack(void* context);
 // because replicate_records allocates. Call it outside any LibraryScope, on any thread.
 void announce_fork();
 
+// Logs and returns `value`, which is not negative. A replay gets the logged value instead, on the
+// initial thread. Call it outside any LibraryScope.
+long log_library_value(long value);
+
 // Returns the records since its last call; loaded records are not among them. Thread-safe.
 std::vector<std::byte> take_records();
 // Ends the interval, once per commit and before take_records(). In replay it reports a failure

@@ -2,6 +2,7 @@
 
 #include <sys/mman.h>
 
+#include "restart/calls/call_log.h"
 #include "restart/calls/descriptor_table.h"
 #include "restart/calls/replayed_calls.h"
 #include "restart/calls/write_run.h"
@@ -48,6 +49,12 @@ void check_mapping(const Call& call) {
 }
 
 }  // namespace
+
+long log_library_value(long value) {
+  // No system call of this number has a checksum.
+  constexpr uint64_t kChecksum = 1;
+  return run_hint(SYS_getppid, kChecksum, "a query of the library", {}, [&] { return value; });
+}
 
 const Record* take_hint(int number, uint64_t checksum, const char* name) {
   end_write_run();

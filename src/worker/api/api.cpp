@@ -3,6 +3,7 @@
 
 #include <cstring>
 
+#include "restart/calls/call_log.h"
 #include "tidemark/tidemark.h"
 #include "worker/api/process_state.h"
 #include "worker/process/signal_blocker.h"
@@ -146,7 +147,8 @@ int tdm_get_worker_count(void) {
 }
 
 int tdm_get_restart_count(void) {
-  return check_initialized(__func__) ? static_cast<int>(get_worker().get_restart_count()) : -1;
+  if (!check_initialized(__func__)) return -1;
+  return static_cast<int>(log_library_value(get_worker().get_restart_count()));
 }
 
 uint64_t tdm_get_barrier_count(void) {

@@ -67,6 +67,8 @@ uint32_t LiveEngine::resume_rank(const InitializeRequest& request, const RegionM
                       .barrier_count = reply.barrier_count,
                       .barrier_results = reply.barrier_results};
   }
+  // The node's status also reflects ranks that were lost after the barrier.
+  if (resumed_grant_ && replay_end.logged_grant) resumed_grant_ = replay_end.logged_grant;
   if (is_in_barrier) checkpointer_.record_resumed_barrier();
   if (!regions.empty()) context_.space.reserve_pages(regions.rbegin()->first);
   for (const auto& [end_page, region] : regions) {

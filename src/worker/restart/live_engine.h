@@ -14,6 +14,8 @@ struct ReplayEnd {
   uint64_t tail_size_bytes = 0;
   // That of the log's last LoggedCalls.
   uint64_t input_offset = 0;
+  // See LogReader::find_tail_grant().
+  std::optional<Granted> logged_grant;
 };
 
 class LiveEngine final : public Engine {

@@ -42,8 +42,8 @@ class LogReader {
   InputRecord find_next_commit() const;
 
   SystemCalls collect_system_calls() const;
-  // Returns the grant with which a failed process completed the barrier or the condition wait of the
-  // last commit, if the log has it.
+  // Returns the grant with which a failed process completed the barrier or the condition wait of
+  // the last commit, if the log has it.
   std::optional<Granted> find_tail_grant() const;
   // The number of bytes after the last commit.
   uint64_t get_tail_size() const { return log_.size() - committed_size_; }

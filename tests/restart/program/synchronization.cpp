@@ -38,6 +38,15 @@ void run_message_queue() {
   std::printf("rank %d checksum %" PRIu64 "\n", tdm_get_rank(), checksum);
 }
 
+void print_restart_counts() {
+  for (int step = 0; step < 4; ++step) {
+    if (tdm_get_rank() == 1) std::printf("before %d\n", tdm_get_restart_count());
+    pass_kill_point();
+    if (tdm_get_rank() == 1) std::printf("after %d\n", tdm_get_restart_count());
+    tdm_wait_barrier();
+  }
+}
+
 void run_region_cycles() {
   const size_t count = tdm_get_worker_count();
   const size_t rank = tdm_get_rank();
