@@ -1,5 +1,8 @@
 add_executable(fault_workload workload.cpp)
 target_link_libraries(fault_workload PRIVATE tidemark tidemark_common)
+# The system calls of breakpoints must bypass the input log. With --replication replay, only those of
+# a position-dependent executable do.
+target_link_options(fault_workload PRIVATE -no-pie)
 add_executable(marker_worker marker_worker.cpp)
 target_link_libraries(marker_worker PRIVATE tidemark)
 add_custom_target(faults_tests DEPENDS fault_workload marker_worker node_test_writer tidemark_cli)
