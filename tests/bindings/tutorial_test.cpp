@@ -92,6 +92,7 @@ void expect_undisturbed_aquifer_files(Job& job, const Command& arguments) {
   JobOptions options = build_aquifer_options(arguments);
   options.worker_count = 1;
   options.node_count = 1;
+  options.options = {"--replicas", "1"};
   Job undisturbed_job(options);
   const ProcessResult expected_result = undisturbed_job.wait_for_exit();
   ASSERT_EQ(expected_result.exit_status, 0) << expected_result;
