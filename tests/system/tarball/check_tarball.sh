@@ -104,7 +104,20 @@ check_several_hosts_need_only_old_glibc() {
   expect_lines "shared text" <output-0
 }
 
-# The preceding check has given the command glibc 2.28. The excluded tests install the build tree.
+# Runs the fault tests of automatic restart on programs of GCC 8 that load glibc 2.28.
+check_killed_ranks_continue_on_old_glibc() {
+  local tools=$directory/gcc-8/bin/x86_64-conda-linux-gnu jobs=$repository/tests/restart/jobs
+  mkdir bin
+  ln -s "$prefix/bin/tidemark" "$old_kernel" bin
+  "$tools-gcc" -O2 -pthread "$jobs/programs/solver.c" -o bin/restart_solver_c "${flags[@]}"
+  "$tools-gcc" -O2 -fopenmp "$jobs/programs/solver.c" -o bin/restart_solver_openmp "${flags[@]}"
+  for program in bin/restart_solver_*; do use_old_glibc "$program"; done
+  TIDEMARK_BINARY_DIRECTORY=$directory/bin \
+    PYTHONPATH=$jobs:$repository/tests/faults:$repository/bench/scripts \
+    "$old_kernel" python3 -B -m unittest solver_test -k test_c_survives -k test_old_kernel
+}
+
+# An earlier check has given the command glibc 2.28. The excluded tests install the build tree.
 check_system_tests_pass_on_old_kernel() {
   TIDEMARK_TEST_EXECUTABLE=$prefix/bin/tidemark LD_LIBRARY_PATH=$prefix/lib "$old_kernel" \
     ctest --test-dir "$build_directory" -L '^system$' -E '^system.Installation' \
@@ -112,7 +125,8 @@ check_system_tests_pass_on_old_kernel() {
 }
 
 for name in symbol_versions contents examples_build_with_system_compilers programs_build_with_gcc_8 \
-  several_hosts_need_only_old_glibc system_tests_pass_on_old_kernel; do
+  several_hosts_need_only_old_glibc killed_ranks_continue_on_old_glibc \
+  system_tests_pass_on_old_kernel; do
   echo "check_$name"
   "check_$name" </dev/null
 done
