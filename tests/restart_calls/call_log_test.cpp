@@ -161,15 +161,10 @@ TEST_F(CallLogTest, AnAbsentOrReplacedOpenFileIsNamed) {
 
 TEST_F(CallLogTest, AnotherHostRefusesALocalOutputFileButReadsALocalInput) {
   write_file(directory_.get_path() / "boot_id", "another host\n");
-  const Command other_host{
-      "unshare",
-      "--map-root-user",
-      "--mount",
-      "sh",
-      "-c",
+  const char* const script =
       "mount --bind boot_id /proc/sys/kernel/random/boot_id && "
-      "stat -f -c %T . | grep -qE 'ext|xfs|btrfs|tmpfs|overlay' && exec \"$@\"",
-      "sh"};
+      "stat -f -c %T . | grep -qE 'ext|xfs|btrfs|tmpfs|overlay' && exec \"$@\"";
+  const Command other_host{"unshare", "--map-root-user", "--mount", "sh", "-c", script, "sh"};
   if (!can_run_under(other_host)) GTEST_SKIP() << "it needs namespaces and a local file system";
   // The standard streams of a Process are local files too. Descriptor 7 is never used.
   const Command first_host{"sh", "-c", "exec \"$@\" > /dev/null 2>&1 7>> unused", "sh"};
