@@ -148,17 +148,8 @@ void NodeProtocol::flush_messages() {
   if (components_->epoch) components_->epoch->flush_messages();
 }
 
-void NodeProtocol::await_replication(Rank rank, std::function<void()> continuation) {
-  components_->epoch->get_log().await_replication({to_shard(rank)}, std::move(continuation));
-  components_->run_local_work();
-}
-
 const ShardReplica& NodeProtocol::get_replica(ShardId shard) const {
   return components_->replicas.get_replica(shard);
-}
-
-PageMask NodeProtocol::get_held_pages(Rank rank, BlockId block) const {
-  return components_->copies.get_held_pages(rank, block);
 }
 
 bool NodeProtocol::is_running() const {

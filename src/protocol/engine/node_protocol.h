@@ -49,18 +49,12 @@ class NodeProtocol {
   // Sends what the preceding events have batched. Called after one or more events.
   void flush_messages();
 
-  // Calls `continuation`, unless the epoch ends first, once the backups of a local rank have all
-  // its log entries so far. Requires is_running(). `continuation` must not call this object.
-  void await_replication(Rank rank, std::function<void()> continuation);
-
   // Whether recovery of the current epoch has completed on this node.
   bool is_running() const;
   uint64_t get_barrier_count() const;
   std::vector<RankStatus> get_rank_statuses() const;
   // Requires a replica of `shard` on this node.
   const ShardReplica& get_replica(ShardId shard) const;
-  // A superset of the valid pages of a local worker.
-  PageMask get_held_pages(Rank rank, BlockId block) const;
   // Has at least the regions that local workers have mapped.
   const HomeMap& get_home_map() const;
   size_t get_cached_page_count() const;
