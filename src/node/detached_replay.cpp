@@ -1,14 +1,24 @@
 #include "node/detached_replay.h"
 
+#include <spdlog/spdlog.h>
+
 #include "common/overloaded.h"
+#include "node/worker_exit.h"
 
 namespace tidemark {
+namespace {
 
-void DetachedReplay::start_process(const ReplayFiles& files) try {
+// It bounds the repetitions of a rebuild that exhausts the machine's memory each time.
+constexpr unsigned kMaxProcessCount = 5;
+
+}  // namespace
+
+void DetachedReplay::start_process(ReplayFiles files) try {
   if (!files.error.empty()) return finish_replay(files.error);
+  ++process_count_;
   WorkerSettings settings = build_worker_settings(context_.options, rank_);
   settings_.log_size = files.log_size;
-  settings.replay = std::move(settings_);
+  settings.replay = settings_;
   channel_ = std::make_unique<NodeChannel>(
       context_.io_context, settings, context_.node_memory_descriptor,
       [this](const WorkerRequest&) { finish_replay("the program started instead of its replay"); },
@@ -21,6 +31,8 @@ void DetachedReplay::start_process(const ReplayFiles& files) try {
                                              std::bind_front(&DetachedReplay::handle_exit, this));
   channel_->close_worker_descriptors();
   watchdog_.emplace(context_.options.start_timeout, files.longest_input_gap);
+  // A failed audit loses no data, and its files may be retired while it runs.
+  if (!settings_.pages.empty()) rebuild_files_ = std::move(files);
 } catch (const std::system_error& error) {
   finish_replay(error.what());
 }
@@ -36,14 +48,25 @@ void DetachedReplay::handle_report(ReplayReport report) {
       report);
 }
 
-void DetachedReplay::handle_exit(int wait_status) {
-  exit_description_ = "its process " + describe_wait_status(wait_status);
+void DetachedReplay::handle_exit(int wait_status) { wait_status_ = wait_status; }
+
+void DetachedReplay::handle_early_exit(int wait_status) {
+  const std::string description = "its process " + describe_wait_status(wait_status);
+  if (!rebuild_files_ || process_count_ == kMaxProcessCount ||
+      classify_worker_exit(rank_, wait_status, false).kind != WorkerExit::Kind::killed) {
+    return finish_replay(description);
+  }
+  spdlog::warn("the rebuild of the pages of rank {} starts again: {}", to_index(rank_),
+               description);
+  wait_status_.reset();
+  pages_.clear();
+  process_.reset();
+  start_process(std::move(*rebuild_files_));
 }
 
 void DetachedReplay::advance_time(ReplayWatchdog::Duration tick) {
   if (!watchdog_) return;
-  if (exit_description_ && !channel_->has_unread_requests())
-    return finish_replay(*exit_description_);
+  if (wait_status_ && !channel_->has_unread_requests()) return handle_early_exit(*wait_status_);
   if (auto reason = watchdog_->advance_time(tick)) finish_replay(std::move(*reason));
 }
 

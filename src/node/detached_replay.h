@@ -24,12 +24,13 @@ class DetachedReplay {
         settings_(std::move(settings)),
         on_finished_(std::move(on_finished)) {}
 
-  void start_process(const ReplayFiles& files);
+  void start_process(ReplayFiles files);
   void advance_time(ReplayWatchdog::Duration tick);
 
  private:
   void handle_report(ReplayReport report);
   void handle_exit(int wait_status);
+  void handle_early_exit(int wait_status);
   void finish_replay(std::string error);
 
   const Context& context_;
@@ -41,7 +42,10 @@ class DetachedReplay {
   std::unique_ptr<NodeChannel> channel_;
   std::shared_ptr<void> process_;
   // Set once the process has ended, whose last reports may still be in the channel.
-  std::optional<std::string> exit_description_;
+  std::optional<int> wait_status_;
+  // For another process, if SIGKILL or SIGTERM ends the current one. An audit does not keep them.
+  std::optional<ReplayFiles> rebuild_files_;
+  unsigned process_count_ = 0;
 };
 
 }  // namespace tidemark

@@ -142,8 +142,9 @@ std::shared_ptr<void> ReplayService::start_detached_replay(
       });
   detached_replays_.push_back(replay);
   store_.open_replay_files(plan.shard, plan.checkpoint,
-                           [weak_replay = std::weak_ptr(replay)](const ReplayFiles& files) {
-                             if (const auto live = weak_replay.lock()) live->start_process(files);
+                           [weak_replay = std::weak_ptr(replay)](ReplayFiles files) {
+                             if (const auto live = weak_replay.lock())
+                               live->start_process(std::move(files));
                            });
   return replay;
 }
