@@ -72,7 +72,12 @@ std::vector<pid_t> find_ssh_clients(const Job& job) {
 
 TEST_F(SshLaunch, ArgumentsAndReportSurviveSshWithManagedEtcd) {
   Job job(get_job_options(get_command_with_special_arguments()));
-  expect_silent_success(job.wait_for_exit());
+  const ProcessResult result = job.wait_for_exit();
+  EXPECT_EQ(result.exit_status, 0);
+  EXPECT_EQ(result.output, "passed\n");
+  EXPECT_THAT(result.error_output,
+              testing::MatchesRegex(
+                  "tidemark: rank 2 writes [^\n]*/arguments on a local file system[^\n]*\n"));
   expect_special_arguments(job);
   EXPECT_EQ(job.read_report().at("nodes").size(), 3);
   expect_no_remote_leftovers(job);
