@@ -13,7 +13,8 @@ FakeNode::FakeNode(uint64_t memory_limit_bytes)
                {.worker_count = 1,
                 .base_address = kBaseAddress,
                 .memory_limit_bytes = memory_limit_bytes,
-                .cores_per_worker = 3},
+                .cores_per_worker = 3,
+                .restart = {.mode = RestartMode::phases}},
                memory_file_.get(),
                [this](const WorkerRequest& request) {
                  std::visit([this](const auto& value) { handle_request(value); }, request);
