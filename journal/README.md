@@ -69,3 +69,6 @@ The first complete version, tagged `baseline`, is commit `b86ede7aaed59bdeee3793
 | | [staged-scheme](staged-scheme.md) | A benchmark in the structure of production solvers |
 | | [breadth](breadth.md) | Workloads beyond the flood solver |
 | | [thousand-machines](thousand-machines.md) | Weak scaling and two faults on 1,000 machines |
+| | [earlier-performance](earlier-performance.md) | The flood benchmark with diffs and shadows, its targets and misses |
+| | [earlier-benchmarks](earlier-benchmarks.md) | Latencies, other workloads, locks and memory growth |
+| | [earlier-scaling](earlier-scaling.md) | Steps and recovery on up to 1,000 machines, and traffic on 10,000 simulated ones |

@@ -70,7 +70,7 @@ sample after 200 operations showed 47%: that is the bounded table of idle tokens
 
 ## Later results, on a lightly loaded machine
 
-[docs/benchmarks.md](../docs/benchmarks.md) has the tables. The ping-pong on loopback took 55 to 111 us,
+[earlier-benchmarks.md](earlier-benchmarks.md) has the tables. The ping-pong on loopback took 55 to 111 us,
 against 15 to 19 us on the busy machine, probably because idle cores wake slowly. That raises the
 roofline, so ratios are not comparable with those above; traffic is.
 

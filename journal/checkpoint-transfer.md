@@ -80,3 +80,12 @@ Five defects were injected to test the checks, with 1,000 seeds each. Outputs th
 before the acknowledgements, holders that survive leaving the replica set, and moves without preparation were
 all found within the first 48 seeds. Forgetting a grant of `TDM_OWNER_DIED` across a replay was not found, and
 has a scripted test instead.
+
+## The window of an unprotected rank
+
+Checkpoints travel in the background, with a small window so that commits do not wait behind them. On five real
+machines, `staged` as a plain program at 500 MB with diffs got a kill or a pause every 18 s on average. The diffs
+filled the links, so ranks with a new backup stayed unprotected for minutes and could not move back. The twelfth
+fault then lost the job: "its new backup has not received a checkpoint yet". No test on one machine had shown it.
+
+A rank that is not protected now sends its checkpoint with a larger window.

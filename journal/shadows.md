@@ -62,7 +62,7 @@ Wrong guess: that the cheapest encoding would be the best when nothing is sent.
 
 ## 48 GB
 
-[docs/performance.md](../docs/performance.md#48-gb-on-64-machines) has the rates. A step takes 0.44 to
+[earlier-performance.md](earlier-performance.md#48-gb-on-64-machines) has the rates. A step takes 0.44 to
 0.47 s, against a roofline of twice `halo`'s 78 ms. Each machine sends 2.9 MB instead of 96, so the link
 is idle and the slowest machine's cores are the limit. The next gain would be to hash the pages instead
 of their records, and so to drop the shadow's encoding and the backup's decoding, about a fifth of the

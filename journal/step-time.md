@@ -2,7 +2,7 @@
 
 **Problem.** The first complete version already beat `partner` on slow links, but not on loopback, and
 column and tile layouts were far from their targets. Most figures below come from a busy machine;
-[docs/performance.md](../docs/performance.md) has those of an idle one.
+[earlier-performance.md](earlier-performance.md) has those of an idle one.
 
 ## Against `baseline`
 
@@ -41,7 +41,7 @@ at 20.2; its acknowledgement at 23.6; the two critical sections and the barrier 
 | Change | Gain by itself |
 |---|---|
 | Flush after each event instead of posting a flush | One `epoll_wait` per message; not timed alone |
-| Apply inline by page count, not by encoded size | A compressible strip had stalled the event loop for 30 ms; see [docs/benchmarks.md](../docs/benchmarks.md) for the result |
+| Apply inline by page count, not by encoded size | A compressible strip had stalled the event loop for 30 ms; see [earlier-benchmarks.md](earlier-benchmarks.md) for the result |
 | Huge pages for dense replica pages | 28.8 to 28.5 ms (medians of three), within the noise |
 | Combining a page that all other nodes of a small job cache | Removes a fetch from critical sections at 4 nodes; not timed alone |
 | Streaming small spans ([write-tracking](write-tracking.md)) | None on loopback; 28.7 to 26.7 ms on `gigabit`; 70 to 54 ms with a heavy kernel |

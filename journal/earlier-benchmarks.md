@@ -1,6 +1,8 @@
-# Benchmarks
+# Benchmarks before automatic restart
 
-Latencies, five other workloads, and the scaling of locks and hot pages. [performance.md](performance.md)
+This was a page of the manual. [docs/performance.md](../docs/performance.md) has the current figures.
+
+Latencies, five other workloads, and the scaling of locks and hot pages. [performance.md](earlier-performance.md)
 has the flood benchmark; [bench/README.md](../bench/README.md) describes the programs. All machines are
 AMD EPYC virtual machines. Traffic between machines passes through tunnels that use their cores, with a
 round trip of about 2 ms, and processor speeds differ by up to a factor of 2. Unless stated, figures
@@ -98,4 +100,4 @@ for the process that grew most. The target is at most 5%.
 
 ## Snapshots
 
-See [the cost of snapshots](snapshots.md#cost).
+See [the cost of snapshots](../docs/snapshots.md#cost).

@@ -1,4 +1,6 @@
-# Scaling
+# Scaling before automatic restart
+
+This was a page of the manual. [docs/performance.md](../docs/performance.md) has the current figures.
 
 A node talks to its backups, to the homes of the pages and the managers of the locks that it uses,
 and to its neighbours in a ring and in two trees. The barrier's tree has one level for up to 72 nodes, and
@@ -6,7 +8,7 @@ a fan-out of 32 beyond; the tree of membership has a fan-out of 8.
 
 ## Real machines
 
-One-core AMD EPYC virtual machines, each with 4 workers and 4 MiB of the [flood](flood.md) grid, under
+One-core AMD EPYC virtual machines, each with 4 workers and 4 MiB of the [flood](../docs/flood.md) grid, under
 `ulimit -n 1024`. Their traffic passes through tunnels that use their cores, and their processors
 differ by up to a factor of 2.
 
@@ -96,17 +98,17 @@ unused read-ahead, which the first failure freed (-11%). A restarted worker can 
 next epoch. The figures exclude staging memory.
 
 `--report` has each node's `live_interval_count`, `live_notice_count`, `live_diff_count` and
-`live_lock_count` at the end of the job. [benchmarks.md](benchmarks.md) has the memory of long runs.
+`live_lock_count` at the end of the job. [benchmarks.md](earlier-benchmarks.md) has the memory of long runs.
 
 ## Returning machines
 
 `bench/scripts/run_failures.py --groups return,uneven`, on 4 nodes of one busy machine, three runs: a node that
 woke or was added took a rank, and the job then ran at 99 to 117% of its earlier speed. A rank with 100
-times the work of the others did not move. [slow-machines.md](slow-machines.md) has repeated pauses.
+times the work of the others did not move. [slow-machines.md](../docs/slow-machines.md) has repeated pauses.
 
 ## Launching
 
 `tidemark run` needs four open files per node. If the limit is too low for that, it divides the nodes
 among relay processes, on this machine and for ssh alike. A limit of 1,024 suffices for any job.
 
-[journal/thousand-machines.md](../journal/thousand-machines.md) has the bottlenecks that were removed.
+[journal/thousand-machines.md](thousand-machines.md) has the bottlenecks that were removed.
