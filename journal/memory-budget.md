@@ -138,3 +138,13 @@ If that happened just below the target, the next read-ahead window exceeded it. 
 An assertion of `std::clamp` in the API tests showed that the home map's update after a recovery omitted
 the charged size. It restarted at 0, so a node accepted regions that did not fit, and it wrapped when a
 region was freed.
+
+## Replays
+
+`HoldsThroughTheLossOfANode` reached 294 and 331 MiB against its limit of 272 MiB when automatic restart
+became the default, before a replay loaded its pages on demand. After that change its peaks were 234 to 262 MiB,
+and 213 MiB with `--restart phases`. A replay had 30 MiB of pages and 9 MiB of private memory, but published no
+usage. The node found it only with the next sample, up to 5 s later, while the other workers grew into the
+memory that had been reserved for the recovery. A rank's account now starts with that reservation.
+That did not lower the test's peak (229, 249 and 256 MiB), which usually follows the replay. A detached replay has no
+account, and is still only sampled.

@@ -146,6 +146,15 @@ interval changed no page, it has no contributions, and its lock is not reserved.
 alone. Until its process's next grant, a failure after such a release may cause a `TDM_OWNER_DIED`. All other
 commits are checked as before.
 
+## Expectations that intended changes outdated
+
+| Change | As strict? |
+|---|---|
+| `BinariesNeedOnlyBaseLibraries` allows `libprotobuf-c` for the command | It is a new, documented dependency. The list for `libtidemark` is unchanged |
+| `StartWithoutANodeNamesTheCommand` sets `TIDEMARK_WORKER_COUNT=2` | Yes. Without it the program starts its own job, which the `Singleton` tests check |
+| `KilledNodesLeaveNoProcessAndDoNotAffectTheNextRun` became `...AndOnlyTheNextRunReportsTheLostJob` | Yes. It also requires the refusal, without output, before the run that succeeds |
+| `ArgumentsAndReportSurviveSshWithManagedEtcd` expects the warning about a host-local output file | Yes. It allows exactly that warning |
+
 ## Remaining gaps
 
 - Since e08491c, the simulated node repeats an acquire after any `TDM_TIMED_OUT`, even without a

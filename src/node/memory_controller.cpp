@@ -65,6 +65,13 @@ void MemoryController::handle_configuration(const Configuration& configuration) 
   publish_limits();
 }
 
+// A replay publishes no usage, and grows faster than the node samples it. Its account therefore
+// holds an estimate until the worker is live.
+void MemoryController::add_worker(Rank rank) {
+  ledger_.open_account(rank);
+  ledger_.publish_usage(ledger_.find_account(rank).value(), {state_.shape.get_rewrite_bytes()});
+}
+
 std::optional<std::string> MemoryController::update_limits() {
   const HomeMap& map = protocol_.get_home_map();
   const uint64_t mapped_bytes =

@@ -21,7 +21,7 @@ class MemoryController {
 
   void handle_configuration(const Configuration& configuration);
   // Call before the worker starts, and after it has ended.
-  void add_worker(Rank rank) { ledger_.open_account(rank); }
+  void add_worker(Rank rank);
   void remove_worker(Rank rank) { ledger_.close_account(rank); }
 
   // Call after each batch of events. Returns the reason to end the job if the replicas or the
