@@ -155,6 +155,32 @@ commits are checked as before.
 | `KilledNodesLeaveNoProcessAndDoNotAffectTheNextRun` became `...AndOnlyTheNextRunReportsTheLostJob` | Yes. It also requires the refusal, without output, before the run that succeeds |
 | `ArgumentsAndReportSurviveSshWithManagedEtcd` expects the warning about a host-local output file | Yes. It allows exactly that warning |
 
+## Sixth review: a05858c to 1b6f570
+
+It covers, by reading, every changed or removed line of existing tests, including the entries above from the
+page trap on. Three tests had become less strict. Two are restored, and the third lost its feature.
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| 39a0017: `LeaseTest` waits 25 s of simulated time for its evictions instead of 15 s | No | **No.** The new partitions meet 15 s with all seeds, and f0956d1 restores it |
+| The same commit: other partitions, and 5 s instead of 20 s in the exit test | Yes. With 5 replicas the two survivors now evict the others and have leases again before 20 s; 20 s fails with all 8 seeds | Yes. The wait is a precondition, and the assertions are unchanged |
+| `SmallAlternateStackSuffices` had twice the stack under automatic restart | No | **No.** It passes at the original size since d176249, and ca9748a restores it |
+| 867176b: six mistakes in phases no longer fail | The comparison that detected them rejected correct programs, and is deleted | **Not with `--restart phases`,** where they now give a wrong result silently, as they do for a rank that starts again in `main`. Five must give the exact result by default; `w(l]K(l]` has no successor |
+| The fault suite, fencing, relay, standard input and API tests pass `--restart phases` | No; the default changed | Yes, for that mode. The suite runs with the default mode only on request, and fencing is tested only with `phases` |
+| A release without writes is exempt from the simulator's checks of replication and fencing | No; the promise changed, and `guarantees.md` says so | Weaker by exactly that release, and only with checkpoints. The checker derives the exemption from the requests, not from the node's decision. P1 is vacuous for it |
+| The history checker's rules for `TDM_OWNER_DIED` and restarts with checkpoints | No | Without checkpoints they are unchanged, except that a lost rank's last process replaces its first, which is the same one there |
+| `StartOutsideJobNamesTheLauncher` and `StartWithoutANodeNamesTheCommand` set a launcher's variable | Yes. A program without a launcher is now a job of one worker | Yes: the same message, in the remaining case |
+| `Process::wait_for_exit` drops the affinity warning | Yes, under `taskset` | Yes. It drops one line, only for the test run's own mask, and the tests of that warning read the whole output |
+| `KilledNodesLeaveNoProcess...` expects a refusal, and then success | Yes. Restarted nodes must not start a lost job afresh | Stricter |
+| The SSH test expects the warning about a host's own file | Yes | Yes. It matches the whole error output |
+| The command may link protobuf-c | It is a new dependency | The list is still closed, and that of `libtidemark` is unchanged |
+| The forecast of 1818 MiB; the measured job uses `list_descendants` | Yes; no | Yes. The function also finds the children of other threads |
+| `KernelMappingsMatchTheTable...`, `ProtobufTest`, the tutorial's kill, the sweep's coverage, and the removal of shadows | No | Equal or stricter. Audit messages must occur in the sweep with replay, and the other names in any of three sweeps instead of two |
+| The fake node of the worker tests asks for no checkpoints | No; the default changed | Yes: that is the mode that they ran in |
+
+With `--replication replay` the filter also trapped the breakpoints' own system calls, so a replayed rank stopped
+at its breakpoint again. c76b73d links the workload as a position-dependent executable, which the filter exempts.
+
 ## Remaining gaps
 
 - Since e08491c, the simulated node repeats an acquire after any `TDM_TIMED_OUT`, even without a
