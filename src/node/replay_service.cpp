@@ -58,6 +58,10 @@ void ReplayService::withdraw_checkpoint(Rank rank) {
 void ReplayService::handle_lost_protection(Rank rank, const std::string& reason) {
   timer_.record_lost_protection(rank, Clock::now());
   if (!unprotected_ranks_.insert(rank).second) return;
+#ifdef __SANITIZE_ADDRESS__
+  // A sanitizer build of Tidemark protects no rank, so only `tidemark status` gives the reason.
+  return;
+#endif
   // Sizes and descriptor numbers vary between the repetitions of one reason.
   std::string kind = reason;
   std::erase_if(kind, [](unsigned char character) { return std::isdigit(character) != 0; });
