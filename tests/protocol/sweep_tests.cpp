@@ -61,18 +61,20 @@ TEST(Simulator, ReachesEveryMessageTypeAndRareBranch) {
                              "worker: merged into a dirty page",
                              "worker: twin from Area::twin",
                              "worker: source discarded before the copy"});
+  // The sweeps take over ten minutes of CPU time under AddressSanitizer.
+  constexpr unsigned kJobCount = 8;
   // One seed in 160 reaches the rarest branch, and any change of the protocol changes which ones.
-  SweepResult basic = run_sweep({5001, 10 * kSeedsPerTest, 2});
+  SweepResult basic = run_sweep({5001, 10 * kSeedsPerTest, kJobCount});
   EXPECT_THAT(basic.violations, IsEmpty());
   SweepResult extended = run_sweep(
-      {.seed_count = kSeedsPerTest, .job_count = 2, .has_conditions_and_snapshots = true});
+      {.seed_count = kSeedsPerTest, .job_count = kJobCount, .has_conditions_and_snapshots = true});
   EXPECT_THAT(extended.violations, IsEmpty());
   EXPECT_GT(extended.coverage["snapshot: completed"], 0);
   SweepResult replayed =
-      run_sweep({.seed_count = 4 * kSeedsPerTest, .job_count = 2, .has_checkpoints = true});
+      run_sweep({.seed_count = 4 * kSeedsPerTest, .job_count = kJobCount, .has_checkpoints = true});
   EXPECT_THAT(replayed.violations, IsEmpty());
-  SweepResult unsent =
-      run_sweep({.seed_count = 4 * kSeedsPerTest, .job_count = 2, .has_replay_replication = true});
+  SweepResult unsent = run_sweep(
+      {.seed_count = 4 * kSeedsPerTest, .job_count = kJobCount, .has_replay_replication = true});
   EXPECT_THAT(unsent.violations, IsEmpty());
   for (const char* name :
        {"unsent: pages", "unsent: resent pages", "unsent: rebuilt pages", "unsent: failed audit",
