@@ -75,9 +75,9 @@ TEST_F(SshLaunch, ArgumentsAndReportSurviveSshWithManagedEtcd) {
   const ProcessResult result = job.wait_for_exit();
   EXPECT_EQ(result.exit_status, 0);
   EXPECT_EQ(result.output, "passed\n");
-  EXPECT_THAT(result.error_output,
-              testing::MatchesRegex(
-                  "tidemark: rank 2 writes [^\n]*/arguments on a local file system[^\n]*\n"));
+  const char* const warning =
+      "tidemark: rank 2 writes [^\n]*/arguments on a local file system[^\n]*\n";
+  EXPECT_THAT(result.error_output, testing::MatchesRegex(TIDEMARK_TEST_HAS_RESTART ? warning : ""));
   expect_special_arguments(job);
   EXPECT_EQ(job.read_report().at("nodes").size(), 3);
   expect_no_remote_leftovers(job);
