@@ -45,7 +45,10 @@ unsigned long remove_library_signals(unsigned long mask) {
 void run_wrapped_handler(int signal, siginfo_t* info, void* context) {
   // A restored timer may expire sooner than it did in the intervals that are being replayed.
   if (log_state.is_detached) return;
-  note_unreproducible_event(Message("the program handled signal {}", signal));
+  // The lease timer's signal counts too, because it can interrupt a wait of the program.
+  note_unreproducible_event(signal == SIGURG
+                                ? Message("its lease expired, or the program handled SIGURG")
+                                : Message("the program handled signal {}", signal));
   reinterpret_cast<SignalHandler>(wrapped_handlers[signal].load())(signal, info, context);
 }
 
