@@ -6,6 +6,60 @@ The simulator shares the protocol's code and its authors' assumptions. This chec
 headers, the command line and the documents: real processes record what they write and read while
 nodes fail, and a separate program compares the records with each promise.
 
+## The check of automatic restart and replication by replay
+
+**Result, at 1b6f570** (18 of the jobs at its parent). No single failure lost a rank of a deterministic program, and no
+job lost an acknowledged write, in 241 jobs with 733 fault episodes. **One defect is open:** after a second failure has
+lost a rank, a replayed rank can get `TDM_ERROR_WORKER_LOST` one barrier early. All ran on one machine with 32 cores
+and a load of 100 to 260.
+
+The workload has no phases, was written from the public header and the manual, and is not in the repository. A seeded
+schedule names the writer of each word in each step, and each rank compares what it reads with a private model.
+Strips have 0.1 to 64 MiB per rank, and other ranks read or write parts of them in some steps. Ranks also use nested
+locks, critical sections without writes, `getrandom`, freed regions and split barriers, and cause unreproducible events.
+Each writes numbered records to a file and to standard output. If a rank is lost, the survivors verify all strips.
+
+| Setting | Jobs |
+|---|---|
+| `--replication replay`; the default | 145, all with unsent and 117 with rebuilt pages; 96 |
+| 3 replicas; network namespaces; a tight `--memory-limit`; 192 to 256 MiB | 58; 44; 28; 27 |
+
+`--max-replay-time` was 0.3 to 45 s. There were 485 node kills, 200 kills of workers, audits and rebuilds, 130 pauses and 61
+partitions. Of these, 66 were aimed at a checkpoint, 43 at an audit, 64 at a replay or rebuild, 43 at a fallback to diffs,
+64 at a step that shares pages, and 28 at the first writes.
+
+| Promise | Evidence |
+|---|---|
+| P1, also for unsent pages | 216,859 versions of locked objects form unbroken chains; 50.6 M unsent and 340,564 rebuilt pages; 8,102 audits |
+| P2, I2 to I4 | 536 GiB compared; 194,193 reads in critical sections without writes, none stale in real time |
+| P4: a lost rank's commits are visible, entirely or not at all | The survivors of 43 jobs verified every strip |
+| P5 | In 26 isolations, no release with writes both began and returned on the isolated node |
+| A rank continues with its variables and locks | 1,666 restarts and moves; sums of private memory, reductions and barrier counts; no `TDM_OWNER_DIED` without a lost rank |
+| Each write to a file happens once | No record is missing or repeated, with and without `O_APPEND` |
+| Standard output appears once | So it did with a launcher. Without one 239 lines were repeated; in the five jobs examined, only the last write before a failure |
+| An unreproducible event costs no page | 23 jobs stored `RDTSC` in unsent pages. 12 lost the rank by a reported divergence, and none lost a page |
+| A snapshot holds one barrier, with unsent pages | 241 exports equal the model |
+| The memory limit holds | The reported peaks of 28 jobs, with 244,098 evicted pages |
+
+A build that omitted the resend of pages at a fallback failed 1 of 6 jobs that store `RDTSC`, and none of 4 whose events
+had no effect. So those jobs were added, and the check is not very sensitive to that defect.
+
+The fault suite passed 81 of 81 tests with automatic restart, and 81 of 81 with replay. An earlier checker's workload with
+phases passed 37 of 37 jobs in each of the three modes, and 43 of 48 reproducers of older findings. Three of the others now
+end with the documented report of a lost job, and in two a partition of nearly the timeout caused an eviction. That
+workload is unprotected, so it tests the start in `main`.
+
+| Finding | State |
+|---|---|
+| `tdm_get_restart_count` differed in a later replay, so a single failure after a move lost a rank that printed it | Found at e6e4bae, fixed by b12a57c, and checked again |
+| `SIGKILL` to a rebuild ended the job | Fixed by 4ec2031, and checked again with 33 episodes |
+| A replayed rank gets `TDM_ERROR_WORKER_LOST` from a barrier that returned `TDM_OK` to the others, if another rank is lost before it continues. It then reads their next step's writes | **Open** unless it wrote output after that barrier; 6 jobs, and probably a seventh, whose final unlocked read saw a mismatch. It needs `TDM_RETURN_ERRORS` to matter |
+| A second failure before the new backup has a checkpoint loses a rank, even after `all shard copies are complete` | As documented; 38 of 76 jobs with second failures |
+| An audit of this deterministic program diverged: it reached `tdm_get_restart_count` where the log had `getrandom`. The rank continued with diffs | **Open**, cause unknown; once, under a memory limit and after a node had rejoined. In a rebuild it would end the job |
+| At a load of 500, no etcd member answered for 150 s in `node_whose_packets_are_lost` | Seen once before b0f763b, and not in four later runs |
+
+Not checked: real machines, managed etcd with this workload, conditions, the heap, threads that compute, and full disks.
+
 ## The check of 0.2.0
 
 **Result, at 4ca5c1b, 70126bb, 5ffba4c and de018a1.** No wrong byte, lost acknowledged commit or partial
