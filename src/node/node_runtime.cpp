@@ -36,6 +36,11 @@ ProtocolOptions build_protocol_options(const NodeOptions& options) {
                            .max_diff_log_bytes = budget.get_max_diff_log_bytes(),
                            .max_notice_count = budget.get_max_notice_count(),
                            .replication = options.restart.replication};
+  // Both ends of a transfer hold its window, which the memory budget does not include.
+  constexpr uint64_t kCheckpointWindowDivisor = 256;
+  protocol.urgent_checkpoint_window_part_count = static_cast<unsigned>(std::clamp<uint64_t>(
+      options.memory_limit_bytes / kCheckpointWindowDivisor / protocol.checkpoint_part_size,
+      protocol.checkpoint_window_part_count, protocol.urgent_checkpoint_window_part_count));
   if (options.diagnosis.is_checking_races) {
     protocol.is_checking_races = true;
     protocol.max_combined_page_count = 0;
