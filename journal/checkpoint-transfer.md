@@ -88,4 +88,15 @@ machines, `staged` as a plain program at 500 MB with diffs got a kill or a pause
 filled the links, so ranks with a new backup stayed unprotected for minutes and could not move back. The twelfth
 fault then lost the job: "its new backup has not received a checkpoint yet". No test on one machine had shown it.
 
-A rank that is not protected now sends its checkpoint with a larger window.
+A rank that is not protected now sends its checkpoint with a larger window. The same 20 faults at the same times
+(10 kills, 10 pauses; commit `6b7e976`) then gave 20 evictions and `halo`'s checksum after 2,512 steps. The longest
+step took 8.0 s. Those machines have no shared file system, so files were not compared.
+
+The window's 16 MiB are not in the memory budget. With `--memory-limit 64M`, 22 of 24 jobs of one test then ended under
+load. The window is now at most 1/256 of the limit, and none of 27 did.
+
+**Open:** with `--replication replay` and another draw of faults (commit `4ec2031`), the 17th lost the job with the
+same message. It killed a node 10 s after the eviction of another, with 20 ranks on three or four machines. The run
+was not repeated. The probable cause is that a new backup gets only a *new* checkpoint, which a rank that waits at a
+barrier for the replay of others cannot take. Copying the existing checkpoint and log with the shard would close
+that window, at the price of a longer stall.

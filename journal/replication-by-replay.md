@@ -73,3 +73,27 @@ copy and the network's tunnel. [round-trips.md](round-trips.md) has their number
 In some runs, one or two ranks at the edge of a machine waited 55 to 65 ms in the first acquire of many steps. It
 followed the run and not the machine, so the state of a TCP connection is the suspect; the machines use BBR,
 which paces each stream at 40 to 100 MB/s. The one run with socket statistics did not show it. The cause is open.
+
+## Results at 48 GB
+
+Commit `6b7e976`; [docs/performance.md](../docs/performance.md) has the runs and their method.
+
+| Case | Required | Goal | Result |
+|---|---|---|---|
+| `buffered` rows, steps per hour / diffs | 8 | | 10.0; diffs ran once, for 600 steps, on other machines |
+| The same / `periodic` | 0.7 | 1.1 | 0.91, 0.92 and 0.93 |
+| `staged` as a plain program / its `periodic` | 0.6 | 1.0 | 0.73, 0.74 and 0.78 |
+| One machine destroyed: the stall | 60 s | 30 s | 19.3 s, and 21.8 s on earlier code |
+| Bytes sent / diffs, with checkpoints | 0.05 | | 0.025 |
+| Launch to the first step | 8 s | | 4.9 to 5.4 s, and 7.4 s with diffs |
+| Final read | 1 s | | **Missed:** 1.3 to 1.5 s, against `halo`'s 0.13. It was not profiled |
+| Round trips of `buffered` and `staged` | 6 and 7 | | **Missed:** 6.4; and 6.8 to 7.3 |
+| Tiles and columns at 12 GB, time / diffs | 1.05 | | 0.88 to 0.95, within the machines' drift. OpenMP was not timed |
+
+The goals against `periodic` are missed. The roofline is `halo`'s step of 65 ms, and the step takes 120. The table above
+has the parts at 12 GB: most of the difference is round trips on a machine whose cores are all busy.
+
+The hosting service lost one machine during a run of `staged`'s `periodic`, which was repeated on its replacement.
+
+The independent [fault check](fault-check.md) left one audit that diverged for an unknown reason, and
+[checkpoint-transfer.md](checkpoint-transfer.md#the-window-of-an-unprotected-rank) has a job that a second failure lost.
