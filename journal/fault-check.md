@@ -450,3 +450,6 @@ moving the ranks took another 3.1 to 4.6 s, and the five or six steps after the 
 
 Not repeated: simultaneous faults, three replicas, lone workers and packet loss. The combining of pages
 was not counted in these runs.
+
+After the last fix, 9b9073c, the fault suite again passed 81 of 81 tests with automatic restart and with replay. The
+workload above was not run again.

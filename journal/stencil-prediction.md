@@ -1,6 +1,7 @@
 # Stencil prediction of diffs
 
-**Not in the product.** The implementation is commit e236cb0 on the branch `stencil-prediction`, with `src/stencil`,
+**Not in the product.** The implementation is `git show e2d8311:journal/stencil-prediction.patch`, which applies to
+commit 854d7f4, with `src/stencil`,
 `--predict-diffs` and 15 tests. It has not been shown to make a step faster, or never to make one slower.
 
 ## The problem
