@@ -27,6 +27,21 @@ Otherwise the replay sees the later contents from the start of the segment. That
 race, except for a page that the program had already written in that interval; then the rank gives up its
 protection until the next checkpoint.
 
+### A page that no replay had
+
+One of 8,102 audits of a deterministic program reached `tdm_get_restart_count` where the log had `getrandom`. The
+first guess was a lost or reordered call record. But no flush of the log begins at that `getrandom`, and the program
+has one more query on its way there: in its report of a wrong word. So the calls were right, and the view was wrong.
+
+A checkpoint lies inside a segment. The background evictor had dropped a page between the barrier's grant and the
+checkpoint, and the program fetched it again afterwards, unchanged. The log only marked it valid, the checkpoint did
+not have it, and the replay read zeros. An ordinary restart had the same defect, and a value that reached only
+private memory would have passed unnoticed. Such a page is now logged whole, once. Forgetting its hash instead would
+hide a racy refetch from the replay of the previous checkpoint, which shares the log.
+
+The test postpones every checkpoint to the middle of a segment, with a barrier on another thread, and evicts on
+both sides of it. Without the fix its first restart diverges.
+
 ## Cost
 
 Three nodes on one 32-core machine, with a load average of 60 to 85 from other work, so only the profile

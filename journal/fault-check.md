@@ -55,7 +55,7 @@ workload is unprotected, so it tests the start in `main`.
 | `SIGKILL` to a rebuild ended the job | Fixed by 4ec2031, and checked again with 33 episodes |
 | A replayed rank gets `TDM_ERROR_WORKER_LOST` from a barrier that returned `TDM_OK` to the others, if another rank is lost before it continues. It then reads their next step's writes | **Open** unless it wrote output after that barrier; 6 jobs, and probably a seventh, whose final unlocked read saw a mismatch. It needs `TDM_RETURN_ERRORS` to matter |
 | A second failure before the new backup has a checkpoint loses a rank, even after `all shard copies are complete` | As documented; 38 of 76 jobs with second failures |
-| An audit of this deterministic program diverged: it reached `tdm_get_restart_count` where the log had `getrandom`. The rank continued with diffs | **Open**, cause unknown; once, under a memory limit and after a node had rejoined. In a rebuild it would end the job |
+| An audit of this deterministic program diverged: it reached `tdm_get_restart_count` where the log had `getrandom`. The rank continued with diffs | Fixed: the replay lacked a page that was [evicted just before the checkpoint](automatic-restart.md#a-page-that-no-replay-had). Seen once |
 | At a load of 500, no etcd member answered for 150 s in `node_whose_packets_are_lost` | Seen once before b0f763b, and not in four later runs |
 
 Not checked: real machines, managed etcd with this workload, conditions, the heap, threads that compute, and full disks.

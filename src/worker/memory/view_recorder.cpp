@@ -50,9 +50,11 @@ void ViewRecorder::end_installation(PageSet pages, PageMask valid_pages) {
 PageMask ViewRecorder::find_unchanged_pages(PageSet pages) {
   const auto entry = evicted_pages_.find(pages.block);
   if (entry == evicted_pages_.end()) return 0;
-  HashedPages& evicted = entry->second;
+  EvictedPages& evicted = entry->second;
   const PageMask refetched_pages = evicted.pages & pages.pages;
+  const PageMask unsaved_pages = evicted.unsaved_pages & refetched_pages;
   evicted.pages &= ~refetched_pages;
+  evicted.unsaved_pages &= ~refetched_pages;
   PageMask changed_pages = 0;
   for_each_page(refetched_pages, [&](unsigned index) {
     if (hash_page(get_contents(pages.block, index)) == evicted.hashes[index]) return;
@@ -61,7 +63,7 @@ PageMask ViewRecorder::find_unchanged_pages(PageSet pages) {
   has_racy_refetch_ |= changed_pages != 0;
   has_ambiguous_refetch_ |=
       has_opened_pages_at_grant_ && (changed_pages & table_[pages.block].opened) != 0;
-  return refetched_pages & ~changed_pages;
+  return refetched_pages & ~changed_pages & ~unsaved_pages;
 }
 
 void ViewRecorder::record_removal(PageSet pages) {
@@ -88,7 +90,7 @@ void ViewRecorder::store_hashes(PageSet pages, const BlockHashes& hashes) {
 
 void ViewRecorder::begin_grant(const LoggedGrant& grant, bool has_opened_pages) {
   log_.append_value(InputKind::grant, grant);
-  if (!evicted_pages_.empty()) evicted_pages_ = HashTable();
+  if (!evicted_pages_.empty()) evicted_pages_ = EvictionTable();
   is_in_grant_ = true;
   has_opened_pages_at_grant_ = has_opened_pages;
 }
@@ -110,8 +112,12 @@ void ViewRecorder::record_commit(const LoggedCommit& commit) {
   log_.append_value(InputKind::commit, commit);
   // Unlike clear(), these assignments keep a small commit independent of an earlier large one.
   if (!encoded_pages_.empty()) encoded_pages_ = HashTable();
-  if (!evicted_pages_.empty()) evicted_pages_ = HashTable();
+  if (!evicted_pages_.empty()) evicted_pages_ = EvictionTable();
   has_opened_pages_at_grant_ = has_racy_refetch_ = has_ambiguous_refetch_ = false;
+}
+
+void ViewRecorder::record_checkpoint() {
+  for (auto& [block, evicted] : evicted_pages_) evicted.unsaved_pages = evicted.pages;
 }
 
 }  // namespace tidemark

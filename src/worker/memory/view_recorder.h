@@ -38,6 +38,8 @@ class ViewRecorder {
   // `hashed_pages` are opened. Those that have left the view are omitted.
   OpenedBlock describe_block(BlockId block, PageMask hashed_pages) const;
   void record_commit(const LoggedCommit& commit);
+  // A replay may start at this point, with only the pages that are resident now.
+  void record_checkpoint();
 
   // Returns whether, since the last commit, an evicted page has returned within the same segment
   // with other contents. A replay sees only the later contents, which matters if the program read
@@ -54,11 +56,16 @@ class ViewRecorder {
     PageMask pages = 0;
     BlockHashes hashes;
   };
+  struct EvictedPages : HashedPages {
+    // These left before a checkpoint, whose replay therefore lacks their contents.
+    PageMask unsaved_pages = 0;
+  };
   using HashTable = std::unordered_map<BlockId, HashedPages>;
+  using EvictionTable = std::unordered_map<BlockId, EvictedPages>;
 
   // Does not touch a zero page, which may be a hole.
   const std::byte* get_contents(BlockId block, unsigned index) const;
-  // Returns those of the refetched `pages` that a replay still has with these contents.
+  // Returns those of the refetched `pages` that every replay still has with these contents.
   PageMask find_unchanged_pages(PageSet pages);
 
   const PageTable& table_;
@@ -70,7 +77,7 @@ class ViewRecorder {
   // The pages that were encoded in this interval, and that the library has not changed since.
   HashTable encoded_pages_;
   // The valid pages that were evicted in this segment.
-  HashTable evicted_pages_;
+  EvictionTable evicted_pages_;
   bool is_in_grant_ = false;
   bool has_opened_pages_at_grant_ = false;
   bool has_racy_refetch_ = false;

@@ -182,6 +182,7 @@ SaveResult Checkpointer::write_checkpoint(int descriptor, const RegionMap& regio
   event_before_checkpoint_ = take_unreproducible_event();
   if (auto reason = save_call_state()) return {.message = std::move(*reason)};
   origin.view = SavedView(context_.table, regions);
+  context_.recorder.record_checkpoint();
   const uint64_t base_address = context_.channel.get_settings().base_address;
   SaveResult result = save_image(descriptor, {base_address, base_address + kAddressSpaceSize});
   if (result.kind != SaveResult::Kind::saved) return result;

@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Sequence
 
 from jobs import get_program
-from restart_jobs import RestartJob, list_open_files
+from restart_jobs import DEFAULT_OPTIONS, RestartJob, list_open_files
 
 
 class ScenarioTest(unittest.TestCase):
@@ -101,6 +101,16 @@ class ScenarioTest(unittest.TestCase):
         job.kill_rank(1)
         self.finish_job(job, 1)
         self.assertNotIn("evicted", job.read_messages())
+
+    def test_page_evicted_before_a_checkpoint_and_fetched_after_it_is_replayed(self) -> None:
+        command = [get_program("restart_scenarios_1"), "refetch_after_checkpoints"]
+        job = self.enterContext(RestartJob(command, f"{DEFAULT_OPTIONS} --memory-limit 128M"))
+        # One checkpoint that precedes the steps may still be in transit.
+        minimum_count = job.wait_for_protection()[1]["checkpoint_count"] + 2
+        job.wait_until(lambda: job.wait_for_protection()[1]["checkpoint_count"] >= minimum_count,
+                       "a checkpoint within a step")
+        job.kill_rank(1)
+        self.finish_job(job, 1)
 
     def test_ten_restarts_leave_nothing_behind(self) -> None:
         job = self.start_job("count_steps")

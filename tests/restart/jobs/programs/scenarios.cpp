@@ -121,6 +121,33 @@ void use_large_heap() {
   std::free(bytes);
 }
 
+// A barrier on another thread postpones a due checkpoint to the initial thread's next
+// synchronization. So rank 1 evicts pages before each checkpoint and fetches them after it, within
+// one segment.
+void refetch_after_checkpoints() {
+  constexpr size_t kWordsPerPage = 512;
+  constexpr size_t kPageCount = 12288;
+  const std::span<size_t> table = map_array<size_t>("table", kPageCount * kWordsPerPage);
+  const size_t part_size = kPageCount / tdm_get_worker_count();
+  for (size_t index = 0; index < part_size; ++index) {
+    const size_t page = tdm_get_rank() * part_size + index;
+    table[page * kWordsPerPage] = page + 1;
+    if (index % 512 == 511) wait_barrier();
+  }
+  const auto verify_table = [&] {
+    for (size_t page = 0; tdm_get_rank() == 1 && page < kPageCount; ++page) {
+      TIDEMARK_CHECK(table[page * kWordsPerPage] == page + 1);
+    }
+  };
+  run_steps(
+      [&](long) {
+        verify_table();
+        TIDEMARK_CHECK(tdm_signal_condition(0) == TDM_OK);
+        verify_table();
+      },
+      [] { std::thread([] { wait_barrier(); }).join(); });
+}
+
 bool is_processor_older = false;
 
 void emulate_cpuid(int, siginfo_t*, void* context) {
@@ -158,9 +185,13 @@ void imitate_other_processor(int, char** arguments, char**) {
 int main(int argument_count, char** arguments) try {
   TIDEMARK_CHECK(argument_count == 2);
   const std::map<std::string, void (*)()> scenarios{
-      {"count_steps", [] { run_steps([](long) {}); }},    {"use_threads", use_threads},
-      {"grow_heap_and_stack", grow_heap_and_stack},       {"check_identity", check_identity},
-      {"use_signals_and_clocks", use_signals_and_clocks}, {"use_large_heap", use_large_heap}};
+      {"count_steps", [] { run_steps([](long) {}); }},
+      {"use_threads", use_threads},
+      {"grow_heap_and_stack", grow_heap_and_stack},
+      {"check_identity", check_identity},
+      {"use_signals_and_clocks", use_signals_and_clocks},
+      {"use_large_heap", use_large_heap},
+      {"refetch_after_checkpoints", refetch_after_checkpoints}};
   const Worker worker;
   scenarios.at(arguments[1])();
   fmt::print("rank {} has restart_count={}\n", worker.get_rank(), worker.get_restart_count());
