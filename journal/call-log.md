@@ -70,6 +70,10 @@ the log closes is never opened for writing, because after write-then-rename its 
   sees, such as those through a copied function pointer.
 - **Signals.** Handlers are wrapped, only to note that one ran. Replaying them would need an instruction
   counter, which virtual machines often lack.
+- **The lease.** Its timer's signal first counted as a handler, so ranks fell back to diffs whenever a node was
+  silent for a second. The program can notice it only as `EINTR`. Sleeps now continue, and the handler reports an
+  event only if the interrupted context shows `EINTR` elsewhere. An idle thread still counts as having run: neither its
+  CPU clock nor its count of context switches tells the signal from a task that ended in the same wait.
 - **False events.** The first version reported a restore, and a checkpoint's suspension of idle threads, as
   unreproducible. Nothing was lost, so every test passed, but a NumPy rank would have stayed on diffs after its
   second checkpoint. The counters of a stress run showed it, and a test now requires that no rank falls back.

@@ -52,6 +52,9 @@ bool handle_timestamp_fault(const siginfo_t& info, void* context);
 // The handler of kSuspendSignal calls this first, for threads that had an alternate signal stack
 // before install_call_filter(); see signal_stacks.h.
 void enlarge_signal_stack(void* context);
+// The handler of a timer with kLibraryTimerValue calls this outside its own LibraryScope. A sleep
+// that the signal has ended then continues; any other such call is an unreproducible event.
+void note_timer_interruption(const void* context);
 
 // ---- Recording ----
 

@@ -27,6 +27,24 @@ using SignalHandler = void (*)(int, siginfo_t*, void*);
 constinit int original_process_id = 0;
 constinit std::array<std::atomic<unsigned long>, kSignalCount + 1> wrapped_handlers{};
 
+enum class SleepState { awake, asleep, interrupted_by_timer };
+constinit thread_local std::atomic<SleepState> sleep_state [[gnu::tls_model("initial-exec")]] =
+    SleepState::awake;
+
+// Repeats `execute()` while the library's signals end it, so that the program sees none of them.
+template <class Function>
+long execute_sleep(Function&& execute) {
+  while (true) {
+    const unsigned interruption_count = get_interruption_count();
+    sleep_state = SleepState::asleep;
+    const long result = execute();
+    const bool was_interrupted =
+        sleep_state.exchange(SleepState::awake) == SleepState::interrupted_by_timer ||
+        get_interruption_count() != interruption_count;
+    if (result != -EINTR || !was_interrupted) return result;
+  }
+}
+
 bool is_child_process() { return get_real_process_id() != log_state.process_id; }
 
 // The identifier that the C library has kept since the thread's creation.
@@ -45,10 +63,10 @@ unsigned long remove_library_signals(unsigned long mask) {
 void run_wrapped_handler(int signal, siginfo_t* info, void* context) {
   // A restored timer may expire sooner than it did in the intervals that are being replayed.
   if (log_state.is_detached) return;
-  // The lease timer's signal counts too, because it can interrupt a wait of the program.
-  note_unreproducible_event(signal == SIGURG
-                                ? Message("its lease expired, or the program handled SIGURG")
-                                : Message("the program handled signal {}", signal));
+  // The kernel fills `info` only under SA_SIGINFO, which the library's dispatcher of SIGURG has.
+  if (signal != SIGURG || !is_library_timer_signal(*info)) {
+    note_unreproducible_event(Message("the program handled signal {}", signal));
+  }
   reinterpret_cast<SignalHandler>(wrapped_handlers[signal].load())(signal, info, context);
 }
 
@@ -117,9 +135,10 @@ long wait_with_mask(Call& call) {
   }
   const bool is_sleep = (call.number == SYS_pselect6 && call.arguments[0] == 0) ||
                         (call.number == SYS_ppoll && call.arguments[1] == 0);
-  if (is_application_code() && !is_sleep) {
-    note_unreproducible_event(Message("the program called {}", call.name));
-  }
+  if (!is_application_code()) return call.execute_call();
+  // The kernel leaves the remaining time in the argument.
+  if (is_sleep) return execute_sleep([&] { return call.execute_call(); });
+  note_unreproducible_event(Message("the program called {}", call.name));
   return call.execute_call();
 }
 
@@ -149,16 +168,13 @@ long run_sleep(Call& call) {
   if (requested_time == nullptr) return -EFAULT;
   timespec time = *requested_time;
   call.arguments[time_index] = call.arguments[time_index + 1] = reinterpret_cast<long>(&time);
-  // The suspension for a checkpoint must not end the sleep.
-  while (true) {
-    const unsigned interruption_count = get_interruption_count();
+  const long result = execute_sleep([&] {
     if (is_absolute)
       time = to_kernel_time(static_cast<clockid_t>(call.arguments[0]), *requested_time);
-    const long result = call.execute_call();
-    if (result == -EINTR && get_interruption_count() != interruption_count) continue;
-    if (result == -EINTR && !is_absolute && remaining_time != nullptr) *remaining_time = time;
-    return result;
-  }
+    return call.execute_call();
+  });
+  if (result == -EINTR && !is_absolute && remaining_time != nullptr) *remaining_time = time;
+  return result;
 }
 
 // For the calls whose argument 0 is a process or thread, and that only strict mode records.
@@ -199,6 +215,17 @@ long emulate_application_call(Call& call) {
 }
 
 }  // namespace
+
+void note_timer_interruption(const void* context) {
+  // The kernel has restarted the other calls.
+  const greg_t result = static_cast<const ucontext_t*>(context)->uc_mcontext.gregs[REG_RAX];
+  if (result != -EINTR || !is_application_code()) return;
+  SleepState expected_state = SleepState::asleep;
+  sleep_state.compare_exchange_strong(expected_state, SleepState::interrupted_by_timer);
+  if (expected_state == SleepState::awake) {
+    note_unreproducible_event(Message("the expiry of its lease interrupted a wait of the program"));
+  }
+}
 
 void prepare_call_emulation() {
   original_process_id = get_real_process_id();

@@ -13,6 +13,7 @@ bool handle_call_trap(const siginfo_t&, void*) { return false; }
 bool handle_timestamp_fault(const siginfo_t&, void*) { return false; }
 std::vector<std::byte> take_records() { return {}; }
 void announce_fork() {}
+void note_timer_interruption(const void*) {}
 long log_library_value(long value) { return value; }
 void enlarge_signal_stack(void*) {}
 void mark_commit() {}

@@ -27,6 +27,10 @@ constexpr int kSuspendSignal = 63;
 
 // Images omit the POSIX timers that have this value in sigev_value.sival_ptr.
 constexpr uintptr_t kLibraryTimerValue = 0x746964656d61726b;
+inline bool is_library_timer_signal(const siginfo_t& info) {
+  return info.si_code < 0 &&
+         reinterpret_cast<uintptr_t>(info.si_value.sival_ptr) == kLibraryTimerValue;
+}
 
 // Call it once, before the first Mapping or FileDescriptor. Returns the reason why this process can
 // have no image (architecture, sanitizer, kernel, ulimit -n). Otherwise it calls

@@ -11,7 +11,7 @@
 #include <thread>
 
 #include "common/posix.h"
-#include "restart/calls/library_scope.h"
+#include "restart/calls/call_log.h"
 #include "restart/image/process_image.h"
 #include "restart/system/library_thread.h"
 #include "restart/system/raw_system_call.h"
@@ -31,9 +31,6 @@ constexpr int kLeaseSignal = SIGURG;
 
 // When the timers expire. A thread resumes only after they have been set again.
 std::atomic<BootClock::time_point> armed_deadline;
-
-// Distinguishes the library's signals from the application's.
-sigval get_signal_value() { return {.sival_ptr = reinterpret_cast<void*>(kLibraryTimerValue)}; }
 
 // Allocates no memory after its construction, because a suspended thread may be inside malloc().
 // That rules out the timer_create() of older C libraries.
@@ -58,7 +55,7 @@ class LeaseTimers {
 
  private:
   long add_timer() {
-    sigevent event{.sigev_value = get_signal_value(),
+    sigevent event{.sigev_value = {.sival_ptr = reinterpret_cast<void*>(kLibraryTimerValue)},
                    .sigev_signo = kLeaseSignal,
                    .sigev_notify = SIGEV_SIGNAL};
     const long result = ::syscall(SYS_timer_create, CLOCK_BOOTTIME, &event, &timer_ids_[count_]);
@@ -81,8 +78,9 @@ void set_timers() {
   is_setting_timers.clear();
 }
 
-bool wait_for_lease(const siginfo_t& info, void* /*context*/) {
-  if (info.si_code >= 0 || info.si_value.sival_ptr != get_signal_value().sival_ptr) return false;
+bool wait_for_lease(const siginfo_t& info, void* context) {
+  if (!is_library_timer_signal(info)) return false;
+  note_timer_interruption(context);
   const LibraryScope scope;
   const auto has_expired = [] { return BootClock::now() >= armed_deadline.load(); };
   if (has_expired()) set_timers();

@@ -2,15 +2,19 @@
 
 import json
 import os
+import signal
+import time
 import unittest
 from pathlib import Path
 from typing import Any
 
 from jobs import get_program
-from restart_jobs import RestartJob
+from restart_jobs import JOB_SIZE, RestartJob
 
 # The program stays deterministic for this many steps after its audit.
 DETERMINISTIC_STEP_COUNT = int(os.environ.get("TIDEMARK_DETERMINISTIC_STEPS", 100))
+# A lease lasts half of the default --failure-timeout of 2 s.
+LEASE_EXPIRY_SECONDS = 1.1
 OPTIONS = "--restart auto --replication replay --report report.json"
 
 
@@ -62,6 +66,20 @@ class StrictTest(unittest.TestCase):
         job = self.start_job(max_replay_time=0.3)
         job.crash_node(wait_for_replay(job, checkpoint_count=3)["node"])
         wait_for_replay(job)
+        job.finish_steps()
+        self.assertNotIn("replicated by diffs", job.read_messages())
+
+    def test_expired_lease_is_no_unreproducible_event_and_ends_no_sleep(self) -> None:
+        command = ["env", "IS_SINGLE_THREADED=1", get_program("restart_private_values"), "sleeps"]
+        job = self.enterContext(RestartJob(command, f"{OPTIONS} --max-replay-time 600"))
+        wait_for_replay(job)
+        (job.path / "begin").touch()
+        job.wait_for_steps(3)
+        for node in range(JOB_SIZE):
+            job.signal_node(node, signal.SIGSTOP)
+        time.sleep(LEASE_EXPIRY_SECONDS)
+        for node in range(JOB_SIZE):
+            job.signal_node(node, signal.SIGCONT)
         job.finish_steps()
         self.assertNotIn("replicated by diffs", job.read_messages())
 

@@ -93,6 +93,13 @@ uint64_t sum_in_threads() {
   return std::bit_cast<uint64_t>(sum);
 }
 
+// The rank spends most of its time here, so that a signal of the library interrupts a sleep.
+uint64_t sleep_in_two_ways() {
+  timeval duration{0, 20'000};
+  TIDEMARK_CHECK(::usleep(20'000) == 0 && ::select(0, nullptr, nullptr, nullptr, &duration) == 0);
+  return 0;
+}
+
 uint64_t read_timestamp() { return __builtin_ia32_rdtsc(); }
 
 [[gnu::target("rdrnd")]] uint64_t read_hardware_random_value() {
@@ -131,16 +138,13 @@ void verify_values(std::span<const uint64_t> values, std::span<const Summary> su
 }  // namespace
 
 int main(int argument_count, char** arguments) {
-  const std::map<std::string, uint64_t (*)()> sources{{"clocks", read_clocks},
-                                                      {"random_bytes", read_random_bytes},
-                                                      {"process_ids", read_process_ids},
-                                                      {"addresses", read_addresses},
-                                                      {"racy_reads", read_racy_counter},
-                                                      {"signal_counts", count_signals},
-                                                      {"thread_sums", sum_in_threads},
-                                                      {"timestamps", read_timestamp},
-                                                      {"rdrand", read_hardware_random_value}};
-  start_idle_thread();
+  const std::map<std::string, uint64_t (*)()> sources{
+      {"clocks", read_clocks},           {"random_bytes", read_random_bytes},
+      {"process_ids", read_process_ids}, {"addresses", read_addresses},
+      {"racy_reads", read_racy_counter}, {"signal_counts", count_signals},
+      {"thread_sums", sum_in_threads},   {"timestamps", read_timestamp},
+      {"sleeps", sleep_in_two_ways},     {"rdrand", read_hardware_random_value}};
+  if (std::getenv("IS_SINGLE_THREADED") == nullptr) start_idle_thread();
   Worker worker;
   const size_t rank = worker.get_rank();
   const auto values = map_array<uint64_t>("values", worker.get_worker_count() * kValueCount);
