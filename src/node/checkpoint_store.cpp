@@ -66,6 +66,10 @@ struct StoredFile {
 
 // Only the disk thread accesses these.
 struct CheckpointStore::Files {
+  StoredFile& get_file(CheckpointFile file) {
+    return file == CheckpointFile::image ? checkpoint : log;
+  }
+
   StoredFile checkpoint;
   StoredFile log;
   std::string error;
@@ -99,12 +103,15 @@ void CheckpointStore::run_task(ShardId shard, CheckpointId checkpoint,
   });
 }
 
+bool CheckpointStore::is_open(ShardId shard, CheckpointId checkpoint) const {
+  const auto entry = shards_.find(shard);
+  return entry != shards_.end() && entry->second.checkpoints.contains(checkpoint);
+}
+
 void CheckpointStore::fail_checkpoint(ShardId shard, CheckpointId checkpoint,
                                       const std::string& error) {
-  const auto entry = shards_.find(shard);
-  if (entry == shards_.end() || !entry->second.checkpoints.contains(checkpoint)) return;
-  if (!entry->second.error.empty()) return;
-  entry->second.error = error;
+  if (!is_open(shard, checkpoint) || !get_error(shard).empty()) return;
+  shards_.at(shard).error = error;
   on_error_(shard);
 }
 
@@ -124,14 +131,27 @@ bool CheckpointStore::check_size(ShardId shard) {
   return false;
 }
 
-void CheckpointStore::open_checkpoint(ShardId shard, CheckpointId checkpoint) {
+void CheckpointStore::open_checkpoint(ShardId shard, CheckpointId checkpoint,
+                                      const InputLogSummary& earlier_inputs) {
   if (shards_.contains(shard)) write_inputs(shard, {});
-  shards_[shard].checkpoints[checkpoint] = {.files = std::make_shared<Files>(),
-                                            .last_input_time = Clock::now()};
+  shards_[shard].checkpoints[checkpoint] = {
+      .files = std::make_shared<Files>(),
+      .log_size = earlier_inputs.size_bytes,
+      .last_input_time = Clock::now() - std::chrono::nanoseconds(earlier_inputs.current_gap_ns),
+      .longest_input_gap = std::chrono::nanoseconds(earlier_inputs.longest_gap_ns)};
   run_task(shard, checkpoint, [this](Files& files) {
     files.checkpoint = {create_unnamed_file(options_.directory)};
     files.log = {create_unnamed_file(options_.directory)};
   });
+}
+
+InputLogSummary CheckpointStore::summarize_input_log(ShardId shard, CheckpointId checkpoint) const {
+  const StoredCheckpoint& stored = shards_.at(shard).checkpoints.at(checkpoint);
+  const auto to_nanoseconds = [](std::chrono::nanoseconds duration) {
+    return static_cast<uint64_t>(duration.count());
+  };
+  return {stored.log_size, to_nanoseconds(stored.longest_input_gap),
+          to_nanoseconds(Clock::now() - stored.last_input_time)};
 }
 
 void CheckpointStore::adopt_checkpoint(ShardId shard, CheckpointId checkpoint, FileDescriptor file,
@@ -145,26 +165,30 @@ void CheckpointStore::adopt_checkpoint(ShardId shard, CheckpointId checkpoint, F
            });
 }
 
-void CheckpointStore::read_part(ShardId shard, CheckpointId checkpoint, uint64_t offset,
-                                size_t size, std::function<void(Bytes)> on_read) {
-  if (!get_error(shard).empty()) return;
+void CheckpointStore::read_part(const PartAddress& address, size_t size,
+                                std::function<void(Bytes)> on_read) {
+  if (address.file == CheckpointFile::input_log) write_inputs(address.shard, {});
+  if (!get_error(address.shard).empty()) return;
   const auto part = std::make_shared<Bytes>();
   run_task(
-      shard, checkpoint, [=](Files& files) { *part = files.checkpoint.read_at(offset, size); },
+      address.shard, address.checkpoint,
+      [=](Files& files) { *part = files.get_file(address.file).read_at(address.offset, size); },
       [part, on_read = std::move(on_read)] { on_read(*part); });
 }
 
-void CheckpointStore::store_part(ShardId shard, CheckpointId checkpoint, uint64_t offset,
-                                 Bytes bytes, std::function<void()> on_stored) {
-  uint64_t& size = shards_.at(shard).checkpoints.at(checkpoint).size;
-  size = std::max(size, offset + bytes.size());
-  if (!check_size(shard)) return;
+void CheckpointStore::store_part(const PartAddress& address, Bytes bytes,
+                                 std::function<void()> on_stored) {
+  if (!is_open(address.shard, address.checkpoint)) return;
+  const bool is_image = address.file == CheckpointFile::image;
+  uint64_t& size = shards_.at(address.shard).checkpoints.at(address.checkpoint).size;
+  if (is_image) size = std::max(size, address.offset + bytes.size());
+  if (!check_size(address.shard)) return;
   run_task(
-      shard, checkpoint,
-      [this, offset, bytes = std::move(bytes)](Files& files) {
+      address.shard, address.checkpoint,
+      [this, address, is_image, bytes = std::move(bytes)](Files& files) {
         // A backup that could not restore the checkpoint says so while the rank is healthy.
-        if (offset == 0) check_image_processor(bytes.get_view());
-        files.checkpoint.write_at(offset, bytes, options_.directory);
+        if (is_image && address.offset == 0) check_image_processor(bytes.get_view());
+        files.get_file(address.file).write_at(address.offset, bytes, options_.directory);
       },
       std::move(on_stored));
 }

@@ -43,13 +43,13 @@ class CheckpointStore {
                   std::function<void(ShardId)> on_error);
   ~CheckpointStore();
 
-  void open_checkpoint(ShardId shard, CheckpointId checkpoint);
+  void open_checkpoint(ShardId shard, CheckpointId checkpoint,
+                       const InputLogSummary& earlier_inputs = {});
+  InputLogSummary summarize_input_log(ShardId shard, CheckpointId checkpoint) const;
   // `file` replaces the contents of an open checkpoint.
   void adopt_checkpoint(ShardId shard, CheckpointId checkpoint, FileDescriptor file, uint64_t size);
-  void read_part(ShardId shard, CheckpointId checkpoint, uint64_t offset, size_t size,
-                 std::function<void(Bytes)> on_read);
-  void store_part(ShardId shard, CheckpointId checkpoint, uint64_t offset, Bytes bytes,
-                  std::function<void()> on_stored);
+  void read_part(const PartAddress& address, size_t size, std::function<void(Bytes)> on_read);
+  void store_part(const PartAddress& address, Bytes bytes, std::function<void()> on_stored);
   void store_inputs(ShardId shard, const Bytes& bytes);
   void retain_checkpoints(ShardId shard, const std::vector<CheckpointId>& checkpoints);
   std::string get_error(ShardId shard) const;
@@ -82,6 +82,7 @@ class CheckpointStore {
   // Runs `task` on the disk thread, and then `on_done`, unless the checkpoint has had an error.
   void run_task(ShardId shard, CheckpointId checkpoint, std::function<void(Files&)> task,
                 std::function<void()> on_done = {});
+  bool is_open(ShardId shard, CheckpointId checkpoint) const;
   void fail_checkpoint(ShardId shard, CheckpointId checkpoint, const std::string& error);
   // Reports an error that the caller has found, after the current event.
   void fail_shard(ShardId shard, std::string error);

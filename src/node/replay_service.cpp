@@ -100,8 +100,13 @@ void ReplayService::record_disk_use() {
   statistics_.peak_disk_bytes = std::max(statistics_.peak_disk_bytes, store_.count_bytes());
 }
 
-void ReplayService::open_checkpoint(ShardId shard, CheckpointId checkpoint) {
-  store_.open_checkpoint(shard, checkpoint);
+void ReplayService::open_checkpoint(ShardId shard, CheckpointId checkpoint,
+                                    const InputLogSummary& earlier_inputs) {
+  store_.open_checkpoint(shard, checkpoint, earlier_inputs);
+}
+
+InputLogSummary ReplayService::summarize_input_log(ShardId shard, CheckpointId checkpoint) const {
+  return store_.summarize_input_log(shard, checkpoint);
 }
 
 void ReplayService::adopt_checkpoint(ShardId shard, CheckpointId checkpoint) {
@@ -112,16 +117,16 @@ void ReplayService::adopt_checkpoint(ShardId shard, CheckpointId checkpoint) {
   store_.adopt_checkpoint(shard, checkpoint, std::move(offer.file), offer.request.size_bytes);
 }
 
-void ReplayService::read_checkpoint_part(ShardId shard, CheckpointId checkpoint, uint64_t offset,
-                                         size_t size, std::function<void(Bytes)> on_read) {
-  store_.read_part(shard, checkpoint, offset, size, [this, on_read](Bytes bytes) {
+void ReplayService::read_checkpoint_part(const PartAddress& address, size_t size,
+                                         std::function<void(Bytes)> on_read) {
+  store_.read_part(address, size, [this, on_read](Bytes bytes) {
     protocol_.run_continuation([&] { on_read(std::move(bytes)); });
   });
 }
 
-void ReplayService::store_checkpoint_part(ShardId shard, CheckpointId checkpoint, uint64_t offset,
-                                          Bytes bytes, std::function<void()> on_stored) {
-  store_.store_part(shard, checkpoint, offset, std::move(bytes),
+void ReplayService::store_checkpoint_part(const PartAddress& address, Bytes bytes,
+                                          std::function<void()> on_stored) {
+  store_.store_part(address, std::move(bytes),
                     [this, on_stored] { protocol_.run_continuation(on_stored); });
 }
 

@@ -31,11 +31,13 @@ class ReplayService final : public ReplayHost {
   void prepare_replay(const ReplayPlan& plan, std::function<void(ReplayFiles)> on_opened);
   void handle_tick(std::chrono::steady_clock::duration interval);
 
-  void open_checkpoint(ShardId shard, CheckpointId checkpoint) override;
+  void open_checkpoint(ShardId shard, CheckpointId checkpoint,
+                       const InputLogSummary& earlier_inputs) override;
+  InputLogSummary summarize_input_log(ShardId shard, CheckpointId checkpoint) const override;
   void adopt_checkpoint(ShardId shard, CheckpointId checkpoint) override;
-  void read_checkpoint_part(ShardId shard, CheckpointId checkpoint, uint64_t offset, size_t size,
+  void read_checkpoint_part(const PartAddress& address, size_t size,
                             std::function<void(Bytes)> on_read) override;
-  void store_checkpoint_part(ShardId shard, CheckpointId checkpoint, uint64_t offset, Bytes bytes,
+  void store_checkpoint_part(const PartAddress& address, Bytes bytes,
                              std::function<void()> on_stored) override;
   void store_inputs(ShardId shard, Bytes bytes) override;
   void retain_checkpoints(ShardId shard, std::vector<CheckpointId> checkpoints) override;

@@ -69,8 +69,10 @@ TEST_F(CheckpointStoreTest, EachCheckpointHasTheInputsAfterIt) {
 TEST_F(CheckpointStoreTest, PartsMayArriveInAnyOrderAndLeaveOnlyPrivateFilesWithoutNames) {
   unsigned stored_count = 0;
   store_.open_checkpoint(kShard, kOlder);
-  store_.store_part(kShard, kOlder, 3, to_bytes("def"), [&] { ++stored_count; });
-  store_.store_part(kShard, kOlder, 0, to_bytes("abc"), [&] { ++stored_count; });
+  store_.store_part({kShard, kOlder, CheckpointFile::image, 3}, to_bytes("def"),
+                    [&] { ++stored_count; });
+  store_.store_part({kShard, kOlder, CheckpointFile::image, 0}, to_bytes("abc"),
+                    [&] { ++stored_count; });
   const ReplayFiles files = open_files(kOlder);
   EXPECT_EQ(stored_count, 2);
   // A replay keeps its files, and its own offsets.
@@ -101,11 +103,30 @@ TEST_F(CheckpointStoreTest, AdoptedFileIsReadInParts) {
   store_.open_checkpoint(kShard, kOlder);
   store_.adopt_checkpoint(kShard, kOlder, std::move(file), 10);
   std::string part;
-  store_.read_part(kShard, kOlder, 4, 3, [&](const Bytes& bytes) {
+  store_.read_part({kShard, kOlder, CheckpointFile::image, 4}, 3, [&](const Bytes& bytes) {
     part.assign(reinterpret_cast<const char*>(bytes.data()), bytes.size());
   });
   EXPECT_EQ(read_text(open_files(kOlder).checkpoint), "0123456789");
   EXPECT_EQ(part, "456");
+}
+
+TEST_F(CheckpointStoreTest, CopiedInputsPrecedeThoseThatArriveDuringTheCopy) {
+  store_.open_checkpoint(kShard, kOlder, {.longest_gap_ns = 7'000'000'000'000});
+  store_.store_inputs(kShard, to_bytes("copied,"));
+  Bytes part;
+  store_.read_part({kShard, kOlder, CheckpointFile::input_log}, 7,
+                   [&](Bytes bytes) { part = std::move(bytes); });
+  const InputLogSummary summary = store_.summarize_input_log(kShard, kOlder);
+  open_files(kOlder);
+  store_.retain_checkpoints(kShard, {});
+
+  store_.open_checkpoint(kShard, kOlder, summary);
+  store_.store_inputs(kShard, to_bytes("later"));
+  store_.store_part({kShard, kOlder, CheckpointFile::input_log}, part, [] {});
+  store_.store_part({kShard, kNewer}, to_bytes("not open"), [] { ADD_FAILURE(); });
+  const ReplayFiles files = open_files(kOlder);
+  EXPECT_EQ(read_text(files.log), "copied,later");
+  EXPECT_EQ(files.longest_input_gap, std::chrono::seconds(7000));
 }
 
 TEST_F(CheckpointStoreTest, FailedWriteIsReportedOnceAndPreventsReplays) {
@@ -114,7 +135,8 @@ TEST_F(CheckpointStoreTest, FailedWriteIsReportedOnceAndPreventsReplays) {
   const rlimit limit{1 << 20, original.rlim_max};
   ASSERT_EQ(::setrlimit(RLIMIT_FSIZE, &limit), 0);
   store_.open_checkpoint(kShard, kOlder);
-  store_.store_part(kShard, kOlder, 1 << 20, to_bytes("x"), [] { ADD_FAILURE(); });
+  store_.store_part({kShard, kOlder, CheckpointFile::image, 1 << 20}, to_bytes("x"),
+                    [] { ADD_FAILURE(); });
   store_.store_inputs(kShard, to_bytes("later"));
   const ReplayFiles files = open_files(kOlder);
   ASSERT_EQ(::setrlimit(RLIMIT_FSIZE, &original), 0);
@@ -130,9 +152,9 @@ TEST_F(CheckpointStoreTest, FailedWriteIsReportedOnceAndPreventsReplays) {
 TEST_F(CheckpointStoreTest, FilesInMemoryHaveABound) {
   CheckpointStore store(io_context_, {"/dev/shm", 1 << 20, 5}, [](ShardId) {});
   store.open_checkpoint(kShard, kOlder);
-  store.store_part(kShard, kOlder, 0, to_bytes("12345"), [] {});
+  store.store_part({kShard, kOlder, CheckpointFile::image, 0}, to_bytes("12345"), [] {});
   EXPECT_EQ(store.get_error(kShard), "");
-  store.store_part(kShard, kOlder, 5, to_bytes("6"), [] {});
+  store.store_part({kShard, kOlder, CheckpointFile::image, 5}, to_bytes("6"), [] {});
   EXPECT_THAT(store.get_error(kShard), HasSubstr("/dev/shm is in memory"));
 }
 

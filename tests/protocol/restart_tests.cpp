@@ -62,6 +62,16 @@ TEST(AutomaticRestart, WorkerKilledAgainReplaysAcrossItsFirstRestart) {
   EXPECT_EQ(run_with_fault_at_every_step(scenario, FaultKind::worker_kill)["replay: missed"], 0);
 }
 
+// No rank takes a second checkpoint, so a new backup can replay only from the copy of the first.
+TEST(AutomaticRestart, SecondCrashAtAnyStepLosesNoRank) {
+  Scenario scenario = create_nested_lock_scenario({.output_percent = 30, .request_percent = 0});
+  scenario.faults = {{FaultKind::machine_crash, "Committed", 2}};
+  Coverage total = run_with_fault_at_every_step(scenario, FaultKind::machine_crash);
+  EXPECT_EQ(total["replay: missed"], 0);
+  EXPECT_GT(total["checkpoint: input log copied"], 0);
+  EXPECT_GT(total["fault: machine crash"], total["job: succeeded"]);
+}
+
 TEST(AutomaticRestart, FailedReplayLosesTheRankAndFreesItsReservedLocks) {
   Scenario scenario =
       create_nested_lock_scenario({.output_percent = 30, .divergence_percent = 100});

@@ -47,6 +47,7 @@ TEST(Simulator, ReachesEveryMessageTypeAndRareBranch) {
                              "node: deferred refreshes",
                              "node: partial images",
                              "checkpoint: disk full",
+                             "checkpoint: input log copied",
                              "checkpoint: unprotected worker",
                              "replay: holds a lock",
                              "replay: claims a reserved lock",

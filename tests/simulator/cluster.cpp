@@ -141,6 +141,11 @@ void Cluster::report_copies_complete(Epoch epoch, bool can_move_ranks) {
 
 void Cluster::report_missed_replay(Rank rank, const Configuration& configuration) {
   history_checker_.record_missed_replay(rank);
+  if (!unprotected_ranks_.contains(rank)) {
+    loop_.report_violation(
+        "protection",
+        fmt::format("a failure has left rank {} without a checkpoint", to_index(rank)));
+  }
   const auto move = moves_.find(rank);
   if (move != moves_.end() && move->second == configuration && !scenario_.program.is_restartable &&
       scenario_.checkpoints->divergence_percent == 0) {

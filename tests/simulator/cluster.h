@@ -38,6 +38,7 @@ class Cluster final : private NodeEnvironment {
   void record_step(NodeId node, std::string_view name) override { handle_step_(node, name); }
   void report_worker_failure(const Member& member, Rank rank, uint32_t incarnation) override;
   void report_copies_complete(Epoch epoch, bool can_move_ranks) override;
+  void report_unprotected_rank(Rank rank) override { unprotected_ranks_.insert(rank); }
   void report_missed_replay(Rank rank, const Configuration& configuration) override;
   void end_job(const Member& member, int exit_status, const std::string& reason) override;
 
@@ -77,6 +78,9 @@ class Cluster final : private NodeEnvironment {
   // The number of members that have entered each epoch.
   std::map<Epoch, size_t> entry_counts_;
   std::optional<int> exit_status_;
+  // The ranks that a refusal, a disk error, a full log or a failed replay has ever left
+  // unprotected.
+  std::set<Rank> unprotected_ranks_;
   // The last configuration that was submitted to move each rank.
   std::map<Rank, Configuration> moves_;
 };

@@ -39,9 +39,16 @@ bool MemoryReplayHost::begin_write(ShardId shard) {
   return false;
 }
 
-void MemoryReplayHost::open_checkpoint(ShardId shard, CheckpointId checkpoint) {
-  const bool is_new = shards_[shard].try_emplace(checkpoint).second;
+void MemoryReplayHost::open_checkpoint(ShardId shard, CheckpointId checkpoint,
+                                       const InputLogSummary& earlier_inputs) {
+  const auto [stored, is_new] = shards_[shard].try_emplace(checkpoint);
   TIDEMARK_CHECK(is_new);
+  stored->second.log.resize(earlier_inputs.size_bytes);
+}
+
+InputLogSummary MemoryReplayHost::summarize_input_log(ShardId shard,
+                                                      CheckpointId checkpoint) const {
+  return {shards_.at(shard).at(checkpoint).log.size()};
 }
 
 void MemoryReplayHost::adopt_checkpoint(ShardId shard, CheckpointId checkpoint) {
@@ -49,22 +56,24 @@ void MemoryReplayHost::adopt_checkpoint(ShardId shard, CheckpointId checkpoint) 
   shards_.at(shard).at(checkpoint).bytes.assign(bytes.begin(), bytes.end());
 }
 
-void MemoryReplayHost::read_checkpoint_part(ShardId shard, CheckpointId checkpoint, uint64_t offset,
-                                            size_t size, std::function<void(Bytes)> on_read) {
-  const std::vector<std::byte>& bytes = shards_.at(shard).at(checkpoint).bytes;
-  TIDEMARK_CHECK(offset + size <= bytes.size());
-  if (failed_shards_.contains(shard)) return;
-  const Bytes part = Bytes::copy_from(std::span(bytes).subspan(offset, size));
+void MemoryReplayHost::read_checkpoint_part(const PartAddress& address, size_t size,
+                                            std::function<void(Bytes)> on_read) {
+  const std::vector<std::byte>& bytes =
+      shards_.at(address.shard).at(address.checkpoint).get_file(address.file);
+  if (failed_shards_.contains(address.shard)) return;
+  TIDEMARK_CHECK(address.offset + size <= bytes.size());
+  if (address.file == CheckpointFile::input_log) loop_.count_branch("checkpoint: input log copied");
+  const Bytes part = Bytes::copy_from(std::span(bytes).subspan(address.offset, size));
   handlers_.schedule_continuation(draw_disk_delay(), [on_read, part] { on_read(part); });
 }
 
-void MemoryReplayHost::store_checkpoint_part(ShardId shard, CheckpointId checkpoint,
-                                             uint64_t offset, Bytes bytes,
+void MemoryReplayHost::store_checkpoint_part(const PartAddress& address, Bytes bytes,
                                              std::function<void()> on_stored) {
-  std::vector<std::byte>& stored = shards_.at(shard).at(checkpoint).bytes;
-  if (!begin_write(shard)) return;
-  stored.resize(std::max<size_t>(stored.size(), offset + bytes.size()));
-  std::memcpy(stored.data() + offset, bytes.data(), bytes.size());
+  if (!shards_[address.shard].contains(address.checkpoint) || !begin_write(address.shard)) return;
+  std::vector<std::byte>& stored =
+      shards_.at(address.shard).at(address.checkpoint).get_file(address.file);
+  stored.resize(std::max<size_t>(stored.size(), address.offset + bytes.size()));
+  std::memcpy(stored.data() + address.offset, bytes.data(), bytes.size());
   handlers_.schedule_continuation(draw_disk_delay(), std::move(on_stored));
 }
 

@@ -25,11 +25,13 @@ class MemoryReplayHost final : public ReplayHost {
   // Returns nothing after a storage error.
   std::optional<ReplayPoint> replay_rank(const ReplayPlan& plan, bool is_audit = false) const;
 
-  void open_checkpoint(ShardId shard, CheckpointId checkpoint) override;
+  void open_checkpoint(ShardId shard, CheckpointId checkpoint,
+                       const InputLogSummary& earlier_inputs) override;
+  InputLogSummary summarize_input_log(ShardId shard, CheckpointId checkpoint) const override;
   void adopt_checkpoint(ShardId shard, CheckpointId checkpoint) override;
-  void read_checkpoint_part(ShardId shard, CheckpointId checkpoint, uint64_t offset, size_t size,
+  void read_checkpoint_part(const PartAddress& address, size_t size,
                             std::function<void(Bytes)> on_read) override;
-  void store_checkpoint_part(ShardId shard, CheckpointId checkpoint, uint64_t offset, Bytes bytes,
+  void store_checkpoint_part(const PartAddress& address, Bytes bytes,
                              std::function<void()> on_stored) override;
   void store_inputs(ShardId shard, Bytes bytes) override;
   void retain_checkpoints(ShardId shard, std::vector<CheckpointId> checkpoints) override;
@@ -40,6 +42,10 @@ class MemoryReplayHost final : public ReplayHost {
 
  private:
   struct StoredCheckpoint {
+    std::vector<std::byte>& get_file(CheckpointFile file) {
+      return file == CheckpointFile::image ? bytes : log;
+    }
+
     std::vector<std::byte> bytes;
     std::vector<std::byte> log;
   };

@@ -174,6 +174,11 @@ void SimulatedNode::report_worker_failure(Rank rank, uint32_t incarnation) {
   context_.environment.report_worker_failure(member_, rank, incarnation);
 }
 
+void SimulatedNode::report_unprotected_rank(Rank rank, const std::string& reason) {
+  loop_.write_trace("rank {} is not protected: {}", to_index(rank), reason);
+  context_.environment.report_unprotected_rank(rank);
+}
+
 void SimulatedNode::report_missed_replay(Rank rank, const std::string& description) {
   loop_.write_trace("node {}: {}", to_index(member_.node), description);
   context_.environment.report_missed_replay(rank, *configuration_);

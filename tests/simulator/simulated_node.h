@@ -21,6 +21,7 @@ class NodeEnvironment {
   virtual void record_step(NodeId node, std::string_view name) = 0;
   virtual void report_worker_failure(const Member& member, Rank rank, uint32_t incarnation) = 0;
   virtual void report_copies_complete(Epoch epoch, bool can_move_ranks) = 0;
+  virtual void report_unprotected_rank(Rank rank) = 0;
   virtual void report_missed_replay(Rank rank, const Configuration& configuration) = 0;
   virtual void end_job(const Member& member, int exit_status, const std::string& reason) = 0;
 };
@@ -86,6 +87,7 @@ class SimulatedNode final : private NodeHost, private SnapshotHost {
   void kill_worker(Rank rank) override;
   void send_reply(Rank rank, WorkerReply reply) override;
   void report_worker_failure(Rank rank, uint32_t incarnation) override;
+  void report_unprotected_rank(Rank rank, const std::string& reason) override;
   void report_missed_replay(Rank rank, const std::string& description) override;
   void report_copies_complete(Epoch epoch, bool can_move_ranks) override;
   void end_job(int exit_status, const std::string& reason) override;

@@ -42,7 +42,7 @@ EpochState::EpochState(NodeState& node)
 bool EpochState::can_dispatch(const Envelope& envelope) const {
   const TrafficClass traffic_class = get_traffic_class(envelope.message);
   if (traffic_class == TrafficClass::replication || traffic_class == TrafficClass::recovery ||
-      std::holds_alternative<TransferAck>(envelope.message)) {
+      holds_one_of<TransferAck, CheckpointPart, CheckpointPartAck>(envelope.message)) {
     return true;
   }
   return is_running_ && std::pair(envelope.barrier_count, envelope.follows_claims) <=
@@ -69,12 +69,19 @@ void EpochState::dispatch_message(NodeId source, Message& message) {
         if constexpr (std::is_convertible_v<Alternative, CoherenceMessage>) {
           coherence_.handle_message(source, std::move(alternative));
         } else {
-          call_handler(source, alternative, replicator_, copier_, transfers_, checkpoints_, moves_,
-                       sequencer_, committer_, regions_, migration_, replay_, requests_, locks_,
-                       conditions_, barrier_, lock_manager_, snapshots_, recovery_);
+          call_handler(source, alternative, replicator_, copier_, transfers_, checkpoint_transfers_,
+                       checkpoints_, moves_, sequencer_, committer_, regions_, migration_, replay_,
+                       requests_, locks_, conditions_, barrier_, lock_manager_, snapshots_,
+                       recovery_);
         }
       },
       message);
+}
+
+void EpochState::handle_checkpoint_change(Rank rank) {
+  if (!is_running_) return;
+  requests_.handle_checkpoint_change(rank);
+  moves_.handle_rank_change();
 }
 
 void EpochState::process_requests(Rank rank) {

@@ -33,6 +33,7 @@ class EpochState {
   Endpoint<LayerMessage> create_endpoint();
   bool can_dispatch(const Envelope& envelope) const;
   void dispatch_message(NodeId source, Message& message);
+  void handle_checkpoint_change(Rank rank);
 
   NodeState& node_;
   const NodeTree tree_;
@@ -45,10 +46,10 @@ class EpochState {
   TransferQueue transfers_{replication_endpoint_};
 
   const Endpoint<RestartMessage> restart_endpoint_;
-  Checkpoints checkpoints_{restart_endpoint_, replicator_, [this](Rank rank) {
-                             requests_.handle_checkpoint_change(rank);
-                             moves_.handle_rank_change();
-                           }};
+  CheckpointTransfers checkpoint_transfers_{restart_endpoint_, replicator_, copier_, transfers_,
+                                            [this](Rank rank) { handle_checkpoint_change(rank); }};
+  Checkpoints checkpoints_{restart_endpoint_, replicator_, checkpoint_transfers_,
+                           [this](Rank rank) { handle_checkpoint_change(rank); }};
   RankMoves moves_{restart_endpoint_, replicator_, checkpoints_,
                    [this](Rank rank) { requests_.request_checkpoint(rank); }};
 
@@ -92,10 +93,10 @@ class EpochState {
   const Endpoint<RecoveryMessage> recovery_endpoint_;
   Snapshots snapshots_{recovery_endpoint_, replicator_, sequencer_, node_.snapshot_host,
                        node_.is_snapshot_requested};
-  Recovery recovery_{
-      recovery_endpoint_,
-      {replicator_, copier_, transfers_, sequencer_, coherence_, migration_, lock_manager_, locks_,
-       barrier_, snapshots_, node_.rebuilder, [this] { node_.sessions.start_workers(); }}};
+  Recovery recovery_{recovery_endpoint_,
+                     {replicator_, copier_, transfers_, checkpoint_transfers_, sequencer_,
+                      coherence_, migration_, lock_manager_, locks_, barrier_, snapshots_,
+                      node_.rebuilder, [this] { node_.sessions.start_workers(); }}};
 
   bool is_running_ = false;
   std::vector<std::pair<NodeId, Envelope>> early_messages_;

@@ -16,9 +16,9 @@ TrafficClass get_traffic_class(const Message& message) {
                    MigrationPages, MigrationReady, TransferAck>(message)) {
     return TrafficClass::migration;
   }
-  if (holds_one_of<LogPull, LogsSynchronized, RecoveryStart, CopyStart, CopiesComplete, ReplayDiff,
-                   ReplayEnd, RecoveryReport, RecoveryEnd, CombinedPagesReport,
-                   CombinedPagesRestore>(message)) {
+  if (holds_one_of<LogPull, LogsSynchronized, RecoveryStart, CopyStart, CheckpointCopyStart,
+                   CopiesComplete, ReplayDiff, ReplayEnd, RecoveryReport, RecoveryEnd,
+                   CombinedPagesReport, CombinedPagesRestore>(message)) {
     return TrafficClass::recovery;
   }
   return TrafficClass::coherence;

@@ -81,10 +81,8 @@ bool RequestHandler::is_undoable_release(Rank rank, const CommitRequest& request
   const WorkerSession& session = sessions_.get_session(rank);
   const RestartState& restart = replicas_.get_replica(to_shard(rank)).get_restart_state();
   return request.kind == CommitKind::release && !session.has_writes &&
-         request.contributions.is_empty() && restart.selected &&
-         restart.selected->is_held_by_all(node_.configuration->get_placement(to_shard(rank))) &&
-         session.unclaimed_locks.empty() && !restart.reserved_locks.contains(request.lock) &&
-         restart.inherited_locks.empty();
+         request.contributions.is_empty() && restart.selected && session.unclaimed_locks.empty() &&
+         !restart.reserved_locks.contains(request.lock) && restart.inherited_locks.empty();
 }
 
 void RequestHandler::release_without_waiting(Rank rank, LockId lock) {

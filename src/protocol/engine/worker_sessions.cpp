@@ -20,10 +20,9 @@ RankActivity get_activity(const WorkerSession& session) {
   return session.open_request ? RankActivity::fetching : RankActivity::computing;
 }
 
-void describe_protection(const RestartState& restart, const ShardPlacement& placement,
-                         RankStatus& status) {
+void describe_protection(const RestartState& restart, RankStatus& status) {
   if (!restart.takes_checkpoints) return;
-  status.unprotected_reason = restart.explain_missing_protection(placement);
+  status.unprotected_reason = restart.explain_missing_protection();
   status.is_protected = status.unprotected_reason.empty();
   status.checkpoint_count = restart.selected_count;
   if (!restart.selected) return;
@@ -85,8 +84,7 @@ std::vector<RankStatus> WorkerSessions::get_rank_statuses() const {
       status.held_locks = session->second.held_locks;
       status.awaited_lock = session->second.awaited_lock;
       status.is_replicated_by_replay = session->second.may_omit_diffs;
-      describe_protection(replicas_.get_replica(to_shard(rank)).get_restart_state(),
-                          node_.configuration->get_placement(to_shard(rank)), status);
+      describe_protection(replicas_.get_replica(to_shard(rank)).get_restart_state(), status);
     }
   }
   return statuses;

@@ -69,6 +69,11 @@ void Recovery::handle_message(NodeId /*source*/, RecoveryStart& start) {
     components_.replicator.await_replication(replicas_.get_primary_shards(),
                                              components_.start_workers);
   }
+  // The checkpoints use the links while they would be idle for a rebuild.
+  components_.checkpoint_transfers.start_copies([this] { restore_pages(); });
+}
+
+void Recovery::restore_pages() {
   components_.rebuilder.rebuild_pages(components_.replicator, [this] {
     components_.snapshots.restore_pages([this] {
       components_.replicator.await_replication(replicas_.get_primary_shards(),
@@ -78,7 +83,7 @@ void Recovery::handle_message(NodeId /*source*/, RecoveryStart& start) {
   });
 }
 
-// A joining replica has no checkpoint, and a new worker has none of the pages in its view.
+// A joining replica has not audited the rank, and a new worker has none of the pages in its view.
 void Recovery::resend_unprotected_pages() {
   for (const ShardId shard : replicas_.get_primary_shards()) {
     const ShardReplica& replica = replicas_.get_replica(shard);
@@ -96,24 +101,17 @@ void Recovery::record_failures() {
     const ShardPlacement& placement = node_.configuration->get_placement(shard);
     const ShardReplica& replica = replicas_.get_replica(shard);
     const RestartState& restart = replica.get_restart_state();
-    if (restart.selected || restart.pending) {
-      RetainHoldersEntry entry;
-      for (const Replica& placed : placement.replicas) {
-        if (placed.is_in_sync) entry.nodes.insert(placed.node);
-      }
-      components_.replicator.append_entry(shard, std::move(entry));
-    }
     if (placement.incarnation == replica.get_record().incarnation) continue;
     if (replica.get_record().state == RankState::alive && restart.takes_checkpoints &&
-        restart.has_effects && !restart.can_replay_on(node_.self)) {
+        restart.has_effects && !restart.selected) {
       node_.host.report_missed_replay(
           rank,
           fmt::format(
               "rank {} {}, because it cannot continue from a checkpoint: {}", to_index(rank),
               replica.get_record().mode == RankMode::plain ? "is lost" : "starts again in main",
-              restart.explain_missing_protection(placement)));
+              restart.explain_missing_protection()));
     }
-    components_.replicator.append_entry(shard, FailureEntry{placement.incarnation, node_.self});
+    components_.replicator.append_entry(shard, FailureEntry{placement.incarnation});
   }
 }
 

@@ -4,6 +4,7 @@
 #include "protocol/recovery/snapshots.h"
 #include "protocol/replay/page_rebuilder.h"
 #include "protocol/replication/shard_copier.h"
+#include "protocol/restart/checkpoint_transfers.h"
 #include "protocol/sync/barrier.h"
 #include "protocol/sync/lock_manager.h"
 #include "protocol/sync/lock_tokens.h"
@@ -14,8 +15,8 @@ namespace tidemark {
 //
 // 1. The in-sync replicas of every shard make their logs equal. The root distributes the region
 //    table, and the moved homes to the nodes that lack some.
-// 2. The primaries record their dead workers, rebuild the unsent pages that they lack, start to
-// fill their joining replicas, and send their
+// 2. The primaries record their dead workers, start to copy checkpoints to their joining replicas,
+//    rebuild the unsent pages that they lack, start to copy the pages, and send their
 //    outboxes to the homes and their locks to the managers. Writes to combined pages merge up the
 //    tree instead. Each home then applies what it has gathered in Lamport order (I3).
 //
@@ -27,6 +28,7 @@ class Recovery {
     Replicator& replicator;
     ShardCopier& copier;
     TransferQueue& transfers;
+    CheckpointTransfers& checkpoint_transfers;
     Sequencer& sequencer;
     Coherence& coherence;
     Migration& migration;
@@ -68,6 +70,7 @@ class Recovery {
   void send_start(NodeId destination, const HomeMap& map, uint64_t move_count);
   void resend_unprotected_pages();
   void record_failures();
+  void restore_pages();
   void replay_outboxes();
   void count_replayed_diffs(NodeId source, int64_t change);
   void report_local_ranks();

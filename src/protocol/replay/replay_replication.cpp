@@ -49,7 +49,6 @@ const Checkpoint* ReplayReplication::find_reproducible_checkpoint(Rank rank) {
   const ShardPlacement& placement = node_.configuration->get_placement(shard);
   const bool is_reproducible = checkpoint && !record.has_failed_audit &&
                                checkpoint->id >= record.first_reproducible_checkpoint &&
-                               checkpoint->is_held_by_all(placement) &&
                                std::ranges::all_of(placement.replicas, &Replica::is_in_sync);
   return is_reproducible ? &*checkpoint : nullptr;
 }

@@ -99,12 +99,11 @@ struct CollectCombinedEntry {
   TIDEMARK_FIELDS(lamport_time)
 };
 
-// The worker died: discards its staged diffs (P4). If `primary` can replay the rank, the rank keeps
+// The worker died: discards its staged diffs (P4). With a selected checkpoint, the rank keeps
 // its reserved locks and the others are free. Otherwise all its locks become orphans.
 struct FailureEntry {
   uint32_t incarnation = 0;
-  NodeId primary{};
-  TIDEMARK_FIELDS(incarnation, primary)
+  TIDEMARK_FIELDS(incarnation)
 };
 
 struct ClearOrphanEntry {
@@ -141,19 +140,12 @@ struct InheritLockEntry {
 struct CheckpointEntry {
   uint64_t size_bytes = 0;
   StreamOffsets streams;
-  std::set<NodeId> holders;
-  TIDEMARK_FIELDS(size_bytes, streams, holders)
+  TIDEMARK_FIELDS(size_bytes, streams)
 };
 
-// All holders of the pending checkpoint have stored it. Frees the older one and its inputs.
+// All replicas have stored the pending checkpoint. Frees the older one and its inputs.
 struct SelectCheckpointEntry {
   TIDEMARK_FIELDS()
-};
-
-// Only `nodes` have been in-sync replicas without interruption.
-struct RetainHoldersEntry {
-  std::set<NodeId> nodes;
-  TIDEMARK_FIELDS(nodes)
 };
 
 // Discards the checkpoints and the input log.
@@ -260,8 +252,7 @@ using LogEntry =
                  ClearOrphanEntry, ExitEntry, ApplyOwnEntry, ApplyEntry, InstallEntry, RegionEntry,
                  MoveEntry, CollectCombinedEntry, ApplyCombinedEntry, RestoreEntry, CopyEntry,
                  PrepareEntry, DiscardPreparedEntry, InputEntry, OutputEntry, InheritLockEntry,
-                 CheckpointEntry, SelectCheckpointEntry, RetainHoldersEntry, UnprotectEntry,
-                 ResendEntry>;
+                 CheckpointEntry, SelectCheckpointEntry, UnprotectEntry, ResendEntry>;
 
 // Bytes of diffs, pages, inputs and moves.
 size_t get_payload_size(const LogEntry& entry);

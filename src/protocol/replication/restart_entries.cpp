@@ -23,16 +23,12 @@ void ShardReplica::execute(const InheritLockEntry& entry) {
 
 void ShardReplica::execute(const CheckpointEntry& entry) {
   RestartState& restart = header_.restart;
-  restart.pending = {CheckpointId{header_.log_index + 1},
-                     entry.size_bytes,
-                     header_.record.interval,
-                     restart.input_log_size,
-                     entry.streams,
-                     entry.holders};
+  restart.pending = {CheckpointId{header_.log_index + 1}, entry.size_bytes, header_.record.interval,
+                     restart.input_log_size, entry.streams};
   restart.streams.input = entry.streams.input;
   restart.streams.output = std::max(restart.streams.output, entry.streams.output);
   restart.streams.error = std::max(restart.streams.error, entry.streams.error);
-  replay_host_->open_checkpoint(shard_, restart.pending->id);
+  replay_host_->open_checkpoint(shard_, restart.pending->id, {});
   retain_checkpoints();
 }
 
@@ -41,13 +37,6 @@ void ShardReplica::execute(const SelectCheckpointEntry& /*entry*/) {
   ++header_.restart.selected_count;
   header_.restart.unprotected_reason.clear();
   retain_checkpoints();
-}
-
-void ShardReplica::execute(const RetainHoldersEntry& entry) {
-  for (auto* checkpoint : {&header_.restart.selected, &header_.restart.pending}) {
-    if (!*checkpoint) continue;
-    std::erase_if((*checkpoint)->holders, [&](NodeId node) { return !entry.nodes.contains(node); });
-  }
 }
 
 void ShardReplica::execute(const UnprotectEntry& entry) {
@@ -68,7 +57,7 @@ void ShardReplica::execute(const FailureEntry& entry) {
   ++record.restarts_since_commit;
   // A replay may leave the path on which the dead worker took this checkpoint.
   restart.pending.reset();
-  const bool can_replay = record.state == RankState::alive && restart.can_replay_on(entry.primary);
+  const bool can_replay = record.state == RankState::alive && restart.selected;
   if (can_replay || (restart.takes_checkpoints && !restart.has_effects)) {
     // The new worker has not made the later acquires, so nobody is told that their owner died.
     std::erase_if(restart.inherited_locks, [&](LockId lock) {

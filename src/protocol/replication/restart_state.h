@@ -18,12 +18,7 @@ struct Checkpoint {
   // RestartState::input_log_size at the checkpoint.
   uint64_t input_log_offset = 0;
   StreamOffsets streams;
-  // The replicas that have all inputs since the checkpoint. Once it is selected, they also have the
-  // checkpoint itself.
-  std::set<NodeId> holders;
-
-  bool is_held_by_all(const ShardPlacement& placement) const;
-  TIDEMARK_FIELDS(id, size_bytes, interval, input_log_offset, streams, holders)
+  TIDEMARK_FIELDS(id, size_bytes, interval, input_log_offset, streams)
 };
 
 struct RestartState {
@@ -32,7 +27,8 @@ struct RestartState {
   uint32_t first_incarnation = 0;
   // Whether a commit or an output may have taken effect since then.
   bool has_effects = false;
-  // A replay starts from `selected`. `pending` is newer, and on its way to the backups.
+  // A replay starts from `selected`, which every in-sync replica has with all inputs since.
+  // `pending` is newer, and on its way to the backups.
   std::optional<Checkpoint> selected;
   std::optional<Checkpoint> pending;
   uint64_t selected_count = 0;
@@ -50,18 +46,15 @@ struct RestartState {
   // those grants, so their next acquirers must be told (P4).
   std::set<LockId> inherited_locks;
 
-  // Returns the selected checkpoint if every in-sync replica of `placement` has it and all inputs
-  // since, and otherwise null.
-  const Checkpoint* find_redundant_checkpoint(const ShardPlacement& placement) const;
-  bool can_replay_on(NodeId node) const { return selected && selected->holders.contains(node); }
+  const std::optional<Checkpoint>& get_newest() const { return pending ? pending : selected; }
   // Requires a selected checkpoint that is not newer than the commit of `last_interval`.
   ReplayPlan plan_replay(ShardId shard, IntervalId last_interval) const;
   // The bytes of inputs since `checkpoint`.
   uint64_t get_log_size(const Checkpoint& checkpoint) const {
     return input_log_size - checkpoint.input_log_offset;
   }
-  // Why the rank could not continue on all replicas, or an empty string if it could.
-  std::string explain_missing_protection(const ShardPlacement& placement) const;
+  // Why the rank could not continue after a failure, or an empty string if it could.
+  std::string explain_missing_protection() const;
 
   TIDEMARK_FIELDS(takes_checkpoints, first_incarnation, has_effects, selected, pending,
                   selected_count, input_log_size, streams, unprotected_reason, committed_locks,

@@ -12,13 +12,18 @@ void ShardCopier::start_copies() {
   }
   const size_t window = std::max<size_t>(
       1, size_t{2} * node_.options.copy_window_block_count / (uncopied_blocks_.size() + 1));
-  stream_count_ = window * uncopied_blocks_.size() + 1;
+  stream_count_ += window * uncopied_blocks_.size();
   for (const auto& entry : uncopied_blocks_) {
     for (size_t count = 0; count < window; ++count) {
       node_.defer_continuation([this, shard = entry.first] { copy_next_block(shard); });
     }
   }
   finish_stream();
+}
+
+Continuation ShardCopier::delay_completion() {
+  ++stream_count_;
+  return [this] { finish_stream(); };
 }
 
 void ShardCopier::copy_next_block(ShardId shard) {

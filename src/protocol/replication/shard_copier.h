@@ -21,6 +21,8 @@ class ShardCopier {
 
   // Requires synchronized logs, and that foreign pages have been removed.
   void start_copies();
+  // Precedes start_copies(). The copies are complete only after a call of the result.
+  Continuation delay_completion();
   void handle_message(NodeId source, const CopiesComplete& complete);
 
  private:
@@ -33,7 +35,8 @@ class ShardCopier {
   const std::function<void(bool)> on_complete_;
   std::map<ShardId, std::set<BlockId>> uncopied_blocks_;
   // A stream has one unacknowledged block at a time, which bounds the memory of a copy (I6).
-  size_t stream_count_ = 0;
+  // The count also includes the delays, and start_copies() until it returns.
+  size_t stream_count_ = 1;
   // How many of this node and its children have completed their copies.
   size_t reported_count_ = 0;
   CopiesComplete subtree_;

@@ -98,7 +98,6 @@ class ShardReplica {
   void execute(const InheritLockEntry& entry);
   void execute(const CheckpointEntry& entry);
   void execute(const SelectCheckpointEntry& entry);
-  void execute(const RetainHoldersEntry& entry);
   void execute(const UnprotectEntry& entry);
   // The primary already has the copy's contents.
   void execute(const CopyEntry& /*entry*/) {}

@@ -8,20 +8,24 @@
 
 namespace tidemark {
 
-struct CheckpointPart {
+// To a joining replica, which opens the checkpoint and answers with a TransferAck.
+struct CheckpointCopyStart {
   ShardId shard{};
   CheckpointId checkpoint{};
-  uint64_t offset = 0;
+  InputLogSummary earlier_inputs;
+  TIDEMARK_FIELDS(shard, checkpoint, earlier_inputs)
+};
+
+struct CheckpointPart {
+  PartAddress address;
   Bytes bytes;
-  TIDEMARK_FIELDS(shard, checkpoint, offset, bytes)
+  TIDEMARK_FIELDS(address, bytes)
 };
 
 // The backup has stored the part.
 struct CheckpointPartAck {
-  ShardId shard{};
-  CheckpointId checkpoint{};
-  uint64_t offset = 0;
-  TIDEMARK_FIELDS(shard, checkpoint, offset)
+  PartAddress address;
+  TIDEMARK_FIELDS(address)
 };
 
 // To a shard's primary: the sender cannot store the shard's checkpoint or inputs.
@@ -42,7 +46,7 @@ struct MoveAnswer {
   TIDEMARK_FIELDS(can_move_ranks)
 };
 
-using RestartMessage =
-    std::variant<CheckpointPart, CheckpointPartAck, StorageFailed, MoveQuery, MoveAnswer>;
+using RestartMessage = std::variant<CheckpointCopyStart, CheckpointPart, CheckpointPartAck,
+                                    StorageFailed, MoveQuery, MoveAnswer>;
 
 }  // namespace tidemark

@@ -46,9 +46,7 @@ RankMoves::Readiness RankMoves::get_readiness(Rank rank) const {
         replica.get_record().mode == RankMode::restartable && restart.selected_count == 0;
     return uses_phases ? Readiness::ready : Readiness::immovable;
   }
-  const bool is_fresh =
-      to_index(restart.selected->id) > start_indices_.at(rank) &&
-      restart.selected->is_held_by_all(node_.configuration->get_placement(to_shard(rank)));
+  const bool is_fresh = to_index(restart.selected->id) > start_indices_.at(rank);
   return is_fresh ? Readiness::ready : Readiness::awaiting_checkpoint;
 }
 

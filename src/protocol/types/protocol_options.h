@@ -67,8 +67,8 @@ struct ProtocolOptions {
   // Bytes of a checkpoint in one message, and the messages that a node has in flight.
   size_t checkpoint_part_size = size_t{256} << 10;
   unsigned checkpoint_window_part_count = 2;
-  // The same while a replica lacks the rank's previous checkpoint. Behind a queue of diffs, the
-  // smaller window gets only a few percent of the link.
+  // The same for an unprotected rank, and while the next epoch waits for copies or moves. Behind a
+  // queue of diffs, the smaller window gets only a few percent of the link.
   unsigned urgent_checkpoint_window_part_count = 64;
   // The size of a rank's input log at which a checkpoint is due.
   uint64_t max_input_log_bytes = uint64_t{1} << 30;

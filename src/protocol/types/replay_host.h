@@ -13,6 +13,28 @@ namespace tidemark {
 // The index of the checkpoint's CheckpointEntry in its shard's log.
 enum class CheckpointId : uint64_t {};
 
+enum class CheckpointFile : uint8_t { image, input_log };
+
+// The position at which a part of a checkpoint's files begins.
+struct PartAddress {
+  ShardId shard{};
+  CheckpointId checkpoint{};
+  CheckpointFile file = CheckpointFile::image;
+  uint64_t offset = 0;
+  auto operator<=>(const PartAddress&) const = default;
+  TIDEMARK_FIELDS(shard, checkpoint, file, offset)
+};
+
+// What a replica knows about a checkpoint's input log, apart from its bytes.
+struct InputLogSummary {
+  uint64_t size_bytes = 0;
+  // The longest time between two inputs, and the time since the last. They bound the time between
+  // two commits of a replay.
+  uint64_t longest_gap_ns = 0;
+  uint64_t current_gap_ns = 0;
+  TIDEMARK_FIELDS(size_bytes, longest_gap_ns, current_gap_ns)
+};
+
 // A replay restores `checkpoint`, and reads the inputs that were stored before the replay started.
 struct ReplayPlan {
   ShardId shard{};
@@ -48,14 +70,18 @@ class ReplayHost {
  public:
   virtual ~ReplayHost() = default;
 
-  // Creates an empty checkpoint, whose input log consists of the shard's later inputs.
-  virtual void open_checkpoint(ShardId shard, CheckpointId checkpoint) = 0;
+  // Creates an empty checkpoint. Its input log consists of the `earlier_inputs`, whose bytes arrive
+  // as parts, and of the shard's later inputs.
+  virtual void open_checkpoint(ShardId shard, CheckpointId checkpoint,
+                               const InputLogSummary& earlier_inputs) = 0;
+  virtual InputLogSummary summarize_input_log(ShardId shard, CheckpointId checkpoint) const = 0;
   // Fills an open checkpoint with that of the local worker's last CheckpointRequest.
   virtual void adopt_checkpoint(ShardId shard, CheckpointId checkpoint) = 0;
-  virtual void read_checkpoint_part(ShardId shard, CheckpointId checkpoint, uint64_t offset,
-                                    size_t size, std::function<void(Bytes)> on_read) = 0;
-  virtual void store_checkpoint_part(ShardId shard, CheckpointId checkpoint, uint64_t offset,
-                                     Bytes bytes, std::function<void()> on_stored) = 0;
+  virtual void read_checkpoint_part(const PartAddress& address, size_t size,
+                                    std::function<void(Bytes)> on_read) = 0;
+  // Does nothing if the checkpoint is not open.
+  virtual void store_checkpoint_part(const PartAddress& address, Bytes bytes,
+                                     std::function<void()> on_stored) = 0;
   // Does nothing if the shard has no checkpoint here.
   virtual void store_inputs(ShardId shard, Bytes bytes) = 0;
   // Frees the shard's other checkpoints, and the inputs that only those need. A replay that has

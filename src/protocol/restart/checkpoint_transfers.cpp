@@ -1,0 +1,133 @@
+#include "protocol/restart/checkpoint_transfers.h"
+
+namespace tidemark {
+
+bool CheckpointTransfers::Transfer::is_complete() const {
+  return missing_ack_counts.empty() && std::ranges::all_of(files, &FileTransfer::is_sent);
+}
+
+bool CheckpointTransfers::is_pending(const Transfer& transfer) const {
+  const std::optional<Checkpoint>& pending = get_state(transfer.shard).pending;
+  return pending && pending->id == transfer.checkpoint;
+}
+
+bool CheckpointTransfers::is_retained(const Transfer& transfer) const {
+  const std::optional<Checkpoint>& selected = get_state(transfer.shard).selected;
+  return is_pending(transfer) || (selected && selected->id == transfer.checkpoint);
+}
+
+CheckpointTransfers::Transfer CheckpointTransfers::plan_transfer(ShardId shard,
+                                                                 uint64_t log_size) const {
+  const RestartState& state = get_state(shard);
+  const Checkpoint& checkpoint = *state.get_newest();
+  FileTransfer image{{shard, checkpoint.id, CheckpointFile::image}, checkpoint.size_bytes};
+  FileTransfer input_log{{shard, checkpoint.id, CheckpointFile::input_log}, log_size};
+  for (const Replica& replica : node_.configuration->get_placement(shard).replicas) {
+    if (replica.node == node_.self) continue;
+    if (state.pending || !replica.is_in_sync) image.destinations.push_back(replica.node);
+    if (!replica.is_in_sync) input_log.destinations.push_back(replica.node);
+  }
+  return {shard, checkpoint.id, {std::move(image), std::move(input_log)}};
+}
+
+void CheckpointTransfers::start_copies(Continuation on_opened) {
+  std::list<Transfer> copies;
+  for (const ShardId shard : log_.get_replicas().get_primary_shards()) {
+    const RestartState& state = get_state(shard);
+    const std::optional<Checkpoint>& checkpoint = state.get_newest();
+    const std::vector<Replica>& replicas = node_.configuration->get_placement(shard).replicas;
+    if (!checkpoint || std::ranges::all_of(replicas, &Replica::is_in_sync)) continue;
+    const CheckpointCopyStart start{shard, checkpoint->id,
+                                    node_.replay_host->summarize_input_log(shard, checkpoint->id)};
+    for (const Replica& replica : replicas) {
+      if (replica.is_in_sync) continue;
+      openings_.add_transfer(
+          replica.node, [this, start, node = replica.node] { node_.send_message(node, start); });
+    }
+    copies.push_back(plan_transfer(shard, start.earlier_inputs.size_bytes));
+    copies.back().on_finished = copier_.delay_completion();
+  }
+  openings_.start_transfers([this, copies = std::move(copies), on_opened = std::move(on_opened)] {
+    transfers_ = copies;
+    advance_transfers();
+    on_opened();
+  });
+}
+
+void CheckpointTransfers::handle_message(NodeId source, const CheckpointCopyStart& start) {
+  node_.replay_host->open_checkpoint(start.shard, start.checkpoint, start.earlier_inputs);
+  openings_.acknowledge_transfer(source);
+}
+
+void CheckpointTransfers::send_pending(ShardId shard) {
+  const auto is_copy = [&](const Transfer& transfer) {
+    return transfer.shard == shard && is_pending(transfer);
+  };
+  // The copies that a degraded job waits for need the links.
+  if (node_.configuration->is_degraded || std::ranges::any_of(transfers_, is_copy)) return;
+  // A backup opens the checkpoint when it executes the entry.
+  log_.await_replication({shard}, [this, transfer = plan_transfer(shard, 0)] {
+    transfers_.push_back(transfer);
+    advance_transfers();
+  });
+}
+
+void CheckpointTransfers::advance_transfers() {
+  for (const Transfer& transfer : transfers_) {
+    if (!is_pending(transfer) || !transfer.is_complete()) continue;
+    log_.append_entry(transfer.shard, SelectCheckpointEntry{});
+    node_.defer_continuation([this, rank = to_rank(transfer.shard)] { on_selected_(rank); });
+  }
+  std::erase_if(transfers_, [this](const Transfer& transfer) {
+    if (is_retained(transfer) && !transfer.is_complete()) return false;
+    log_.await_replication({transfer.shard}, transfer.on_finished);
+    return true;
+  });
+  size_t part_count = 0;
+  for (const Transfer& transfer : transfers_) part_count += transfer.missing_ack_counts.size();
+  for (Transfer& transfer : transfers_) {
+    const bool is_urgent = !get_state(transfer.shard).selected || is_transitional_;
+    const size_t window = is_urgent ? node_.options.urgent_checkpoint_window_part_count
+                                    : node_.options.checkpoint_window_part_count;
+    for (FileTransfer& file : transfer.files) {
+      for (; !file.is_sent() && part_count < window; ++part_count) send_next_part(transfer, file);
+    }
+  }
+}
+
+void CheckpointTransfers::send_next_part(Transfer& transfer, FileTransfer& file) {
+  const PartAddress address = file.next_address;
+  const size_t size =
+      std::min<uint64_t>(node_.options.checkpoint_part_size, file.size_bytes - address.offset);
+  file.next_address.offset += size;
+  transfer.missing_ack_counts[address] = file.destinations.size();
+  node_.replay_host->read_checkpoint_part(
+      address, size,
+      [this, address, nodes = file.destinations,
+       lifetime = std::weak_ptr(lifetime_)](const Bytes& bytes) {
+        if (lifetime.expired()) return;
+        for (const NodeId node : nodes) {
+          node_.send_message(node, CheckpointPart{address, bytes}, SIZE_MAX);
+        }
+      });
+}
+
+void CheckpointTransfers::handle_message(NodeId source, CheckpointPart& part) {
+  node_.replay_host->store_checkpoint_part(
+      part.address, std::move(part.bytes),
+      [this, source, address = part.address, lifetime = std::weak_ptr(lifetime_)] {
+        if (!lifetime.expired()) node_.send_message(source, CheckpointPartAck{address});
+      });
+}
+
+void CheckpointTransfers::handle_message(NodeId /*source*/, const CheckpointPartAck& ack) {
+  for (Transfer& transfer : transfers_) {
+    const auto part = transfer.missing_ack_counts.find(ack.address);
+    if (part != transfer.missing_ack_counts.end() && --part->second == 0) {
+      transfer.missing_ack_counts.erase(part);
+    }
+  }
+  advance_transfers();
+}
+
+}  // namespace tidemark

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <list>
+
+#include "protocol/replication/shard_copier.h"
+#include "protocol/replication/transfer_queue.h"
+#include "protocol/restart/messages.h"
+
+namespace tidemark {
+
+// Sends the checkpoints of the local ranks beside their shards' logs, a few parts at a time, for
+// one epoch. It selects a pending checkpoint once every backup has stored it.
+//
+// The copy of a shard includes its newest checkpoint and the inputs since. So a replica that
+// becomes in-sync can replay the rank, and needs nothing from the rank's worker for that.
+class CheckpointTransfers {
+ public:
+  // `on_selected` runs after the event in which a rank's checkpoint was selected.
+  CheckpointTransfers(const Endpoint<RestartMessage>& node, ReplicatedLog& log, ShardCopier& copier,
+                      TransferQueue& openings, std::function<void(Rank)> on_selected)
+      : node_(node),
+        log_(log),
+        copier_(copier),
+        openings_(openings),
+        on_selected_(std::move(on_selected)) {}
+
+  // Starts the copies to the joining replicas, and continues once those have opened the
+  // checkpoints. Follows the epoch's FailureEntry entries, and precedes its inputs and
+  // ShardCopier::start_copies().
+  void start_copies(Continuation on_opened);
+  // Requires a pending checkpoint. Does nothing if a copy is sending it.
+  void send_pending(ShardId shard);
+  // Ends the transfers that are complete or whose checkpoint is discarded, and fills the window.
+  void advance_transfers();
+
+  void handle_message(NodeId source, const CheckpointCopyStart& start);
+  void handle_message(NodeId source, CheckpointPart& part);
+  void handle_message(NodeId source, const CheckpointPartAck& ack);
+
+ private:
+  struct FileTransfer {
+    PartAddress next_address;
+    uint64_t size_bytes = 0;
+    std::vector<NodeId> destinations;
+
+    bool is_sent() const { return destinations.empty() || next_address.offset == size_bytes; }
+  };
+  struct Transfer {
+    ShardId shard{};
+    CheckpointId checkpoint{};
+    std::vector<FileTransfer> files;
+    // For each part in flight: the backups that have not stored it.
+    std::map<PartAddress, size_t> missing_ack_counts;
+    // Runs once the backups know the outcome of the transfer.
+    Continuation on_finished = [] {};
+
+    bool is_complete() const;
+  };
+
+  const RestartState& get_state(ShardId shard) const {
+    return log_.get_replicas().get_replica(shard).get_restart_state();
+  }
+  bool is_pending(const Transfer& transfer) const;
+  bool is_retained(const Transfer& transfer) const;
+  // Returns the transfer of what the backups lack of the shard's newest checkpoint. The joining
+  // ones lack the first `log_size` bytes of its input log.
+  Transfer plan_transfer(ShardId shard, uint64_t log_size) const;
+  void send_next_part(Transfer& transfer, FileTransfer& file);
+
+  const Endpoint<RestartMessage>& node_;
+  ReplicatedLog& log_;
+  ShardCopier& copier_;
+  TransferQueue& openings_;
+  const std::function<void(Rank)> on_selected_;
+  const bool is_transitional_ = node_.configuration->is_transitional();
+  // The oldest transfer takes the whole window.
+  std::list<Transfer> transfers_;
+  // The host's callbacks have weak references to this, because they may outlive the epoch.
+  const std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
+};
+
+}  // namespace tidemark
