@@ -231,6 +231,9 @@ void HistoryChecker::check_barrier_completion(ProcessIndex process, uint64_t bar
   if (status != TDM_OK && !(reports_loss && may_have_lost_worker())) {
     report_barrier("although no worker is lost");
   }
+  if (barrier_statuses_.try_emplace(barrier, status).first->second != status) {
+    report_barrier("which differs from the status of an earlier process");
+  }
   if (reports_loss) {
     loop_.count_branch("barrier: TDM_ERROR_WORKER_LOST");
     first_lossy_barrier_ = std::min(barrier, first_lossy_barrier_.value_or(barrier));

@@ -125,6 +125,8 @@ class HistoryChecker {
   std::optional<uint64_t> final_barrier_;
   // The first barrier that reported TDM_ERROR_WORKER_LOST to some rank.
   std::optional<uint64_t> first_lossy_barrier_;
+  // The status with which the first process passed each barrier.
+  std::map<uint64_t, tdm_status> barrier_statuses_;
   std::vector<Process> processes_;
   std::vector<RankHistory> ranks_;
   std::map<LockId, Lock> locks_;

@@ -345,10 +345,11 @@ void RequestHandler::finish_barrier_if_passed(Rank rank) {
   session.awaited_barrier.reset();
   const BarrierState& state = barrier_.get_state();
   Granted granted{.barrier_count = wait.barrier_count, .barrier_results = state.results};
-  if (state.lost_rank) {
+  // A barrier has the same status for every rank, however late a replay reaches it.
+  if (state.lost_rank && wait.barrier_count > state.lost_rank->barrier_count) {
     granted.status = TDM_ERROR_WORKER_LOST;
     granted.error_message =
-        fmt::format("rank {} was lost, and is not restartable", to_index(*state.lost_rank));
+        fmt::format("rank {} was lost, and is not restartable", to_index(state.lost_rank->rank));
   }
   if (!wait.is_restart) return send_grant(rank, true, std::move(granted));
   const bool is_finalized = replicas_.get_record(rank).is_finalized;

@@ -48,7 +48,7 @@ struct ReplayEnd {
 struct RecoveryReport {
   // The minimum over the ranks that are alive.
   uint64_t barrier_count = UINT64_MAX;
-  std::optional<Rank> lost_rank;
+  std::optional<LostRank> lost_rank;
   // The contributions of the ranks, by barrier number.
   std::map<uint64_t, Contributions> contributions;
   // Committed writes to combined pages, by home. Those in a RecoveryEnd are for its subtree.

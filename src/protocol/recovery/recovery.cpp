@@ -11,6 +11,10 @@ void merge_contributions(std::map<uint64_t, Contributions>& total,
   for (const auto& [barrier, contributions] : part) total[barrier].merge_values(contributions);
 }
 
+void add_lost_rank(RecoveryReport& report, LostRank lost) {
+  report.lost_rank = std::min(lost, report.lost_rank.value_or(lost));
+}
+
 // The diff for each Lamport time and home.
 std::vector<std::pair<uint64_t, HomeDiff>> split_writes(const HomeMap& map,
                                                         const WriteRuns& writes) {
@@ -179,7 +183,7 @@ void Recovery::report_local_ranks() {
       report.combined_writes[home_diff.home].merge_runs(
           WriteRuns::from_diff(home_diff.diff, lamport_time, {}));
     }
-    if (record.state == RankState::lost && !report.lost_rank) report.lost_rank = rank;
+    if (record.state == RankState::lost) add_lost_rank(report, {record.barrier_count, rank});
     if (record.state != RankState::alive) continue;
     report.barrier_count = std::min(report.barrier_count, record.barrier_count);
   }
@@ -194,7 +198,7 @@ void Recovery::handle_message(NodeId /*source*/, const RecoveryReport& report) {
     total.combined_writes[home].merge_runs(writes);
   }
   total.has_combined_pages |= report.has_combined_pages;
-  total.lost_rank = get_lower_rank(total.lost_rank, report.lost_rank);
+  if (report.lost_rank) add_lost_rank(total, *report.lost_rank);
   if (++reported_count_ <= node_.tree.get_children().size()) return;
   if (const auto parent = node_.tree.get_parent())
     return node_.send_message(*parent, std::move(total));

@@ -46,6 +46,14 @@ struct CommitRecord {
                   is_finalized, locks, orphaned_locks, contributions, code_hashes)
 };
 
+struct LostRank {
+  // The rank's arrivals. It is missing from all later barriers.
+  uint64_t barrier_count = 0;
+  Rank rank{};
+  auto operator<=>(const LostRank&) const = default;
+  TIDEMARK_FIELDS(barrier_count, rank)
+};
+
 // Entries about the shard's rank.
 
 struct InitializeEntry {

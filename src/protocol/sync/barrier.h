@@ -15,8 +15,8 @@ struct BarrierState {
   // The results of barrier `barrier_count`, and of the barrier before it.
   BarrierResults results;
   BarrierResults previous_results;
-  // The lowest rank that was lost before this epoch.
-  std::optional<Rank> lost_rank;
+  // Of the ranks that were lost before this epoch, the one with the fewest arrivals.
+  std::optional<LostRank> lost_rank;
 };
 
 // The tree barrier, for one epoch. Arrivals and reductions combine on each node and up the tree,
