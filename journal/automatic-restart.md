@@ -42,6 +42,22 @@ hide a racy refetch from the replay of the previous checkpoint, which shares the
 The test postpones every checkpoint to the middle of a segment, with a barrier on another thread, and evicts on
 both sides of it. Without the fix its first restart diverges.
 
+### Wrapper scripts
+
+`./solver result.$$; tar cf result.$$.tar result.$$` failed after a restart: the image keeps the first name, and the
+script runs again with another process ID.
+
+| Option | Drawback |
+|---|---|
+| Overwrite `argv` in the image | The program has copied it, or has files open under it |
+| Give the script its old process ID | Needs namespaces, or a false `getpid` with which `kill $$` hits a stranger. `mktemp` still differs |
+| Start in `main` if the arguments differ | Only for restartable programs, and it exposes the mistakes in phases again |
+| Checkpoint the script too | Pipes and a whole process tree |
+| Link whatever was modified under the old names | Walks directories, and takes other ranks' files |
+| **At the exit, link the files that the program wrote to their new names** | Misses names from the environment, and files of subprocesses |
+
+Links remove nothing, so a rank that still uses the old name is unaffected.
+
 ## Cost
 
 Three nodes on one 32-core machine, with a load average of 60 to 85 from other work, so only the profile

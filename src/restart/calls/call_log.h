@@ -92,6 +92,9 @@ std::optional<std::string> find_unreproducible_event();
 void start_call_log();
 // The first file that the program has written on a file system local to this host. Thread-safe.
 std::optional<std::string> find_host_local_file();
+// The first 65,536 absolute paths that the program has opened for writing or renamed a file to,
+// since install_call_filter() or with a descriptor that a checkpoint has saved. Thread-safe.
+std::vector<std::string> get_written_paths();
 
 // The bytes that the application has read from descriptor 0, and written to 1 and 2, since
 // install_call_filter(). Replayed calls count. Thread-safe.

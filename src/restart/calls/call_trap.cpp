@@ -9,6 +9,7 @@
 #include "restart/calls/hints.h"
 #include "restart/calls/live_calls.h"
 #include "restart/calls/replayed_calls.h"
+#include "restart/calls/written_paths.h"
 
 // clone() cannot run inside a signal handler, because the child continues on another stack or on
 // the same one. So the handler returns to a stub that makes the call and jumps back to its site.
@@ -147,8 +148,11 @@ bool handle_call_trap(const siginfo_t& info, void* context) {
     registers[REG_RIP] = static_cast<greg_t>(get_clone_stub(registers[REG_RIP]));
   } else if (call.treatment == Treatment::emulated) {
     registers[REG_RAX] = emulate_call(call, user_context);
+  } else if (is_application_code()) {
+    registers[REG_RAX] = run_application_call(call);
+    if (registers[REG_RAX] >= 0) track_written_path(call);
   } else {
-    registers[REG_RAX] = is_application_code() ? run_application_call(call) : call.execute_call();
+    registers[REG_RAX] = call.execute_call();
   }
   return true;
 }

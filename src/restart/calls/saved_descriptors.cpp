@@ -10,6 +10,7 @@
 
 #include "restart/calls/descriptor_table.h"
 #include "restart/calls/file_repair.h"
+#include "restart/calls/written_paths.h"
 #include "restart/system/proc_files.h"
 
 namespace tidemark {
@@ -116,6 +117,7 @@ std::optional<std::string> save_file(SavedDescriptor& saved, const struct stat& 
     }
   }
   if (saved.original >= 0 || !S_ISREG(status.st_mode)) return std::nullopt;
+  if (is_writable(saved.flags)) add_written_path(AT_FDCWD, saved.path.c_str());
   saved.lock_operation = read_lock_operation(saved.descriptor);
   // NFS renames a file that is unlinked while it is open.
   saved.is_unlinked = status.st_nlink == 0 || saved.path.ends_with(kDeletedSuffix) ||

@@ -24,6 +24,7 @@ std::optional<std::string> prepare_call_checkpoint() { return kReason; }
 std::optional<std::string> save_call_state() { return kReason; }
 void start_call_log() {}
 std::optional<std::string> find_host_local_file() { return std::nullopt; }
+std::vector<std::string> get_written_paths() { return {}; }
 std::array<uint64_t, 3> get_stream_offsets() { return {}; }
 void restore_call_state(std::span<const std::byte>, std::span<const std::byte>, ReplayMode) {}
 bool has_unconsumed_records() { return false; }

@@ -125,6 +125,7 @@ void RestartController::start_replay(const std::string& restore_message) {
   record_process_identity();
   const RestoreInputs inputs = decode_restore_inputs(restore_message);
   link_ = std::make_unique<NodeLink>(inputs.channel_descriptors);
+  restored_invocation_ = inputs.invocation;
   try {
     settings_ = get_channel().get_settings();
     const ReplaySettings& replay = settings_.replay.value();
@@ -231,7 +232,16 @@ void RestartController::replicate_log() {
   }
 }
 
+void RestartController::link_outputs_for_wrapper() const {
+  if (restored_invocation_.empty()) return;
+  for (const std::string& error :
+       link_outputs(get_written_paths(), get_first_invocation(), restored_invocation_)) {
+    fmt::print(stderr, "tidemark: rank {}: {}\n", to_index(settings_.rank), error);
+  }
+}
+
 void RestartController::report_exit(int wait_status) {
+  if (live_engine_ != nullptr && WIFEXITED(wait_status)) link_outputs_for_wrapper();
   if (live_engine_ != nullptr) return get_channel().send_exit_notice(wait_status);
   fail_replay(describe_divergence(
       commit_count_ + 1,

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "worker/process/node_link.h"
+#include "worker/restart/invocation.h"
 #include "worker/restart/live_engine.h"
 #include "worker/restart/replayer.h"
 
@@ -62,6 +63,7 @@ class RestartController {
   void start_live_engine();
   void start_replay(const std::string& restore_message);
   void report_progress();
+  void link_outputs_for_wrapper() const;
   void finish_replay();
   [[noreturn]] void finish_detached_replay();
   // Waits until the node ends the process.
@@ -80,6 +82,8 @@ class RestartController {
   std::atomic<uint32_t> restart_count_ = 0;
   // The program sees this count while it repeats the output of the failed process.
   std::atomic<uint32_t> recorded_restart_count_ = 0;
+  // That of this process, if it has restored a checkpoint.
+  Invocation restored_invocation_;
 
   // These are meaningful from a checkpoint until the end of its replay.
   ReplayOrigin origin_;

@@ -15,6 +15,15 @@ namespace {
 
 constexpr size_t kChannelDescriptorCount = 4;
 
+struct RestoreMessage {
+  std::string descriptors;
+  Invocation invocation;
+  TIDEMARK_FIELDS(descriptors, invocation)
+};
+
+// That of the rank's first process, which images keep. Never destroyed.
+constinit const Invocation* first_invocation = nullptr;
+
 // Calls nothing that may allocate with malloc().
 std::vector<int> parse_descriptors(const std::string& list) {
   std::vector<int> descriptors{0};
@@ -57,6 +66,7 @@ std::string move_descriptors(const std::string& list) {
 void restore_checkpoint_if_requested(char** arguments) {
   const char* channel_variable = std::getenv(kChannelVariable);
   const char* restore_variable = std::getenv(kRestoreVariable);
+  first_invocation = new Invocation(describe_invocation(arguments));
   if (channel_variable == nullptr || restore_variable == nullptr) return;
   std::string channel_descriptors = channel_variable;
   std::string reason;
@@ -64,7 +74,10 @@ void restore_checkpoint_if_requested(char** arguments) {
     if (count_threads() > 1) execute_with_library_preloaded(arguments);
     const std::string files = move_descriptors(restore_variable);
     channel_descriptors = move_descriptors(channel_descriptors);
-    restore_image(parse_descriptors(files).at(0), 0, channel_descriptors + "," + files);
+    const RestoreMessage message{channel_descriptors + "," + files, *first_invocation};
+    const Bytes bytes = encode_value(message);
+    restore_image(parse_descriptors(files).at(0), 0,
+                  {reinterpret_cast<const char*>(bytes.data()), bytes.size()});
   } catch (const std::exception& error) {
     reason = fmt::format("its checkpoint cannot be restored: {}", error.what());
   }
@@ -79,10 +92,15 @@ void restore_checkpoint_if_requested(char** arguments) {
 }
 
 RestoreInputs decode_restore_inputs(const std::string& message) {
-  const std::vector<int> descriptors = parse_descriptors(message);
+  auto decoded =
+      decode_value<RestoreMessage>(Bytes(nullptr, std::as_bytes(std::span(message)))).value();
+  const std::vector<int> descriptors = parse_descriptors(decoded.descriptors);
   return {fmt::to_string(fmt::join(std::span(descriptors).first(kChannelDescriptorCount), ",")),
           FileDescriptor(descriptors.at(kChannelDescriptorCount)),
-          FileDescriptor(descriptors.at(kChannelDescriptorCount + 1))};
+          FileDescriptor(descriptors.at(kChannelDescriptorCount + 1)),
+          std::move(decoded.invocation)};
 }
+
+const Invocation& get_first_invocation() { return *first_invocation; }
 
 }  // namespace tidemark

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "common/posix.h"
+#include "worker/restart/invocation.h"
 
 namespace tidemark {
 
@@ -13,6 +14,7 @@ struct RestoreInputs {
   std::string channel_descriptors;
   FileDescriptor checkpoint;
   FileDescriptor log;
+  Invocation invocation;
 };
 
 // For a constructor of the library, which passes the arguments of main(). If kRestoreVariable is
@@ -21,5 +23,8 @@ void restore_checkpoint_if_requested(char** arguments);
 
 // Decodes the message with which save_image() returns in the restored process.
 RestoreInputs decode_restore_inputs(const std::string& message);
+
+// The invocation of the process that first ran this program, before any restore.
+const Invocation& get_first_invocation();
 
 }  // namespace tidemark

@@ -1,0 +1,13 @@
+// Collects the results of get_written_paths(). Any thread may call these, also in a signal handler.
+#pragma once
+
+#include "restart/calls/call.h"
+
+namespace tidemark {
+
+// `path` is relative to the descriptor `directory`, or to the working directory for AT_FDCWD.
+void add_written_path(int directory, const char* path);
+// Follows each successful call of the application, live or replayed.
+void track_written_path(const Call& call);
+
+}  // namespace tidemark
