@@ -53,13 +53,6 @@ struct MemoryLedger::Table {
 MemoryLedger::MemoryLedger(int descriptor)
     : mapping_(kSize, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor) {}
 
-MemoryLedger MemoryLedger::create_private(Rank rank, uint64_t limit_bytes) {
-  MemoryLedger ledger(Mapping(kSize, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS));
-  ledger.set_limits({limit_bytes, limit_bytes});
-  ledger.open_account(rank);
-  return ledger;
-}
-
 MemoryLedger::Table& MemoryLedger::get_table() const {
   static_assert(sizeof(Table) <= kSize);
   return *reinterpret_cast<Table*>(mapping_.data());

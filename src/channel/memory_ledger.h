@@ -39,8 +39,6 @@ class MemoryLedger {
 
   // Maps the first kSize bytes of the file.
   explicit MemoryLedger(int descriptor);
-  // A ledger for this process alone, in which `rank` has an account and a pool of `limit_bytes`.
-  static MemoryLedger create_private(Rank rank, uint64_t limit_bytes);
 
   // Only the node calls these three.
   void set_limits(const PoolLimits& limits);
@@ -71,7 +69,6 @@ class MemoryLedger {
  private:
   struct Table;
 
-  explicit MemoryLedger(Mapping mapping) : mapping_(std::move(mapping)) {}
   Table& get_table() const;
   // The total usage at which the largest accounts begin to evict.
   uint64_t get_target_bytes() const;

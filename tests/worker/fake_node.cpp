@@ -22,7 +22,11 @@ FakeNode::FakeNode(uint64_t memory_limit_bytes)
       thread_([this] {
         const auto guard = asio::make_work_guard(io_context_);
         io_context_.run();
-      }) {}
+      }) {
+  MemoryLedger ledger(memory_file_.get());
+  ledger.set_limits({memory_limit_bytes, memory_limit_bytes});
+  ledger.open_account(Rank{0});
+}
 
 FakeNode::~FakeNode() {
   io_context_.stop();

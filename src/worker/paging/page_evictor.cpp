@@ -8,20 +8,18 @@ namespace {
 // Memory that stays unused for this many barriers is freed.
 constexpr uint32_t kIdleBarrierCount = 8;
 
-// A worker without an account in its node's ledger keeps to the limit of its settings.
-MemoryLedger open_ledger(const WorkerChannel& channel) {
-  const WorkerSettings& settings = channel.get_settings();
-  MemoryLedger ledger(channel.get_node_memory().get_descriptor());
-  if (ledger.find_account(settings.rank)) return ledger;
-  return MemoryLedger::create_private(settings.rank, settings.memory_limit_bytes);
+MemoryLedger::AccountId get_account(const MemoryLedger& ledger, Rank rank) {
+  if (const auto account = ledger.find_account(rank)) return *account;
+  // The node closes an account only when it ends the worker.
+  throw ChannelClosed();
 }
 
 }  // namespace
 
 PageEvictor::PageEvictor(WorkerContext& context)
     : context_(context),
-      ledger_(open_ledger(context.channel)),
-      account_(ledger_.find_account(context.channel.get_settings().rank).value()),
+      ledger_(context.channel.get_node_memory().get_descriptor()),
+      account_(get_account(ledger_, context.channel.get_settings().rank)),
       margin_bytes_(
           std::max(context.channel.get_settings().memory_limit_bytes / 16, 16 * kPageSize)),
       thread_("tidemark-evict", [this](const std::stop_token&) { run_background_thread(); }) {}
