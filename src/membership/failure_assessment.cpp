@@ -78,14 +78,10 @@ void assess_silent_nodes(const NodeView& view, const Prober& prober, const Store
 std::optional<FailedLink> find_failed_link(const NodeView& view, const FailureDetector& detector,
                                            const Prober& prober) {
   const Duration timeout = view.get_failure_timeout();
-  const Duration suspicion_timeout = view.get_suspicion_timeout();
   std::optional<FailedLink> worst;
   for (const auto& [node, target] : prober.get_targets()) {
-    // A peer that has just resumed may reply through a witness first, so replies must persist.
-    const bool is_alive = target.first_relay_time &&
-                          target.last_relay_time - *target.first_relay_time >= suspicion_timeout &&
-                          view.now - target.last_relay_time < suspicion_timeout;
-    if (is_alive && prober.get_silence(node) >= timeout + target.get_link_grace() &&
+    if (prober.is_reachable_by_witness(target) &&
+        prober.get_silence(node) >= timeout + target.get_link_grace() &&
         view.now - target.return_time >= timeout &&
         (!worst || target.failed_link_count > worst->peer_failed_link_count)) {
       worst = {node, prober.get_silence(node), target.failed_link_count};

@@ -15,10 +15,11 @@ void FailureDetector::handle_tick(const std::vector<LinkStall>& stalls, Duration
   for (const LinkStall& stall : stalls) {
     Duration& duration = observed_stalls[stall.peer.node];
     duration = std::max(duration, std::min(stall.duration, stalls_[stall.peer.node] + elapsed));
-    // By now, the ring neighbours of a failed node have evicted it.
-    if (stall.is_connected && std::min(stall.duration, duration) >=
-                                  view_.get_failure_timeout() + view_.get_suspicion_timeout())
-      established_stalls_.insert(stall.peer.node);
+    const Duration link_duration = std::min(stall.duration, duration);
+    if (stall.is_connected && link_duration >= view_.get_suspicion_timeout()) {
+      Duration& established_duration = established_stalls_[stall.peer.node];
+      established_duration = std::max(established_duration, link_duration);
+    }
   }
   stalls_ = std::move(observed_stalls);
   std::erase_if(link_report_times_, [&](const auto& entry) {
@@ -99,20 +100,48 @@ std::map<NodeId, Duration> FailureDetector::find_suspects() const {
   }
   for (const auto& [node, duration] : stalls_) add_if_silent(node, duration - get_grace(node));
   for (const auto& [node, time] : link_report_times_) suspects.try_emplace(node);
-  for (const NodeId node : established_stalls_) suspects.try_emplace(node);
+  // After the timeout, the ring neighbours of a failed node have evicted it.
+  const Duration max_duration = view_.get_failure_timeout() + view_.get_suspicion_timeout();
+  for (const auto& [node, duration] : established_stalls_) {
+    if (duration >= max_duration || prober_.has_link_evidence(node)) suspects.try_emplace(node);
+  }
   return suspects;
+}
+
+// No peer expires without having been probed, even if the timeout has just been shortened.
+Duration FailureDetector::limit_silence(Duration silence) const {
+  return std::min(silence, view_.get_failure_timeout() - 2 * view_.get_suspicion_timeout());
+}
+
+// A busy peer answers the first probe, and so involves no witness.
+void FailureDetector::check_stalled_links() {
+  for (const auto& [node, duration] : established_stalls_) {
+    prober_.add_target(node);
+    if (duration >= 5 * view_.get_suspicion_timeout() / 4)
+      prober_.suspect_link(node, limit_silence(duration));
+  }
+}
+
+void FailureDetector::check_links_without_investigation() {
+  if (established_stalls_.empty()) return prober_.clear_targets();
+  const std::vector<NodeId> witnesses = view_.get_ring_neighbours();
+  prober_.remove_targets_if([&](NodeId node) {
+    return !established_stalls_.contains(node) && std::ranges::count(witnesses, node) == 0;
+  });
+  prober_.add_targets(witnesses);
+  check_stalled_links();
 }
 
 void FailureDetector::update_targets(bool needs_sample) {
   const std::map<NodeId, Duration> suspects = find_suspects();
-  if (suspects.empty() && view_.gone_nodes.empty() && !needs_sample) return prober_.clear_targets();
+  if (suspects.empty() && view_.gone_nodes.empty() && !needs_sample)
+    return check_links_without_investigation();
   prober_.add_sample();
-  // No peer expires without having been probed, even if the timeout has just been shortened.
-  const Duration max_silence = view_.get_failure_timeout() - 2 * view_.get_suspicion_timeout();
-  for (const auto& [node, silence] : suspects) {
-    prober_.add_target(node, std::min(silence, max_silence));
-  }
-  for (const NodeId node : established_stalls_) prober_.suspect_link(node, max_silence);
+  for (const auto& [node, silence] : suspects) prober_.add_target(node, limit_silence(silence));
+  check_stalled_links();
+  // A peer reports only a link whose contact grace has ended or does not apply.
+  for (const auto& [node, time] : link_report_times_)
+    prober_.suspect_link(node, view_.get_suspicion_timeout());
   if (suspects.empty() || !prober_.has_majority()) return;
   // A failed node may have any number of stalled links, but only two ring neighbours.
   if (std::any_of(heartbeat_times_.begin(), heartbeat_times_.end(),

@@ -7,7 +7,8 @@ namespace tidemark::membership {
 // A member's observations of its peers. Normally it only exchanges heartbeats with its two ring
 // neighbours. A silent neighbour or a stalled link starts an investigation, in which it probes the
 // suspects, the nodes that share shards with them, and a sample of the members. In a large job, a
-// failed node is left to its ring neighbours, so that its other peers open no connections.
+// failed node is left to its ring neighbours. Its other peers only check their stalled links, with
+// their own ring neighbours as witnesses, and so open no connection to a running node.
 class FailureDetector {
  public:
   FailureDetector(const NodeView& view, Prober& prober) : view_(view), prober_(prober) {}
@@ -38,6 +39,9 @@ class FailureDetector {
   void send_due_heartbeats();
   // Each peer for which there is direct evidence of a failure, with its silence.
   std::map<NodeId, Duration> find_suspects() const;
+  Duration limit_silence(Duration silence) const;
+  void check_stalled_links();
+  void check_links_without_investigation();
   void add_replica_partners(const std::map<NodeId, Duration>& suspects);
   void add_ring_successors();
 
@@ -47,8 +51,8 @@ class FailureDetector {
   std::map<NodeId, Duration> heartbeat_times_;
   std::set<NodeId> contacted_neighbours_;
   std::map<NodeId, Duration> stalls_;
-  // The peers whose open connections have been stalled for longer than the timeout.
-  std::set<NodeId> established_stalls_;
+  // The stalls of open connections that have reached the suspicion timeout.
+  std::map<NodeId, Duration> established_stalls_;
   // When each peer last reported, through a witness, that it cannot reach this node.
   std::map<NodeId, Duration> link_report_times_;
   Duration send_time_ = kDistantPast;

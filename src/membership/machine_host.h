@@ -37,6 +37,7 @@ class MachineHost {
   // See Transport.
   virtual void send_message(Member destination, Message message) = 0;
   virtual void send_datagram(NodeId destination, Message message) = 0;
+  virtual void redial_node(NodeId node) = 0;
   virtual void retire_peer(Member peer) = 0;
   // Opens a connection without traffic, once per peer, from which LinkStall::is_filtered follows.
   virtual void open_idle_connection(Member peer) = 0;

@@ -92,6 +92,7 @@ struct MembershipService::Implementation final : membership::MachineHost {
   void send_datagram(NodeId destination, Message message) override {
     transport.send_datagram(destination, Service::membership, encode_value(message));
   }
+  void redial_node(NodeId node) override { transport.redial_node(node); }
   void open_idle_connection(Member peer) override {
     if (!idle_connection_peers.insert(peer).second) return;
     // This transport sends nothing else on the bulk lane, and the peer ignores an empty message.

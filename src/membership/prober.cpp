@@ -5,6 +5,8 @@ namespace {
 
 constexpr size_t kMaxTargetCount = 64;
 constexpr Duration kMaxProbeInterval = 200ms;
+// Covers the time between the expiry of a target and its eviction.
+constexpr Duration kFinalProbePeriod = 150ms;
 
 }  // namespace
 
@@ -12,7 +14,7 @@ void Prober::add_target(NodeId node, Duration silence) {
   if (node == view_.get_node()) return;
   if (const auto target = targets_.find(node); target != targets_.end()) {
     Target& known = target->second;
-    if (!known.has_replied && silence > 0s) {
+    if (!known.has_replied && !known.is_link_suspect && silence > 0s) {
       known.reply_time = std::min(known.reply_time, view_.now - silence);
       known.grace = 0s;
     }
@@ -41,7 +43,7 @@ void Prober::add_targets(const std::vector<NodeId>& nodes) {
 
 void Prober::suspect_link(NodeId node, Duration silence) {
   const auto entry = targets_.find(node);
-  if (entry == targets_.end() || entry->second.has_replied) return;
+  if (entry == targets_.end() || entry->second.grace == 0s) return;
   Target& target = entry->second;
   target.reply_time = std::min(target.reply_time, view_.now - silence);
   target.is_link_suspect = true;
@@ -53,13 +55,36 @@ void Prober::add_sample() {
   }
 }
 
+std::vector<NodeId> Prober::find_witnesses() const {
+  std::vector<NodeId> nodes = get_reachable_sample();
+  if (!nodes.empty()) return nodes;
+  nodes = view_.get_ring_neighbours();
+  std::erase_if(nodes, [&](NodeId node) { return !is_reachable(node); });
+  return nodes;
+}
+
+// The intervals between probes and between connection attempts would add to an outage, so that one
+// of less than the timeout could end in an eviction.
+void Prober::send_final_probes() {
+  if (!view_.is_member || view_.now - final_probe_time_ < kTickInterval) return;
+  for (const auto& [node, target] : targets_) {
+    const Duration overdue_time =
+        view_.now - target.reply_time - view_.get_failure_timeout() - target.get_link_grace();
+    if (overdue_time < 0s || overdue_time >= kFinalProbePeriod || !has_majority()) continue;
+    final_probe_time_ = view_.now;
+    view_.send_datagram(node, Probe{});
+    view_.host.redial_node(node);
+  }
+}
+
 void Prober::send_due_probes() {
+  send_final_probes();
   const Duration interval = std::min(kMaxProbeInterval, view_.get_suspicion_timeout() / 3);
   if (targets_.empty() || view_.now - probe_time_ < interval) return;
   probe_time_ = view_.now;
   // One witness per suspect and round limits the load on a peer that many nodes suspect. A suspect
   // may reach few of the witnesses, so one that has reached it is kept.
-  const std::vector<NodeId> witnesses = get_reachable_sample();
+  const std::vector<NodeId> witnesses = find_witnesses();
   ++round_count_;
   std::map<NodeId, Probe> probes;
   for (const auto& [node, target] : targets_) {
@@ -125,6 +150,19 @@ bool Prober::is_reachable(NodeId node) const {
   const auto target = targets_.find(node);
   return target != targets_.end() && target->second.has_replied && !is_silent(node) &&
          !view_.gone_nodes.contains(node);
+}
+
+bool Prober::is_reachable_by_witness(const Target& target) const {
+  const Duration suspicion_timeout = view_.get_suspicion_timeout();
+  return target.first_relay_time &&
+         target.last_relay_time - *target.first_relay_time >= suspicion_timeout &&
+         view_.now - target.last_relay_time < suspicion_timeout;
+}
+
+bool Prober::has_link_evidence(NodeId node) const {
+  if (!is_silent(node)) return false;
+  const Target& target = targets_.at(node);
+  return target.has_replied || is_reachable_by_witness(target);
 }
 
 std::vector<NodeId> Prober::get_reachable_sample() const {

@@ -40,9 +40,13 @@ class Prober {
   // gets the contact grace.
   void add_target(NodeId node, Duration silence = 0s);
   void add_targets(const std::vector<NodeId>& nodes);
-  // The link to the target `node` has worked, and has now been silent for `silence`.
+  // The link to the target `node` has been silent for `silence`, and not for a slow first contact.
+  // Has no effect on a target without a contact grace.
   void suspect_link(NodeId node, Duration silence);
   void remove_target(NodeId node) { targets_.erase(node); }
+  void remove_targets_if(const std::function<bool(NodeId)>& predicate) {
+    std::erase_if(targets_, [&](const auto& entry) { return predicate(entry.first); });
+  }
   void clear_targets() { targets_.clear(); }
   // Adds the sample on which has_majority() is based.
   void add_sample();
@@ -58,6 +62,11 @@ class Prober {
   Duration get_silence(NodeId node) const;
   bool is_silent(NodeId node) const { return get_silence(node) >= view_.get_suspicion_timeout(); }
   bool is_reachable(NodeId node) const;
+  // Whether `target` keeps replying through witnesses. A peer that has just resumed may reply
+  // through a witness first, so one reply does not suffice.
+  bool is_reachable_by_witness(const Target& target) const;
+  // Whether `node` is silent although it replies through witnesses or has replied before.
+  bool has_link_evidence(NodeId node) const;
   std::vector<NodeId> get_reachable_sample() const;
   // Whether at least half of the sample, this node included, is reachable. The store decides
   // between two halves.
@@ -67,11 +76,14 @@ class Prober {
 
  private:
   void insert_target(NodeId node, Duration silence);
+  std::vector<NodeId> find_witnesses() const;
+  void send_final_probes();
   void record_return(const Target& target);
 
   const NodeView& view_;
   std::map<NodeId, Target> targets_;
   Duration probe_time_ = kDistantPast;
+  Duration final_probe_time_ = kDistantPast;
   Duration healing_end_time_{};
   uint64_t round_count_ = 0;
 };

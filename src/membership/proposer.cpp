@@ -48,6 +48,10 @@ bool add_if_absent(std::vector<Value>& values, Value value) {
 
 void Proposer::handle_request(NodeId origin, const ChangeRequest& request) {
   remove_expired_requests();
+  if (request.get_item_count() == 0) {
+    requests_.erase(origin);
+    return;
+  }
   auto& pending =
       requests_.try_emplace(origin, Pending<ChangeRequest>{{}, view_.now}).first->second;
   pending.value = request;

@@ -1,5 +1,7 @@
 #include "membership/requester.h"
 
+#include <utility>
+
 namespace tidemark::membership {
 namespace {
 
@@ -30,6 +32,12 @@ void Requester::report_result(JobResult result) {
 void Requester::handle_record() {
   first_request_time_.reset();
   send_time_ = kDistantPast;
+  eviction_recipients_.clear();
+}
+
+// A request outlives its last repetition, and would evict a node that has answered meanwhile.
+void Requester::retract_evictions(const ChangeRequest& request) {
+  for (const NodeId node : std::exchange(eviction_recipients_, {})) send_request(node, request);
 }
 
 ChangeRequest Requester::create_request(const FailureAssessment& assessment) const {
@@ -50,6 +58,7 @@ ChangeRequest Requester::create_request(const FailureAssessment& assessment) con
 void Requester::send_due_requests(const FailureAssessment& assessment) {
   ChangeRequest request = create_request(assessment);
   const size_t item_count = request.get_item_count();
+  if (request.evictions.empty()) retract_evictions(request);
   if (item_count == 0) return handle_record();
   if (request.result) majority_time_ = view_.now;
   if (!first_request_time_) first_request_time_ = view_.now;
@@ -75,6 +84,7 @@ void Requester::send_due_requests(const FailureAssessment& assessment) {
 }
 
 void Requester::send_request(NodeId destination, const ChangeRequest& request) {
+  if (!request.evictions.empty()) eviction_recipients_.insert(destination);
   if (destination == view_.get_node()) return proposer_.handle_request(destination, request);
   view_.send_datagram(destination, request);
 }

@@ -31,6 +31,7 @@ class Requester {
 
  private:
   ChangeRequest create_request(const FailureAssessment& assessment) const;
+  void retract_evictions(const ChangeRequest& request);
   void send_request(NodeId destination, const ChangeRequest& request);
 
   const NodeView& view_;
@@ -44,6 +45,8 @@ class Requester {
   // The last time since the result's report at which this node had a majority.
   Duration majority_time_{};
   std::optional<Duration> first_request_time_;
+  // The nodes that have been asked for an eviction under the view's record.
+  std::set<NodeId> eviction_recipients_;
   Duration send_time_ = kDistantPast;
   size_t sent_item_count_ = 0;
   bool is_blocking_ = false;

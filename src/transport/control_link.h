@@ -28,6 +28,7 @@ class ControlLink final : private Connection::Owner {
   void flush_frames();
   void drop_messages(FrameKind kind);
   void attach_session(Session session);
+  void redial_peer() { dialer_->advance_attempt(); }
   // Sends a delayed acknowledgement and replaces a silent connection. Returns whether it must be
   // called again.
   bool run_timers(TimePoint now);

@@ -172,6 +172,10 @@ void Dialer::update_state() {
   schedule_attempt(std::max(last_attempt_time_ + kMinRetryDelay - Clock::now(), {}));
 }
 
+void Dialer::advance_attempt() {
+  if (is_active_ && std::ranges::none_of(attempts_, &Attempt::is_connected)) schedule_attempt({});
+}
+
 void Dialer::stop_attempts() {
   is_active_ = false;
   timer_.cancel();

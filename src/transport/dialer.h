@@ -34,6 +34,8 @@ class Dialer : public std::enable_shared_from_this<Dialer> {
 
   // Starts or stops, according to needs_connection(). May be called from the callbacks.
   void update_state();
+  // Starts the next attempt now, unless one is in its handshake.
+  void advance_attempt();
 
  private:
   class Attempt;

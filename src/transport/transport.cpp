@@ -295,6 +295,14 @@ void Transport::send_datagram(NodeId node, Service service, Bytes message) {
   implementation_->queue_datagram(node, std::move(datagram));
 }
 
+void Transport::redial_node(NodeId node) {
+  const DatagramRoute& route = implementation_->datagram_routes[node];
+  if (route.dialer) return route.dialer->advance_attempt();
+  if (!route.peer) return;
+  const auto state = implementation_->peers.find(*route.peer);
+  if (state != implementation_->peers.end()) state->second.control.redial_peer();
+}
+
 void Transport::flush_messages() { implementation_->flush_messages(); }
 
 void Transport::retire_peer(Peer peer) {

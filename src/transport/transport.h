@@ -125,6 +125,9 @@ class Transport {
   // if a connection attempt fails or is pending with many such messages, and never counts as a
   // stalled link. It may overtake other messages.
   void send_datagram(NodeId node, Service service, Bytes message);
+  // If datagrams for `node` are waiting for a connection, starts the next attempt now. That
+  // replaces the latest attempt, so calls must be rare or a round trip apart.
+  void redial_node(NodeId node);
   // Writes the queued control messages and datagrams now. Without this call they leave when a
   // handler of this class returns, or else after one more poll of the event loop.
   void flush_messages();

@@ -116,6 +116,9 @@ class Cluster::Node final : public MachineHost, public std::enable_shared_from_t
     }
   }
 
+  // Datagrams need no connection in this model.
+  void redial_node(NodeId /*node*/) override {}
+
   void retire_peer(Member peer) override {
     retired_peers_.insert(peer);
     outboxes_.erase(peer);

@@ -257,6 +257,23 @@ TEST_P(Failure, NodeThatWasCutOffForJustUnderTheTimeoutEvictsNoHealthyNode) {
   }
 }
 
+TEST_P(Failure, PartitionOrPauseOfJustUnderTheTimeoutEvictsNobody) {
+  // The heartbeats of a large job are further apart.
+  for (const auto& [node_count, length] : {std::pair(3U, 1900ms), {8, 1900ms}, {40, 1800ms}}) {
+    Cluster& cluster = start_job({create_layout(node_count, node_count)});
+    for (uint32_t round = 0; round < 9; ++round) {
+      const uint32_t index = round % 3;
+      round < 6 ? cluster.isolate_nodes({index}) : cluster.pause_node(index, length);
+      cluster.run_for(length);
+      cluster.heal_links();
+      cluster.run_for(3s + round * 11ms);
+      ASSERT_EQ(cluster.get_history(index).eviction_count, 0)
+          << node_count << " nodes, round " << round;
+      ASSERT_TRUE(cluster.is_settled());
+    }
+  }
+}
+
 TEST_P(Failure, LossOfEveryCopyEndsTheJob) {
   for (const bool restarts : {false, true}) {
     Cluster& cluster = start_job({.layout = create_layout(6, 6), .failure_timeout = 30s});

@@ -134,7 +134,7 @@ TEST(Scale, FailedLinkAndFailedHostAreResolvedAfterTheContactGrace) {
 class PartialConnectivity : public testing::TestWithParam<uint32_t> {};
 INSTANTIATE_TEST_SUITE_P(Percentages, PartialConnectivity, testing::Values(5, 30, 60, 90));
 
-TEST_P(PartialConnectivity, CostsOneEvictionWithoutTheContactGrace) {
+TEST_P(PartialConnectivity, CostsOneEvictionAfterOneTimeout) {
   constexpr uint32_t kFaultyNode = 150;
   Cluster cluster(create_options());
   cluster.start_job();
@@ -151,7 +151,7 @@ TEST_P(PartialConnectivity, CostsOneEvictionWithoutTheContactGrace) {
     cluster.block_link(index, kFaultyNode);
   }
   const Duration start_time = cluster.get_time();
-  EXPECT_TRUE(cluster.run_until([&] { return !cluster.get_absent_nodes().empty(); }, 5s));
+  EXPECT_TRUE(cluster.run_until([&] { return !cluster.get_absent_nodes().empty(); }, 2300ms));
   record_count("eviction_ms", to_milliseconds(cluster.get_time() - start_time));
   cluster.run_for(8s);
   EXPECT_THAT(cluster.get_absent_nodes(), ElementsAre(kFaultyNode));
