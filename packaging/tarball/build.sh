@@ -1,8 +1,9 @@
 #!/usr/bin/env bash
 # Usage: build.sh runtime|flood BUILD_DIRECTORY OUTPUT_DIRECTORY
 #
-# Builds the portable tarball of one install component. It needs only micromamba.
-# CMAKE_BUILD_PARALLEL_LEVEL limits the number of compilers.
+# Builds the portable tarball of one install component. It needs micromamba.
+# CMAKE_BUILD_PARALLEL_LEVEL limits the number of compilers. ETCD_DIRECTORY has a static `etcd` and
+# its `licenses/`; by default, build_etcd.sh builds them.
 set -euo pipefail
 
 component=${1:?expected a component: runtime or flood}
@@ -20,6 +21,12 @@ create_environment() {
     --file "$specification" "${@:2}"
   cp "$specification" "$prefix/specification.yml"
 }
+
+etcd_directory=${ETCD_DIRECTORY:-$build_directory/etcd}
+if [[ $component = runtime && -z ${ETCD_DIRECTORY:-} &&
+  $recipe_directory/build_etcd.sh -nt $etcd_directory/etcd ]]; then
+  "$recipe_directory/build_etcd.sh" "$etcd_directory"
+fi
 
 create_environment toolchain
 # OpenSSL and other libraries read configuration files under the prefix that is written into them.
@@ -45,6 +52,10 @@ prefix=$build_directory/$component
 rm -rf "$prefix"
 cmake --install "$build_directory/cmake" --component "$component" --strip --prefix "$prefix" >/dev/null
 python "$recipe_directory/bundle_dependencies.py" "$component" "$environments/$component" "$prefix"
+if [ "$component" = runtime ]; then
+  install -D -t "$prefix/libexec/tidemark" "$etcd_directory/etcd"
+  cp -r "$etcd_directory/licenses" "$prefix/share/doc/tidemark/third-party/etcd"
+fi
 
 # Both tarballs unpack into the same directory.
 version=$(sed -n 's/^CMAKE_PROJECT_VERSION:STATIC=//p' "$build_directory/cmake/CMakeCache.txt")

@@ -75,7 +75,6 @@ def bundle_runtime(environment: Path, prefix: Path) -> None:
     for executable in (prefix / "bin").iterdir():
         bundle.add_libraries(executable)
     run_patchelf("--remove-rpath", (prefix / "lib/libtidemark.so").resolve())
-    bundle.copy_files("bin/etcd", prefix / "libexec/tidemark")
     bundle.add_licenses(HEADER_ONLY_PACKAGES)
 
 

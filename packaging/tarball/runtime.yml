@@ -1,11 +1,10 @@
-# The third-party libraries and programs of the runtime tarball.
+# The third-party libraries of the runtime tarball.
 channels:
   - conda-forge
 dependencies:
   - asio=1.36
   - cereal=1.3
   - cli11=2
-  - etcd=3
   - fmt=12
   - jemalloc=5
   - libcurl=8

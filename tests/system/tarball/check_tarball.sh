@@ -57,6 +57,14 @@ check_contents() {
     "$prefix"/share/tidemark/tidemark-*.whl >/dev/null
 }
 
+# 3.4 is past its end of life. A static executable runs on any glibc.
+check_etcd_is_maintained_and_static() {
+  local etcd=$prefix/libexec/tidemark/etcd
+  { echo 3.5.0; "$etcd" --version | sed -n 's/^etcd Version: //p'; } | sort -V | sed '$d' |
+    expect_lines 3.5.0
+  objdump -p "$etcd" | sed -n '/INTERP\|NEEDED/p' | expect_lines
+}
+
 check_examples_build_with_system_compilers() {
   local examples=$manual/examples
   c++ -std=c++20 "$examples/tutorial/serial.cpp" -o serial
@@ -124,7 +132,8 @@ check_system_tests_pass_on_old_kernel() {
     --output-on-failure --no-tests=error "${ctest_options[@]}"
 }
 
-for name in symbol_versions contents examples_build_with_system_compilers programs_build_with_gcc_8 \
+for name in symbol_versions contents etcd_is_maintained_and_static \
+  examples_build_with_system_compilers programs_build_with_gcc_8 \
   several_hosts_need_only_old_glibc killed_ranks_continue_on_old_glibc \
   system_tests_pass_on_old_kernel; do
   echo "check_$name"
