@@ -82,7 +82,8 @@ TlsContext::TlsContext(const JobKey& key, std::string_view protocol_name)
   check_openssl(SSL_CTX_set_min_proto_version(handle, TLS1_3_VERSION));
   check_openssl(SSL_CTX_set_max_proto_version(handle, TLS1_3_VERSION));
   check_openssl(SSL_CTX_set_ciphersuites(handle, kCipherSuiteName));
-  check_openssl(SSL_CTX_set1_groups_list(handle, "X25519"));
+  // FIPS providers refuse X25519.
+  check_openssl(SSL_CTX_set1_groups_list(handle, "P-256"));
   check_openssl(SSL_CTX_set_num_tickets(handle, 0));
   SSL_CTX_set_session_cache_mode(handle, SSL_SESS_CACHE_OFF);
   SSL_CTX_clear_options(handle, SSL_OP_ENABLE_MIDDLEBOX_COMPAT | SSL_OP_ALLOW_NO_DHE_KEX);

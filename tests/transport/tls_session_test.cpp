@@ -19,6 +19,13 @@ TEST_F(TlsSessionTest, HandshakeNeedsTheSameKeyAndProtocolName) {
   EXPECT_NE(TlsPair(context_, TlsContext(JobKey{1}, "other")).server.get_error(), nullptr);
 }
 
+// FIPS providers refuse X25519.
+TEST_F(TlsSessionTest, ClientOffersOnlyTheGroupP256) {
+  // The extension supported_groups of RFC 8446: its type, two sizes and secp256r1.
+  const std::string extension{0, 10, 0, 4, 0, 2, 0, 23};
+  EXPECT_NE(pair_.client_handshake.find(extension), std::string::npos);
+}
+
 TEST_F(TlsSessionTest, EveryByteOfARecordIsAuthenticated) {
   for (size_t offset = 0; offset < 4 + kRecordOverhead; ++offset) {
     TlsPair pair(context_, context_);
