@@ -3,7 +3,7 @@
 #   make            the command, the library, tidemark-flood, the examples and the benchmarks
 #   make demo       floods a real coast on 4 local nodes
 #   make package    writes the Debian packages to out/
-#   make tarball    writes the portable tarball to out/, with micromamba on any distribution;
+#   make tarball    writes the portable tarball to out/, with micromamba;
 #                   `make flood-tarball` writes that of tidemark-flood
 #   make test       builds everything and runs all tests
 #   make test-tarball  checks the tarball on glibc 2.28 and the system calls of Linux 4.18
@@ -19,8 +19,8 @@ INSTALL_PACKAGES ?= cmake/install-packages.sh
 # A compiler needs up to 1 GiB, and CI runs two builds at once.
 JOBS ?= $(shell awk -v cores=$$(nproc) \
   '/^MemTotal/ { n = int($$2 / 2^21); print (n < 1 ? 1 : n < cores ? n : cores) }' /proc/meminfo)
-# Each test may run several nodes and workers.
-TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 + 1 )))
+# Each test may run several nodes and workers, which mostly wait.
+TEST_JOBS ?= $(shell echo $$(( $$(nproc) / 2 + 1 )))
 
 BUILD_PACKAGES := g++ cmake ninja-build pkgconf libasio-dev libbenchmark-dev libcairo2-dev \
   libcereal-dev libcli11-dev libcurl4-openssl-dev libfmt-dev libgdal-dev libhwy-dev liblz4-dev \
@@ -37,8 +37,8 @@ FUZZ_SECONDS ?= 180
 
 # The modules that decode input, manage memory or share data between threads, and whole nodes.
 # `membership etcd` can run under ThreadSanitizer too, at the cost of a third build of the command.
-ASAN_MODULES ?= common diff protocol transport membership worker cli etcd snapshot system fuzz \
-  node memory api interpose
+ASAN_MODULES ?= common diff transport membership worker cli etcd snapshot system fuzz node memory \
+  api interpose
 TSAN_MODULES ?= transport
 
 COMMA := ,
@@ -50,8 +50,8 @@ PYTHON_FILES = $(call list_files,'*.py')
 PYTHON_SOURCES = $(filter-out tests/%,$(PYTHON_FILES))
 
 .PHONY: all demo package tarball flood-tarball install-check-packages configure-tests build-tests \
-  test test-tarball lint format sanitize build-asan build-tsan sanitize-address sanitize-thread \
-  fuzz clean
+  test test-tarball lint format sanitize build-asan build-tsan sanitize-address sanitize-simulator \
+  sanitize-thread fuzz clean
 .NOTPARALLEL:
 
 all:
@@ -128,16 +128,15 @@ test_with_sanitizer = setarch --addr-no-randomize $(CTEST) --test-dir $(BUILD_DI
   -L "^($$(echo $(2) | tr ' ' '|'))$$" $(3)
 
 build-asan:
-	$(call build_with_sanitizer,asan,address$(COMMA)undefined,$(ASAN_MODULES))
+	$(call build_with_sanitizer,asan,address$(COMMA)undefined,protocol $(ASAN_MODULES))
 
 build-tsan:
 	$(call build_with_sanitizer,tsan,thread,$(TSAN_MODULES))
 
-sanitize: sanitize-address sanitize-thread
+sanitize: sanitize-address sanitize-simulator sanitize-thread
 
-# An installed sanitizer build cannot be linked with ordinary programs. The seed sweep takes four
-# minutes of CPU time under the sanitizer, and the other protocol tests run the same code.
-ASAN_EXCLUSIONS := ^system.Installation ^protocol.FromSeed/
+# An installed sanitizer build cannot be linked with ordinary programs.
+ASAN_EXCLUSIONS := ^system.Installation
 # The sanitizer retains freed memory and enlarges stack frames, which these tests measure or limit.
 ASAN_EXCLUSIONS += ^memory.MemoryLimit ^memory.HeapMemory.UnusedParts \
   ^memory.SupersededStages.AreFreed ^node.ProcessHeapTest map_and_free_cycles \
@@ -146,6 +145,11 @@ ASAN_EXCLUSIONS += ^memory.MemoryLimit ^memory.HeapMemory.UnusedParts \
 ASAN_EXCLUSIONS += ^memory.ResourceLimits ^interpose.*Python
 sanitize-address: build-asan
 	$(call test_with_sanitizer,asan,$(ASAN_MODULES),-E "$$(echo '$(ASAN_EXCLUSIONS)' | tr ' ' '|')")
+
+# The seed sweep takes four minutes of CPU time under the sanitizer, and the other protocol tests run
+# the same code. The simulator has no real timeouts, so it can yield to concurrent tests.
+sanitize-simulator: build-asan
+	nice $(call test_with_sanitizer,asan,protocol,-E '^protocol.FromSeed/')
 
 # ThreadSanitizer has no room for the address space of a real node.
 sanitize-thread: build-tsan

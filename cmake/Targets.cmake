@@ -26,12 +26,18 @@ function(tidemark_add_layers module)
   endforeach()
 endfunction()
 
-# Defines the GoogleTest program <name>_tests from the current directory. ARGN: its dependencies.
+# Defines the GoogleTest program <name>_tests from the current directory. ARGN: its dependencies,
+# and after LONG_TESTS the patterns, as in --gtest_filter, of the tests that ctest starts first.
 function(tidemark_add_tests name)
+  cmake_parse_arguments(PARSE_ARGV 1 ARGUMENT "" "" LONG_TESTS)
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)
   add_executable(${name}_tests ${sources})
   target_include_directories(${name}_tests PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-  target_link_libraries(${name}_tests PRIVATE GTest::gmock_main ${ARGN})
-  gtest_discover_tests(${name}_tests TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST
-                       PROPERTIES TIMEOUT 600 LABELS ${name})
+  target_link_libraries(${name}_tests PRIVATE GTest::gmock_main ${ARGUMENT_UNPARSED_ARGUMENTS})
+  list(JOIN ARGUMENT_LONG_TESTS ":" filter)
+  set(options TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 600 LABELS ${name})
+  gtest_discover_tests(${name}_tests TEST_FILTER "*-${filter}" ${options})
+  if(filter)
+    gtest_discover_tests(${name}_tests TEST_FILTER "${filter}" ${options} COST 100)
+  endif()
 endfunction()

@@ -3,13 +3,15 @@ include(GoogleTest)
 find_package(Python3 3.11 REQUIRED COMPONENTS Interpreter)
 
 # Defines one test per method of the files <module>_test.py, so that ctest runs them in parallel.
-# ARGN: the modules.
+# ARGN: the modules, and after ENVIRONMENT further variables. Most of these tests take seconds, so
+# their COST starts them before the unit tests.
 function(tidemark_add_python_tests label)
-  set(environment
+  cmake_parse_arguments(PARSE_ARGV 1 ARGUMENT "" "" ENVIRONMENT)
+  set(environment ${ARGUMENT_ENVIRONMENT}
       TIDEMARK_BINARY_DIRECTORY=${CMAKE_RUNTIME_OUTPUT_DIRECTORY} PYTHONDONTWRITEBYTECODE=1
       PYTHONPATH=${PROJECT_SOURCE_DIR}/bench/scripts:${PROJECT_SOURCE_DIR}/tests/faults
       TIDEMARK_TEST_PYTHON=${TIDEMARK_TEST_PYTHON})
-  foreach(module ${ARGN})
+  foreach(module ${ARGUMENT_UNPARSED_ARGUMENTS})
     set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${module}_test.py)
     file(STRINGS ${module}_test.py methods REGEX "^    def test_")
     list(TRANSFORM methods REPLACE "^    def test_([a-z_]+).*" "\\1")
@@ -22,7 +24,7 @@ function(tidemark_add_python_tests label)
                WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
       set_tests_properties(
         ${label}.${module}.${method}
-        PROPERTIES TIMEOUT 600 LABELS ${label} ENVIRONMENT "${environment}"
+        PROPERTIES TIMEOUT 600 COST 10 LABELS ${label} ENVIRONMENT "${environment}"
                    SKIP_REGULAR_EXPRESSION "OK \\(skipped=")
     endforeach()
   endforeach()

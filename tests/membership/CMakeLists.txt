@@ -1,1 +1,1 @@
-tidemark_add_tests(membership tidemark_membership)
+tidemark_add_tests(membership tidemark_membership LONG_TESTS RandomFaults.* Planner.Random*)

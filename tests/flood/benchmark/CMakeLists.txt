@@ -1,4 +1,4 @@
-tidemark_add_tests(flood_benchmark tidemark_test_harness)
+tidemark_add_tests(flood_benchmark tidemark_test_harness LONG_TESTS *Rebuild* *Killed*)
 add_dependencies(flood_benchmark_tests tidemark-bench tidemark-baseline tidemark-first-read)
 set(systems tidemark,partner)
 if(TARGET tidemark-baseline-mpi)
