@@ -182,7 +182,7 @@ int find_blocking_thread() {
   int blocking_thread_id = 0;
   for_each_numeric_entry("/proc/self/task", [&](int thread_id) {
     if (thread_id == get_real_thread_id()) return;
-    for_each_line(Message("/proc/self/task/{}/status", thread_id).get_text(),
+    for_each_line(FixedMessage("/proc/self/task/{}/status", thread_id).get_text(),
                   [&](std::string_view line) {
                     if (take_word(line) == "SigBlk:" &&
                         (parse_integer(take_word(line), 16) & to_signal_bit(SIGSYS)) != 0) {

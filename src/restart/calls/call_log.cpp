@@ -24,7 +24,7 @@ namespace {
 constinit bool is_checkpoint_in_progress = false;
 
 void append_unreplayable_record(std::vector<std::byte>& records, const std::string& reason) {
-  const Record record{.kind = RecordKind::unreplayable, .data_size = reason.size() + 1};
+  const CallRecord record{.kind = CallRecordKind::unreplayable, .data_size = reason.size() + 1};
   const size_t position = records.size();
   records.resize(position + record.get_total_size());
   std::memcpy(&records[position], &record, sizeof record);
@@ -92,7 +92,7 @@ void mark_commit() {
   if (!is_log_active()) return;
   skip_optional_hints();
   if (is_replaying()) {
-    expect_record(RecordKind::commit, 0, 0, "a commit");
+    expect_record(CallRecordKind::commit, 0, 0, "a commit");
     log_state.reader.consume_record();
     return;
   }
@@ -100,9 +100,9 @@ void mark_commit() {
   if (!is_recorded_thread && get_real_thread_id() == log_state.process_id) {
     is_recorded_thread = true;
     log_state.unreplayable_reason.set_reason(
-        Message("a signal handler left a system call with longjmp"));
+        FixedMessage("a signal handler left a system call with longjmp"));
   }
-  const Record record{.kind = RecordKind::commit, .result = finish_interval_writes()};
+  const CallRecord record{.kind = CallRecordKind::commit, .result = finish_interval_writes()};
   // The caller holds locks that replicate_records() needs, and takes the records next.
   if (is_log_active() && !log_state.writer.append_record(record)) {
     log_state.unreplayable_reason.set_reason(describe_overflow());
@@ -175,15 +175,15 @@ void restore_call_state(std::span<const std::byte> committed_records,
     const itimerval never{};
     call_kernel(SYS_setitimer, ITIMER_REAL, &never, nullptr);
   } else {
-    if (const Record* record = log_state.reader.get_unreplayable_record()) {
-      fail_replay(Message("after the last checkpoint, {}",
-                          reinterpret_cast<const char*>(record->get_data())));
+    if (const CallRecord* record = log_state.reader.get_unreplayable_record()) {
+      fail_replay(FixedMessage("after the last checkpoint, {}",
+                               reinterpret_cast<const char*>(record->get_data())));
     }
-    append_record({.kind = RecordKind::discard, .result = static_cast<int64_t>(dropped_size)});
+    append_record({.kind = CallRecordKind::discard, .result = static_cast<int64_t>(dropped_size)});
     restore_descriptors();
   }
   if (auto reason = apply_filter(log_state.options.is_strict, is_monotonic_clock_shifted())) {
-    fail_replay(Message("{}", *reason));
+    fail_replay(FixedMessage("{}", *reason));
   }
 }
 

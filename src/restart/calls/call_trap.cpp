@@ -57,7 +57,7 @@ void note_clone(const Call& call) {
                      : call.number == SYS_clone           ? call.arguments[0]
                                                 : *reinterpret_cast<long*>(call.arguments[0]);
   const bool is_thread = (flags & CLONE_THREAD) != 0;
-  const Message reason("the program started a {}", is_thread ? "thread" : "subprocess");
+  const FixedMessage reason("the program started a {}", is_thread ? "thread" : "subprocess");
   if (!is_thread) note_unreplayable_operation(reason);
   note_unreproducible_event(reason);
 }
@@ -113,7 +113,7 @@ long run_application_call(const Call& call) {
       [[fallthrough]];
     default:
       mark_descriptor_used(call.get_descriptor());
-      note_unreplayable_operation(Message("the program called {}", call.name));
+      note_unreplayable_operation(FixedMessage("the program called {}", call.name));
       return call.execute_call();
   }
 }
@@ -121,14 +121,17 @@ long run_application_call(const Call& call) {
 long run_unlisted_call(int number, const SystemCallArguments& arguments) {
   if (number == SYS_futex) return emulate_timed_futex(arguments);
   if (is_application_code()) {
-    note_unreproducible_event(Message("the program made the system call with number {}", number));
+    note_unreproducible_event(
+        FixedMessage("the program made the system call with number {}", number));
   }
   return invoke_system_call(number, arguments);
 }
 
 }  // namespace
 
-void announce_fork() { note_unreplayable_operation(Message("the program started a subprocess")); }
+void announce_fork() {
+  note_unreplayable_operation(FixedMessage("the program started a subprocess"));
+}
 
 bool handle_call_trap(const siginfo_t& info, void* context) {
   if (info.si_code != kSeccompSignalCode || info.si_errno != kTrapTag) return false;

@@ -58,11 +58,11 @@ DescriptorStatus get_descriptor_status(int descriptor) {
   return result;
 }
 
-Message get_descriptor_path(int descriptor) {
-  std::array<char, sizeof(Message)> path{};
-  call_kernel(SYS_readlink, Message("/proc/self/fd/{}", descriptor).get_text(), path.data(),
+FixedMessage get_descriptor_path(int descriptor) {
+  std::array<char, sizeof(FixedMessage)> path{};
+  call_kernel(SYS_readlink, FixedMessage("/proc/self/fd/{}", descriptor).get_text(), path.data(),
               path.size() - 1);
-  return Message("{}", path.data());
+  return FixedMessage("{}", path.data());
 }
 
 bool is_on_host_local_file_system(int descriptor) {

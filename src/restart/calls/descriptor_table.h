@@ -64,7 +64,7 @@ void identify_standard_streams();
 // Thread-safe.
 DescriptorStatus get_descriptor_status(int descriptor);
 // The target of /proc/self/fd/N.
-Message get_descriptor_path(int descriptor);
+FixedMessage get_descriptor_path(int descriptor);
 bool is_on_host_local_file_system(int descriptor);
 
 // Requires is_application_descriptor().

@@ -65,7 +65,7 @@ void run_wrapped_handler(int signal, siginfo_t* info, void* context) {
   if (log_state.is_detached) return;
   // The kernel fills `info` only under SA_SIGINFO, which the library's dispatcher of SIGURG has.
   if (signal != SIGURG || !is_library_timer_signal(*info)) {
-    note_unreproducible_event(Message("the program handled signal {}", signal));
+    note_unreproducible_event(FixedMessage("the program handled signal {}", signal));
   }
   reinterpret_cast<SignalHandler>(wrapped_handlers[signal].load())(signal, info, context);
 }
@@ -89,7 +89,7 @@ long change_signal_mask(const Call& call, unsigned long& signal_mask) {
   if (is_timestamp_trapped() && is_application_code() &&
       (signal_mask & to_signal_bit(SIGSEGV)) != 0) {
     note_unreproducible_event(
-        Message("the program blocked SIGSEGV, or started a thread or process"));
+        FixedMessage("the program blocked SIGSEGV, or started a thread or process"));
   }
   return 0;
 }
@@ -138,7 +138,7 @@ long wait_with_mask(Call& call) {
   if (!is_application_code()) return call.execute_call();
   // The kernel leaves the remaining time in the argument.
   if (is_sleep) return execute_sleep([&] { return call.execute_call(); });
-  note_unreproducible_event(Message("the program called {}", call.name));
+  note_unreproducible_event(FixedMessage("the program called {}", call.name));
   return call.execute_call();
 }
 
@@ -151,7 +151,7 @@ long send_signal(Call& call) {
   if (has_thread) call.arguments[1] = translate_thread_id(static_cast<int>(call.arguments[1]));
   if (is_application_code() && call.number != SYS_tkill &&
       call.arguments[0] != log_state.process_id) {
-    note_unreplayable_operation(Message("the program sent a signal to process {}", target));
+    note_unreplayable_operation(FixedMessage("the program sent a signal to process {}", target));
   }
   return call.execute_call();
 }
@@ -207,7 +207,8 @@ long emulate_application_call(Call& call) {
     case SYS_sched_getparam:
       return run_query(call, {get_pointer(1), sizeof(int)});
     case SYS_prlimit64:
-      if (call.arguments[2] != 0) note_unreproducible_event(Message("the program set a limit"));
+      if (call.arguments[2] != 0)
+        note_unreproducible_event(FixedMessage("the program set a limit"));
       return run_query(call, {get_pointer(3), call.arguments[3] != 0 ? sizeof(rlimit) : 0});
     default:
       return run_query(call, {});
@@ -223,7 +224,8 @@ void note_timer_interruption(const void* context) {
   SleepState expected_state = SleepState::asleep;
   sleep_state.compare_exchange_strong(expected_state, SleepState::interrupted_by_timer);
   if (expected_state == SleepState::awake) {
-    note_unreproducible_event(Message("the expiry of its lease interrupted a wait of the program"));
+    note_unreproducible_event(
+        FixedMessage("the expiry of its lease interrupted a wait of the program"));
   }
 }
 

@@ -40,7 +40,7 @@ long read_bytes(int descriptor, int64_t offset, size_t max_size, ByteVector& byt
   const bool is_readable = (call_kernel(SYS_fcntl, descriptor, F_GETFL) & O_ACCMODE) == O_RDWR;
   const long reader =
       is_readable ? descriptor
-                  : call_kernel(SYS_open, Message("/proc/self/fd/{}", descriptor).get_text(),
+                  : call_kernel(SYS_open, FixedMessage("/proc/self/fd/{}", descriptor).get_text(),
                                 O_RDONLY | O_CLOEXEC);
   if (reader < 0) return reader;
   size_t size = 0;

@@ -39,13 +39,13 @@ void check_mapping(const Call& call) {
   const bool is_shared = (flags & MAP_SHARED) != 0;
   const bool is_file = (flags & MAP_ANONYMOUS) == 0;
   if (!is_shared && !is_file) return;
-  const Message name =
-      is_file ? get_descriptor_path(static_cast<int>(descriptor)) : Message("anonymous memory");
+  const FixedMessage name = is_file ? get_descriptor_path(static_cast<int>(descriptor))
+                                    : FixedMessage("anonymous memory");
   if (is_shared && (protection & PROT_WRITE) != 0) {
     note_unreplayable_operation(
-        Message("the program made a writable shared mapping of {}", name.get_text()));
+        FixedMessage("the program made a writable shared mapping of {}", name.get_text()));
   }
-  note_unreproducible_event(Message("the program mapped {}", name.get_text()));
+  note_unreproducible_event(FixedMessage("the program mapped {}", name.get_text()));
 }
 
 }  // namespace
@@ -56,10 +56,11 @@ long log_library_value(long value) {
   return run_hint(SYS_getppid, kChecksum, "a query of the library", {}, [&] { return value; });
 }
 
-const Record* take_hint(int number, uint64_t checksum, const char* name) {
+const CallRecord* take_hint(int number, uint64_t checksum, const char* name) {
   end_write_run();
-  const Record* record = requires_hints() ? &expect_record(RecordKind::hint, number, checksum, name)
-                                          : log_state.reader.seek_hint(number, checksum);
+  const CallRecord* record = requires_hints()
+                                 ? &expect_record(CallRecordKind::hint, number, checksum, name)
+                                 : log_state.reader.seek_hint(number, checksum);
   if (record != nullptr) log_state.reader.consume_record();
   return record;
 }
@@ -72,11 +73,11 @@ void append_hint(int number, uint64_t checksum, long result, const iovec& data) 
   if (is_replaying()) return;
   if (++log_state.hint_count == kMaxHintCountPerInterval) {
     note_unreproducible_event(
-        Message("the program read clocks {} times in one interval", kMaxHintCountPerInterval));
+        FixedMessage("the program read clocks {} times in one interval", kMaxHintCountPerInterval));
   }
   if (log_state.hint_count >= kMaxHintCountPerInterval) return;
   append_record({.number = static_cast<uint16_t>(number),
-                 .kind = RecordKind::hint,
+                 .kind = CallRecordKind::hint,
                  .data_size = data.iov_len,
                  .checksum = checksum,
                  .result = result},
@@ -94,14 +95,14 @@ long run_memory_call(const Call& call) {
   if (!is_recorded_thread || !is_log_active()) return call.execute_call();
   const RecordingScope scope;
   const uint64_t size = call.arguments[is_remap ? 2 : 1];
-  if (const Record* record = take_hint(call.number, size, call.name)) {
+  if (const CallRecord* record = take_hint(call.number, size, call.name)) {
     if (record->result < 0) return record->result;
     const long result =
         is_remap ? remap_at_address(call, record->result) : map_at_address(call, record->result);
     if (result >= 0) return result;
     if (requires_hints()) {
-      fail_replay(Message("the replay cannot map {} bytes at {:#x}: {}", size, record->result,
-                          std::strerror(static_cast<int>(-result))));
+      fail_replay(FixedMessage("the replay cannot map {} bytes at {:#x}: {}", size, record->result,
+                               std::strerror(static_cast<int>(-result))));
     }
     return call.execute_call();
   }

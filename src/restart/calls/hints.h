@@ -10,7 +10,7 @@
 namespace tidemark {
 
 // Consumes and returns the record of this call, or returns null if the call must execute.
-const Record* take_hint(int number, uint64_t checksum, const char* name);
+const CallRecord* take_hint(int number, uint64_t checksum, const char* name);
 // Precedes the replay of a call or a commit.
 void skip_optional_hints();
 void append_hint(int number, uint64_t checksum, long result, const iovec& data);
@@ -22,7 +22,7 @@ long run_hint(int number, uint64_t checksum, const char* name, const iovec& buff
               Function&& execute) {
   if (!is_recorded_thread || !is_application_code() || !is_log_active()) return execute();
   const RecordingScope scope;
-  if (const Record* record = take_hint(number, checksum, name)) {
+  if (const CallRecord* record = take_hint(number, checksum, name)) {
     if (record->data_size != 0) std::memcpy(buffer.iov_base, record->get_data(), record->data_size);
     return record->result;
   }

@@ -28,9 +28,9 @@ DescriptorStatus inspect_descriptor(const Call& call) {
   if (!transfers_data(call)) return {};
   const DescriptorStatus descriptor = get_descriptor_status(call.get_descriptor());
   if (descriptor.kind == DescriptorKind::other) {
-    note_unreplayable_operation(Message("the program called {} on descriptor {} ({})", call.name,
-                                        call.get_descriptor(),
-                                        get_descriptor_path(call.get_descriptor()).get_text()));
+    note_unreplayable_operation(
+        FixedMessage("the program called {} on descriptor {} ({})", call.name,
+                     call.get_descriptor(), get_descriptor_path(call.get_descriptor()).get_text()));
   }
   return descriptor;
 }
@@ -44,7 +44,8 @@ bool is_appending(int descriptor) {
 }
 
 // Returns whether the write continues a run.
-bool add_write_precondition(const Call& call, Record& record, const DescriptorStatus& descriptor) {
+bool add_write_precondition(const Call& call, CallRecord& record,
+                            const DescriptorStatus& descriptor) {
   if (call.effect != Effect::write || descriptor.kind != DescriptorKind::file) return false;
   const int64_t file_size = descriptor.status.st_size;
   if (is_appending(call.get_descriptor())) {
@@ -82,7 +83,7 @@ int note_removed_path(const Call& call, const struct stat& status) {
   return fresh_descriptor;
 }
 
-void add_path_precondition(const Call& call, Record& record) {
+void add_path_precondition(const Call& call, CallRecord& record) {
   const bool is_exclusive_open =
       call.effect == Effect::open && (call.get_open_flags() & O_EXCL) != 0;
   if (!is_exclusive_open && call.effect != Effect::create_path &&
@@ -95,7 +96,7 @@ void add_path_precondition(const Call& call, Record& record) {
   record.descriptor = static_cast<int16_t>(status ? note_removed_path(call, *status) : -1);
 }
 
-void track_write(const Call& call, Record& record, const DescriptorStatus& descriptor) {
+void track_write(const Call& call, CallRecord& record, const DescriptorStatus& descriptor) {
   if (descriptor.kind != DescriptorKind::file) return;
   DescriptorState& state = get_descriptor_state(call.get_descriptor());
   // Another process may have appended since the intent.
@@ -112,12 +113,12 @@ void track_write(const Call& call, Record& record, const DescriptorStatus& descr
 }
 
 // For a successful call.
-void track_effect(const Call& call, Record& record, const DescriptorStatus& descriptor) {
+void track_effect(const Call& call, CallRecord& record, const DescriptorStatus& descriptor) {
   const int result = static_cast<int>(record.result);
   if ((call.effect == Effect::open || call.effect == Effect::duplicate) &&
       !is_application_descriptor(result)) {
     return note_unreplayable_operation(
-        Message("the program has a descriptor above {}", kFirstLibraryDescriptor - 1));
+        FixedMessage("the program has a descriptor above {}", kFirstLibraryDescriptor - 1));
   }
   switch (call.effect) {
     case Effect::open: {
@@ -168,7 +169,7 @@ long execute_with_sync(const Call& call) {
   return result == 0 ? -sync_error : result;
 }
 
-Record begin_record(const Call& call, const DescriptorStatus& descriptor) {
+CallRecord begin_record(const Call& call, const DescriptorStatus& descriptor) {
   return {.number = static_cast<uint16_t>(call.number),
           .effect = call.effect,
           .descriptor = static_cast<int16_t>(std::max(call.get_descriptor(), -1)),
@@ -176,13 +177,13 @@ Record begin_record(const Call& call, const DescriptorStatus& descriptor) {
           .checksum = call.compute_checksum()};
 }
 
-long finish_record(const Call& call, Record& record, const DescriptorStatus& descriptor,
+long finish_record(const Call& call, CallRecord& record, const DescriptorStatus& descriptor,
                    long result, bool is_repetition) {
-  record.kind = RecordKind::call;
+  record.kind = CallRecordKind::call;
   record.result = result;
   record.data_size = call.get_result_size(result);
   if (call.number == SYS_connect && (result == 0 || result == -EINPROGRESS || result == -EINTR)) {
-    note_unreplayable_operation(Message("the program connected a socket"));
+    note_unreplayable_operation(FixedMessage("the program connected a socket"));
   }
   if (result >= 0) track_effect(call, record, descriptor);
   append_record(record, call.get_segments());
@@ -208,23 +209,23 @@ void count_stream_bytes(int stream, long result) {
 
 long record_call(const Call& call) {
   const DescriptorStatus descriptor = inspect_descriptor(call);
-  Record record = begin_record(call, descriptor);
+  CallRecord record = begin_record(call, descriptor);
   if (has_external_effect(call, descriptor) && !add_write_precondition(call, record, descriptor)) {
     add_path_precondition(call, record);
-    record.kind = RecordKind::intent;
+    record.kind = CallRecordKind::intent;
     append_record(record);
     if (is_log_active()) replicate_records();
   }
   return finish_record(call, record, descriptor, execute_with_sync(call), /*is_repetition=*/false);
 }
 
-long record_intent_result(const Call& call, Record intent, long result) {
+long record_intent_result(const Call& call, CallRecord intent, long result) {
   must_sync_at_commit = true;
   return finish_record(call, intent, inspect_descriptor(call), result, /*is_repetition=*/true);
 }
 
 long execute_unrecorded_call(const Call& call) {
-  if (log_state.is_detached) report_divergence(Message("another thread called {}", call.name));
+  if (log_state.is_detached) report_divergence(FixedMessage("another thread called {}", call.name));
   const DescriptorStatus descriptor = inspect_descriptor(call);
   if (!has_external_effect(call, descriptor) && descriptor.kind != DescriptorKind::stream) {
     return call.execute_call();
@@ -233,8 +234,8 @@ long execute_unrecorded_call(const Call& call) {
   ++unrecorded_effect_count;
   const std::unique_ptr<std::atomic<int>, void (*)(std::atomic<int>*)> guard(
       &unrecorded_effect_count, [](std::atomic<int>* count) { --*count; });
-  note_unreplayable_operation(
-      Message("a signal handler, or a thread other than the initial one, called {}", call.name));
+  note_unreplayable_operation(FixedMessage(
+      "a signal handler, or a thread other than the initial one, called {}", call.name));
   const long result = call.execute_call();
   count_stream_bytes(descriptor.stream, result);
   return result;
@@ -249,8 +250,8 @@ bool finish_interval_writes() {
     if (is_durable) sync_descriptor(descriptor);
     if (std::exchange(get_descriptor_state(descriptor).is_path_stale, false)) {
       log_state.unreplayable_reason.set_reason(
-          Message("the program renamed or removed the open file {}",
-                  get_descriptor_path(descriptor).get_text()));
+          FixedMessage("the program renamed or removed the open file {}",
+                       get_descriptor_path(descriptor).get_text()));
     }
   }
   return is_durable;

@@ -7,7 +7,7 @@
 
 namespace tidemark {
 
-bool FirstReason::set_reason(const Message& reason) {
+bool FirstReason::set_reason(const FixedMessage& reason) {
   if (is_claimed_.exchange(true)) return false;
   reason_ = reason;
   is_set_.store(true, std::memory_order_release);
@@ -24,13 +24,13 @@ std::optional<std::string> FirstReason::get_reason() const {
   return reason_.get_text();
 }
 
-void report_divergence(const Message& difference) {
+void report_divergence(const FixedMessage& difference) {
   const LibraryScope scope;
   log_state.options.report_divergence(difference.get_text());
   std::abort();
 }
 
-void fail_replay(const Message& reason) {
+void fail_replay(const FixedMessage& reason) {
   const LibraryScope scope;
   log_state.options.report_replay_failure(reason.get_text());
   std::abort();
@@ -43,10 +43,10 @@ void replicate_records() {
   errno = saved_errno;
 }
 
-void note_unreplayable_operation(const Message& reason) {
+void note_unreplayable_operation(const FixedMessage& reason) {
   if (!is_log_active() || get_real_process_id() != log_state.process_id) return;
   if (is_replaying()) {
-    report_divergence(Message("{}, which the log does not have", reason.get_text()));
+    report_divergence(FixedMessage("{}, which the log does not have", reason.get_text()));
   }
   note_unreproducible_event(reason);
   if (log_state.unreplayable_reason.set_reason(reason) && !RecordWriter::is_interrupted()) {
@@ -54,7 +54,7 @@ void note_unreplayable_operation(const Message& reason) {
   }
 }
 
-void note_unreproducible_event(const Message& reason) {
+void note_unreproducible_event(const FixedMessage& reason) {
   if (!log_state.options.is_strict) return;
   if (log_state.is_detached) {
     report_divergence(reason);
@@ -64,12 +64,12 @@ void note_unreproducible_event(const Message& reason) {
   set_timestamp_trap(false);
 }
 
-Message describe_overflow() {
-  return Message("the results of the program's system calls in one interval exceed {} bytes",
-                 log_state.options.max_pending_size_bytes);
+FixedMessage describe_overflow() {
+  return FixedMessage("the results of the program's system calls in one interval exceed {} bytes",
+                      log_state.options.max_pending_size_bytes);
 }
 
-void append_record(const Record& record, std::span<const iovec> segments) {
+void append_record(const CallRecord& record, std::span<const iovec> segments) {
   if (is_log_active() && !log_state.writer.append_record(record, segments)) {
     note_unreplayable_operation(describe_overflow());
   }

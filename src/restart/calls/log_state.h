@@ -15,11 +15,11 @@
 namespace tidemark {
 
 // A text of bounded size.
-class Message {
+class FixedMessage {
  public:
-  Message() = default;
+  FixedMessage() = default;
   template <class... Arguments>
-  explicit Message(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  explicit FixedMessage(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
     fmt::format_to_n(text_.data(), text_.size() - 1, format, std::forward<Arguments>(arguments)...);
   }
 
@@ -33,7 +33,7 @@ class Message {
 class FirstReason {
  public:
   // Returns whether `reason` is the first.
-  bool set_reason(const Message& reason);
+  bool set_reason(const FixedMessage& reason);
   void clear_reason();
   bool is_set() const { return is_set_.load(std::memory_order_acquire); }
   std::optional<std::string> get_reason() const;
@@ -41,7 +41,7 @@ class FirstReason {
  private:
   std::atomic<bool> is_claimed_ = false;
   std::atomic<bool> is_set_ = false;
-  Message reason_;
+  FixedMessage reason_;
 };
 
 struct LogState {
@@ -53,7 +53,7 @@ struct LogState {
   bool is_restored = false;
   bool is_detached = false;
   RecordWriter writer;
-  RecordReader reader;
+  CallRecordReader reader;
   FirstReason unreplayable_reason;
   std::atomic<bool> has_taken_unreplayable_record = false;
   FirstReason unreproducible_reason;
@@ -91,17 +91,17 @@ inline bool is_log_active() {
   return log_state.has_started && !log_state.unreplayable_reason.is_set();
 }
 
-[[noreturn]] void fail_replay(const Message& reason);
-[[noreturn]] void report_divergence(const Message& difference);
+[[noreturn]] void fail_replay(const FixedMessage& reason);
+[[noreturn]] void report_divergence(const FixedMessage& difference);
 // Returns once the backup has all records.
 void replicate_records();
 // Precedes an operation that replay cannot repeat. In replay it fails.
-void note_unreplayable_operation(const Message& reason);
+void note_unreplayable_operation(const FixedMessage& reason);
 // Does nothing outside strict mode. In a detached replay it fails.
-void note_unreproducible_event(const Message& reason);
+void note_unreproducible_event(const FixedMessage& reason);
 // The reason for a record that does not fit into the buffer.
-Message describe_overflow();
+FixedMessage describe_overflow();
 // Appends a record unless recording has stopped. If the buffer is full, it stops the recording.
-void append_record(const Record& record, std::span<const iovec> segments = {});
+void append_record(const CallRecord& record, std::span<const iovec> segments = {});
 
 }  // namespace tidemark

@@ -6,7 +6,7 @@
 
 namespace tidemark {
 
-enum class RecordKind : uint8_t {
+enum class CallRecordKind : uint8_t {
   call,          // A finished call.
   intent,        // An output that is about to execute. Its `call` record follows.
   hint,          // A value that an attached replay may skip or lack.
@@ -22,7 +22,7 @@ enum class Effect : uint8_t {
   close,
   duplicate,
   read,
-  seek,  // The descriptor's offset afterwards is Record::offset.
+  seek,  // The descriptor's offset afterwards is CallRecord::offset.
   write,
   resize,
   lock,
@@ -31,9 +31,9 @@ enum class Effect : uint8_t {
   remove_path,
 };
 
-struct Record {
+struct CallRecord {
   uint16_t number = 0;
-  RecordKind kind = RecordKind::call;
+  CallRecordKind kind = CallRecordKind::call;
   Effect effect = Effect::none;
   // For remove_path: a descriptor of the removed file, which the log has seen empty.
   int16_t descriptor = -1;
@@ -45,8 +45,8 @@ struct Record {
   bool did_path_exist : 1 = false;
   // For write: it extends the file, so the next one may continue a WriteRun.
   bool extends_file : 1 = false;
-  // RecordReader sets these two. For open: the file is open at the end of the log. For lock: it is
-  // the last lock operation on such a file.
+  // CallRecordReader sets these two. For open: the file is open at the end of the log. For lock: it
+  // is the last lock operation on such a file.
   bool is_needed : 1 = false;
   // For open: the log unlinks the file, and has all of its contents.
   bool is_unlinked : 1 = false;
@@ -58,7 +58,7 @@ struct Record {
   int64_t offset = -1;
 
   const std::byte* get_data() const { return reinterpret_cast<const std::byte*>(this + 1); }
-  size_t get_total_size() const { return sizeof(Record) + (data_size + 7) / 8 * 8; }
+  size_t get_total_size() const { return sizeof(CallRecord) + (data_size + 7) / 8 * 8; }
 };
 
 }  // namespace tidemark

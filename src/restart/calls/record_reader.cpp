@@ -1,8 +1,11 @@
 #include "restart/calls/record_reader.h"
 
-#include <cstring>
+#include <fmt/format.h>
 
-#include "common/check.h"
+#include <algorithm>
+#include <cstring>
+#include <stdexcept>
+
 #include "restart/system/raw_system_call.h"
 
 namespace tidemark {
@@ -11,19 +14,25 @@ namespace {
 constexpr int kMaxSkippedHintCount = 64;
 
 // A record that the world outside depends on: an output, or input that the node does not repeat.
-bool is_binding(const Record& record) {
-  if (record.kind == RecordKind::intent || record.kind == RecordKind::unreplayable) return true;
-  return record.kind == RecordKind::call && record.effect == Effect::read && record.stream >= 0;
+bool is_binding(const CallRecord& record) {
+  if (record.kind == CallRecordKind::intent || record.kind == CallRecordKind::unreplayable)
+    return true;
+  return record.kind == CallRecordKind::call && record.effect == Effect::read && record.stream >= 0;
 }
 
 bool is_tracked(int64_t descriptor) {
   return descriptor >= 0 && descriptor < kFirstLibraryDescriptor;
 }
 
+[[noreturn]] void throw_malformed_record(size_t position) {
+  throw std::runtime_error(
+      fmt::format("the call log has a malformed record at offset {}", position));
+}
+
 }  // namespace
 
-size_t RecordReader::load_records(std::span<const std::byte> committed_records,
-                                  std::span<const std::byte> tail_records) {
+size_t CallRecordReader::load_records(std::span<const std::byte> committed_records,
+                                      std::span<const std::byte> tail_records) {
   *this = {};
   capacity_ = committed_records.size() + tail_records.size() + 1;
   records_ = Mapping(capacity_, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS).release();
@@ -34,11 +43,11 @@ size_t RecordReader::load_records(std::span<const std::byte> committed_records,
   end_ = committed_size_;
   bool is_output_open = false;
   for (size_t position = end_; position < size;) {
-    const Record& record = get_record(position);
+    const CallRecord& record = get_record(position);
     position += record.get_total_size();
-    if (is_binding(record) || (is_output_open && record.kind == RecordKind::call)) {
+    if (is_binding(record) || (is_output_open && record.kind == CallRecordKind::call)) {
       end_ = position;
-      is_output_open = record.kind == RecordKind::intent;
+      is_output_open = record.kind == CallRecordKind::intent;
     }
   }
   const size_t dropped_size = size - end_;
@@ -47,43 +56,51 @@ size_t RecordReader::load_records(std::span<const std::byte> committed_records,
   return dropped_size;
 }
 
-void RecordReader::clear_records() {
+void CallRecordReader::clear_records() {
   if (records_ != nullptr) call_kernel(SYS_munmap, records_, capacity_);
   *this = {};
 }
 
 // Appends `records` to the first `size` bytes, and returns the new size.
-size_t RecordReader::apply_discards(std::span<const std::byte> records, size_t size) {
+size_t CallRecordReader::apply_discards(std::span<const std::byte> records, size_t size) {
+  // A discard must end at one of these.
+  std::vector<size_t> boundaries{size};
   while (!records.empty()) {
-    Record record;
-    TIDEMARK_CHECK(records.size() >= sizeof record);
-    std::memcpy(&record, records.data(), sizeof record);
-    TIDEMARK_CHECK(record.get_total_size() <= records.size());
-    if (record.kind == RecordKind::discard) {
-      TIDEMARK_CHECK(static_cast<size_t>(record.result) <= size - committed_size_);
-      size -= record.result;
+    CallRecord record;
+    std::memcpy(&record, records.data(), std::min(sizeof record, records.size()));
+    if (record.data_size > records.size() || record.get_total_size() > records.size() ||
+        record.kind > CallRecordKind::discard || record.effect > Effect::remove_path) {
+      throw_malformed_record(size);
+    }
+    if (record.kind == CallRecordKind::discard) {
+      const auto boundary = std::ranges::lower_bound(boundaries, size - record.result);
+      if (boundary == boundaries.end() || *boundary != size - record.result)
+        throw_malformed_record(size);
+      size = *boundary;
+      boundaries.erase(boundary + 1, boundaries.end());
     } else {
       std::memcpy(records_ + size, records.data(), record.get_total_size());
       size += record.get_total_size();
+      boundaries.push_back(size);
     }
     records = records.subspan(record.get_total_size());
   }
   return size;
 }
 
-void RecordReader::remove_finished_intents() {
+void CallRecordReader::remove_finished_intents() {
   const size_t committed_size = committed_size_;
   size_t size = 0;
   for (size_t position = 0; position < end_;) {
-    const Record record = get_record(position);
+    const CallRecord record = get_record(position);
     const size_t next_position = position + record.get_total_size();
-    if (record.kind != RecordKind::intent || next_position == end_) {
+    if (record.kind != CallRecordKind::intent || next_position == end_) {
       std::memmove(records_ + size, records_ + position, record.get_total_size());
       size += record.get_total_size();
     }
     position = next_position;
     if (position <= committed_size) committed_size_ = size;
-    if (position <= committed_size && record.kind == RecordKind::commit && record.result != 0) {
+    if (position <= committed_size && record.kind == CallRecordKind::commit && record.result != 0) {
       durable_size_ = size;
     }
   }
@@ -91,12 +108,12 @@ void RecordReader::remove_finished_intents() {
 }
 
 // Follows each open file description through dup() and close().
-void RecordReader::compute_outcomes() {
+void CallRecordReader::compute_outcomes() {
   struct Description {
     // One of these two is set.
-    Record* open_record = nullptr;
+    CallRecord* open_record = nullptr;
     Outcome* outcome = nullptr;
-    Record* last_lock_record = nullptr;
+    CallRecord* last_lock_record = nullptr;
   };
   std::vector<Description> descriptions;
   std::vector<long> indices;
@@ -105,20 +122,23 @@ void RecordReader::compute_outcomes() {
     descriptions.push_back({.outcome = &outcome});
   }
   for (size_t position = 0; position < end_; position += get_record(position).get_total_size()) {
-    Record& record = get_record(position);
-    if (record.kind == RecordKind::unreplayable && unreplayable_record_ == nullptr) {
+    CallRecord& record = get_record(position);
+    if (record.kind == CallRecordKind::unreplayable && unreplayable_record_ == nullptr) {
       unreplayable_record_ = &record;
     }
     const long index = is_tracked(record.descriptor) ? indices[record.descriptor] : -1;
     if (record.effect == Effect::close && index >= 0) indices[record.descriptor] = -1;
     if (record.result < 0) continue;
-    if (record.effect == Effect::open && record.kind == RecordKind::call) {
-      indices.at(record.result) = std::ssize(descriptions);
+    const bool returns_descriptor =
+        record.effect == Effect::open || record.effect == Effect::duplicate;
+    if (returns_descriptor && !is_tracked(record.result)) throw_malformed_record(position);
+    if (record.effect == Effect::open && record.kind == CallRecordKind::call) {
+      indices[record.result] = std::ssize(descriptions);
       descriptions.push_back({.open_record = &record});
     }
     if (index < 0) continue;
     Description& description = descriptions[index];
-    if (record.effect == Effect::duplicate) indices.at(record.result) = index;
+    if (record.effect == Effect::duplicate) indices[record.result] = index;
     if (record.effect == Effect::lock) description.last_lock_record = &record;
     if (record.effect == Effect::remove_path && description.open_record != nullptr) {
       description.open_record->is_unlinked = true;
@@ -133,15 +153,15 @@ void RecordReader::compute_outcomes() {
   }
 }
 
-void RecordReader::skip_hints() {
-  while (!is_at_end() && peek_record()->kind == RecordKind::hint) consume_record();
+void CallRecordReader::skip_hints() {
+  while (!is_at_end() && peek_record()->kind == CallRecordKind::hint) consume_record();
 }
 
-const Record* RecordReader::seek_hint(int number, uint64_t checksum) {
+const CallRecord* CallRecordReader::seek_hint(int number, uint64_t checksum) {
   size_t position = position_;
   for (int count = 0; count <= kMaxSkippedHintCount && position < end_; ++count) {
-    const Record& record = get_record(position);
-    if (record.kind != RecordKind::hint) break;
+    const CallRecord& record = get_record(position);
+    if (record.kind != CallRecordKind::hint) break;
     if (record.number == number && record.checksum == checksum) {
       position_ = position;
       return &record;

@@ -10,9 +10,10 @@
 namespace tidemark {
 
 // The records that a restored process replays, and what they will have done at their end.
-class RecordReader {
+class CallRecordReader {
  public:
   // See restore_call_state(). Returns the size of the tail's part that it has dropped.
+  // Throws std::runtime_error if the records are malformed.
   size_t load_records(std::span<const std::byte> committed_records,
                       std::span<const std::byte> tail_records);
   // Frees the records. Pointers to them stay valid until then.
@@ -26,15 +27,15 @@ class RecordReader {
   bool is_durable() const { return position_ < durable_size_; }
 
   // The next record, or null. The only intent among the records is the last one.
-  const Record* peek_record() const { return is_at_end() ? nullptr : &get_record(position_); }
+  const CallRecord* peek_record() const { return is_at_end() ? nullptr : &get_record(position_); }
   void consume_record() { position_ += get_record(position_).get_total_size(); }
   void skip_hints();
   // Skips to the hint for this call, if it is near and only hints precede it. Otherwise returns
   // null.
-  const Record* seek_hint(int number, uint64_t checksum);
+  const CallRecord* seek_hint(int number, uint64_t checksum);
 
   // The first record of the kind `unreplayable`, or null.
-  const Record* get_unreplayable_record() const { return unreplayable_record_; }
+  const CallRecord* get_unreplayable_record() const { return unreplayable_record_; }
 
   struct Outcome {
     // It or a duplicate is open at the end.
@@ -45,8 +46,8 @@ class RecordReader {
   Outcome get_outcome(int descriptor) const { return outcomes_[descriptor]; }
 
  private:
-  Record& get_record(size_t position) const {
-    return *reinterpret_cast<Record*>(records_ + position);
+  CallRecord& get_record(size_t position) const {
+    return *reinterpret_cast<CallRecord*>(records_ + position);
   }
   size_t apply_discards(std::span<const std::byte> records, size_t size);
   void remove_finished_intents();
@@ -59,7 +60,7 @@ class RecordReader {
   size_t end_ = 0;
   size_t committed_size_ = 0;
   size_t durable_size_ = 0;
-  const Record* unreplayable_record_ = nullptr;
+  const CallRecord* unreplayable_record_ = nullptr;
   std::array<Outcome, kFirstLibraryDescriptor> outcomes_{};
 };
 

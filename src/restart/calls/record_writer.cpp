@@ -41,7 +41,7 @@ void RecordWriter::map_buffer(size_t capacity_bytes) {
   size_ = 0;
 }
 
-bool RecordWriter::append_record(const Record& record, std::span<const iovec> segments) {
+bool RecordWriter::append_record(const CallRecord& record, std::span<const iovec> segments) {
   const Lock lock(*this);
   if (record.get_total_size() > capacity_ - size_) return false;
   std::byte* end = buffer_ + size_;

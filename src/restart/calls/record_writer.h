@@ -17,7 +17,7 @@ class RecordWriter {
   void map_buffer(size_t capacity_bytes);
 
   // The data is the first `record.data_size` bytes of `segments`. Returns false if it does not fit.
-  [[nodiscard]] bool append_record(const Record& record, std::span<const iovec> segments = {});
+  [[nodiscard]] bool append_record(const CallRecord& record, std::span<const iovec> segments = {});
   std::vector<std::byte> take_records();
 
   // Whether a signal handler has interrupted one of the other functions on the calling thread.

@@ -13,25 +13,25 @@
 namespace tidemark {
 namespace {
 
-Message describe_record(const Record* record) {
-  if (record == nullptr) return Message("no further record");
-  if (record->kind == RecordKind::commit) return Message("a commit");
-  if (record->kind == RecordKind::unreplayable) {
-    return Message("the note that {}", reinterpret_cast<const char*>(record->get_data()));
+FixedMessage describe_record(const CallRecord* record) {
+  if (record == nullptr) return FixedMessage("no further record");
+  if (record->kind == CallRecordKind::commit) return FixedMessage("a commit");
+  if (record->kind == CallRecordKind::unreplayable) {
+    return FixedMessage("the note that {}", reinterpret_cast<const char*>(record->get_data()));
   }
   const CallDescription* description = find_call_description(record->number);
   const char* name = description != nullptr ? description->name : "getcpu";
-  return record->descriptor < 0 ? Message("{}", name)
-                                : Message("{} on descriptor {}", name, record->descriptor);
+  return record->descriptor < 0 ? FixedMessage("{}", name)
+                                : FixedMessage("{} on descriptor {}", name, record->descriptor);
 }
 
 void check_repetition(const Call& call, long result) {
   if (result >= 0) return;
-  fail_replay(Message("{} on {} cannot be repeated: {}", call.name,
-                      *call.get_path() != '\0'
-                          ? call.get_path()
-                          : get_descriptor_path(call.get_descriptor()).get_text(),
-                      std::strerror(static_cast<int>(-result))));
+  fail_replay(FixedMessage("{} on {} cannot be repeated: {}", call.name,
+                           *call.get_path() != '\0'
+                               ? call.get_path()
+                               : get_descriptor_path(call.get_descriptor()).get_text(),
+                           std::strerror(static_cast<int>(-result))));
 }
 
 // Returns the state of the call's file if replay must repeat changes to it now. A placeholder for
@@ -46,7 +46,7 @@ DescriptorState* find_file_to_repair(const Call& call) {
 }
 
 // Returns 0 or a negated error number.
-long repeat_write(const Call& call, const Record& record, size_t size) {
+long repeat_write(const Call& call, const CallRecord& record, size_t size) {
   const std::span<const iovec> segments = call.get_segments();
   if (record.stream >= 0) return write_segments(get_stream_copy(record.stream), segments, size, -1);
   if (record.offset < 0) return 0;
@@ -66,7 +66,7 @@ long repeat_write(const Call& call, const Record& record, size_t size) {
   return result;
 }
 
-void repeat_open(const Call& call, const Record& record) {
+void repeat_open(const Call& call, const CallRecord& record) {
   const auto descriptor = static_cast<int>(record.result);
   if (call.number != SYS_openat) {
     const long created = call.execute_call();
@@ -82,7 +82,7 @@ void repeat_open(const Call& call, const Record& record) {
               descriptor);
 }
 
-void repeat_duplicate(const Call& call, const Record& record) {
+void repeat_duplicate(const Call& call, const CallRecord& record) {
   const auto target = static_cast<int>(record.result);
   const bool closes_on_exec =
       (call.number == SYS_fcntl && static_cast<int>(call.arguments[1]) == F_DUPFD_CLOEXEC) ||
@@ -94,7 +94,7 @@ void repeat_duplicate(const Call& call, const Record& record) {
 }
 
 // Reproduces what a successful call did to descriptors, and to the files that stay open.
-void repeat_effect(const Call& call, const Record& record) {
+void repeat_effect(const Call& call, const CallRecord& record) {
   const int descriptor = call.get_descriptor();
   switch (call.effect) {
     case Effect::open:
@@ -128,7 +128,7 @@ void repeat_effect(const Call& call, const Record& record) {
 }
 
 // The failed process may or may not have executed the call.
-long execute_intent(Call call, const Record& intent) {
+long execute_intent(Call call, const CallRecord& intent) {
   if (call.effect == Effect::write && (intent.stream >= 0 || intent.offset >= 0)) {
     const size_t size = call.get_buffer_size();
     const long result = repeat_write(call, intent, size);
@@ -146,28 +146,30 @@ long execute_intent(Call call, const Record& intent) {
 
 }  // namespace
 
-const Record& expect_record(RecordKind kind, int number, uint64_t checksum, const char* name) {
-  const Record* record = log_state.reader.peek_record();
-  const bool is_same_call =
-      record != nullptr && record->number == number &&
-      (record->kind == kind || (kind == RecordKind::call && record->kind == RecordKind::intent));
+const CallRecord& expect_record(CallRecordKind kind, int number, uint64_t checksum,
+                                const char* name) {
+  const CallRecord* record = log_state.reader.peek_record();
+  const bool is_same_call = record != nullptr && record->number == number &&
+                            (record->kind == kind || (kind == CallRecordKind::call &&
+                                                      record->kind == CallRecordKind::intent));
   if (!is_same_call) {
-    report_divergence(Message("the program reached {}, but the log has {}", name,
-                              describe_record(record).get_text()));
+    report_divergence(FixedMessage("the program reached {}, but the log has {}", name,
+                                   describe_record(record).get_text()));
   }
   if (record->checksum != checksum) {
-    report_divergence(Message("{} has other {} than in the log", describe_record(record).get_text(),
-                              record->effect == Effect::write ? "data" : "arguments"));
+    report_divergence(FixedMessage("{} has other {} than in the log",
+                                   describe_record(record).get_text(),
+                                   record->effect == Effect::write ? "data" : "arguments"));
   }
   return *record;
 }
 
 long replay_call(const Call& call) {
-  const Record& record =
-      expect_record(RecordKind::call, call.number, call.compute_checksum(), call.name);
+  const CallRecord& record =
+      expect_record(CallRecordKind::call, call.number, call.compute_checksum(), call.name);
   mark_descriptor_used(call.get_descriptor());
-  if (record.kind == RecordKind::intent) {
-    if (log_state.is_detached) fail_replay(Message("the log has no result of {}", call.name));
+  if (record.kind == CallRecordKind::intent) {
+    if (log_state.is_detached) fail_replay(FixedMessage("the log has no result of {}", call.name));
     const long result = execute_intent(call, record);
     log_state.reader.consume_record();
     return record_intent_result(call, record, result);

@@ -10,6 +10,7 @@ long replay_call(const Call& call);
 
 // Returns the next record, which it has not consumed. The replay fails unless it has the given kind
 // (or is an intent, for `call`), number and checksum. `name` describes what the program does.
-const Record& expect_record(RecordKind kind, int number, uint64_t checksum, const char* name);
+const CallRecord& expect_record(CallRecordKind kind, int number, uint64_t checksum,
+                                const char* name);
 
 }  // namespace tidemark

@@ -90,8 +90,9 @@ bool is_same_description(const SavedDescriptor& first, const SavedDescriptor& se
 
 std::string read_path(int descriptor) {
   std::string path(PATH_MAX, '\0');
-  const long size = call_kernel(SYS_readlink, Message("/proc/self/fd/{}", descriptor).get_text(),
-                                path.data(), path.size());
+  const long size =
+      call_kernel(SYS_readlink, FixedMessage("/proc/self/fd/{}", descriptor).get_text(),
+                  path.data(), path.size());
   path = path.substr(0, std::max(size, 0L));
   const std::string own_directory = fmt::format("/proc/{}/", get_real_process_id());
   if (path.starts_with(own_directory)) path.replace(0, own_directory.size(), "/proc/self/");
@@ -99,7 +100,8 @@ std::string read_path(int descriptor) {
 }
 
 int read_lock_operation(int descriptor) {
-  const std::string text = read_whole_file(Message("/proc/self/fdinfo/{}", descriptor).get_text());
+  const std::string text =
+      read_whole_file(FixedMessage("/proc/self/fdinfo/{}", descriptor).get_text());
   const size_t position = text.find("FLOCK");
   if (position == std::string::npos) return 0;
   return text.find("WRITE", position) < text.find('\n', position) ? LOCK_EX : LOCK_SH;
@@ -132,14 +134,14 @@ std::optional<std::string> save_file(SavedDescriptor& saved, const struct stat& 
     return fmt::format("descriptor {} ({}) has {} bytes, too many to save in a checkpoint",
                        saved.descriptor, saved.path, status.st_size);
   }
-  saved.contents = read_whole_file(Message("/proc/self/fd/{}", saved.descriptor).get_text());
+  saved.contents = read_whole_file(FixedMessage("/proc/self/fd/{}", saved.descriptor).get_text());
   if (std::ssize(*saved.contents) >= status.st_size) return std::nullopt;
   return fmt::format("descriptor {} ({}) cannot be read", saved.descriptor, saved.path);
 }
 
 [[noreturn]] void fail_to_open(const char* path, long result) {
-  fail_replay(Message("the open file {} cannot be opened again on this host: {}", path,
-                      std::strerror(static_cast<int>(-result))));
+  fail_replay(FixedMessage("the open file {} cannot be opened again on this host: {}", path,
+                           std::strerror(static_cast<int>(-result))));
 }
 
 void restore_contents(const SavedDescriptor& saved) {
@@ -164,7 +166,7 @@ bool is_reachable(const SavedDescriptor& saved) {
 }
 
 void restore_descriptor(const SavedDescriptor& saved) {
-  RecordReader::Outcome outcome;
+  CallRecordReader::Outcome outcome;
   for (const SavedDescriptor& other : checkpoint->descriptors) {
     if (other.descriptor != saved.descriptor && other.original != saved.descriptor) continue;
     outcome.is_needed |= log_state.reader.get_outcome(other.descriptor).is_needed;
@@ -275,7 +277,7 @@ void reopen_file(const ExpectedFile& file, int descriptor) {
   const int flags = file.flags & ~(O_CREAT | O_EXCL | O_TRUNC);
   if (file.is_needed && file.is_host_local && is_writable(flags) && !is_same_host) {
     fail_replay(
-        Message("the open file {} is on a local file system of the failed host", file.path));
+        FixedMessage("the open file {} is on a local file system of the failed host", file.path));
   }
   // A file that is only read is opened even if it is not needed, because it may be mapped.
   long opened = file.is_needed || !is_writable(flags)
@@ -287,7 +289,7 @@ void reopen_file(const ExpectedFile& file, int descriptor) {
   DescriptorState& state = track_descriptor(descriptor);
   state.is_fresh = false;
   if (file.is_needed && file.is_host_local && is_same_host && state.identity.inode != file.inode) {
-    fail_replay(Message("the open file {} was replaced by another file", file.path));
+    fail_replay(FixedMessage("the open file {} was replaced by another file", file.path));
   }
 }
 

@@ -41,7 +41,7 @@ int64_t read_run_time(int thread_id) {
 
 std::string read_blocking_call(int thread_id) {
   std::string call;
-  for_each_line(Message("/proc/self/task/{}/syscall", thread_id).get_text(),
+  for_each_line(FixedMessage("/proc/self/task/{}/syscall", thread_id).get_text(),
                 [&](std::string_view line) { call = line; });
   return call;
 }
@@ -54,7 +54,7 @@ bool is_untimed_wait(std::string_view call) {
 }
 
 void note_running_thread() {
-  note_unreproducible_event(Message("a second thread of the program has run"));
+  note_unreproducible_event(FixedMessage("a second thread of the program has run"));
 }
 
 void wait_until_blocked(IdleThread& thread) {
@@ -92,7 +92,7 @@ void check_mappings() {
   });
   for (const std::string& path : data_paths) {
     if (!code_paths.contains(path)) {
-      note_unreproducible_event(Message("the program has mapped {}", path));
+      note_unreproducible_event(FixedMessage("the program has mapped {}", path));
     }
   }
 }
@@ -114,7 +114,7 @@ bool handle_timestamp_fault(const siginfo_t& info, void* context) {
   const bool is_rdtscp = code[0] == 0x0f && code[1] == 0x01 && code[2] == 0xf9;
   if (!is_rdtsc && !is_rdtscp) return false;
   // This also ends the trap, so the instruction succeeds when the handler returns.
-  note_unreproducible_event(Message("the program read the time-stamp counter"));
+  note_unreproducible_event(FixedMessage("the program read the time-stamp counter"));
   return true;
 }
 

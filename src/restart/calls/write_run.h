@@ -10,12 +10,12 @@ namespace tidemark {
 
 // Follows each recorded or replayed call, which ends the run unless it extends a file. If
 // `is_repetition`, a predecessor may have continued the run.
-void update_write_run(const Record& record, bool is_repetition);
+void update_write_run(const CallRecord& record, bool is_repetition);
 // Thread-safe.
 void end_write_run();
 
 // Whether the write of `record` to a file of `file_size` bytes continues the run. Reports a
 // divergence if a predecessor has written other bytes there.
-bool continues_write_run(const Call& call, const Record& record, int64_t file_size);
+bool continues_write_run(const Call& call, const CallRecord& record, int64_t file_size);
 
 }  // namespace tidemark

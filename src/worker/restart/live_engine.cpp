@@ -55,7 +55,7 @@ Initialized LiveEngine::initialize_rank(const InitializeRequest& request) {
 }
 
 uint32_t LiveEngine::resume_rank(const InitializeRequest& request, const RegionMap& regions,
-                                 const ReplayEnd& replay_end) {
+                                 const StateAfterReplay& replay_end) {
   // The reply follows the completion of the rank's last barrier, and has its results.
   const Initialized reply = initialize_rank(request);
   const bool is_in_barrier = replay_end.awaited_grant == AwaitedGrant::barrier;

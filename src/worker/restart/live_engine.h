@@ -8,7 +8,7 @@
 namespace tidemark {
 
 // The state in which a replay has left the rank.
-struct ReplayEnd {
+struct StateAfterReplay {
   AwaitedGrant awaited_grant = AwaitedGrant::none;
   // The bytes of the log after its last commit.
   uint64_t tail_size_bytes = 0;
@@ -27,7 +27,7 @@ class LiveEngine final : public Engine {
   Initialized initialize_rank(const InitializeRequest& request);
   // Returns the restart count.
   uint32_t resume_rank(const InitializeRequest& request, const RegionMap& regions,
-                       const ReplayEnd& replay_end);
+                       const StateAfterReplay& replay_end);
 
   // Replaces the destructor in a restored process, which lacks the threads and mappings.
   void free_buffers() {

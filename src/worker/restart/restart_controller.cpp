@@ -170,9 +170,9 @@ void RestartController::finish_replay() {
   if (settings_.replay->is_detached) finish_detached_replay();
   // A thread that accesses shared memory meanwhile faults, and waits for this mutex.
   const std::scoped_lock lock(session_.mutex);
-  const ReplayEnd replay_end{get_replayer().get_awaited_grant(),
-                             get_replayer().get_log().get_tail_size(), logged_input_offset_,
-                             get_replayer().get_log().find_tail_grant()};
+  const StateAfterReplay replay_end{get_replayer().get_awaited_grant(),
+                                    get_replayer().get_log().get_tail_size(), logged_input_offset_,
+                                    get_replayer().get_log().find_tail_grant()};
   recorded_restart_count_ =
       std::max(restart_count_.load(), get_replayer().get_log().get_last_restart_count());
   try {
