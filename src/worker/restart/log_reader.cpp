@@ -9,6 +9,10 @@ LogReader::LogReader(std::span<const std::byte> log, uint64_t commit_count) : lo
     const InputRecord record = read_record(offset);
     if (record.kind == InputKind::restart) {
       const auto restart = record.decode_payload<LoggedRestart>();
+      if (restart.discarded_size_bytes > offset) {
+        throw std::runtime_error(fmt::format("the input log discards {} bytes before offset {}",
+                                             restart.discarded_size_bytes, offset));
+      }
       discarded_ranges_[offset - restart.discarded_size_bytes] = offset;
       last_restart_count_ = restart.restart_count;
     }

@@ -12,6 +12,26 @@ namespace {
 constexpr size_t kCopyMemoryDivisor = 4;
 constexpr size_t kMinWindowCount = 16;
 
+bool has_valid_pages(const InputRecord& record) {
+  const auto [block, pages] = record.pages;
+  if (pages == 0 || to_index(block) >= kBlockCount) return false;
+  if (record.kind == InputKind::masked_page) return count_pages(pages) == 1;
+  const bool is_one_run =
+      std::cmp_equal(count_pages(pages), std::countr_one(pages >> std::countr_zero(pages)));
+  return record.kind != InputKind::whole_pages ||
+         (is_one_run && record.payload.size() == count_pages(pages) * kPageSize);
+}
+
+[[noreturn]] void throw_malformed_record(const InputRecord& record) {
+  throw std::runtime_error(
+      fmt::format("the input log has a malformed record before offset {}", record.end_offset));
+}
+
+[[noreturn]] void throw_unmapped_block(BlockId block) {
+  throw std::runtime_error(fmt::format(
+      "the input log names block {}, which the replay has not mapped", to_index(block)));
+}
+
 }  // namespace
 
 ReplayView::ReplayView(uint64_t base_address, uint64_t memory_limit_bytes)
@@ -43,15 +63,13 @@ void ReplayView::remove_all_pages() {
 }
 
 void ReplayView::apply_record(const InputRecord& record) {
+  if (!has_valid_pages(record)) throw_malformed_record(record);
   const auto [block, pages] = record.pages;
   const size_t first_page = to_page(block, std::countr_zero(pages));
-  if (pages != 0) space_.reserve_pages(to_page(block, kPagesPerBlock));
+  space_.reserve_pages(to_page(block, kPagesPerBlock));
   Rights& rights = rights_[block];
-  bool is_well_formed = true;
   switch (record.kind) {
     case InputKind::whole_pages:
-      is_well_formed = record.payload.size() == count_pages(pages) * kPageSize;
-      if (!is_well_formed) break;
       remove_pages({block, pages & (rights.valid | rights.dropped)});
       deferred_pages_.add_pages({first_page, first_page + count_pages(pages)},
                                 record.payload.data());
@@ -63,7 +81,9 @@ void ReplayView::apply_record(const InputRecord& record) {
       break;
     case InputKind::masked_page:
       deferred_pages_.load_mutable_pages(record.pages);
-      is_well_formed = apply_masked_record(record.payload, space_.get_alias(first_page));
+      if (!apply_masked_record(record.payload, space_.get_alias(first_page))) {
+        throw_malformed_record(record);
+      }
       break;
     case InputKind::valid_pages:
       rights.valid |= pages;
@@ -77,11 +97,8 @@ void ReplayView::apply_record(const InputRecord& record) {
       rights.dropped |= pages;
       break;
     default:
-      is_well_formed = false;
+      throw_malformed_record(record);
   }
-  if (is_well_formed) return;
-  throw std::runtime_error(
-      fmt::format("the input log has a malformed record before offset {}", record.end_offset));
 }
 
 void ReplayView::end_segment() {
@@ -92,8 +109,10 @@ void ReplayView::end_segment() {
 }
 
 void ReplayView::open_pages(const LoggedCommit& commit) {
-  for (const OpenedBlock& opened : commit.blocks)
+  for (const OpenedBlock& opened : commit.blocks) {
+    if (to_index(opened.block) >= kBlockCount) throw_unmapped_block(opened.block);
     rights_[opened.block].opened = opened.opened_pages;
+  }
 }
 
 void ReplayView::close_pages(const LoggedCommit& commit) {
@@ -125,6 +144,7 @@ bool ReplayView::handle_fault(const PageFault& fault) {
 }
 
 const std::byte* ReplayView::load_block(PageSet pages) {
+  if (to_page(pages.block) >= space_.get_reserved_page_count()) throw_unmapped_block(pages.block);
   deferred_pages_.evict_copies();
   deferred_pages_.load_pages(pages);
   return space_.get_alias(to_page(pages.block));

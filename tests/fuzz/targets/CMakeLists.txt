@@ -1,1 +1,1 @@
-tidemark_add_module(fuzz_targets tidemark_cli_commands tidemark_restart_image tidemark_test_harness)
+tidemark_add_module(fuzz_targets tidemark_cli_commands tidemark_worker tidemark_test_harness)

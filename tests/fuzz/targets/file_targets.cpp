@@ -7,32 +7,15 @@
 #include "common/check.h"
 #include "common/files.h"
 #include "fuzz/targets/fuzz_target.h"
-#include "restart/image/image_format.h"
 #include "snapshot/generation.h"
 #include "support/process.h"
 
 namespace tidemark::test {
 namespace {
 
-// For the targets that write each input to a file.
-constexpr int kFileInputCount = 300;
-
 const std::filesystem::path& get_directory() {
   static const TemporaryDirectory kDirectory;
   return kDirectory.get_path();
-}
-
-// Turns the exception that a decoder documents into a rejection. Any other one is a failure.
-template <class Error>
-auto reject_on(void (*decode)(const std::string&)) {
-  return [decode](const std::string& input) {
-    try {
-      decode(input);
-      return true;
-    } catch (const Error&) {
-      return false;
-    }
-  };
 }
 
 void read_manifest(const std::string& input) {
@@ -121,48 +104,11 @@ auto use_seed(const char* seed) {
   return [seed] { return std::vector<std::string>{seed}; };
 }
 
-template <class Value>
-std::string to_raw_text(const Value& value) {
-  return to_text(std::as_bytes(std::span(&value, 1)));
-}
-
-// The input is the records of a process image. The header and the checksum are valid.
-void read_process_image(const std::string& input) {
-  std::string image = to_raw_text(ImageHeader{}) + input;
-  image += to_raw_text(ImageRecord{.kind = ImageRecord::Kind::end,
-                                   .address = XXH3_64bits(image.data(), image.size())});
-  const FileDescriptor file = create_memory_file("image", 0);
-  write_text(file.get(), image, "the image");
-  uintptr_t previous_end = 0;
-  for (const ImageRegion& region : read_image_index(file.get(), 0).regions) {
-    const auto [begin, end] = region.range;
-    TIDEMARK_CHECK(previous_end <= begin && begin < end && end <= kUserAddressEnd);
-    TIDEMARK_CHECK(!region.range.overlaps(kLibraryMappingRange));
-    previous_end = end;
-    for (const auto& [range, file_offset] : region.extents) {
-      TIDEMARK_CHECK(begin <= range.begin && range.begin < range.end && range.end <= end);
-      TIDEMARK_CHECK(file_offset + range.size() <= image.size());
-    }
-  }
-}
-
-std::vector<std::string> create_image_records() {
-  using Kind = ImageRecord::Kind;
-  const std::string region = to_raw_text(ImageRecord{Kind::region, PROT_READ, 0x10000, 0x3000});
-  const std::string stack =
-      to_raw_text(ImageRecord{Kind::stack_region, PROT_WRITE, 0x7ffc'0000'0000, 0x20000});
-  const std::string data = to_raw_text(ImageRecord{Kind::data, 0, 0x11000, kImagePageSize}) +
-                           std::string(kImagePageSize, 'p');
-  return {region + stack, region + data + stack};
-}
-
 }  // namespace
 
 std::vector<FuzzTarget> get_file_targets() {
   return {{"snapshot_manifest", reject_on<std::exception>(read_manifest), create_manifests},
           {"snapshot_part", reject_on<DamagedSnapshot>(read_part), create_part_indices,
-           kFileInputCount},
-          {"process_image", reject_on<std::runtime_error>(read_process_image), create_image_records,
            kFileInputCount},
           {"host_list", reject_on<std::invalid_argument>(read_host_list),
            use_seed("a,B.example:7000, [fe80::2%eth0]:80,2001:db8::1")},

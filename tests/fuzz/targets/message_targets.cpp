@@ -1,10 +1,12 @@
 #include "channel/frames.h"
+#include "cli/launch/control_message.h"
 #include "common/check.h"
 #include "fuzz/targets/fuzz_target.h"
 #include "fuzz/targets/random_reader.h"
 #include "membership/messages.h"
 #include "membership/string_codec.h"
 #include "protocol/engine/messages.h"
+#include "snapshot/peer_messages.h"
 
 namespace tidemark::test {
 namespace {
@@ -40,6 +42,30 @@ FuzzTarget create_target(const char* name) {
   return {name, decode_message<Value>, create_messages<Value>};
 }
 
+// Returns whether every line is a message. A message's encoding decodes to the same message.
+bool decode_control_stream(const std::string& input) {
+  ControlDecoder decoder;
+  bool has_foreign_line = false;
+  for (const std::string& part :
+       {input.substr(0, input.size() / 2), input.substr(input.size() / 2)}) {
+    decoder.append_bytes(part);
+    while (const std::optional<ControlMessage> message = decoder.take_message()) {
+      has_foreign_line |= message->kind == ControlKind::foreign_line;
+      ControlDecoder copy_decoder;
+      copy_decoder.append_bytes(encode_control_message(*message));
+      const ControlMessage copy = copy_decoder.take_message().value();
+      TIDEMARK_CHECK(copy.kind == message->kind && copy.node == message->node &&
+                     copy.text == message->text);
+    }
+  }
+  return !has_foreign_line;
+}
+
+std::vector<std::string> create_control_streams() {
+  return {encode_control_message({ControlKind::output, NodeId{12}, "a line\nand a \\"}) +
+          encode_control_message({})};
+}
+
 }  // namespace
 
 std::vector<FuzzTarget> get_message_targets() {
@@ -47,7 +73,9 @@ std::vector<FuzzTarget> get_message_targets() {
           create_target<membership::Message>("membership_message"),
           create_target<membership::JobRecord>("job_record"),
           create_target<RequestFrame>("worker_request"),
-          create_target<WorkerReply>("worker_reply")};
+          create_target<WorkerReply>("worker_reply"),
+          create_target<std::variant<PeerRequest, PeerReply>>("snapshot_message"),
+          {"control_stream", decode_control_stream, create_control_streams}};
 }
 
 }  // namespace tidemark::test
