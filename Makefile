@@ -31,7 +31,7 @@ PACKAGING_PACKAGES := dpkg-dev file
 TEST_PACKAGES := $(PACKAGING_PACKAGES) etcd-client etcd-server fonts-dejavu-core gfortran iproute2 \
   libgmock-dev libgtest-dev libhdf5-dev libnetcdf-dev libopenmpi-dev librapidcheck-dev nftables \
   openmpi-bin openssh-client openssh-server openssl procps python3 python3-numpy python3-venv
-LINT_PACKAGES := clang-format clang-tidy flake8 git mypy
+LINT_PACKAGES := clang-format clang-tidy-22 flake8 git mypy
 FUZZ_PACKAGES := clang libclang-rt-dev
 FUZZ_SECONDS ?= 180
 
@@ -43,6 +43,8 @@ TSAN_MODULES ?= transport
 
 COMMA := ,
 CONFIGURE = cmake -S . -G Ninja --log-level=WARNING $(CMAKE_OPTIONS)
+# Debian's default version, 14, also analyzes the system headers, and takes twice as long.
+CLANG_TIDY ?= clang-tidy-22 --quiet
 CTEST = ctest --output-on-failure --no-tests=error -j $(TEST_JOBS)
 list_files = $(wildcard $(shell git ls-files --cached --others --exclude-standard -- $(1)))
 C_FILES = $(call list_files,'*.c' '*.cpp' '*.h' '*.hpp')
@@ -107,7 +109,7 @@ lint: configure-tests
 	$(if $(PYTHON_FILES),flake8 $(PYTHON_FILES))
 	$(if $(PYTHON_SOURCES),mypy $(PYTHON_SOURCES))
 	@echo clang-tidy; echo $(filter %.c %.cpp,$(C_FILES)) | xargs -n 1 -P $(JOBS) sh -c \
-	  'output=$$(clang-tidy --quiet -p $(BUILD_DIRECTORY) "$$0" 2>&1) || { echo "$$output"; exit 1; }'
+	  'output=$$($(CLANG_TIDY) -p $(BUILD_DIRECTORY) "$$0" 2>&1) || { echo "$$output"; exit 1; }'
 
 format:
 	@$(INSTALL_PACKAGES) $(LINT_PACKAGES)

@@ -156,7 +156,7 @@ class PredictorSearch {
   unsigned raise_order(Word* words, unsigned cost, DeltaHeader& header) const {
     const unsigned leading_cost =
         header.stride * kWordBits<Word> * kLimits.sample_count / word_count_;
-    for (; header.order < kLimits.max_order; ++header.order) {
+    for (; header.order < uint8_t{kLimits.max_order}; ++header.order) {
       const unsigned next_cost = estimate_cost(words, header.stride);
       if (next_cost + leading_cost >= cost) break;
       difference_words(words, word_count_, header.stride);

@@ -153,6 +153,7 @@ TEST_F(ManagedStoreTest, OneOfConcurrentSwapsSucceeds) {
   start_cluster(4, 3);
   for (int round = 0; round < 10; ++round, ++version_) {
     std::vector<std::future<json>> responses;
+    responses.reserve(running_nodes_.size());
     for (const unsigned node : running_nodes_) {
       responses.push_back(std::async(std::launch::async, [this, node] {
         return send_request(node, {{"version", version_}, {"value", std::to_string(node)}});

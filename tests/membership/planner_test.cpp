@@ -19,6 +19,7 @@ using NodeCounts = std::map<uint32_t, uint32_t>;
 
 Configuration plan_full_job(const JobLayout& layout) {
   std::vector<Member> members;
+  members.reserve(layout.host_indices.size());
   for (uint32_t node = 0; node < layout.host_indices.size(); ++node) {
     members.push_back({NodeId{node}, 1});
   }

@@ -34,6 +34,7 @@ void expect_passed(const ProcessResult& result) {
 
 MeasuredJob::MeasuredJob(const JobOptions& options, bool is_paused) : Job(delay_start(options)) {
   std::vector<pid_t> node_ids;
+  node_ids.reserve(options.node_count);
   for (unsigned index = 0; index < options.node_count; ++index) {
     node_ids.push_back(get_node_process_id(index));
   }

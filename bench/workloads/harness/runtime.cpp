@@ -93,6 +93,7 @@ void run_on_threads(size_t thread_count, size_t lock_count, const WorkerFunction
   ThreadGroup group{std::barrier<>(static_cast<std::ptrdiff_t>(thread_count)),
                     std::vector<std::mutex>(lock_count)};
   std::vector<std::jthread> threads;
+  threads.reserve(thread_count);
   for (size_t rank = 0; rank < thread_count; ++rank) {
     threads.emplace_back([&, rank] {
       ThreadRuntime runtime(rank, thread_count, group);

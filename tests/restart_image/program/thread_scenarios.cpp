@@ -1,6 +1,5 @@
 #include <dlfcn.h>
 #include <linux/futex.h>
-#include <omp.h>
 #include <pthread.h>
 #include <sched.h>
 #include <sys/wait.h>
@@ -17,6 +16,9 @@
 #include "restart/image/process_image.h"
 #include "restart/system/raw_system_call.h"
 #include "restart_image/program/scenarios.h"
+
+// clang-tidy cannot read GCC's omp.h.
+extern "C" int omp_get_thread_num();
 
 namespace tidemark::test {
 namespace {

@@ -28,6 +28,7 @@ void fault_concurrently(const Arguments& /*arguments*/) {
     const uint64_t* input = levels + step % 2 * kWordCount;
     uint64_t* output = levels + (step + 1) % 2 * kWordCount;
     std::vector<std::jthread> threads;
+    threads.reserve(kThreadCount);
     for (unsigned thread = 0; thread < kThreadCount; ++thread) {
       threads.emplace_back([=] {
         const size_t stride = kThreadCount * get_worker_count();
