@@ -37,9 +37,10 @@ struct Notice {
 
 struct RequestFrame {
   std::variant<WorkerRequest, ReplayReport> request;
-  // Unless empty, the bytes of a StageRequest. The node takes over their reference.
+  // Unless empty, the bytes of a StageRequest's diffs. The node takes over their references.
   ArenaRange diff_range;
-  TIDEMARK_FIELDS(request, diff_range)
+  ArenaRange checked_range;
+  TIDEMARK_FIELDS(request, diff_range, checked_range)
 };
 
 using FrameSize = uint32_t;

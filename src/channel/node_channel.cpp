@@ -86,7 +86,8 @@ struct NodeChannel::Implementation : std::enable_shared_from_this<Implementation
     auto frame = decode_value<RequestFrame>(bytes);
     auto* request = frame ? std::get_if<WorkerRequest>(&frame->request) : nullptr;
     auto* stage = std::get_if<StageRequest>(request);
-    if (!frame || (stage != nullptr && !attach_diff(stage->diff, frame->diff_range))) {
+    if (!frame || (stage != nullptr && !(attach_diff(stage->diff, frame->diff_range) &&
+                                         attach_diff(stage->checked_diff, frame->checked_range)))) {
       return refuse_requests({TDM_ERROR_INVALID_ARGUMENT,
                               "the node received a malformed request: libtidemark and the tidemark "
                               "command must have the same version"});

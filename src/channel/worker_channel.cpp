@@ -82,12 +82,13 @@ WorkerChannel::Descriptors WorkerChannel::claim_descriptors(const std::string& d
           FileDescriptor(numbers[3])};
 }
 
-void WorkerChannel::queue_request(WorkerRequest request, ArenaRange diff_range) {
+void WorkerChannel::queue_request(WorkerRequest request, ArenaRange diff_range,
+                                  ArenaRange checked_range) {
   if (std::holds_alternative<AcquireRequest>(request)) {
     lock_polling_deadline_ = std::chrono::steady_clock::now() + kLockPollingDuration;
   }
   const size_t previous_size = output_.size();
-  append_frame(output_, RequestFrame{std::move(request), diff_range});
+  append_frame(output_, RequestFrame{std::move(request), diff_range, checked_range});
   queued_size_ += output_.size() - previous_size + diff_range.size;
   if (queued_size_ >= kSendThresholdBytes) send_requests();
 }

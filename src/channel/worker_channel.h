@@ -42,7 +42,8 @@ class WorkerChannel {
   StagingArena& get_arena() { return arena_; }
 
   // Buffers a request until send_requests(), or until enough bytes have accumulated.
-  void queue_request(WorkerRequest request, ArenaRange diff_range = {});
+  void queue_request(WorkerRequest request, ArenaRange diff_range = {},
+                     ArenaRange checked_range = {});
   void send_requests();
   // Passes the memory file of the worker's view. It precedes the InitializeRequest.
   void send_view_file(int descriptor) const { send_notice({Notice::Kind::view_file}, descriptor); }

@@ -13,6 +13,9 @@ namespace {
 static_assert(kPagesPerBlock * kRecordCapacity + get_index_size(kPagesPerBlock) <=
               kMaxBlockDiffSize);
 
+// Hardly any checked record is smaller, because of its headers and leading residuals.
+constexpr size_t kMinCheckedRecordSize = 64;
+
 RecordIndex get_index(const BlockDiff& diff) { return RecordIndex(diff.bytes.get_view()); }
 
 void append_record(unsigned index, const Record& record, RecordIndexWriter& writer,
@@ -21,11 +24,39 @@ void append_record(unsigned index, const Record& record, RecordIndexWriter& writ
   writer.add_entry(index, record.kind, record.bytes.size());
 }
 
+bool apply_record(const Record& record, std::byte* page) {
+  if (record.kind == RecordKind::masked) return apply_masked_record(record.bytes, page);
+  return record.kind == RecordKind::delta ? apply_delta_record(record.bytes, page)
+                                          : apply_checked_record(record.bytes, page);
+}
+
+ByteRange get_changed_range(const Record& record) {
+  if (record.kind == RecordKind::masked) return get_masked_range(record.bytes);
+  return record.kind == RecordKind::delta ? ByteRange{0, kPageSize}
+                                          : get_checked_ranges(record.bytes).changes;
+}
+
+// The subset of `pages & diff.pages` for which is_selected(unsigned index, const Record&) is true.
+template <class Predicate>
+PageMask filter_records(const BlockDiff& diff, PageMask pages, Predicate&& is_selected) {
+  PageMask selected = 0;
+  if ((pages &= diff.pages) == 0) return 0;
+  get_index(diff).for_each_record(pages, [&](unsigned index, const Record& record) {
+    if (is_selected(index, record)) selected |= get_page_bit(index);
+  });
+  return selected;
+}
+
+PageMask get_kind_pages(const BlockDiff& diff, RecordKind kind) {
+  return filter_records(diff, kAllPages,
+                        [&](unsigned, const Record& record) { return record.kind == kind; });
+}
+
 // Returns the size of the masked record. It is 0, which is malformed, if `record` is malformed.
-size_t convert_record(std::span<const std::byte> record, const std::byte* twin, std::byte* output) {
+size_t convert_record(const Record& record, const std::byte* twin, std::byte* output) {
   alignas(64) std::array<std::byte, kPageSize> page;
   std::memcpy(page.data(), twin, kPageSize);
-  if (!apply_delta_record(record, page.data())) return 0;
+  if (!apply_record(record, page.data())) return 0;
   const size_t size = encode_masked_record(page.data(), twin, output);
   return size != 0 ? size : encode_empty_masked_record(output);
 }
@@ -47,6 +78,19 @@ void BlockDiffWriter::add_delta(unsigned index, const std::byte* page, const std
   if (size != 0) index_.add_entry(index, RecordKind::delta, size);
 }
 
+void BlockDiffWriter::add_masked_and_checked(unsigned index, const std::byte* page,
+                                             const std::byte* twin, DeltaEffort effort,
+                                             unsigned size_percent, BlockDiffWriter& compact) {
+  const size_t offset = index_.get_records_size();
+  add_masked(index, page, twin);
+  const auto masked = output_.subspan(offset, index_.get_records_size() - offset);
+  const size_t max_size = masked.size() * size_percent / 100;
+  if (max_size < kMinCheckedRecordSize) return;
+  const size_t size = encode_checked_record(page, twin, get_masked_range(masked), effort,
+                                            &compact.output_[compact.index_.get_records_size()]);
+  if (size != 0 && size <= max_size) compact.index_.add_entry(index, RecordKind::checked, size);
+}
+
 PageMask BlockDiffWriter::get_pages() const { return index_.get_pages(); }
 
 size_t BlockDiffWriter::finish() { return index_.write_index(output_.data()); }
@@ -56,12 +100,25 @@ bool is_well_formed(const BlockDiff& diff) {
          (diff.pages & ~get_index(diff).get_pages()) == 0;
 }
 
-PageMask get_delta_pages(const BlockDiff& diff) {
-  PageMask pages = 0;
-  get_index(diff).for_each_record(diff.pages, [&](unsigned index, const Record& record) {
-    if (record.kind == RecordKind::delta) pages |= get_page_bit(index);
+PageMask get_delta_pages(const BlockDiff& diff) { return get_kind_pages(diff, RecordKind::delta); }
+
+PageMask get_checked_pages(const BlockDiff& diff) {
+  return get_kind_pages(diff, RecordKind::checked);
+}
+
+PageMask find_base_mismatches(const BlockDiff& diff, const std::byte* block) {
+  return filter_records(diff, kAllPages, [&](unsigned index, const Record& record) {
+    return record.kind == RecordKind::checked &&
+           !has_checked_base(record.bytes, block + index * kPageSize);
   });
-  return pages;
+}
+
+PageMask find_dependent_pages(const BlockDiff& waiting, const BlockDiff& diff) {
+  return filter_records(waiting, diff.pages, [&](unsigned index, const Record& record) {
+    if (record.kind != RecordKind::checked) return record.kind == RecordKind::delta;
+    return get_checked_ranges(record.bytes)
+        .base.overlaps(get_changed_range(get_index(diff).get_record(index)));
+  });
 }
 
 size_t get_record_size(const BlockDiff& diff, unsigned index) {
@@ -72,25 +129,37 @@ size_t get_record_size(const BlockDiff& diff, unsigned index) {
 bool apply_diff(const BlockDiff& diff, std::byte* block) {
   bool is_valid = true;
   get_index(diff).for_each_record(diff.pages, [&](unsigned index, const Record& record) {
-    const auto apply = record.kind == RecordKind::delta ? apply_delta_record : apply_masked_record;
-    is_valid = is_valid && apply(record.bytes, block + index * kPageSize);
+    is_valid = is_valid && apply_record(record, block + index * kPageSize);
   });
   return is_valid;
 }
 
 BlockDiff select_pages(const BlockDiff& diff, PageMask pages) {
+  return select_pages(diff, pages, {});
+}
+
+BlockDiff select_pages(const BlockDiff& diff, PageMask pages, const BlockDiff& preferred) {
   pages &= diff.pages;
   if (pages == 0) return {diff.block, 0, {}};
-  const RecordIndex source = get_index(diff);
-  if (pages == source.get_pages()) return diff;
+  const PageMask preferred_pages = pages & preferred.pages;
+  const BlockDiff& whole = preferred_pages == pages ? preferred : diff;
+  if ((preferred_pages == 0 || preferred_pages == pages) && pages == get_index(whole).get_pages()) {
+    return {diff.block, pages, whole.bytes};
+  }
 
+  std::array<Record, kPagesPerBlock> records;
   size_t size = get_index_size(count_pages(pages));
-  source.for_each_record(pages,
-                         [&](unsigned, const Record& record) { size += record.bytes.size(); });
+  const auto add_record = [&](unsigned index, const Record& record) {
+    records[index] = record;
+    size += record.bytes.size();
+  };
+  if (preferred_pages != pages)
+    get_index(diff).for_each_record(pages & ~preferred_pages, add_record);
+  if (preferred_pages != 0) get_index(preferred).for_each_record(preferred_pages, add_record);
   const auto copy_records = [&](std::span<std::byte> output) {
     RecordIndexWriter writer;
-    source.for_each_record(pages, [&](unsigned index, const Record& record) {
-      append_record(index, record, writer, output.data());
+    for_each_page(pages, [&](unsigned index) {
+      append_record(index, records[index], writer, output.data());
     });
     writer.write_index(output.data());
   };
@@ -98,7 +167,7 @@ BlockDiff select_pages(const BlockDiff& diff, PageMask pages) {
 }
 
 BlockDiff convert_to_masked(const BlockDiff& diff, PageMask pages, const std::byte* twin_block) {
-  pages &= get_delta_pages(diff);
+  pages &= diff.pages & ~get_kind_pages(diff, RecordKind::masked);
   if (pages == 0) return diff;
 
   // The result outlives the call, so it is copied from this worst-case buffer to one of its size.
@@ -111,7 +180,7 @@ BlockDiff convert_to_masked(const BlockDiff& diff, PageMask pages, const std::by
       return;
     }
     std::byte* output = &buffer[writer.get_records_size()];
-    const size_t size = convert_record(record.bytes, twin_block + index * kPageSize, output);
+    const size_t size = convert_record(record, twin_block + index * kPageSize, output);
     writer.add_entry(index, RecordKind::masked, size);
   });
   const size_t size = writer.write_index(buffer.get());

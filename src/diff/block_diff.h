@@ -1,8 +1,10 @@
 // The diffs of the pages of one block.
 //
-// A page has one of two kinds of record. A *masked* record holds exactly the bytes that differ
+// A page has one of three kinds of record. A *masked* record holds exactly the bytes that differ
 // from the twin, and applies to any version of the page (I4). A *delta* record is smaller, and
-// applies only to a page that equals the twin from which it was made.
+// applies only to a page that equals the twin from which it was made. A *checked* record is
+// almost as small. It depends only on the words that it changes, its *base*, and has their hash.
+// On any page with that base it has the effect of the masked record.
 #pragma once
 
 #include <cstddef>
@@ -41,6 +43,10 @@ class BlockDiffWriter {
   // Both add nothing if `page` equals `twin`.
   void add_masked(unsigned index, const std::byte* page, const std::byte* twin);
   void add_delta(unsigned index, const std::byte* page, const std::byte* twin, DeltaEffort effort);
+  // Adds the masked record, and to `compact` the checked one if that has at most `size_percent` of
+  // the masked one's size.
+  void add_masked_and_checked(unsigned index, const std::byte* page, const std::byte* twin,
+                              DeltaEffort effort, unsigned size_percent, BlockDiffWriter& compact);
   // The pages that have a record.
   PageMask get_pages() const;
   // Returns the number of bytes of `output` that hold the diff: 0 if there is no record.
@@ -56,20 +62,29 @@ class BlockDiffWriter {
 
 // The subset of diff.pages that has delta records.
 PageMask get_delta_pages(const BlockDiff& diff);
+// The subset of diff.pages that has checked records.
+PageMask get_checked_pages(const BlockDiff& diff);
+// The pages with checked records whose base differs in the kBlockSize bytes at `block`.
+PageMask find_base_mismatches(const BlockDiff& diff, const std::byte* block);
+// The pages of `waiting` whose delta or checked records may become invalid if `diff` is applied.
+PageMask find_dependent_pages(const BlockDiff& waiting, const BlockDiff& diff);
 
 // Encoded size of the record of page `index`, which is in diff.pages.
 size_t get_record_size(const BlockDiff& diff, unsigned index);
 
 // Applies the records of diff.pages to the kBlockSize bytes at `block`. Every store writes a byte's
 // final value, so concurrent readers see only old and new bytes. Returns false at a malformed
-// record, without any access outside `diff` and its pages.
+// record, without any access outside `diff` and its pages. Does not verify bases.
 [[nodiscard]] bool apply_diff(const BlockDiff& diff, std::byte* block);
 
 // The records of `pages & diff.pages`, without the bytes of any other record. Shares diff.bytes
 // if that omits nothing.
 BlockDiff select_pages(const BlockDiff& diff, PageMask pages);
 
-// A copy of `diff` in which the delta records among `pages` are masked records. `twin_block` has
+// The same, with the record of `preferred` for each page that has one in both.
+BlockDiff select_pages(const BlockDiff& diff, PageMask pages, const BlockDiff& preferred);
+
+// A copy of `diff` in which all records among `pages` are masked records. `twin_block` has
 // their twins at their offsets in the block. A malformed record stays malformed.
 BlockDiff convert_to_masked(const BlockDiff& diff, PageMask pages, const std::byte* twin_block);
 

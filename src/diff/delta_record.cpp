@@ -5,6 +5,7 @@
 #define HWY_TARGET_INCLUDE "diff/delta_record.cpp"
 #include <hwy/foreach_target.h>
 
+#include "common/checksum.h"
 #include "diff/changed_words-inl.h"
 #include "diff/field_order.h"
 #include "diff/float_environment.h"
@@ -129,6 +130,26 @@ bool apply_delta(std::span<const std::byte> record, std::byte* page) {
                                               : apply_words<uint64_t>(header, reader, page);
 }
 
+template <class Word>
+HWY_NOINLINE std::optional<uint64_t> hash_words(const DeltaHeader& header, RecordReader reader,
+                                                const std::byte* page) {
+  ChangedWords<Word> changed;
+  if (!read_positions(reader, header.are_all_words_changed, changed)) return std::nullopt;
+  WordBuffer<Word> words;
+  gather_words(page, changed, words.data());
+  return compute_checksum(words.data(), changed.count * sizeof(Word), 0);
+}
+
+std::optional<uint64_t> hash_base(std::span<const std::byte> record, const std::byte* page) {
+  RecordReader reader(record);
+  DeltaHeader header;
+  if (record.size() >= kPageSize || !reader.read_value(header) || !header.is_valid()) {
+    return std::nullopt;
+  }
+  return header.word_size == sizeof(uint32_t) ? hash_words<uint32_t>(header, reader, page)
+                                              : hash_words<uint64_t>(header, reader, page);
+}
+
 }  // namespace
 }  // namespace tidemark::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
@@ -148,6 +169,10 @@ size_t encode_delta_record(const std::byte* page, const std::byte* twin, DeltaEf
 bool apply_delta_record(std::span<const std::byte> record, std::byte* page) {
   const DefaultFloatEnvironment environment;
   return TIDEMARK_DISPATCH(apply_delta)(record, page);
+}
+
+std::optional<uint64_t> hash_delta_base(std::span<const std::byte> record, const std::byte* page) {
+  return TIDEMARK_DISPATCH(hash_base)(record, page);
 }
 
 }  // namespace tidemark

@@ -114,6 +114,21 @@ bool apply_masked_record(std::span<const std::byte> record, std::byte* page) {
   return TIDEMARK_DISPATCH(apply_masked)(record, page);
 }
 
+ByteRange get_masked_range(std::span<const std::byte> record) {
+  ChangeClasses lines;
+  if (!RecordReader(record).read_value(lines) || lines.changed == 0) return {};
+  const size_t partial_count = std::popcount(lines.partial);
+  if (record.size() < sizeof lines + partial_count * sizeof(uint64_t)) return {};
+  const auto get_mask = [&](size_t line, size_t ordinal) {
+    if ((lines.partial >> line & 1) == 0) return ~uint64_t{0};
+    return load_unaligned<uint64_t>(&record[sizeof lines + ordinal * sizeof(uint64_t)]);
+  };
+  const size_t first_line = std::countr_zero(lines.changed);
+  const size_t last_line = std::bit_width(lines.changed) - 1;
+  return {first_line * kLineSize + std::countr_zero(get_mask(first_line, 0)),
+          last_line * kLineSize + std::bit_width(get_mask(last_line, partial_count - 1))};
+}
+
 void merge_page(const std::byte* incoming, std::byte* page, std::byte* twin) {
   TIDEMARK_DISPATCH(merge_lines)(incoming, page, twin);
 }

@@ -38,10 +38,20 @@ bool RecordIndex::is_valid(std::span<const std::byte> bytes) {
   const RecordIndex index(bytes);
   for (unsigned ordinal = 0; ordinal < record_count; ++ordinal) {
     const size_t record_size = index.get_entry(ordinal) & kSizeBits;
-    if (record_size > kMaxRecordSize) return false;
+    const unsigned kind = index.get_entry(ordinal) & ~kSizeBits;
+    if (record_size > kMaxRecordSize || kind > static_cast<unsigned>(RecordKind::delta))
+      return false;
     expected_size += record_size;
   }
   return bytes.size() == expected_size;
+}
+
+Record RecordIndex::get_record(unsigned index) const {
+  const unsigned ordinal = count_pages(pages_ & get_page_range(0, index));
+  const std::byte* start = records_;
+  for (unsigned earlier = 0; earlier < ordinal; ++earlier) start += get_entry(earlier) & kSizeBits;
+  const unsigned entry = get_entry(ordinal);
+  return {static_cast<RecordKind>(entry & ~kSizeBits), {start, entry & kSizeBits}};
 }
 
 RecordIndex::RecordIndex(std::span<const std::byte> bytes) {

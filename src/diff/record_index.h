@@ -1,7 +1,7 @@
 // The index that ends the bytes of a BlockDiff. The layout of those bytes is
 //
 //   the records, in ascending page order
-//   one uint16_t entry per record: its size, with the top bit set for a delta record
+//   one uint16_t entry per record: its size, with its RecordKind in the top two bits
 //   the PageMask of the pages that have a record
 #pragma once
 
@@ -15,7 +15,7 @@
 
 namespace tidemark {
 
-enum class RecordKind : uint16_t { masked = 0, delta = 0x8000 };
+enum class RecordKind : uint16_t { masked = 0, checked = 0x4000, delta = 0x8000 };
 
 struct Record {
   RecordKind kind;
@@ -50,7 +50,8 @@ class RecordIndex {
 
   explicit RecordIndex(std::span<const std::byte> bytes);
   PageMask get_pages() const { return pages_; }
-  // Requires that page `index` has a record.
+  // Both require that page `index` has a record.
+  Record get_record(unsigned index) const;
   size_t get_record_size(unsigned index) const {
     return get_entry(count_pages(pages_ & get_page_range(0, index))) & kSizeBits;
   }
@@ -71,7 +72,7 @@ class RecordIndex {
   }
 
  private:
-  static constexpr unsigned kSizeBits = 0x7fff;
+  static constexpr unsigned kSizeBits = 0x3fff;
 
   unsigned get_entry(unsigned ordinal) const {
     return load_unaligned<uint16_t>(entries_ + ordinal * sizeof(uint16_t));

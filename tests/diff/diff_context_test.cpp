@@ -69,6 +69,7 @@ TEST(DiffContext, WriterRunsInASignalHandlerWithinItsStackBound) {
   change = create_block_change(random, kPagesPerBlock);
   Image output(kMaxBlockDiffSize);
   static std::optional<BlockDiffWriter> writer;
+  static std::array<Image, 2> other_outputs{output, output};
   const GuardedBuffer memory((24 << 10) + ::sysconf(_SC_MINSIGSTKSZ));
   const stack_t stack{memory.get_view().data(), 0, memory.get_view().size()};
   stack_t previous_stack{};
@@ -78,6 +79,14 @@ TEST(DiffContext, WriterRunsInASignalHandlerWithinItsStackBound) {
     for (unsigned index = 0; index < kPagesPerBlock; ++index) {
       add_page(*writer, kCodecs[index % kCodecs.size()], index, &change.pages[index * kPageSize],
                &change.twins[index * kPageSize]);
+    }
+    static std::array<std::optional<BlockDiffWriter>, 2> others;
+    for (unsigned index = 0; index < kPagesPerBlock; ++index) {
+      others[0]
+          .emplace(other_outputs[0])
+          .add_masked_and_checked(index, &change.pages[index * kPageSize],
+                                  &change.twins[index * kPageSize], DeltaEffort::smallest, 100,
+                                  others[1].emplace(other_outputs[1]));
     }
   };
   ASSERT_EQ(::sigaltstack(&stack, &previous_stack), 0);

@@ -229,8 +229,12 @@ void WorkerMemory::copy_pages(const PageSource& source) {
 
 StageRequest WorkerMemory::encode_pages(BlockId block, PageMask pages) {
   static thread_local std::vector<std::byte> output(kMaxBlockDiffSize);
+  static thread_local std::vector<std::byte> checked_output(kMaxBlockDiffSize);
+  // The few cells of a page would rarely get a checked record on account of its size.
+  constexpr unsigned kMaxCheckedSizePercent = 10'000;
   Random& random = loop_.get_random();
   BlockDiffWriter writer(output);
+  BlockDiffWriter checked_writer(checked_output);
   for_each_page(pages, [&](unsigned index) {
     const PageAddress address{block, index};
     Page& page = pages_.at(address);
@@ -240,13 +244,17 @@ StageRequest WorkerMemory::encode_pages(BlockId block, PageMask pages) {
       loop_.count_branch("worker: delta record");
       writer.add_delta(index, page.contents.data(), twin,
                        random.draw_one_of({DeltaEffort::fastest, DeltaEffort::smallest}));
+    } else if (random.draw_chance(80)) {
+      writer.add_masked_and_checked(index, page.contents.data(), twin, DeltaEffort::smallest,
+                                    kMaxCheckedSizePercent, checked_writer);
     } else {
       writer.add_masked(index, page.contents.data(), twin);
     }
   });
-  const PageMask changed_pages = writer.get_pages();
-  return {pages,
-          {block, changed_pages, Bytes::copy_from(std::span(output).first(writer.finish()))}};
+  const auto finish_diff = [&](BlockDiffWriter& finished, std::span<const std::byte> bytes) {
+    return BlockDiff{block, finished.get_pages(), Bytes::copy_from(bytes.first(finished.finish()))};
+  };
+  return {pages, finish_diff(writer, output), finish_diff(checked_writer, checked_output)};
 }
 
 }  // namespace tidemark::simulator

@@ -27,7 +27,9 @@ void CombiningPolicy::record_write(const BlockDiff& diff, PageMask shared_pages)
   }
   writes.large |= select_large_records(diff, shared_pages & ~writes.large);
   // A small delta record can change every word of its page.
-  if (const PageMask deltas = get_delta_pages(diff) & shared_pages & ~writes.large; deltas != 0) {
+  const PageMask deltas =
+      (get_delta_pages(diff) | get_checked_pages(diff)) & shared_pages & ~writes.large;
+  if (deltas != 0) {
     const std::byte* base = node_.store.get_block(Area::replica, diff.block);
     writes.large |= select_large_records(
         convert_to_masked({diff.block, deltas, diff.bytes}, deltas, base), deltas);

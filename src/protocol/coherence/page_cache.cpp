@@ -135,8 +135,8 @@ PageMask PageCache::install_update(const VersionedUpdate& update) {
   if (entry == blocks_.end()) return 0;
   CachedBlock& cached = entry->second;
   const PageMask current = select_current_pages(cached, update.pages, update.version);
-  const PageMask accepted = update.contents ? current & cached.subscribed & ~cached.requested
-                                            : update.pages.pages & cached.patchable;
+  PageMask accepted = update.contents ? current & cached.subscribed & ~cached.requested
+                                      : update.pages.pages & cached.patchable;
   if (update.contents) {
     count_received_pages(cached, update.pages.pages);
     const PageMask written = accepted & (update.contents->pages | cached.resident);
@@ -145,7 +145,7 @@ PageMask PageCache::install_update(const VersionedUpdate& update) {
   } else if (!update.diffs.empty()) {
     count_received_pages(cached, update.pages.pages);
     node_.statistics.patched_page_count += count_pages(accepted);
-    apply_in_order({block, accepted}, cached, update.diffs);
+    accepted &= ~apply_in_order({block, accepted}, cached, update.diffs);
   }
   PageMask changed = accepted & ~cached.valid;
   for_each_page(accepted, [&](unsigned index) {
@@ -160,8 +160,8 @@ PageMask PageCache::install_update(const VersionedUpdate& update) {
   return accepted;
 }
 
-void PageCache::apply_in_order(PageSet selected, CachedBlock& cached,
-                               std::span<const VersionedDiff> diffs) {
+PageMask PageCache::apply_in_order(PageSet selected, CachedBlock& cached,
+                                   std::span<const VersionedDiff> diffs) {
   const BlockId block = selected.block;
   std::vector<BlockDiff> sequence;
   PageMask changed = 0;
@@ -189,11 +189,18 @@ void PageCache::apply_in_order(PageSet selected, CachedBlock& cached,
     changed |= missing;
   }
   repeat_local_diffs(UINT64_MAX);
-  if (changed == 0) return;
+  if (changed == 0) return 0;
   add_resident_pages(block, cached, changed);
   node_.statistics.reordered_page_count += count_pages(repeated_twice);
   // A worker that copies the page meanwhile must not see a local write replaced by an older one.
-  apply_diffs(sequence, node_.store.get_block(Area::cache, block), repeated_twice);
+  const PageMask mismatched =
+      apply_diffs(sequence, node_.store.get_block(Area::cache, block), repeated_twice);
+  if (mismatched == 0) return 0;
+  node_.statistics.mismatched_page_count += count_pages(mismatched);
+  cached.valid &= ~mismatched;
+  cached.patchable &= ~mismatched;
+  copies_.mark_stale({block, mismatched});
+  return mismatched;
 }
 
 void PageCache::add_valid_pages(BlockId block, CachedBlock& cached, PageMask pages) {

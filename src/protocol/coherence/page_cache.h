@@ -101,8 +101,9 @@ class PageCache {
   template <class Visitor>
   void for_each_cached_block(BlockRange blocks, Visitor&& visit);
   // Applies `diffs` to the `selected` pages, and the later local diffs of their pages, in version
-  // order.
-  void apply_in_order(PageSet selected, CachedBlock& cached, std::span<const VersionedDiff> diffs);
+  // order. Invalidates and returns the pages that lacked the base of a checked record.
+  PageMask apply_in_order(PageSet selected, CachedBlock& cached,
+                          std::span<const VersionedDiff> diffs);
   void add_valid_pages(BlockId block, CachedBlock& cached, PageMask pages);
   void add_resident_pages(BlockId block, CachedBlock& cached, PageMask pages);
   void count_received_pages(CachedBlock& cached, PageMask pages);

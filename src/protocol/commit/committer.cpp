@@ -21,14 +21,16 @@ void Committer::stage_diff(Rank rank, StageRequest request) {
 
   DiffSet& prepared = prepared_[rank];
   const PageMask prepared_pages = request.compared_pages & get_diff_pages(prepared, block);
+  const ShardReplica& replica = replicas_.get_replica(to_shard(rank));
   const PageMask logged_pages =
-      request.compared_pages &
-      get_diff_pages(replicas_.get_replica(to_shard(rank)).get_staged_diffs(), block);
+      request.compared_pages & get_diff_pages(replica.get_staged_diffs(), block);
   if (prepared_pages != 0) supersede_pages(prepared, {block, prepared_pages});
 
   OpenInterval& interval = intervals_[rank];
   StageEntry entry{{block, logged_pages}};
   const PageMask combined = observer_.get_combined_pages(block);
+  BlockDiff& checked = request.checked_diff;
+  checked.pages &= node_.options.is_checking_races ? 0 : request.diff.pages & ~combined;
   for (const HomePages& group :
        node_.home_map.split_by_home({block, request.diff.pages | prepared_pages | logged_pages})) {
     const bool is_foreign = group.home != to_shard(rank);
@@ -38,10 +40,16 @@ void Committer::stage_diff(Rank rank, StageRequest request) {
     if (pages_to_prepare != 0) {
       HomeDiff diff{group.home, select_pages(request.diff, pages_to_prepare)};
       if (diff.diff.pages != 0) prepared.emplace(block, diff);
+      if ((checked.pages & pages_to_prepare) != 0) {
+        diff.diff = select_pages(request.diff, pages_to_prepare, checked);
+      }
       send_to_home(rank, {pages_to_prepare, std::move(diff)}, true);
     }
     if (const PageMask pages = group.pages & ~pages_to_prepare; pages != 0) {
-      HomeDiff diff{group.home, select_pages(request.diff, pages)};
+      // An outbox diff may reach its home after the writer's failure, and cannot be rejected.
+      BlockDiff usable{block, is_foreign ? 0 : checked.pages & pages, checked.bytes};
+      usable.pages &= ~replica.find_unusable_records(usable);
+      HomeDiff diff{group.home, select_pages(request.diff, pages, usable)};
       if (is_foreign) interval.outbox_size += diff.diff.bytes.size();
       entry.compared_pages.pages |= pages;
       if (diff.diff.pages != 0) entry.diffs.push_back(diff);
@@ -89,6 +97,13 @@ void Committer::send_to_home(Rank rank, StagedDiff staged, bool is_prepared) {
   if (home.unsent_size >= node_.options.get_batch_size()) send_stage(rank, node, home);
 }
 
+void Committer::resend_rejected_pages(Rank rank, PageSet pages) {
+  for (const auto& [block, prepared] : get_block_diffs(prepared_[rank], pages.block)) {
+    BlockDiff diff = select_pages(prepared.diff, pages.pages);
+    send_to_home(rank, {diff.pages, {prepared.home, diff}}, true);
+  }
+}
+
 void Committer::send_stage(Rank rank, NodeId node, HomeNode& home) {
   if (std::exchange(home.unsent_size, 0) == 0) return;
   home.unsent.key = get_open_key(rank);
@@ -112,7 +127,7 @@ void Committer::drain_stages(Rank rank, Continuation on_drained) {
     interval.confirmed_count = std::max(interval.confirmed_count, count);
     on_drained();
   };
-  drains_[index] = {interval.homes.size() + 1, finish_drain};
+  drains_[index] = {rank, interval.homes.size() + 1, finish_drain};
   for (const auto& [node, home] : interval.homes) {
     node_.send_message(node, StageProbe{get_open_key(rank), home.stage_count, index});
   }
@@ -121,7 +136,12 @@ void Committer::drain_stages(Rank rank, Continuation on_drained) {
 }
 
 void Committer::handle_message(NodeId /*source*/, const StageProbeAck& ack) {
-  if (--drains_.at(ack.drain_index).missing_ack_count != 0) return;
+  Drain& drain = drains_.at(ack.drain_index);
+  for (const auto& [block, pages] : ack.rejected_pages) {
+    resend_rejected_pages(drain.rank, {block, pages});
+  }
+  if (!ack.rejected_pages.empty()) flush_stages(drain.rank);
+  if (--drain.missing_ack_count != 0) return;
   drains_.extract(ack.drain_index).mapped().on_drained();
 }
 

@@ -22,6 +22,9 @@ using PreparedDiffs = std::map<Rank, DiffSet>;
 // A diff for another home must survive the writer's machine from the commit on. A few such diffs
 // go through the writer's outbox, so the commit takes one round trip, but both shards replicate
 // them. Bulk diffs are *prepared* instead: only the home's log has them, before the commit entry.
+//
+// A home's log takes a checked record in place of a masked one if the home has the record's base.
+// The masked form of a prepared diff stays here, for this node's cache and for a rejection.
 class Committer {
  public:
   // The argument lists the interval's pages that other nodes cache.
@@ -79,6 +82,7 @@ class Committer {
     CommitHandler on_complete;
   };
   struct Drain {
+    Rank rank{};
     size_t missing_ack_count = 0;
     Continuation on_drained;
   };
@@ -87,6 +91,8 @@ class Committer {
     return {rank, get_next(replicas_.get_record(rank).interval)};
   }
   void send_to_home(Rank rank, StagedDiff staged, bool is_prepared);
+  // Prepares the masked records of `pages`, and thus requires another drain before the commit.
+  void resend_rejected_pages(Rank rank, PageSet pages);
   void send_stage(Rank rank, NodeId node, HomeNode& home);
   void send_seals(IntervalKey key, OpenInterval& interval);
   void handle_commit(IntervalKey key);

@@ -46,7 +46,9 @@ struct StageProbe {
 
 struct StageProbeAck {
   uint64_t drain_index = 0;
-  TIDEMARK_FIELDS(drain_index)
+  // The home has dropped the checked records of these pages, because it lacked their bases.
+  std::map<BlockId, PageMask> rejected_pages;
+  TIDEMARK_FIELDS(drain_index, rejected_pages)
 };
 
 // Fixes the interval's position in the home's order, once all its StageDiff messages have arrived.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/check.h"
+
 namespace tidemark {
 
 void Sequencer::handle_message(NodeId /*source*/, StageDiff& stage) {
@@ -24,6 +26,7 @@ void Sequencer::add_stage(PendingInterval& interval, StageDiff stage) {
       continue;
     }
     supersede_pages(interval.outbox_diffs, staged.get_compared_pages());
+    reject_unusable_records(interval, staged.diff);
     home_diffs[staged.diff.home].push_back(std::move(staged));
   }
   for (auto& [home, diffs] : home_diffs) {
@@ -31,6 +34,16 @@ void Sequencer::add_stage(PendingInterval& interval, StageDiff stage) {
     node_.statistics.prepared_diff_count += diffs.size();
     log_.append_entry(home, PrepareEntry{stage.key, std::move(diffs)});
   }
+}
+
+void Sequencer::reject_unusable_records(PendingInterval& interval, HomeDiff& prepared) {
+  BlockDiff& diff = prepared.diff;
+  node_.statistics.checked_page_count += count_pages(get_checked_pages(diff));
+  const PageMask rejected = replicas_.get_replica(prepared.home).find_unusable_records(diff);
+  if (rejected == 0) return;
+  node_.statistics.rejected_page_count += count_pages(rejected);
+  interval.rejected_pages[diff.block] |= rejected;
+  supersede_pages(diff, rejected);
 }
 
 void Sequencer::handle_message(NodeId source, const StageProbe& probe) {
@@ -43,10 +56,10 @@ void Sequencer::handle_message(NodeId source, const StageProbe& probe) {
 void Sequencer::answer_probes(PendingInterval& interval) {
   std::erase_if(interval.probes, [&](const StageProbe& probe) {
     if (probe.stage_count > interval.next_sequence) return false;
-    log_.await_replication({interval.prepared_homes.begin(), interval.prepared_homes.end()},
-                           [this, source = interval.source, probe] {
-                             node_.send_message(source, StageProbeAck{probe.drain_index});
-                           });
+    const StageProbeAck ack{probe.drain_index, std::exchange(interval.rejected_pages, {})};
+    log_.await_replication(
+        {interval.prepared_homes.begin(), interval.prepared_homes.end()},
+        [this, source = interval.source, ack] { node_.send_message(source, ack); });
     return true;
   });
 }
@@ -100,6 +113,7 @@ void Sequencer::seal_if_complete(IntervalKey key) {
   PendingInterval& interval = intervals_.at(key);
   if (interval.stage_count != interval.next_sequence) return;
 
+  TIDEMARK_CHECK(interval.rejected_pages.empty());
   collect_diffs(key, interval);
   interval.ack = {key, node_.clock.advance_time()};
   for (const HomeDiff& diff : interval.diffs) {

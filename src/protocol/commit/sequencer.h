@@ -53,6 +53,8 @@ class Sequencer {
     std::map<uint32_t, StageDiff> early_stages;
     DiffSet outbox_diffs;
     std::set<ShardId> prepared_homes;
+    // For the next StageProbeAck.
+    std::map<BlockId, PageMask> rejected_pages;
     // The probes that await further stages, in the order of their arrival.
     std::vector<StageProbe> probes;
     std::optional<uint32_t> stage_count;
@@ -62,6 +64,7 @@ class Sequencer {
   };
 
   void add_stage(PendingInterval& interval, StageDiff stage);
+  void reject_unusable_records(PendingInterval& interval, HomeDiff& prepared);
   void answer_probes(PendingInterval& interval);
   // Fills the fields of SealedInterval that the stages determine.
   void collect_diffs(IntervalKey key, PendingInterval& interval) const;

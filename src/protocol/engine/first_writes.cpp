@@ -41,7 +41,7 @@ void FirstWrites::claim_homes(Rank rank) {
     return finish_claim(rank);
   }
   std::map<BlockId, PageMask> pages;
-  for (const auto& [compared_pages, diff] : deferred.requests) {
+  for (const auto& [compared_pages, diff, checked_diff] : deferred.requests) {
     pages[diff.block] = (pages[diff.block] & ~compared_pages) | diff.pages;
   }
   migration_.claim_homes(rank, pages, [this, rank] { finish_claim(rank); });

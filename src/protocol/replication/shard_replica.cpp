@@ -189,6 +189,7 @@ void ShardReplica::execute(const CommitEntry& entry) {
   header_.combined_writes.merge_runs(
       get_staged_writes(entry.combined_pages, entry.lamport_time, {}));
   for (const PageSet& pages : entry.combined_pages) supersede_pages(staged_, pages);
+  convert_prepared_records(entry.unsent_pages);
   add_unsent_writes(entry.unsent_pages);
   if (!entry.prepared_homes.empty()) {
     header_.prepared_commits[record.interval] = {entry.lamport_time, entry.prepared_homes};
@@ -284,18 +285,42 @@ std::vector<BlockDiff> ShardReplica::take_outbox_diffs(IntervalId interval,
   return taken;
 }
 
-void ShardReplica::convert_deltas(DiffSet& diffs, PageSet pages) {
-  for (auto& [block, waiting] : get_block_diffs(diffs, pages.block)) {
-    if (waiting.home != shard_ || (get_delta_pages(waiting.diff) & pages.pages) == 0) continue;
-    waiting.diff =
-        convert_to_masked(waiting.diff, pages.pages, store_.get_block(Area::replica, pages.block));
+PageMask ShardReplica::find_unusable_records(const BlockDiff& diff) const {
+  const PageMask checked = get_checked_pages(diff);
+  if (checked == 0) return 0;
+  return (checked & get_unsent_pages(diff.block)) |
+         find_base_mismatches(diff, store_.get_block(Area::replica, diff.block));
+}
+
+template <class Selector>
+void ShardReplica::convert_records(DiffSet& diffs, BlockId block, Selector&& select_pages) {
+  for (auto& [key, waiting] : get_block_diffs(diffs, block)) {
+    if (waiting.home != shard_) continue;
+    if (const PageMask pages = select_pages(waiting.diff); pages != 0) {
+      waiting.diff = convert_to_masked(waiting.diff, pages, store_.get_block(Area::replica, block));
+    }
+  }
+}
+
+void ShardReplica::convert_prepared_records(const std::vector<PageSet>& page_sets) {
+  for (auto& [key, diffs] : prepared_) {
+    for (const PageSet& pages : page_sets) {
+      convert_records(diffs, pages.block, [&](const BlockDiff& waiting) {
+        return get_checked_pages(waiting) & pages.pages;
+      });
+    }
   }
 }
 
 void ShardReplica::apply_diff(const BlockDiff& diff) {
-  const PageSet pages{diff.block, diff.pages};
-  convert_deltas(staged_, pages);
-  for (auto& [interval, entry] : outbox_) convert_deltas(entry.diffs, pages);
+  const auto select_dependent_pages = [&](const BlockDiff& waiting) {
+    return find_dependent_pages(waiting, diff);
+  };
+  convert_records(staged_, diff.block, select_dependent_pages);
+  for (auto& [interval, entry] : outbox_) {
+    convert_records(entry.diffs, diff.block, select_dependent_pages);
+  }
+  for (auto& [key, diffs] : prepared_) convert_records(diffs, diff.block, select_dependent_pages);
   store_.apply_diff(diff);
   stored_pages_[diff.block] |= diff.pages;
 }

@@ -15,8 +15,8 @@ struct OutboxEntry {
 
 // One replica of a shard: the hard state that its log entries produce.
 //
-// A delta record is valid while its page is unchanged. So before anything else changes a page,
-// every replica converts the page's waiting delta records to masked ones.
+// A delta record is valid while its page is unchanged, and a checked record while its base is. So
+// before anything else changes those bytes, every replica converts the record to a masked one.
 //
 // A page is *unsent* from a commit that wrote it without a diff until an entry has its contents.
 // Only the primary has those meanwhile, and a backup gets them by replaying the rank to its last
@@ -48,7 +48,10 @@ class ShardReplica {
   const std::map<IntervalId, OutboxEntry>& get_outbox() const { return outbox_; }
   const std::map<IntervalKey, DiffSet>& get_prepared_diffs() const { return prepared_; }
   bool has_applied(IntervalKey key) const;
-  // The staged diffs of `pages`, which have no delta records.
+  // At the primary: the pages whose checked records in `diff` must not be the next log entry,
+  // because some replica lacks their base.
+  PageMask find_unusable_records(const BlockDiff& diff) const;
+  // The staged diffs of `pages`, which have only masked records.
   WriteRuns get_staged_writes(const std::vector<PageSet>& pages, uint64_t lamport_time,
                               NodeId origin) const;
   // The pages that were ever written. The shard's other pages are zero.
@@ -109,7 +112,10 @@ class ShardReplica {
   void remove_unsent_pages(PageSet pages);
   void install_copy(const BlockCopy& copy);
   std::vector<BlockDiff> take_outbox_diffs(IntervalId interval, const std::vector<ShardId>& homes);
-  void convert_deltas(DiffSet& diffs, PageSet pages);
+  // Converts the records of this shard's pages that select_pages(const BlockDiff&) returns.
+  template <class Selector>
+  void convert_records(DiffSet& diffs, BlockId block, Selector&& select_pages);
+  void convert_prepared_records(const std::vector<PageSet>& page_sets);
   void apply_diff(const BlockDiff& diff);
   // Ends the pins of the pages first.
   void apply_foreign_diff(const BlockDiff& diff);

@@ -56,11 +56,17 @@ void write_image(PageStore& store, Area area, const PageImage& image, PageMask p
   copy_pages(store.get_block(area, contents.block), scratch, pages);
 }
 
-void apply_diffs(std::span<const BlockDiff> diffs, std::byte* block, PageMask buffered_pages) {
+PageMask apply_diffs(std::span<const BlockDiff> diffs, std::byte* block, PageMask buffered_pages) {
+  PageMask mismatched = 0;
   const auto apply_to_pages = [&](PageMask pages, std::byte* target) {
     for (const BlockDiff& diff : diffs) {
       if ((diff.pages & pages) == 0) continue;
-      TIDEMARK_CHECK(apply_diff({diff.block, diff.pages & pages, diff.bytes}, target));
+      BlockDiff part{diff.block, diff.pages & pages, diff.bytes};
+      mismatched |= find_base_mismatches(part, target);
+      if ((part.pages & mismatched) != 0) {
+        part.pages &= ~(mismatched & (get_delta_pages(part) | get_checked_pages(part)));
+      }
+      TIDEMARK_CHECK(apply_diff(part, target));
     }
   };
   apply_to_pages(~buffered_pages, block);
@@ -68,6 +74,7 @@ void apply_diffs(std::span<const BlockDiff> diffs, std::byte* block, PageMask bu
   copy_pages(scratch, block, buffered_pages);
   apply_to_pages(buffered_pages, scratch);
   copy_pages(block, scratch, buffered_pages);
+  return mismatched;
 }
 
 void unpin_pages(PageStore& store, PageSet pages) {

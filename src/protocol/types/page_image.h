@@ -28,8 +28,10 @@ PageImage read_image(PageStore& store, Area area, PageSet pages, PageMask stored
 void write_image(PageStore& store, Area area, const PageImage& image, PageMask pages);
 
 // Applies `diffs` in order to the kBlockSize bytes at `block`. Concurrent readers see only the old
-// and the final bytes of `buffered_pages`.
-void apply_diffs(std::span<const BlockDiff> diffs, std::byte* block, PageMask buffered_pages);
+// and the final bytes of `buffered_pages`. Returns the pages that lacked the base of a checked
+// record, and have from then on taken only masked ones.
+[[nodiscard]] PageMask apply_diffs(std::span<const BlockDiff> diffs, std::byte* block,
+                                   PageMask buffered_pages);
 
 // Saves the pinned pages among `pages` in Area::twin, and then unpins them.
 void unpin_pages(PageStore& store, PageSet pages);

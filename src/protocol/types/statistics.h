@@ -12,6 +12,11 @@ struct ProtocolStatistics {
   uint64_t acquire_count = 0;
   // Diffs of other ranks that the homes on this node have prepared.
   uint64_t prepared_diff_count = 0;
+  // Checked records that reached the homes on this node, and the subset that these have rejected.
+  uint64_t checked_page_count = 0;
+  uint64_t rejected_page_count = 0;
+  // Copies that became invalid because they lacked the base of a checked record.
+  uint64_t mismatched_page_count = 0;
   uint64_t remote_fetch_count = 0;
   uint64_t received_page_count = 0;
   // Pages that reached this node again with no acquire or barrier since their last arrival.

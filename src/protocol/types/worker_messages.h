@@ -81,9 +81,11 @@ struct StageRequest {
   // The pages that were compared with their twins. Their earlier diffs in this interval are
   // superseded, also where `diff` has no record.
   PageMask compared_pages = 0;
-  // Has delta records only for pages whose pin was still set after encoding.
+  // Has delta records only for pages whose pin was still set after encoding, and no checked ones.
   BlockDiff diff;
-  TIDEMARK_FIELDS(compared_pages, diff)
+  // Checked records for some masked ones of `diff`. The node sends either form (see Committer).
+  BlockDiff checked_diff;
+  TIDEMARK_FIELDS(compared_pages, diff, checked_diff)
 };
 
 // Reply: Drained, once the backups and the homes have received the diffs staged so far. A worker

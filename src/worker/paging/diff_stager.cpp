@@ -15,6 +15,8 @@ constexpr unsigned kMaxBackoffLength = 128;
 constexpr size_t kSupersededSizeDivisor = 16;
 // After this many intervals, a block's pages that another node cached are omitted once more.
 constexpr unsigned kCachedPagePeriod = 64;
+// A checked record must save this much of the masked one to repay its decoding and its checks.
+constexpr unsigned kMaxCheckedSizePercent = 87;
 
 }  // namespace
 
@@ -254,7 +256,9 @@ size_t DiffStager::claim_blocks(std::span<BlockTask> tasks) {
 
 void DiffStager::encode_block(BlockTask& task, ArenaWriter& writer) const {
   const NodeMemory& node_memory = context_.channel.get_node_memory();
-  const std::span<std::byte> output = writer.reserve_bytes(kMaxBlockDiffSize);
+  const bool has_unpinned_pages = task.pages != task.pinned_pages;
+  const std::span<std::byte> output =
+      writer.reserve_bytes((has_unpinned_pages ? 2 : 1) * kMaxBlockDiffSize);
   if (output.empty()) {
     throw WorkerError(TDM_ERROR_OUT_OF_MEMORY,
                       "the staged diffs of this worker exceed 256 GiB: release a lock or wait at a "
@@ -263,23 +267,40 @@ void DiffStager::encode_block(BlockTask& task, ArenaWriter& writer) const {
   if (task.pinned_pages != 0) wait_for_pending_diffs(node_memory, task.block);
   const DeltaEffort effort = node_memory.get_node_state().delta_effort;
   BlockDiffWriter diff_writer(output);
+  const std::span<std::byte> checked_output = output.last(kMaxBlockDiffSize);
+  BlockDiffWriter checked_writer(checked_output);
   for_each_page(task.pages, [&](unsigned index) {
     const std::byte* page = context_.space.get_alias(to_page(task.block, index));
     if ((task.pinned_pages & get_page_bit(index)) != 0) {
       diff_writer.add_delta(index, page, task.twins[index], effort);
-    } else {
+    } else if (task.twins[index] == kZeroPage.data()) {
+      // Both forms of a rank's first writes would double the job's peak of staged bytes.
       diff_writer.add_masked(index, page, task.twins[index]);
+    } else {
+      diff_writer.add_masked_and_checked(index, page, task.twins[index], effort,
+                                         kMaxCheckedSizePercent, checked_writer);
     }
     if (task.is_hashed) task.hashes[index] = hash_page(page);
   });
-  task.diff.block = task.block;
-  task.diff.pages = diff_writer.get_pages();
-  const size_t size = diff_writer.finish();
-  if (size < kMinArenaDiffSize) {
-    task.diff.bytes = Bytes::copy_from(output.first(size));
-  } else {
-    task.diff_range = writer.retain_bytes(size);
-  }
+  task.encoded = retain_diff({task.block, diff_writer.get_pages()},
+                             output.first(diff_writer.finish()), writer);
+  task.checked = retain_diff({task.block, checked_writer.get_pages()},
+                             checked_output.first(checked_writer.finish()), writer);
+}
+
+DiffStager::EncodedDiff DiffStager::retain_diff(PageSet pages, std::span<const std::byte> bytes,
+                                                ArenaWriter& writer) {
+  if (bytes.size() < kMinArenaDiffSize)
+    return {{pages.block, pages.pages, Bytes::copy_from(bytes)}};
+  std::byte* target = writer.reserve_bytes(bytes.size()).data();
+  if (target != bytes.data()) std::memmove(target, bytes.data(), bytes.size());
+  return {{pages.block, pages.pages}, writer.retain_bytes(bytes.size())};
+}
+
+void DiffStager::restrict_diff(EncodedDiff& encoded, PageMask pages) {
+  if ((encoded.diff.pages &= pages) != 0) return;
+  if (encoded.range.size != 0) context_.channel.get_arena().release_range(encoded.range);
+  encoded = {{encoded.diff.block}};
 }
 
 void DiffStager::stage_block(BlockTask& task) {
@@ -291,22 +312,19 @@ void DiffStager::stage_block(BlockTask& task) {
   state.is_claimed = false;
   if (task.is_hashed) context_.recorder.store_hashes({task.block, compared_pages}, task.hashes);
   if (state.unstaged != 0) add_unstaged_pages(task.block, 0);
-  task.diff.pages &= compared_pages;
-  if (task.diff.pages == 0) {
-    if (task.diff_range.size != 0) context_.channel.get_arena().release_range(task.diff_range);
-    task.diff_range = {};
-    task.diff.bytes = {};
-    if ((state.staged & compared_pages) == 0) return;
-  }
+  restrict_diff(task.encoded, compared_pages);
+  restrict_diff(task.checked, compared_pages);
+  auto& [diff, range] = task.encoded;
+  if (diff.pages == 0 && (state.staged & compared_pages) == 0) return;
   const size_t superseded_count = count_pages(state.staged & compared_pages);
   context_.superseded_size += superseded_count * kPageSize;
-  context_.staged_page_count += count_pages(task.diff.pages) - superseded_count;
-  state.staged = (state.staged & ~compared_pages) | task.diff.pages;
-  context_.staged_size += task.diff_range.size;
-  if ((task.diff.pages & ~task.pinned_pages) != 0)
-    context_.unpinned_staged_size += task.diff_range.size;
-  context_.channel.queue_request(StageRequest{compared_pages, std::move(task.diff)},
-                                 task.diff_range);
+  context_.staged_page_count += count_pages(diff.pages) - superseded_count;
+  state.staged = (state.staged & ~compared_pages) | diff.pages;
+  context_.staged_size += range.size + task.checked.range.size;
+  if ((diff.pages & ~task.pinned_pages) != 0) context_.unpinned_staged_size += range.size;
+  context_.channel.queue_request(
+      StageRequest{compared_pages, std::move(diff), std::move(task.checked.diff)}, range,
+      task.checked.range);
 }
 
 }  // namespace tidemark

@@ -52,6 +52,12 @@ class DiffStager {
     Clock::time_point start_time;
   };
 
+  // Has its bytes either in `diff` or in the arena.
+  struct EncodedDiff {
+    BlockDiff diff;
+    ArenaRange range;
+  };
+
   struct BlockTask {
     BlockId block{};
     PageMask pages = 0;
@@ -60,8 +66,8 @@ class DiffStager {
     // The input log needs the hashes of the encoded pages.
     bool is_hashed = false;
     BlockHashes hashes;
-    BlockDiff diff;
-    ArenaRange diff_range;
+    EncodedDiff encoded;
+    EncodedDiff checked;
   };
 
   void run_background_thread();
@@ -72,6 +78,11 @@ class DiffStager {
   void process_batch(WorkerLock& lock, ArenaWriter& writer);
   size_t claim_blocks(std::span<BlockTask> tasks);
   void encode_block(BlockTask& task, ArenaWriter& writer) const;
+  // `bytes` are in the last reservation of `writer`, and after those of earlier calls.
+  static EncodedDiff retain_diff(PageSet pages, std::span<const std::byte> bytes,
+                                 ArenaWriter& writer);
+  // Frees the bytes if none of `pages` has a record.
+  void restrict_diff(EncodedDiff& encoded, PageMask pages);
   void stage_block(BlockTask& task);
 
   WorkerContext& context_;

@@ -115,6 +115,8 @@ bool decode_diff(const std::string& input) {
   const BlockDiff diff{BlockId{}, input[0] & get_page_range(0, kDiffPageCount),
                        to_bytes(std::string_view(input).substr(1))};
   if (!is_well_formed(diff)) return false;
+  TIDEMARK_CHECK(((find_base_mismatches(diff, kTwins.data()) | find_dependent_pages(diff, diff)) &
+                  ~diff.pages) == 0);
   std::vector<std::byte> expected = kTwins;
   const bool is_applied = apply_diff(diff, expected.data());
   for (int set = 0; set <= to_index(detect_instruction_set()); ++set) {
@@ -142,6 +144,12 @@ void append_diffs(std::vector<std::string>& seeds) {
       const auto page_mask = static_cast<char>(writer.get_pages());
       seeds.push_back(page_mask + to_text(std::span(output).first(writer.finish())));
     }
+    std::vector<std::byte> checked_output(kMaxBlockDiffSize);
+    BlockDiffWriter checked(checked_output);
+    BlockDiffWriter(output).add_masked_and_checked(0, pages.data(), twins.data(),
+                                                   DeltaEffort::smallest, 1000, checked);
+    seeds.push_back(static_cast<char>(checked.get_pages()) +
+                    to_text(std::span(checked_output).first(checked.finish())));
   }
 }
 
