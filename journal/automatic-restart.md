@@ -42,6 +42,14 @@ hide a racy refetch from the replay of the previous checkpoint, which shares the
 The test postpones every checkpoint to the middle of a segment, with a barrier on another thread, and evicts on
 both sides of it. Without the fix its first restart diverges.
 
+### Timeouts after the last commit
+
+Between its last commit and its last output, a restored rank runs live, and reserved locks make it read the same
+values. But a reserved lock is granted at once, so a `tdm_try_acquire_lock` that had timed out succeeded, and the
+output differed. With its history in ordinary files, the bulk-commit workload diverged in 7 of 37 jobs, all of which
+poll locks. The grants after the last commit could tell the results, but several failed processes leave several
+sequences. The call log already keeps exactly what precedes the last output, so the status is now a hint there.
+
 ### Wrapper scripts
 
 `./solver result.$$; tar cf result.$$.tar result.$$` failed after a restart: the image keeps the first name, and the

@@ -87,6 +87,13 @@ TEST(Restart, ReplaysTheRestartCountsThatEarlierProcessesSaw) {
             "before 0\nafter 1\nbefore 1\nafter 2\nbefore 2\nafter 3\nbefore 3\nafter 3\n");
 }
 
+TEST(Restart, RepeatsTheTimeoutsOnWhichAnOutputDepends) {
+  const ProcessResult result = run_job(describe_job("timeout_counts", {"KILL_POINTS=0,1,5"}));
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_EQ(result.output, "timeout 1\ntimeout 2\ntimeout 3\nacquired\n");
+  EXPECT_THAT(result.error_output, HasSubstr("restart count 5\n"));
+}
+
 TEST(Restart, WrapperFindsTheOutputsUnderTheNamesOfItsLastStart) {
   JobOptions options = describe_job("row_stencil", {"KILL_POINTS=5,9,2"});
   options.command.insert(options.command.begin(),

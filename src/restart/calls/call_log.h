@@ -66,6 +66,12 @@ void announce_fork();
 // initial thread. Call it outside any LibraryScope.
 long log_library_value(long value);
 
+// These enclose an acquire with a timeout. The input log has its result only up to the last commit,
+// but a later output may depend on it too. The first returns the recorded status, if the process
+// is replaying the call; otherwise the second must follow. They do nothing on other threads.
+std::optional<int> take_acquire_status(uint64_t lock_id);
+void append_acquire_status(uint64_t lock_id, int status);
+
 // Returns the records since its last call; loaded records are not among them. Thread-safe.
 std::vector<std::byte> take_records();
 // Ends the interval, once per commit and before take_records(). In replay it reports a failure

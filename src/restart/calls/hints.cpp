@@ -51,9 +51,17 @@ void check_mapping(const Call& call) {
 }  // namespace
 
 long log_library_value(long value) {
-  // No system call of this number has a checksum.
-  constexpr uint64_t kChecksum = 1;
-  return run_hint(SYS_getppid, kChecksum, "a query of the library", {}, [&] { return value; });
+  return run_hint(kQueryNumber, 0, "a query of the library", {}, [&] { return value; });
+}
+
+std::optional<int> take_acquire_status(uint64_t lock_id) {
+  if (!is_recorded_thread || !is_log_active()) return std::nullopt;
+  const CallRecord* record = take_hint(kAcquireNumber, lock_id, "an acquire with a timeout");
+  return record != nullptr ? std::optional(static_cast<int>(record->result)) : std::nullopt;
+}
+
+void append_acquire_status(uint64_t lock_id, int status) {
+  if (is_recorded_thread) append_hint(kAcquireNumber, lock_id, status, {});
 }
 
 const CallRecord* take_hint(int number, uint64_t checksum, const char* name) {

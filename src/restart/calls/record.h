@@ -31,6 +31,10 @@ enum class Effect : uint8_t {
   remove_path,
 };
 
+// The library's own hints have numbers that no system call has.
+constexpr uint16_t kQueryNumber = 0xfff0;
+constexpr uint16_t kAcquireNumber = 0xfff1;
+
 struct CallRecord {
   uint16_t number = 0;
   CallRecordKind kind = CallRecordKind::call;

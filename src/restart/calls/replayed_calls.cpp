@@ -19,6 +19,8 @@ FixedMessage describe_record(const CallRecord* record) {
   if (record->kind == CallRecordKind::unreplayable) {
     return FixedMessage("the note that {}", reinterpret_cast<const char*>(record->get_data()));
   }
+  if (record->number == kQueryNumber) return FixedMessage("a query of the library");
+  if (record->number == kAcquireNumber) return FixedMessage("an acquire with a timeout");
   const CallDescription* description = find_call_description(record->number);
   const char* name = description != nullptr ? description->name : "getcpu";
   return record->descriptor < 0 ? FixedMessage("{}", name)

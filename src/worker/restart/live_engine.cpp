@@ -67,7 +67,7 @@ uint32_t LiveEngine::resume_rank(const InitializeRequest& request, const RegionM
                       .barrier_count = reply.barrier_count,
                       .barrier_results = reply.barrier_results};
   }
-  // The node's status also reflects ranks that were lost after the barrier.
+  // An output of the failed process may depend on the status that it got.
   if (resumed_grant_ && replay_end.logged_grant) resumed_grant_ = replay_end.logged_grant;
   if (is_in_barrier) checkpointer_.record_resumed_barrier();
   if (!regions.empty()) context_.space.reserve_pages(regions.rbegin()->first);
@@ -145,6 +145,11 @@ Granted LiveEngine::acquire_lock(LockId lock_id, const SignalBlocker& signal_blo
     cancel_at_deadline(signal_blocker, deadline, {.is_conditional = true});
   }
   return receive_grant(lock_id, signal_blocker, final_deadline);
+}
+
+Granted LiveEngine::repeat_timeout(LockId lock_id, const SignalBlocker& signal_blocker) {
+  resumed_grant_ = {.status = TDM_TIMED_OUT};
+  return receive_grant(lock_id, signal_blocker, kNoDeadline);
 }
 
 void LiveEngine::start_wait(ConditionId condition_id) {

@@ -29,6 +29,9 @@ class LiveEngine final : public Engine {
   uint32_t resume_rank(const InitializeRequest& request, const RegionMap& regions,
                        const StateAfterReplay& replay_end);
 
+  // Logs and returns a TDM_TIMED_OUT that the failed process got after its last commit.
+  Granted repeat_timeout(LockId lock_id, const SignalBlocker& signal_blocker);
+
   // Replaces the destructor in a restored process, which lacks the threads and mappings.
   void free_buffers() {
     context_.log.free_buffer();
@@ -85,7 +88,8 @@ class LiveEngine final : public Engine {
   DiffStager stager_{context_, evictor_};
   WriteTracker tracker_{context_, stager_};
   Checkpointer checkpointer_{context_, tracker_};
-  // It completes the barrier or the condition wait in which a replay has ended.
+  // It takes the place of the node's next grant: for the barrier or the condition wait in which a
+  // replay has ended, or for a repeated timeout.
   std::optional<Granted> resumed_grant_;
   // Whether a region was mapped since the last commit. The mutex guards it.
   bool has_mapped_region_ = false;

@@ -84,6 +84,22 @@ uint32_t RestartController::get_restart_count() const {
   return is_repeating ? recorded_restart_count_ : restart_count_;
 }
 
+Granted RestartController::acquire_lock(LockId lock_id, const SignalBlocker& signal_blocker,
+                                        Deadline deadline) {
+  if (deadline == kNoDeadline) return engine_->acquire_lock(lock_id, signal_blocker, deadline);
+  const std::optional<int> recorded_status = take_acquire_status(to_index(lock_id));
+  if (!recorded_status) {
+    Granted grant = engine_->acquire_lock(lock_id, signal_blocker, deadline);
+    append_acquire_status(to_index(lock_id), grant.status);
+    return grant;
+  }
+  if (*recorded_status == TDM_TIMED_OUT && live_engine_ != nullptr) {
+    return get_live_engine()->repeat_timeout(lock_id, signal_blocker);
+  }
+  // The output that follows in the log has reserved the lock.
+  return engine_->acquire_lock(lock_id, signal_blocker, kNoDeadline);
+}
+
 void RestartController::commit_interval(CommitRequest request) {
   if (has_call_log_) mark_commit();
   engine_->commit_interval(std::move(request));

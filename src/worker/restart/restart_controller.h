@@ -36,6 +36,7 @@ class RestartController {
 
   // The wait for the reply may be interruptible.
   Initialized initialize_rank(bool is_restartable);
+  Granted acquire_lock(LockId lock_id, const SignalBlocker& signal_blocker, Deadline deadline);
   // Replaces the Replayer with a LiveEngine inside the last commit of a replay.
   void commit_interval(CommitRequest request);
   // Call at the end of an API function. It returns again in each process that restores the

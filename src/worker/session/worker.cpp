@@ -173,7 +173,7 @@ tdm_status Worker::acquire_lock(LockId lock_id, Deadline deadline) {
                     to_index(lock_id)));
   }
   const tdm_status status =
-      check_grant(get_engine().acquire_lock(lock_id, signal_blocker, deadline));
+      check_grant(controller_.acquire_lock(lock_id, signal_blocker, deadline));
   if (status != TDM_TIMED_OUT) held_locks_.insert(lock_id);
   return status;
 }

@@ -30,6 +30,8 @@ void run_message_queue();
 void run_region_cycles();
 // Rank 1 prints its restart count before and after each kill point.
 void print_restart_counts();
+// Rank 1 polls a lock, which rank 0 releases after three timeouts, and prints without a commit.
+void print_timeout_counts();
 // Rank 0 sums its standard input. All ranks wait in step 5 until the file "stop" exists.
 void sum_standard_input();
 // Runs until the file "stop" exists.

@@ -1,4 +1,6 @@
 // Programs that use condition variables, the heap and short-lived regions.
+#include <unistd.h>
+
 #include <cinttypes>
 #include <cstdio>
 #include <string>
@@ -45,6 +47,27 @@ void print_restart_counts() {
     if (tdm_get_rank() == 1) std::printf("after %d\n", tdm_get_restart_count());
     tdm_wait_barrier();
   }
+}
+
+void print_timeout_counts() {
+  if (tdm_get_rank() == 0) tdm_acquire_lock(1);
+  tdm_wait_barrier();
+  if (tdm_get_rank() == 0) {
+    while (::access("timed-out", F_OK) != 0) ::usleep(1000);
+    tdm_release_lock(1);
+  } else if (tdm_get_rank() == 1) {
+    for (int count = 1; tdm_try_acquire_lock(1, 1) == TDM_TIMED_OUT; ++count) {
+      if (count > 3) continue;
+      std::printf("timeout %d\n", count);
+      if (count == 3) std::fclose(std::fopen("timed-out", "w"));
+      pass_kill_point();
+    }
+    std::printf("acquired\n");
+    pass_kill_point();
+    tdm_release_lock(1);
+  }
+  tdm_wait_barrier();
+  pass_kill_point();
 }
 
 void run_region_cycles() {
