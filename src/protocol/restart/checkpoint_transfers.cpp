@@ -45,7 +45,7 @@ void CheckpointTransfers::start_copies(Continuation on_opened) {
           replica.node, [this, start, node = replica.node] { node_.send_message(node, start); });
     }
     copies.push_back(plan_transfer(shard, start.earlier_inputs.size_bytes));
-    copies.back().on_finished = copier_.delay_completion();
+    open_copies_[shard] = copier_.delay_completion();
   }
   openings_.start_transfers([this, copies = std::move(copies), on_opened = std::move(on_opened)] {
     transfers_ = copies;
@@ -60,11 +60,13 @@ void CheckpointTransfers::handle_message(NodeId source, const CheckpointCopyStar
 }
 
 void CheckpointTransfers::send_pending(ShardId shard) {
-  const auto is_copy = [&](const Transfer& transfer) {
-    return transfer.shard == shard && is_pending(transfer);
-  };
+  const auto is_of_shard = [shard](const Transfer& transfer) { return transfer.shard == shard; };
+  const auto copy = std::ranges::find_if(transfers_, is_of_shard);
+  const bool is_copying = copy != transfers_.end() && is_retained(*copy);
+  if (is_copying && is_pending(*copy)) return;
   // The copies that a degraded job waits for need the links.
-  if (node_.configuration->is_degraded || std::ranges::any_of(transfers_, is_copy)) return;
+  if (node_.configuration->is_degraded && (is_copying || !open_copies_.contains(shard))) return;
+  transfers_.remove_if(is_of_shard);
   // A backup opens the checkpoint when it executes the entry.
   log_.await_replication({shard}, [this, transfer = plan_transfer(shard, 0)] {
     transfers_.push_back(transfer);
@@ -72,17 +74,27 @@ void CheckpointTransfers::send_pending(ShardId shard) {
   });
 }
 
+void CheckpointTransfers::finish_copy(ShardId shard) {
+  auto copy = open_copies_.extract(shard);
+  log_.await_replication(
+      {shard}, copy ? std::move(copy.mapped()) : [] {});
+}
+
 void CheckpointTransfers::advance_transfers() {
-  for (const Transfer& transfer : transfers_) {
-    if (!is_pending(transfer) || !transfer.is_complete()) continue;
-    log_.append_entry(transfer.shard, SelectCheckpointEntry{});
-    node_.defer_continuation([this, rank = to_rank(transfer.shard)] { on_selected_(rank); });
-  }
-  std::erase_if(transfers_, [this](const Transfer& transfer) {
-    if (is_retained(transfer) && !transfer.is_complete()) return false;
-    log_.await_replication({transfer.shard}, transfer.on_finished);
+  transfers_.remove_if([this](const Transfer& transfer) {
+    if (!is_retained(transfer)) return true;
+    if (!transfer.is_complete()) return false;
+    if (is_pending(transfer)) {
+      log_.append_entry(transfer.shard, SelectCheckpointEntry{});
+      node_.defer_continuation([this, rank = to_rank(transfer.shard)] { on_selected_(rank); });
+    }
+    finish_copy(transfer.shard);
     return true;
   });
+  for (auto copy = open_copies_.begin(); copy != open_copies_.end();) {
+    const ShardId shard = copy++->first;
+    if (!get_state(shard).get_newest()) finish_copy(shard);
+  }
   size_t part_count = 0;
   for (const Transfer& transfer : transfers_) part_count += transfer.missing_ack_counts.size();
   for (Transfer& transfer : transfers_) {

@@ -28,7 +28,8 @@ class CheckpointTransfers {
   // checkpoints. Follows the epoch's FailureEntry entries, and precedes its inputs and
   // ShardCopier::start_copies().
   void start_copies(Continuation on_opened);
-  // Requires a pending checkpoint. Does nothing if a copy is sending it.
+  // Requires a pending checkpoint. Its transfer replaces the copy of an older one, unless the job
+  // is waiting for that.
   void send_pending(ShardId shard);
   // Ends the transfers that are complete or whose checkpoint is discarded, and fills the window.
   void advance_transfers();
@@ -51,8 +52,6 @@ class CheckpointTransfers {
     std::vector<FileTransfer> files;
     // For each part in flight: the backups that have not stored it.
     std::map<PartAddress, size_t> missing_ack_counts;
-    // Runs once the backups know the outcome of the transfer.
-    Continuation on_finished = [] {};
 
     bool is_complete() const;
   };
@@ -65,6 +64,8 @@ class CheckpointTransfers {
   // Returns the transfer of what the backups lack of the shard's newest checkpoint. The joining
   // ones lack the first `log_size` bytes of its input log.
   Transfer plan_transfer(ShardId shard, uint64_t log_size) const;
+  // Runs the shard's entry of `open_copies_`, once the backups have its log.
+  void finish_copy(ShardId shard);
   void send_next_part(Transfer& transfer, FileTransfer& file);
 
   const Endpoint<RestartMessage>& node_;
@@ -73,6 +74,8 @@ class CheckpointTransfers {
   TransferQueue& openings_;
   const std::function<void(Rank)> on_selected_;
   const bool is_transitional_ = node_.configuration->is_transitional();
+  // The shards whose joining replicas have no checkpoint yet; see ShardCopier::delay_completion().
+  std::map<ShardId, Continuation> open_copies_;
   // The oldest transfer takes the whole window.
   std::list<Transfer> transfers_;
   // The host's callbacks have weak references to this, because they may outlive the epoch.

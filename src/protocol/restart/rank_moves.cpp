@@ -6,6 +6,7 @@ void RankMoves::start_epoch() {
   for (const Rank rank : node_.configuration->moving_ranks) {
     if (!node_.is_primary(to_shard(rank))) continue;
     start_indices_[rank] = log_.get_replicas().get_replica(to_shard(rank)).get_log_index();
+    if (get_readiness(rank) == Readiness::awaiting_checkpoint) request_checkpoint_(rank);
   }
 }
 

@@ -20,7 +20,7 @@ class RankMoves {
         checkpoints_(checkpoints),
         request_checkpoint_(std::move(request_checkpoint)) {}
 
-  // After recovery: a checkpoint is fresh if it is taken after this call.
+  // After recovery: a checkpoint is fresh if it is taken after this call, which asks for those.
   void start_epoch();
   // At the root. Leads to JobHost::report_copies_complete().
   void handle_copies_complete(bool can_move_ranks);
