@@ -70,6 +70,7 @@ struct NodeChannel::Implementation : std::enable_shared_from_this<Implementation
   }
 
   void receive_requests() {
+    is_receiving = true;
     const std::span<std::byte> space = input.get_free_space();
     requests.socket.async_read_some(
         asio::buffer(space.data(), space.size()),
@@ -77,8 +78,14 @@ struct NodeChannel::Implementation : std::enable_shared_from_this<Implementation
           if (error) return;
           self->input.commit_bytes(size);
           while (auto frame = self->input.take_frame()) self->dispatch_frame(*frame);
-          self->receive_requests();
+          self->is_receiving = false;
+          if (!self->is_paused) self->receive_requests();
         });
+  }
+
+  void resume_requests() {
+    is_paused = false;
+    if (!is_receiving) receive_requests();
   }
 
   void dispatch_frame(const Bytes& bytes) {
@@ -140,6 +147,7 @@ struct NodeChannel::Implementation : std::enable_shared_from_this<Implementation
 
   void refuse_requests(const Refused& refusal) {
     if (std::exchange(is_ignoring_requests, true)) return;
+    resume_requests();
     send_frame(requests, WorkerReply(refusal));
     send_frame(grants, WorkerReply(refusal));
   }
@@ -172,6 +180,8 @@ struct NodeChannel::Implementation : std::enable_shared_from_this<Implementation
   std::map<Notice::Kind, FileDescriptor> files;
   bool has_spare_core;
   bool is_ignoring_requests = false;
+  bool is_paused = false;
+  bool is_receiving = false;
   bool is_polling = false;
   uint64_t barrier_count = 0;
   std::chrono::steady_clock::time_point polling_deadline;
@@ -232,6 +242,12 @@ bool NodeChannel::has_unread_requests() const {
   asio::error_code ignored_error;
   return implementation_->requests.socket.available(ignored_error) != 0;
 }
+
+void NodeChannel::pause_requests() { implementation_->is_paused = true; }
+
+void NodeChannel::resume_requests() { implementation_->resume_requests(); }
+
+bool NodeChannel::is_paused() const { return implementation_->is_paused; }
 
 void NodeChannel::send_reply(const WorkerReply& reply) {
   Implementation& channel = *implementation_;

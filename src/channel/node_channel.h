@@ -53,6 +53,12 @@ class NodeChannel {
   bool is_closed() const;
   bool has_unread_requests() const;
 
+  // Called in the handler: stops reading after the requests that have been read. The worker blocks
+  // once the socket is full.
+  void pause_requests();
+  void resume_requests();
+  bool is_paused() const;
+
   void send_reply(const WorkerReply& reply);
   // Answers every current and future wait of the worker with `refusal`, and ignores its requests.
   void refuse_requests(const Refused& refusal);

@@ -13,8 +13,6 @@
 namespace tidemark {
 namespace {
 
-// The protocol's thread waits this long for a disk that is behind, far less than a failure timeout.
-constexpr std::chrono::milliseconds kMaxQueueWait{250};
 // Smaller inputs are collected, so that a commit does not wake the disk thread.
 constexpr size_t kInputBufferSize = size_t{64} << 10;
 // Only a failure reads these files, so they should not displace the program's in the page cache.
@@ -194,18 +192,20 @@ void CheckpointStore::store_part(const PartAddress& address, Bytes bytes,
 }
 
 std::shared_ptr<void> CheckpointStore::reserve_queue(size_t size) {
-  std::unique_lock lock(queue_mutex_);
-  if (!queue_shrunk_.wait_for(lock, kMaxQueueWait,
-                              [this] { return queued_bytes_ < options_.max_queued_bytes; })) {
-    return nullptr;
-  }
-  queued_bytes_ += size;
+  if (queued_bytes_.fetch_add(size) == 0) progress_time_ = Clock::now();
   return {this, [this, size](void*) {
-            const std::scoped_lock release_lock(queue_mutex_);
-            queued_bytes_ -= size;
-            queue_shrunk_.notify_one();
+            progress_time_ = Clock::now();
+            if (queued_bytes_.fetch_sub(size) >= options_.max_queued_bytes) {
+              asio::post(io_context_, [] {});
+            }
           }};
 }
+
+bool CheckpointStore::is_write_overdue() const {
+  return Clock::now() - progress_time_.load() >= options_.write_timeout;
+}
+
+bool CheckpointStore::has_input_backlog() const { return is_queue_full() && !is_write_overdue(); }
 
 void CheckpointStore::store_inputs(ShardId shard, const Bytes& bytes) {
   const auto entry = shards_.find(shard);
@@ -228,9 +228,11 @@ void CheckpointStore::write_inputs(ShardId shard, const Bytes& last_bytes) {
   const Bytes buffered = Bytes::copy_from(std::exchange(entry.buffered_inputs, {}));
   const size_t size = buffered.size() + last_bytes.size();
   if (size == 0 || !entry.error.empty()) return;
+  if (is_queue_full() && is_write_overdue()) {
+    return fail_shard(shard, fmt::format("the disk of {} has completed no write for {} s",
+                                         options_.directory, options_.write_timeout.count()));
+  }
   const std::shared_ptr<void> room = reserve_queue(size);
-  if (!room)
-    return fail_shard(shard, fmt::format("the disk of {} is too slow", options_.directory));
   for (const auto& [checkpoint, stored] : entry.checkpoints) {
     run_task(shard, checkpoint,
              [this, buffered, last_bytes, room, offset = stored.log_size - size](Files& files) {

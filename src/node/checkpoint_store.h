@@ -2,9 +2,8 @@
 
 #include <asio/io_context.hpp>
 #include <asio/thread_pool.hpp>
-#include <condition_variable>
+#include <atomic>
 #include <map>
-#include <mutex>
 
 #include "common/posix.h"
 #include "protocol/types/replay_host.h"
@@ -33,10 +32,12 @@ class CheckpointStore {
  public:
   struct Options {
     std::string directory;
-    // The bound on the inputs that wait for the disk (I6).
+    // The size of the inputs that wait for the disk, from which has_input_backlog() holds.
     size_t max_queued_bytes = 0;
     // The bound on all files if the directory is on a tmpfs, where they take memory.
     uint64_t max_memory_bytes = UINT64_MAX;
+    // A disk that writes none of such a backlog for this long has failed.
+    std::chrono::seconds write_timeout{30};
   };
 
   CheckpointStore(asio::io_context& io_context, Options options,
@@ -51,6 +52,9 @@ class CheckpointStore {
   void read_part(const PartAddress& address, size_t size, std::function<void(Bytes)> on_read);
   void store_part(const PartAddress& address, Bytes bytes, std::function<void()> on_stored);
   void store_inputs(ShardId shard, const Bytes& bytes);
+  // An event of `io_context` follows when the disk has reduced the backlog, but none at its
+  // timeout.
+  bool has_input_backlog() const;
   void retain_checkpoints(ShardId shard, const std::vector<CheckpointId>& checkpoints);
   std::string get_error(ShardId shard) const;
 
@@ -90,17 +94,19 @@ class CheckpointStore {
   bool check_size(ShardId shard);
   // Writes the buffered inputs, followed by `last_bytes`.
   void write_inputs(ShardId shard, const Bytes& last_bytes);
-  // Waits briefly for room in the queue. The result holds that room, and is null without any.
+  // Counts `size` bytes as queued while the result exists.
   std::shared_ptr<void> reserve_queue(size_t size);
+  bool is_queue_full() const { return queued_bytes_ >= options_.max_queued_bytes; }
+  bool is_write_overdue() const;
 
   asio::io_context& io_context_;
   const Options options_;
   const std::function<void(ShardId)> on_error_;
   const bool is_in_memory_;
   std::map<ShardId, Shard> shards_;
-  std::mutex queue_mutex_;
-  std::condition_variable queue_shrunk_;
-  size_t queued_bytes_ = 0;
+  std::atomic<size_t> queued_bytes_ = 0;
+  // When the last write of inputs ended, or the queue stopped being empty.
+  std::atomic<Clock::time_point> progress_time_{};
   asio::thread_pool disk_thread_{1};
 };
 

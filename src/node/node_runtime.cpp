@@ -41,6 +41,9 @@ ProtocolOptions build_protocol_options(const NodeOptions& options) {
   protocol.urgent_checkpoint_window_part_count = static_cast<unsigned>(std::clamp<uint64_t>(
       options.memory_limit_bytes / kCheckpointWindowDivisor / protocol.checkpoint_part_size,
       protocol.checkpoint_window_part_count, protocol.urgent_checkpoint_window_part_count));
+  constexpr uint64_t kInputWindowDivisor = 128;
+  protocol.max_unacknowledged_input_bytes = std::min(
+      protocol.max_unacknowledged_input_bytes, options.memory_limit_bytes / kInputWindowDivisor);
   if (options.diagnosis.is_checking_races) {
     protocol.is_checking_races = true;
     protocol.max_combined_page_count = 0;
@@ -151,7 +154,8 @@ WorkerSupervisor::Handlers NodeRuntime::build_worker_handlers() {
             remove_worker(rank);
             protocol_.handle_replay_failure(rank, reason);
           },
-          std::bind_front(&SharedPageStore::attach_worker, &store_)};
+          std::bind_front(&SharedPageStore::attach_worker, &store_),
+          [this](Rank rank) { return protocol_.has_input_backlog(rank); }};
 }
 
 void NodeRuntime::remove_worker(Rank rank) {
@@ -273,6 +277,7 @@ void NodeRuntime::flush_batch() {
   if (const std::optional<std::string> reason = memory_.update_limits()) end_job(1, *reason);
   protocol_.flush_messages();
   transport_.flush_messages();
+  workers_.resume_requests();
   store_.start_background_diffs();
   if (memory_.is_diff_backlog_excessive()) store_.finish_pending_diffs();
   if (!protocol_.is_running()) return;

@@ -114,6 +114,9 @@ void WorkerSupervisor::handle_request(Rank rank, WorkerRequest request) {
     if (commit_refusal_) return worker.channel->refuse_requests(*commit_refusal_);
     worker.is_finalized |= commit->kind == CommitKind::finalize;
   }
+  if (std::holds_alternative<InputLogRequest>(request) && handlers_.has_input_backlog(rank)) {
+    workers_.at(rank).channel->pause_requests();
+  }
   // A launcher knows itself what has been printed.
   if (auto* input = std::get_if<InputLogRequest>(&request);
       input != nullptr && !options_.send_stream_text) {
@@ -255,6 +258,14 @@ void WorkerSupervisor::send_reply(Rank rank, const WorkerReply& reply) {
     worker->second.is_finalized = initialized->is_finalized;
   }
   worker->second.channel->send_reply(reply);
+}
+
+void WorkerSupervisor::resume_requests() {
+  for (const auto& [rank, worker] : workers_) {
+    if (worker.channel->is_paused() && !handlers_.has_input_backlog(rank)) {
+      worker.channel->resume_requests();
+    }
+  }
 }
 
 void WorkerSupervisor::refuse_requests(const Refused& refusal) {

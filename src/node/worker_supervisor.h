@@ -32,6 +32,8 @@ class WorkerSupervisor {
     std::function<void(Rank, const std::string& reason)> on_replay_failure;
     // Precedes `on_request` for an InitializeRequest; see WorkerChannel::send_view_file().
     std::function<void(Rank, FileDescriptor)> on_view_file;
+    // See NodeProtocol::has_input_backlog().
+    std::function<bool(Rank)> has_input_backlog = [](Rank) { return false; };
   };
 
   WorkerSupervisor(asio::io_context& io_context, const NodeOptions& options,
@@ -49,6 +51,8 @@ class WorkerSupervisor {
   bool is_persistently_unprotected(Rank rank) const;
   void kill_worker(Rank rank) { workers_.erase(rank); }
   void send_reply(Rank rank, const WorkerReply& reply);
+  // Reads requests again from the workers whose input backlog has ended.
+  void resume_requests();
   void refuse_requests(const Refused& refusal);
 
   // Refuses all requests of each worker from its next commit on.

@@ -47,6 +47,7 @@ TEST(Simulator, ReachesEveryMessageTypeAndRareBranch) {
                              "node: deferred refreshes",
                              "node: partial images",
                              "checkpoint: disk full",
+                             "checkpoint: slow disk",
                              "checkpoint: input log copied",
                              "checkpoint: unprotected worker",
                              "replay: holds a lock",

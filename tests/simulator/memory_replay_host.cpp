@@ -82,6 +82,11 @@ void MemoryReplayHost::store_inputs(ShardId shard, Bytes bytes) {
   for (auto& [checkpoint, stored] : shards_[shard]) {
     stored.log.insert(stored.log.end(), bytes.data(), bytes.data() + bytes.size());
   }
+  if (!loop_.get_random().draw_chance(scenario_.checkpoints->slow_write_percent)) return;
+  loop_.count_branch("checkpoint: slow disk");
+  ++backlog_count_;
+  handlers_.schedule_continuation(loop_.draw_delay(10 * scenario_.timing.bulk_delay),
+                                  [this] { --backlog_count_; });
 }
 
 void MemoryReplayHost::retain_checkpoints(ShardId shard, std::vector<CheckpointId> checkpoints) {

@@ -34,6 +34,7 @@ class MemoryReplayHost final : public ReplayHost {
   void store_checkpoint_part(const PartAddress& address, Bytes bytes,
                              std::function<void()> on_stored) override;
   void store_inputs(ShardId shard, Bytes bytes) override;
+  bool has_input_backlog() const override { return backlog_count_ != 0; }
   void retain_checkpoints(ShardId shard, std::vector<CheckpointId> checkpoints) override;
   std::string get_storage_error(ShardId shard) const override;
   std::shared_ptr<void> start_detached_replay(
@@ -61,6 +62,7 @@ class MemoryReplayHost final : public ReplayHost {
   std::map<ShardId, Bytes> offers_;
   std::map<ShardId, std::map<CheckpointId, StoredCheckpoint>> shards_;
   std::set<ShardId> failed_shards_;
+  unsigned backlog_count_ = 0;
 };
 
 }  // namespace tidemark::simulator

@@ -153,6 +153,7 @@ void enable_random_checkpoints(Scenario& scenario, uint64_t seed) {
   scenario.options.urgent_checkpoint_window_part_count =
       2 * scenario.options.checkpoint_window_part_count;
   if (random.draw_chance(30)) scenario.options.max_input_log_bytes = random.draw_between(1, 1000);
+  scenario.checkpoints->slow_write_percent = random.draw_one_of<unsigned>({0, 0, 10});
 }
 
 void enable_random_replay(Scenario& scenario, uint64_t seed) {

@@ -36,6 +36,8 @@ struct CheckpointBehavior {
   unsigned divergence_percent = 0;
   // Per commit, with ReplicationMode::replay.
   unsigned unreproducible_events_per_mille = 0;
+  // The share of the inputs after which a disk is behind for a while.
+  unsigned slow_write_percent = 0;
 };
 
 // Typical delays; see EventLoop::draw_delay().

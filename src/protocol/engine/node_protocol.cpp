@@ -156,6 +156,10 @@ bool NodeProtocol::is_running() const {
   return components_->epoch && components_->epoch->is_running();
 }
 
+bool NodeProtocol::has_input_backlog(Rank rank) const {
+  return !is_running() || components_->epoch->get_checkpoints().has_input_backlog(rank);
+}
+
 uint64_t NodeProtocol::get_barrier_count() const { return components_->barriers.barrier_count; }
 
 std::vector<RankStatus> NodeProtocol::get_rank_statuses() const {

@@ -51,6 +51,8 @@ class NodeProtocol {
 
   // Whether recovery of the current epoch has completed on this node.
   bool is_running() const;
+  // While this holds, the host reads no requests of the worker after an InputLogRequest (I6).
+  bool has_input_backlog(Rank rank) const;
   uint64_t get_barrier_count() const;
   std::vector<RankStatus> get_rank_statuses() const;
   // Requires a replica of `shard` on this node.

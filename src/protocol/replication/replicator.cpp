@@ -268,7 +268,14 @@ void Replicator::flush_messages() {
     log.sent_index = replicas_.get_replica(shard).get_log_index();
     log.unsent_size = 0;
   }
+  const bool is_disk_behind =
+      node_.replay_host != nullptr && node_.replay_host->has_input_backlog();
   for (const ShardId shard : std::exchange(unsent_acks_, {})) {
+    // A delayed acknowledgement slows the rank down to the speed of this node's disk.
+    if (is_disk_behind && replicas_.get_replica(shard).get_restart_state().get_newest()) {
+      unsent_acks_.insert(shard);
+      continue;
+    }
     node_.send_message(node_.get_primary(shard),
                        LogAck{shard, replicas_.get_replica(shard).get_log_index()});
   }

@@ -24,14 +24,24 @@ void Checkpoints::add_inputs(Rank rank, InputLogRequest request) {
   const ShardId shard = to_shard(rank);
   const RestartState& state = get_state(shard);
   if (!state.get_newest()) return;
+  const size_t input_size = request.bytes.size();
+  unacknowledged_input_sizes_[rank] += input_size;
   log_.append_entry(shard, InputEntry{std::move(request.bytes), request.streams});
   // The result of an output is not followed by a request that waits for the backups.
-  log_.await_replication({shard}, [] {});
+  log_.await_replication(
+      {shard}, [this, rank, input_size] { unacknowledged_input_sizes_.at(rank) -= input_size; });
   const uint64_t size = state.get_log_size(*state.get_newest());
   if (size > kMaxLogFactor * node_.options.max_input_log_bytes && !is_protection_pinned(rank)) {
     remove_protection(
         rank, fmt::format("its input log has reached {} MiB without a checkpoint", size >> 20));
   }
+}
+
+bool Checkpoints::has_input_backlog(Rank rank) const {
+  const auto size = unacknowledged_input_sizes_.find(rank);
+  return node_.replay_host->has_input_backlog() ||
+         (size != unacknowledged_input_sizes_.end() &&
+          size->second > node_.options.max_unacknowledged_input_bytes);
 }
 
 void Checkpoints::add_checkpoint(Rank rank, const CheckpointRequest& request) {

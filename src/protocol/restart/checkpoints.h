@@ -24,6 +24,8 @@ class Checkpoints {
   void resume_transfers();
 
   void add_inputs(Rank rank, InputLogRequest request);
+  // Whether the local disk or the backups are too far behind the rank's inputs (I6).
+  bool has_input_backlog(Rank rank) const;
   void add_checkpoint(Rank rank, const CheckpointRequest& request);
   // Discards the rank's checkpoints and its input log. Calls `on_removed` once the backups know.
   void remove_protection(
@@ -59,6 +61,7 @@ class Checkpoints {
   const ReplicaSet& replicas_;
   CheckpointTransfers& transfers_;
   const std::function<void(Rank)> on_change_;
+  std::map<Rank, uint64_t> unacknowledged_input_sizes_;
   std::set<Rank> pinned_ranks_;
   // The ranks whose UnprotectEntry waits for a commit.
   std::multiset<Rank> removals_;

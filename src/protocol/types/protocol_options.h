@@ -72,6 +72,8 @@ struct ProtocolOptions {
   unsigned urgent_checkpoint_window_part_count = 64;
   // The size of a rank's input log at which a checkpoint is due.
   uint64_t max_input_log_bytes = uint64_t{1} << 30;
+  // The inputs of a rank that its backups have not acknowledged, beyond which its worker waits.
+  uint64_t max_unacknowledged_input_bytes = uint64_t{64} << 20;
 
   // The payload at which a message that collects many diffs or pages is full.
   size_t get_batch_size() const { return 8 * max_control_payload_size; }

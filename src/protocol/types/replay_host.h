@@ -84,6 +84,9 @@ class ReplayHost {
                                      std::function<void()> on_stored) = 0;
   // Does nothing if the shard has no checkpoint here.
   virtual void store_inputs(ShardId shard, Bytes bytes) = 0;
+  // Whether too many inputs wait for the disk (I6). NodeProtocol::flush_messages() follows the end
+  // of that state.
+  virtual bool has_input_backlog() const = 0;
   // Frees the shard's other checkpoints, and the inputs that only those need. A replay that has
   // started is not affected.
   virtual void retain_checkpoints(ShardId shard, std::vector<CheckpointId> checkpoints) = 0;

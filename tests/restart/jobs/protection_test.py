@@ -1,6 +1,9 @@
-"""A protected rank stays protected while its backups change."""
+"""A protected rank stays protected while its backups change or are slow."""
 
+import os
+import time
 import unittest
+from unittest import mock
 
 from jobs import get_program
 from restart_jobs import RestartJob
@@ -36,3 +39,23 @@ class ProtectionTest(unittest.TestCase):
 
     def test_second_crash_before_any_new_checkpoint_with_replication_by_replay(self) -> None:
         self.crash_two_nodes_within_one_step("--restart auto --replication replay")
+
+    def test_slow_disk_delays_the_rank_and_keeps_its_protection(self) -> None:
+        # A node queues 4 MiB of inputs with this limit, and a rank sends another 2 MiB.
+        with mock.patch.dict(os.environ, LD_PRELOAD=get_program("restart_slow_disk.so")):
+            job = self.enterContext(RestartJob([get_program("restart_large_inputs")],
+                                               "--restart auto --memory-limit 256M"))
+        primary = job.wait_for_protection()[1]["node"]
+        backups = set(range(3)) - {primary}
+        for nodes in ({primary}, backups):
+            paths = [job.path / f"slow-{job.get_node_process_id(node)}" for node in nodes]
+            for path in paths:
+                path.touch()
+            first_step = job.get_step()
+            time.sleep(1)
+            self.assertLess(job.get_step() - first_step, 16)
+            for path in paths:
+                path.unlink()
+            job.wait_for_steps(10)
+        job.crash_node(primary)
+        self.finish_job(job)
