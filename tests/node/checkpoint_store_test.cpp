@@ -158,6 +158,22 @@ TEST_F(CheckpointStoreTest, FilesInMemoryHaveABound) {
   EXPECT_THAT(store.get_error(kShard), HasSubstr("/dev/shm is in memory"));
 }
 
+TEST_F(CheckpointStoreTest, FullQueueIsAnErrorOnlyAfterTheWriteTimeout) {
+  // With max_queued_bytes = 0, the queue is always full.
+  CheckpointStore store(io_context_, {.directory = directory_, .write_timeout{0}}, [](ShardId) {});
+  store.open_checkpoint(kShard, kOlder);
+  store.store_inputs(kShard, to_bytes(std::string(1 << 20, 'x')));
+  EXPECT_FALSE(store.has_input_backlog());
+  EXPECT_THAT(store.get_error(kShard), HasSubstr("has completed no write for 0 s"));
+
+  store_.open_checkpoint(kShard, kOlder);
+  for (int count = 0; count < 8; ++count) {
+    store_.store_inputs(kShard, to_bytes(std::string(1 << 20, 'x')));
+  }
+  EXPECT_EQ(open_files(kOlder).log_size, 8 << 20);
+  EXPECT_FALSE(store_.has_input_backlog());
+}
+
 TEST_F(CheckpointStoreTest, ErrorNamesAMissingDirectory) {
   std::filesystem::remove(directory_);
   store_.open_checkpoint(kShard, kOlder);
