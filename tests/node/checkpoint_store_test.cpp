@@ -160,7 +160,9 @@ TEST_F(CheckpointStoreTest, FilesInMemoryHaveABound) {
 
 TEST_F(CheckpointStoreTest, FullQueueIsAnErrorOnlyAfterTheWriteTimeout) {
   // With max_queued_bytes = 0, the queue is always full.
-  CheckpointStore store(io_context_, {.directory = directory_, .write_timeout{0}}, [](ShardId) {});
+  CheckpointStore store(io_context_,
+                        {.directory = directory_, .write_timeout = std::chrono::seconds(0)},
+                        [](ShardId) {});
   store.open_checkpoint(kShard, kOlder);
   store.store_inputs(kShard, to_bytes(std::string(1 << 20, 'x')));
   EXPECT_FALSE(store.has_input_backlog());
