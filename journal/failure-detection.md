@@ -47,7 +47,11 @@ accuser also swaps itself, and after 800 ms asks others.
   of its own outage. Regaining a majority now suspends its accusations for a timeout. The model then showed
   the same mistake at the link's other end, which heard of the node through a witness first and blamed the
   link. A link is now timed from its peer's return. The test fails without either rule. The node that was
-  cut off can still be evicted, since a heartbeat interval and a reconnection add to its silence.
+  cut off was still evicted at times, since up to 167 ms to the next probe and 250 ms to the next connection
+  attempt added to its silence, and a request outlived its answer by 350 ms. Between the timeout and the
+  eviction, an accuser now probes and dials in every tick, and retracts its request. That delays no eviction,
+  unlike a longer timeout. In network namespaces, 64 one-way partitions of 1.85 s plus the firewall's update
+  caused 27 suspensions and no eviction. The remaining margin is the heartbeat interval.
 - **Rejoining on a saturated link.** With a timeout of 0.5 s, every reply later than 125 ms restarted the
   back-off, for ever. Contact now means a reply within the failure timeout, as it does for members.
 - **Restarting as the job ends.** The managed etcd ends with the job, so the node must get the result from a
@@ -97,10 +101,22 @@ Reading the code gave a cause for each; the change was verified in the model, no
 |---|---|---|
 | Readmission | A joining node tested only about 12 links | It tests all, 48 at a time |
 | Repeated suspensions | A suspension could complete before the eviction, since recovery uses few links | Its completion waits for a timeout if a link has failed |
-| 13 s | The contact grace applied to every stalled link | An open connection is investigated after 1.25 timeouts |
+| 13 s | The contact grace applied to every stalled link | An open connection is checked after a quarter of the timeout |
 
 With 400 nodes in the model, of which one loses 5, 30, 60 or 90% of its links, only that node is evicted,
-once, after 4.0 s. An earlier investigation would make all peers of a dead node open about 20 connections each.
+once. A full investigation of each stall would make all peers of a dead node open about 20 connections each,
+so it first began after 1.25 timeouts. Now a *link check* precedes it: one direct probe, and 125 ms later probes
+through the node's own ring neighbours. All of their new connections lead to the suspect. Only replies through a
+witness, beside direct silence, start the investigation. The suspect's ring neighbours would be better witnesses,
+but those of a dead lock manager would get hundreds of connections while they evict it.
+
+| Time to the eviction | Before | With link checks |
+|---|---|---|
+| 400 nodes in the model | 4.0 s | 2.18 s |
+| 40 network namespaces; one node loses 3, 10, 23 or 32 peers | 3.2 s | 2.20, 2.20, 2.19, 2.29 s |
+
+In those runs the node stayed out until its links worked, and joined 0.35 to 1.35 s later. If neither ring
+neighbour reaches the suspect, and the suspect has no stalled link itself, the later investigation applies.
 
 - Any earlier contact was first taken as proof that a stall is no slow first contact. Idle connections
   close, and the model evicted healthy nodes; the connection must be open.

@@ -58,8 +58,15 @@ A withdrawal and an eviction for congestion wait up to T/2 for the revocation.
 
 **A frozen clock cannot be fenced locally.** A virtual machine whose `CLOCK_BOOTTIME` stood still resumes
 in a state that is identical to the one before its suspension, so no check on that machine can tell. Only
-the file system could refuse its writes. Its lease is no longer renewed, and its next message reveals the
-eviction.
+another machine can. Its lease is no longer renewed, and its next message reveals the eviction.
+
+| Option | Outcome |
+|---|---|
+| A second timer on `CLOCK_REALTIME` | Not built. A hypervisor that stops one clock stops both. A guest agent or NTP steps the time later, whereas the node hears from a peer within a heartbeat |
+| **A confirmation by the backup before each write** | Automatic restart has it already, for the log's intent. A test with the lease's signal blocked shows that it fences. A write that continues a run has no intent, but ends the run once the successor has extended the file |
+| The same for ranks without a log | Not built. `--restart phases` traps no call, and the reasons that leave a rank unprotected, such as subprocesses and writable mappings, bypass the trap too |
+
+The machine can still stop between the confirmation and the write. Only the file system could refuse that one.
 
 ## Mistakes
 

@@ -1,4 +1,4 @@
-// Real jobs in which the rank that writes a NetCDF-4 file is paused or evicted.
+// Real jobs in which the rank that writes a file is paused or evicted.
 #include <gmock/gmock.h>
 #include <netcdf.h>
 
@@ -79,6 +79,22 @@ TEST_F(FencingJobTest, PauseOfTheWholeJobRestartsNothing) {
   std::this_thread::sleep_for(std::chrono::seconds(3));
   for (const unsigned node_index : {0, 1, 2}) job.signal_node(node_index, SIGCONT);
   expect_exact_output(false);
+}
+
+TEST(FencingWithoutALease, WriteOfAProtectedRankWaitsForItsBackupAndNeverFollowsTheEviction) {
+#ifdef __SANITIZE_ADDRESS__
+  GTEST_SKIP() << "a sanitizer build protects no rank";
+#endif
+  Job job({.options = {"--failure-timeout=2"}, .command = {NODE_TEST_APPENDER}});
+  job.wait_for_output("writer is waiting");
+  ::kill(job.get_node_process_id(0), SIGSTOP);
+  job.wait_for_output("successor is waiting");
+  write_file(job.get_path() / "continue", "");
+  job.wait_for_output("finished");
+  job.signal_node(0, SIGCONT);
+  const ProcessResult result = job.wait_for_exit();
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_EQ(read_file(job.get_path() / "restart-counts"), "1\n");
 }
 
 }  // namespace
