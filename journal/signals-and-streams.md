@@ -31,6 +31,15 @@ With three `tidemark node` processes and their own etcd on one busy machine:
 The last fault was two processes removing one tree: the reaper of the old etcd member and the new
 node. `std::filesystem::remove_all` fails when an entry vanishes, and is now repeated.
 
+### A handler that never ran
+
+`SIGINT` to one node failed its test once in 7 runs under a sanitizer at high load. Pausing another node for 0.8 s
+at that moment reproduced a failure each time: the node's lease had expired when it learned of the end, nobody
+renewed it any more, and its worker stayed suspended until `SIGKILL`, with its file unclosed. The lease was not
+extended because the node might have missed its eviction. The message of the end now has the version of its record, and a
+member of the preceding version has missed nothing. Separately, an extension in the last tick never reached the workers,
+which left their handlers less than a second.
+
 ### The launcher's machine
 
 `SIGTERM` to the launcher must end the job, but a shutdown of its machine must not (I7). Only a

@@ -30,6 +30,7 @@ class Lease {
   void handle_message(NodeId source, const MessageBody& body);
   // Removes the deadline, unless other members may have evicted this node without its knowledge.
   void extend_for_exit(const StoreClient& store);
+  void remove_deadline() { is_extended_for_exit_ = true; }
   // The result is negative after the lease has expired.
   Duration get_remaining_time() const;
 

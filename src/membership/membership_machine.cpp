@@ -60,7 +60,11 @@ void MembershipMachine::handle_tick(Duration elapsed, std::vector<LinkStall> sta
   grantor_.handle_tick(elapsed);
   if (termination_) {
     // No rank restarts now, but a node without a lease may have been evicted earlier.
-    if (get_remaining_lease() > 0s) extend_lease_for_exit();
+    if (termination_->is_member_until_end()) {
+      lease_.remove_deadline();
+    } else if (get_remaining_lease() > 0s) {
+      extend_lease_for_exit();
+    }
     termination_->handle_tick();
     if (termination_->is_complete()) finish_locally(termination_->get_result());
     return;
@@ -97,10 +101,10 @@ bool MembershipMachine::process_termination(Member source, const Message& messag
     const bool is_this_job = view_.record || view_.options.eviction_count > 0 ||
                              listed_incarnation == view_.options.self.incarnation ||
                              (listed_incarnation == 0 && message.header.version != 0);
-    const bool is_authorized = end->is_recorded || view_.has_member(source) ||
+    const bool is_authorized = end->record_version != 0 || view_.has_member(source) ||
                                message.header.version > view_.get_version();
     if (is_this_job && is_authorized) {
-      termination_.emplace(view_, JobEnd{end->result, end->is_recorded});
+      termination_.emplace(view_, JobEnd{end->result, end->record_version});
       termination_->handle_message(source.node, message.body);
     }
   } else if (std::holds_alternative<StartResult>(message.body)) {
@@ -274,7 +278,8 @@ void MembershipMachine::process_ended_record(const std::shared_ptr<const JobReco
       !record->has_evicted(view_.options.self)) {
     return formation_.handle_ended_record(record);
   }
-  termination_.emplace(view_, JobEnd{{configuration.exit_status, configuration.reason}, true});
+  termination_.emplace(view_,
+                       JobEnd{{configuration.exit_status, configuration.reason}, record->version});
 }
 
 void MembershipMachine::adopt_record(const std::shared_ptr<const JobRecord>& record,

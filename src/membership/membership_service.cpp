@@ -124,6 +124,8 @@ struct MembershipService::Implementation final : membership::MachineHost {
     asio::post(io_context, [this, network_fault] { handlers.on_evicted(network_fault); });
   }
   void deliver_result(const JobResult& result) override {
+    // The last tick may have extended the lease for the workers' handlers of SIGTERM.
+    protocol.set_lease_deadline(tick_time + machine.get_remaining_lease());
     // A node that could not start knows nothing about the job of its previous process.
     if (record_version != 0 || result.reason == membership::kLostJobReason) store->finish_job();
     asio::post(io_context,

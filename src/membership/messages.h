@@ -149,11 +149,11 @@ struct LeaseExpiry {
 
 struct JobEnd {
   JobResult result;
-  // Whether the store holds `result`.
-  bool is_recorded = false;
+  // The version of the record in which the store holds `result`, or 0.
+  uint64_t record_version = 0;
   // A reply is never answered.
   bool is_reply = false;
-  TIDEMARK_FIELDS(result, is_recorded, is_reply)
+  TIDEMARK_FIELDS(result, record_version, is_reply)
 };
 
 using MessageBody =

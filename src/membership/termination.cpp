@@ -60,6 +60,11 @@ void Termination::update_deadline() {
   if (unconfirmed_nodes_.empty()) deadline_ = std::min(deadline_, view_.now + kFlushDelay);
 }
 
+bool Termination::is_member_until_end() const {
+  const auto* end = std::get_if<JobEnd>(&message_);
+  return end != nullptr && view_.is_member && end->record_version == view_.get_version() + 1;
+}
+
 const JobResult& Termination::get_result() const {
   const auto* end = std::get_if<JobEnd>(&message_);
   return end != nullptr ? end->result : std::get<StartResult>(message_).result;

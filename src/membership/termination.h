@@ -16,6 +16,8 @@ class Termination {
   void handle_message(NodeId source, const MessageBody& body);
   void handle_tick();
   bool is_complete() const { return view_.now >= deadline_; }
+  // Whether the record of the end directly follows one in which this node is a member.
+  bool is_member_until_end() const;
   const JobResult& get_result() const;
 
  private:

@@ -28,6 +28,7 @@ enum class StoreState { available, failing, hung, delaying_swaps, restoring };
 struct NodeHistory {
   std::shared_ptr<const Configuration> configuration;
   std::optional<JobResult> result;
+  Duration remaining_lease_at_result{};
   unsigned eviction_count = 0;
   uint64_t message_count = 0;
   // Sent, as opposed to deltas.

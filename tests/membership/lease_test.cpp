@@ -125,6 +125,27 @@ TEST_P(LeaseTest, IsRenewedAtOnceAfterAPauseWithoutAnEviction) {
   EXPECT_THAT(cluster.get_absent_nodes(), testing::IsEmpty());
 }
 
+TEST_P(LeaseTest, IsExtendedForTheExitOfAMemberThatWasPausedAtTheEnd) {
+  for (const uint32_t paused_index : {0, 2}) {
+    Cluster& cluster = start_job(3);
+    cluster.pause_node(paused_index, 1100ms);
+    cluster.get_machine(1).end_job({130, "interrupted"});
+    cluster.run_for(3s);
+    for (uint32_t index = 0; index < 3; ++index) {
+      EXPECT_GT(cluster.get_history(index).remaining_lease_at_result, 1min) << "node " << index;
+    }
+  }
+}
+
+TEST_P(LeaseTest, IsNotExtendedForANodeThatHasMissedItsEviction) {
+  Cluster& cluster = start_job(3);
+  cluster.pause_node(2, 4s);
+  ASSERT_TRUE(cluster.run_until([&] { return !cluster.get_absent_nodes().empty(); }, 3s));
+  cluster.get_machine(1).end_job({130, "interrupted"});
+  cluster.run_for(5s);
+  EXPECT_LE(cluster.get_history(2).remaining_lease_at_result, 0s);
+}
+
 TEST_P(LeaseTest, IsExtendedForTheExitOnlyIfNoEvictionCanBeHidden) {
   Cluster& cluster = start_job(5, 5);
   cluster.destroy_node(0);
