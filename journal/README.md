@@ -21,7 +21,7 @@ The first complete version, tagged `baseline`, is commit `b86ede7aaed59bdeee3793
 | | [shadows](shadows.md) | Replicating a step by running it again |
 | Diffs | [diff-predictors](diff-predictors.md) | Predictors and packing of delta records |
 | | [diff-speed](diff-speed.md) | Speed of encoding and applying |
-| | [stencil-prediction](stencil-prediction.md) | Predicting diffs from neighbouring cells and arrays; not in the product |
+| | [stencil-prediction](stencil-prediction.md) | Predicting diffs from neighbouring cells and arrays |
 | Workers | [write-tracking](write-tracking.md) | Spans, huge pages and the mapping budget |
 | | [worker-read-ahead](worker-read-ahead.md) | Read-ahead, and which pages a worker keeps |
 | | [worker-channel](worker-channel.md) | The channel between a worker and its node |

@@ -1,9 +1,5 @@
 # Stencil prediction of diffs
 
-**Not in the product.** The implementation is `git show e2d8311:journal/stencil-prediction.patch`, which applies to
-commit 854d7f4, with `src/stencil`,
-`--predict-diffs` and 15 tests. It has not been shown to make a step faster, or never to make one slower.
-
 ## The problem
 
 With strips of rows at 48 GB, a machine sends 123 MB of delta records per step, and its 90 MB/s link

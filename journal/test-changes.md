@@ -181,6 +181,9 @@ page trap on. Three tests had become less strict. Two are restored, and the thir
 With `--replication replay` the filter also trapped the breakpoints' own system calls, so a replayed rank stopped
 at its breakpoint again. c76b73d links the workload as a position-dependent executable, which the filter exempts.
 
+`BulkMeterTest` replaces `RateEstimator`'s two tests, because the estimate now needs 0.5 s or 64 MiB instead of 2 MiB. It
+keeps both cases with that much data, and adds delayed acknowledgements and idle time.
+
 ## Remaining gaps
 
 - Since e08491c, the simulated node repeats an acquire after any `TDM_TIMED_OUT`, even without a

@@ -1,6 +1,6 @@
 find_package(nlohmann_json REQUIRED)
 tidemark_add_module(node tidemark_channel tidemark_diagnosis tidemark_membership tidemark_snapshot
-                    tidemark_protocol_engine tidemark_restart_image tidemark_stdio
+                    tidemark_stencil_service tidemark_restart_image tidemark_stdio
                     nlohmann_json::nlohmann_json)
 
 pkg_check_modules(jemalloc REQUIRED IMPORTED_TARGET jemalloc)

@@ -33,6 +33,11 @@ class MemoryController {
     return ledger_.get_total_usage().required_bytes > ledger_.get_limits().hard_bytes;
   }
 
+  // What the pool has free without evictions, and beside the memory for a recovery.
+  uint64_t get_spare_bytes() const {
+    return subtract_saturating(ledger_.get_limits().soft_bytes, state_.usage.used_bytes);
+  }
+
   // Whether the diffs that wait for a background thread take too much of the pool. They occupy the
   // node's heap and the workers' arenas, and no account covers them.
   bool is_diff_backlog_excessive() const;

@@ -14,6 +14,7 @@
 #include "membership/planner.h"
 #include "protocol/types/restart_options.h"
 #include "snapshot/snapshot_options.h"
+#include "stencil/service/stencil_policy.h"
 #include "transport/transport.h"
 
 namespace tidemark {
@@ -50,6 +51,7 @@ struct NodeOptions {
   uint32_t allocated_core_count = 0;
   // Start of the shared address space in every worker; a multiple of kHugePageSize.
   uint64_t base_address = uint64_t{1} << 45;
+  StencilPolicy stencil_policy = StencilPolicy::if_faster;
   RestartOptions restart;
   // The caller of run_node() has called reserve_snapshot_signal().
   SnapshotOptions snapshots;

@@ -67,6 +67,22 @@ TransportOptions build_transport_options(const NodeOptions& options, uint64_t in
           .network_address = options.network_address};
 }
 
+template <class Message, class Handler>
+void NodeRuntime::connect_service(Service service, Handler handle_message) {
+  transport_.set_handler(service, [this, handle_message](Peer source, Bytes bytes) {
+    // Replicas and diffs could exceed the memory limit until the store has recorded the job's end.
+    if (has_job_failed_) return;
+    try {
+      auto message = decode_value<Message>(resume_point_.check_id(std::move(bytes)));
+      if (message) return handle_message(source.node, std::move(*message));
+      end_job(1, fmt::format("node {} sent a message that node {} cannot decode",
+                             to_index(source.node), to_index(self_.node)));
+    } catch (const ResumeError& error) {
+      end_job(1, error.what());
+    }
+  });
+}
+
 NodeRuntime::NodeRuntime(const NodeOptions& options, const FileDescriptor& listener,
                          const std::shared_ptr<MembershipStore>& store, unsigned eviction_count,
                          NetworkFault network_fault, OutputForwarder& output, NodeMetrics& metrics,
@@ -103,9 +119,10 @@ NodeRuntime::NodeRuntime(const NodeOptions& options, const FileDescriptor& liste
       tick_timer_(io_context_),
       outages_(options.node, options.unavailable_timeout, 5 * kTickInterval) {
   store_.get_node_state().delta_effort = DeltaEffort::smallest;
-  transport_.set_handler(Service::protocol, [this](Peer source, Bytes message) {
-    handle_network_message(source, std::move(message));
-  });
+  connect_service<Envelope>(Service::protocol,
+                            std::bind_front(&StencilService::receive_envelope, &stencils_));
+  connect_service<StencilMessage>(Service::stencil,
+                                  std::bind_front(&StencilService::handle_message, &stencils_));
   snapshots_.connect_peers(
       transport_, {[this](const auto& continuation) { protocol_.run_continuation(continuation); },
                    [this](const std::string& reason) { end_job(1, reason); }});
@@ -186,6 +203,7 @@ std::optional<NodeResult> NodeRuntime::run_event_loop() {
     result_->report = metrics_.build_report(protocol_.get_statistics());
     result_->report["node"] = to_index(self_.node);
     profiler_.extend_report(result_->report, protocol_.get_home_map());
+    result_->report["counters"].update(stencil_runner_.build_counters());
     const TransportStatistics transport = membership_.get_transport_statistics();
     result_->report["counters"].update(
         {{"received_bytes", transport.received_bytes},
@@ -212,25 +230,12 @@ void NodeRuntime::handle_configuration(std::shared_ptr<const Configuration> conf
   memory_.handle_configuration(*configuration);
   try {
     snapshots_.handle_configuration(*configuration);
+    stencils_.handle_configuration(configuration);
     protocol_.handle_configuration(std::move(configuration));
   } catch (const ResumeError& error) {
     // This node's recovery stays incomplete, so no worker of the job starts.
     end_job(1, error.what());
   }
-}
-
-void NodeRuntime::handle_network_message(Peer source, Bytes message) try {
-  // Replicas and diffs could exceed the memory limit until the store has recorded the job's end.
-  if (has_job_failed_) return;
-  std::optional<Envelope> envelope =
-      decode_value<Envelope>(resume_point_.check_id(std::move(message)));
-  if (!envelope) {
-    return end_job(1, fmt::format("node {} sent a message that node {} cannot decode",
-                                  to_index(source.node), to_index(self_.node)));
-  }
-  protocol_.handle_message(source.node, std::move(*envelope));
-} catch (const ResumeError& error) {
-  end_job(1, error.what());
 }
 
 void NodeRuntime::handle_request(Rank rank, WorkerRequest request) {
@@ -248,6 +253,7 @@ void NodeRuntime::handle_request(Rank rank, WorkerRequest request) {
   } else if (std::holds_alternative<AcquireRequest>(request) ||
              std::holds_alternative<CommitRequest>(request)) {
     adapt_delta_effort();
+    stencils_.finish_stages(rank);
   }
   // Memory use is usually highest at the end, which periodic samples may miss.
   const auto* commit = std::get_if<CommitRequest>(&request);
@@ -262,8 +268,11 @@ void NodeRuntime::handle_request(Rank rank, WorkerRequest request) {
 // than the interval took to encode.
 void NodeRuntime::adapt_delta_effort() {
   const uint64_t staged_bytes = std::exchange(staged_bytes_, 0);
-  if (staged_bytes < 4 * kBlockSize) return;
-  const double backlog_seconds = transport_.get_bulk_backlog_seconds();
+  const BulkLoad load = transport_.get_bulk_load();
+  if (staged_bytes < 4 * kBlockSize || load.bytes_per_second == 0) return;
+  const double backlog_seconds =
+      static_cast<double>(load.backlog_bytes + stencils_.count_queued_bytes()) /
+      load.bytes_per_second;
   const double encoding_seconds = static_cast<double>(staged_bytes) / kEncodedBytesPerSecond;
   if (backlog_seconds > 2 * encoding_seconds) {
     store_.get_node_state().delta_effort = DeltaEffort::smallest;
@@ -276,6 +285,7 @@ void NodeRuntime::flush_batch() {
   record_progress();
   if (const std::optional<std::string> reason = memory_.update_limits()) end_job(1, *reason);
   protocol_.flush_messages();
+  stencils_.flush_messages();
   transport_.flush_messages();
   workers_.resume_requests();
   store_.start_background_diffs();
@@ -354,15 +364,19 @@ void NodeRuntime::watch_outage(Clock::time_point now) {
 }
 
 void NodeRuntime::send_message(NodeId destination, Envelope envelope, bool is_bulk) {
-  std::vector<Bytes> pieces = encode_pieces(envelope);
+  stencils_.send_envelope(destination, std::move(envelope), is_bulk);
+}
+
+void NodeRuntime::send_pieces(NodeId destination, Service service, TrafficClass traffic,
+                              std::vector<Bytes> pieces, bool is_bulk) {
   resume_point_.append_id(pieces);
   const std::vector<Member>& members = configuration_->members;
   const Member& member = *std::lower_bound(members.begin(), members.end(), Member{destination, 0});
   size_t size = 0;
   for (const Bytes& piece : pieces) size += piece.size();
   record_progress();
-  metrics_.record_message(get_traffic_class(envelope.message), size);
-  transport_.send_message({member.node, member.incarnation}, Service::protocol,
+  metrics_.record_message(traffic, size);
+  transport_.send_message({member.node, member.incarnation}, service,
                           is_bulk ? Lane::bulk : Lane::control, std::move(pieces));
 }
 

@@ -8,6 +8,7 @@
 #include "node/outage_monitor.h"
 #include "node/replay_service.h"
 #include "node/shared_page_store.h"
+#include "node/stencil_runner.h"
 #include "node/stop_signal_handler.h"
 #include "node/worker_supervisor.h"
 #include "protocol/engine/node_protocol.h"
@@ -53,7 +54,11 @@ class NodeRuntime final : private NodeHost {
   StopSignalHandler::Handlers build_stop_handlers();
   void end_node(int exit_status, const std::string& reason);
   void handle_configuration(std::shared_ptr<const Configuration> configuration);
-  void handle_network_message(Peer source, Bytes message);
+  // Decodes a `Message`, and calls handle_message(source node, the message).
+  template <class Message, class Handler>
+  void connect_service(Service service, Handler handle_message);
+  void send_pieces(NodeId destination, Service service, TrafficClass traffic,
+                   std::vector<Bytes> pieces, bool is_bulk);
   void handle_request(Rank rank, WorkerRequest request);
   // Ends the accounts of a worker whose process has ended.
   void remove_worker(Rank rank);
@@ -88,6 +93,14 @@ class NodeRuntime final : private NodeHost {
                          metrics_.get_checkpoint_statistics()};
   NodeProtocol protocol_;
   MemoryController memory_{options_, store_.get_descriptor(), protocol_};
+  StencilRunner stencil_runner_{io_context_,
+                                options_,
+                                protocol_,
+                                store_,
+                                transport_,
+                                memory_,
+                                std::bind_front(&NodeRuntime::send_pieces, this)};
+  StencilService& stencils_ = stencil_runner_.get_service();
   WorkerSupervisor workers_;
   StatusService status_;
   StopSignalHandler stop_signals_;

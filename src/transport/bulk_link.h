@@ -27,7 +27,6 @@ class BulkLink {
   bool has_outgoing_stream() const;
   // Since when a message has waited without progress.
   std::optional<TimePoint> get_stall_time() const;
-  double get_backlog_seconds() const { return outbox_->get_backlog().transfer_seconds; }
 
  private:
   struct OutgoingStream {

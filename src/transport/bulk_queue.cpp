@@ -19,7 +19,8 @@ void BulkOutbox::push_message(OutgoingMessage message) {
   const std::scoped_lock lock(mutex_);
   if (backlog_.message_count++ == 0) backlog_.progress_time = Clock::now();
   backlog_size_ += size;
-  counters_.bulk_backlog_bytes += size;
+  counters_.bulk_meter.add_backlog(size, Clock::now());
+  record_unsent_message(message, 1);
   message.sequence = next_sequence_++;
   messages_.push_back(std::move(message));
   if (waiters_.empty()) return;
@@ -36,6 +37,7 @@ std::optional<OutgoingMessage> BulkOutbox::pop_message(Consumer* waiter) {
   }
   std::optional<OutgoingMessage> message = std::move(messages_.front());
   messages_.pop_front();
+  record_unsent_message(*message, -1);
   return message;
 }
 
@@ -43,6 +45,7 @@ void BulkOutbox::remove_consumer(Consumer& consumer, std::deque<OutgoingMessage>
   const std::scoped_lock lock(mutex_);
   std::erase(waiters_, &consumer);
   if (is_discarded_) return;
+  for (const OutgoingMessage& message : unacknowledged) record_unsent_message(message, 1);
   std::move(unacknowledged.begin(), unacknowledged.end(), std::back_inserter(messages_));
   std::sort(messages_.begin(), messages_.end(),
             [](const auto& first, const auto& second) { return first.sequence < second.sequence; });
@@ -60,7 +63,12 @@ void BulkOutbox::drop_received_messages() {
   for (; !messages_.empty() && messages_.front().sequence < resume_sequence_;
        messages_.pop_front()) {
     reduce_backlog(1, messages_.front().get_size());
+    record_unsent_message(messages_.front(), -1);
   }
+}
+
+void BulkOutbox::record_unsent_message(const OutgoingMessage& message, int64_t count_change) {
+  counters_.bulk_meter.change_unsent_bytes(count_change * static_cast<int64_t>(message.get_size()));
 }
 
 void BulkOutbox::record_progress(size_t acknowledged_count, size_t acknowledged_size) {
@@ -70,25 +78,24 @@ void BulkOutbox::record_progress(size_t acknowledged_count, size_t acknowledged_
 
 void BulkOutbox::reduce_backlog(size_t message_count, size_t size) {
   const TimePoint now = Clock::now();
-  if (backlog_.message_count != 0) rate_.record_delivery(size, now - backlog_.progress_time);
   backlog_.message_count -= message_count;
   backlog_.progress_time = now;
   backlog_size_ -= size;
-  counters_.bulk_backlog_bytes -= size;
+  counters_.bulk_meter.record_delivery(size, now);
 }
 
 void BulkOutbox::discard_messages() {
   const std::scoped_lock lock(mutex_);
   is_discarded_ = true;
+  for (const OutgoingMessage& message : messages_) record_unsent_message(message, -1);
   messages_.clear();
   backlog_ = {};
-  counters_.bulk_backlog_bytes -= std::exchange(backlog_size_, 0);
+  counters_.bulk_meter.discard_backlog(std::exchange(backlog_size_, 0));
 }
 
 BulkOutbox::Backlog BulkOutbox::get_backlog() const {
   const std::scoped_lock lock(mutex_);
-  return {backlog_.message_count, backlog_.progress_time,
-          static_cast<double>(backlog_size_) / rate_.get_bytes_per_second()};
+  return backlog_;
 }
 
 void BulkInbox::push_frame(Peer source, Frame frame) {

@@ -7,7 +7,6 @@
 
 #include "transport/context.h"
 #include "transport/frame.h"
-#include "transport/rate_estimator.h"
 
 namespace tidemark::transport {
 
@@ -28,8 +27,6 @@ class BulkOutbox {
     size_t message_count = 0;
     // The last acknowledgement, or when message_count became positive.
     TimePoint progress_time;
-    // The time that these messages need at the estimated capacity of the link.
-    double transfer_seconds = 0;
   };
 
   explicit BulkOutbox(Counters& counters) : counters_(counters) {}
@@ -52,6 +49,7 @@ class BulkOutbox {
   // These require `mutex_`.
   void reduce_backlog(size_t message_count, size_t size);
   void drop_received_messages();
+  void record_unsent_message(const OutgoingMessage& message, int64_t count_change);
 
   Counters& counters_;
   mutable std::mutex mutex_;
@@ -62,7 +60,6 @@ class BulkOutbox {
   uint64_t resume_sequence_ = 0;
   Backlog backlog_;
   size_t backlog_size_ = 0;
-  RateEstimator rate_;
   bool is_discarded_ = false;
 };
 

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "transport/address_book.h"
+#include "transport/bulk_meter.h"
 #include "transport/connection_budget.h"
 #include "transport/handshake.h"
 #include "transport/tls_session.h"
@@ -16,7 +17,7 @@ namespace tidemark::transport {
 struct Counters {
   std::atomic<uint64_t> sent_bytes = 0;
   std::atomic<uint64_t> received_bytes = 0;
-  std::atomic<uint64_t> bulk_backlog_bytes = 0;
+  BulkMeter bulk_meter;
   std::atomic<uint64_t> rejected_connection_count = 0;
 
   // Counts a rejected connection, and logs it at a decreasing rate.

@@ -331,16 +331,8 @@ std::vector<StalledLink> Transport::get_stalled_links() const {
   return links;
 }
 
-double Transport::get_bulk_backlog_seconds() const {
-  double seconds = 0;
-  for (const PeerState* state : implementation_->active_peers) {
-    if (state->bulk) seconds = std::max(seconds, state->bulk->get_backlog_seconds());
-  }
-  return seconds;
-}
-
-uint64_t Transport::get_bulk_backlog_bytes() const {
-  return implementation_->context.counters.bulk_backlog_bytes;
+BulkLoad Transport::get_bulk_load() const {
+  return implementation_->context.counters.bulk_meter.get_load();
 }
 
 TransportStatistics Transport::get_statistics() const {

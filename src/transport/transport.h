@@ -36,7 +36,7 @@ struct Peer {
   auto operator<=>(const Peer&) const = default;  // NOLINT(modernize-use-nullptr)
 };
 
-enum class Service : uint8_t { protocol, membership, snapshot, diagnosis };
+enum class Service : uint8_t { protocol, membership, snapshot, stencil, diagnosis };
 
 enum class Lane : uint8_t {
   // In order, and never behind bulk data.
@@ -97,6 +97,16 @@ struct TransportStatistics {
   uint64_t rejected_connection_count = 0;
 };
 
+// The messages on Lane::bulk, to all peers together.
+struct BulkLoad {
+  // Queued or unacknowledged.
+  uint64_t backlog_bytes = 0;
+  // Those that no connection has begun to write.
+  uint64_t unsent_bytes = 0;
+  // The estimated capacity of the node's link, or 0 until enough has been sent.
+  double bytes_per_second = 0;
+};
+
 // Connects on demand. While both incarnations live, delivers each message exactly once, also
 // across connection resets. All functions are called, and all handlers run, on the one thread that
 // runs `io_context`.
@@ -136,10 +146,7 @@ class Transport {
   void retire_peer(Peer peer);
 
   std::vector<StalledLink> get_stalled_links() const;
-  // Bytes that are queued or unacknowledged on Lane::bulk.
-  uint64_t get_bulk_backlog_bytes() const;
-  // The time that the slowest link needs for its part of them, at its estimated capacity.
-  double get_bulk_backlog_seconds() const;
+  BulkLoad get_bulk_load() const;
   TransportStatistics get_statistics() const;
 
  private:

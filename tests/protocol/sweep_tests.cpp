@@ -89,6 +89,15 @@ TEST(Simulator, ReachesEveryMessageTypeAndRareBranch) {
   }
 }
 
+TEST(Simulator, KeepsItsPromisesWithPredictedDiffs) {
+  SweepResult result = run_sweep({.seed_count = 2 * kSeedsPerTest, .has_prediction = true});
+  EXPECT_THAT(result.violations, IsEmpty());
+  for (const char* name : {"stencil: predicted diffs", "stencil: input diffs",
+                           "stencil: batches with missing diffs"}) {
+    EXPECT_GT(result.coverage[name], 0) << name;
+  }
+}
+
 TEST(Simulator, RepeatsARunExactly) {
   const auto record_trace = [](uint64_t seed) {
     testing::internal::CaptureStdout();

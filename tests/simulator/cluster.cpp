@@ -110,7 +110,6 @@ void Cluster::submit_swap(Configuration next) {
 }
 
 void Cluster::send_packet(Packet packet) {
-  replication_checker_.record_sent_packet(packet);
   if (auto reply = apply_defect_at_source(scenario_.defect, loop_.get_random(), packet)) {
     network_.send_packet(std::move(*reply));
   }

@@ -66,6 +66,7 @@ int main(int argc, char** argv) {
                "Also use condition variables and timed acquires, and request snapshots");
   app.add_flag("--checkpoints", options.has_checkpoints, "Continue failed ranks from checkpoints");
   app.add_flag("--replay", options.has_replay_replication, "Also replicate by replay");
+  app.add_flag("--prediction", options.has_prediction, "Predict diffs with random models");
   CLI11_PARSE(app, argc, argv);
   if (!defect_name.empty()) options.defect = defects.at(defect_name);
   return seed ? replay_seed(*seed, options) : sweep_seeds(options);

@@ -3,8 +3,8 @@
 #include <deque>
 #include <set>
 
-#include "protocol/engine/messages.h"
 #include "simulator/scenario.h"
+#include "stencil/service/messages.h"
 
 namespace tidemark::simulator {
 
@@ -13,6 +13,8 @@ struct Packet {
   Member destination;
   Envelope envelope;
   bool is_bulk = false;
+  // If it is set, `envelope` has only the epoch.
+  std::optional<StencilMessage> stencil_message;
 };
 
 // Gives the delivery guarantees of NodeHost::send_message() and no others.

@@ -8,23 +8,23 @@ uint32_t get_machine_index(const JobLayout& layout, NodeId node) {
   return is_single_host ? to_index(node) : hosts.at(to_index(node));
 }
 
-void ReplicationChecker::record_sent_packet(const Packet& packet) {
-  const Message& message = packet.envelope.message;
-  add_entries(packet.source, message);
+void ReplicationChecker::record_sent_message(const Member& source, const Message& message) {
+  add_entries(source, message);
   if (const auto* append = std::get_if<LogAppend>(&message)) {
     for (size_t offset = 0; offset < append->entries.size(); ++offset) {
       if (!std::holds_alternative<CommitEntry>(append->entries[offset])) continue;
-      std::optional<uint64_t>& index = logs_[{packet.source, append->shard}].commit_index;
+      std::optional<uint64_t>& index = logs_[{source, append->shard}].commit_index;
       index = std::max(index.value_or(0), append->first_index + offset);
     }
   } else if (const auto* start = std::get_if<CopyStart>(&message)) {
-    Log& log = logs_[{packet.source, start->shard}];
+    Log& log = logs_[{source, start->shard}];
     log.commit_index = log.copied_index = start->header.log_index;
   }
 }
 
-void ReplicationChecker::record_delivered_packet(const Packet& packet) {
-  add_entries(packet.destination, packet.envelope.message);
+void ReplicationChecker::record_delivered_message(const Member& destination,
+                                                  const Message& message) {
+  add_entries(destination, message);
 }
 
 void ReplicationChecker::record_commit_request(const Member& primary, Rank rank, CommitKind kind) {

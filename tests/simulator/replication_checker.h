@@ -10,8 +10,8 @@ class ReplicationChecker {
  public:
   ReplicationChecker(EventLoop& loop, const JobLayout& layout) : loop_(loop), layout_(layout) {}
 
-  void record_sent_packet(const Packet& packet);
-  void record_delivered_packet(const Packet& packet);
+  void record_sent_message(const Member& source, const Message& message);
+  void record_delivered_message(const Member& destination, const Message& message);
   // Called when `primary` receives the request.
   void record_commit_request(const Member& primary, Rank rank, CommitKind kind);
   // Called when `primary`, which is in `configuration`, sends Committed.

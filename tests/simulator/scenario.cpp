@@ -166,6 +166,17 @@ void enable_random_replay(Scenario& scenario, uint64_t seed) {
   if (!scenario.faults.empty()) scenario.checkpoints->disk_errors_per_mille = 0;
 }
 
+void enable_random_prediction(Scenario& scenario, uint64_t seed) {
+  Random random(seed ^ 0x0f0f'0f0f'0f0f'0f0f);
+  scenario.prediction = {.core_count = random.draw_one_of<unsigned>({1, 8}),
+                         .stripe_block_count = random.draw_one_of<unsigned>({1, 2, 16}),
+                         .idle_link_percent = random.draw_one_of<unsigned>({0, 0, 20}),
+                         .thread_delay = random.draw_one_of<Ticks>({1, 10, 300})};
+  scenario.options.max_control_payload_size = 1;
+  // More pages move to their writers, which can pin them.
+  scenario.options.large_write_size = scenario.options.min_first_write_count = 1;
+}
+
 std::string describe_scenario(const Scenario& scenario) {
   const JobLayout& layout = scenario.layout;
   const ProtocolOptions& options = scenario.options;

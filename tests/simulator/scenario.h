@@ -40,6 +40,16 @@ struct CheckpointBehavior {
   unsigned slow_write_percent = 0;
 };
 
+// The environment of stencil prediction.
+struct PredictionBehavior {
+  unsigned core_count = 1;
+  unsigned stripe_block_count = 1;
+  // How often the link takes a queued diff as it is.
+  unsigned idle_link_percent = 0;
+  // Of a background thread, and between two ticks.
+  Ticks thread_delay = 10;
+};
+
 // Typical delays; see EventLoop::draw_delay().
 struct Timing {
   Ticks control_delay = 10;
@@ -121,6 +131,8 @@ struct Scenario {
   bool has_conditions_and_snapshots = false;
   // It is set for a job with automatic restart; see enable_checkpoints().
   std::optional<CheckpointBehavior> checkpoints;
+  // It is set for a job whose nodes predict diffs.
+  std::optional<PredictionBehavior> prediction;
 };
 
 // `node_count` nodes, each on its own machine.
@@ -134,6 +146,9 @@ void enable_random_checkpoints(Scenario& scenario, uint64_t seed);
 
 // Also selects replication by replay.
 void enable_random_replay(Scenario& scenario, uint64_t seed);
+
+// Also makes every diff bulk data, which alone is predicted.
+void enable_random_prediction(Scenario& scenario, uint64_t seed);
 
 std::string describe_scenario(const Scenario& scenario);
 // Has static storage duration.

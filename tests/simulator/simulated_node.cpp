@@ -39,6 +39,31 @@ MemoryReplayHost::Handlers SimulatedNode::build_replay_handlers() {
           }};
 }
 
+SimulatedStencil::Handlers SimulatedNode::build_stencil_handlers() {
+  return {[this](NodeId destination, Packet packet) {
+            const std::vector<Member>& members = configuration_->members;
+            const auto member =
+                std::lower_bound(members.begin(), members.end(), Member{destination, 0});
+            TIDEMARK_CHECK(member != members.end() && member->node == destination &&
+                           *member != member_);
+            packet.source = member_;
+            packet.destination = *member;
+            context_.environment.send_packet(std::move(packet));
+          },
+          [this](NodeId source, Envelope envelope) {
+            if (envelope.epoch >= get_epoch()) {
+              context_.replication_checker.record_delivered_message(member_, envelope.message);
+            }
+            protocol_->handle_message(source, std::move(envelope));
+          },
+          [this](Ticks delay, Action action) {
+            schedule_event(delay, [this, action = std::move(action)] {
+              action();
+              finish_event();
+            });
+          }};
+}
+
 template <class Variant>
 void SimulatedNode::record_step(std::string_view action, uint32_t peer_index,
                                 const Variant& message) {
@@ -63,19 +88,24 @@ void SimulatedNode::enter_configuration(std::shared_ptr<const Configuration> con
   }
   configuration_ = std::move(configuration);
   loop_.write_trace("node {} enters epoch {}", to_index(member_.node), to_index(get_epoch()));
+  stencil_.get_service().handle_configuration(configuration_);
   protocol_->handle_configuration(configuration_);
   if (context_.scenario.has_conditions_and_snapshots) protocol_->request_snapshot();
   finish_event();
 }
 
 void SimulatedNode::receive_packet(Packet packet) {
+  if (packet.stencil_message) {
+    record_step("gets from node", to_index(packet.source.node), *packet.stencil_message);
+    stencil_.get_service().handle_message(packet.source.node, std::move(*packet.stencil_message));
+    return finish_event();
+  }
   const Epoch epoch = packet.envelope.epoch;
   record_step(epoch < get_epoch()   ? "gets an old message from node"
               : epoch > get_epoch() ? "gets an early message from node"
                                     : "gets from node",
               to_index(packet.source.node), packet.envelope.message);
-  if (epoch >= get_epoch()) context_.replication_checker.record_delivered_packet(packet);
-  protocol_->handle_message(packet.source.node, std::move(packet.envelope));
+  stencil_.get_service().receive_envelope(packet.source.node, std::move(packet.envelope));
   finish_event();
 }
 
@@ -113,17 +143,16 @@ void SimulatedNode::check_quiescence() {
   loop_.count_branch("bounds: idle node checked");
   bounds_checker_.check_idle_bounds(protocol_->get_statistics(),
                                     configuration_->has_joining_replicas());
+  stencil_.check_quiescence();
   bounds_checker_.check_freed_regions(protocol_->get_home_map(), store_);
 }
 
 void SimulatedNode::send_message(NodeId destination, Envelope envelope, bool is_bulk) {
-  const std::vector<Member>& members = configuration_->members;
-  const auto member = std::lower_bound(members.begin(), members.end(), Member{destination, 0});
-  TIDEMARK_CHECK(member != members.end() && member->node == destination && *member != member_);
   loop_.count_branch(get_alternative_name(envelope.message));
   record_step(is_bulk ? "sends bulk to node" : "sends to node", to_index(destination),
               envelope.message);
-  context_.environment.send_packet({member_, *member, std::move(envelope), is_bulk});
+  context_.replication_checker.record_sent_message(member_, envelope.message);
+  stencil_.get_service().send_envelope(destination, std::move(envelope), is_bulk);
 }
 
 void SimulatedNode::start_worker(Rank rank, const WorkerStart& start) {
@@ -282,6 +311,7 @@ void SimulatedNode::receive_request(WorkerProcess& worker, WorkerRequest request
     if (worker.is_awaiting_barrier) add_contribution(worker.rank, *commit);
   } else if (const auto* acquire = std::get_if<AcquireRequest>(&request)) {
     worker.awaited_lock = acquire->lock;
+    stencil_.get_service().finish_stages(worker.rank);
     schedule_acquire_timeout(worker);
   } else if (const auto* fetch = std::get_if<FetchRequest>(&request)) {
     bounds_checker_.record_fetch(worker.rank, *fetch);
@@ -375,6 +405,7 @@ void SimulatedNode::finish_event() {
 
 void SimulatedNode::flush_messages() {
   protocol_->flush_messages();
+  stencil_.get_service().flush_messages();
   if (loop_.get_random().draw_chance(10)) {
     bounds_checker_.check_bounds(protocol_->get_statistics());
   }

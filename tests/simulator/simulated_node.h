@@ -8,6 +8,7 @@
 #include "simulator/memory_replay_host.h"
 #include "simulator/model_worker.h"
 #include "simulator/replication_checker.h"
+#include "simulator/simulated_stencil.h"
 
 namespace tidemark::simulator {
 
@@ -98,6 +99,7 @@ class SimulatedNode final : private NodeHost, private SnapshotHost {
   const std::optional<SnapshotHeader>& get_initial_header() const override;
 
   MemoryReplayHost::Handlers build_replay_handlers();
+  SimulatedStencil::Handlers build_stencil_handlers();
   // Returns false if the replay fails.
   bool replay_worker(WorkerProcess& worker, const ReplayPlan& plan);
   void schedule_checkpoint_request(WorkerProcess& worker);
@@ -126,6 +128,7 @@ class SimulatedNode final : private NodeHost, private SnapshotHost {
   MemoryPageStore store_;
   MemoryReplayHost replay_host_;
   std::unique_ptr<NodeProtocol> protocol_;
+  SimulatedStencil stencil_{loop_, context_.scenario, *protocol_, store_, build_stencil_handlers()};
   std::shared_ptr<const Configuration> configuration_;
   std::shared_ptr<const Configuration> fencing_configuration_;
   // Every worker that the node has started, and the latest one of each rank.

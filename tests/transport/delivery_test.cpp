@@ -39,9 +39,10 @@ TEST_F(DeliveryTest, BulkBuffersAreReleasedAfterAcknowledgement) {
     sender.transport.send_message(receiver.peer, Service::protocol, Lane::bulk,
                                   {Bytes(owner, payload.get_view())});
   }
-  EXPECT_EQ(sender.transport.get_bulk_backlog_bytes(), 500 * payload.size());
+  EXPECT_EQ(sender.transport.get_bulk_load().backlog_bytes, 500 * payload.size());
   run_until([&] { return receiver.received_count == 500 && sender.is_quiescent(); });
-  EXPECT_EQ(sender.transport.get_bulk_backlog_bytes(), 0);
+  EXPECT_EQ(sender.transport.get_bulk_load().backlog_bytes, 0);
+  EXPECT_EQ(sender.transport.get_bulk_load().unsent_bytes, 0);
   EXPECT_EQ(owner.use_count(), 1);
 }
 
@@ -83,7 +84,8 @@ TEST_F(DeliveryTest, OversizedMessageIsRefused) {
   const std::vector<Bytes> pieces(257, create_payload(0, 1 << 20));
   EXPECT_THROW(node.transport.send_message({NodeId{1}, 1}, Service::protocol, Lane::bulk, pieces),
                std::length_error);
-  EXPECT_EQ(node.transport.get_bulk_backlog_bytes(), 0);
+  EXPECT_EQ(node.transport.get_bulk_load().backlog_bytes, 0);
+  EXPECT_EQ(node.transport.get_bulk_load().unsent_bytes, 0);
 }
 
 TEST_F(DeliveryTest, HostNameIsResolved) {

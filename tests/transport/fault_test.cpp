@@ -61,7 +61,8 @@ class FaultTest : public TransportTest, public testing::WithParamInterface<Lane>
       EXPECT_EQ(ids, create_id_range(kMessageCount));
     }
     EXPECT_GT(proxies[0]->get_fault_count() + proxies[1]->get_fault_count(), 10);
-    EXPECT_EQ(first.transport.get_bulk_backlog_bytes(), 0);
+    EXPECT_EQ(first.transport.get_bulk_load().backlog_bytes, 0);
+    EXPECT_EQ(first.transport.get_bulk_load().unsent_bytes, 0);
     return first.transport.get_statistics().rejected_connection_count +
            second.transport.get_statistics().rejected_connection_count;
   }
@@ -250,7 +251,8 @@ TEST_P(FaultTest, CrashedPeerIsGoneUntilRetired) {
   sender.transport.retire_peer(peer);
   sender.transport.send_message(peer, Service::protocol, GetParam(), {create_payload(2, 8)});
   EXPECT_TRUE(sender.is_quiescent());
-  EXPECT_EQ(sender.transport.get_bulk_backlog_bytes(), 0);
+  EXPECT_EQ(sender.transport.get_bulk_load().backlog_bytes, 0);
+  EXPECT_EQ(sender.transport.get_bulk_load().unsent_bytes, 0);
 }
 
 TEST_P(FaultTest, RestartedPeerReceivesOnlyItsOwnMessages) {

@@ -261,7 +261,7 @@ void measure_rate(const Settings& settings) {
       job.io_context.run_for(std::chrono::milliseconds(1));
       backlog_size = 0;
       for (const Transport& sender : job.senders) {
-        backlog_size += sender.get_bulk_backlog_bytes();
+        backlog_size += sender.get_bulk_load().backlog_bytes;
         for (const auto& link : sender.get_stalled_links())
           max_stall = std::max(max_stall, link.duration);
       }

@@ -186,6 +186,12 @@ void add_program_options(CLI::App& app, LaunchOptions& launch) {
   add_directory(app, "--run-directory", launch.job.run_directory,
                 "Write node-I.pid to this directory, and accept requests there");
   add_restart_options(app, launch.job.restart);
+  add_choice(app, "--predict-diffs", "WHEN",
+             "Compress diffs by stencil prediction: if-faster (default), always or never",
+             launch.job.stencil_policy,
+             {{"if-faster", StencilPolicy::if_faster},
+              {"always", StencilPolicy::always},
+              {"never", StencilPolicy::never}});
   add_snapshot_options(app, launch.job.snapshots);
   add_diagnosis_options(app, launch);
   app.footer("The options are followed by: -- PROGRAM [ARGUMENTS]");

@@ -20,8 +20,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobDescription, addresses, worker_count, rank
                                    unavailable_timeout_ms, memory_limit_bytes, base_address, job_id,
                                    secret, is_encrypted, network, membership_directory,
                                    etcd_endpoints, etcd_port, run_directory, has_launcher,
-                                   is_verbose, is_interactive, restart, snapshots, diagnosis,
-                                   is_doctor, doctor_grid_size_bytes)
+                                   is_verbose, is_interactive, stencil_policy, restart, snapshots,
+                                   diagnosis, is_doctor, doctor_grid_size_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeResult, exit_status, reason, report)
 // NOLINTEND
 

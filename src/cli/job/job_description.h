@@ -40,6 +40,7 @@ struct JobDescription {
   bool is_verbose = false;
   // If true, the job's output goes to a terminal.
   bool is_interactive = false;
+  StencilPolicy stencil_policy = NodeOptions{}.stencil_policy;
   RestartOptions restart;
   SnapshotOptions snapshots;
   DiagnosisOptions diagnosis;

@@ -1,0 +1,1 @@
+tidemark_add_module(stencil_search tidemark_stencil_codec)

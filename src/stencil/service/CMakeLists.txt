@@ -1,0 +1,1 @@
+tidemark_add_module(stencil_service tidemark_stencil_search tidemark_protocol_engine)
