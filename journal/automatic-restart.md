@@ -24,8 +24,9 @@ describe the other parts.
 
 An evicted page can return within its segment. If its hash is unchanged, the log only marks it valid.
 Otherwise the replay sees the later contents from the start of the segment. That is harmless without a data
-race, except for a page that the program had already written in that interval; then the rank gives up its
-protection until the next checkpoint.
+race, except for a page that was dirty at that start, so such a page is not evicted before the segment ends. The
+first version gave up the rank's protection instead, and did so for every page that had merely been opened: the
+bulk-commit workload met that in each job with a tight memory limit.
 
 ### A page that no replay had
 

@@ -114,6 +114,14 @@ TEST(Restart, ReplaysEvictedPages) {
   EXPECT_THAT(job.read_error_output(), HasSubstr("restart count 2\n"));
 }
 
+TEST(Restart, ReplaysAnOpenedPageThatChangedWhileItWasEvicted) {
+  const ProcessResult result =
+      run_job(describe_job("changed_page", {"KILL_POINTS=0,1,1"}, {"--memory-limit", "96M"}));
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_EQ(result.output, "7 5\n");
+  EXPECT_THAT(result.error_output, HasSubstr("restart count 1\n"));
+}
+
 using FailedNode = ::testing::TestWithParam<int>;
 
 TEST_P(FailedNode, ItsRankContinuesOnAnotherNode) {

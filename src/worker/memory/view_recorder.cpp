@@ -61,8 +61,6 @@ PageMask ViewRecorder::find_unchanged_pages(PageSet pages) {
     changed_pages |= get_page_bit(index);
   });
   has_racy_refetch_ |= changed_pages != 0;
-  has_ambiguous_refetch_ |=
-      has_opened_pages_at_grant_ && (changed_pages & table_[pages.block].opened) != 0;
   return refetched_pages & ~changed_pages & ~unsaved_pages;
 }
 
@@ -88,11 +86,20 @@ void ViewRecorder::store_hashes(PageSet pages, const BlockHashes& hashes) {
   for_each_page(pages.pages, [&](unsigned index) { encoded.hashes[index] = hashes[index]; });
 }
 
-void ViewRecorder::begin_grant(const LoggedGrant& grant, bool has_opened_pages) {
-  log_.append_value(InputKind::grant, grant);
+void ViewRecorder::end_segment() {
+  // Unlike clear(), these assignments keep a small segment independent of an earlier large one.
   if (!evicted_pages_.empty()) evicted_pages_ = EvictionTable();
+  if (!retained_pages_.empty()) retained_pages_ = decltype(retained_pages_)();
+}
+
+void ViewRecorder::begin_grant(const LoggedGrant& grant, std::span<const BlockId> opened_blocks) {
+  log_.append_value(InputKind::grant, grant);
+  end_segment();
   is_in_grant_ = true;
-  has_opened_pages_at_grant_ = has_opened_pages;
+  if (!log_.is_recording()) return;
+  for (const BlockId block : opened_blocks) {
+    if (const PageMask pages = table_[block].get_dirty_pages()) retained_pages_[block] = pages;
+  }
 }
 
 OpenedBlock ViewRecorder::describe_block(BlockId block, PageMask hashed_pages) const {
@@ -110,10 +117,9 @@ OpenedBlock ViewRecorder::describe_block(BlockId block, PageMask hashed_pages) c
 
 void ViewRecorder::record_commit(const LoggedCommit& commit) {
   log_.append_value(InputKind::commit, commit);
-  // Unlike clear(), these assignments keep a small commit independent of an earlier large one.
+  end_segment();
   if (!encoded_pages_.empty()) encoded_pages_ = HashTable();
-  if (!evicted_pages_.empty()) evicted_pages_ = EvictionTable();
-  has_opened_pages_at_grant_ = has_racy_refetch_ = has_ambiguous_refetch_ = false;
+  has_racy_refetch_ = false;
 }
 
 void ViewRecorder::record_checkpoint() {

@@ -33,7 +33,7 @@ class ViewRecorder {
   }
 
   // These enclose the page changes of a grant, which precede all accesses of its segment.
-  void begin_grant(const LoggedGrant& grant, bool has_opened_pages);
+  void begin_grant(const LoggedGrant& grant, std::span<const BlockId> opened_blocks);
   void end_grant() { is_in_grant_ = false; }
   // `hashed_pages` are opened. Those that have left the view are omitted.
   OpenedBlock describe_block(BlockId block, PageMask hashed_pages) const;
@@ -45,9 +45,12 @@ class ViewRecorder {
   // with other contents. A replay sees only the later contents, which matters if the program read
   // the changed bytes without synchronization.
   bool has_racy_refetch() const { return has_racy_refetch_; }
-  // Returns whether such a page was also opened before its segment. Then the later contents can
-  // replace writes of the program that it has reverted, so even a race-free replay may differ.
-  bool has_ambiguous_refetch() const { return has_ambiguous_refetch_; }
+  // These pages were dirty at the start of the segment, and must not be evicted before its end. A
+  // replay would apply their later contents at that start, over the program's uncommitted writes.
+  PageMask get_retained_pages(BlockId block) const {
+    const auto entry = retained_pages_.find(block);
+    return entry == retained_pages_.end() ? 0 : entry->second;
+  }
 
   void free_buffer() { std::exchange(replaced_contents_, {}); }
 
@@ -67,6 +70,7 @@ class ViewRecorder {
   const std::byte* get_contents(BlockId block, unsigned index) const;
   // Returns those of the refetched `pages` that every replay still has with these contents.
   PageMask find_unchanged_pages(PageSet pages);
+  void end_segment();
 
   const PageTable& table_;
   const AddressSpace& space_;
@@ -78,10 +82,9 @@ class ViewRecorder {
   HashTable encoded_pages_;
   // The valid pages that were evicted in this segment.
   EvictionTable evicted_pages_;
+  std::unordered_map<BlockId, PageMask> retained_pages_;
   bool is_in_grant_ = false;
-  bool has_opened_pages_at_grant_ = false;
   bool has_racy_refetch_ = false;
-  bool has_ambiguous_refetch_ = false;
 };
 
 }  // namespace tidemark

@@ -110,7 +110,8 @@ bool PageEvictor::evict_pages() {
     const BlockId block = eviction_queue_.front();
     eviction_queue_.pop_front();
     const BlockState& state = context_.table[block];
-    const PageMask clean_pages = state.resident & ~state.get_dirty_pages();
+    const PageMask clean_pages =
+        state.resident & ~state.get_dirty_pages() & ~context_.recorder.get_retained_pages(block);
     if (clean_pages != 0) victims.push_back({block, clean_pages});
     used_size -= count_pages(clean_pages) * kPageSize;
     states_[block].is_in_eviction_queue = clean_pages != state.resident;

@@ -38,9 +38,7 @@ void Checkpointer::log_system_calls() {
     has_reported_local_file_ = true;
     context_.channel.send_replay_report(HostLocalOutput{std::move(*path)});
   }
-  if (context_.recorder.has_ambiguous_refetch()) {
-    end_protection("a page that it was writing was evicted and changed; raise --memory-limit");
-  } else if (context_.log.get_size_bytes() > kMaxLogSizeBytes) {
+  if (context_.log.get_size_bytes() > kMaxLogSizeBytes) {
     end_protection(fmt::format("its input log exceeds {} bytes", kMaxLogSizeBytes));
   }
 }

@@ -250,7 +250,7 @@ Granted LiveEngine::receive_grant(std::optional<LockId> lock_id,
                         .error_message = grant.error_message,
                         .barrier_count = grant.barrier_count,
                         .barrier_results = std::move(grant.barrier_results)}};
-    context_.recorder.begin_grant(logged, !tracker_.get_opened_blocks().empty());
+    context_.recorder.begin_grant(logged, tracker_.get_opened_blocks());
     tracking_time_ += measure_time([&] { fetcher_.apply_grant(grant); });
     context_.recorder.end_grant();
     // A barrier's inputs travel during the computation, instead of delaying the next acquire.

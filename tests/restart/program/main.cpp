@@ -32,13 +32,18 @@ size_t get_parameter(const char* name, size_t default_value) {
 
 int main(int argument_count, char** arguments) {
   using namespace tidemark::test;
-  const std::map<std::string, void (*)()> scenarios{
-      {"row_stencil", run_row_stencil},           {"column_stencil", run_column_stencil},
-      {"threaded_stencil", run_threaded_stencil}, {"message_queue", run_message_queue},
-      {"region_cycles", run_region_cycles},       {"restart_counts", print_restart_counts},
-      {"timeout_counts", print_timeout_counts},   {"timestamp_counter", write_timestamp_counter},
-      {"standard_input", sum_standard_input},     {"counter", count_until_stopped},
-      {"open_socket", keep_socket_open}};
+  const std::map<std::string, void (*)()> scenarios{{"row_stencil", run_row_stencil},
+                                                    {"column_stencil", run_column_stencil},
+                                                    {"threaded_stencil", run_threaded_stencil},
+                                                    {"message_queue", run_message_queue},
+                                                    {"region_cycles", run_region_cycles},
+                                                    {"restart_counts", print_restart_counts},
+                                                    {"timeout_counts", print_timeout_counts},
+                                                    {"changed_page", refetch_changed_page},
+                                                    {"timestamp_counter", write_timestamp_counter},
+                                                    {"standard_input", sum_standard_input},
+                                                    {"counter", count_until_stopped},
+                                                    {"open_socket", keep_socket_open}};
   if (argument_count != 2 || !scenarios.contains(arguments[1])) return 2;
   tdm_init_worker(get_parameter("INIT_FLAGS", 0));
   scenarios.at(arguments[1])();

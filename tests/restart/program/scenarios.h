@@ -32,6 +32,9 @@ void run_region_cycles();
 void print_restart_counts();
 // Rank 1 polls a lock, which rank 0 releases after three timeouts, and prints without a commit.
 void print_timeout_counts();
+// Rank 1 evicts a page that it opened before an acquire, and fetches it after rank 0 has changed
+// it.
+void refetch_changed_page();
 // Rank 0 sums its standard input. All ranks wait in step 5 until the file "stop" exists.
 void sum_standard_input();
 // Runs until the file "stop" exists.

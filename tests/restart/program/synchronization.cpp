@@ -8,6 +8,15 @@
 #include "scenarios.h"
 
 namespace tidemark::test {
+namespace {
+
+void create_file(const char* path) { std::fclose(std::fopen(path, "w")); }
+
+void wait_for_file(const char* path) {
+  while (::access(path, F_OK) != 0) ::usleep(1000);
+}
+
+}  // namespace
 
 // Rank 0 and rank 1 alternate in passing a heap block to each other. There is no barrier.
 void run_message_queue() {
@@ -53,13 +62,13 @@ void print_timeout_counts() {
   if (tdm_get_rank() == 0) tdm_acquire_lock(1);
   tdm_wait_barrier();
   if (tdm_get_rank() == 0) {
-    while (::access("timed-out", F_OK) != 0) ::usleep(1000);
+    wait_for_file("timed-out");
     tdm_release_lock(1);
   } else if (tdm_get_rank() == 1) {
     for (int count = 1; tdm_try_acquire_lock(1, 1) == TDM_TIMED_OUT; ++count) {
       if (count > 3) continue;
       std::printf("timeout %d\n", count);
-      if (count == 3) std::fclose(std::fopen("timed-out", "w"));
+      if (count == 3) create_file("timed-out");
       pass_kill_point();
     }
     std::printf("acquired\n");
@@ -68,6 +77,33 @@ void print_timeout_counts() {
   }
   tdm_wait_barrier();
   pass_kill_point();
+}
+
+void refetch_changed_page() {
+  constexpr size_t kWordsPerPage = 512;
+  constexpr size_t kTablePageCount = 24576;
+  auto* const words = map_elements<volatile uint64_t>("words", 2);
+  auto* const table = map_elements<volatile uint64_t>("table", kTablePageCount * kWordsPerPage);
+  if (tdm_get_rank() == 0) {
+    wait_for_file("opened");
+    tdm_acquire_lock(0);
+    words[0] = 7;
+    tdm_release_lock(0);
+    create_file("changed");
+  } else if (tdm_get_rank() == 1) {
+    // The acquire finds the page unchanged, so the reads of the table can evict it.
+    words[1] = 0;
+    tdm_acquire_lock(1);
+    create_file("opened");
+    wait_for_file("changed");
+    uint64_t sum = 5;
+    for (size_t page = 0; page < kTablePageCount; ++page) sum += table[page * kWordsPerPage];
+    words[1] = sum;
+    tdm_release_lock(1);
+    pass_kill_point();
+  }
+  tdm_wait_barrier();
+  if (tdm_get_rank() == 1) std::printf("%" PRIu64 " %" PRIu64 "\n", words[0], words[1]);
 }
 
 void run_region_cycles() {
