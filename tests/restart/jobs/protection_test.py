@@ -6,7 +6,7 @@ import unittest
 from unittest import mock
 
 from jobs import get_program
-from restart_jobs import RestartJob
+from restart_jobs import JOB_SIZE, RestartJob
 
 
 class ProtectionTest(unittest.TestCase):
@@ -46,14 +46,16 @@ class ProtectionTest(unittest.TestCase):
             job = self.enterContext(RestartJob([get_program("restart_large_inputs")],
                                                "--restart auto --memory-limit 256M"))
         primary = job.wait_for_protection()[1]["node"]
-        backups = set(range(3)) - {primary}
-        for nodes in ({primary}, backups):
+
+        def is_blocked() -> bool:
+            step = job.get_step()
+            time.sleep(0.5)
+            return job.get_step() == step
+        for nodes in ({primary}, set(range(JOB_SIZE)) - {primary}):
             paths = [job.path / f"slow-{job.get_node_process_id(node)}" for node in nodes]
             for path in paths:
                 path.touch()
-            first_step = job.get_step()
-            time.sleep(1)
-            self.assertLess(job.get_step() - first_step, 16)
+            job.wait_until(is_blocked, "the job blocks")
             for path in paths:
                 path.unlink()
             job.wait_for_steps(10)
