@@ -50,6 +50,7 @@ The first complete version, tagged `baseline`, is commit `b86ede7aaed59bdeee3793
 | | [process-image](process-image.md) | Saving and restoring a process without privileges |
 | | [call-log](call-log.md) | Output that happens once, and enforced determinism |
 | | [checkpoint-transfer](checkpoint-transfer.md) | Getting checkpoints and inputs to the backups, reserved locks, moves and standard output |
+| | [commit-checkpoints](commit-checkpoints.md) | A checkpoint in place of the input log of column strips |
 | | [replication-by-replay](replication-by-replay.md) | Unsent pages, and where a step's time goes without their diffs |
 | Snapshots | [snapshots](snapshots.md) | Design and cost of snapshots on disk |
 | | [snapshot-local-disks](snapshot-local-disks.md) | Local disks, power loss and other worker counts |

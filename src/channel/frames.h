@@ -77,10 +77,15 @@ class FrameBuffer {
     std::memcpy(&size, bytes_.data() + begin_, sizeof size);
     if (end_ - begin_ - sizeof size < size) return std::nullopt;
     begin_ += sizeof size + size;
-    return Bytes::copy_from(std::span(bytes_).subspan(begin_ - size, size));
+    Bytes frame = Bytes::copy_from(std::span(bytes_).subspan(begin_ - size, size));
+    // A worker's checkpoints would otherwise contain its largest reply.
+    if (is_empty() && bytes_.size() > kMaxIdleSize) *this = {};
+    return frame;
   }
 
  private:
+  static constexpr size_t kMaxIdleSize = size_t{256} << 10;
+
   std::vector<std::byte> bytes_ = std::vector<std::byte>(size_t{64} << 10);
   size_t begin_ = 0;
   size_t end_ = 0;

@@ -49,6 +49,7 @@ TEST(Simulator, ReachesEveryMessageTypeAndRareBranch) {
                              "checkpoint: disk full",
                              "checkpoint: slow disk",
                              "checkpoint: input log copied",
+                             "checkpoint: part of a commit",
                              "checkpoint: unprotected worker",
                              "replay: holds a lock",
                              "replay: claims a reserved lock",

@@ -5,7 +5,14 @@
 namespace tidemark::simulator {
 namespace {
 
-enum RecordKind : uint8_t { kInput, kCommit, kRestart, kCheckpoint };
+enum RecordKind : uint8_t {
+  kInput,
+  kCommit,
+  kUnloggedCommit,
+  kRestart,
+  kCheckpoint,
+  kCommitCheckpoint
+};
 
 // `size` includes this header and a filler that follows from `id`.
 struct Record {
@@ -51,26 +58,31 @@ InputLogRequest ModelLogWriter::record_restart() { return create_record(kRestart
 
 InputLogRequest ModelLogWriter::record_input() { return create_record(kInput); }
 
-InputLogRequest ModelLogWriter::record_commit(uint64_t state_index) {
+InputLogRequest ModelLogWriter::record_commit(uint64_t state_index, bool is_unlogged) {
   point_.state_index = state_index;
-  return create_record(kCommit);
+  return create_record(is_unlogged ? kUnloggedCommit : kCommit);
 }
 
-Bytes ModelLogWriter::create_checkpoint() {
-  return encode_record(
-      {kCheckpoint, random_.draw_bits(), point_, sizeof(Record) + random_.draw_below(400)});
+Bytes ModelLogWriter::create_checkpoint(bool is_part_of_commit) {
+  return encode_record({is_part_of_commit ? kCommitCheckpoint : kCheckpoint, random_.draw_bits(),
+                        point_, sizeof(Record) + random_.draw_below(400)});
 }
 
 ReplayPoint replay_model_log(std::span<const std::byte> checkpoint, std::span<const std::byte> log,
                              uint64_t commit_count, bool is_audit) {
   const Record image = take_record(checkpoint);
-  TIDEMARK_CHECK(image.kind == kCheckpoint && checkpoint.empty());
+  TIDEMARK_CHECK(image.kind >= kCheckpoint && checkpoint.empty());
+  const bool is_part_of_commit = image.kind == kCommitCheckpoint;
+  TIDEMARK_CHECK(!is_part_of_commit || commit_count != 0 || is_audit);
+  std::set<uint64_t> unlogged_states;
   std::vector<uint64_t> state_indices{image.previous.state_index};
   uint64_t last_record = image.previous.last_record;
   while (!log.empty()) {
     const Record record = take_record(log);
     TIDEMARK_CHECK(record.previous.last_record == std::exchange(last_record, record.id));
-    if (record.kind == kCommit) state_indices.push_back(record.previous.state_index);
+    if (record.kind == kUnloggedCommit) unlogged_states.insert(record.previous.state_index);
+    if (record.kind == kCommit || record.kind == kUnloggedCommit)
+      state_indices.push_back(record.previous.state_index);
     if (record.kind != kRestart) continue;
     const auto resumed = std::ranges::find(state_indices, record.previous.state_index);
     TIDEMARK_CHECK(resumed != state_indices.end());
@@ -79,6 +91,9 @@ ReplayPoint replay_model_log(std::span<const std::byte> checkpoint, std::span<co
   // Only the last commit record can lack its CommitEntry.
   TIDEMARK_CHECK(commit_count < state_indices.size() &&
                  (is_audit || state_indices.size() <= commit_count + 2));
+  for (size_t index = is_part_of_commit ? 2 : 1; index <= commit_count; ++index) {
+    TIDEMARK_CHECK(!unlogged_states.contains(state_indices[index]));
+  }
   return {state_indices[commit_count], last_record};
 }
 

@@ -41,9 +41,10 @@ class ModelLogWriter {
 
   // The worker has replayed up to its starting point, and abandons the log's later commits.
   InputLogRequest record_restart();
-  InputLogRequest record_commit(uint64_t state_index);
+  // A replay reaches the commit of an unlogged interval only from its commit checkpoint.
+  InputLogRequest record_commit(uint64_t state_index, bool is_unlogged = false);
   InputLogRequest record_input();
-  Bytes create_checkpoint();
+  Bytes create_checkpoint(bool is_part_of_commit = false);
 
  private:
   InputLogRequest create_record(uint64_t kind);

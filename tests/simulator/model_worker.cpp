@@ -62,7 +62,7 @@ bool ModelWorker::run_step() {
   } else if (!locks_to_restore_.empty()) {
     execute_instruction({.opcode = Opcode::acquire, .lock = locks_to_restore_.front()});
     locks_to_restore_.pop_front();
-  } else if (uses_conditions_ && loop_.get_random().draw_chance(10)) {
+  } else if (uses_conditions_ && !has_commit_checkpoint_ && loop_.get_random().draw_chance(10)) {
     use_condition();
   } else if (execute_instruction(rank_program_.instructions.at(position_))) {
     ++position_;
@@ -259,6 +259,7 @@ bool ModelWorker::start_commit(const Instruction& instruction) {
     await_granted();
     return false;
   }
+  if (take_commit_checkpoint()) return false;
   CommitRequest request{kind, instruction.lock, std::exchange(uncommitted_contributions_, {})};
   request.omitted_pages = memory_.list_omitted_pages();
   log_commit(request);

@@ -48,6 +48,8 @@ class ModelWorker {
 
   void start_log();
   uint64_t add_commit_state(CommitState state);
+  // Returns whether it has sent a request, which the commit must follow directly.
+  bool take_commit_checkpoint();
   void log_commit(CommitRequest& request);
   // Returns whether it has sent a request.
   bool run_checkpoint_actions();
@@ -106,6 +108,7 @@ class ModelWorker {
   bool has_replayed_ = false;
   bool is_checkpoint_due_ = false;
   bool has_acquired_since_commit_ = false;
+  bool has_commit_checkpoint_ = false;
 };
 
 }  // namespace tidemark::simulator

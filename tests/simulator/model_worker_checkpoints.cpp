@@ -33,13 +33,26 @@ uint64_t ModelWorker::add_commit_state(CommitState state) {
   return states.size() - 1;
 }
 
+bool ModelWorker::take_commit_checkpoint() {
+  if (!log_ || has_commit_checkpoint_ || checkpoints_->unlogged_interval_percent == 0 ||
+      !loop_.get_random().draw_chance(checkpoints_->unlogged_interval_percent)) {
+    return false;
+  }
+  loop_.count_branch("checkpoint: part of a commit");
+  has_commit_checkpoint_ = true;
+  is_checkpoint_due_ = false;
+  checkpoint_ = log_->create_checkpoint(/*is_part_of_commit=*/true);
+  send_request(CheckpointRequest{.size_bytes = checkpoint_.size(), .is_part_of_commit = true});
+  return true;
+}
+
 void ModelWorker::log_commit(CommitRequest& request) {
   if (request.kind == CommitKind::release) held_locks_.erase(request.lock);
   has_acquired_since_commit_ = false;
   if (!log_) return;
   CommitState state{{process_, ++commit_count_}, position_ + 1, held_locks_};
   if (keeps_replayed_pages_) {
-    state.pages = memory_.copy_usable_pages();
+    if (!has_commit_checkpoint_) state.pages = memory_.copy_usable_pages();
     if (loop_.get_random().draw_below(1000) < checkpoints_->unreproducible_events_per_mille) {
       loop_.count_branch("unsent: unreproducible event");
       request.unreproducible_event = "it has handled a signal";
@@ -47,11 +60,12 @@ void ModelWorker::log_commit(CommitRequest& request) {
     }
     state.unreproducible_state_index = unreproducible_state_index_;
   }
-  send_request(log_->record_commit(add_commit_state(std::move(state))));
+  send_request(log_->record_commit(add_commit_state(std::move(state)),
+                                   std::exchange(has_commit_checkpoint_, false)));
 }
 
 bool ModelWorker::run_checkpoint_actions() {
-  if (!log_) return false;
+  if (!log_ || has_commit_checkpoint_) return false;
   Random& random = loop_.get_random();
   const bool can_checkpoint = is_checkpoint_due_ && !has_acquired_since_commit_;
   if (random.draw_below(1000) < checkpoints_->refusals_per_mille) {

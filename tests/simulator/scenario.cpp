@@ -154,6 +154,7 @@ void enable_random_checkpoints(Scenario& scenario, uint64_t seed) {
       2 * scenario.options.checkpoint_window_part_count;
   if (random.draw_chance(30)) scenario.options.max_input_log_bytes = random.draw_between(1, 1000);
   scenario.checkpoints->slow_write_percent = random.draw_one_of<unsigned>({0, 0, 10});
+  scenario.checkpoints->unlogged_interval_percent = random.draw_one_of<unsigned>({0, 0, 10, 60});
 }
 
 void enable_random_replay(Scenario& scenario, uint64_t seed) {

@@ -38,6 +38,8 @@ struct CheckpointBehavior {
   unsigned unreproducible_events_per_mille = 0;
   // The share of the inputs after which a disk is behind for a while.
   unsigned slow_write_percent = 0;
+  // This share of the commits has a commit checkpoint.
+  unsigned unlogged_interval_percent = 0;
 };
 
 // The environment of stencil prediction.

@@ -68,6 +68,8 @@ bool RequestHandler::must_wait(Rank rank, const WorkerRequest& request) {
   if (is_degraded() && is_synchronization(request)) return true;
   if (std::holds_alternative<UnprotectRequest>(request))
     return checkpoints_.is_protection_pinned(rank);
+  if (const auto* checkpoint = std::get_if<CheckpointRequest>(&request))
+    return checkpoints_.must_delay_checkpoint(rank, *checkpoint);
   if (std::holds_alternative<StageRequest>(request)) {
     return sessions_.get_session(rank).awaited_barrier.has_value();
   }
@@ -321,6 +323,7 @@ void RequestHandler::start_commit(Rank rank, CommitRequest request) {
 
 void RequestHandler::finish_commit(Rank rank) {
   WorkerSession& session = sessions_.get_session(rank);
+  checkpoints_.handle_commit();
   if (replay_.take_checkpoint_request(rank)) request_checkpoint(rank);
   sessions_.send_reply(rank, replay_.finish_commit(rank));
   const bool is_release = std::exchange(session.open_commit, std::nullopt) == CommitKind::release;

@@ -57,7 +57,11 @@ bool ReplayReplication::can_omit_diffs(Rank rank) {
   const auto has_audited = [&](const Replica& replica) {
     return replica.node == node_.self || get_record(rank).auditors.contains(replica.node);
   };
+  // A commit checkpoint has no pages from which a replay could rebuild the unsent ones.
   return find_reproducible_checkpoint(rank) != nullptr &&
+         !replicas_.get_replica(to_shard(rank))
+              .get_restart_state()
+              .has_pending_commit_checkpoint() &&
          std::ranges::all_of(node_.configuration->get_placement(to_shard(rank)).replicas,
                              has_audited);
 }

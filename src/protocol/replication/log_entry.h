@@ -148,7 +148,9 @@ struct InheritLockEntry {
 struct CheckpointEntry {
   uint64_t size_bytes = 0;
   StreamOffsets streams;
-  TIDEMARK_FIELDS(size_bytes, streams)
+  // The next CommitEntry selects it, and requires that all replicas have stored it.
+  bool is_part_of_commit = false;
+  TIDEMARK_FIELDS(size_bytes, streams, is_part_of_commit)
 };
 
 // All replicas have stored the pending checkpoint. Frees the older one and its inputs.

@@ -23,8 +23,12 @@ void ShardReplica::execute(const InheritLockEntry& entry) {
 
 void ShardReplica::execute(const CheckpointEntry& entry) {
   RestartState& restart = header_.restart;
-  restart.pending = {CheckpointId{header_.log_index + 1}, entry.size_bytes, header_.record.interval,
-                     restart.input_log_size, entry.streams};
+  restart.pending = {CheckpointId{header_.log_index + 1},
+                     entry.size_bytes,
+                     header_.record.interval,
+                     restart.input_log_size,
+                     entry.streams,
+                     entry.is_part_of_commit};
   restart.streams.input = entry.streams.input;
   restart.streams.output = std::max(restart.streams.output, entry.streams.output);
   restart.streams.error = std::max(restart.streams.error, entry.streams.error);

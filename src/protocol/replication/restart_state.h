@@ -18,7 +18,9 @@ struct Checkpoint {
   // RestartState::input_log_size at the checkpoint.
   uint64_t input_log_offset = 0;
   StreamOffsets streams;
-  TIDEMARK_FIELDS(id, size_bytes, interval, input_log_offset, streams)
+  // See CheckpointRequest.
+  bool is_part_of_commit = false;
+  TIDEMARK_FIELDS(id, size_bytes, interval, input_log_offset, streams, is_part_of_commit)
 };
 
 struct RestartState {
@@ -47,6 +49,7 @@ struct RestartState {
   std::set<LockId> inherited_locks;
 
   const std::optional<Checkpoint>& get_newest() const { return pending ? pending : selected; }
+  bool has_pending_commit_checkpoint() const { return pending && pending->is_part_of_commit; }
   // Requires a selected checkpoint that is not newer than the commit of `last_interval`.
   ReplayPlan plan_replay(ShardId shard, IntervalId last_interval) const;
   // The bytes of inputs since `checkpoint`.

@@ -17,17 +17,30 @@ bool CheckpointTransfers::is_retained(const Transfer& transfer) const {
 }
 
 CheckpointTransfers::Transfer CheckpointTransfers::plan_transfer(ShardId shard,
+                                                                 const Checkpoint& checkpoint,
                                                                  uint64_t log_size) const {
   const RestartState& state = get_state(shard);
-  const Checkpoint& checkpoint = *state.get_newest();
+  const bool is_new = state.pending && state.pending->id == checkpoint.id;
   FileTransfer image{{shard, checkpoint.id, CheckpointFile::image}, checkpoint.size_bytes};
   FileTransfer input_log{{shard, checkpoint.id, CheckpointFile::input_log}, log_size};
   for (const Replica& replica : node_.configuration->get_placement(shard).replicas) {
     if (replica.node == node_.self) continue;
-    if (state.pending || !replica.is_in_sync) image.destinations.push_back(replica.node);
+    if (is_new || !replica.is_in_sync) image.destinations.push_back(replica.node);
     if (!replica.is_in_sync) input_log.destinations.push_back(replica.node);
   }
   return {shard, checkpoint.id, {std::move(image), std::move(input_log)}};
+}
+
+CheckpointTransfers::Transfer CheckpointTransfers::start_copy(ShardId shard,
+                                                              const Checkpoint& checkpoint) {
+  const CheckpointCopyStart start{shard, checkpoint.id,
+                                  node_.replay_host->summarize_input_log(shard, checkpoint.id)};
+  for (const Replica& replica : node_.configuration->get_placement(shard).replicas) {
+    if (replica.is_in_sync) continue;
+    openings_.add_transfer(replica.node,
+                           [this, start, node = replica.node] { node_.send_message(node, start); });
+  }
+  return plan_transfer(shard, checkpoint, start.earlier_inputs.size_bytes);
 }
 
 void CheckpointTransfers::start_copies(Continuation on_opened) {
@@ -37,14 +50,10 @@ void CheckpointTransfers::start_copies(Continuation on_opened) {
     const std::optional<Checkpoint>& checkpoint = state.get_newest();
     const std::vector<Replica>& replicas = node_.configuration->get_placement(shard).replicas;
     if (!checkpoint || std::ranges::all_of(replicas, &Replica::is_in_sync)) continue;
-    const CheckpointCopyStart start{shard, checkpoint->id,
-                                    node_.replay_host->summarize_input_log(shard, checkpoint->id)};
-    for (const Replica& replica : replicas) {
-      if (replica.is_in_sync) continue;
-      openings_.add_transfer(
-          replica.node, [this, start, node = replica.node] { node_.send_message(node, start); });
+    if (state.has_pending_commit_checkpoint() && state.selected) {
+      copies.push_back(start_copy(shard, *state.selected));
     }
-    copies.push_back(plan_transfer(shard, start.earlier_inputs.size_bytes));
+    copies.push_back(start_copy(shard, *checkpoint));
     open_copies_[shard] = copier_.delay_completion();
   }
   openings_.start_transfers([this, copies = std::move(copies), on_opened = std::move(on_opened)] {
@@ -61,36 +70,56 @@ void CheckpointTransfers::handle_message(NodeId source, const CheckpointCopyStar
 
 void CheckpointTransfers::send_pending(ShardId shard) {
   const auto is_of_shard = [shard](const Transfer& transfer) { return transfer.shard == shard; };
-  const auto copy = std::ranges::find_if(transfers_, is_of_shard);
-  const bool is_copying = copy != transfers_.end() && is_retained(*copy);
-  if (is_copying && is_pending(*copy)) return;
+  bool is_copying = false;
+  for (const Transfer& transfer : transfers_) {
+    if (is_of_shard(transfer) && is_pending(transfer)) return;
+    is_copying |= is_of_shard(transfer) && is_retained(transfer);
+  }
   // The copies that a degraded job waits for need the links.
   if (node_.configuration->is_degraded && (is_copying || !open_copies_.contains(shard))) return;
-  transfers_.remove_if(is_of_shard);
+  if (!get_state(shard).has_pending_commit_checkpoint()) transfers_.remove_if(is_of_shard);
   // A backup opens the checkpoint when it executes the entry.
-  log_.await_replication({shard}, [this, transfer = plan_transfer(shard, 0)] {
-    transfers_.push_back(transfer);
-    advance_transfers();
-  });
+  log_.await_replication({shard},
+                         [this, transfer = plan_transfer(shard, *get_state(shard).pending, 0)] {
+                           transfers_.push_back(transfer);
+                           advance_transfers();
+                         });
 }
 
 void CheckpointTransfers::finish_copy(ShardId shard) {
+  for (const Transfer& transfer : transfers_) {
+    if (transfer.shard == shard && !transfer.is_complete()) return;
+  }
   auto copy = open_copies_.extract(shard);
   log_.await_replication(
       {shard}, copy ? std::move(copy.mapped()) : [] {});
 }
 
-void CheckpointTransfers::advance_transfers() {
-  transfers_.remove_if([this](const Transfer& transfer) {
-    if (!is_retained(transfer)) return true;
-    if (!transfer.is_complete()) return false;
-    if (is_pending(transfer)) {
-      log_.append_entry(transfer.shard, SelectCheckpointEntry{});
-      node_.defer_continuation([this, rank = to_rank(transfer.shard)] { on_selected_(rank); });
-    }
-    finish_copy(transfer.shard);
-    return true;
+bool CheckpointTransfers::is_pending_stored(ShardId shard) const {
+  return std::ranges::any_of(transfers_, [&](const Transfer& transfer) {
+    return transfer.shard == shard && transfer.awaits_commit && is_pending(transfer);
   });
+}
+
+bool CheckpointTransfers::finish_transfer(Transfer& transfer) {
+  if (is_pending(transfer) || transfer.awaits_commit) {
+    node_.defer_continuation([this, rank = to_rank(transfer.shard)] { on_selected_(rank); });
+  }
+  if (!is_pending(transfer)) return true;
+  transfer.awaits_commit = get_state(transfer.shard).has_pending_commit_checkpoint();
+  if (!transfer.awaits_commit) log_.append_entry(transfer.shard, SelectCheckpointEntry{});
+  return !transfer.awaits_commit;
+}
+
+void CheckpointTransfers::advance_transfers() {
+  std::vector<ShardId> finished_shards;
+  transfers_.remove_if([&](Transfer& transfer) {
+    if (!is_retained(transfer)) return true;
+    if (!transfer.is_complete() || (transfer.awaits_commit && is_pending(transfer))) return false;
+    finished_shards.push_back(transfer.shard);
+    return finish_transfer(transfer);
+  });
+  for (const ShardId shard : finished_shards) finish_copy(shard);
   for (auto copy = open_copies_.begin(); copy != open_copies_.end();) {
     const ShardId shard = copy++->first;
     if (!get_state(shard).get_newest()) finish_copy(shard);
@@ -98,7 +127,9 @@ void CheckpointTransfers::advance_transfers() {
   size_t part_count = 0;
   for (const Transfer& transfer : transfers_) part_count += transfer.missing_ack_counts.size();
   for (Transfer& transfer : transfers_) {
-    const bool is_urgent = !get_state(transfer.shard).selected || is_transitional_;
+    const RestartState& state = get_state(transfer.shard);
+    const bool is_urgent =
+        !state.selected || state.has_pending_commit_checkpoint() || is_transitional_;
     const size_t window = is_urgent ? node_.options.urgent_checkpoint_window_part_count
                                     : node_.options.checkpoint_window_part_count;
     for (FileTransfer& file : transfer.files) {

@@ -9,13 +9,16 @@
 namespace tidemark {
 
 // Sends the checkpoints of the local ranks beside their shards' logs, a few parts at a time, for
-// one epoch. It selects a pending checkpoint once every backup has stored it.
+// one epoch. It selects a pending checkpoint once every backup has stored it, except for a
+// commit checkpoint, which its CommitEntry selects.
 //
 // The copy of a shard includes its newest checkpoint and the inputs since. So a replica that
-// becomes in-sync can replay the rank, and needs nothing from the rank's worker for that.
+// becomes in-sync can replay the rank, and needs nothing from the rank's worker for that. A pending
+// commit checkpoint may never become valid, so the copy then includes the selected one too.
 class CheckpointTransfers {
  public:
-  // `on_selected` runs after the event in which a rank's checkpoint was selected.
+  // `on_selected` runs after the event in which a rank's checkpoint was selected, or its commit
+  // checkpoint was stored.
   CheckpointTransfers(const Endpoint<RestartMessage>& node, ReplicatedLog& log, ShardCopier& copier,
                       TransferQueue& openings, std::function<void(Rank)> on_selected)
       : node_(node),
@@ -29,10 +32,12 @@ class CheckpointTransfers {
   // ShardCopier::start_copies().
   void start_copies(Continuation on_opened);
   // Requires a pending checkpoint. Its transfer replaces the copy of an older one, unless the job
-  // is waiting for that.
+  // is waiting for that, or it is a commit checkpoint.
   void send_pending(ShardId shard);
   // Ends the transfers that are complete or whose checkpoint is discarded, and fills the window.
   void advance_transfers();
+  // Whether every replica has stored the shard's pending commit checkpoint.
+  bool is_pending_stored(ShardId shard) const;
 
   void handle_message(NodeId source, const CheckpointCopyStart& start);
   void handle_message(NodeId source, CheckpointPart& part);
@@ -52,6 +57,8 @@ class CheckpointTransfers {
     std::vector<FileTransfer> files;
     // For each part in flight: the backups that have not stored it.
     std::map<PartAddress, size_t> missing_ack_counts;
+    // The transfer of a commit checkpoint is complete, and stays until that is no longer pending.
+    bool awaits_commit = false;
 
     bool is_complete() const;
   };
@@ -61,10 +68,14 @@ class CheckpointTransfers {
   }
   bool is_pending(const Transfer& transfer) const;
   bool is_retained(const Transfer& transfer) const;
-  // Returns the transfer of what the backups lack of the shard's newest checkpoint. The joining
+  // Returns the transfer of what the backups lack of the shard's `checkpoint`. The joining
   // ones lack the first `log_size` bytes of its input log.
-  Transfer plan_transfer(ShardId shard, uint64_t log_size) const;
-  // Runs the shard's entry of `open_copies_`, once the backups have its log.
+  Transfer plan_transfer(ShardId shard, const Checkpoint& checkpoint, uint64_t log_size) const;
+  Transfer start_copy(ShardId shard, const Checkpoint& checkpoint);
+  // Requires a complete transfer. Returns whether it has ended.
+  bool finish_transfer(Transfer& transfer);
+  // Runs the shard's entry of `open_copies_`, once the backups have its log. Does nothing while
+  // a transfer of the shard is incomplete.
   void finish_copy(ShardId shard);
   void send_next_part(Transfer& transfer, FileTransfer& file);
 

@@ -45,9 +45,10 @@ bool Checkpoints::has_input_backlog(Rank rank) const {
 }
 
 void Checkpoints::add_checkpoint(Rank rank, const CheckpointRequest& request) {
-  if (is_transferring(rank)) return;
+  if (is_transferring(rank) && !request.is_part_of_commit) return;
   const ShardId shard = to_shard(rank);
-  log_.append_entry(shard, CheckpointEntry{request.size_bytes, request.streams});
+  log_.append_entry(
+      shard, CheckpointEntry{request.size_bytes, request.streams, request.is_part_of_commit});
   node_.replay_host->adopt_checkpoint(shard, get_state(shard).pending->id);
   transfers_.send_pending(shard);
 }
@@ -94,6 +95,7 @@ bool Checkpoints::needs_checkpoint(Rank rank) const {
 bool Checkpoints::must_await_selection(Rank rank) const {
   const RestartState& state = get_state(to_shard(rank));
   if (!state.pending) return false;
+  if (state.pending->is_part_of_commit) return !transfers_.is_pending_stored(to_shard(rank));
   if (!state.selected && !state.has_effects) return true;
   return state.get_log_size(state.selected ? *state.selected : *state.pending) >
          kBlockingLogFactor * node_.options.max_input_log_bytes;

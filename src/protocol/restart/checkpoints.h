@@ -33,6 +33,8 @@ class Checkpoints {
   bool is_removing_protection(Rank rank) const { return removals_.contains(rank); }
   // The rank's ExitEntry has discarded its checkpoints, so no part in flight is acknowledged.
   void handle_exit(Rank rank);
+  // A CommitEntry may have selected a commit checkpoint, and discarded an older one.
+  void handle_commit() { transfers_.advance_transfers(); }
   // Passes ReplayHost::get_storage_error() of a local replica to its primary.
   void report_storage_error(ShardId shard);
 
@@ -47,7 +49,13 @@ class Checkpoints {
   bool needs_checkpoint(Rank rank) const;
   // Whether commits and outputs wait for the pending checkpoint: for the first one, so that no
   // effect is unprotected, and for a later one if the input log has outgrown its bound (I6).
+  // For a commit checkpoint they wait until every replica has stored it.
   bool must_await_selection(Rank rank) const;
+  // A commit checkpoint replaces the pending one, unless a joining replica is to get only that.
+  bool must_delay_checkpoint(Rank rank, const CheckpointRequest& request) const {
+    return request.is_part_of_commit && is_transferring(rank) &&
+           node_.configuration->has_joining_replicas();
+  }
 
   void handle_message(NodeId source, const StorageFailed& failure);
 

@@ -192,7 +192,10 @@ struct CheckpointRequest {
   uint64_t pause_ns = 0;
   // The node sets these.
   StreamOffsets streams;
-  TIDEMARK_FIELDS(size_bytes, pause_ns, streams)
+  // A *commit checkpoint* is valid only with the commit that directly follows it, and that commit
+  // only with this checkpoint. It may follow stages and acquires, and has no shared pages.
+  bool is_part_of_commit = false;
+  TIDEMARK_FIELDS(size_bytes, pause_ns, streams, is_part_of_commit)
 };
 
 // The worker cannot take a checkpoint, or does something that a replay cannot repeat. It need not

@@ -40,7 +40,9 @@ PageAccess get_page_access(const Region& region, uint64_t pagemap_entry) {
 class MemorySaver {
  public:
   MemorySaver(int descriptor, const ImageHeader& header, AddressRange shared_range)
-      : writer_(descriptor, header), shared_range_(shared_range) {}
+      : writer_(descriptor, header),
+        shared_range_(shared_range),
+        is_counting_(descriptor == kNoImageDescriptor) {}
 
   MemorySaveResult save_regions() {
     if (!pagemap_.is_open() || !memory_.is_open() ||
@@ -50,7 +52,7 @@ class MemorySaver {
     for (const Region& region : std::span(regions_).first(region_count_)) {
       if (!has_error()) save_region(region);
     }
-    if (has_error()) return result_;
+    if (has_error() || is_counting_) return result_;
     const long size = writer_.finish_image();
     // strerror() takes locks for its translation.
     if (size == -ENOSPC || size == -EDQUOT) {
@@ -107,7 +109,7 @@ class MemorySaver {
   }
 
   void save_region(const Region& region) {
-    writer_.write_region(region.range, region.protection, region.is_stack);
+    if (!is_counting_) writer_.write_region(region.range, region.protection, region.is_stack);
     if (region.contents == Contents::none) return;
     for (uintptr_t address = region.range.begin; address < region.range.end;) {
       const size_t count = std::min(kBatchPageCount, (region.range.end - address) / kImagePageSize);
@@ -121,7 +123,9 @@ class MemorySaver {
         const PageAccess access = get_page_access(region, entries_[begin]);
         while (end < count && get_page_access(region, entries_[end]) == access) ++end;
         const AddressRange run{address, address + (end - begin) * kImagePageSize};
-        if (access == PageAccess::direct) {
+        if (is_counting_) {
+          if (access != PageAccess::omitted) result_.size_bytes += run.size();
+        } else if (access == PageAccess::direct) {
           writer_.write_pages(address, {reinterpret_cast<const std::byte*>(address), run.size()});
         } else if (access == PageAccess::through_kernel) {
           copy_through_kernel(run);
@@ -148,6 +152,7 @@ class MemorySaver {
 
   ImageWriter writer_;
   AddressRange shared_range_;
+  bool is_counting_;
   RawFile pagemap_{"/proc/self/pagemap"};
   RawFile memory_{"/proc/self/mem"};
   MemorySaveResult result_;

@@ -14,6 +14,9 @@ struct MemorySaveResult {
   std::array<char, 512> error{};
 };
 
+// With this descriptor, save_memory() only counts the bytes of the pages, and mappings may change.
+constexpr int kNoImageDescriptor = -1;
+
 // Allocates nothing from a heap. No thread may change a mapping that the image contains meanwhile.
 MemorySaveResult save_memory(int descriptor, const ImageHeader& header, AddressRange shared_range);
 

@@ -108,6 +108,10 @@ SaveResult save_image(int descriptor, AddressRange shared_range) {
   return image_state->result;
 }
 
+uint64_t measure_image(AddressRange shared_range) {
+  return save_memory(kNoImageDescriptor, {}, shared_range).size_bytes;
+}
+
 void restore_image(int descriptor, uint64_t offset, std::string_view message) {
   if (const size_t thread_count = count_threads(); thread_count != 1) {
     throw std::runtime_error(

@@ -67,6 +67,10 @@ struct SaveResult {
 // that restores the image, where the threads are suspended too.
 [[nodiscard]] SaveResult save_image(int descriptor, AddressRange shared_range);
 
+// Returns about the size that an image would have now, or 0 if that is unknown. Async-signal-safe,
+// for any thread.
+uint64_t measure_image(AddressRange shared_range);
+
 // Replaces this process with the image at `offset` of the regular or memory file `descriptor`.
 // Other data may follow the image. All descriptors remain open, and all mappings disappear.
 // The process must have one thread (see count_threads()), no POSIX timer and no call filter.

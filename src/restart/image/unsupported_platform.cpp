@@ -17,6 +17,7 @@ void resume_threads() {}
 size_t get_suspended_thread_count() { return 0; }
 unsigned get_interruption_count() { return 0; }
 SaveResult save_image(int, AddressRange) { return {.message = kReason}; }
+uint64_t measure_image(AddressRange) { return 0; }
 void restore_image(int, uint64_t, std::string_view) { throw std::runtime_error(kReason); }
 std::optional<std::string> restore_working_directory() { return kReason; }
 void check_image_processor(std::span<const std::byte>) {}

@@ -98,6 +98,18 @@ struct EvictionState {
   bool is_in_invalid_list;
 };
 
+struct RecordingState {
+  using Owner = class ViewRecorder;
+
+  // These pages are resident, but a replay lacks them. They are logged when they become readable.
+  PageMask unlogged;
+  // The sum of to_block_hash_term() over these pages as they were encoded, if `hash_generation` is
+  // the owner's.
+  PageMask hashed;
+  uint64_t hash_sum;
+  uint64_t hash_generation;
+};
+
 struct TwinState {
   using Owner = class TwinStore;
   // The worker believes that the node's replica holds the twins of these pages.
@@ -111,12 +123,14 @@ struct TwinState {
 
 // All fields are zero for a block that the worker has never touched. The masks nest:
 //   writable <= readable <= valid <= resident, writable <= unstaged, dirty <= opened
+// No page is both readable and unlogged.
 struct BlockState : ContentState,
                     UseState,
                     ProtectionState,
                     WriteState,
                     StagingState,
                     EvictionState,
+                    RecordingState,
                     TwinState {
   // Returns the pages that may become readable without a fault of their own.
   PageMask get_accessible_pages() const { return valid & ~probed; }

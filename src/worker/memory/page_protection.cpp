@@ -51,6 +51,7 @@ void PageProtection::change_access(BlockId block, PageMask added_readable, PageM
                                    PageMask removed_readable, PageMask removed_writable) {
   if (boundary_count_ > mapping_budget_) revoke_fragmented_blocks();
   const BlockState& state = table_[block];
+  if (const PageMask unlogged = state.unlogged & added_readable) log_pages_({block, unlogged});
   const PageMask unguarded_pages = is_trapped(block) ? 0 : state.guarded & added_readable;
   set_access(block, (state.readable | added_readable) & ~removed_readable,
              (state.writable | added_writable) & ~removed_writable,

@@ -1,6 +1,7 @@
 // The application's access rights to pages, within the kernel's limit on mappings.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <span>
 #include <vector>
@@ -17,8 +18,13 @@ class PageProtection {
   // Half of vm.max_map_count. The other half is the application's.
   static size_t get_default_budget();
 
-  PageProtection(const PageTable& table, const AddressSpace& space, size_t mapping_budget)
-      : table_(table), space_(space), mapping_budget_(mapping_budget) {}
+  // `log_pages` is called for unlogged pages before they become readable.
+  PageProtection(const PageTable& table, const AddressSpace& space, size_t mapping_budget,
+                 std::function<void(PageSet)> log_pages = {})
+      : table_(table),
+        space_(space),
+        mapping_budget_(mapping_budget),
+        log_pages_(std::move(log_pages)) {}
 
   // These take effect by the next apply_changes(). Calls in ascending block order are coalesced.
   void allow_reads(BlockId block, PageMask pages);
@@ -84,6 +90,7 @@ class PageProtection {
   OwnedStates<ProtectionState> states_{table_};
   const AddressSpace& space_;
   size_t mapping_budget_;
+  std::function<void(PageSet)> log_pages_;
   size_t boundary_count_ = 0;
   // A superset of the blocks that have readable pages.
   std::vector<BlockId> accessible_blocks_;

@@ -2,6 +2,7 @@
 
 #include <cstring>
 
+#include "common/check.h"
 #include "diff/page_codec.h"
 #include "worker/memory/twin_store.h"
 
@@ -15,19 +16,23 @@ const std::byte* ViewRecorder::get_contents(BlockId block, unsigned index) const
 
 void ViewRecorder::begin_installation(PageSet pages) {
   if (!log_.is_recording()) return;
-  replaced_pages_ = pages.pages & table_[pages.block].resident;
+  const BlockState& state = table_[pages.block];
+  const PageMask unlogged_pages =
+      pages.pages & (is_interval_unlogged_ ? state.resident : state.unlogged);
+  policy_.record_unlogged_changes(count_pages(unlogged_pages));
+  if (is_interval_unlogged_) return;
+  policy_.record_whole_pages(count_pages(unlogged_pages));
+  replaced_pages_ = pages.pages & state.resident & ~unlogged_pages;
   replaced_contents_.resize(kBlockSize);
   for_each_page(replaced_pages_, [&](unsigned index) {
     std::memcpy(&replaced_contents_[index * kPageSize], get_contents(pages.block, index),
                 kPageSize);
   });
-  if (const auto entry = encoded_pages_.find(pages.block); entry != encoded_pages_.end()) {
-    entry->second.pages &= ~pages.pages;
-  }
+  forget_hashes(pages);
 }
 
 void ViewRecorder::end_installation(PageSet pages, PageMask valid_pages) {
-  if (!log_.is_recording()) return;
+  if (!is_logging_pages()) return;
   const BlockId block = pages.block;
   for_each_page(replaced_pages_, [&](unsigned index) {
     std::array<std::byte, kRecordCapacity> record;
@@ -35,16 +40,55 @@ void ViewRecorder::end_installation(PageSet pages, PageMask valid_pages) {
                                              &replaced_contents_[index * kPageSize], record.data());
     if (size == 0) return;
     log_.append_pages(InputKind::masked_page, {block, get_page_bit(index)}, {record.data(), size});
+    policy_.record_logged_change(size);
   });
-  PageMask new_pages = pages.pages & ~replaced_pages_;
+  PageMask new_pages = pages.pages & ~replaced_pages_ & ~table_[block].unlogged;
   new_pages &= ~(find_unchanged_pages({block, new_pages}) & valid_pages);
-  const PageMask zero_pages = new_pages & table_[block].zero;
+  append_whole_pages({block, new_pages});
+  append_logged_pages(InputKind::valid_pages, {block, valid_pages});
+  apply_policy();
+}
+
+void ViewRecorder::append_logged_pages(InputKind kind, PageSet pages) {
+  if (is_interval_unlogged_) return;
+  log_.append_pages(kind, {pages.block, pages.pages & ~table_[pages.block].unlogged});
+}
+
+void ViewRecorder::append_whole_pages(PageSet pages) {
+  const BlockId block = pages.block;
+  const PageMask zero_pages = pages.pages & table_[block].zero & ~table_[block].get_dirty_pages();
   log_.append_pages(InputKind::zero_pages, {block, zero_pages});
-  for_each_page_range(block, new_pages & ~zero_pages, [&](PageRange run) {
+  for_each_page_range(block, pages.pages & ~zero_pages, [&](PageRange run) {
     log_.append_pages(InputKind::whole_pages, {block, run.get_mask(block)},
                       {space_.get_alias(run.begin), run.size() * kPageSize});
+    policy_.record_whole_pages(run.size());
   });
-  log_.append_pages(InputKind::valid_pages, {block, valid_pages});
+}
+
+void ViewRecorder::apply_policy() {
+  if (is_committing_ || !policy_.is_checkpoint_cheaper()) return;
+  if (!policy_.is_active()) {
+    // The program may have allocated much memory since its last checkpoint.
+    policy_.set_checkpoint_cost(std::max(policy_.get_checkpoint_cost(), measure_image_()));
+    if (!policy_.is_checkpoint_cheaper()) return;
+  }
+  is_interval_unlogged_ = true;
+  clear_hashes();
+}
+
+void ViewRecorder::exclude_pages(PageRange range) {
+  clear_hashes();
+  range.for_each_block([&](BlockId block, PageMask) {
+    if (const PageMask resident = table_[block].resident) states_[block].unlogged = resident;
+  });
+}
+
+void ViewRecorder::record_first_access(PageSet pages) {
+  states_[pages.block].unlogged &= ~pages.pages;
+  if (!is_logging_pages()) return;
+  append_whole_pages(pages);
+  log_.append_pages(InputKind::valid_pages, pages);
+  apply_policy();
 }
 
 PageMask ViewRecorder::find_unchanged_pages(PageSet pages) {
@@ -65,12 +109,15 @@ PageMask ViewRecorder::find_unchanged_pages(PageSet pages) {
 }
 
 void ViewRecorder::record_removal(PageSet pages) {
-  if (!log_.is_recording()) return;
+  const PageMask unlogged_pages = pages.pages & table_[pages.block].unlogged;
+  states_[pages.block].unlogged &= ~unlogged_pages;
+  if (!is_logging_pages()) return;
+  pages.pages &= ~unlogged_pages;
   const PageMask valid_pages = pages.pages & table_[pages.block].valid;
   if (is_in_grant_) {
     record_invalidation({pages.block, valid_pages});
   } else if (valid_pages != 0) {
-    HashedPages& evicted = evicted_pages_[pages.block];
+    EvictedPages& evicted = evicted_pages_[pages.block];
     evicted.pages |= valid_pages;
     for_each_page(valid_pages, [&](unsigned index) {
       evicted.hashes[index] = hash_page(get_contents(pages.block, index));
@@ -79,11 +126,22 @@ void ViewRecorder::record_removal(PageSet pages) {
   log_.append_pages(InputKind::dropped_pages, pages);
 }
 
+void ViewRecorder::forget_hashes(PageSet pages) {
+  RecordingState& state = states_[pages.block];
+  if (std::exchange(state.hash_generation, hash_generation_) != hash_generation_ ||
+      (state.hashed & pages.pages) != 0) {
+    state.hashed = state.hash_sum = 0;
+  }
+}
+
 void ViewRecorder::store_hashes(PageSet pages, const BlockHashes& hashes) {
-  if (!log_.is_recording() || pages.pages == 0) return;
-  HashedPages& encoded = encoded_pages_[pages.block];
-  encoded.pages |= pages.pages;
-  for_each_page(pages.pages, [&](unsigned index) { encoded.hashes[index] = hashes[index]; });
+  if (!is_logging_pages() || pages.pages == 0) return;
+  forget_hashes(pages);
+  RecordingState& state = states_[pages.block];
+  state.hashed |= pages.pages;
+  for_each_page(pages.pages, [&](unsigned index) {
+    state.hash_sum += to_block_hash_term(index, hashes[index]);
+  });
 }
 
 void ViewRecorder::end_segment() {
@@ -96,7 +154,7 @@ void ViewRecorder::begin_grant(const LoggedGrant& grant, std::span<const BlockId
   log_.append_value(InputKind::grant, grant);
   end_segment();
   is_in_grant_ = true;
-  if (!log_.is_recording()) return;
+  if (!is_logging_pages()) return;
   for (const BlockId block : opened_blocks) {
     if (const PageMask pages = table_[block].get_dirty_pages()) retained_pages_[block] = pages;
   }
@@ -104,21 +162,29 @@ void ViewRecorder::begin_grant(const LoggedGrant& grant, std::span<const BlockId
 
 OpenedBlock ViewRecorder::describe_block(BlockId block, PageMask hashed_pages) const {
   const BlockState& state = table_[block];
-  OpenedBlock opened{block, state.opened, hashed_pages & (state.valid | state.get_dirty_pages())};
-  const auto entry = encoded_pages_.find(block);
-  const PageMask known_pages = entry == encoded_pages_.end() ? 0 : entry->second.pages;
-  for_each_page(opened.hashed_pages, [&](unsigned index) {
-    opened.hash += to_block_hash_term(index, (known_pages & get_page_bit(index)) != 0
-                                                 ? entry->second.hashes[index]
-                                                 : hash_page(get_contents(block, index)));
+  OpenedBlock opened{block, state.opened & ~state.unlogged,
+                     hashed_pages & ~state.unlogged & (state.valid | state.get_dirty_pages())};
+  PageMask missing_pages = opened.hashed_pages;
+  if (state.hash_generation == hash_generation_ && (state.hashed & ~missing_pages) == 0) {
+    opened.hash = state.hash_sum;
+    missing_pages &= ~state.hashed;
+  }
+  for_each_page(missing_pages, [&](unsigned index) {
+    opened.hash += to_block_hash_term(index, hash_page(get_contents(block, index)));
   });
   return opened;
 }
 
 void ViewRecorder::record_commit(const LoggedCommit& commit) {
+  TIDEMARK_CHECK(!is_interval_unlogged_);
   log_.append_value(InputKind::commit, commit);
+  clear_hashes();
+  is_committing_ = false;
+}
+
+void ViewRecorder::clear_hashes() {
+  ++hash_generation_;
   end_segment();
-  if (!encoded_pages_.empty()) encoded_pages_ = HashTable();
   has_racy_refetch_ = false;
 }
 

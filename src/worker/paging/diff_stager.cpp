@@ -49,7 +49,7 @@ void DiffStager::add_unstaged_pages(BlockId block, PageMask pages) {
 }
 
 void DiffStager::omit_pages(BlockId block) {
-  if (!may_omit_diffs_) return;
+  if (!may_omit_diffs_ || context_.recorder.is_interval_unlogged()) return;
   StagingState& state = states_[block];
   const PageMask pages =
       state.unstaged & context_.table[block].pinned & ~state.staged & ~state.cached_elsewhere;
@@ -243,7 +243,7 @@ size_t DiffStager::claim_blocks(std::span<BlockTask> tasks) {
     BlockTask& task = tasks[task_count++];
     task.block = block;
     task.pages = state.encoding;
-    task.is_hashed = context_.log.is_recording();
+    task.is_hashed = context_.recorder.is_logging_pages();
     task.pinned_pages = state.encoding & context_.table[block].pinned;
     for_each_page(task.pages, [&](unsigned index) {
       task.twins[index] = context_.twins.get_twin(block, index);

@@ -10,7 +10,9 @@ constexpr size_t kMaxSmallGrantBlockCount = 2 * kBlocksPerExtent;
 
 void PageFetcher::handle_read_fault(size_t page, PageRange region) {
   const BlockState& faulting = context_.table[to_block(page)];
-  const bool was_revoked = (faulting.get_accessible_pages() & to_page_bit(page)) != 0;
+  // A critical section would log all the pages that its fault restores.
+  const bool was_revoked = (faulting.get_accessible_pages() & to_page_bit(page) &
+                            ~context_.recorder.get_costly_pages(to_block(page))) != 0;
   const FetchPlan plan = read_ahead_.plan_fetch(page, region);
   PageRange scope =
       get_aligned_range(

@@ -59,7 +59,8 @@ struct WorkerContext {
   PageTable table;
   UseEstimator use{table};
   AddressSpace space{channel.get_settings().base_address};
-  PageProtection protection{table, space, PageProtection::get_default_budget()};
+  PageProtection protection{table, space, PageProtection::get_default_budget(),
+                            [this](PageSet pages) { recorder.record_first_access(pages); }};
   TwinStore twins{table, space, channel.get_node_memory()};
   InputLog log{channel};
   ViewRecorder recorder{table, space, log};

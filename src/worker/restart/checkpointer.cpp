@@ -14,13 +14,22 @@ constexpr std::chrono::seconds kSuspensionTimeout{2};
 // The node asks for a checkpoint long before this size. It bounds one interval's inputs.
 constexpr uint64_t kMaxLogSizeBytes = uint64_t{16} << 30;
 
+bool is_initial_thread() { return get_real_thread_id() == get_real_process_id(); }
+
 }  // namespace
 
 Checkpointer::Checkpointer(WorkerContext& context, const WriteTracker& tracker)
     : context_(context),
       tracker_(tracker),
       trigger_(
-          std::chrono::milliseconds(context.channel.get_settings().restart.max_replay_time_ms)) {}
+          std::chrono::milliseconds(context.channel.get_settings().restart.max_replay_time_ms)) {
+  context_.recorder.set_image_measurer([this] { return measure_image(get_shared_range()); });
+}
+
+AddressRange Checkpointer::get_shared_range() const {
+  const uint64_t base_address = context_.channel.get_settings().base_address;
+  return {base_address, base_address + kAddressSpaceSize};
+}
 
 void Checkpointer::record_initialization(const InitializeRequest& request,
                                          const Initialized& reply) {
@@ -55,7 +64,22 @@ std::string Checkpointer::take_unreproducible_event() {
   return find_unreproducible_event().value_or("");
 }
 
+bool Checkpointer::begin_commit() {
+  context_.recorder.begin_commit();
+  has_committed_on_other_thread_ |= takes_checkpoints_ && !is_initial_thread();
+  if (has_committed_on_other_thread_) context_.recorder.get_policy().set_checkpoint_cost(0);
+  return context_.recorder.is_interval_unlogged();
+}
+
 void Checkpointer::prepare_commit(CommitRequest& request) {
+  size_t omittable_page_count = 0;
+  if (context_.channel.get_settings().restart.replication == ReplicationMode::replay) {
+    for (const BlockId block : tracker_.get_opened_blocks()) {
+      const BlockState& state = context_.table[block];
+      omittable_page_count += count_pages(state.get_changed_pages() & state.pinned);
+    }
+  }
+  context_.recorder.get_policy().record_commit(omittable_page_count);
   trigger_.prepare_commit(request);
   is_in_barrier_ = request.kind != CommitKind::release;
 }
@@ -97,6 +121,7 @@ void Checkpointer::send_replay_report(ReplayReport report) {
 void Checkpointer::end_protection(const std::string& reason) {
   context_.log.stop_recording();
   context_.call_node<Acknowledged>(UnprotectRequest{reason});
+  context_.recorder.resume_page_records();
 }
 
 void Checkpointer::refuse_checkpoint(const std::string& reason) {
@@ -106,28 +131,29 @@ void Checkpointer::refuse_checkpoint(const std::string& reason) {
   end_protection(reason);
 }
 
-void Checkpointer::postpone_checkpoint(const std::string& obstacle) {
+void Checkpointer::postpone_checkpoint(CheckpointKind kind, const std::string& obstacle) {
+  if (kind == CheckpointKind::commit) return refuse_checkpoint(obstacle);
   if (!trigger_.is_overdue(Clock::now())) return;
   refuse_checkpoint("no checkpoint was possible within --max-replay-time, because " + obstacle);
 }
 
-std::optional<std::string> Checkpointer::find_temporary_obstacle() {
+std::optional<std::string> Checkpointer::find_temporary_obstacle(CheckpointKind kind) {
   const WorkerLock lock(context_.mutex);
-  if (get_real_thread_id() != get_real_process_id()) {
-    return "it synchronizes on another thread than its initial one";
-  }
+  if (!is_initial_thread()) return "it synchronizes on another thread than its initial one";
   if (context_.failure) return "it has failed";
+  if (has_unconsumed_records()) return "it has not repeated all output of its previous process";
+  if (kind == CheckpointKind::commit) return std::nullopt;
   if (has_acquired_since_commit_) return "it has not committed since its last acquire";
   if (!tracker_.get_opened_blocks().empty()) return "it has uncommitted writes";
-  if (has_unconsumed_records()) return "it has not repeated all output of its previous process";
   return std::nullopt;
 }
 
-std::optional<std::string> Checkpointer::take_checkpoint(const RegionMap& regions,
+std::optional<std::string> Checkpointer::take_checkpoint(CheckpointKind kind,
+                                                         const RegionMap& regions,
                                                          ReplayOrigin& origin) {
   const Clock::time_point start_time = Clock::now();
-  std::optional<std::string> obstacle = find_temporary_obstacle();
-  if (obstacle) return postpone_checkpoint(*obstacle), std::nullopt;
+  std::optional<std::string> obstacle = find_temporary_obstacle(kind);
+  if (obstacle) return postpone_checkpoint(kind, *obstacle), std::nullopt;
   FileDescriptor file;
   std::optional<std::string> refusal = prepare_call_checkpoint();
   try {
@@ -138,13 +164,13 @@ std::optional<std::string> Checkpointer::take_checkpoint(const RegionMap& region
   // A thread in the fault handler needs the mutex, so the suspension precedes it.
   if (!refusal) refusal = suspend_threads(kSuspensionTimeout);
   if (refusal) return refuse_checkpoint(*refusal), std::nullopt;
-  obstacle = find_temporary_obstacle();
-  if (obstacle) return resume_threads(), postpone_checkpoint(*obstacle), std::nullopt;
+  obstacle = find_temporary_obstacle(kind);
+  if (obstacle) return resume_threads(), postpone_checkpoint(kind, *obstacle), std::nullopt;
 
   WorkerLock lock(context_.mutex);
   SaveResult result;
   try {
-    result = write_checkpoint(file.get(), regions, origin);
+    result = write_checkpoint(kind, file.get(), regions, origin);
     if (result.kind == SaveResult::Kind::restored) {
       // The descriptor's number may belong to another file of this process.
       file.release();
@@ -155,8 +181,10 @@ std::optional<std::string> Checkpointer::take_checkpoint(const RegionMap& region
     if (result.kind == SaveResult::Kind::saved) {
       const auto pause = std::chrono::nanoseconds(Clock::now() - start_time);
       context_.channel.send_checkpoint_file(file.get());
-      context_.call_node<Acknowledged>(
-          CheckpointRequest{result.size_bytes, static_cast<uint64_t>(pause.count())});
+      context_.call_node<Acknowledged>(CheckpointRequest{result.size_bytes,
+                                                         static_cast<uint64_t>(pause.count()),
+                                                         {},
+                                                         kind == CheckpointKind::commit});
     }
   } catch (const std::exception&) {
     context_.record_failure();
@@ -168,22 +196,39 @@ std::optional<std::string> Checkpointer::take_checkpoint(const RegionMap& region
   has_attempted_in_barrier_ = is_in_barrier_;
   if (result.kind == SaveResult::Kind::failed) return end_protection(result.message), std::nullopt;
   start_call_log();
+  if (kind == CheckpointKind::commit) context_.recorder.resume_page_records();
   context_.log.start_recording(get_stream_offsets()[0]);
   return std::nullopt;
 }
 
-SaveResult Checkpointer::write_checkpoint(int descriptor, const RegionMap& regions,
-                                          ReplayOrigin& origin) {
+void Checkpointer::exclude_view(const RegionMap& regions) {
+  context_.protection.apply_changes();
+  context_.protection.revoke_all_blocks();
+  for (const auto& [end_page, region] : regions) context_.recorder.exclude_pages(region.pages);
+  context_.recorder.get_policy().record_commit_checkpoint(context_.resident_pages.get_page_count());
+}
+
+SaveResult Checkpointer::write_checkpoint(CheckpointKind kind, int descriptor,
+                                          const RegionMap& regions, ReplayOrigin& origin) {
   // The previous checkpoint and its log remain in use until the backups have this one.
   log_system_calls();
   context_.log.flush_records();
   event_before_checkpoint_ = take_unreproducible_event();
   if (auto reason = save_call_state()) return {.message = std::move(*reason)};
-  origin.view = SavedView(context_.table, regions);
+  PageLogPolicy& policy = context_.recorder.get_policy();
+  // An unprotected rank has no unsent pages, which a replay would have to rebuild from the view.
+  const bool has_view =
+      kind == CheckpointKind::regular && (context_.log.is_recording() || !policy.is_active());
+  if (has_view) {
+    origin.view = SavedView(context_.table, regions);
+  } else {
+    exclude_view(regions);
+  }
   context_.recorder.record_checkpoint();
-  const uint64_t base_address = context_.channel.get_settings().base_address;
-  SaveResult result = save_image(descriptor, {base_address, base_address + kAddressSpaceSize});
+  origin.page_log_policy = policy;
+  SaveResult result = save_image(descriptor, get_shared_range());
   if (result.kind != SaveResult::Kind::saved) return result;
+  if (!has_committed_on_other_thread_) policy.set_checkpoint_cost(result.size_bytes);
   if (const int error = origin.view.write_pages(descriptor, context_.space); error != 0) {
     return {.message = "writing its checkpoint failed: " + std::generic_category().message(error)};
   }

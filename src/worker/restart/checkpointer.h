@@ -9,6 +9,13 @@
 
 namespace tidemark {
 
+enum class CheckpointKind {
+  // It follows a commit, and has the worker's view of shared memory.
+  regular,
+  // It precedes the commit of an unlogged interval, and has no shared pages; see PageLogPolicy.
+  commit,
+};
+
 // The rank is protected while the context's log is recording. The functions throw like those of
 // Engine, and their callers block asynchronous signals.
 class Checkpointer {
@@ -24,6 +31,8 @@ class Checkpointer {
   void log_system_calls();
   // See CommitRequest. It precedes ViewRecorder::record_commit().
   std::string take_unreproducible_event();
+  // Returns whether the commit needs a commit checkpoint.
+  bool begin_commit();
   void prepare_commit(CommitRequest& request);
   void record_commit(const Committed& reply);
   void record_grant(bool is_acquire, Granted& grant);
@@ -33,7 +42,8 @@ class Checkpointer {
   // Takes a checkpoint, or postpones it, or refuses it. `origin` gets the view. In a process that
   // restores the checkpoint, it returns the message of restore_image() instead, with the other
   // threads suspended; the engine must then be abandoned.
-  std::optional<std::string> take_checkpoint(const RegionMap& regions, ReplayOrigin& origin);
+  std::optional<std::string> take_checkpoint(CheckpointKind kind, const RegionMap& regions,
+                                             ReplayOrigin& origin);
   void refuse_checkpoint(const std::string& reason);
 
   // Any thread calls these without the mutex. The first precedes an output of the program.
@@ -42,11 +52,15 @@ class Checkpointer {
 
  private:
   // Returns what prevents a checkpoint at this call, but may not at a later one.
-  std::optional<std::string> find_temporary_obstacle();
-  // Refuses the checkpoint if it is overdue.
-  void postpone_checkpoint(const std::string& obstacle);
-  // These two require the mutex, and the first suspended threads.
-  SaveResult write_checkpoint(int descriptor, const RegionMap& regions, ReplayOrigin& origin);
+  std::optional<std::string> find_temporary_obstacle(CheckpointKind kind);
+  // Refuses the checkpoint if it is overdue, or if a commit needs it.
+  void postpone_checkpoint(CheckpointKind kind, const std::string& obstacle);
+  AddressRange get_shared_range() const;
+  // These require the mutex, and the first two suspended threads.
+  SaveResult write_checkpoint(CheckpointKind kind, int descriptor, const RegionMap& regions,
+
+                              ReplayOrigin& origin);
+  void exclude_view(const RegionMap& regions);
   void end_protection(const std::string& reason);
 
   WorkerContext& context_;
@@ -61,6 +75,8 @@ class Checkpointer {
   // A replay from the previous checkpoint would pass this event.
   std::string event_before_checkpoint_;
   bool has_reported_local_file_ = false;
+  // Such a commit cannot have a checkpoint.
+  bool has_committed_on_other_thread_ = false;
 };
 
 }  // namespace tidemark

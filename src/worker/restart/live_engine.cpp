@@ -81,6 +81,8 @@ uint32_t LiveEngine::resume_rank(const InitializeRequest& request, const RegionM
                                          region.name, mapped.error_message));
   }
   run_locked([&](WorkerLock&) {
+    context_.recorder.get_policy() = replay_end.page_log_policy;
+    context_.recorder.get_policy().record_commit(0);
     context_.log.start_recording(replay_end.input_offset);
     context_.log.append_value(InputKind::restart,
                               LoggedRestart{replay_end.tail_size_bytes, reply.restart_count});
@@ -154,6 +156,7 @@ Granted LiveEngine::repeat_timeout(LockId lock_id, const SignalBlocker& signal_b
 
 void LiveEngine::start_wait(ConditionId condition_id) {
   run_locked([&](WorkerLock&) { context_.call_node<Committed>(WaitRequest{condition_id}); });
+  is_awaiting_condition_ = true;
 }
 
 void LiveEngine::signal_condition(const SignalRequest& request) {
@@ -164,6 +167,7 @@ LoggedCommit LiveEngine::describe_commit(const CommitRequest& request) const {
   LoggedCommit commit{request.kind, request.lock, hash_contributions(request.contributions)};
   for (const BlockId block : tracker_.get_opened_blocks()) {
     const BlockState& state = context_.table[block];
+    if ((state.opened & ~state.unlogged) == 0) continue;
     // Hashing all omitted pages would take a quarter as long as the flood kernel's computation.
     const PageMask sampled_pages = std::rotl(kSampledPages, state.omission_count);
     commit.blocks.push_back(
@@ -186,6 +190,16 @@ void LiveEngine::claim_homes(const SignalBlocker& signal_blocker) {
   context_.channel.wait_for_grant(signal_blocker.get_previous_signals());
   WorkerReply reply = context_.channel.receive_grant();
   run_locked([&](WorkerLock&) { unwrap_reply<Granted>(std::move(reply)); });
+}
+
+bool LiveEngine::begin_commit() {
+  return run_locked([&](WorkerLock& lock) {
+    if (!checkpointer_.begin_commit()) return false;
+    // The diffs travel while the checkpoint is written.
+    tracking_time_ += measure_time([&] { stager_.flush_pages(lock); });
+    context_.channel.send_requests();
+    return context_.recorder.is_interval_unlogged();
+  });
 }
 
 void LiveEngine::commit_interval(CommitRequest request) {
@@ -232,6 +246,7 @@ bool LiveEngine::cancel_at_deadline(const SignalBlocker& signal_blocker, Deadlin
 }
 
 Granted LiveEngine::wait_for_grant(const SignalBlocker& signal_blocker, Deadline deadline) {
+  is_awaiting_condition_ = false;
   return receive_grant(std::nullopt, signal_blocker, deadline);
 }
 

@@ -16,6 +16,8 @@ struct StateAfterReplay {
   uint64_t input_offset = 0;
   // See LogReader::find_tail_grant().
   std::optional<Granted> logged_grant;
+  // That of the checkpoint.
+  PageLogPolicy page_log_policy;
 };
 
 class LiveEngine final : public Engine {
@@ -39,6 +41,9 @@ class LiveEngine final : public Engine {
   }
 
   Checkpointer& get_checkpointer() { return checkpointer_; }
+  // Precedes commit_interval(). Returns whether a commit checkpoint must come between the two.
+  bool begin_commit();
+  bool is_awaiting_condition() const { return is_awaiting_condition_; }
 
   // See PageProtection.
   void revoke_all_access() {
@@ -91,6 +96,8 @@ class LiveEngine final : public Engine {
   // It takes the place of the node's next grant: for the barrier or the condition wait in which a
   // replay has ended, or for a repeated timeout.
   std::optional<Granted> resumed_grant_;
+  // It is set from start_wait() to the end of that wait.
+  bool is_awaiting_condition_ = false;
   // Whether a region was mapped since the last commit. The mutex guards it.
   bool has_mapped_region_ = false;
   // The time in write faults and diffs since the last commit. The mutex guards it.

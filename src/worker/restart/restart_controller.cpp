@@ -101,6 +101,10 @@ Granted RestartController::acquire_lock(LockId lock_id, const SignalBlocker& sig
 }
 
 void RestartController::commit_interval(CommitRequest request) {
+  if (LiveEngine* engine = live_engine_; engine != nullptr && engine->begin_commit()) {
+    take_checkpoint(CheckpointKind::commit,
+                    engine->is_awaiting_condition() ? AwaitedGrant::condition : AwaitedGrant::none);
+  }
   if (has_call_log_) mark_commit();
   engine_->commit_interval(std::move(request));
   ++commit_count_;
@@ -114,19 +118,23 @@ void RestartController::take_checkpoint_if_due(bool is_in_barrier) {
   // A restored process without a commit to repeat is live at once, and may be asked again.
   while (live_engine_ != nullptr && get_live_engine()->get_checkpointer().is_checkpoint_due()) {
     const SignalBlocker signal_blocker;
-    LiveEngine& engine = *live_engine_;
     if (options_.unsupported_reason) {
-      return engine.get_checkpointer().refuse_checkpoint(*options_.unsupported_reason);
+      return get_live_engine()->get_checkpointer().refuse_checkpoint(*options_.unsupported_reason);
     }
-    origin_ = {.commit_count = commit_count_,
-               .awaited_grant = is_in_barrier ? AwaitedGrant::barrier : AwaitedGrant::none,
-               .restart_count = restart_count_};
-    const auto restore_message =
-        engine.get_checkpointer().take_checkpoint(session_.regions, origin_);
-    if (!restore_message) return;
-    start_replay(*restore_message);
+    const AwaitedGrant awaited_grant = is_in_barrier ? AwaitedGrant::barrier : AwaitedGrant::none;
+    if (!take_checkpoint(CheckpointKind::regular, awaited_grant)) return;
     if (get_replayer().is_finished()) finish_replay();
   }
+}
+
+bool RestartController::take_checkpoint(CheckpointKind kind, AwaitedGrant awaited_grant) {
+  origin_ = {.commit_count = commit_count_,
+             .awaited_grant = awaited_grant,
+             .restart_count = restart_count_};
+  const auto restore_message =
+      get_live_engine()->get_checkpointer().take_checkpoint(kind, session_.regions, origin_);
+  if (restore_message) start_replay(*restore_message);
+  return restore_message.has_value();
 }
 
 // It starts no thread and calls no malloc(), so the program's allocations get their old addresses.
@@ -186,9 +194,9 @@ void RestartController::finish_replay() {
   if (settings_.replay->is_detached) finish_detached_replay();
   // A thread that accesses shared memory meanwhile faults, and waits for this mutex.
   const std::scoped_lock lock(session_.mutex);
-  const StateAfterReplay replay_end{get_replayer().get_awaited_grant(),
-                                    get_replayer().get_log().get_tail_size(), logged_input_offset_,
-                                    get_replayer().get_log().find_tail_grant()};
+  const StateAfterReplay replay_end{
+      get_replayer().get_awaited_grant(), get_replayer().get_log().get_tail_size(),
+      logged_input_offset_, get_replayer().get_log().find_tail_grant(), origin_.page_log_policy};
   recorded_restart_count_ =
       std::max(restart_count_.load(), get_replayer().get_log().get_last_restart_count());
   try {

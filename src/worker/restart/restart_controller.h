@@ -37,7 +37,8 @@ class RestartController {
   // The wait for the reply may be interruptible.
   Initialized initialize_rank(bool is_restartable);
   Granted acquire_lock(LockId lock_id, const SignalBlocker& signal_blocker, Deadline deadline);
-  // Replaces the Replayer with a LiveEngine inside the last commit of a replay.
+  // Replaces the Replayer with a LiveEngine inside the last commit of a replay. It returns again in
+  // each process that restores its commit checkpoint.
   void commit_interval(CommitRequest request);
   // Call at the end of an API function. It returns again in each process that restores the
   // checkpoint.
@@ -62,6 +63,8 @@ class RestartController {
 
   void install_call_log();
   void start_live_engine();
+  // Returns whether this process has restored the checkpoint, and replays.
+  bool take_checkpoint(CheckpointKind kind, AwaitedGrant awaited_grant);
   void start_replay(const std::string& restore_message);
   void report_progress();
   void link_outputs_for_wrapper() const;

@@ -32,8 +32,9 @@ SavedView::SavedView(const PageTable& table, const RegionMap& regions) {
   for (const auto& [end_page, region] : regions) {
     region.pages.for_each_block([&](BlockId block, PageMask) {
       const BlockState& state = table[block];
-      if (state.resident == 0) return;
-      blocks_.push_back({block, state.resident & ~state.zero, state.valid});
+      const PageMask pages = state.resident & ~state.unlogged;
+      if (pages == 0) return;
+      blocks_.push_back({block, pages & ~state.zero, pages & state.valid});
       page_count_ += count_pages(blocks_.back().stored_pages);
     });
   }

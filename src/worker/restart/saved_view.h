@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "worker/memory/page_log_policy.h"
 #include "worker/restart/deferred_pages.h"
 #include "worker/restart/engine.h"
 
@@ -19,7 +20,7 @@ class SavedView {
   };
 
   SavedView() = default;
-  // Requires that no page is dirty.
+  // Omits the unlogged pages, and requires that no other page is dirty.
   SavedView(const PageTable& table, const RegionMap& regions);
 
   const std::vector<Block>& get_blocks() const { return blocks_; }
@@ -42,6 +43,7 @@ struct ReplayOrigin {
   uint64_t commit_count = 0;
   AwaitedGrant awaited_grant = AwaitedGrant::none;
   uint32_t restart_count = 0;
+  PageLogPolicy page_log_policy;
 };
 
 }  // namespace tidemark

@@ -112,6 +112,16 @@ class ScenarioTest(unittest.TestCase):
         job.kill_rank(1)
         self.finish_job(job, 1)
 
+    def test_commit_checkpoints_replace_the_log_of_shared_pages(self) -> None:
+        job = self.start_job("share_all_pages")
+        job.kill_rank(1)
+        ranks = job.wait_for_protection()
+        for rank in ranks:
+            self.assertLess(rank["checkpoint_bytes"] + rank["input_log_bytes"], 48 << 20, rank)
+        job.kill_nodes(ranks[1]["node"])
+        self.finish_job(job, 2)
+        self.assertNotIn("is not protected", job.read_messages())
+
     def test_ten_restarts_leave_nothing_behind(self) -> None:
         job = self.start_job("count_steps")
         samples = []

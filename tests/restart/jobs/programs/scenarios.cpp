@@ -148,6 +148,38 @@ void refetch_after_checkpoints() {
       [] { std::thread([] { wait_barrier(); }).join(); });
 }
 
+// Every rank rewrites its part of every page, so a log of the others' changes would have 53 MiB per
+// step. The next commit is alternately that of a release and that of a condition wait.
+void share_all_pages() {
+  constexpr size_t kPageCount = 20480;
+  constexpr size_t kWordsPerPage = 512;
+  constexpr uint64_t kIncrement = 0x0101'0101'0101'0101;
+  const size_t rank = tdm_get_rank();
+  const size_t rank_count = tdm_get_worker_count();
+  const size_t part_size = kWordsPerPage / rank_count;
+  const std::span<uint64_t> words = map_array<uint64_t>("words", kPageCount * kWordsPerPage);
+  const std::span<long> counts = map_array<long>("counts", rank_count);
+  run_steps([&](long step) {
+    for (size_t page = 0; page < kPageCount; ++page) {
+      const auto get_part = [&](size_t writer) {
+        return words.subspan(page * kWordsPerPage + writer % rank_count * part_size, part_size);
+      };
+      // The first two words of a part alternate, so that a neighbour can read one of them.
+      TIDEMARK_CHECK(get_part(rank + 1)[(step - 1) % 2] == (step - 1) * page);
+      get_part(rank)[step % 2] = step * page;
+      for (uint64_t& word : get_part(rank).subspan(2)) {
+        TIDEMARK_CHECK(std::exchange(word, step * kIncrement) == (step - 1) * kIncrement);
+      }
+    }
+    TIDEMARK_CHECK(tdm_acquire_lock(0) == TDM_OK && ++counts[rank] == step);
+    if (step % 2 == 0) TIDEMARK_CHECK(tdm_wait_condition(0, 0, 0) >= 0);
+    // A critical section reads a page that the commit checkpoint has left out.
+    TIDEMARK_CHECK(words[step % kPageCount * kWordsPerPage + rank * part_size + 2] ==
+                   step * kIncrement);
+    TIDEMARK_CHECK(tdm_release_lock(0) == TDM_OK);
+  });
+}
+
 bool is_processor_older = false;
 
 void emulate_cpuid(int, siginfo_t*, void* context) {
@@ -191,6 +223,7 @@ int main(int argument_count, char** arguments) try {
       {"check_identity", check_identity},
       {"use_signals_and_clocks", use_signals_and_clocks},
       {"use_large_heap", use_large_heap},
+      {"share_all_pages", share_all_pages},
       {"refetch_after_checkpoints", refetch_after_checkpoints}};
   const Worker worker;
   scenarios.at(arguments[1])();

@@ -1,0 +1,47 @@
+# A checkpoint in place of the log of shared pages
+
+**Problem.** At 48 GB a step of `columns` took 20 s, although its diffs explained only 7 s of link time. Five local
+nodes with the same row length, 512-byte strips and 1/16 of the rows showed why: a node sent 114 MB per step, of which
+80 MB were input log. A page has eight writers, and each worker logged the changes of the seven others, so the log was
+seven times the strip: 1.3 GB per machine and step at full size. The estimate had been a quarter of the strip, from a
+run whose strips were wider than a page.
+
+## Options
+
+| Option | Log per machine and step | Verdict |
+|---|---|---|
+| Delta records in the log | About 0.8 GB | 10 s of link time |
+| One log for a machine's four workers, with deltas | About 0.26 GB | 3 s, and a replay would depend on the other ranks' logs |
+| Log only the bytes that were read | 3 MB | Reads within a page are invisible |
+| Log versions, and keep each home's diffs on its disk | None | A replay would need the history of every home, across their failures and moves |
+| Give up the protection of such ranks | None | Loses the job with a machine |
+| **Checkpoint the private memory in the commit** | Four images | Chosen |
+
+All but the last are estimates.
+
+## Why it is correct
+
+A replay uses page records only to reach the rank's last commit. After that commit the program runs live, and a
+race-free program reads the same values again, because its locks are reserved. So an interval needs no page records if
+its commit is atomic with a checkpoint that follows the computation:
+
+- The worker takes the checkpoint inside the commit, which waits until every replica has stored it. The commit entry
+  selects it. Before that entry the old checkpoint is valid, and after it the new one, so no window is unprotected.
+- The checkpoint has no shared pages. The worker revokes all access, and logs a page whole before it becomes readable
+  again. A critical section thus logs its few pages, and the next bulk interval stops logging after one image's size.
+- Unsent pages precede that commit in the log, because no replay could rebuild them any more.
+- A joining replica gets both checkpoints, because the commit may wait for the end of its copy.
+
+## The policy
+
+The first commit checkpoint requires logged changes of three times the image. Rows never reach that, and tiles, with
+about 20 MB, usually do not. The size is measured at that moment: the last checkpoint may precede all of the program's
+allocations. Returning to the log costs a copy of the view, so the policy returns only when its checkpoints have wasted
+that much, as in ski rental.
+
+The checkpoint's pause was part of its cost at first. That made the decision depend on the machine's load, and was removed.
+
+## What failed
+
+The first images had 30 MB instead of 9. The library's heap is part of them, and it kept a table of page hashes with 520
+bytes for each written block, and the buffer of the largest grant. The table is now one sum in each block's state.
