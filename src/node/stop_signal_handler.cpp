@@ -10,13 +10,13 @@ namespace {
 
 constexpr std::chrono::milliseconds kPollInterval{10};
 
+}  // namespace
+
 std::vector<int> list_stop_signals() {
   // SIGHUP is ignored under nohup, and if it is the snapshot signal.
   if (is_signal_ignored(SIGHUP)) return {SIGINT, SIGQUIT, SIGTERM};
   return {SIGINT, SIGQUIT, SIGTERM, SIGHUP};
 }
-
-}  // namespace
 
 StopSignalHandler::StopSignalHandler(asio::io_context& io_context, NodeId node,
                                      WorkerSupervisor& workers, Handlers handlers)

@@ -7,6 +7,8 @@
 
 namespace tidemark {
 
+std::vector<int> list_stop_signals();
+
 // Stops a node on a signal, after its workers have had SIGTERM and time to close their files.
 //
 // SIGINT and SIGQUIT come from a user, and end the job. SIGTERM and SIGHUP are what a machine sends

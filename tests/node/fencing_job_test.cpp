@@ -97,5 +97,20 @@ TEST(FencingWithoutALease, WriteOfAProtectedRankWaitsForItsBackupAndNeverFollows
   EXPECT_EQ(read_file(job.get_path() / "restart-counts"), "1\n");
 }
 
+TEST(EvictedNode, EndsOnASignalThatArrivedDuringItsPause) {
+  Job job({.options = {"--failure-timeout=1", "--restart=phases"}, .command = {NODE_TEST_WRITER}});
+  job.wait_for_output("writer is waiting");
+  const pid_t node_id = job.get_node_process_id(0);
+  job.signal_node(0, SIGSTOP);
+  job.wait_for_output("successor is waiting");
+  ::kill(node_id, SIGTERM);
+  job.signal_node(0, SIGCONT);
+  job.wait_for_condition([&] { return ::kill(node_id, 0) != 0; }, "the exit of node 0");
+  write_file(job.get_path() / "continue", "");
+  const ProcessResult result = job.wait_for_exit();
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_THAT(result.error_output, testing::Not(HasSubstr("joined")));
+}
+
 }  // namespace
 }  // namespace tidemark::test
