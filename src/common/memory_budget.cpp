@@ -96,12 +96,27 @@ uint64_t MemoryBudget::get_pool_bytes(const JobShape& job, uint64_t rank_count,
       limit_bytes_ / kMinPoolDivisor);
 }
 
-uint64_t MemoryBudget::get_recovery_bytes(const JobShape& job, uint64_t pool_bytes) {
+// A replay holds the pages that its rank changes, and copies of the others that it reads.
+uint64_t MemoryBudget::get_replay_bytes(const JobShape& job) const {
+  const uint64_t copy_bytes =
+      get_worker_share_bytes(job.get_load().rank_count) / kReplayCopyDivisor;
+  return std::min(job.get_written_bytes() + copy_bytes, job.mapped_bytes);
+}
+
+uint64_t MemoryBudget::get_restart_bytes(const JobShape& job) const {
+  return std::max(job.get_rewrite_bytes(), get_replay_bytes(job));
+}
+
+uint64_t MemoryBudget::get_detached_replay_bytes(const JobShape& job, uint64_t backup_count) const {
+  return job.has_detached_replays ? backup_count * (get_replay_bytes(job) + kRankOverheadBytes) : 0;
+}
+
+uint64_t MemoryBudget::get_recovery_bytes(const JobShape& job, uint64_t pool_bytes) const {
   const ShardLoad before = job.get_load();
   const ShardLoad after = job.get_load_after_failure();
   return std::min(
       subtract_saturating(after.shard_count, before.shard_count) * job.get_shard_bytes() +
-          (after.rank_count - before.rank_count) * job.get_rewrite_bytes(),
+          (after.rank_count - before.rank_count) * get_restart_bytes(job),
       subtract_saturating(pool_bytes, before.rank_count * job.get_rewrite_bytes()));
 }
 
@@ -120,14 +135,19 @@ uint64_t MemoryBudget::get_min_required_bytes(const JobShape& job) const {
 }
 
 // A rank that writes pages of other homes holds the pages, their twins and their diffs. Each
-// replica holds a diff of all its pages, and migration may have enlarged it.
+// replica holds a diff of all its pages, and migration may have enlarged it. Each writer of a page
+// adds a copy, a twin and a mask. All backups audit at once, or some of them rebuild instead.
 uint64_t MemoryBudget::get_max_required_bytes(const JobShape& job) const {
   const uint64_t shard_bytes = job.get_shard_bytes();
-  const uint64_t diff_bytes = shard_bytes + shard_bytes / kDiffMaskDivisor;
-  return std::max(
-      get_required_bytes(job, 2 * shard_bytes + diff_bytes + kRankOverheadBytes) +
-          job.get_load_after_failure().shard_count * (diff_bytes + shard_bytes / kMinGrowthDivisor),
-      get_required_bytes(job, job.get_rewrite_bytes()));
+  const uint64_t diff_bytes = shard_bytes + job.get_written_bytes() / kDiffMaskDivisor;
+  const uint64_t rank_bytes = 2 * job.get_written_bytes() + diff_bytes + kRankOverheadBytes;
+  const ShardLoad load = job.get_load_after_failure();
+  const uint64_t replay_count = std::max(load.shard_count - load.rank_count,
+                                         job.get_load().shard_count - job.get_load().rank_count);
+  return get_detached_replay_bytes(job, replay_count) +
+         std::max(get_required_bytes(job, rank_bytes) +
+                      load.shard_count * (diff_bytes + shard_bytes / kMinGrowthDivisor),
+                  get_required_bytes(job, job.get_rewrite_bytes()));
 }
 
 uint64_t MemoryBudget::get_max_shard_growth_bytes(const JobShape& job) const {
@@ -138,8 +158,8 @@ uint64_t MemoryBudget::get_max_shard_growth_bytes(const JobShape& job) const {
 }
 
 uint64_t MemoryBudget::find_sufficient_limit_mib(const JobShape& job, Requirement requirement) {
-  // The reserve, the snapshot copies and the etcd member grow with the limit, but by less than the
-  // limit does.
+  // The reserve, the snapshot copies, the etcd member and the replays grow with the limit, but each
+  // has a bound or grows by less than the limit does.
   for (uint64_t limit_mib = 1;;) {
     const MemoryBudget budget(limit_mib * kMebibyte);
     const uint64_t missing_bytes =
@@ -150,7 +170,17 @@ uint64_t MemoryBudget::find_sufficient_limit_mib(const JobShape& job, Requiremen
 }
 
 bool MemoryBudget::fits_expected_use(const JobShape& job) const {
-  return get_required_bytes(job, job.get_rewrite_bytes()) <= get_usable_bytes();
+  const ShardLoad load = job.get_load_after_failure();
+  return get_required_bytes(job, job.get_rewrite_bytes()) +
+             get_detached_replay_bytes(job, load.rank_count - job.get_load().rank_count) <=
+         get_usable_bytes();
+}
+
+uint64_t MemoryBudget::find_max_writers_per_page(JobShape job) const {
+  for (job.writers_per_page = job.worker_count; job.writers_per_page > 0; --job.writers_per_page) {
+    if (get_max_required_bytes(job) <= get_usable_bytes()) break;
+  }
+  return job.writers_per_page;
 }
 
 RecoveryForecast MemoryBudget::forecast_recovery(const JobShape& job) const {
@@ -161,13 +191,13 @@ RecoveryForecast MemoryBudget::forecast_recovery(const JobShape& job) const {
           fmt::format(
               "{} MiB of shared memory on {} nodes {} not fit{}: a node needs {} MiB if its "
               "ranks write all their pages between two commits, and up to {} MiB with the "
-              "twins and diffs, but its limit is {} MiB (--memory-limit, or the cgroup or physical "
-              "memory)",
+              "twins and diffs{}, but its limit is {} MiB (--memory-limit, or the cgroup or "
+              "physical memory)",
               divide_rounding_up(job.mapped_bytes, kMebibyte), job.node_count,
               is_exceeded ? "do" : "may", can_recover ? " after the failure of one machine" : "",
               find_sufficient_limit_mib(job, &MemoryBudget::get_min_required_bytes),
               find_sufficient_limit_mib(job, &MemoryBudget::get_max_required_bytes),
-              limit_bytes_ / kMebibyte)};
+              job.has_detached_replays ? " and the audits" : "", limit_bytes_ / kMebibyte)};
 }
 
 }  // namespace tidemark

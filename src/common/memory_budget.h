@@ -15,6 +15,9 @@
 
 namespace tidemark {
 
+// A replay keeps copies of unchanged pages in this fraction of its worker's share.
+inline constexpr uint64_t kReplayCopyDivisor = 4;
+
 // What the busiest node holds.
 struct ShardLoad {
   uint64_t rank_count = 0;
@@ -34,8 +37,14 @@ struct JobShape {
   uint64_t measured_rank_bytes = 0;
   // Each node of a job on several hosts may have to run a member of the managed etcd.
   bool has_several_hosts = false;
+  // Whether backups run audits and rebuilds, for replication by replay.
+  bool has_detached_replays = false;
+  // The ranks that write to a page between two commits, on average.
+  uint64_t writers_per_page = 1;
 
   uint64_t get_shard_bytes() const { return (mapped_bytes + worker_count - 1) / worker_count; }
+  // The pages that a rank writes to between two commits.
+  uint64_t get_written_bytes() const { return get_shard_bytes() * writers_per_page; }
   // The pool that a rank needs to rewrite its shard in one interval with diffs that do not
   // compress: the pages, and the diffs at each replica.
   uint64_t get_rewrite_bytes() const {
@@ -49,7 +58,7 @@ struct RecoveryForecast {
   // The replicas and one copy of the ranks' own pages exceed the limit, whatever the diffs' size.
   bool is_exceeded_without_diffs = false;
   // Empty if the job fits after the failure of one machine, whichever equal parts of the regions
-  // its ranks write.
+  // its ranks write, with JobShape::writers_per_page.
   std::string description;
 };
 
@@ -73,7 +82,11 @@ class MemoryBudget {
   uint64_t get_pool_bytes(const JobShape& job, uint64_t rank_count, uint64_t replica_bytes) const;
   // The part of `pool_bytes` that clean pages leave free for the replicas and ranks that the node
   // takes over in a failure. It does not displace what the node's own ranks need.
-  static uint64_t get_recovery_bytes(const JobShape& job, uint64_t pool_bytes);
+  uint64_t get_recovery_bytes(const JobShape& job, uint64_t pool_bytes) const;
+  // What a rank needs from its start until it is live and has rewritten its shard.
+  uint64_t get_restart_bytes(const JobShape& job) const;
+  // What the audits or rebuilds of `backup_count` ranks need at once.
+  uint64_t get_detached_replay_bytes(const JobShape& job, uint64_t backup_count) const;
   // A worker's typical part of the pool, from which it derives the sizes of its windows.
   uint64_t get_worker_share_bytes(uint64_t rank_count) const;
   // How far migration may grow a shard beyond its initial size.
@@ -83,6 +96,9 @@ class MemoryBudget {
   // JobShape::get_rewrite_bytes().
   bool fits_expected_use(const JobShape& job) const;
   RecoveryForecast forecast_recovery(const JobShape& job) const;
+  // The highest JobShape::writers_per_page, up to the number of workers, for which the forecast has
+  // no description. It is 0 if there is none.
+  uint64_t find_max_writers_per_page(JobShape job) const;
 
  private:
   using Requirement = uint64_t (MemoryBudget::*)(const JobShape&) const;
@@ -92,6 +108,7 @@ class MemoryBudget {
   uint64_t get_min_required_bytes(const JobShape& job) const;
   uint64_t get_max_required_bytes(const JobShape& job) const;
   uint64_t get_required_bytes(const JobShape& job, uint64_t bytes_per_rank) const;
+  uint64_t get_replay_bytes(const JobShape& job) const;
   uint64_t get_snapshot_bytes(const JobShape& job, uint64_t rank_count) const;
 
   uint64_t limit_bytes_;

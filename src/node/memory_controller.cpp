@@ -15,7 +15,8 @@ constexpr auto kUpdateInterval = 5ms;
 constexpr auto kFrequentSampleInterval = 50ms;
 constexpr auto kMinSampleInterval = 500ms;
 constexpr auto kMaxSampleInterval = 5s;
-// The intervals between samples and between trims are at least these multiples of their durations.
+// The intervals between samples and between trims are at least these multiples of their processor
+// time.
 constexpr int kSampleCostFactor = 200;
 constexpr int kTrimCostFactor = 20;
 // Diffs that wait for a background thread may take this fraction of the pool.
@@ -24,6 +25,16 @@ constexpr unsigned kWarningSampleCount = 20;
 constexpr unsigned kWarningBarrierCount = 16;
 // The forecast waits this long for further regions, unless a barrier comes first.
 constexpr auto kForecastDelay = 200ms;
+
+// The elapsed time would include the waits for a core, and so delay the samples of a busy node.
+std::chrono::nanoseconds measure_processor_time(const std::function<void()>& action) {
+  timespec start{};
+  timespec end{};
+  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &start);
+  action();
+  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &end);
+  return (end.tv_sec - start.tv_sec) * 1s + (end.tv_nsec - start.tv_nsec) * 1ns;
+}
 
 }  // namespace
 
@@ -49,7 +60,9 @@ MemoryController::MemoryController(const NodeOptions& options, int memory_descri
       budget_(options.memory_limit_bytes),
       ledger_(memory_descriptor),
       state_{options.node,
-             get_initial_shape(options.layout, !options.snapshots.directory.empty())} {}
+             get_initial_shape(options.layout, !options.snapshots.directory.empty())} {
+  state_.shape.has_detached_replays = options.restart.replication == ReplicationMode::replay;
+}
 
 void MemoryController::handle_configuration(const Configuration& configuration) {
   state_.load = {};
@@ -69,7 +82,8 @@ void MemoryController::handle_configuration(const Configuration& configuration) 
 // holds an estimate until the worker is live.
 void MemoryController::add_worker(Rank rank) {
   ledger_.open_account(rank);
-  ledger_.publish_usage(ledger_.find_account(rank).value(), {state_.shape.get_rewrite_bytes()});
+  ledger_.publish_usage(ledger_.find_account(rank).value(),
+                        {budget_.get_restart_bytes(state_.shape)});
 }
 
 std::optional<std::string> MemoryController::update_limits() {
@@ -128,8 +142,7 @@ MemoryDecision MemoryController::publish_limits() {
   // The heap keeps freed receive buffers.
   if (const Clock::time_point start = Clock::now();
       start >= next_trim_time_ && decision.is_heap_trimmable) {
-    trim_process_heap();
-    next_trim_time_ = start + kTrimCostFactor * (Clock::now() - start);
+    next_trim_time_ = start + kTrimCostFactor * measure_processor_time(trim_process_heap);
   }
   return decision;
 }
@@ -168,7 +181,9 @@ uint64_t MemoryController::sample_memory() {
   ledger_.publish_usage(MemoryLedger::kCacheAccount, {get_cache_bytes()});
   const uint64_t node_bytes =
       measure_anonymous_memory(::getpid()) + measure_file(memory_descriptor_);
-  const uint64_t child_bytes = measure_memory(list_descendants(::getpid()), memory_descriptor_);
+  uint64_t child_bytes = 0;
+  const auto cost = measure_processor_time(
+      [&] { child_bytes = measure_memory(list_descendants(::getpid()), memory_descriptor_); });
   const MemoryUsage usage = ledger_.get_total_usage();
   state_.untracked_child_bytes =
       subtract_saturating(child_bytes + usage.mirrored_bytes + get_cache_bytes(), usage.used_bytes);
@@ -184,7 +199,7 @@ uint64_t MemoryController::sample_memory() {
         budget_.get_limit_bytes() >> 20);
   }
   next_sample_time_ =
-      start + std::clamp<Clock::duration>(kSampleCostFactor * (Clock::now() - start),
+      start + std::clamp<Clock::duration>(kSampleCostFactor * cost,
                                           total_bytes > budget_.get_limit_bytes() / 2
                                               ? kFrequentSampleInterval
                                               : kMinSampleInterval,

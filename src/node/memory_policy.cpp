@@ -69,13 +69,18 @@ MemoryDecision decide_memory_limits(const MemoryBudget& budget, const MemoryStat
 
   // During a recovery, `state.load` includes what the reserved memory was for.
   const uint64_t recovery_bytes =
-      state.is_transitional ? 0 : MemoryBudget::get_recovery_bytes(shape, pool_bytes);
+      state.is_transitional ? 0 : budget.get_recovery_bytes(shape, pool_bytes);
+  // An audit or a rebuild grows faster than the node samples it and the workers evict.
+  const uint64_t replay_bytes = std::min(
+      budget.get_detached_replay_bytes(shape, state.load.shard_count - rank_count),
+      subtract_saturating(pool_bytes, recovery_bytes + rank_count * shape.get_rewrite_bytes()));
   const uint64_t untracked_heap_bytes =
       subtract_saturating(state.resident_heap_bytes, state.usage.mirrored_bytes);
-  const uint64_t soft_bytes = std::min(
-      subtract_saturating(pool_bytes + budget.get_process_reserve_bytes(),
-                          recovery_bytes + untracked_heap_bytes + get_private_bytes(budget, state)),
-      state.available_pool_bytes);
+  const uint64_t soft_bytes =
+      std::min(subtract_saturating(pool_bytes + budget.get_process_reserve_bytes(),
+                                   recovery_bytes + replay_bytes + untracked_heap_bytes +
+                                       get_private_bytes(budget, state)),
+               state.available_pool_bytes);
   const uint64_t min_soft_bytes = pool_bytes / kMinSoftPoolDivisor;
 
   // The diffs that a node holds for others rarely exceed the replicas to which they apply.

@@ -48,7 +48,10 @@ TEST(MemoryBudget, LargeJobKeepsMostOfEachMachineForWorkersAndTheCache) {
   const MemoryBudget budget(16'384 * kMebibyte);
   EXPECT_EQ(budget.forecast_recovery(job).description, "");
   const uint64_t pool_bytes = budget.get_pool_bytes(job, 4, 8 * job.get_shard_bytes());
-  EXPECT_EQ(MemoryBudget::get_recovery_bytes(job, pool_bytes), 5 * job.get_shard_bytes());
+  // Two replicas, and a replay with its own pages and copies of others.
+  EXPECT_EQ(budget.get_recovery_bytes(job, pool_bytes),
+            3 * job.get_shard_bytes() + 512 * kMebibyte);
+  EXPECT_EQ(budget.find_max_writers_per_page(job), 5);
   EXPECT_GT(pool_bytes, 14'500'000'000);
 }
 
@@ -118,15 +121,38 @@ TEST(MemoryLimit, HoldsThroughTheLossOfANode) {
   EXPECT_THAT(job.finish_measurement_mib(), testing::AllOf(testing::Gt(160), testing::Lt(272)));
 }
 
-TEST(MemoryLimit, SmallestLimitThatTheForecastAcceptsHoldsRotatingStripsThroughTheLossOfANode) {
+// Runs `scenario` at the smallest limit that the forecast accepts for `shape`, and kills a node.
+void expect_forecast_to_hold(const std::string& scenario, const JobShape& shape) {
   uint64_t limit_mib = 1;
-  const JobShape shape{96 * kMebibyte, 8, 2, 4};
   while (!MemoryBudget(limit_mib * kMebibyte).forecast_recovery(shape).description.empty())
     ++limit_mib;
-  MeasuredJob job(build_options("rotating_strips", 96, limit_mib, 4, 8), /*is_paused=*/true);
+  JobOptions options = build_options(scenario, shape.mapped_bytes / kMebibyte, limit_mib,
+                                     shape.node_count, shape.worker_count);
+  if (shape.has_detached_replays) options.options.emplace_back("--replication=replay");
+  MeasuredJob job(options, /*is_paused=*/true);
   job.kill_node_at_pause(1);
   expect_passed(job.wait_for_exit());
   EXPECT_LT(job.finish_measurement_mib(), limit_mib);
+}
+
+TEST(MemoryLimit, SmallestLimitThatTheForecastAcceptsHoldsRotatingStripsThroughTheLossOfANode) {
+  expect_forecast_to_hold("rotating_strips", {96 * kMebibyte, 8, 2, 4});
+}
+
+TEST(MemoryLimit, SmallestLimitThatTheForecastAcceptsHoldsColumnsThroughTheLossOfANode) {
+  expect_forecast_to_hold("columns", {.mapped_bytes = 24 * kMebibyte,
+                                      .worker_count = 4,
+                                      .replica_count = 2,
+                                      .node_count = 4,
+                                      .writers_per_page = 4});
+}
+
+TEST(MemoryLimit, SmallestLimitThatTheForecastAcceptsHoldsAuditsAndRebuilds) {
+  expect_forecast_to_hold("late_fault", {.mapped_bytes = 48 * kMebibyte,
+                                         .worker_count = 4,
+                                         .replica_count = 2,
+                                         .node_count = 4,
+                                         .has_detached_replays = true});
 }
 
 // Without eviction, a node would hold 128 MiB of private memory and 384 MiB of pages.
@@ -191,10 +217,11 @@ TEST(MemoryLimit, ReplicasOfAGrowingHeapEndTheJobWithinTheLimit) {
 }
 
 TEST(MemoryLimit, DoctorReportsWhetherTheJobFitsAfterAFailure) {
-  const auto run_doctor = [](const std::string& limit) {
+  const auto run_doctor = [](const std::string& limit, const std::string& mode = "diffs") {
     const TemporaryDirectory directory;
-    return Process(directory, {get_tidemark_executable(), "doctor", "--nodes=3", "--grid-size=384M",
-                               "--start-timeout=100", "--memory-limit", limit})
+    return Process(directory,
+                   {get_tidemark_executable(), "doctor", "--nodes=3", "--grid-size=384M",
+                    "--start-timeout=100", "--memory-limit", limit, "--replication", mode})
         .wait_for_exit();
   };
   const ProcessResult result = run_doctor("512M");
@@ -203,7 +230,10 @@ TEST(MemoryLimit, DoctorReportsWhetherTheJobFitsAfterAFailure) {
               HasSubstr("error: 384 MiB of shared memory on 3 nodes do not fit after "
                         "the failure of one machine: a node needs 734 MiB"));
   EXPECT_THAT(result.output, HasSubstr("up to 1818 MiB with the twins and diffs"));
-  EXPECT_THAT(run_doctor("1818M").output, Not(HasSubstr("not fit")));
+  EXPECT_THAT(run_doctor("1818M").output,
+              testing::AllOf(Not(HasSubstr("not fit")), HasSubstr("at most 1 of the 3 ranks")));
+  EXPECT_THAT(run_doctor("1818M", "replay").output, HasSubstr("diffs and the audits"));
+  EXPECT_THAT(run_doctor("4G").output, HasSubstr("fits into memory in any layout"));
 }
 
 }  // namespace

@@ -32,6 +32,12 @@ TEST_F(MemoryPolicy, PoolExcludesReplicasThatAreNotYetWritten) {
   EXPECT_THAT(get_hard_and_soft_mib(), testing::Pair(712, 552));
 }
 
+// Each of the 2 backups needs 32 MiB of pages, 64 MiB of copies and 8 MiB of tables.
+TEST_F(MemoryPolicy, CleanPagesLeaveRoomForAudits) {
+  state_.shape.has_detached_replays = true;
+  EXPECT_THAT(get_hard_and_soft_mib(), testing::Pair(784, 624 - 208));
+}
+
 TEST_F(MemoryPolicy, RecoveryUsesTheMemoryThatCleanPagesLeft) {
   state_.is_transitional = true;
   state_.load = {3, 6};

@@ -128,6 +128,13 @@ void add_choice(CLI::App& app, const std::string& name, const std::string& type_
   });
 }
 
+void add_replication_option(CLI::App& app, RestartOptions& restart) {
+  add_choice(app, "--replication", "MODE",
+             "Backups receive all diffs (diffs, default) or rebuild unshared pages (replay)",
+             restart.replication,
+             {{"diffs", ReplicationMode::diffs}, {"replay", ReplicationMode::replay}});
+}
+
 void add_restart_options(CLI::App& app, RestartOptions& restart) {
   add_choice(app, "--restart", "MODE",
              "A failed rank continues from a checkpoint (auto, default) or from main (phases)",
@@ -136,10 +143,7 @@ void add_restart_options(CLI::App& app, RestartOptions& restart) {
               "Time between checkpoints, and so the most work that is repeated (default: 45)");
   add_directory(app, "--checkpoint-directory", restart.directory,
                 "On a local disk of each host (default: TMPDIR, otherwise /var/tmp)");
-  add_choice(app, "--replication", "MODE",
-             "Backups receive all diffs (diffs, default) or rebuild unshared pages (replay)",
-             restart.replication,
-             {{"diffs", ReplicationMode::diffs}, {"replay", ReplicationMode::replay}});
+  add_replication_option(app, restart);
 }
 
 void add_diagnosis_options(CLI::App& app, LaunchOptions& launch) {
@@ -268,6 +272,7 @@ void add_doctor_options(CLI::App& app, CommandLine& result, RawOptions& raw) {
   add_environment_options(app, result.launch.variables);
   add_node_options(app, result, raw);
   add_snapshot_directory(app, job.snapshots);
+  add_replication_option(app, job.restart);
   app.get_option("--nodes")->excludes("--node-index");
   app.get_option("--start-timeout")->description("Wait for nodes to answer (default: 15)");
   app.preparse_callback([&job](size_t) {

@@ -65,13 +65,31 @@ void check_resource_limits(uint64_t grid_bytes, json& errors) {
   }
 }
 
-RecoveryForecast forecast_recovery(const JobDescription& job, uint64_t memory_limit_bytes) {
+JobShape get_memory_shape(const JobDescription& job) {
   JobShape shape =
       get_initial_shape({std::max<uint32_t>(job.worker_count, count_active_nodes(job)),
                          job.replica_count, job.spare_count, get_host_indices(job.addresses)},
                         !job.snapshots.directory.empty());
   shape.mapped_bytes = job.doctor_grid_size_bytes;
-  return MemoryBudget(memory_limit_bytes).forecast_recovery(shape);
+  shape.has_detached_replays = job.restart.replication == ReplicationMode::replay;
+  return shape;
+}
+
+// The options do not tell the program's layout, so the answer names the layouts that it covers.
+std::string describe_fitting_layouts(const JobDescription& job, const json& nodes) {
+  const uint64_t worker_count = get_memory_shape(job).worker_count;
+  uint64_t writer_count = job.doctor_grid_size_bytes == 0 ? 0 : worker_count;
+  for (const json& node : nodes) {
+    writer_count = std::min<uint64_t>(
+        writer_count, node.is_null() ? 0 : node.at("host").value("max_writers_per_page", 0));
+  }
+  if (writer_count == 0) return {};
+  if (writer_count == worker_count) return "the grid fits into memory in any layout\n";
+  return fmt::format(
+      "the grid fits into memory if the writers of a page, on average, are at most {} of the {} "
+      "ranks;\n  row strips have 1, and tiles or column strips of B bytes per row have 1 + {} / "
+      "B\n",
+      writer_count, worker_count, kPageSize);
 }
 
 std::string predict_rate(const JobDescription& job, const json& nodes) {
@@ -121,7 +139,9 @@ json examine_host(const JobDescription& job, uint64_t memory_limit_bytes,
   json errors = json::array();
   find_errors(root, errors);
   check_resource_limits(job.doctor_grid_size_bytes, errors);
-  if (const RecoveryForecast forecast = forecast_recovery(job, memory_limit_bytes);
+  const MemoryBudget budget(memory_limit_bytes);
+  const JobShape shape = get_memory_shape(job);
+  if (const RecoveryForecast forecast = budget.forecast_recovery(shape);
       !forecast.description.empty()) {
     (forecast.is_exceeded_without_diffs ? errors : warnings).push_back(forecast.description);
   }
@@ -129,6 +149,7 @@ json examine_host(const JobDescription& job, uint64_t memory_limit_bytes,
            fmt::format("memory {:.1f} GiB, open files {}, vm.max_map_count {}, huge pages {}",
                        static_cast<double>(memory_limit_bytes) / kGibibyte, open_file_count,
                        max_map_count, huge_pages)},
+          {"max_writers_per_page", budget.find_max_writers_per_page(shape)},
           {"warnings", warnings},
           {"errors", errors}};
 }
@@ -166,7 +187,8 @@ std::string format_findings(const JobDescription& job, const json& nodes) {
           describe_node(other));
     }
   }
-  return nodes.empty() ? text : text + predict_rate(job, nodes);
+  return nodes.empty() ? text
+                       : text + describe_fitting_layouts(job, nodes) + predict_rate(job, nodes);
 }
 
 NodeResult run_doctor_node(const JobDescription& job, const NodeOptions& options,

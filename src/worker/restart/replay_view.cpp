@@ -2,14 +2,13 @@
 
 #include <fmt/format.h>
 
+#include "common/memory_budget.h"
 #include "diff/page_codec.h"
 
 namespace tidemark {
 namespace {
 
-// Unchanged pages take at most this fraction of the worker's memory, or that of kMinWindowCount
-// faults, which is more than one instruction needs.
-constexpr size_t kCopyMemoryDivisor = 4;
+// The copies of unchanged pages cover this many faults, which is more than one instruction needs.
 constexpr size_t kMinWindowCount = 16;
 
 bool has_valid_pages(const InputRecord& record) {
@@ -37,7 +36,7 @@ bool has_valid_pages(const InputRecord& record) {
 ReplayView::ReplayView(uint64_t base_address, uint64_t memory_limit_bytes)
     : space_(base_address),
       window_page_count_(std::bit_floor(std::max<size_t>(
-          memory_limit_bytes / kPageSize / kCopyMemoryDivisor / kMinWindowCount, kPagesPerBlock))),
+          memory_limit_bytes / kPageSize / kReplayCopyDivisor / kMinWindowCount, kPagesPerBlock))),
       deferred_pages_(space_, protection_, kMinWindowCount * window_page_count_) {}
 
 void ReplayView::load_view(const SavedView& view, std::span<const std::byte> file) {

@@ -96,6 +96,18 @@ void run_rotating_strips(const Worker& worker, size_t word_count) {
   }
 }
 
+// Each rank rewrites its own strip. The fault comes late enough for an audit to have passed.
+void run_late_fault(const Worker& worker, size_t word_count) {
+  constexpr uint64_t kStepCount = 20;
+  const Words strip = get_strip(map_array<uint64_t>("words", word_count), worker.get_rank());
+  for (uint64_t step = 1; step <= kStepCount; ++step) {
+    if (step == kStepCount - 2 && worker.get_rank() == 0) pause_for_fault();
+    if (step > 1) check_words(strip, step - 1);
+    write_words(strip, step);
+    wait_barrier();
+  }
+}
+
 // Each rank has a private array of 2/3 of the given size, and reads all strips.
 void run_private_array(const Worker& worker, size_t word_count) {
   constexpr size_t kPartCount = 16;
@@ -120,6 +132,7 @@ void run_columns(const Worker& worker, size_t word_count) {
   constexpr uint64_t kStepCount = 6;
   const Words words = map_array<uint64_t>("words", word_count);
   for (uint64_t step = 1; step <= kStepCount; ++step) {
+    if (step == 4 && worker.get_rank() == 0) pause_for_fault();
     for (size_t index = worker.get_rank() * kWidth; index < word_count;
          index += tdm_get_worker_count() * kWidth) {
       write_words(words.subspan(index, kWidth), step);
@@ -228,6 +241,7 @@ int main(int /*argc*/, char** argv) try {
       {"logged_local_stages", run_repeated_stages<1, 1024>},
       {"logged_remote_stages", run_repeated_stages<0, 1024>},
       {"rotating_strips", run_rotating_strips},
+      {"late_fault", run_late_fault},
       {"private_array", run_private_array},
       {"heap_halving", run_heap_halving},
       {"steps", run_steps},
