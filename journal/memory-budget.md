@@ -146,5 +146,36 @@ became the default, before a replay loaded its pages on demand. After that chang
 and 213 MiB with `--restart phases`. A replay had 30 MiB of pages and 9 MiB of private memory, but published no
 usage. The node found it only with the next sample, up to 5 s later, while the other workers grew into the
 memory that had been reserved for the recovery. A rank's account now starts with that reservation.
-That did not lower the test's peak (229, 249 and 256 MiB), which usually follows the replay. A detached replay has no
-account, and is still only sampled.
+That did not lower the test's peak (229, 249 and 256 MiB), which usually follows the replay.
+
+| Gap that remained | Change |
+|---|---|
+| The reservation omitted a replay's copies of unchanged pages, which follow the limit and not the shard | It includes them |
+| An audit or a rebuild has no account, and was only sampled | With replication by replay, clean pages always leave room for one per backup. The bound includes them |
+| The interval between samples was 200 times their elapsed time, so a busy machine, which needs them most, got one in 5 s | It follows their processor time |
+
+Before these changes, 24 runs of that test, four at a time on four cores, peaked at 232 to 249 MiB. The pool fills
+up to 238 MiB by design, and the peaks fell into ordinary steps after the recovery.
+
+## Layouts
+
+The bound assumed one writer per page. Each further writer adds a copy, a twin and a mask, so narrow columns
+need up to twice the grid in every worker.
+
+| Option | Assessment |
+|---|---|
+| A bound for any layout | Not chosen. It would reject 48 GB on 64 machines of 16 GB, which fit with up to 5 writers per page |
+| Evict dirty pages, and restore them from their staged diffs | Not built. A replay would still hold every page that its rank changes |
+| An option for the layout | Not chosen. Without it, the answer would again hold only for row strips |
+| **`doctor` names the writers per page that fit** | It needs no knowledge of the program |
+
+`tidemark-bench --wet random` at the smallest limit for that many writers, with a node killed at step 8:
+
+| Layout, MiB, nodes, workers | Replication | Writers | Limit, MiB | Peak, MiB |
+|---|---|---|---|---|
+| Columns, 64, 4, 8 | Diffs | 8 | 695 | 458 |
+| The same | Diffs | 4 | 452 | 387 |
+| The same | Replay | 4 | 682 | 439 |
+| Tiles, 128, 4, 4 | Diffs | 2 | 743 | 526 |
+| Tiles, 96, 3, 6 | Replay | 3 | 1,037 | 513 |
+| Rows, 128, 4, 8 | Replay | 1 | 672 | 259 |

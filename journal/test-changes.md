@@ -184,6 +184,9 @@ at its breakpoint again. c76b73d links the workload as a position-dependent exec
 `BulkMeterTest` replaces `RateEstimator`'s two tests, because the estimate now needs 0.5 s or 64 MiB instead of 2 MiB. It
 keeps both cases with that much data, and adds delayed acknowledgements and idle time.
 
+`PartialConnectivity` allows 2.3 s for the eviction instead of 5 s. `LargeJobKeepsMostOfEachMachineForWorkersAndTheCache`
+expects a larger reserve for a recovery, which now includes a replay's copies of unchanged pages.
+
 ## Remaining gaps
 
 - Since e08491c, the simulated node repeats an acquire after any `TDM_TIMED_OUT`, even without a
