@@ -7,14 +7,13 @@
 namespace tidemark::transport {
 namespace {
 
-constexpr size_t kInitialCiphertextSize = size_t{2} << 10;
-// One system call moves the records of at most this many bytes, which stay in the level 2 cache.
-constexpr size_t kMaxBatchSize = size_t{64} << 10;
-
-ChecksumSeed derive_checksum_seed(const Session& session, bool is_from_dialer) {
-  if (session.is_encrypted) return std::nullopt;
-  return session.tls->export_seed(is_from_dialer ? "EXPERIMENTAL tidemark dialer"
-                                                 : "EXPERIMENTAL tidemark acceptor");
+FrameProtection derive_protection(const Session& session, bool is_from_dialer) {
+  const JobKey secret = session.tls->export_secret(
+      is_from_dialer ? "EXPERIMENTAL tidemark dialer" : "EXPERIMENTAL tidemark acceptor");
+  if (session.is_encrypted) return FrameCipher(secret);
+  uint64_t seed = 0;
+  std::memcpy(&seed, secret.data(), sizeof seed);
+  return seed;
 }
 
 }  // namespace
@@ -24,10 +23,8 @@ Connection::Connection(asio::io_context& io_context, Session& session, size_t re
     : peer_(session.peer),
       counters_(counters),
       owner_(&owner),
-      encoder_(derive_checksum_seed(session, session.is_outgoing)),
-      decoder_(derive_checksum_seed(session, !session.is_outgoing), read_ahead_size),
-      tls_(session.is_encrypted ? std::move(session.tls) : nullptr),
-      ciphertext_(tls_ ? kInitialCiphertextSize : 0),
+      encoder_(derive_protection(session, session.is_outgoing)),
+      decoder_(derive_protection(session, !session.is_outgoing), read_ahead_size),
       socket_(adopt_socket(io_context, std::move(session.socket))),
       read_timer_(io_context) {}
 
@@ -39,7 +36,6 @@ void Connection::start_read() {
         this, [](Connection& connection, const std::error_code&) { connection.start_read(); }));
   }
   auto handler = bind_weakly(this, &Connection::complete_read);
-  if (tls_) return socket_.async_read_some(asio::buffer(ciphertext_), std::move(handler));
   const auto [payload, read_ahead] = decoder_.get_buffers();
   const std::array buffers{asio::buffer(payload.data(), payload.size()),
                            asio::buffer(read_ahead.data(), read_ahead.size())};
@@ -52,48 +48,27 @@ void Connection::complete_read(const std::error_code& error, size_t size) {
   if (owner_ == nullptr) return;
   if (error) return fail_connection(nullptr);
   counters_.received_bytes.fetch_add(size, std::memory_order_relaxed);
-  if (!(tls_ ? decrypt_frames(std::span(ciphertext_).first(size)) : deliver_frames(size))) return;
-  if (size == ciphertext_.size()) ciphertext_.resize(std::min(4 * size, kMaxBatchSize));
+  decoder_.commit_bytes(size);
+  while (std::optional<Frame> frame = decoder_.take_frame()) {
+    if (!owner_->handle_frame(std::move(*frame))) fail_connection("unexpected frame");
+    if (owner_ == nullptr) return;
+  }
+  if (decoder_.get_error() != nullptr) return fail_connection(decoder_.get_error());
   // Replies leave here, ahead of the speculative recv() in start_read().
   owner_->finish_read(size);
   start_read();
 }
 
-bool Connection::decrypt_frames(std::span<const std::byte> ciphertext) {
-  while (true) {
-    const auto [payload, read_ahead] = decoder_.get_buffers();
-    const size_t size = tls_->read_record(ciphertext, payload.empty() ? read_ahead : payload);
-    if (size == 0) break;
-    if (!deliver_frames(size)) return false;
-  }
-  if (tls_->get_error() != nullptr) fail_connection(tls_->get_error());
-  return owner_ != nullptr;
-}
-
-bool Connection::deliver_frames(size_t plaintext_size) {
-  decoder_.commit_bytes(plaintext_size);
-  while (std::optional<Frame> frame = decoder_.take_frame()) {
-    if (!owner_->handle_frame(std::move(*frame))) fail_connection("unexpected frame");
-    if (owner_ == nullptr) return false;
-  }
-  if (decoder_.get_error() != nullptr) fail_connection(decoder_.get_error());
-  return owner_ != nullptr;
-}
-
-bool Connection::has_output() const {
-  return !encoder_.is_empty() || (tls_ && !tls_->get_output().empty());
-}
-
 void Connection::flush_frames() {
   if (owner_ == nullptr || is_write_suspended_) return;
   owner_->fill_encoder(encoder_);
-  if (!has_output()) return;
-  if (!(tls_ ? write_ciphertext() : write_plaintext())) {
+  if (encoder_.is_empty()) return;
+  if (!write_frames()) {
     is_write_suspended_ = true;
     return socket_.async_wait(Socket::wait_write, bind_weakly(this, &Connection::resume_write));
   }
   owner_->fill_encoder(encoder_);
-  if (!has_output()) return;
+  if (encoder_.is_empty()) return;
   // Yields to the other connections of this thread.
   is_write_suspended_ = true;
   asio::post(socket_.get_executor(), [resume = bind_weakly(this, &Connection::resume_write)] {
@@ -101,38 +76,18 @@ void Connection::flush_frames() {
   });
 }
 
-bool Connection::write_plaintext() {
-  encoder_.consume_bytes(send_buffers(encoder_.get_buffers()));
-  return encoder_.is_empty();
-}
-
-bool Connection::write_ciphertext() {
-  if (tls_->get_output().empty()) {
-    tls_->reserve_output(std::min(encoder_.get_size(), kMaxBatchSize));
-    std::array<std::byte, kMaxRecordSize> scratch;
-    for (size_t size = 0; size < kMaxBatchSize && !encoder_.is_empty(); size += kMaxRecordSize) {
-      const std::span<const std::byte> plaintext = encoder_.gather_bytes(scratch);
-      tls_->write_record(plaintext);
-      encoder_.consume_bytes(plaintext.size());
-    }
-    if (tls_->get_error() != nullptr) ::shutdown(socket_.native_handle(), SHUT_RDWR);
-  }
-  const std::span<const std::byte> output = tls_->get_output();
-  iovec buffer{const_cast<std::byte*>(output.data()), output.size()};
-  tls_->consume_output(send_buffers({&buffer, 1}));
-  return tls_->get_output().empty();
-}
-
-size_t Connection::send_buffers(std::span<iovec> buffers) {
+bool Connection::write_frames() {
+  const std::span<iovec> buffers = encoder_.get_buffers();
   const msghdr message{.msg_iov = buffers.data(), .msg_iovlen = buffers.size()};
   const ssize_t size = ::sendmsg(socket_.native_handle(), &message, MSG_NOSIGNAL);
   if (size < 0) {
     // The reader reports the failure, after the frames that have already arrived.
     if (errno != EAGAIN) ::shutdown(socket_.native_handle(), SHUT_RDWR);
-    return 0;
+    return false;
   }
   counters_.sent_bytes.fetch_add(size, std::memory_order_relaxed);
-  return size;
+  encoder_.consume_bytes(size);
+  return encoder_.is_empty();
 }
 
 void Connection::resume_write(const std::error_code& /*error*/) {

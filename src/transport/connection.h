@@ -30,7 +30,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     ~Owner() = default;
   };
 
-  // Takes the socket and the TLS state of `session`.
+  // Takes the socket of `session`, and derives the keys or seeds from its TLS state.
   Connection(asio::io_context& io_context, Session& session, size_t read_ahead_size,
              Counters& counters, Owner& owner);
 
@@ -39,21 +39,12 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void flush_frames();
   // No callback follows.
   void close_socket();
-  bool has_partial_payload() const {
-    return decoder_.has_partial_payload() || (tls_ && tls_->has_partial_record());
-  }
+  bool has_partial_payload() const { return decoder_.has_partial_payload(); }
 
  private:
   void complete_read(const std::error_code& error, size_t size);
-  // These two return false if the connection has been closed.
-  bool decrypt_frames(std::span<const std::byte> ciphertext);
-  bool deliver_frames(size_t plaintext_size);
-  bool has_output() const;
-  // These two make one system call, and return false if the socket did not take all of its bytes.
-  bool write_plaintext();
-  bool write_ciphertext();
-  // Returns the number of bytes that the socket took.
-  size_t send_buffers(std::span<iovec> buffers);
+  // Makes one system call, and returns false if the socket did not take all bytes of the encoder.
+  bool write_frames();
   void resume_write(const std::error_code& error);
   // `violation` is null unless the peer's stream was malformed.
   void fail_connection(const char* violation);
@@ -63,10 +54,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Owner* owner_;
   FrameEncoder encoder_;
   FrameDecoder decoder_;
-  // Null on an unencrypted connection.
-  std::unique_ptr<TlsSession> tls_;
-  // The receive buffer for `tls_`. It grows while reads fill it.
-  std::vector<std::byte> ciphertext_;
   Socket socket_;
   asio::steady_timer read_timer_;
   bool is_write_suspended_ = false;

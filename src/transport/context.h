@@ -58,7 +58,7 @@ struct Session {
   uint16_t stream_index = 0;
   bool is_outgoing = false;
   std::unique_ptr<TlsSession> tls;
-  // Whether the frames pass through `tls`.
+  // Whether the frames are encrypted, with keys that `tls` exports.
   bool is_encrypted = true;
   // The peer has all messages with lower sequence numbers.
   uint64_t resume_sequence = 0;

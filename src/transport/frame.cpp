@@ -10,6 +10,8 @@ namespace tidemark::transport {
 namespace {
 
 constexpr size_t kBatchSize = size_t{192} << 10;
+constexpr size_t kHeaderTextSize = offsetof(FrameHeader, payload_checksum);
+static_assert(kHeaderTextSize + FrameCipher::kTagSize == sizeof(FrameHeader));
 
 uint64_t compute_header_checksum(const FrameHeader& header, uint64_t seed) {
   return compute_checksum(&header, offsetof(FrameHeader, header_checksum), seed);
@@ -17,10 +19,20 @@ uint64_t compute_header_checksum(const FrameHeader& header, uint64_t seed) {
 
 iovec to_iovec(const Bytes& bytes) { return {const_cast<std::byte*>(bytes.data()), bytes.size()}; }
 
-const char* find_header_error(const FrameHeader& header, ChecksumSeed seed) {
-  if (seed && header.header_checksum != compute_header_checksum(header, *seed)) {
-    return "header checksum mismatch";
-  }
+size_t get_encrypted_payload_size(const FrameHeader& header) {
+  return header.payload_size == 0 ? 0 : header.payload_size + FrameCipher::kTagSize;
+}
+
+Bytes encrypt_frame(FrameCipher& cipher, const FrameHeader& header, std::span<const Bytes> pieces) {
+  const Bytes header_text(nullptr, std::as_bytes(std::span(&header, 1)).first(kHeaderTextSize));
+  const size_t size = sizeof header + get_encrypted_payload_size(header);
+  return Bytes::create(size, [&](std::span<std::byte> output) {
+    cipher.encrypt_pieces({&header_text, 1}, output.data());
+    if (header.payload_size != 0) cipher.encrypt_pieces(pieces, output.data() + sizeof header);
+  });
+}
+
+const char* find_header_error(const FrameHeader& header) {
   if (header.kind > FrameKind::datagram) return "unknown frame kind";
   if (header.service > Service::diagnosis) return "unknown service";
   const size_t max_size = header.kind == FrameKind::acknowledgement ? 0 : kMaxMessageSize;
@@ -41,17 +53,21 @@ void FrameEncoder::append_frame(const OutgoingMessage& message, uint64_t acknowl
                      .payload_size = static_cast<uint32_t>(message.get_size()),
                      .kind = message.kind,
                      .service = message.service};
-  if (seed_) {
-    buffers_.resize(message.pieces.size());
-    std::transform(message.pieces.begin(), message.pieces.end(), buffers_.begin(), to_iovec);
-    header.payload_checksum = compute_checksum(buffers_.data(), buffers_.size(), *seed_);
-    header.header_checksum = compute_header_checksum(header, (*seed_)++);
+  if (auto* cipher = std::get_if<FrameCipher>(&protection_)) {
+    return append_segment(encrypt_frame(*cipher, header, message.pieces));
   }
-  segments_.push_back(Bytes::copy_from(std::as_bytes(std::span(&header, 1))));
-  for (const Bytes& piece : message.pieces) {
-    if (!piece.empty()) segments_.push_back(piece);
-  }
-  size_ += sizeof header + header.payload_size;
+  const uint64_t seed = std::get<uint64_t>(protection_)++;
+  buffers_.resize(message.pieces.size());
+  std::transform(message.pieces.begin(), message.pieces.end(), buffers_.begin(), to_iovec);
+  header.payload_checksum = compute_checksum(buffers_.data(), buffers_.size(), seed);
+  header.header_checksum = compute_header_checksum(header, seed);
+  append_segment(Bytes::copy_from(std::as_bytes(std::span(&header, 1))));
+  for (const Bytes& piece : message.pieces) append_segment(piece);
+}
+
+void FrameEncoder::append_segment(Bytes segment) {
+  size_ += segment.size();
+  if (!segment.empty()) segments_.push_back(std::move(segment));
 }
 
 std::span<iovec> FrameEncoder::get_buffers() {
@@ -59,16 +75,6 @@ std::span<iovec> FrameEncoder::get_buffers() {
   std::transform(segments_.begin(), segments_.begin() + std::ssize(buffers_), buffers_.begin(),
                  to_iovec);
   return buffers_;
-}
-
-std::span<const std::byte> FrameEncoder::gather_bytes(std::span<std::byte> scratch) const {
-  const size_t size = std::min(size_, scratch.size());
-  auto segment = segments_.begin();
-  if (size > 0 && segment->size() >= size) return segment->get_view().first(size);
-  for (size_t offset = 0; offset < size; offset += segment->size(), ++segment) {
-    std::memcpy(&scratch[offset], segment->data(), std::min(segment->size(), size - offset));
-  }
-  return scratch.first(size);
 }
 
 void FrameEncoder::consume_bytes(size_t size) {
@@ -86,8 +92,8 @@ void FrameEncoder::consume_bytes(size_t size) {
 
 bool FrameEncoder::is_full() const { return size_ >= kBatchSize || segments_.size() >= IOV_MAX; }
 
-FrameDecoder::FrameDecoder(ChecksumSeed seed, size_t read_ahead_size)
-    : seed_(seed), read_ahead_(read_ahead_size) {
+FrameDecoder::FrameDecoder(FrameProtection protection, size_t read_ahead_size)
+    : protection_(std::move(protection)), read_ahead_(read_ahead_size) {
   TIDEMARK_CHECK(read_ahead_size >= sizeof(FrameHeader));
 }
 
@@ -106,24 +112,48 @@ void FrameDecoder::commit_bytes(size_t size) {
 std::optional<Frame> FrameDecoder::take_frame() {
   if (error_ == nullptr && !frame_ && end_ - begin_ >= sizeof(FrameHeader)) begin_frame();
   if (error_ != nullptr || !frame_ || !missing_payload_.empty()) return std::nullopt;
-  const Bytes& payload = frame_->payload;
-  if (seed_ && compute_checksum(payload.data(), payload.size(), (*seed_)++) !=
-                   frame_->header.payload_checksum) {
-    error_ = "payload checksum mismatch";
-    return std::nullopt;
-  }
+  error_ = verify_payload();
+  if (error_ != nullptr) return std::nullopt;
   return std::exchange(frame_, std::nullopt);
+}
+
+const char* FrameDecoder::verify_header(FrameHeader& header) {
+  if (auto* cipher = std::get_if<FrameCipher>(&protection_)) {
+    if (!cipher->decrypt_in_place(std::as_writable_bytes(std::span(&header, 1)))) {
+      return "header authentication failed";
+    }
+  } else if (header.header_checksum !=
+             compute_header_checksum(header, std::get<uint64_t>(protection_))) {
+    return "header checksum mismatch";
+  }
+  return find_header_error(header);
+}
+
+const char* FrameDecoder::verify_payload() {
+  Bytes& payload = frame_->payload;
+  if (auto* cipher = std::get_if<FrameCipher>(&protection_)) {
+    if (payload.empty()) return nullptr;
+    payload = payload.get_slice(0, frame_->header.payload_size);
+    return cipher->decrypt_in_place(payload_buffer_) ? nullptr : "payload authentication failed";
+  }
+  const uint64_t checksum =
+      compute_checksum(payload.data(), payload.size(), std::get<uint64_t>(protection_)++);
+  return checksum == frame_->header.payload_checksum ? nullptr : "payload checksum mismatch";
 }
 
 void FrameDecoder::begin_frame() {
   FrameHeader header;
   std::memcpy(&header, read_ahead_.data() + begin_, sizeof header);
   begin_ += sizeof header;
-  error_ = find_header_error(header, seed_);
+  error_ = verify_header(header);
   if (error_ != nullptr) return;
   frame_ = Frame{header};
   if (header.payload_size == 0) return;
-  frame_->payload = Bytes::create(header.payload_size, [this](std::span<std::byte> payload) {
+  const size_t buffer_size = std::holds_alternative<FrameCipher>(protection_)
+                                 ? get_encrypted_payload_size(header)
+                                 : header.payload_size;
+  frame_->payload = Bytes::create(buffer_size, [this](std::span<std::byte> payload) {
+    payload_buffer_ = payload;
     const size_t size = std::min(payload.size(), end_ - begin_);
     std::memcpy(payload.data(), read_ahead_.data() + begin_, size);
     begin_ += size;

@@ -8,8 +8,10 @@
 #include <deque>
 #include <optional>
 #include <span>
+#include <variant>
 #include <vector>
 
+#include "transport/frame_cipher.h"
 #include "transport/transport.h"
 
 namespace tidemark::transport {
@@ -34,6 +36,8 @@ struct FrameHeader {
   FrameKind kind{};
   Service service{};
   uint16_t reserved = 0;
+  // In an encrypted frame, the tag of the members above replaces both checksums, and a payload that
+  // is not empty ends with a tag of its own.
   uint64_t payload_checksum = 0;
   // Covers the members above, so that a corrupt payload_size is never used.
   uint64_t header_checksum = 0;
@@ -45,30 +49,28 @@ struct Frame {
   Bytes payload;
 };
 
-// Frame n is checksummed with the seed plus n, which exposes a missing or repeated frame. Frames
-// inside TLS, which detects every change itself, have no seed, and their checksums are 0.
-using ChecksumSeed = std::optional<uint64_t>;
+// Either the seed of the checksums or the cipher. Frame n is checksummed with the seed plus n,
+// which exposes a missing or repeated frame.
+using FrameProtection = std::variant<uint64_t, FrameCipher>;
 
 class FrameEncoder {
  public:
-  explicit FrameEncoder(ChecksumSeed seed) : seed_(seed) {}
+  explicit FrameEncoder(FrameProtection protection) : protection_(std::move(protection)) {}
 
-  // Shares the pieces of `message`; copies nothing.
+  // Encrypts the pieces of `message` into a buffer, or else shares them.
   void append_frame(const OutgoingMessage& message, uint64_t acknowledgement);
   // The first unwritten bytes, for one sendmsg(). Valid until the next call of any function.
   std::span<iovec> get_buffers();
-  // Returns as many of the first unwritten bytes as fit `scratch`, to which it copies them unless
-  // they are contiguous.
-  std::span<const std::byte> gather_bytes(std::span<std::byte> scratch) const;
   void consume_bytes(size_t size);
 
-  size_t get_size() const { return size_; }
   bool is_empty() const { return segments_.empty(); }
   // Holds enough for an efficient system call.
   bool is_full() const;
 
  private:
-  ChecksumSeed seed_;
+  void append_segment(Bytes segment);
+
+  FrameProtection protection_;
   std::deque<Bytes> segments_;
   size_t size_ = 0;
   std::vector<iovec> buffers_;
@@ -78,8 +80,9 @@ class FrameEncoder {
 class FrameDecoder {
  public:
   // Only bytes that arrive in the read-ahead buffer are copied. With the minimum `read_ahead_size`,
-  // sizeof(FrameHeader), every payload is read straight into its final allocation.
-  FrameDecoder(ChecksumSeed seed, size_t read_ahead_size);
+  // sizeof(FrameHeader), every payload is read straight into its final allocation, and decrypted
+  // there.
+  FrameDecoder(FrameProtection protection, size_t read_ahead_size);
 
   std::array<std::span<std::byte>, 2> get_buffers();
   void commit_bytes(size_t size);
@@ -91,13 +94,19 @@ class FrameDecoder {
 
  private:
   void begin_frame();
+  // These two decrypt if necessary, and return an error or null.
+  const char* verify_header(FrameHeader& header);
+  const char* verify_payload();
 
-  ChecksumSeed seed_;
+  FrameProtection protection_;
   std::vector<std::byte> read_ahead_;
   // The undecoded range of read_ahead_.
   size_t begin_ = 0;
   size_t end_ = 0;
   std::optional<Frame> frame_;
+  // The allocation of the payload of `frame_`, including its tag, and its part that is not read
+  // yet.
+  std::span<std::byte> payload_buffer_;
   std::span<std::byte> missing_payload_;
   const char* error_ = nullptr;
 };

@@ -4,7 +4,7 @@
 //   acceptor -> dialer   HelloReply      identity and status
 //   dialer -> acceptor   kConfirmation   the dialer still needs the connection; frames follow
 //
-// They are always encrypted. Without TransportOptions::is_encrypted, the frames bypass TLS.
+// They are TLS records. The frames are not: their keys or checksum seeds come from TLS's exporter.
 #pragma once
 
 #include <optional>
@@ -16,7 +16,7 @@
 namespace tidemark::transport {
 
 // Changes with the format of the handshake, of frames or of any service's messages.
-inline constexpr uint32_t kProtocolVersion = 4;
+inline constexpr uint32_t kProtocolVersion = 5;
 // See TlsContext.
 inline constexpr std::string_view kProtocolName = "transport";
 

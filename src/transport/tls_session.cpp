@@ -51,7 +51,6 @@ struct TlsSession::Callbacks {
     }
     std::memcpy(data, session.input_.data(), *size);
     session.input_ = session.input_.subspan(*size);
-    session.has_partial_record_ = true;
     return 1;
   }
 
@@ -87,8 +86,6 @@ TlsContext::TlsContext(const JobKey& key, std::string_view protocol_name)
   check_openssl(SSL_CTX_set_num_tickets(handle, 0));
   SSL_CTX_set_session_cache_mode(handle, SSL_SESS_CACHE_OFF);
   SSL_CTX_clear_options(handle, SSL_OP_ENABLE_MIDDLEBOX_COMPAT | SSL_OP_ALLOW_NO_DHE_KEX);
-  // An idle connection then holds no record buffers.
-  SSL_CTX_set_mode(handle, SSL_MODE_RELEASE_BUFFERS);
 }
 
 TlsSession::TlsSession(const TlsContext& context, TlsRole role)
@@ -117,11 +114,7 @@ bool TlsSession::call_with_input(std::span<const std::byte>& input, Operation op
   if (ERR_peek_error() != 0) ERR_clear_error();
   const int status = SSL_get_error(handle_.get(), operation());
   input = std::exchange(input_, {});
-  if (status == SSL_ERROR_NONE) {
-    has_partial_record_ = false;
-  } else if (status != SSL_ERROR_WANT_READ) {
-    error_ = take_openssl_error();
-  }
+  if (status != SSL_ERROR_NONE && status != SSL_ERROR_WANT_READ) error_ = take_openssl_error();
   return status == SSL_ERROR_NONE;
 }
 
@@ -144,17 +137,10 @@ size_t TlsSession::read_record(std::span<const std::byte>& input, std::span<std:
 void TlsSession::write_record(std::span<const std::byte> plaintext) {
   TIDEMARK_CHECK(is_established_ && !plaintext.empty() && plaintext.size() <= kMaxRecordSize);
   if (error_ != nullptr) return;
-  const bool is_key_usable = ++written_record_count_ % kRecordsPerKey != 0 ||
-                             SSL_key_update(handle_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) == 1;
   size_t size = 0;
-  if (!is_key_usable ||
-      SSL_write_ex(handle_.get(), plaintext.data(), plaintext.size(), &size) != 1) {
+  if (SSL_write_ex(handle_.get(), plaintext.data(), plaintext.size(), &size) != 1) {
     error_ = take_openssl_error();
   }
-}
-
-void TlsSession::reserve_output(size_t plaintext_size) {
-  output_.reserve(plaintext_size + (plaintext_size / kMaxRecordSize + 1) * kRecordOverhead);
 }
 
 void TlsSession::consume_output(size_t size) {
@@ -165,12 +151,12 @@ void TlsSession::consume_output(size_t size) {
   sent_size_ = 0;
 }
 
-uint64_t TlsSession::export_seed(std::string_view label) const {
-  uint64_t seed = 0;
-  check_openssl(SSL_export_keying_material(handle_.get(), reinterpret_cast<unsigned char*>(&seed),
-                                           sizeof seed, label.data(), label.size(), nullptr, 0,
+JobKey TlsSession::export_secret(std::string_view label) const {
+  JobKey secret;
+  check_openssl(SSL_export_keying_material(handle_.get(), secret.data(), secret.size(),
+                                           label.data(), label.size(), nullptr, 0,
                                            /*use_context=*/0) == 1);
-  return seed;
+  return secret;
 }
 
 }  // namespace tidemark::transport

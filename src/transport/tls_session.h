@@ -1,5 +1,5 @@
 // TLS 1.3 with an external pre-shared key and an ephemeral key exchange (psk_dhe_ke in RFC 8446).
-// The classes do no I/O: the caller moves the records, as many per system call as it likes.
+// The classes do no I/O. A session carries a few small messages, and keys the frames that follow.
 #pragma once
 
 #include <openssl/ossl_typ.h>
@@ -17,9 +17,6 @@ namespace tidemark::transport {
 inline constexpr size_t kMaxRecordSize = size_t{16} << 10;
 // A record adds a header, a content type and an authentication tag to its plaintext.
 inline constexpr size_t kRecordOverhead = 5 + 1 + 16;
-// A sender changes its key after this many records. AES-GCM is safe for about 2^24 records per key
-// (RFC 8446, section 5.5), and OpenSSL does not count them.
-inline constexpr uint64_t kRecordsPerKey = uint64_t{1} << 16;
 
 enum class TlsRole : uint8_t { client, server };
 
@@ -52,15 +49,12 @@ class TlsSession {
 
   // Appends one record to the output. `plaintext` has 1 to kMaxRecordSize bytes.
   void write_record(std::span<const std::byte> plaintext);
-  // Allocates the output for records with `plaintext_size` bytes in total.
-  void reserve_output(size_t plaintext_size);
   // Returns the bytes that the caller has yet to send.
   std::span<const std::byte> get_output() const { return std::span(output_).subspan(sent_size_); }
   void consume_output(size_t size);
 
-  // Returns a secret number that both ends of this session, and of no other, derive from `label`.
-  uint64_t export_seed(std::string_view label) const;
-  bool has_partial_record() const { return has_partial_record_; }
+  // Returns a secret that both ends of this session, and of no other, derive from `label`.
+  JobKey export_secret(std::string_view label) const;
   // Returns null unless the session has failed, after which it yields no plaintext.
   const char* get_error() const { return error_; }
 
@@ -77,9 +71,7 @@ class TlsSession {
   std::span<const std::byte> input_;
   std::vector<std::byte> output_;
   size_t sent_size_ = 0;
-  uint64_t written_record_count_ = 0;
   bool is_established_ = false;
-  bool has_partial_record_ = false;
   const char* error_ = nullptr;
 };
 

@@ -1,4 +1,4 @@
-// Reliable messaging between the nodes of a job, over TLS.
+// Reliable messaging between the nodes of a job, encrypted with the keys of a TLS handshake.
 #pragma once
 
 #include <array>

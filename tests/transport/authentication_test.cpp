@@ -169,8 +169,13 @@ TEST_F(AuthenticationTest, AcknowledgementOfUnsentMessagesIsRejected) {
   TestNode& receiver = start_node(1);
   const std::shared_ptr<TlsSocket> socket = send_hello(kHello);
   socket->send_message(kConfirmation);
-  socket->send_message(encode_handshake_message(FrameHeader{.acknowledgement = 1000}));
-  wait_until_closed(FileDescriptor(socket->get_socket().release()));
+  FrameEncoder encoder(
+      FrameCipher(socket->release_session()->export_secret("EXPERIMENTAL tidemark dialer")));
+  encoder.append_frame({}, /*acknowledgement=*/1000);
+  const FileDescriptor descriptor(socket->get_socket().release());
+  const iovec frame = encoder.get_buffers().front();
+  send_bytes(descriptor, frame.iov_base, frame.iov_len);
+  wait_until_closed(descriptor);
   wait_for_log("unexpected frame");
   check_real_peer_is_served(receiver);
 }

@@ -15,11 +15,21 @@ namespace {
 constexpr uint64_t kSeed = 42;
 using Stream = std::vector<std::byte>;
 
+FrameProtection create_protection(bool is_encrypted) {
+  // Most streams span several keys.
+  if (is_encrypted) return FrameCipher(JobKey{1}, /*bytes_per_key=*/500);
+  return kSeed;
+}
+
 // Frame n has sequence number n and the payload create_payload(n, sizes[n]).
-Stream encode_frames(const std::vector<size_t>& sizes, std::mt19937& generator) {
-  FrameEncoder encoder(kSeed);
+Stream encode_frames(const std::vector<size_t>& sizes, bool is_encrypted, std::mt19937& generator) {
+  FrameEncoder encoder(create_protection(is_encrypted));
   for (uint64_t id = 0; id < sizes.size(); ++id) {
-    encoder.append_frame({FrameKind::message, {}, id, {create_payload(id, sizes[id])}}, 0);
+    const Bytes payload = create_payload(id, sizes[id]);
+    const size_t split_offset = generator() % (sizes[id] + 1);
+    const std::vector pieces{payload.get_slice(0, split_offset), Bytes(),
+                             payload.get_slice(split_offset, sizes[id] - split_offset)};
+    encoder.append_frame({FrameKind::message, {}, id, pieces}, 0);
   }
   Stream stream;
   while (!encoder.is_empty()) {
@@ -77,12 +87,13 @@ void mutate_stream(Stream& stream, std::mt19937& generator) {
 }
 
 TEST(FrameTest, MutatedStreamsYieldExactlyTheFramesBeforeTheMutation) {
-  for (unsigned seed = 0; seed < 10'000 && !HasFailure(); ++seed) {
+  for (unsigned seed = 0; seed < 20'000 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     std::mt19937 generator(seed);
     std::vector<size_t> sizes(1 + generator() % 8);
     for (size_t& size : sizes) size = generator() % (1 << generator() % 12);
-    const Stream original = encode_frames(sizes, generator);
+    const bool is_encrypted = seed >= 10'000;
+    const Stream original = encode_frames(sizes, is_encrypted, generator);
     Stream stream = original;
     if (seed % 10 != 0) mutate_stream(stream, generator);
 
@@ -92,9 +103,10 @@ TEST(FrameTest, MutatedStreamsYieldExactlyTheFramesBeforeTheMutation) {
     size_t intact_count = 0;
     for (size_t end = 0; intact_count < sizes.size(); ++intact_count) {
       end += sizeof(FrameHeader) + sizes[intact_count];
+      if (is_encrypted && sizes[intact_count] != 0) end += FrameCipher::kTagSize;
       if (end > intact_size) break;
     }
-    FrameDecoder decoder(kSeed, sizeof(FrameHeader) + seed % 3 * 500);
+    FrameDecoder decoder(create_protection(is_encrypted), sizeof(FrameHeader) + seed % 3 * 500);
     EXPECT_EQ(decode_frames(decoder, stream, sizes, generator), intact_count);
     if (stream.size() == original.size()) {
       EXPECT_EQ(decoder.get_error() == nullptr, stream == original);
@@ -123,6 +135,43 @@ TEST(FrameTest, InvalidHeadersFailBeforeAnyPayloadArrives) {
   EXPECT_STREQ(find_error(sign_header(header), kSeed), "payload_size exceeds the limit");
   EXPECT_STREQ(find_error(sign_header({.kind = FrameKind{3}}), kSeed), "unknown frame kind");
   EXPECT_STREQ(find_error(sign_header({.service = Service{0xff}}), kSeed), "unknown service");
+}
+
+Stream encrypt_text(FrameCipher& cipher, const Bytes& text) {
+  Stream ciphertext(text.size() + FrameCipher::kTagSize);
+  cipher.encrypt_pieces({&text, 1}, ciphertext.data());
+  return ciphertext;
+}
+
+bool is_authentic(FrameCipher& cipher, Stream ciphertext) {
+  return cipher.decrypt_in_place(ciphertext);
+}
+
+TEST(FrameCipherTest, ReplayedSkippedAndForeignTextsAreRefused) {
+  FrameCipher sender(JobKey{1});
+  const Stream first = encrypt_text(sender, create_payload(0, 100));
+  const Stream second = encrypt_text(sender, create_payload(0, 100));
+  EXPECT_FALSE(std::equal(first.begin(), first.begin() + 100, second.begin()));
+  FrameCipher receiver(JobKey{1});
+  EXPECT_TRUE(is_authentic(receiver, first));
+  EXPECT_FALSE(is_authentic(receiver, first));
+  FrameCipher skipping_receiver(JobKey{1});
+  EXPECT_FALSE(is_authentic(skipping_receiver, second));
+  FrameCipher foreign_receiver(JobKey{2});
+  EXPECT_FALSE(is_authentic(foreign_receiver, first));
+}
+
+TEST(FrameCipherTest, KeyChangesWheneverItsLimitIsReached) {
+  const Bytes text = create_payload(0, 100);
+  const uint64_t limit = 2 * (text.size() + FrameCipher::kTagSize);
+  FrameCipher sender(JobKey{1}, limit);
+  FrameCipher receiver(JobKey{1}, limit);
+  FrameCipher slower_receiver(JobKey{1}, 2 * limit);
+  for (unsigned index = 0; index < 8; ++index) {
+    const Stream ciphertext = encrypt_text(sender, text);
+    EXPECT_TRUE(is_authentic(receiver, ciphertext)) << index;
+    EXPECT_EQ(is_authentic(slower_receiver, ciphertext), index < 2) << index;
+  }
 }
 
 TEST(ChecksumTest, DependsOnNeitherPiecesNorInstructionSet) {

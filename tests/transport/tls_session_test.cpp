@@ -51,21 +51,15 @@ TEST_F(TlsSessionTest, RecordArrivesByteByByte) {
   const std::string record = encrypt_text(pair_.client, "text");
   for (const char byte : record.substr(0, record.size() - 1)) {
     EXPECT_EQ(process_input(pair_.server, {byte}), "");
-    EXPECT_TRUE(pair_.server.has_partial_record());
   }
   EXPECT_EQ(process_input(pair_.server, {record.back()}), "text");
-  EXPECT_FALSE(pair_.server.has_partial_record());
 }
 
-TEST_F(TlsSessionTest, SenderUpdatesItsKeyPeriodically) {
-  size_t key_update_count = 0;
-  for (uint64_t index = 0; index <= 2 * kRecordsPerKey; ++index) {
-    const std::string text = std::to_string(index);
-    const std::string records = encrypt_text(pair_.client, text);
-    key_update_count += records.size() > text.size() + kRecordOverhead;
-    ASSERT_EQ(process_input(pair_.server, records), text);
-  }
-  EXPECT_EQ(key_update_count, 2);
+TEST_F(TlsSessionTest, ExportedSecretDependsOnTheSessionAndTheLabel) {
+  const JobKey secret = pair_.client.export_secret("first");
+  EXPECT_EQ(pair_.server.export_secret("first"), secret);
+  EXPECT_NE(pair_.server.export_secret("second"), secret);
+  EXPECT_NE(TlsPair(context_, context_).client.export_secret("first"), secret);
 }
 
 TEST_F(TlsSessionTest, ClientRefusesAServerWithACertificateInsteadOfTheKey) {

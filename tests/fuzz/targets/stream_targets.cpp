@@ -37,9 +37,9 @@ std::string sign_frames(std::string stream) {
 
 // Returns the frames, encoded again, and whether they are the whole stream.
 std::pair<std::string, bool> read_frames(std::string_view stream, size_t read_ahead_size,
-                                         ChecksumSeed seed = 0) {
+                                         FrameProtection protection = uint64_t{0}) {
   const size_t total_size = stream.size();
-  FrameDecoder decoder(seed, read_ahead_size);
+  FrameDecoder decoder(std::move(protection), read_ahead_size);
   std::string frames;
   while (!stream.empty() && decoder.get_error() == nullptr) {
     size_t read_size = 0;
@@ -55,12 +55,12 @@ std::pair<std::string, bool> read_frames(std::string_view stream, size_t read_ah
   return {frames, frames.size() == total_size};
 }
 
-// The frames are a prefix of the stream, however it is divided into reads.
+// The frames are a prefix of the stream, however it is divided into reads. None is authentic.
 bool decode_frames(const std::string& input) {
   const std::string stream = sign_frames(input);
   const auto result = read_frames(stream, sizeof(FrameHeader));
   TIDEMARK_CHECK(stream.starts_with(result.first) && read_frames(stream, 100) == result);
-  TIDEMARK_CHECK(read_frames(stream, 100, std::nullopt) == result);
+  TIDEMARK_CHECK(read_frames(stream, 100, FrameCipher(JobKey{1})).first.empty());
   return result.second;
 }
 
