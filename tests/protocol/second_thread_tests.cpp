@@ -54,7 +54,6 @@ Scenario create_migration_scenario(uint32_t reader, uint32_t writer) {
                               acquire_lock(1), release_lock(1), kBarrier});
   Scenario scenario = create_two_node_scenario(programs);
   scenario.options.migration_period = 1;
-  scenario.options.refresh_credit = 1;
   scenario.behavior.drop_percent = 50;
   scenario.behavior.second_thread_percent = 25;
   add_second_thread_cell(scenario.program, reader, reader);

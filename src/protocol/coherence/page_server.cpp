@@ -162,13 +162,7 @@ void PageServer::collect_stale_pages(Rank rank, bool is_barrier, Granted& grante
         cache_.locate_pages({block, group.pages}, source);
       }
     }
-    PageMask refreshed = source.replica_pages | source.cache_pages | source.zero_pages;
-    // Refreshing hides whether the worker still uses the pages, so invalidate them now and then.
-    if ((is_barrier || refreshed != 0) && ++holder.refresh_count > node_.options.refresh_credit) {
-      holder.refresh_count = 0;
-      holder.hot &= ~stale;
-      refreshed = 0;
-    }
+    const PageMask refreshed = source.replica_pages | source.cache_pages | source.zero_pages;
     holder.held &= ~(stale & ~holder.hot);
     holder.refreshed = (holder.refreshed & ~stale) | refreshed;
     // The worker processes this Granted before the next barrier, at which pages may move.

@@ -36,7 +36,6 @@ class WorkerCopies {
     // Pages whose twin the worker may look for in the store. Pins and Area::twin are per node, so
     // after such a page has moved, no other worker gets it pinned until this one drops it.
     PageMask granted_pins = 0;
-    unsigned refresh_count = 0;
     bool is_in_stale_list = false;
     bool is_in_deferred_list = false;
   };

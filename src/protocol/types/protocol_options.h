@@ -41,9 +41,6 @@ struct ProtocolOptions {
   size_t max_combined_page_count = 32;
   // Barriers without a write after which a page is no longer combined.
   unsigned combined_idle_barrier_count = 16;
-  // Refreshes of a worker's block after which it must fetch the pages again. A backstop: workers
-  // probe their use of pages more often, without a message, and drop the unused ones.
-  unsigned refresh_credit = 1024;
   // Stale blocks that an acquire refreshes. With more, it invalidates them until the next barrier.
   size_t max_refreshed_block_count = 16;
   // Bytes of the diffs of one page between two barriers, beyond which its home pushes the whole
