@@ -57,7 +57,12 @@ size_t convert_record(const Record& record, const std::byte* twin, std::byte* ou
   alignas(64) std::array<std::byte, kPageSize> page;
   std::memcpy(page.data(), twin, kPageSize);
   if (!apply_record(record, page.data())) return 0;
-  const size_t size = encode_masked_record(page.data(), twin, output);
+  alignas(64) std::array<std::byte, kPageSize> reference;
+  std::memcpy(reference.data(), twin, kPageSize);
+  // The check does not cover the edge bytes, so `twin` may have their new values already. They must
+  // stay in the record, because an earlier diff that is applied later may change them.
+  if (record.kind == RecordKind::checked) write_inverted_edge_bytes(record.bytes, reference.data());
+  const size_t size = encode_masked_record(page.data(), reference.data(), output);
   return size != 0 ? size : encode_empty_masked_record(output);
 }
 

@@ -111,6 +111,12 @@ bool apply_checked_record(std::span<const std::byte> bytes, std::byte* page) {
   return true;
 }
 
+void write_inverted_edge_bytes(std::span<const std::byte> bytes, std::byte* page) {
+  const CheckedRecord record = parse_record(bytes).value();
+  const std::byte* edge_byte = record.edge_bytes.data();
+  for_each_edge_byte(record.header, [&](size_t offset) { page[offset] = ~*edge_byte++; });
+}
+
 CheckedRanges get_checked_ranges(std::span<const std::byte> bytes) {
   CheckedHeader header;
   if (!RecordReader(bytes).read_value(header)) return {};

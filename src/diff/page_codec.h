@@ -50,6 +50,8 @@ struct CheckedRanges {
   ByteRange base;
 };
 CheckedRanges get_checked_ranges(std::span<const std::byte> bytes);
+// Stores the complement of each edge byte of a well-formed checked record in `page`.
+void write_inverted_edge_bytes(std::span<const std::byte> bytes, std::byte* page);
 
 // The hash of the words of `page` that a delta record changes, which are the only ones that it
 // depends on. Empty if `record` is malformed or is the page itself.

@@ -84,6 +84,16 @@ TEST(CheckedRecord, IsIndependentOfANeighbourThatSharesItsEdgeWord) {
   }
 }
 
+TEST(CheckedRecord, ConversionKeepsEdgeBytesThatThePageAlreadyHas) {
+  const Change change = restrict_change(create_smooth_change(), 513, 1021);
+  const BothForms forms = encode_both_forms(change);
+  Image page = change.twins;
+  for (const size_t offset : {512, 1016}) std::copy_n(&change.pages[offset], 8, &page[offset]);
+  ASSERT_EQ(find_base_mismatches(forms.checked, page.data()), 0U);
+  EXPECT_EQ(copy_bytes(convert_to_masked(forms.checked, kAllPages, page.data())),
+            copy_bytes(forms.masked));
+}
+
 TEST(CheckedRecord, FailsItsCheckAfterItWasApplied) {
   const Change change = restrict_change(create_smooth_change(), 512, 1024);
   const BlockDiff diff = encode_both_forms(change).checked;
