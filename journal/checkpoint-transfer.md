@@ -11,9 +11,9 @@ the users' size a node has 4 ranks with checkpoints of 200 MB each, and backs up
 | Inputs | Entries of the shard's log | They precede the commit in the same message, so they cost no round trip, and log synchronization covers them |
 | Checkpoints | Parts of 256 KiB beside the log, two in flight per node | A log is acknowledged in order. A prototype that sent checkpoints through it stalled commits for 4 s |
 
-Two entries enclose a transfer. The first starts the new input log and names the replicas that see it. The
-second selects the checkpoint. Every replica thus derives the same answer to "who can replay this rank?",
-and the failure entry of the next epoch only looks it up.
+Two entries enclose a transfer. The first starts the new input log, and the second selects the checkpoint once
+every replica has it. A new replica gets the checkpoint [with its shard](#a-new-backup), so "can this node replay
+the rank?" is the same question as "is a checkpoint selected?".
 
 Measured with 2 nodes of 4 ranks on one machine, 200 MB of random heap per rank, a barrier every 10 ms, and
 loopback limited to 160 MB/s for both directions together. This is one run on a machine with a load of 65
@@ -37,15 +37,11 @@ to the job's messages (20,920 against 20,487 over 600 barriers), which includes 
   failure loses a rank. Before its first commit or output, a rank can simply start again in `main`.
 - **A newer checkpoint does not replace one in transit.** With an interval shorter than the transfer, none
   would ever arrive.
-- **A new backup gets a fresh checkpoint,** not the old one with its log of up to 1 GiB. The cost is that a rank
-  stays unprotected until its next synchronization, which is long if it waits for another rank's replay.
 - **Files have no names** (`O_TMPFILE`), so no cleanup can be missed. The worker passes its file over the
   channel's socket, and nothing is copied on its own node. Nothing is synced: the files are useless once the
   node has lost its memory.
 - **Inputs go into two logs during a transfer.** The alternative, segments that a replay concatenates, delays
   every restart to save a few seconds of double writes.
-- **A disk that is too slow ends the protection** after 250 ms of back-pressure. Blocking the protocol's thread
-  for longer would get the node evicted, which is the failure that the rank is then unprotected against.
 
 ## Moves
 
@@ -81,22 +77,76 @@ before the acknowledgements, holders that survive leaving the replica set, and m
 all found within the first 48 seeds. Forgetting a grant of `TDM_OWNER_DIED` across a replay was not found, and
 has a scripted test instead.
 
-## The window of an unprotected rank
+## A new backup
 
-Checkpoints travel in the background, with a small window so that commits do not wait behind them. On five real
-machines, `staged` as a plain program at 500 MB with diffs got a kill or a pause every 18 s on average. The diffs
-filled the links, so ranks with a new backup stayed unprotected for minutes and could not move back. The twelfth
-fault then lost the job: "its new backup has not received a checkpoint yet". No test on one machine had shown it.
+**The problem.** At first a new backup got only a *new* checkpoint, to avoid copying a log of up to 1 GiB. We
+expected the gap to last a few seconds. But a rank takes a checkpoint only when a release or a barrier returns, and
+after a failure every barrier waits for a replay. Of 76 jobs with a second failure aimed at that time, 38 lost a rank.
+On five real machines, with a kill or a pause every 18 s, the 12th fault lost the job.
 
-A rank that is not protected now sends its checkpoint with a larger window. The same 20 faults at the same times
-(10 kills, 10 pauses; commit `6b7e976`) then gave 20 evictions and `halo`'s checksum after 2,512 steps. The longest
-step took 8.0 s. Those machines have no shared file system, so files were not compared.
+| Option | Result |
+|---|---|
+| A window of 16 MiB instead of 512 KiB for an unprotected rank, so that diffs do not starve its checkpoint | The same 20 faults passed (`6b7e976`). Another draw with `--replication replay` lost the job at its 17th (`4ec2031`). It shortens the gap and cannot close it |
+| Commits wait for the new checkpoint | Not built: the checkpoint needs a commit to return, so this deadlocks |
+| A checkpoint from within a wait, or by a signal | Not built: it helps neither a rank that is being replayed nor one with uncommitted writes |
+| **The shard's copy includes the checkpoint and its log** | Needs no worker, so it covers all of those ranks |
 
-The window's 16 MiB are not in the memory budget. With `--memory-limit 64M`, 22 of 24 jobs of one test then ended under
-load. The window is now at most 1/256 of the limit, and none of 27 did.
+The large window remains for copies and moves. It is at most 1/256 of `--memory-limit`: at 16 MiB, 22 of 24 jobs
+with a limit of 64 MB ended under load, and with that bound none of 27.
 
-**Open:** with `--replication replay` and another draw of faults (commit `4ec2031`), the 17th lost the job with the
-same message. It killed a node 10 s after the eviction of another, with 20 ranks on three or four machines. The run
-was not repeated. The probable cause is that a new backup gets only a *new* checkpoint, which a rank that waits at a
-barrier for the replay of others cannot take. Copying the existing checkpoint and log with the shard would close
-that window, at the price of a longer stall.
+**The design.** The joining replica opens the checkpoint with a hole for the log so far. New inputs arrive through the
+shard's log and go behind the hole, while parts fill the image and the hole. The copy thus chases no moving end.
+
+- The replica becomes in-sync only with both files. That made the set of a checkpoint's holders, and the log entry
+  that maintained it, unnecessary.
+- If a checkpoint is pending, only that one is copied, and then selected.
+- The opening costs one round trip before the shard's header. The parts therefore travel during a rebuild of unsent
+  pages, when the links would be idle.
+- The copy carries the log's longest gap between inputs. Without it, the new backup's watchdog would end the
+  replay of a rank with long intervals.
+
+**Its cost.** The longest step when one of 5 machines is killed, with 750 MB and 4 ranks each, and checkpoints of about
+190 MB. The versions alternated on the same machines, whose speed drifts: the median step with diffs was 0.9 to 1.6 s.
+
+| | Without the copy, s | With it, s |
+|---|---|---|
+| Diffs, `--max-replay-time 1`, so that no replay hides the copy | 5.8; 6.6 | 7.4; 10.0 |
+| `--replication replay --max-replay-time 8`, one run | 13.5 | 11.9 |
+
+The cost follows from the bytes: a surviving machine sends and receives a checkpoint and a log for each shard that
+it copies. In a large job that is one shard, so at 80 MB/s about 2.5 s for the checkpoint and at most 13 s more for
+a log of 1 GiB. With 3 machines it is four shards, and full logs would add a minute. Neither case was measured.
+
+**Moves paid twice.** A returning node got the old checkpoints with their logs, and then the fresh ones that a
+move needs. Between faults 14 s apart most moves did not finish, so 20 ranks crowded on three machines and sent diffs.
+The fresh checkpoint is now requested at once, and its transfer replaces the copy. Under the same faults the job
+with `--replication replay` reached step 1,350 after 195 s, where it had been at 570 after 175 s. Those are single
+runs on different machines, and the second also had the back-pressure below and other changes.
+
+**Evidence.** The simulator now reports any rank that misses its replay without a refusal, a disk error, a full log
+or a failed replay before. Two system tests kill a second node while no rank can take a checkpoint; both lose the
+rank with the earlier code. On five real machines, `staged` ran as a plain program at 500 MB under the draw that had
+lost the job, 13 pauses of 4 s and 8 kills in 375 s (`7264fc3`):
+
+| | Steps | Faults during the job | Longest step, s | Checksum |
+|---|---|---|---|---|
+| Diffs | 700 | 21 | 8.2 | `halo`'s |
+| `--replication replay` | 1,500 | 11 | 7.0 | `halo`'s |
+
+## A slow disk
+
+The protocol's thread used to wait 250 ms for room in the disk's queue, and then ended the rank's protection, because a
+longer wait would get the node evicted. A loaded machine reached that. The wait now happens in the worker:
+
+- A backup whose queue is full delays its acknowledgements.
+- A node stops reading a worker's socket while its own queue is full, or while the backups have not acknowledged
+  1/128 of `--memory-limit`, at most 64 MiB, of the rank's inputs. Delaying commits alone would bound nothing, because
+  one interval can read a file of any size.
+- A disk that completes no write for 30 s has failed. Otherwise it would stop the job for ever.
+
+## The status of a barrier
+
+A barrier used to return `TDM_ERROR_WORKER_LOST` if any rank was lost when the caller left it. A replayed rank leaves
+its barrier late, so it could get the error where the others had got `TDM_OK`, and then read their next step's writes.
+A check that all ranks get the same status failed in 20 of 1,000 seeds with checkpoints, and in 11 without: a live
+rank can be late too. The error now begins with the first barrier at which the lost rank had not arrived.
