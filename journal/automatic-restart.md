@@ -28,6 +28,16 @@ race, except for a page that was dirty at that start, so such a page is not evic
 first version gave up the rank's protection instead, and did so for every page that had merely been opened: the
 bulk-commit workload met that in each job with a tight memory limit.
 
+A rank that reads more than its memory limit holds fetches the same pages in every step. A page that equals its last
+whole record since the checkpoint now only refers to that record, which the replay has mapped anyway. Four ranks with
+256 MiB of private memory read 384 MiB six times under a limit of 640 MiB, on four busy cores, in alternating runs:
+
+| | Seconds | Log of one rank | Peak disk space of its node |
+|---|---|---|---|
+| `--restart phases`, one run | 17.8 | | |
+| Every fetch logged whole | 44.9, 31.7 | 2.3 GB | 7.2 GB |
+| **References** | 16.8, 18.0 | 0.4 GB | 1.3 GB |
+
 ### A page that no replay had
 
 One of 8,102 audits of a deterministic program reached `tdm_get_restart_count` where the log had `getrandom`. The

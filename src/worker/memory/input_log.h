@@ -16,6 +16,8 @@ namespace tidemark {
 enum class InputKind : uint32_t {
   // The payload has the contents of pages that were absent.
   whole_pages,
+  // Absent pages that have the contents of their last `whole_pages` record again.
+  repeated_pages,
   zero_pages,
   // The payload is a masked record that changes one resident page.
   masked_page,

@@ -58,7 +58,9 @@ void ViewRecorder::append_whole_pages(PageSet pages) {
   const BlockId block = pages.block;
   const PageMask zero_pages = pages.pages & table_[block].zero & ~table_[block].get_dirty_pages();
   log_.append_pages(InputKind::zero_pages, {block, zero_pages});
-  for_each_page_range(block, pages.pages & ~zero_pages, [&](PageRange run) {
+  const PageMask repeated_pages = find_repeated_pages({block, pages.pages & ~zero_pages});
+  log_.append_pages(InputKind::repeated_pages, {block, repeated_pages});
+  for_each_page_range(block, pages.pages & ~zero_pages & ~repeated_pages, [&](PageRange run) {
     log_.append_pages(InputKind::whole_pages, {block, run.get_mask(block)},
                       {space_.get_alias(run.begin), run.size() * kPageSize});
     policy_.record_whole_pages(run.size());
@@ -108,6 +110,17 @@ PageMask ViewRecorder::find_unchanged_pages(PageSet pages) {
   return refetched_pages & ~changed_pages & ~unsaved_pages;
 }
 
+PageMask ViewRecorder::find_repeated_pages(PageSet pages) {
+  if (!has_evicted_ || pages.pages == 0) return 0;
+  HashedPages& logged = logged_pages_[pages.block];
+  PageMask equal_pages = 0;
+  for_each_page(pages.pages, [&](unsigned index) {
+    const uint64_t hash = hash_page(get_contents(pages.block, index));
+    if (std::exchange(logged.hashes[index], hash) == hash) equal_pages |= get_page_bit(index);
+  });
+  return equal_pages & std::exchange(logged.pages, logged.pages | pages.pages);
+}
+
 void ViewRecorder::record_removal(PageSet pages) {
   const PageMask unlogged_pages = pages.pages & table_[pages.block].unlogged;
   states_[pages.block].unlogged &= ~unlogged_pages;
@@ -117,6 +130,7 @@ void ViewRecorder::record_removal(PageSet pages) {
   if (is_in_grant_) {
     record_invalidation({pages.block, valid_pages});
   } else if (valid_pages != 0) {
+    has_evicted_ = true;
     EvictedPages& evicted = evicted_pages_[pages.block];
     evicted.pages |= valid_pages;
     for_each_page(valid_pages, [&](unsigned index) {
@@ -190,6 +204,7 @@ void ViewRecorder::clear_hashes() {
 
 void ViewRecorder::record_checkpoint() {
   for (auto& [block, evicted] : evicted_pages_) evicted.unsaved_pages = evicted.pages;
+  logged_pages_ = decltype(logged_pages_)();
 }
 
 }  // namespace tidemark

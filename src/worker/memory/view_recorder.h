@@ -78,9 +78,11 @@ class ViewRecorder {
   void free_buffer() { std::exchange(replaced_contents_, {}); }
 
  private:
-  struct EvictedPages {
+  struct HashedPages {
     PageMask pages = 0;
-    BlockHashes hashes;
+    BlockHashes hashes{};
+  };
+  struct EvictedPages : HashedPages {
     // These left before a checkpoint, whose replay therefore lacks their contents.
     PageMask unsaved_pages = 0;
   };
@@ -90,6 +92,9 @@ class ViewRecorder {
   const std::byte* get_contents(BlockId block, unsigned index) const;
   // Returns those of the refetched `pages` that every replay still has with these contents.
   PageMask find_unchanged_pages(PageSet pages);
+  // Returns those of `pages` that equal their last `whole_pages` record since the checkpoint. The
+  // caller appends such a record for the others.
+  PageMask find_repeated_pages(PageSet pages);
   void end_segment();
   // Appends a record without a payload for those of `pages` that a replay has.
   void append_logged_pages(InputKind kind, PageSet pages);
@@ -113,6 +118,9 @@ class ViewRecorder {
   // The valid pages that were evicted in this segment.
   EvictionTable evicted_pages_;
   std::unordered_map<BlockId, PageMask> retained_pages_;
+  // The `whole_pages` records since the checkpoint. Only a worker that evicts pays for the hashes.
+  std::unordered_map<BlockId, HashedPages> logged_pages_;
+  bool has_evicted_ = false;
   bool is_in_grant_ = false;
   bool has_racy_refetch_ = false;
 };

@@ -13,6 +13,15 @@ void DeferredPages::add_pages(PageRange run, const std::byte* source) {
   }
 }
 
+bool DeferredPages::reattach_pages(PageSet pages) {
+  BlockSources& state = blocks_[pages.block];
+  state.absent_pages |= pages.pages;
+  bool has_sources = true;
+  for_each_page(pages.pages,
+                [&](unsigned index) { has_sources &= state.sources[index] != nullptr; });
+  return has_sources;
+}
+
 void DeferredPages::remove_pages(PageSet pages) {
   const auto entry = blocks_.find(pages.block);
   if (entry == blocks_.end()) return;

@@ -19,6 +19,9 @@ class DeferredPages {
 
   // The contents of `run`, which lies within one block, are now at `source`. They must stay there.
   void add_pages(PageRange run, const std::byte* source);
+  // The detached `pages` have the contents of their last add_pages() again. Returns false if one of
+  // them has had none.
+  [[nodiscard]] bool reattach_pages(PageSet pages);
   // Detaches `pages` from their sources, without a change of the view.
   void remove_pages(PageSet pages);
   // Copies the absent ones of `pages` into the view.

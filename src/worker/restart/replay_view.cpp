@@ -74,6 +74,11 @@ void ReplayView::apply_record(const InputRecord& record) {
                                 record.payload.data());
       rights.dropped &= ~pages;
       break;
+    case InputKind::repeated_pages:
+      remove_pages(record.pages);
+      if (!deferred_pages_.reattach_pages(record.pages)) throw_malformed_record(record);
+      rights.dropped &= ~pages;
+      break;
     case InputKind::zero_pages:
       remove_pages(record.pages);
       rights.dropped &= ~pages;

@@ -104,7 +104,7 @@ class ScenarioTest(unittest.TestCase):
 
     def test_page_evicted_before_a_checkpoint_and_fetched_after_it_is_replayed(self) -> None:
         command = [get_program("restart_scenarios_1"), "refetch_after_checkpoints"]
-        job = self.enterContext(RestartJob(command, f"{DEFAULT_OPTIONS} --memory-limit 128M"))
+        job = self.enterContext(RestartJob(command, f"{DEFAULT_OPTIONS} --memory-limit 64M"))
         # One checkpoint that precedes the steps may still be in transit.
         minimum_count = job.wait_for_protection()[1]["checkpoint_count"] + 2
         job.wait_until(lambda: job.wait_for_protection()[1]["checkpoint_count"] >= minimum_count,

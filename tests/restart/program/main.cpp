@@ -40,6 +40,7 @@ int main(int argument_count, char** arguments) {
                                                     {"restart_counts", print_restart_counts},
                                                     {"timeout_counts", print_timeout_counts},
                                                     {"changed_page", refetch_changed_page},
+                                                    {"reread_table", reread_table},
                                                     {"timestamp_counter", write_timestamp_counter},
                                                     {"standard_input", sum_standard_input},
                                                     {"counter", count_until_stopped},

@@ -35,6 +35,8 @@ void print_timeout_counts();
 // Rank 1 evicts a page that it opened before an acquire, and fetches it after rank 0 has changed
 // it.
 void refetch_changed_page();
+// Rank 1 reads a table of 48 MiB six times, and prints its one changing word.
+void reread_table();
 // Rank 0 sums its standard input. All ranks wait in step 5 until the file "stop" exists.
 void sum_standard_input();
 // Runs until the file "stop" exists.

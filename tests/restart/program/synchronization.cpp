@@ -10,6 +10,8 @@
 namespace tidemark::test {
 namespace {
 
+constexpr size_t kWordsPerPage = 512;
+
 void create_file(const char* path) { std::fclose(std::fopen(path, "w")); }
 
 void wait_for_file(const char* path) {
@@ -80,7 +82,6 @@ void print_timeout_counts() {
 }
 
 void refetch_changed_page() {
-  constexpr size_t kWordsPerPage = 512;
   constexpr size_t kTablePageCount = 24576;
   auto* const words = map_elements<volatile uint64_t>("words", 2);
   auto* const table = map_elements<volatile uint64_t>("table", kTablePageCount * kWordsPerPage);
@@ -104,6 +105,27 @@ void refetch_changed_page() {
   }
   tdm_wait_barrier();
   if (tdm_get_rank() == 1) std::printf("%" PRIu64 " %" PRIu64 "\n", words[0], words[1]);
+}
+
+void reread_table() {
+  constexpr size_t kPageCount = 12288;
+  auto* const table = map_elements<uint64_t>("table", kPageCount * kWordsPerPage);
+  const size_t part_size = kPageCount / tdm_get_worker_count();
+  for (size_t index = 0; index < part_size; ++index) {
+    table[(tdm_get_rank() * part_size + index) * kWordsPerPage] = 1;
+    if (index % 512 == 511) tdm_wait_barrier();
+  }
+  for (int round = 0; round < 6; ++round) {
+    if (tdm_get_rank() == 0) table[0] = round / 2;
+    tdm_wait_barrier();
+    uint64_t sum = 0;
+    for (size_t page = 0; tdm_get_rank() == 1 && page < kPageCount; ++page) {
+      sum += table[page * kWordsPerPage];
+    }
+    if (tdm_get_rank() == 1) std::printf("%" PRIu64 " ", sum - (kPageCount - 1));
+    tdm_wait_barrier();
+  }
+  pass_kill_point();
 }
 
 void run_region_cycles() {

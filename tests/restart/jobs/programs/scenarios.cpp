@@ -126,7 +126,7 @@ void use_large_heap() {
 // one segment.
 void refetch_after_checkpoints() {
   constexpr size_t kWordsPerPage = 512;
-  constexpr size_t kPageCount = 12288;
+  constexpr size_t kPageCount = 6144;
   const std::span<size_t> table = map_array<size_t>("table", kPageCount * kWordsPerPage);
   const size_t part_size = kPageCount / tdm_get_worker_count();
   for (size_t index = 0; index < part_size; ++index) {
