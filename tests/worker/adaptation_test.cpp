@@ -152,6 +152,17 @@ TEST_F(Adaptation, GapsBetweenRowsThatOthersHaveWrittenAreFetchedInBatches) {
   EXPECT_LT(node_.get_state().fetch_count - previous_count, kRowCount / 3);
 }
 
+TEST_F(Adaptation, StreamThatFillsTheGapsOfAStripEndsWithIt) {
+  constexpr size_t kRowPageCount = 53;
+  constexpr size_t kStripEnd = 120 * kRowPageCount;
+  for (size_t page = 0; page < kStripEnd; page += kRowPageCount) read_pages(page, page + 28);
+  wait_barrier();
+  const size_t strided_count = node_.get_state().fetched_page_count;
+  read_pages(0, kStripEnd + 40 * kRowPageCount);
+  EXPECT_LT(strided_count, kStripEnd * 2 / 3);
+  EXPECT_LT(node_.get_state().fetched_page_count, kStripEnd + 60 * kRowPageCount);
+}
+
 TEST_F(Adaptation, InvalidatedColumnIsFetchedInBatches) {
   read_pages(0, 4096, 8);
   commit_remote_pages(0, 4096, 1);

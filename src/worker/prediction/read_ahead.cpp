@@ -1,5 +1,6 @@
 #include "worker/prediction/read_ahead.h"
 
+#include "common/memory_budget.h"
 #include "protocol/types/worker_messages.h"
 
 namespace tidemark {
@@ -52,6 +53,27 @@ bool has_left_outdated_pages(const PageTable& table, const AccessStream& stream)
          is_outdated(stream.is_descending ? stream.span.begin : stream.span.end - 1);
 }
 
+// Returns how many of `page_count` pages from its latest fault `stream` may fetch. An access that
+// fills the gaps between valid pages, such as the unwritten ends of a strip's rows, probably ends
+// where those do. So its batches grow anew beyond them.
+size_t limit_to_held_pages(const PageTable& table, AccessStream& stream, size_t page_count,
+                           PageRange region) {
+  const size_t page = stream.last_page;
+  const PageRange reach = stream.is_descending ? PageRange{page - std::min(page, page_count), page}
+                                               : PageRange{page, page + page_count};
+  reach.intersect_with(region).for_each_block([&](BlockId block, PageMask pages) {
+    pages &= table[block].valid;
+    if (pages == 0) return;
+    const size_t distance = stream.is_descending ? page - to_page(block, std::countr_zero(pages))
+                                                 : to_page(block, std::bit_width(pages)) - page;
+    stream.held_length = std::max(stream.held_length, stream.length + distance);
+  });
+  if (stream.held_length == 0) return page_count;
+  const size_t unheld_length = subtract_saturating(stream.length, stream.held_length);
+  return subtract_saturating(stream.held_length, stream.length) +
+         std::max(3 * get_batch_page_count(unheld_length) / 2, size_t{kPagesPerBlock});
+}
+
 }  // namespace
 
 ReadAhead::ReadAhead(const PageTable& table, UseEstimator& use, size_t max_page_count)
@@ -71,7 +93,7 @@ FetchPlan ReadAhead::plan_fetch(size_t page, PageRange region) {
   const bool is_running =
       std::exchange(stream.has_faulted_since_grant, true) && stream.length > stream.span.size();
   if (!is_running && has_left_outdated_pages(table_, stream)) {
-    stream.length = 0;
+    stream.length = stream.held_length = 0;
     stream.first_page = page;
   }
 
@@ -84,16 +106,18 @@ FetchPlan ReadAhead::plan_fetch(size_t page, PageRange region) {
   // Pages that others write cost traffic for as long as they are held.
   const size_t window_page_count = limit_page_count(
       (state.outdated & page_bit) != 0 ? stream.length / 4 : get_batch_page_count(stream.length));
-  FetchPlan plan{.window = stream.get_window(page, window_page_count, region)};
-  if (is_valid) return plan;
+  if (is_valid) return {.window = stream.get_window(page, window_page_count, region)};
 
+  const size_t max_count =
+      limit_to_held_pages(table_, stream, window_page_count + window_page_count / 2, region);
+  FetchPlan plan{.window = stream.get_window(page, std::min(window_page_count, max_count), region)};
+  const size_t prefetched_count =
+      std::min(window_page_count / 2, subtract_saturating(max_count, plan.window.size()));
   add_invalid_pages(plan.pages, table_, plan.window, select_all_pages);
   if (const auto next_page = find_next_page(plan.window, stream.is_descending, region);
-      next_page && stream.length >= kMinPipelinedPageCount) {
-    add_invalid_pages(
-        plan.prefetched_pages, table_,
-        stream.get_window(*next_page, limit_page_count(window_page_count / 2), region),
-        select_all_pages);
+      next_page && prefetched_count != 0 && stream.length >= kMinPipelinedPageCount) {
+    add_invalid_pages(plan.prefetched_pages, table_,
+                      stream.get_window(*next_page, prefetched_count, region), select_all_pages);
   }
   if (is_small_section) return plan;
   if (strided_access != nullptr) add_strided_pages(plan, *strided_access, page, region);

@@ -39,6 +39,8 @@ struct AccessStream {
   size_t length = 0;
   // The pages that its faults have fetched or opened, if its user counts them.
   size_t served_page_count = 0;
+  // Its length at the farthest page that the worker held before it, if its user looks for those.
+  size_t held_length = 0;
   // The pages of its first fault and of its latest one.
   size_t first_page = 0;
   size_t last_page = 0;
