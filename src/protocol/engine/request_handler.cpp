@@ -88,6 +88,7 @@ void RequestHandler::process_requests(Rank rank) {
         supersede_requests(waiting, *stage);
       waiting.push_back(std::move(request));
     } else {
+      early_arrivals_.record_request(rank, request);
       std::visit([&](auto& alternative) { handle_request(rank, alternative); }, request);
     }
   }
@@ -299,6 +300,7 @@ void RequestHandler::start_commit(Rank rank, CommitRequest request) {
     lock = request.lock;
     session.held_locks.erase(request.lock);
   }
+  const bool is_early = early_arrivals_.prepare_commit(rank, request) && !session.has_writes;
   if (is_undoable_release(rank, request)) return release_without_waiting(rank, request.lock);
   session.has_writes = false;
   // A restarted rank that finalizes again has already arrived at the final barrier.
@@ -313,12 +315,16 @@ void RequestHandler::start_commit(Rank rank, CommitRequest request) {
        .released_lock = lock,
        .contributions = request.contributions,
        .unsent_pages = std::move(request.omitted_pages)},
-      [this, rank, kind, lock, unclaimed_locks](const std::vector<WrittenPages>& pages) {
-        if (lock) locks_.release_lock(rank, *lock, pages);
+      [this, rank, kind, lock, unclaimed_locks, is_early](const std::vector<WrittenPages>& pages) {
+        if (lock) {
+          early_arrivals_.record_release(rank);
+          locks_.release_lock(rank, *lock, pages);
+        }
         for (const LockId unclaimed : unclaimed_locks) locks_.release_lock(rank, unclaimed, {});
         finish_commit(rank);
-        if (kind != CommitKind::release) barrier_.add_arrival(rank);
+        if (kind != CommitKind::release && !is_early) barrier_.add_arrival(rank);
       });
+  if (is_early) barrier_.add_arrival(rank);
 }
 
 void RequestHandler::finish_commit(Rank rank) {

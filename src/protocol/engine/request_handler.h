@@ -6,6 +6,7 @@
 #include "protocol/restart/checkpoints.h"
 #include "protocol/sync/barrier.h"
 #include "protocol/sync/conditions.h"
+#include "protocol/sync/early_arrivals.h"
 #include "protocol/sync/lock_tokens.h"
 
 namespace tidemark {
@@ -16,7 +17,8 @@ class RequestHandler final : public SyncListener {
   RequestHandler(const Endpoint<SyncMessage>& node, ReplicatedLog& log, WorkerSessions& sessions,
                  Coherence& coherence, Committer& committer, LockTokens& locks,
                  Conditions& conditions, Barrier& barrier, RegionDirectory& regions,
-                 Checkpoints& checkpoints, ReplayReplication& replay, FirstWrites& first_writes)
+                 Checkpoints& checkpoints, ReplayReplication& replay, FirstWrites& first_writes,
+                 EarlyArrivals& early_arrivals)
       : node_(node),
         log_(log),
         replicas_(log.get_replicas()),
@@ -29,7 +31,8 @@ class RequestHandler final : public SyncListener {
         regions_(regions),
         checkpoints_(checkpoints),
         replay_(replay),
-        first_writes_(first_writes) {}
+        first_writes_(first_writes),
+        early_arrivals_(early_arrivals) {}
 
   // After recovery: completes or repeats whatever the previous epochs left open.
   void resume_workers();
@@ -108,6 +111,7 @@ class RequestHandler final : public SyncListener {
   Checkpoints& checkpoints_;
   ReplayReplication& replay_;
   FirstWrites& first_writes_;
+  EarlyArrivals& early_arrivals_;
   std::map<Rank, OpenAcquire> acquires_;
 };
 

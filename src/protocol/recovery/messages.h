@@ -18,14 +18,17 @@ struct SnapshotParts {
 struct LogsSynchronized {
   // HomeMap::get_move_count() of the sender's own map.
   uint64_t move_count = 0;
-  TIDEMARK_FIELDS(move_count)
+  // The maximum of EarlyArrivals::find_completed_barrier() in the subtree.
+  uint64_t completed_barrier = 0;
+  TIDEMARK_FIELDS(move_count, completed_barrier)
 };
 
 // Down the tree: starts the replay, and the copies to joining replicas.
 struct RecoveryStart {
   // See HomeMap::create_update().
   HomeMap home_map;
-  TIDEMARK_FIELDS(home_map)
+  uint64_t completed_barrier = 0;
+  TIDEMARK_FIELDS(home_map, completed_barrier)
 };
 
 struct ReplayDiff {
