@@ -59,6 +59,7 @@ void EarlyArrivals::restore_arrivals(uint64_t barrier) {
       log_.append_entry(shard, InputEntry{Bytes::copy_from(inputs.subspan(logged_size))});
     }
     log_.append_entry(shard, CommitEntry{CommitKind::barrier});
+    ++node_.statistics.restored_arrival_count;
   }
 }
 
