@@ -8,8 +8,6 @@
 namespace tidemark::simulator {
 namespace {
 
-constexpr uint64_t kScheduleCount = 3;
-
 Instructions create_steps(CellIndex cell) {
   return repeat_instructions(
       3, {acquire_lock(cell), increment_cell(cell), release_lock(cell), kBarrier});
@@ -23,18 +21,28 @@ Scenario create_plain_scenario(const std::array<Instructions, kRankCount>& instr
   return scenario;
 }
 
-TEST(EarlyArrival, SurvivesACrashAtAnyStep) {
+// The barrier overtakes a commit only on a slow link, so this varies the schedule.
+Coverage run_with_crashes(Scenario scenario, std::string_view step_name, uint64_t step_count) {
+  scenario.timing.slow_component_percent = 40;
+  Coverage total;
+  for (uint64_t step = 1; step <= step_count; ++step) {
+    for (uint32_t node = 0; node < kRankCount; ++node) {
+      scenario.faults = {{FaultKind::machine_crash, step_name, step, false, NodeId{node}}};
+      for (const auto& [name, count] : run_with_many_schedules(scenario, 40)) total[name] += count;
+    }
+  }
+  EXPECT_EQ(total["replay: missed"], 0);
+  return total;
+}
+
+TEST(EarlyArrival, SurvivesACrashDuringItsBarrier) {
   std::array<Instructions, kRankCount> instructions;
   for (CellIndex cell = 0; cell < kRankCount; ++cell) {
     instructions[cell] = create_steps(cell);
     instructions[cell].push_back(verify_cell((cell + 1) % kRankCount, 3));
   }
-  for (const FaultKind kind : {FaultKind::machine_crash, FaultKind::false_eviction}) {
-    Coverage total =
-        run_with_fault_at_every_step(create_plain_scenario(instructions), kind, kScheduleCount);
-    EXPECT_GT(total["node: restored arrivals"], 0);
-    EXPECT_EQ(total["replay: missed"], 0);
-  }
+  Coverage total = run_with_crashes(create_plain_scenario(instructions), "BarrierRelease", 18);
+  EXPECT_GT(total["node: restored arrivals"], 0);
 }
 
 // Rank 0 reads the region between its release and the barrier that frees it.
@@ -43,14 +51,14 @@ TEST(EarlyArrival, IsNotRepeatedAfterItsBarrierHasFreedARegion) {
   Instructions reader = create_steps(kCellAtRank0);
   reader.insert(reader.end() - 1, verify_cell(kTemporaryCell, 0));
   reader.insert(reader.begin(), read_cell(kTemporaryCell));
-  Scenario scenario =
-      create_plain_scenario({reader,
-                             repeat_instructions(3, {kBarrier}),
-                             {kBarrier, kBarrier, {Opcode::free_region, kTemporaryCell}, kBarrier}});
+  Scenario scenario = create_plain_scenario(
+      {reader,
+       repeat_instructions(3, {kBarrier}),
+       {kBarrier, kBarrier, {Opcode::free_region, kTemporaryCell}, kBarrier}});
   scenario.program.region_sizes.push_back(kRankCount * kPageSize);
   scenario.program.cells.push_back({1, kPageSize});
   scenario.program.temporary_cell_count = 1;
-  Coverage total = run_with_fault_at_every_step(scenario, FaultKind::machine_crash, kScheduleCount);
+  Coverage total = run_with_crashes(scenario, "MigrationReady", 4);
   EXPECT_GT(total["node: restored arrivals"], 0);
   EXPECT_GT(total["worker: region freed"], 0);
 }

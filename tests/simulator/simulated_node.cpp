@@ -422,6 +422,7 @@ void SimulatedNode::count_statistics() {
   loop_.count_branch("node: patches without a copy", statistics.unpatched_page_count);
   loop_.count_branch("node: reordered local diffs", statistics.reordered_page_count);
   loop_.count_branch("node: immediate releases", statistics.immediate_release_count);
+  loop_.count_branch("node: restored arrivals", statistics.restored_arrival_count);
   loop_.count_branch("node: early pages", statistics.early_page_count);
   loop_.count_branch("node: deferred refreshes", statistics.deferred_page_count);
   loop_.count_branch("node: evicted pages", statistics.evicted_page_count);
