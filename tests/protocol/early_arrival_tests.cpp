@@ -17,6 +17,7 @@ Scenario create_plain_scenario(const std::array<Instructions, kRankCount>& instr
   Scenario scenario = create_scenario(instructions);
   scenario.program.is_restartable = false;
   scenario.behavior.drop_percent = 0;
+  scenario.contribution_period = 7;
   enable_checkpoints(scenario, {.output_percent = 0, .request_percent = 0});
   return scenario;
 }
@@ -45,20 +46,20 @@ TEST(EarlyArrival, SurvivesACrashDuringItsBarrier) {
   EXPECT_GT(total["node: restored arrivals"], 0);
 }
 
-// Rank 0 reads the region between its release and the barrier that frees it.
+// Rank 1 reads the region between its release and the barrier that frees it.
 TEST(EarlyArrival, IsNotRepeatedAfterItsBarrierHasFreedARegion) {
   constexpr CellIndex kTemporaryCell = 2 * kRankCount;
-  Instructions reader = create_steps(kCellAtRank0);
+  Instructions reader = create_steps(kCellAtRank1);
   reader.insert(reader.end() - 1, verify_cell(kTemporaryCell, 0));
   reader.insert(reader.begin(), read_cell(kTemporaryCell));
   Scenario scenario = create_plain_scenario(
-      {reader,
-       repeat_instructions(3, {kBarrier}),
+      {repeat_instructions(3, {kBarrier}),
+       reader,
        {kBarrier, kBarrier, {Opcode::free_region, kTemporaryCell}, kBarrier}});
   scenario.program.region_sizes.push_back(kRankCount * kPageSize);
   scenario.program.cells.push_back({1, kPageSize});
   scenario.program.temporary_cell_count = 1;
-  Coverage total = run_with_crashes(scenario, "MigrationReady", 4);
+  Coverage total = run_with_crashes(scenario, "MigrationReady", 6);
   EXPECT_GT(total["node: restored arrivals"], 0);
   EXPECT_GT(total["worker: region freed"], 0);
 }

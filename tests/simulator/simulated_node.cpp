@@ -8,6 +8,11 @@ namespace {
 
 constexpr ReductionKey kSumKey{.operation = ReductionOperation::sum};
 
+uint64_t get_contribution(const Scenario& scenario, Rank rank, uint64_t barrier) {
+  const bool is_due = (to_index(rank) + barrier) % scenario.contribution_period == 0;
+  return is_due ? (to_index(rank) + 1) * barrier : 0;
+}
+
 }  // namespace
 
 SimulatedNode::SimulatedNode(const NodeContext& context, const Member& member)
@@ -354,14 +359,17 @@ void SimulatedNode::repeat_acquire(WorkerProcess& worker) {
 void SimulatedNode::add_contribution(Rank rank, CommitRequest& commit) const {
   for (const RankStatus& status : protocol_->get_rank_statuses()) {
     if (status.rank != rank) continue;
-    const uint64_t value = (to_index(rank) + 1) * (status.arrival_count + 1);
+    const uint64_t value = get_contribution(context_.scenario, rank, status.arrival_count + 1);
+    if (value == 0) return;
     commit.contributions.reductions.add_value(kSumKey, static_cast<double>(value));
   }
 }
 
 void SimulatedNode::check_reduction(uint64_t barrier_count, const BarrierResults& results) {
-  const uint64_t worker_count = configuration_->get_worker_count();
-  const uint64_t expected = barrier_count * worker_count * (worker_count + 1) / 2;
+  uint64_t expected = 0;
+  for (uint32_t rank = 0; rank < configuration_->get_worker_count(); ++rank) {
+    expected += get_contribution(context_.scenario, Rank{rank}, barrier_count);
+  }
   const double sum = results.reductions.contains(kSumKey) ? results.reductions.at(kSumKey) : 0;
   if (sum == static_cast<double>(expected)) return;
   loop_.report_violation("reductions", fmt::format("barrier {} has the sum {}; expected {}",
