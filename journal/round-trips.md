@@ -24,8 +24,12 @@ simulator's count. These runs do not show what a round trip costs on real machin
 | Early page updates | 7.7 / 7.6 | 8.8 / 8.7 |
 | Seals before the commit | 6.9 / 6.9 | 7.0 / 7.2 |
 | A rank's lock is managed on its node (range of 8 runs) | 6.3 to 6.5 | 6.8 to 7.3 |
+| Early arrivals | 5.4 / 5.3 | Unchanged |
 
-What remains in `buffered` is one round trip for each of two acquires, two releases, the barrier's commit and the tree.
+In all rows but the last, the copied installation lacked the program that runs audits. So the figures for replay are
+those of its fallback to diffs, which was noticed only later.
+
+What remains in `buffered` is one round trip for each of two acquires, two releases and the tree.
 `staged` has a commit and the tree for each of three barriers, and 0.5 for late updates of the pages that rank 0
 reads. In some steps rank 0 takes one more round trip; the cause was not found.
 
@@ -57,12 +61,25 @@ fails, the replay ends earlier and the rank repeats the critical section, as if 
 read-only critical section's round trips; the flood solver has none. A rank without a checkpoint still waits, because
 its lock would get a false `TDM_OWNER_DIED`.
 
+**Early arrivals.** The first verdict on overlapping an empty commit with the barrier was that it is unsafe: a rank
+that replays only to its release would repeat the interval on pages that others have changed since the barrier.
+That overlooked that the lost entries are constants. They are a commit record, which has the same bytes in every step,
+and a `CommitEntry` without diffs. So recovery needs one bit, that the barrier completed, and appends them itself.
+
+- The bit must be hard state. One machine can be the root, release its own workers, and fail before any other node
+  has the release. So each node appends a `BarrierEntry` to its ranks' logs, ahead of anything that they do next.
+- A barrier that frees a region has an effect before its release, so the root also appends one to the metadata shard.
+- The protocol does not interpret inputs. It stores those of a rank's first empty arrival, and compares bytes.
+- The simulator never reached the new path at first, because it adds a contribution to every arrival. Removing either
+  `BarrierEntry` now fails a test.
+
+On 16 real machines it shortens a step of 96 ms by 2.7 ± 1.3.
+
 ## Considered and not built
 
 | Option | Why not |
 |---|---|
 | Request the last step's token during the computation | It gains the same 0.5 as the managers' placement, but only if ranks are in step. A rank that is one to two round trips ahead takes the token from a slower neighbour, which then waits for its whole critical section |
-| Arrive while an empty commit is replicated | An empty commit still has inputs. A rank that replays to its previous commit would read pages that others have overwritten since the barrier, and might take another path |
 | Send the commit's entries to the root as a second copy | Two failures that the job survives today, of the root and of one other node, could lose an acknowledged barrier unnoticed |
 | Let the backups report the commit to the root | It gains 0.5 only for commits without remote seals, and the root would get a message per rank instead of per node |
 | Omit the acquire's confirmation | Safety would rest on the lease's clock (I5) |
