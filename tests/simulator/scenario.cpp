@@ -126,6 +126,7 @@ Scenario generate_scenario(uint64_t seed) {
                        .prefetch_percent = random.draw_one_of<unsigned>({0, 30, 80}),
                        .second_thread_percent = random.draw_one_of<unsigned>({0, 30, 90})};
   scenario.timing = generate_timing(random);
+  scenario.contribution_period = seed % 2 == 0 ? 1 : 5;
   for (unsigned count = random.draw_one_of({0, 1, 2, 3, 5, 8, 12}); count > 0; --count) {
     scenario.faults.push_back(generate_fault(random, scenario.layout, scenario.faults.empty()));
   }

@@ -71,7 +71,7 @@ struct StagingState {
   PageMask staged;
   // These are left to the commit without a comparison; see CommitRequest.
   PageMask omitted;
-  // These are not omitted, until `omission_count` next reaches a multiple of its period.
+  // These are not omitted, until `omission_count` reaches the end of a period.
   PageMask cached_elsewhere;
   // The intervals in which the block had omitted or such cached pages.
   uint8_t omission_count;

@@ -13,7 +13,8 @@ constexpr size_t kMinParallelPageCount = 2 * kPagesPerBlock;
 constexpr unsigned kMaxBackoffLength = 128;
 // Superseded diffs in transit may take this fraction of a worker's share of the memory.
 constexpr size_t kSupersededSizeDivisor = 16;
-// After this many intervals, a block's pages that another node cached are omitted once more.
+// After this many intervals, a block's pages that another node cached are omitted once more. The
+// first periods are shorter, because that node soon drops the pages that it has only read ahead.
 constexpr unsigned kCachedPagePeriod = 64;
 // A checked record must save this much of the masked one to repay its decoding and its checks.
 constexpr unsigned kMaxCheckedSizePercent = 87;
@@ -140,9 +141,9 @@ void DiffStager::reset_block(BlockId block) {
   StagingState& state = states_[block];
   if (std::exchange(state.was_streamed, false)) state.backoff_length = 0;
   if (state.backoff_remaining != 0) --state.backoff_remaining;
-  if ((state.omitted | state.cached_elsewhere) != 0 &&
-      ++state.omission_count % kCachedPagePeriod == 0) {
-    state.cached_elsewhere = 0;
+  if ((state.omitted | state.cached_elsewhere) != 0) {
+    const unsigned count = ++state.omission_count;
+    if (count % kCachedPagePeriod == 0 || std::has_single_bit(count)) state.cached_elsewhere = 0;
   }
   state.was_omitted |= state.omitted != 0;
   state.staged = state.omitted = 0;
