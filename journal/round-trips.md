@@ -69,6 +69,9 @@ and a `CommitEntry` without diffs. So recovery needs one bit, that the barrier c
 - The bit must be hard state. One machine can be the root, release its own workers, and fail before any other node
   has the release. So each node appends a `BarrierEntry` to its ranks' logs, ahead of anything that they do next.
 - A barrier that frees a region has an effect before its release, so the root also appends one to the metadata shard.
+- If all nodes that have the bit fail too, the rank arrives again. A sweep found this case, since the simulator's
+  checker took any return from a barrier for proof of every arrival. Nothing can observe it if the rank is replayed,
+  so only protected ranks arrive early, and the checker now waits for an effect of the rank that passed.
 - The protocol does not interpret inputs. It stores those of a rank's first empty arrival, and compares bytes.
 - The simulator never reached the new path at first, because it adds a contribution to every arrival. Removing either
   `BarrierEntry` now fails a test.

@@ -47,6 +47,7 @@ void HistoryChecker::record_request(ProcessIndex process, const WorkerRequest& r
   Process& state = processes_[process];
   if (const auto* acquire = std::get_if<AcquireRequest>(&request)) {
     state.awaited_lock = acquire->lock;
+    state.follows_release = false;
     state.is_request_fenced = state.is_fenced;
   } else if (const auto* commit = std::get_if<CommitRequest>(&request)) {
     record_commit(process, *commit);
@@ -68,9 +69,11 @@ void HistoryChecker::record_commit(ProcessIndex process, const CommitRequest& re
   state.inherited_locks.clear();
   state.awaits_barrier = request.kind != CommitKind::release;
   state.is_request_fenced = state.is_fenced && !repeats_finalize;
-  state.is_release_undoable = std::exchange(state.changed_pages, {}).empty() && has_checkpoints_ &&
-                              request.kind == CommitKind::release &&
-                              request.omitted_pages.empty() && request.contributions.is_empty() &&
+  const bool is_empty = std::exchange(state.changed_pages, {}).empty() && has_checkpoints_ &&
+                        request.omitted_pages.empty() && request.contributions.is_empty();
+  const bool follows_release =
+      std::exchange(state.follows_release, request.kind == CommitKind::release);
+  state.is_release_undoable = is_empty && request.kind == CommitKind::release &&
                               (state.is_fenced || !locks_[request.lock].reserving_rank);
   if (state.is_request_fenced) return memory_.resolve_interval(interval, false, "the fence");
   if (!state.is_release_undoable) state.last_commit = {interval, memory_.get_clock(process)};
@@ -84,6 +87,8 @@ void HistoryChecker::record_commit(ProcessIndex process, const CommitRequest& re
     std::vector<Commit>& arrivals = ranks_[to_index(state.rank)].arrivals;
     arrivals.resize(state.barrier_count);
     arrivals.push_back(state.last_commit);
+    arrivals.back().is_empty_arrival =
+        is_empty && follows_release && request.kind == CommitKind::barrier;
     if (request.kind == CommitKind::finalize) final_barrier_ = arrivals.size();
   }
 }
@@ -98,6 +103,7 @@ void HistoryChecker::check_reply(ProcessIndex process, const WorkerReply& reply)
                    if (!std::exchange(state.awaits_output, false)) return;
                    if (state.is_request_fenced)
                      report_violation("fencing", process, "made an output after its eviction");
+                   confirm_observed_arrivals(process);
                    reserve_held_locks(process);
                  },
                  [&](const Refused& refused) {
@@ -148,6 +154,7 @@ void HistoryChecker::check_committed(ProcessIndex process) {
   } else {
     if (state.is_fenced) loop_.count_branch("zombie: late Committed");
     memory_.resolve_interval(state.last_commit.interval, true, "Committed");
+    confirm_observed_arrivals(process);
     reserve_held_locks(process);
   }
   if (request->kind != CommitKind::release) return;
@@ -220,6 +227,12 @@ void HistoryChecker::check_lock_grant(ProcessIndex process, LockId lock_id, tdm_
   processes_[process].granted_clock = lock.clock;
 }
 
+void HistoryChecker::confirm_observed_arrivals(ProcessIndex process) {
+  for (const IntervalName& interval : std::exchange(processes_[process].observed_arrivals, {})) {
+    memory_.resolve_interval(interval, true, "an effect after its barrier");
+  }
+}
+
 void HistoryChecker::check_barrier_completion(ProcessIndex process, uint64_t barrier,
                                               tdm_status status) {
   const auto report_barrier = [&](std::string_view problem) {
@@ -250,7 +263,11 @@ void HistoryChecker::check_barrier_completion(ProcessIndex process, uint64_t bar
       report_barrier(fmt::format("before rank {} arrived", index));
     } else {
       const Commit& arrival = rank.arrivals[barrier - 1];
-      memory_.resolve_interval(arrival.interval, true, "the completion of its barrier");
+      if (arrival.is_empty_arrival) {
+        processes_[process].observed_arrivals.push_back(arrival.interval);
+      } else {
+        memory_.resolve_interval(arrival.interval, true, "the completion of its barrier");
+      }
       clock.merge_clock(arrival.clock);
     }
   }

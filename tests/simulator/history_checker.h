@@ -54,6 +54,8 @@ class HistoryChecker {
   struct Commit {
     IntervalName interval;
     VectorClock clock;
+    // An arrival without writes or contributions, directly after a release, with checkpoints.
+    bool is_empty_arrival = false;
   };
   struct Process {
     Rank rank{};
@@ -77,6 +79,10 @@ class HistoryChecker {
     std::optional<LockId> awaited_lock;
     std::optional<CommitRequest> unacknowledged_request;
     bool awaits_barrier = false;
+    bool follows_release = false;
+    // Other ranks' empty arrivals at the barrier that this process passed last. They must be
+    // committed once it has had an effect.
+    std::vector<IntervalName> observed_arrivals;
     Commit last_commit;
     // What the worker acquires when it processes the last reply.
     VectorClock granted_clock;
@@ -110,6 +116,7 @@ class HistoryChecker {
   void check_committed(ProcessIndex process);
   void check_granted(ProcessIndex process, const Granted& reply);
   void check_lock_grant(ProcessIndex process, LockId lock_id, tdm_status status);
+  void confirm_observed_arrivals(ProcessIndex process);
   void check_barrier_completion(ProcessIndex process, uint64_t barrier, tdm_status status);
   void reserve_held_locks(ProcessIndex process);
   void check_reservation(ProcessIndex process, Lock& lock, bool reports_failure);

@@ -31,6 +31,7 @@ bool EarlyArrivals::prepare_commit(Rank rank, const CommitRequest& request) {
   }
   const ShardId shard = to_shard(rank);
   const RestartState& restart = replicas_.get_replica(shard).get_restart_state();
+  if (!restart.selected) return false;
   // Another thread may have logged inputs during the release.
   if (restart.input_log_size - restart.committed_input_size != inputs.mapped().size()) return false;
   if (inputs.mapped() == restart.empty_arrival_inputs) return true;

@@ -13,7 +13,9 @@ namespace tidemark {
 // An arrival is *empty* if the rank has done nothing since an acknowledged release. Its entries are
 // then known in advance, so a backup that lacks them can append them itself. It must do so if
 // anything depends on the barrier's completion, so a BarrierEntry precedes all such things in their
-// logs.
+// logs. If no log has one, every rank that passed the barrier has failed without an effect. The
+// rank then replays to its release and arrives again, as if it had been slower. That needs a
+// checkpoint.
 class EarlyArrivals final : public BarrierParticipant {
  public:
   EarlyArrivals(const Endpoint<SyncMessage>& node, ReplicatedLog& log)
