@@ -43,6 +43,9 @@ struct RequestFrame {
   TIDEMARK_FIELDS(request, diff_range, checked_range)
 };
 
+// A frame from the worker has the stages that it has queued, and at most one other request.
+using RequestBatch = std::vector<RequestFrame>;
+
 using FrameSize = uint32_t;
 
 template <class Value>

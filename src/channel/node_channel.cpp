@@ -88,16 +88,25 @@ struct NodeChannel::Implementation : std::enable_shared_from_this<Implementation
     if (!is_receiving) receive_requests();
   }
 
+  void refuse_malformed_request() {
+    refuse_requests({TDM_ERROR_INVALID_ARGUMENT,
+                     "the node received a malformed request: libtidemark and the tidemark "
+                     "command must have the same version"});
+  }
+
   void dispatch_frame(const Bytes& bytes) {
+    std::optional<RequestBatch> batch = decode_value<RequestBatch>(bytes);
+    if (!batch) return refuse_malformed_request();
+    for (RequestFrame& frame : *batch) dispatch_request(frame);
+  }
+
+  void dispatch_request(RequestFrame& frame) {
     if (is_ignoring_requests) return;
-    auto frame = decode_value<RequestFrame>(bytes);
-    auto* request = frame ? std::get_if<WorkerRequest>(&frame->request) : nullptr;
+    auto* request = std::get_if<WorkerRequest>(&frame.request);
     auto* stage = std::get_if<StageRequest>(request);
-    if (!frame || (stage != nullptr && !(attach_diff(stage->diff, frame->diff_range) &&
-                                         attach_diff(stage->checked_diff, frame->checked_range)))) {
-      return refuse_requests({TDM_ERROR_INVALID_ARGUMENT,
-                              "the node received a malformed request: libtidemark and the tidemark "
-                              "command must have the same version"});
+    if (stage != nullptr && !(attach_diff(stage->diff, frame.diff_range) &&
+                              attach_diff(stage->checked_diff, frame.checked_range))) {
+      return refuse_malformed_request();
     }
     if (std::get_if<AcquireRequest>(request) != nullptr) {
       extend_polling(kLockPollingDuration);
@@ -105,7 +114,7 @@ struct NodeChannel::Implementation : std::enable_shared_from_this<Implementation
       extend_polling(kPollingDuration);
     }
     if (request != nullptr) return on_request(std::move(*request));
-    if (on_replay_report) on_replay_report(std::get<ReplayReport>(std::move(frame->request)));
+    if (on_replay_report) on_replay_report(std::get<ReplayReport>(std::move(frame.request)));
   }
 
   void receive_notices() {

@@ -55,7 +55,7 @@ FileDescriptor WorkerChannel::create_checkpoint_file() const {
 }
 
 void WorkerChannel::send_replay_report(ReplayReport report) {
-  append_frame(output_, RequestFrame{std::move(report)});
+  batch_.push_back({std::move(report)});
   send_requests();
 }
 
@@ -87,13 +87,26 @@ void WorkerChannel::queue_request(WorkerRequest request, ArenaRange diff_range,
   if (std::holds_alternative<AcquireRequest>(request)) {
     lock_polling_deadline_ = std::chrono::steady_clock::now() + kLockPollingDuration;
   }
-  const size_t previous_size = output_.size();
-  append_frame(output_, RequestFrame{std::move(request), diff_range, checked_range});
-  queued_size_ += output_.size() - previous_size + diff_range.size;
-  if (queued_size_ >= kSendThresholdBytes) send_requests();
+  const auto* stage = std::get_if<StageRequest>(&request);
+  const bool is_stage = stage != nullptr;
+  if (is_stage) {
+    queued_size_ += sizeof *stage + stage->diff.bytes.size() + stage->checked_diff.bytes.size() +
+                    diff_range.size;
+  }
+  batch_.push_back({std::move(request), diff_range, checked_range});
+  // The bytes of another request may belong to the caller.
+  if (!is_stage) encode_batch();
+  if (queued_size_ + output_.size() >= kSendThresholdBytes) send_requests();
+}
+
+void WorkerChannel::encode_batch() {
+  if (batch_.empty()) return;
+  append_frame(output_, batch_);
+  batch_.clear();
 }
 
 void WorkerChannel::send_requests() {
+  encode_batch();
   for (size_t offset = 0; offset < output_.size();) {
     const ssize_t size = ::send(requests_.socket.get(), output_.data() + offset,
                                 output_.size() - offset, MSG_NOSIGNAL);

@@ -33,6 +33,7 @@ class WorkerChannel {
   void free_buffers() {
     requests_.input.free_storage();
     grants_.input.free_storage();
+    std::exchange(batch_, {});
     std::exchange(output_, {});
   }
 
@@ -82,6 +83,7 @@ class WorkerChannel {
   explicit WorkerChannel(Descriptors descriptors);
   static Descriptors claim_descriptors(const std::string& descriptor_list);
   void send_notice(Notice notice, int descriptor = -1) const;
+  void encode_batch();
   Bytes receive_frame(Connection& connection) const;
   bool is_polling(std::chrono::steady_clock::time_point deadline) const;
 
@@ -101,6 +103,7 @@ class WorkerChannel {
   WorkerSettings settings_;
   StagingArena arena_;
   NodeMemory node_memory_;
+  RequestBatch batch_;
   std::vector<std::byte> output_;
   // Including the diffs in the arena.
   size_t queued_size_ = 0;

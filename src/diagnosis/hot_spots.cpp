@@ -40,6 +40,8 @@ void HotSpots::record_copies(const std::vector<PageSource>& sources) {
   for (const PageSource& source : sources) {
     const PageMask pages = source.replica_pages | source.cache_pages;
     if (pages == 0) continue;
+    // The blocks of so large a refresh would only replace each other in the table.
+    if (sources.size() > kMaxBlockCount / 2 && !blocks_.contains(source.block)) continue;
     BlockUse& use = get_use(blocks_, source.block, kMaxBlockCount);
     for_each_page(pages, [&use](unsigned index) { ++use.copy_counts[index]; });
   }

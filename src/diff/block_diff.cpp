@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "common/check.h"
+#include "diff/lines.h"
 #include "diff/page_codec.h"
 
 namespace tidemark {
@@ -124,6 +125,36 @@ PageMask find_dependent_pages(const BlockDiff& waiting, const BlockDiff& diff) {
     return get_checked_ranges(record.bytes)
         .base.overlaps(get_changed_range(get_index(diff).get_record(index)));
   });
+}
+
+DiffFootprint get_footprint(const BlockDiff& diff) {
+  constexpr uint32_t kWordSize = sizeof(uint64_t);
+  DiffFootprint footprint{{}};
+  auto& [first, second] = footprint.ranges;
+  get_index(diff).for_each_record(diff.pages, [&](unsigned index, const Record& record) {
+    const ByteRange changes = get_changed_range(record);
+    const DiffFootprint::Range range{
+        static_cast<uint32_t>(index * kPageSize + changes.begin) / kWordSize * kWordSize,
+        static_cast<uint32_t>(index * kPageSize + changes.end + kWordSize - 1) / kWordSize *
+            kWordSize};
+    const bool is_in_first =
+        second.end == 0 && (first.end == 0 || range.begin < first.end + kPageSize);
+    DiffFootprint::Range& extended = is_in_first ? first : second;
+    extended = {extended.end == 0 ? range.begin : extended.begin, range.end};
+  });
+  return footprint;
+}
+
+void prefetch_changed_bytes(const BlockDiff& diff, const std::byte* block) {
+  // The processor's own prefetcher follows longer ranges.
+  constexpr size_t kMaxSize = 1024;
+  if (diff.bytes.size() > 2 * kMaxSize) return;
+  for (const auto [begin, end] : get_footprint(diff).ranges) {
+    for (size_t offset = begin / kLineSize * kLineSize;
+         offset < std::min<size_t>(end, begin + kMaxSize); offset += kLineSize) {
+      __builtin_prefetch(block + offset);
+    }
+  }
 }
 
 size_t get_record_size(const BlockDiff& diff, unsigned index) {

@@ -7,6 +7,7 @@
 // On any page with that base it has the effect of the masked record.
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <span>
 
@@ -68,6 +69,41 @@ PageMask get_checked_pages(const BlockDiff& diff);
 PageMask find_base_mismatches(const BlockDiff& diff, const std::byte* block);
 // The pages of `waiting` whose delta or checked records may become invalid if `diff` is applied.
 PageMask find_dependent_pages(const BlockDiff& waiting, const BlockDiff& diff);
+
+// Two word-aligned ranges of a block that cover all bytes that a diff changes or depends on. The
+// rows of a column strip give a block at most two. By default they cover the whole block.
+struct DiffFootprint {
+  struct Range {
+    uint32_t begin = 0;
+    uint32_t end = 0;
+  };
+  std::array<Range, 2> ranges{Range{0, kBlockSize}};
+
+  bool overlaps(const DiffFootprint& other) const {
+    bool has_overlap = false;
+    for (const Range& first : ranges) {
+      for (const Range& second : other.ranges)
+        has_overlap |= first.begin < second.end && second.begin < first.end;
+    }
+    return has_overlap;
+  }
+};
+DiffFootprint get_footprint(const BlockDiff& diff);
+
+// A loop over many small diffs calls these three for later ones. The last reads the records.
+inline void prefetch_index(const BlockDiff& diff) {
+  if (!diff.bytes.empty()) __builtin_prefetch(diff.bytes.data() + diff.bytes.size() - 1);
+}
+inline void prefetch_records(const BlockDiff& diff) {
+  constexpr size_t kLineSize = 64;
+  constexpr size_t kMaxSize = 16 * kLineSize;
+  if (diff.bytes.size() > kMaxSize) return;
+  for (size_t offset = 0; offset < diff.bytes.size(); offset += kLineSize) {
+    __builtin_prefetch(diff.bytes.data() + offset);
+  }
+  prefetch_index(diff);
+}
+void prefetch_changed_bytes(const BlockDiff& diff, const std::byte* block);
 
 // Encoded size of the record of page `index`, which is in diff.pages.
 size_t get_record_size(const BlockDiff& diff, unsigned index);

@@ -1,7 +1,5 @@
 #include "node/shared_page_store.h"
 
-#include <pthread.h>
-
 #include "common/check.h"
 #include "common/memory_advice.h"
 #include "common/progress.h"
@@ -17,8 +15,10 @@ constexpr size_t kMaxInlineDiffSize = 256;
 // Up to this many new pages are allocated by their faults.
 constexpr unsigned kMaxFaultedPageCount = 4;
 constexpr unsigned kMaxInlineCopyPageCount = 4;
-// Beyond this the caller applies the block's diffs itself, which bounds the backlog (I6).
-constexpr uint32_t kMaxPendingDiffCount = 16;
+// More small changes in one event belong to a bulk commit.
+constexpr unsigned kMaxInlineChangeCount = 64;
+// A record takes as long to apply as this many of its bytes, however small it is.
+constexpr size_t kRecordCostBytes = 512;
 
 constexpr uint32_t kBlocksPerHugePage = kHugePageSize / kBlockSize;
 // A huge page at most doubles the memory of the pages that it replaces.
@@ -38,20 +38,16 @@ SharedPageStore::SharedPageStore(unsigned thread_count)
     : file_(create_memory_file("tidemark-node", NodeMemory::kInitialFileSize)),
       memory_(file_.get(), PROT_READ | PROT_WRITE),
       populated_pages_(kBlockCount * sizeof(PageMask), PROT_READ | PROT_WRITE,
-                       MAP_PRIVATE | MAP_ANONYMOUS) {
-  for (unsigned index = 0; index < thread_count; ++index) {
-    threads_.emplace_back([this] { run_background_thread(); });
-  }
-}
-
-SharedPageStore::~SharedPageStore() {
-  const std::lock_guard lock(mutex_);
-  is_stopping_ = true;
-  work_available_.notify_all();
-}
+                       MAP_PRIVATE | MAP_ANONYMOUS),
+      changes_(memory_, thread_count, [this](const PageChange& change) { write_change(change); }) {}
 
 void SharedPageStore::apply_diff(const BlockDiff& diff) {
-  queue_change({diff.block, diff.pages}, diff);
+  queue_change(diff.block, diff, diff.bytes.size() + count_pages(diff.pages) * kRecordCostBytes,
+               diff.bytes.size() <= kMaxInlineDiffSize);
+}
+
+void SharedPageStore::prefetch_bytes(Area area, const BlockDiff& diff) {
+  prefetch_changed_bytes(diff, memory_.get_block(area, diff.block));
 }
 
 void SharedPageStore::attach_worker(Rank rank, FileDescriptor file) {
@@ -63,43 +59,32 @@ const std::byte* SharedPageStore::get_worker_block(Rank rank, BlockId block) {
 }
 
 void SharedPageStore::copy_worker_pages(Rank rank, PageSet pages) {
-  queue_change(pages,
-               WorkerPages{pages, {worker_views_.at(rank), get_worker_block(rank, pages.block)}});
+  // A critical section that writes few such pages again must not wait behind the bulk copies.
+  queue_change(pages.block,
+               WorkerPages{pages, {worker_views_.at(rank), get_worker_block(rank, pages.block)}},
+               count_pages(pages.pages) * kPageSize,
+               count_pages(pages.pages) <= kMaxInlineCopyPageCount);
 }
 
-void SharedPageStore::queue_change(PageSet pages, Change change) {
+void SharedPageStore::queue_change(BlockId block, PageChange change, size_t size_bytes,
+                                   bool is_small) {
   record_progress();
-  std::atomic<uint32_t>& pending_count = memory_.get_block_state(pages.block).pending_diff_count;
-  if (pending_count >= kMaxPendingDiffCount) finish_block(pages.block);
-  const auto* diff = std::get_if<BlockDiff>(&change);
-  // A critical section that writes such pages again must not wait behind the bulk copies.
-  const bool is_small = diff != nullptr ? diff->bytes.size() <= kMaxInlineDiffSize
-                                        : count_pages(pages.pages) <= kMaxInlineCopyPageCount;
-  if (pending_count == 0 && is_small) return write_change(change);
+  if (is_small && inline_change_count_ < kMaxInlineChangeCount &&
+      memory_.get_block_state(block).pending_diff_count == 0) {
+    ++inline_change_count_;
+    return write_change(change);
+  }
   // A background thread could not report a failure to map the block.
-  memory_.get_block(Area::replica, pages.block);
-  const std::lock_guard lock(mutex_);
-  ++pending_count;
-  const auto [entry, is_new] = pending_.try_emplace(pages.block);
-  entry->second.diffs.push_back(std::move(change));
-  if (is_new) ready_blocks_.push_back(pages.block);
-  has_new_diffs_ = true;
+  memory_.get_block(Area::replica, block);
+  changes_.add_change(block, std::move(change), size_bytes);
 }
 
 void SharedPageStore::start_background_diffs() {
-  if (std::exchange(has_new_diffs_, false)) work_available_.notify_all();
+  inline_change_count_ = 0;
+  changes_.submit_changes();
 }
 
-void SharedPageStore::finish_pending_diffs() {
-  for (std::unique_lock lock(mutex_); !pending_.empty(); lock.lock()) {
-    const BlockId block = pending_.begin()->first;
-    lock.unlock();
-    record_progress();
-    finish_block(block);
-  }
-}
-
-void SharedPageStore::write_change(const Change& change) {
+void SharedPageStore::write_change(const PageChange& change) {
   if (const auto* diff = std::get_if<BlockDiff>(&change)) {
     TIDEMARK_CHECK(is_well_formed(*diff) &&
                    tidemark::apply_diff(*diff, prepare_pages({diff->block, diff->pages})));
@@ -150,53 +135,16 @@ void SharedPageStore::trim_heap(size_t new_page_count) {
   }
 }
 
-void SharedPageStore::run_background_thread() {
-  ::pthread_setname_np(::pthread_self(), "tidemark-apply");
-  std::unique_lock lock(mutex_);
-  while (true) {
-    work_available_.wait(lock, [this] { return is_stopping_ || !ready_blocks_.empty(); });
-    if (is_stopping_) return;
-    const BlockId block = ready_blocks_.front();
-    ready_blocks_.pop_front();
-    drain_block(lock, block);
-  }
-}
-
-void SharedPageStore::drain_block(std::unique_lock<std::mutex>& lock, BlockId block) {
-  const auto entry = pending_.find(block);
-  if (entry == pending_.end() || entry->second.is_being_applied) return;
-  PendingDiffs& pending = entry->second;
-  pending.is_being_applied = true;
-  while (!pending.diffs.empty()) {
-    std::vector<Change> diffs = std::exchange(pending.diffs, {});
-    const auto diff_count = static_cast<uint32_t>(diffs.size());
-    lock.unlock();
-    for (const Change& change : diffs) write_change(change);
-    diffs.clear();
-    lock.lock();
-    memory_.get_block_state(block).pending_diff_count -= diff_count;
-  }
-  pending_.erase(block);
-  block_finished_.notify_one();
-}
-
-void SharedPageStore::finish_block(BlockId block) {
-  if (memory_.get_block_state(block).pending_diff_count == 0) return;
-  std::unique_lock lock(mutex_);
-  drain_block(lock, block);
-  block_finished_.wait(lock, [&] { return !pending_.contains(block); });
-}
-
 std::byte* SharedPageStore::get_block(Area area, BlockId block) {
   record_progress();
-  if (area == Area::replica) finish_block(block);
+  if (area == Area::replica) changes_.finish_block(block);
   return memory_.get_block(area, block);
 }
 
 void SharedPageStore::discard_pages(Area area, PageSet pages) {
   record_progress();
   if (area == Area::replica) {
-    finish_block(pages.block);
+    changes_.finish_block(pages.block);
     get_block_mask(populated_pages_, pages.block) &= ~pages.pages;
   }
   ++memory_.get_block_state(pages.block).discard_count;

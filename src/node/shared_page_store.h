@@ -1,14 +1,9 @@
 #pragma once
 
-#include <condition_variable>
-#include <deque>
-#include <mutex>
-#include <thread>
-#include <unordered_map>
-#include <variant>
-#include <vector>
+#include <atomic>
+#include <map>
 
-#include "channel/node_memory.h"
+#include "node/change_queue.h"
 
 namespace tidemark {
 
@@ -17,10 +12,10 @@ namespace tidemark {
 class SharedPageStore final : public PageStore {
  public:
   explicit SharedPageStore(unsigned thread_count);
-  ~SharedPageStore() override;
 
   void apply_diff(const BlockDiff& diff) override;
   std::byte* get_block(Area area, BlockId block) override;
+  void prefetch_bytes(Area area, const BlockDiff& diff) override;
   const std::byte* get_worker_block(Rank rank, BlockId block) override;
   void copy_worker_pages(Rank rank, PageSet pages) override;
   void discard_pages(Area area, PageSet pages) override;
@@ -35,7 +30,7 @@ class SharedPageStore final : public PageStore {
   // Wakes the background threads for the diffs of the preceding calls.
   void start_background_diffs();
   // Applies the pending diffs on the calling thread, and waits for those of background threads.
-  void finish_pending_diffs();
+  void finish_pending_diffs() { changes_.finish_all_blocks(); }
   int get_descriptor() const { return file_.get(); }
   SharedNodeState& get_node_state() const { return memory_.get_node_state(); }
 
@@ -47,22 +42,8 @@ class SharedPageStore final : public PageStore {
                             .protection = PROT_READ,
                             .descriptor = file.get()}};
   };
-  struct WorkerPages {
-    PageSet pages;
-    std::shared_ptr<const std::byte> block;
-  };
-  using Change = std::variant<BlockDiff, WorkerPages>;
-  struct PendingDiffs {
-    std::vector<Change> diffs;
-    bool is_being_applied = false;
-  };
-
-  void run_background_thread();
-  // Applies the block's diffs unless another thread is doing so. Releases `lock` meanwhile.
-  void drain_block(std::unique_lock<std::mutex>& lock, BlockId block);
-  void finish_block(BlockId block);
-  void queue_change(PageSet pages, Change change);
-  void write_change(const Change& change);
+  void queue_change(BlockId block, PageChange change, size_t size_bytes, bool is_small);
+  void write_change(const PageChange& change);
   // Returns the block in Area::replica, with memory for `pages`.
   std::byte* prepare_pages(PageSet pages);
   void populate_pages(PageSet pages);
@@ -75,16 +56,12 @@ class SharedPageStore final : public PageStore {
   // The pages populated so far, and the count at which the heap is trimmed next.
   std::atomic<size_t> populated_page_count_ = 0;
   std::atomic<size_t> next_trim_page_count_ = 0;
-  bool has_new_diffs_ = false;
+  // Since start_background_diffs().
+  unsigned inline_change_count_ = 0;
   std::map<Rank, std::shared_ptr<WorkerView>> worker_views_;
 
-  std::mutex mutex_;
-  std::condition_variable work_available_;
-  std::condition_variable block_finished_;
-  std::unordered_map<BlockId, PendingDiffs> pending_;
-  std::deque<BlockId> ready_blocks_;
-  bool is_stopping_ = false;
-  std::vector<std::jthread> threads_;
+  // Its threads use the other members.
+  ChangeQueue changes_;
 };
 
 }  // namespace tidemark

@@ -70,6 +70,9 @@ class CopyOnWriteStore final : public PageStore {
                                             size_t max_copy_count);
 
   void apply_diff(const BlockDiff& diff) override;
+  void prefetch_bytes(Area area, const BlockDiff& diff) override {
+    store_.prefetch_bytes(area, diff);
+  }
   std::byte* get_block(Area area, BlockId block) override;
   const std::byte* get_worker_block(Rank rank, BlockId block) override {
     return store_.get_worker_block(rank, block);

@@ -1,10 +1,13 @@
 #include "protocol/coherence/coherence.h"
 
+#include "protocol/types/diff_prefetch.h"
+
 namespace tidemark {
 
 Coherence::Coherence(const Endpoint<CoherenceMessage>& node, ReplicatedLog& log,
                      Sequencer& sequencer, WorkerCopies& copies, PageUseObserver& uses)
-    : log_(log),
+    : store_(node.store),
+      log_(log),
       sequencer_(sequencer),
       copies_(copies),
       cache_(node, copies),
@@ -19,8 +22,13 @@ Coherence::Coherence(const Endpoint<CoherenceMessage>& node, ReplicatedLog& log,
 
 void Coherence::handle_commit(CommittedInterval& interval) {
   notices_.add_combined_writes(interval.writer, std::move(interval.combined_writes));
-  for (const auto& [home_node, diff] : interval.remote_diffs)
-    cache_.apply_local_diff(diff, interval.acks.at(home_node));
+  const bool is_bulk = is_bulk_share(interval.remote_diffs.size(), interval.diff_count);
+  visit_with_prefetch(
+      interval.remote_diffs, [](const auto& remote) -> const BlockDiff& { return remote.second; },
+      store_, Area::cache,
+      [&](const auto& remote) {
+        cache_.apply_local_diff(remote.second, interval.acks.at(remote.first), is_bulk);
+      });
   for (const auto& [home_node, ack] : interval.acks) {
     notices_.add_interval(ack);
     updates_.add_promises(ack);

@@ -84,6 +84,7 @@ class Coherence final : public CommitObserver, private BarrierParticipant {
   // Sends the updates of the barrier.
   void apply_release(const BarrierRelease& release, BarrierGate& gate) override;
 
+  PageStore& store_;
   ReplicatedLog& log_;
   Sequencer& sequencer_;
   WorkerCopies& copies_;

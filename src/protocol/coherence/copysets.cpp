@@ -2,34 +2,45 @@
 
 namespace tidemark {
 
+Copysets::Subscription* Copysets::find_subscription(NodeId node, BlockId block) {
+  const auto copyset = blocks_.find(block);
+  if (copyset == blocks_.end()) return nullptr;
+  std::vector<Subscription>& subscriptions = copyset->second.subscriptions;
+  const auto position = std::ranges::lower_bound(subscriptions, node, {}, &Subscription::node);
+  return position != subscriptions.end() && position->node == node ? &*position : nullptr;
+}
+
 void Copysets::add_subscriber(NodeId node, PageSet pages, PageMask pushed_pages) {
-  Subscription& subscription = blocks_[pages.block].subscriptions[node];
-  subscription.pages |= pages.pages;
-  subscription.pushed |= pushed_pages;
-  subscription.outdated &= ~pages.pages;
-}
-
-void Copysets::remove_subscriber(NodeId node, PageSet pages) {
-  const auto block = blocks_.find(pages.block);
-  if (block == blocks_.end()) return;
-  auto& subscriptions = block->second.subscriptions;
-  const auto entry = subscriptions.find(node);
-  if (entry == subscriptions.end()) return;
-  Subscription& subscription = entry->second;
-  subscription.pages &= ~pages.pages;
-  subscription.pushed &= ~pages.pages;
-  subscription.outdated &= ~pages.pages;
-  subscription.changed_once &= ~pages.pages;
-  if (subscription.pages == 0) subscriptions.erase(entry);
-  if (subscriptions.empty()) blocks_.erase(block);
-}
-
-void Copysets::remove_pages(PageSet pages) {
-  const auto block = blocks_.find(pages.block);
-  if (block == blocks_.end()) return;
-  for (const auto& [node, subscription] : std::map(block->second.subscriptions)) {
-    remove_subscriber(node, pages);
+  BlockCopyset& copyset = blocks_[pages.block];
+  Subscription* subscription = find_subscription(node, pages.block);
+  if (subscription == nullptr) {
+    subscription = &*copyset.subscriptions.insert(
+        std::ranges::lower_bound(copyset.subscriptions, node, {}, &Subscription::node), {node});
   }
+  subscription->pages |= pages.pages;
+  subscription->pushed |= pushed_pages;
+  subscription->outdated &= ~pages.pages;
+  copyset.subscribed_pages |= pages.pages;
+  copyset.pushed_pages |= pushed_pages;
+}
+
+void Copysets::remove_subscriptions(std::optional<NodeId> node, PageSet pages) {
+  const auto block = blocks_.find(pages.block);
+  if (block == blocks_.end()) return;
+  BlockCopyset& copyset = block->second;
+  copyset.subscribed_pages = copyset.pushed_pages = 0;
+  for (Subscription& subscription : copyset.subscriptions) {
+    if (!node || subscription.node == *node) {
+      subscription.pages &= ~pages.pages;
+      subscription.pushed &= ~pages.pages;
+      subscription.outdated &= ~pages.pages;
+      subscription.changed_once &= ~pages.pages;
+    }
+    copyset.subscribed_pages |= subscription.pages;
+    copyset.pushed_pages |= subscription.pushed;
+  }
+  std::erase_if(copyset.subscriptions, [](const Subscription& entry) { return entry.pages == 0; });
+  if (copyset.subscriptions.empty()) blocks_.erase(pages.block);
 }
 
 PageMask Copysets::record_change(Subscription& subscription, PageMask pages) {
@@ -52,7 +63,8 @@ void Copysets::record_seal(NodeId writer_node, PageSet pages, PageMask delta_pag
     version = ack.version;
   });
   PageMask shared = 0;
-  for (auto& [node, subscription] : block->second.subscriptions) {
+  for (Subscription& subscription : block->second.subscriptions) {
+    const NodeId node = subscription.node;
     if (std::exchange(subscription.barrier_index, barrier_index_) != barrier_index_) {
       subscription.changed = subscription.early_deltas = 0;
     }
@@ -72,21 +84,11 @@ void Copysets::record_seal(NodeId writer_node, PageSet pages, PageMask delta_pag
     if (subscription.outdated == 0) {
       const auto [blocks, is_new] = outdated_blocks_.try_emplace(node);
       if (is_new) ack.outdated_nodes.push_back(node);
-      blocks->second.insert(pages.block);
+      blocks->second[pages.block];
     }
     subscription.outdated |= affected;
   }
   if (shared != 0) ack.shared_pages.push_back({pages.block, 1, shared});
-}
-
-PageMask Copysets::merge_subscriptions(BlockId block, PageMask Subscription::*field) const {
-  const auto copyset = blocks_.find(block);
-  if (copyset == blocks_.end()) return 0;
-  PageMask pages = 0;
-  for (const auto& [node, subscription] : copyset->second.subscriptions) {
-    pages |= subscription.*field;
-  }
-  return pages;
 }
 
 PageMask Copysets::get_widely_shared_pages(PageSet pages, size_t node_count) const {
@@ -94,7 +96,7 @@ PageMask Copysets::get_widely_shared_pages(PageSet pages, size_t node_count) con
   if (block == blocks_.end() || block->second.subscriptions.size() < node_count) return 0;
   std::array<size_t, kPagesPerBlock> counts{};
   PageMask shared = 0;
-  for (const auto& [node, subscription] : block->second.subscriptions) {
+  for (const Subscription& subscription : block->second.subscriptions) {
     for_each_page(subscription.pages & pages.pages & ~shared, [&](unsigned index) {
       if (++counts[index] == node_count) shared |= get_page_bit(index);
     });
@@ -108,13 +110,11 @@ std::map<NodeId, Copysets::Changes> Copysets::take_changes() {
   std::map<NodeId, Changes> all_changes;
   for (const auto& [node, outdated_blocks] : std::exchange(outdated_blocks_, {})) {
     Changes& changes = all_changes[node];
-    for (const BlockId block : outdated_blocks) {
-      const auto copyset = blocks_.find(block);
-      if (copyset == blocks_.end()) continue;
-      const auto entry = copyset->second.subscriptions.find(node);
-      if (entry == copyset->second.subscriptions.end()) continue;
-      const PageMask outdated = std::exchange(entry->second.outdated, 0);
-      const PageMask pushed = outdated & entry->second.pushed;
+    for (const auto& [block, unused] : outdated_blocks) {
+      Subscription* subscription = find_subscription(node, block);
+      if (subscription == nullptr) continue;
+      const PageMask outdated = std::exchange(subscription->outdated, 0);
+      const PageMask pushed = outdated & subscription->pushed;
       if (pushed != 0) changes.pushed_pages.push_back({block, pushed});
       if (outdated == pushed) continue;
       changes.invalid_pages.push_back({block, outdated & ~pushed});

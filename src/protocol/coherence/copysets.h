@@ -2,9 +2,10 @@
 
 #include <array>
 #include <map>
-#include <unordered_map>
 
 #include "protocol/commit/messages.h"
+#include "protocol/types/block_map.h"
+#include "protocol/types/page_values.h"
 #include "protocol/types/protocol_options.h"
 
 namespace tidemark {
@@ -26,18 +27,20 @@ class Copysets {
 
   // The node gets the pages with all seals so far.
   void add_subscriber(NodeId node, PageSet pages, PageMask pushed_pages);
-  void remove_subscriber(NodeId node, PageSet pages);
-  void remove_pages(PageSet pages);
+  void remove_subscriber(NodeId node, PageSet pages) { remove_subscriptions(node, pages); }
+  void remove_pages(PageSet pages) { remove_subscriptions(std::nullopt, pages); }
   // Records a seal with ack.version from `writer_node`, and fills in the rest of `ack`. The subset
   // `delta_pages` has delta records. The caller must send what this adds to `early_pages`.
   void record_seal(NodeId writer_node, PageSet pages, PageMask delta_pages, SealAck& ack,
                    EarlyPages& early_pages);
   PageMask get_subscribed_pages(BlockId block) const {
-    return merge_subscriptions(block, &Subscription::pages);
+    const auto copyset = blocks_.find(block);
+    return copyset == blocks_.end() ? 0 : copyset->second.subscribed_pages;
   }
   // The pages of `block` whose new contents some node gets at barriers.
   PageMask get_pushed_pages(BlockId block) const {
-    return merge_subscriptions(block, &Subscription::pushed);
+    const auto copyset = blocks_.find(block);
+    return copyset == blocks_.end() ? 0 : copyset->second.pushed_pages;
   }
   // The subset of `pages` to which at least `node_count` nodes are subscribed.
   PageMask get_widely_shared_pages(PageSet pages, size_t node_count) const;
@@ -47,6 +50,7 @@ class Copysets {
 
  private:
   struct Subscription {
+    NodeId node{};
     PageMask pages = 0;
     PageMask pushed = 0;
     PageMask outdated = 0;
@@ -59,11 +63,18 @@ class Copysets {
     PageMask changed_once = 0;
   };
   struct BlockCopyset {
-    std::map<NodeId, Subscription> subscriptions;
-    std::array<uint64_t, kPagesPerBlock> seal_versions{};
+    // In node order.
+    std::vector<Subscription> subscriptions;
+    // The unions over `subscriptions`.
+    PageMask subscribed_pages = 0;
+    PageMask pushed_pages = 0;
+    PageValues<uint64_t> seal_versions;
   };
 
-  PageMask merge_subscriptions(BlockId block, PageMask Subscription::*field) const;
+  // Returns null unless `node` is subscribed to some page of `block`.
+  Subscription* find_subscription(NodeId node, BlockId block);
+  // Ends the subscriptions of `node`, or of all nodes.
+  void remove_subscriptions(std::optional<NodeId> node, PageSet pages);
   // Records another node's change of `pages`, and returns the early ones.
   PageMask record_change(Subscription& subscription, PageMask pages);
 
@@ -71,8 +82,8 @@ class Copysets {
   uint64_t barrier_index_ = 0;
   // Since the last barrier.
   size_t early_page_count_ = 0;
-  std::unordered_map<BlockId, BlockCopyset> blocks_;
-  std::map<NodeId, std::set<BlockId>> outdated_blocks_;
+  BlockMap<BlockCopyset> blocks_;
+  std::map<NodeId, BlockMap<std::monostate>> outdated_blocks_;
 };
 
 }  // namespace tidemark

@@ -58,8 +58,9 @@ std::vector<VersionedUpdate> PageCache::read_current_images(PageSet pages) const
   for_each_page(pages.pages & cached.valid, [&](unsigned index) {
     const PageSet page{pages.block, get_page_bit(index)};
     PageImage image = read_image(node_.store, Area::cache, page, cached.resident);
-    images.push_back(VersionedUpdate::from_image(std::move(image), cached.versions[index]));
-    images.back().last_version = cached.required_versions[index];
+    images.push_back(
+        VersionedUpdate::from_image(std::move(image), cached.versions.get_value(index).current));
+    images.back().last_version = cached.versions.get_value(index).required;
   });
   return images;
 }
@@ -84,11 +85,16 @@ void PageCache::handle_update(const PageUpdate& update) {
     // A copy with this version or a later one comes from a new subscription.
     PageMask unsubscribed = 0;
     for_each_page(pages.pages, [&](unsigned index) {
-      if (entry->second.versions[index] < update.version) unsubscribed |= get_page_bit(index);
+      if (entry->second.versions.get_value(index).current < update.version)
+        unsubscribed |= get_page_bit(index);
     });
     remove_pages({pages.block, unsubscribed});
   }
   for (const VersionedUpdate& pushed : update.updates) {
+    if (&pushed != &update.updates.back()) {
+      for (const VersionedDiff& next : (&pushed)[1].diffs)
+        node_.store.prefetch_bytes(Area::cache, next.diff);
+    }
     node_.statistics.pushed_page_count += count_pages(pushed.pages.pages);
     invalidate_copies(pushed.pages, pushed.version);
     unsubscribe_unused_pages(pushed.pages);
@@ -124,7 +130,7 @@ PageMask PageCache::select_current_pages(const CachedBlock& cached, PageSet page
   if (version < range_notices_.get_required_version(pages.block)) return 0;
   PageMask current = 0;
   for_each_page(pages.pages, [&](unsigned index) {
-    if (version >= cached.required_versions[index]) current |= get_page_bit(index);
+    if (version >= cached.versions.get_value(index).required) current |= get_page_bit(index);
   });
   return current;
 }
@@ -149,10 +155,11 @@ PageMask PageCache::install_update(const VersionedUpdate& update) {
   }
   PageMask changed = accepted & ~cached.valid;
   for_each_page(accepted, [&](unsigned index) {
-    if (update.version <= cached.versions[index]) return;
+    PageVersions& versions = cached.versions[index];
+    if (update.version <= versions.current) return;
     changed |= get_page_bit(index);
-    cached.versions[index] = update.version;
-    cached.required_versions[index] = std::max(cached.required_versions[index], update.version);
+    versions.current = update.version;
+    versions.required = std::max(versions.required, update.version);
   });
   copies_.mark_stale({block, changed});
   add_valid_pages(block, cached, accepted & current);
@@ -163,16 +170,22 @@ PageMask PageCache::install_update(const VersionedUpdate& update) {
 PageMask PageCache::apply_in_order(PageSet selected, CachedBlock& cached,
                                    std::span<const VersionedDiff> diffs) {
   const BlockId block = selected.block;
-  std::vector<BlockDiff> sequence;
+  std::vector<BlockDiff>& sequence = diff_sequence_;
+  footprints_.clear();
   PageMask changed = 0;
   PageMask repeated_once = 0;
   PageMask repeated_twice = 0;
-  std::span<const DiffLog::Entry> local = local_diffs_.get_entries(block);
+  DiffLog::EntryList local = local_diffs_.get_entries(block);
   const auto repeat_local_diffs = [&](uint64_t last_version) {
-    for (; !local.empty() && local.front().version <= last_version; local = local.subspan(1)) {
-      const PageMask pages = local.front().diff.pages & changed;
+    for (; !local.empty() && local->version <= last_version; ++local) {
+      const PageMask pages = local->diff.pages & changed;
       if (pages == 0) continue;
-      sequence.push_back({block, pages, local.front().diff.bytes});
+      while (footprints_.size() < sequence.size())
+        footprints_.push_back(get_footprint(sequence[footprints_.size()]));
+      if (std::ranges::none_of(footprints_,
+                               std::bind_front(&DiffFootprint::overlaps, &local->footprint)))
+        continue;
+      sequence.push_back({block, pages, local->diff.bytes});
       repeated_twice |= repeated_once & pages;
       repeated_once |= pages;
     }
@@ -181,7 +194,7 @@ PageMask PageCache::apply_in_order(PageSet selected, CachedBlock& cached,
     repeat_local_diffs(sealed.version);
     PageMask missing = 0;
     for_each_page(sealed.diff.pages & selected.pages, [&](unsigned index) {
-      if (cached.versions[index] < sealed.version) missing |= get_page_bit(index);
+      if (cached.versions.get_value(index).current < sealed.version) missing |= get_page_bit(index);
     });
     if (missing == 0) continue;
     sequence.push_back({block, missing, sealed.diff.bytes});
@@ -195,6 +208,7 @@ PageMask PageCache::apply_in_order(PageSet selected, CachedBlock& cached,
   // A worker that copies the page meanwhile must not see a local write replaced by an older one.
   const PageMask mismatched =
       apply_diffs(sequence, node_.store.get_block(Area::cache, block), repeated_twice);
+  sequence.clear();
   if (mismatched == 0) return 0;
   node_.statistics.mismatched_page_count += count_pages(mismatched);
   cached.valid &= ~mismatched;
@@ -241,7 +255,8 @@ void PageCache::invalidate_partial_pages() {
     const auto entry = blocks_.find(block);
     if (entry == blocks_.end()) continue;
     for_each_page(pages, [&, block = block](unsigned index) {
-      invalidate_copies({block, get_page_bit(index)}, entry->second.required_versions[index]);
+      invalidate_copies({block, get_page_bit(index)},
+                        entry->second.versions.get_value(index).required);
     });
   }
 }
@@ -261,8 +276,9 @@ PageMask PageCache::invalidate_copies(PageSet pages, uint64_t version) {
   CachedBlock& cached = entry->second;
   PageMask outdated = 0;
   for_each_page(pages.pages, [&](unsigned index) {
-    cached.required_versions[index] = std::max(cached.required_versions[index], version);
-    if (cached.versions[index] < version) outdated |= get_page_bit(index);
+    PageVersions& versions = cached.versions[index];
+    versions.required = std::max(versions.required, version);
+    if (versions.current < version) outdated |= get_page_bit(index);
   });
   cached.valid &= ~outdated;
   copies_.mark_stale({pages.block, outdated & cached.subscribed});
@@ -290,7 +306,7 @@ void PageCache::apply_notice(const WrittenPages& pages, uint64_t version) {
   });
 }
 
-void PageCache::apply_local_diff(const BlockDiff& diff, const SealAck& ack) {
+void PageCache::apply_local_diff(const BlockDiff& diff, const SealAck& ack, bool is_bulk) {
   copies_.mark_stale({diff.block, diff.pages}, ack.key.writer);
   const auto entry = blocks_.find(diff.block);
   if (entry == blocks_.end()) return;
@@ -302,8 +318,8 @@ void PageCache::apply_local_diff(const BlockDiff& diff, const SealAck& ack) {
   PageMask incomplete = 0;
   for_each_page(diff.pages, [&](unsigned index) {
     const PageMask bit = get_page_bit(index);
-    uint64_t& version = cached.versions[index];
-    cached.required_versions[index] = std::max(cached.required_versions[index], ack.version);
+    auto& [version, required_version] = cached.versions[index];
+    required_version = std::max(required_version, ack.version);
     if (version >= ack.version) return;
     if ((pages & bit) == 0) {
       cached.valid &= ~bit;
@@ -314,8 +330,9 @@ void PageCache::apply_local_diff(const BlockDiff& diff, const SealAck& ack) {
     }
   });
   if (incomplete == 0) return;
-  cached.patchable &=
-      ~local_diffs_.add_entry({ack.version, node_.self, {diff.block, incomplete, diff.bytes}});
+  cached.patchable &= ~local_diffs_.add_entry(
+      {ack.version, node_.self, {diff.block, incomplete, diff.bytes}, get_footprint(diff)},
+      is_bulk);
 }
 
 void PageCache::unsubscribe_unused_pages(PageSet pages) {

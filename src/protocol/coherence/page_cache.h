@@ -8,7 +8,9 @@
 #include "protocol/coherence/messages.h"
 #include "protocol/coherence/range_notices.h"
 #include "protocol/coherence/worker_copies.h"
+#include "protocol/types/block_map.h"
 #include "protocol/types/endpoint.h"
+#include "protocol/types/page_values.h"
 
 namespace tidemark {
 
@@ -52,8 +54,9 @@ class PageCache {
   // Copies of `pages` that are older than `version` are invalid.
   void apply_notice(const WrittenPages& pages, uint64_t version);
   void invalidate_all_pages();
-  // A local worker has committed `diff`, which its home acknowledged with `ack`.
-  void apply_local_diff(const BlockDiff& diff, const SealAck& ack);
+  // A local worker has committed `diff`, which its home acknowledged with `ack`. With `is_bulk`,
+  // most diffs of its interval are for cached pages.
+  void apply_local_diff(const BlockDiff& diff, const SealAck& ack, bool is_bulk);
 
   // Ends the subscriptions to those of `pages` that no worker holds.
   void unsubscribe_unused_pages(PageSet pages);
@@ -73,6 +76,11 @@ class PageCache {
   size_t get_page_count() const { return resident_page_count_; }
 
  private:
+  struct PageVersions {
+    uint64_t current = 0;
+    // Incoming copies with a lower version lack a diff that this node knows of.
+    uint64_t required = 0;
+  };
   struct CachedBlock {
     PageMask subscribed = 0;
     PageMask requested = 0;
@@ -81,9 +89,7 @@ class PageCache {
     // Has bytes in Area::cache. A valid page that is not resident is zero.
     PageMask resident = 0;
     bool is_in_eviction_queue = false;
-    std::array<uint64_t, kPagesPerBlock> versions{};
-    // Incoming copies with a lower version lack a diff that this node knows of.
-    std::array<uint64_t, kPagesPerBlock> required_versions{};
+    PageValues<PageVersions> versions;
     PageMask recently_received = 0;
     uint64_t receive_time = 0;
   };
@@ -111,10 +117,13 @@ class PageCache {
 
   const Endpoint<CoherenceMessage>& node_;
   WorkerCopies& copies_;
-  std::unordered_map<BlockId, CachedBlock> blocks_;
+  BlockMap<CachedBlock> blocks_;
   RangeNotices range_notices_;
   std::map<std::pair<NodeId, Rank>, std::vector<PageFetch::Item>> unsent_fetches_;
   std::map<NodeId, Unsubscribe> unsent_unsubscriptions_;
+  // For apply_in_order(), which would otherwise allocate for each diff.
+  std::vector<BlockDiff> diff_sequence_;
+  std::vector<DiffFootprint> footprints_;
   // The local diffs that were applied to a copy which may have lacked an earlier diff.
   DiffLog local_diffs_;
   // A superset of the valid pages that come from partial images.

@@ -48,7 +48,8 @@ void Publisher::handle_seal(SealedInterval& interval) {
     const bool has_subscriber = copysets_.get_subscribed_pages(block) != 0;
     PageMask delta_pages = 0;
     for (; next_diff != interval.diffs.end() && next_diff->diff.block == block; ++next_diff) {
-      if (has_subscriber) delta_pages |= get_delta_pages(next_diff->diff);
+      if (has_subscriber && next_diff->home == to_shard(key.writer))
+        delta_pages |= get_delta_pages(next_diff->diff);
     }
     copysets_.record_seal(interval.source, {block, pages}, delta_pages, interval.ack, early_pages);
     copies_.mark_stale({block, pages}, key.writer);
@@ -72,14 +73,24 @@ void Publisher::handle_apply(const SealedInterval& interval) {
   for (const auto& [block, pages] : interval.unsent_pages) {
     pushed_diffs_.drop_pages({block, pages & copysets_.get_pushed_pages(block)});
   }
-  for (const HomeDiff& staged : interval.diffs) {
+  const auto get_pushed_pages = [&](const HomeDiff& staged) {
+    return staged.diff.pages & copysets_.get_pushed_pages(staged.diff.block);
+  };
+  const bool is_bulk =
+      is_bulk_share(std::ranges::count_if(interval.diffs, get_pushed_pages), interval.diffs.size());
+  constexpr size_t kPrefetchDistance = 8;
+  for (size_t index = 0; index < interval.diffs.size(); ++index) {
+    if (index + kPrefetchDistance < interval.diffs.size())
+      prefetch_index(interval.diffs[index + kPrefetchDistance].diff);
+    const HomeDiff& staged = interval.diffs[index];
     const BlockId block = staged.diff.block;
-    const PageMask pages = staged.diff.pages & copysets_.get_pushed_pages(block);
+    const PageMask pages = get_pushed_pages(staged);
     if (pages == 0) continue;
     const auto log_diff = [&](const BlockDiff& diff) {
       if ((diff.pages & pages) == 0) return;
       pushed_diffs_.add_entry(
-          {interval.ack.version, interval.source, {block, diff.pages & pages, diff.bytes}});
+          {interval.ack.version, interval.source, {block, diff.pages & pages, diff.bytes}},
+          is_bulk);
     };
     if (staged.home != to_shard(key.writer)) {
       log_diff(staged.diff);
@@ -87,7 +98,7 @@ void Publisher::handle_apply(const SealedInterval& interval) {
     }
     // Only the outbox has converted the delta records whose base has changed since the stage.
     const OutboxEntry& entry = replicas_.get_replica(staged.home).get_outbox().at(key.interval);
-    for (const auto& current : get_block_diffs(entry.diffs, block)) log_diff(current.second.diff);
+    for (const auto& current : entry.diffs.get_block_diffs(block)) log_diff(current.second.diff);
   }
   send_early_updates(key);
 }
@@ -170,10 +181,16 @@ void Publisher::send_updates() {
 }
 
 VersionedUpdate Publisher::build_patch(NodeId node, PageSet pages, uint64_t version) const {
-  const std::span<const DiffLog::Entry> entries = pushed_diffs_.get_entries(pages.block);
+  const DiffLog::EntryList entries = pushed_diffs_.get_entries(pages.block);
   pages.pages &= ~pushed_diffs_.get_dropped_pages(pages.block);
   // The node has already applied its own diffs, which destroys the base of earlier delta records.
   PageMask delta_pages = 0;
+  size_t diff_count = 0;
+  for (const DiffLog::Entry& entry : entries) {
+    if (entry.origin == node || (entry.diff.pages & pages.pages) == 0) continue;
+    prefetch_records(entry.diff);
+    ++diff_count;
+  }
   for (const DiffLog::Entry& entry : entries) {
     if (entry.origin == node) {
       pages.pages &= ~(delta_pages & entry.diff.pages);
@@ -182,6 +199,7 @@ VersionedUpdate Publisher::build_patch(NodeId node, PageSet pages, uint64_t vers
     }
   }
   VersionedUpdate patch{pages, version};
+  patch.diffs.reserve(diff_count);
   for (const DiffLog::Entry& entry : entries) {
     if (entry.origin == node) continue;
     const PageMask missing = entry.diff.pages & pages.pages;

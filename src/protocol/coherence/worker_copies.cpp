@@ -36,6 +36,7 @@ PageMask WorkerCopies::get_held_pages(Rank rank, BlockId block) const {
 void WorkerCopies::add_pages(Rank rank, PageSet pages) {
   Holder& holder = get_holder(rank, pages.block);
   holder.held |= pages.pages;
+  holder.deferred &= ~pages.pages;
   holder.stale &= ~pages.pages | holder.refreshed;
 }
 
@@ -133,9 +134,10 @@ void WorkerCopies::remove_worker(Rank rank) {
 
 void WorkerCopies::remove_blocks(BlockRange blocks) {
   for (BlockId block = blocks.begin; block < blocks.end; block = get_next(block)) {
-    auto holders = holders_.extract(block);
-    if (!holders) continue;
-    for (Holder& holder : holders.mapped()) clear_pins(block, holder, kAllPages);
+    const auto holders = holders_.find(block);
+    if (holders == holders_.end()) continue;
+    for (Holder& holder : holders->second) clear_pins(block, holder, kAllPages);
+    holders_.erase(block);
   }
   for (auto* lists : {&stale_blocks_, &deferred_blocks_}) {
     for (auto& [rank, list] : *lists) {
@@ -145,7 +147,7 @@ void WorkerCopies::remove_blocks(BlockRange blocks) {
 }
 
 void WorkerCopies::mark_stale(BlockId block, Holder& holder, PageMask pages) {
-  pages &= holder.held;
+  pages &= holder.held & ~holder.deferred;
   if (pages == 0) return;
   if (!std::exchange(holder.is_in_stale_list, true)) stale_blocks_[holder.rank].push_back(block);
   holder.stale |= pages;
@@ -212,7 +214,8 @@ void WorkerCopies::mark_deferred_pages_stale(Rank rank) {
 
 std::vector<BlockId> WorkerCopies::take_stale_blocks(Rank rank) {
   std::vector<BlockId> blocks = std::exchange(stale_blocks_[rank], {});
-  std::sort(blocks.begin(), blocks.end());
+  // The list consists of one ascending run for each commit.
+  std::ranges::stable_sort(blocks);
   std::erase_if(blocks, [&](BlockId block) {
     Holder* holder = find_holder(rank, block);
     return holder == nullptr || !std::exchange(holder->is_in_stale_list, false) ||

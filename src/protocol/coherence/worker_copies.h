@@ -3,9 +3,9 @@
 #include <array>
 #include <map>
 #include <optional>
-#include <unordered_map>
 #include <vector>
 
+#include "protocol/types/block_map.h"
 #include "protocol/types/node_environment.h"
 
 namespace tidemark {
@@ -15,12 +15,19 @@ namespace tidemark {
 class WorkerCopies {
  public:
   struct Holder {
+    // Each diff of another worker accesses the fields up to `write_period`.
     Rank rank{};
+    bool is_in_stale_list = false;
+    bool is_in_deferred_list = false;
     // A superset of the worker's valid pages.
     PageMask held = 0;
     PageMask stale = 0;
-    // An acquire has left the refresh of these to the next barrier.
+    // An acquire has invalidated these and left their refresh to the next barrier. Until then, or
+    // until the worker fetches them, further changes need no report.
     PageMask deferred = 0;
+    // The pages that other ranks wrote in `write_period`, and in the period before it.
+    std::array<PageMask, 2> foreign_writes{};
+    uint64_t write_period = 0;
     // The worker has asked for these to be refreshed instead of invalidated.
     PageMask hot = 0;
     // Refreshed by a Granted, and not invalidated since. The worker may process that Granted after
@@ -30,14 +37,9 @@ class WorkerCopies {
     PageMask pinned_once = 0;
     PageMask pinned_twice = 0;
     PageMask renewed_pins = 0;
-    // The pages that other ranks wrote in `write_period`, and in the period before it.
-    std::array<PageMask, 2> foreign_writes{};
-    uint64_t write_period = 0;
     // Pages whose twin the worker may look for in the store. Pins and Area::twin are per node, so
     // after such a page has moved, no other worker gets it pinned until this one drops it.
     PageMask granted_pins = 0;
-    bool is_in_stale_list = false;
-    bool is_in_deferred_list = false;
   };
 
   explicit WorkerCopies(const NodeEnvironment& node) : node_(node) {}
@@ -79,7 +81,7 @@ class WorkerCopies {
   void expire_foreign_writes(Holder& holder) const;
 
   const NodeEnvironment& node_;
-  std::unordered_map<BlockId, std::vector<Holder>> holders_;
+  BlockMap<std::vector<Holder>> holders_;
   // Each rank's blocks with stale and with deferred pages, and possibly others.
   std::map<Rank, std::vector<BlockId>> stale_blocks_;
   std::map<Rank, std::vector<BlockId>> deferred_blocks_;

@@ -9,6 +9,8 @@ struct CommittedInterval {
   Rank writer{};
   // The diffs for homes on other nodes, with those nodes.
   std::vector<std::pair<NodeId, BlockDiff>> remote_diffs;
+  // The number of all diffs.
+  size_t diff_count = 0;
   WriteRuns combined_writes;
   // The acknowledgement of each home's node.
   std::map<NodeId, SealAck> acks;

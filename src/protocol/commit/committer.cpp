@@ -38,11 +38,10 @@ void Committer::stage_diff(Rank rank, StageRequest request) {
     // Only a prepared diff can supersede another one.
     const PageMask pages_to_prepare = group.pages & (is_bulk ? ~combined : prepared_pages);
     if (pages_to_prepare != 0) {
-      HomeDiff diff{group.home, select_pages(request.diff, pages_to_prepare)};
-      if (diff.diff.pages != 0) prepared.emplace(block, diff);
-      if ((checked.pages & pages_to_prepare) != 0) {
-        diff.diff = select_pages(request.diff, pages_to_prepare, checked);
+      if (const PageMask pages = request.diff.pages & pages_to_prepare; pages != 0) {
+        prepared.add_diff({group.home, {block, pages, request.diff.bytes}});
       }
+      HomeDiff diff{group.home, select_pages(request.diff, pages_to_prepare, checked)};
       send_to_home(rank, {pages_to_prepare, std::move(diff)}, true);
     }
     if (const PageMask pages = group.pages & ~pages_to_prepare; pages != 0) {
@@ -98,7 +97,7 @@ void Committer::send_to_home(Rank rank, StagedDiff staged, bool is_prepared) {
 }
 
 void Committer::resend_rejected_pages(Rank rank, PageSet pages) {
-  for (const auto& [block, prepared] : get_block_diffs(prepared_[rank], pages.block)) {
+  for (const auto& [block, prepared] : prepared_[rank].get_block_diffs(pages.block)) {
     BlockDiff diff = select_pages(prepared.diff, pages.pages);
     send_to_home(rank, {diff.pages, {prepared.home, diff}}, true);
   }
@@ -163,6 +162,7 @@ void Committer::commit_interval(Rank rank, CommitEntry entry, CommitHandler on_c
   interval.on_complete = std::move(on_complete);
   entry.lamport_time = node_.clock.advance_time();
   const ShardReplica& replica = replicas_.get_replica(shard);
+  interval.result.diff_count = replica.get_staged_diffs().size() + prepared_[rank].size();
   const auto add_remote_diff = [&](ShardId home, BlockDiff diff) {
     if (node_.is_primary(home) || diff.pages == 0) return;
     interval.result.remote_diffs.emplace_back(node_.get_primary(home), std::move(diff));

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/check.h"
+#include "protocol/types/diff_prefetch.h"
 
 namespace tidemark {
 
@@ -20,15 +21,18 @@ void Sequencer::handle_message(NodeId /*source*/, StageDiff& stage) {
 void Sequencer::add_stage(PendingInterval& interval, StageDiff stage) {
   ++interval.next_sequence;
   std::map<ShardId, std::vector<StagedDiff>> home_diffs;
-  for (auto& [staged, is_prepared] : stage.parts) {
-    if (!is_prepared) {
-      add_staged_diff(interval.outbox_diffs, staged);
-      continue;
-    }
-    supersede_pages(interval.outbox_diffs, staged.get_compared_pages());
-    reject_unusable_records(interval, staged.diff);
-    home_diffs[staged.diff.home].push_back(std::move(staged));
-  }
+  const auto get_diff = [](const StageDiff::Part& part) -> const BlockDiff& {
+    return part.staged.diff.diff;
+  };
+  visit_with_prefetch(stage.parts, get_diff, node_.store, Area::replica,
+                      [&](StageDiff::Part& part) {
+                        StagedDiff& staged = part.staged;
+                        if (!part.is_prepared)
+                          return add_staged_diff(interval.outbox_diffs, staged);
+                        supersede_pages(interval.outbox_diffs, staged.get_compared_pages());
+                        reject_unusable_records(interval, staged.diff);
+                        home_diffs[staged.diff.home].push_back(std::move(staged));
+                      });
   for (auto& [home, diffs] : home_diffs) {
     interval.prepared_homes.insert(home);
     node_.statistics.prepared_diff_count += diffs.size();

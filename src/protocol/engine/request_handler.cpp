@@ -81,6 +81,15 @@ bool RequestHandler::must_wait(Rank rank, const WorkerRequest& request) {
 void RequestHandler::process_requests(Rank rank) {
   WorkerSession& session = sessions_.get_session(rank);
   if (session.has_failed) return;
+  // Most stages take this path, which allocates no queue.
+  if (auto& queue = session.queued_requests; queue.size() == 1 && !session.has_exited) {
+    if (auto* stage = std::get_if<StageRequest>(&queue.front());
+        stage != nullptr && !must_wait(rank, queue.front())) {
+      StageRequest request = std::move(*stage);
+      queue.pop_front();
+      return handle_request(rank, request);
+    }
+  }
   std::deque<WorkerRequest> waiting;
   for (WorkerRequest& request : std::exchange(session.queued_requests, {})) {
     if (must_wait(rank, request)) {

@@ -128,8 +128,10 @@ void MigrationPolicy::add_proposals(BarrierArrive& arrival) {
     block = block->second.used_pages == 0 ? foreign_usage_.erase(block) : std::next(block);
   }
   if (!arrival.has_first_writes) first_writes_.clear();
-  std::erase_if(own_writes_, [](const auto& entry) { return entry.second.front() == 0; });
-  for (auto& [block, pages] : own_writes_) pages = {0, pages.front()};
+  for (auto own = own_writes_.begin(); own != own_writes_.end();) {
+    own->second = {0, own->second.front()};
+    own = own->second.back() == 0 ? own_writes_.erase(own) : std::next(own);
+  }
 }
 
 void MigrationPolicy::propose_block_moves(BlockId block, BlockUsage& usage, HomeTable& moves) {

@@ -2,12 +2,12 @@
 
 #include <array>
 #include <map>
-#include <unordered_map>
 
 #include "protocol/coherence/page_use_observer.h"
 #include "protocol/coherence/worker_copies.h"
 #include "protocol/placement/first_moves.h"
 #include "protocol/types/barrier_participant.h"
+#include "protocol/types/block_map.h"
 
 namespace tidemark {
 
@@ -64,7 +64,7 @@ class MigrationPolicy final : public PageUseObserver {
   // Uses by ranks other than the home's.
   std::map<BlockId, BlockUsage> foreign_usage_;
   // The pages that their homes' ranks wrote in this migration period, and in the previous one.
-  std::unordered_map<BlockId, std::array<PageMask, 2>> own_writes_;
+  BlockMap<std::array<PageMask, 2>> own_writes_;
   // The pages that have never moved, and whose writer has changed in this migration period.
   std::map<BlockId, PageMask> first_writes_;
 };

@@ -25,7 +25,7 @@ void ReplicaSet::remove_foreign_pages(BlockId first, BlockId end) {
   for (auto& [shard, replica] : replicas_) {
     const auto& stored = replica.get_stored_pages();
     for (const auto& [block, pages] :
-         std::map(stored.lower_bound(first), stored.lower_bound(end))) {
+         std::map<BlockId, PageMask>(stored.lower_bound(first), stored.lower_bound(end))) {
       const PageMask foreign = pages & ~node_.home_map.get_pages_at_home({block, pages}, shard);
       if (foreign != 0) remove_pages(shard, {block, foreign});
     }
@@ -51,7 +51,8 @@ void ReplicaSet::destroy_replica(ShardId shard) {
   // The store may have allocated whole huge pages, of which the replica used only parts.
   constexpr uint32_t kBlocksPerHugePage = kHugePageSize / kBlockSize;
   std::set<BlockId> blocks;
-  for (const auto& [block, pages] : std::map(replica->second.get_stored_pages())) {
+  const BlockMap<PageMask>& stored = replica->second.get_stored_pages();
+  for (const auto& [block, pages] : std::map<BlockId, PageMask>(stored.begin(), stored.end())) {
     remove_pages(shard, {block, pages});
     const uint32_t first = to_index(block) / kBlocksPerHugePage * kBlocksPerHugePage;
     for (uint32_t index = first; index < first + kBlocksPerHugePage; ++index) {

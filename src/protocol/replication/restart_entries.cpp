@@ -60,7 +60,7 @@ void ShardReplica::execute(const UnprotectEntry& entry) {
 void ShardReplica::execute(const FailureEntry& entry) {
   CommitRecord& record = header_.record;
   RestartState& restart = header_.restart;
-  staged_.clear();
+  staged_ = {};
   record.incarnation = entry.incarnation;
   ++record.restarts_since_commit;
   // A replay may leave the path on which the dead worker took this checkpoint.

@@ -68,7 +68,7 @@ std::set<BlockId> ShardReplica::get_used_blocks() const {
 BlockCopy ShardReplica::copy_block(BlockId block) const {
   BlockCopy copy{read_pages({block, get_stored_pages(block)})};
   const auto add_diffs = [&](IntervalId interval, uint64_t lamport_time, const DiffSet& diff_set) {
-    for (const auto& entry : get_block_diffs(diff_set, block)) {
+    for (const auto& entry : diff_set.get_block_diffs(block)) {
       copy.diffs.push_back({interval, lamport_time, entry.second});
     }
   };
@@ -76,7 +76,7 @@ BlockCopy ShardReplica::copy_block(BlockId block) const {
   for (const auto& [interval, entry] : outbox_)
     add_diffs(interval, entry.lamport_time, entry.diffs);
   for (const auto& [key, diffs] : prepared_) {
-    for (const auto& entry : get_block_diffs(diffs, block)) {
+    for (const auto& entry : diffs.get_block_diffs(block)) {
       copy.prepared_diffs.emplace_back(key, entry.second);
     }
   }
@@ -86,8 +86,8 @@ BlockCopy ShardReplica::copy_block(BlockId block) const {
 void ShardReplica::install_copy(const BlockCopy& copy) {
   const BlockId block = copy.image.contents.block;
   if (copy.image.pages != 0) execute(InstallEntry{copy.image});
-  staged_.erase(block);
-  for (auto& [interval, entry] : outbox_) entry.diffs.erase(block);
+  staged_.remove_block(block);
+  for (auto& [interval, entry] : outbox_) entry.diffs.remove_block(block);
   std::erase_if(outbox_, [](const auto& entry) { return entry.second.diffs.empty(); });
   for (const CopiedDiff& copied : copy.diffs) {
     DiffSet* diffs = &staged_;
@@ -95,10 +95,10 @@ void ShardReplica::install_copy(const BlockCopy& copy) {
       outbox_[copied.interval].lamport_time = copied.lamport_time;
       diffs = &outbox_[copied.interval].diffs;
     }
-    diffs->emplace(block, copied.diff);
+    diffs->add_diff(copied.diff);
   }
-  for (auto& [key, diffs] : prepared_) diffs.erase(block);
-  for (const auto& [key, diff] : copy.prepared_diffs) prepared_[key].emplace(block, diff);
+  for (auto& [key, diffs] : prepared_) diffs.remove_block(block);
+  for (const auto& [key, diff] : copy.prepared_diffs) prepared_[key].add_diff(diff);
 }
 
 void ShardReplica::forget_pages(PageSet pages) {
@@ -147,14 +147,14 @@ void ShardReplica::execute(const InitializeEntry& entry) {
 
 void ShardReplica::execute(const StageEntry& entry) {
   supersede_pages(staged_, entry.compared_pages);
-  for (const HomeDiff& diff : entry.diffs) staged_.emplace(diff.diff.block, diff);
+  for (const HomeDiff& diff : entry.diffs) staged_.add_diff(diff);
 }
 
 WriteRuns ShardReplica::get_staged_writes(const std::vector<PageSet>& pages, uint64_t lamport_time,
                                           NodeId origin) const {
   WriteRuns writes;
   for (const PageSet& set : pages) {
-    for (const auto& [block, staged] : get_block_diffs(staged_, set.block)) {
+    for (const auto& [block, staged] : staged_.get_block_diffs(set.block)) {
       const BlockDiff diff{set.block, staged.diff.pages & set.pages, staged.diff.bytes};
       writes.merge_runs(WriteRuns::from_diff(diff, lamport_time, origin));
     }
@@ -216,7 +216,7 @@ void ShardReplica::execute(const ClearOrphanEntry& entry) {
 }
 
 void ShardReplica::execute(const ExitEntry& /*entry*/) {
-  staged_.clear();
+  staged_ = {};
   header_.record.state = RankState::exited;
   if (!header_.unsent_pages.empty()) return;
   header_.restart = {.takes_checkpoints = header_.restart.takes_checkpoints};
@@ -224,7 +224,9 @@ void ShardReplica::execute(const ExitEntry& /*entry*/) {
 }
 
 void ShardReplica::execute(const ApplyOwnEntry& entry) {
-  for (const BlockDiff& diff : take_outbox_diffs(entry.interval, {shard_})) apply_diff(diff);
+  for (const RetainedDiff& own : take_outbox_diffs(entry.interval, {shard_})) {
+    apply_diff(own.diff, own.footprint);
+  }
 }
 
 void ShardReplica::execute(const PrepareEntry& entry) {
@@ -234,15 +236,16 @@ void ShardReplica::execute(const PrepareEntry& entry) {
 
 void ShardReplica::execute(const ApplyEntry& entry) {
   if (entry.diff.pages != 0) {
-    apply_foreign_diff(entry.diff);
+    apply_foreign_diff(entry.diff, {});
   } else if (const auto prepared = prepared_.extract({entry.writer, entry.interval})) {
-    for (const auto& [block, diff] : prepared.mapped()) apply_foreign_diff(diff.diff);
+    for (const auto& [block, diff] : prepared.mapped())
+      apply_foreign_diff(diff.diff, diff.footprint);
   }
   if (entry.is_last) header_.applied_intervals[entry.writer] = entry.interval;
 }
 
 void ShardReplica::execute(const ApplyCombinedEntry& entry) {
-  for (const BlockDiff& diff : entry.diffs) apply_foreign_diff(diff);
+  for (const BlockDiff& diff : entry.diffs) apply_foreign_diff(diff, {});
   header_.combined_time = entry.lamport_time;
 }
 
@@ -268,21 +271,12 @@ void ShardReplica::execute(const RestoreEntry& entry) {
   header_.record.contributions[entry.barrier_count] = entry.contributions;
 }
 
-std::vector<BlockDiff> ShardReplica::take_outbox_diffs(IntervalId interval,
-                                                       const std::vector<ShardId>& homes) {
-  std::vector<BlockDiff> taken;
+std::vector<RetainedDiff> ShardReplica::take_outbox_diffs(IntervalId interval,
+                                                          const std::vector<ShardId>& homes) {
   const auto entry = outbox_.find(interval);
-  if (entry == outbox_.end()) return taken;
-  DiffSet& diffs = entry->second.diffs;
-  const auto is_taken = [&](const HomeDiff& diff) {
-    return std::find(homes.begin(), homes.end(), diff.home) != homes.end();
-  };
-  for (auto diff = diffs.begin(); diff != diffs.end();) {
-    const auto candidate = diff++;
-    if (is_taken(candidate->second))
-      taken.push_back(std::move(diffs.extract(candidate).mapped().diff));
-  }
-  if (diffs.empty()) outbox_.erase(entry);
+  if (entry == outbox_.end()) return {};
+  std::vector<RetainedDiff> taken = entry->second.diffs.take_diffs(homes);
+  if (entry->second.diffs.empty()) outbox_.erase(entry);
   return taken;
 }
 
@@ -295,9 +289,9 @@ PageMask ShardReplica::find_unusable_records(const BlockDiff& diff) const {
 
 template <class Selector>
 void ShardReplica::convert_records(DiffSet& diffs, BlockId block, Selector&& select_pages) {
-  for (auto& [key, waiting] : get_block_diffs(diffs, block)) {
+  for (auto& [key, waiting] : diffs.get_block_diffs(block)) {
     if (waiting.home != shard_) continue;
-    if (const PageMask pages = select_pages(waiting.diff); pages != 0) {
+    if (const PageMask pages = select_pages(waiting); pages != 0) {
       waiting.diff = convert_to_masked(waiting.diff, pages, store_.get_block(Area::replica, block));
     }
   }
@@ -306,16 +300,16 @@ void ShardReplica::convert_records(DiffSet& diffs, BlockId block, Selector&& sel
 void ShardReplica::convert_prepared_records(const std::vector<PageSet>& page_sets) {
   for (auto& [key, diffs] : prepared_) {
     for (const PageSet& pages : page_sets) {
-      convert_records(diffs, pages.block, [&](const BlockDiff& waiting) {
-        return get_checked_pages(waiting) & pages.pages;
+      convert_records(diffs, pages.block, [&](const RetainedDiff& waiting) {
+        return get_checked_pages(waiting.diff) & pages.pages;
       });
     }
   }
 }
 
-void ShardReplica::apply_diff(const BlockDiff& diff) {
-  const auto select_dependent_pages = [&](const BlockDiff& waiting) {
-    return find_dependent_pages(waiting, diff);
+void ShardReplica::apply_diff(const BlockDiff& diff, const DiffFootprint& footprint) {
+  const auto select_dependent_pages = [&](const RetainedDiff& waiting) {
+    return waiting.footprint.overlaps(footprint) ? find_dependent_pages(waiting.diff, diff) : 0;
   };
   convert_records(staged_, diff.block, select_dependent_pages);
   for (auto& [interval, entry] : outbox_) {
@@ -326,9 +320,9 @@ void ShardReplica::apply_diff(const BlockDiff& diff) {
   stored_pages_[diff.block] |= diff.pages;
 }
 
-void ShardReplica::apply_foreign_diff(const BlockDiff& diff) {
+void ShardReplica::apply_foreign_diff(const BlockDiff& diff, const DiffFootprint& footprint) {
   unpin_pages(store_, {diff.block, diff.pages});
-  apply_diff(diff);
+  apply_diff(diff, footprint);
 }
 
 }  // namespace tidemark

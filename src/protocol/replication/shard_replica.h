@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "protocol/replication/log_entry.h"
+#include "protocol/types/block_map.h"
 
 namespace tidemark {
 
@@ -55,7 +56,7 @@ class ShardReplica {
   WriteRuns get_staged_writes(const std::vector<PageSet>& pages, uint64_t lamport_time,
                               NodeId origin) const;
   // The pages that were ever written. The shard's other pages are zero.
-  const std::map<BlockId, PageMask>& get_stored_pages() const { return stored_pages_; }
+  const BlockMap<PageMask>& get_stored_pages() const { return stored_pages_; }
   PageMask get_stored_pages(BlockId block) const;
   PageImage read_pages(PageSet pages) const;
   // The blocks that have stored pages or any diffs.
@@ -113,14 +114,15 @@ class ShardReplica {
   void add_unsent_writes(const std::vector<PageSet>& writes);
   void remove_unsent_pages(PageSet pages);
   void install_copy(const BlockCopy& copy);
-  std::vector<BlockDiff> take_outbox_diffs(IntervalId interval, const std::vector<ShardId>& homes);
-  // Converts the records of this shard's pages that select_pages(const BlockDiff&) returns.
+  std::vector<RetainedDiff> take_outbox_diffs(IntervalId interval,
+                                              const std::vector<ShardId>& homes);
+  // Converts the records of this shard's pages that select_pages(const RetainedDiff&) returns.
   template <class Selector>
   void convert_records(DiffSet& diffs, BlockId block, Selector&& select_pages);
   void convert_prepared_records(const std::vector<PageSet>& page_sets);
-  void apply_diff(const BlockDiff& diff);
+  void apply_diff(const BlockDiff& diff, const DiffFootprint& footprint);
   // Ends the pins of the pages first.
-  void apply_foreign_diff(const BlockDiff& diff);
+  void apply_foreign_diff(const BlockDiff& diff, const DiffFootprint& footprint);
 
   ShardId shard_;
   PageStore& store_;
@@ -129,7 +131,7 @@ class ShardReplica {
   DiffSet staged_;
   std::map<IntervalId, OutboxEntry> outbox_;
   std::map<IntervalKey, DiffSet> prepared_;
-  std::map<BlockId, PageMask> stored_pages_;
+  BlockMap<PageMask> stored_pages_;
   std::vector<PageSet> uncopied_writes_;
   bool lacks_unsent_pages_ = false;
   // The end of the log, which some in-sync replica may lack.

@@ -7,6 +7,7 @@ namespace {
 
 constexpr size_t kMinSweepPeriodSize = size_t{1} << 20;
 constexpr unsigned kCopyingSweepNumber = 2;
+constexpr uint32_t kChunkBlockCount = 128;
 
 // The records in diff.bytes, including the superseded ones.
 unsigned count_stored_records(const BlockDiff& diff) {
@@ -30,6 +31,55 @@ void sweep_set(DiffSet& diffs) {
 
 }  // namespace
 
+std::span<DiffSet::Entry> DiffSet::find_entries(BlockId block) const {
+  std::vector<Entry>* entries = chunks_.find_chunk(to_index(block) / kChunkBlockCount);
+  if (entries == nullptr || entries->back().first < block) return {};
+  const auto begin = std::ranges::lower_bound(*entries, block, {}, &Entry::first);
+  return {begin, std::find_if(begin, entries->end(),
+                              [&](const Entry& entry) { return entry.first != block; })};
+}
+
+void DiffSet::add_diff(HomeDiff diff) {
+  const BlockId block = diff.diff.block;
+  std::vector<Entry>& entries = chunks_.get_chunk(to_index(block) / kChunkBlockCount);
+  const auto position = entries.empty() || entries.back().first <= block
+                            ? entries.end()
+                            : std::ranges::upper_bound(entries, block, {}, &Entry::first);
+  entries.emplace(position, block, RetainedDiff(std::move(diff)));
+  ++size_;
+}
+
+void DiffSet::remove_empty_diffs(BlockId block) {
+  const uint32_t index = to_index(block) / kChunkBlockCount;
+  std::vector<Entry>* entries = chunks_.find_chunk(index);
+  if (entries == nullptr) return;
+  size_ -= std::erase_if(*entries, [&](const Entry& entry) {
+    return entry.first == block && entry.second.diff.pages == 0;
+  });
+  if (entries->empty()) chunks_.remove_chunk(index);
+}
+
+void DiffSet::remove_block(BlockId block) {
+  for (Entry& entry : find_entries(block)) entry.second.diff.pages = 0;
+  remove_empty_diffs(block);
+}
+
+std::vector<RetainedDiff> DiffSet::take_diffs(const std::vector<ShardId>& homes) {
+  std::vector<RetainedDiff> taken;
+  const auto is_taken = [&](const Entry& entry) {
+    return std::ranges::find(homes, entry.second.home) != homes.end();
+  };
+  for (auto& [index, entries] : chunks_.get_slots()) {
+    for (Entry& entry : entries) {
+      if (is_taken(entry)) taken.push_back(std::move(entry.second));
+    }
+    std::erase_if(entries, is_taken);
+  }
+  std::erase_if(chunks_.get_slots(), [](const auto& slot) { return slot.chunk.empty(); });
+  size_ -= taken.size();
+  return taken;
+}
+
 void supersede_pages(BlockDiff& diff, PageMask pages) {
   if ((diff.pages & pages) == 0) return;
   diff.pages &= ~pages;
@@ -45,18 +95,20 @@ PageMask find_pages(const std::vector<PageSet>& page_sets, BlockId block) {
 
 PageMask get_diff_pages(const DiffSet& diffs, BlockId block) {
   PageMask pages = 0;
-  for (const auto& entry : get_block_diffs(diffs, block)) pages |= entry.second.diff.pages;
+  for (const auto& entry : diffs.get_block_diffs(block)) pages |= entry.second.diff.pages;
   return pages;
 }
 
 void supersede_pages(DiffSet& diffs, PageSet pages) {
-  for (auto [entry, end] = diffs.equal_range(pages.block); entry != end;) {
-    BlockDiff& diff = entry->second.diff;
+  bool has_empty_diff = false;
+  for (auto& [block, retained] : diffs.get_block_diffs(pages.block)) {
+    BlockDiff& diff = retained.diff;
     const size_t previous_size = diff.bytes.size();
     supersede_pages(diff, pages.pages);
     if (diff.bytes.size() != previous_size) diffs.superseded_size += previous_size;
-    entry = diff.pages == 0 ? diffs.erase(entry) : std::next(entry);
+    has_empty_diff |= diff.pages == 0;
   }
+  if (has_empty_diff) diffs.remove_empty_diffs(pages.block);
 }
 
 void sweep_diffs(const std::vector<DiffSet*>& sets) {
@@ -72,7 +124,7 @@ void sweep_diffs(const std::vector<DiffSet*>& sets) {
 
 void add_staged_diff(DiffSet& diffs, const StagedDiff& staged) {
   supersede_pages(diffs, staged.get_compared_pages());
-  if (staged.diff.diff.pages != 0) diffs.emplace(staged.diff.diff.block, staged.diff);
+  if (staged.diff.diff.pages != 0) diffs.add_diff(staged.diff);
 }
 
 void add_staging_statistics(const DiffSet& diffs, ProtocolStatistics& statistics) {

@@ -2,9 +2,10 @@
 #pragma once
 
 #include <deque>
-#include <map>
+#include <span>
 
 #include "diff/block_diff.h"
+#include "protocol/types/chunk_directory.h"
 #include "protocol/types/home_map.h"
 #include "protocol/types/statistics.h"
 #include "protocol/types/worker_messages.h"
@@ -23,28 +24,67 @@ struct StagedDiff {
 };
 
 struct RetainedDiff : HomeDiff {
-  RetainedDiff(HomeDiff home_diff) : HomeDiff(std::move(home_diff)) {}  // NOLINT(*-explicit-*)
+  explicit RetainedDiff(HomeDiff home_diff)
+      : HomeDiff(std::move(home_diff)), footprint(get_footprint(diff)) {}
+  // Spares the replica a cache miss in `diff.bytes` for each diff of a neighbouring writer.
+  DiffFootprint footprint;
   // The sweeps that the diff has survived.
   unsigned sweep_count = 0;
 };
 
-// Diffs with disjoint pages.
-struct DiffSet : std::multimap<BlockId, RetainedDiff> {
+// Diffs with disjoint pages, in block order. Any change invalidates references and iterators.
+class DiffSet {
+ public:
+  using Entry = std::pair<BlockId, RetainedDiff>;
+
+  // A DiffSet is a range of entries.
+  template <class Value>
+  class Iterator {
+   public:
+    Iterator(const DiffSet& set, size_t slot_index) : set_(&set), slot_index_(slot_index) {}
+    Value& operator*() const { return get_entries()[entry_index_]; }
+    Value* operator->() const { return &**this; }
+    Iterator& operator++() {
+      if (++entry_index_ == get_entries().size()) *this = {*set_, slot_index_ + 1};
+      return *this;
+    }
+    bool operator==(const Iterator&) const = default;
+
+   private:
+    std::vector<Entry>& get_entries() const { return set_->chunks_.get_slots()[slot_index_].chunk; }
+
+    const DiffSet* set_;
+    size_t slot_index_;
+    size_t entry_index_ = 0;
+  };
+  Iterator<Entry> begin() { return {*this, 0}; }
+  Iterator<Entry> end() { return {*this, chunks_.get_slots().size()}; }
+  Iterator<const Entry> begin() const { return {*this, 0}; }
+  Iterator<const Entry> end() const { return {*this, chunks_.get_slots().size()}; }
+  size_t size() const { return size_; }
+  bool empty() const { return size_ == 0; }
+
+  std::span<Entry> get_block_diffs(BlockId block) { return find_entries(block); }
+  std::span<const Entry> get_block_diffs(BlockId block) const { return find_entries(block); }
+
+  void add_diff(HomeDiff diff);
+  // Removes the diffs of `block` that have no pages.
+  void remove_empty_diffs(BlockId block);
+  void remove_block(BlockId block);
+  // Removes and returns the diffs for `homes`.
+  std::vector<RetainedDiff> take_diffs(const std::vector<ShardId>& homes);
+
   // The bytes that were superseded since the last sweep, and those that it left in shared buffers.
   size_t superseded_size = 0;
   size_t uncopied_size = 0;
-};
 
-// The diffs of `block` in a DiffSet.
-template <class Set>
-auto get_block_diffs(Set& diffs, BlockId block) {
-  struct Range {
-    auto begin() const { return bounds.first; }
-    auto end() const { return bounds.second; }
-    decltype(diffs.equal_range(block)) bounds;
-  };
-  return Range{diffs.equal_range(block)};
-}
+ private:
+  std::span<Entry> find_entries(BlockId block) const;
+
+  // No chunk is empty.
+  ChunkDirectory<std::vector<Entry>> chunks_;
+  size_t size_ = 0;
+};
 
 // `page_sets` names each block once, in ascending order.
 PageMask find_pages(const std::vector<PageSet>& page_sets, BlockId block);

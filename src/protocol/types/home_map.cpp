@@ -74,7 +74,7 @@ BlockRange HomeMap::find_freed_range(BlockId block) const {
 
 std::vector<HomePages> HomeMap::split_by_home(PageSet pages) const {
   std::vector<HomePages> groups;
-  const Region* found = find_region(pages.block);
+  const Region* found = pages.pages == 0 ? nullptr : find_region(pages.block);
   if (found == nullptr) return groups;
   const Region& region = *found;
   const uint64_t region_start = get_first_page(region.first_block);

@@ -16,8 +16,11 @@ void add_home_pages(std::vector<HomePages>& groups, ShardId home, PageMask pages
 
 void HomeTable::BlockHomes::group_pages(PageMask selected_pages,
                                         std::vector<HomePages>& groups) const {
-  for_each_part(
-      [&](PageMask part, ShardId home) { add_home_pages(groups, home, part & selected_pages); });
+  selected_pages &= pages;
+  if (homes.size() == 1) return add_home_pages(groups, get_home(0), selected_pages);
+  for_each_page(selected_pages, [&](unsigned index) {
+    add_home_pages(groups, get_home(index), get_page_bit(index));
+  });
 }
 
 const HomeTable::BlockHomes* HomeTable::find_block(BlockId block) const {

@@ -33,6 +33,8 @@ class PageStore {
   // The kBlockSize bytes of `block`, with all earlier diffs applied. Valid until the next call that
   // changes the same block in the same area.
   virtual std::byte* get_block(Area area, BlockId block) = 0;
+  // Hints that the bytes which `diff` changes are about to be accessed.
+  virtual void prefetch_bytes(Area /*area*/, const BlockDiff& /*diff*/) {}
   // The kBlockSize bytes of `block` in the view of the rank's latest worker, even if it has ended.
   // Only the unsent pages of a commit may be read, until the reply to that commit.
   virtual const std::byte* get_worker_block(Rank rank, BlockId block) = 0;

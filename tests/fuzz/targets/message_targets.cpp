@@ -72,7 +72,7 @@ std::vector<FuzzTarget> get_message_targets() {
   return {create_target<Envelope>("protocol_message"),
           create_target<membership::Message>("membership_message"),
           create_target<membership::JobRecord>("job_record"),
-          create_target<RequestFrame>("worker_request"),
+          create_target<RequestBatch>("worker_request"),
           create_target<WorkerReply>("worker_reply"),
           create_target<std::variant<PeerRequest, PeerReply>>("snapshot_message"),
           {"control_stream", decode_control_stream, create_control_streams}};
