@@ -8,6 +8,8 @@
 
 #include "channel/unnamed_file.h"
 #include "common/files.h"
+#include "common/serialization.h"
+#include "node/file_delta.h"
 #include "restart/image/process_image.h"
 
 namespace tidemark {
@@ -33,6 +35,11 @@ struct StoredFile {
 
   Bytes read_at(uint64_t offset, size_t size) {
     limit_cache(size);
+    return read_cached(offset, size);
+  }
+
+  // Dropping the base of a delta from the cache would first write it to the disk.
+  Bytes read_cached(uint64_t offset, size_t size) const {
     return Bytes::create(size, [&](std::span<std::byte> target) {
       const ssize_t read_size = check_system_call(
           ::pread(descriptor.get(), target.data(), size, static_cast<off_t>(offset)),
@@ -68,7 +75,13 @@ struct CheckpointStore::Files {
     return file == CheckpointFile::image ? checkpoint : log;
   }
 
+  BaseReader get_base_reader() const {
+    return std::bind_front(&StoredFile::read_cached, &checkpoint);
+  }
+
   StoredFile checkpoint;
+  // It exists once a newer checkpoint has used this one as its base.
+  std::optional<FileDeltaEncoder> encoder;
   StoredFile log;
   std::string error;
 };
@@ -167,10 +180,20 @@ void CheckpointStore::read_part(const PartAddress& address, size_t size,
                                 std::function<void(Bytes)> on_read) {
   if (address.file == CheckpointFile::input_log) write_inputs(address.shard, {});
   if (!get_error(address.shard).empty()) return;
+  const auto& checkpoints = shards_.at(address.shard).checkpoints;
+  const StoredCheckpoint base = address.base ? checkpoints.at(*address.base) : StoredCheckpoint{};
+  // The shared pages at the end of a regular checkpoint are of no use.
+  const uint64_t base_size = std::min(base.size, 2 * checkpoints.at(address.checkpoint).size);
   const auto part = std::make_shared<Bytes>();
   run_task(
       address.shard, address.checkpoint,
-      [=](Files& files) { *part = files.get_file(address.file).read_at(address.offset, size); },
+      [=](Files& files) {
+        *part = files.get_file(address.file).read_at(address.offset, size);
+        if (!base.files) return;
+        std::optional<FileDeltaEncoder>& encoder = base.files->encoder;
+        if (!encoder) encoder.emplace(base.files->get_base_reader(), base_size);
+        *part = encode_value(encoder->encode_bytes(*part));
+      },
       [part, on_read = std::move(on_read)] { on_read(*part); });
 }
 
@@ -178,12 +201,21 @@ void CheckpointStore::store_part(const PartAddress& address, Bytes bytes,
                                  std::function<void()> on_stored) {
   if (!is_open(address.shard, address.checkpoint)) return;
   const bool is_image = address.file == CheckpointFile::image;
-  uint64_t& size = shards_.at(address.shard).checkpoints.at(address.checkpoint).size;
-  if (is_image) size = std::max(size, address.offset + bytes.size());
+  auto& checkpoints = shards_.at(address.shard).checkpoints;
+  const std::optional<FileDelta> delta =
+      address.base ? decode_value<FileDelta>(bytes) : FileDelta{{{bytes}}};
+  if (!delta || (address.base && !is_open(address.shard, *address.base))) {
+    return fail_shard(address.shard, "a part of the checkpoint is malformed or lacks its base");
+  }
+  const std::shared_ptr<Files> base = address.base ? checkpoints.at(*address.base).files : nullptr;
+  uint64_t& size = checkpoints.at(address.checkpoint).size;
+  if (is_image) size = std::max(size, address.offset + delta->get_decoded_size());
   if (!check_size(address.shard)) return;
   run_task(
       address.shard, address.checkpoint,
-      [this, address, is_image, bytes = std::move(bytes)](Files& files) {
+      [this, address, is_image, base, delta = *delta,
+       bytes = std::move(bytes)](Files& files) mutable {
+        if (base) bytes = delta.decode_bytes(base->get_base_reader());
         // A backup that could not restore the checkpoint says so while the rank is healthy.
         if (is_image && address.offset == 0) check_image_processor(bytes.get_view());
         files.get_file(address.file).write_at(address.offset, bytes, options_.directory);

@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 
 #include <filesystem>
+#include <random>
 
 #include "channel/unnamed_file.h"
 #include "common/files.h"
@@ -49,6 +50,35 @@ class CheckpointStoreTest : public testing::Test {
                            failed_shards_.push_back(shard);
                          }};
 };
+
+TEST_F(CheckpointStoreTest, PartWithABaseHasLittleMoreThanTheChangedPages) {
+  constexpr CheckpointId kCopy{30};
+  std::mt19937 random(1);  // NOLINT(*-msc51-cpp,*-random-generator-seed)
+  std::string older((1 << 20) + 3, '\0');
+  std::ranges::generate(older, random);
+  // The encoder must find the base again after an insertion, a change and a removal.
+  std::string newer = older;
+  newer.insert(5000, 24, 'x').replace(300'001, 3, "abc").erase(700'000, 40'000);
+  for (const auto& [checkpoint, text] : {std::pair{kOlder, older}, {kNewer, newer}}) {
+    store_.open_checkpoint(kShard, checkpoint);
+    store_.store_part({kShard, checkpoint}, to_bytes(text), [] {});
+  }
+  store_.open_checkpoint(kShard, kCopy);
+  constexpr size_t kPartSize = 256 << 10;
+  size_t sent_size = 0;
+  for (size_t offset = 0; offset < newer.size(); offset += kPartSize) {
+    store_.read_part(
+        {kShard, kNewer, CheckpointFile::image, offset, kOlder},
+        std::min(kPartSize, newer.size() - offset), [&, offset](const Bytes& bytes) {
+          sent_size += bytes.size();
+          store_.store_part({kShard, kCopy, CheckpointFile::image, offset, kOlder}, bytes, [] {});
+        });
+  }
+  open_files(kNewer);
+  EXPECT_TRUE(read_text(open_files(kCopy).checkpoint) == newer);
+  EXPECT_LT(sent_size, 8 * 4096);
+  EXPECT_EQ(store_.count_bytes(), older.size() + 2 * newer.size());
+}
 
 TEST_F(CheckpointStoreTest, EachCheckpointHasTheInputsAfterIt) {
   store_.store_inputs(kShard, to_bytes("without a checkpoint"));

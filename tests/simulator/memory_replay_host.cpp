@@ -61,6 +61,7 @@ void MemoryReplayHost::read_checkpoint_part(const PartAddress& address, size_t s
   const std::vector<std::byte>& bytes =
       shards_.at(address.shard).at(address.checkpoint).get_file(address.file);
   if (failed_shards_.contains(address.shard)) return;
+  TIDEMARK_CHECK(!address.base || shards_.at(address.shard).contains(*address.base));
   TIDEMARK_CHECK(address.offset + size <= bytes.size());
   if (address.file == CheckpointFile::input_log) loop_.count_branch("checkpoint: input log copied");
   const Bytes part = Bytes::copy_from(std::span(bytes).subspan(address.offset, size));
@@ -70,6 +71,7 @@ void MemoryReplayHost::read_checkpoint_part(const PartAddress& address, size_t s
 void MemoryReplayHost::store_checkpoint_part(const PartAddress& address, Bytes bytes,
                                              std::function<void()> on_stored) {
   if (!shards_[address.shard].contains(address.checkpoint) || !begin_write(address.shard)) return;
+  TIDEMARK_CHECK(!address.base || shards_.at(address.shard).contains(*address.base));
   std::vector<std::byte>& stored =
       shards_.at(address.shard).at(address.checkpoint).get_file(address.file);
   stored.resize(std::max<size_t>(stored.size(), address.offset + bytes.size()));

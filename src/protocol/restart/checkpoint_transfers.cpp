@@ -28,6 +28,9 @@ CheckpointTransfers::Transfer CheckpointTransfers::plan_transfer(ShardId shard,
     if (is_new || !replica.is_in_sync) image.destinations.push_back(replica.node);
     if (!replica.is_in_sync) input_log.destinations.push_back(replica.node);
   }
+  if (is_new && checkpoint.is_part_of_commit && state.selected && input_log.destinations.empty()) {
+    image.next_address.base = state.selected->id;
+  }
   return {shard, checkpoint.id, {std::move(image), std::move(input_log)}};
 }
 

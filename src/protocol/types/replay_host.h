@@ -21,8 +21,10 @@ struct PartAddress {
   CheckpointId checkpoint{};
   CheckpointFile file = CheckpointFile::image;
   uint64_t offset = 0;
+  // An older checkpoint that all destinations have. The hosts may encode the part relative to it.
+  std::optional<CheckpointId> base;
   auto operator<=>(const PartAddress&) const = default;
-  TIDEMARK_FIELDS(shard, checkpoint, file, offset)
+  TIDEMARK_FIELDS(shard, checkpoint, file, offset, base)
 };
 
 // What a replica knows about a checkpoint's input log, apart from its bytes.

@@ -1,0 +1,50 @@
+// Encodes the parts of a file as ranges of a similar one. Two commit checkpoints of a rank differ
+// in few pages, but a change of its mappings shifts all later ones.
+#pragma once
+
+#include <functional>
+#include <unordered_map>
+#include <vector>
+
+#include "common/bytes.h"
+#include "common/fields.h"
+
+namespace tidemark {
+
+// Returns the `size` bytes at `offset` of the base file, or throws.
+using BaseReader = std::function<Bytes(uint64_t offset, size_t size)>;
+
+struct FileDelta {
+  // New bytes, followed by a range of the base.
+  struct Piece {
+    Bytes new_bytes;
+    uint64_t base_offset = 0;
+    uint32_t base_size = 0;
+    TIDEMARK_FIELDS(new_bytes, base_offset, base_size)
+  };
+  std::vector<Piece> pieces;
+
+  uint64_t get_decoded_size() const;
+  Bytes decode_bytes(const BaseReader& read_base) const;
+  TIDEMARK_FIELDS(pieces)
+};
+
+// Finds ranges that have moved by multiples of 8 bytes, and compares them byte by byte.
+class FileDeltaEncoder {
+ public:
+  // Indexes the first `base_size` bytes of the base, in about 1% of their size.
+  FileDeltaEncoder(BaseReader read_base, uint64_t base_size);
+
+  FileDelta encode_bytes(const Bytes& bytes) const;
+
+ private:
+  // The length of the common prefix of `bytes` and the base at `base_offset`.
+  size_t measure_match(std::span<const std::byte> bytes, uint64_t base_offset) const;
+
+  BaseReader read_base_;
+  uint64_t base_size_;
+  // The offset of each page of the base, by the hash of its first bytes.
+  std::unordered_map<size_t, uint64_t> offsets_;
+};
+
+}  // namespace tidemark
