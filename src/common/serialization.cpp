@@ -1,18 +1,25 @@
 #include "common/serialization.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace tidemark {
 namespace {
 
 // Below this size a copy is cheaper than a separate piece.
 constexpr size_t kMinimumReferenceSize = 2048;
+constexpr size_t kFullBufferSize = size_t{64} << 10;
 
 }  // namespace
 
 void PieceWriter::write_raw(const void* data, size_t size) {
   const auto* first = static_cast<const std::byte*>(data);
-  if (buffer_.capacity() == 0) buffer_.reserve(256);
+  if (buffer_.size() + size > buffer_.capacity()) {
+    // Growing the buffer for a message of many small diffs would copy them twice more.
+    const bool is_large = buffer_.size() >= kFullBufferSize / 8;
+    if (buffer_.capacity() >= kFullBufferSize) flush_buffer();
+    buffer_.reserve(is_large ? kFullBufferSize : std::max<size_t>(256, 2 * buffer_.size()));
+  }
   buffer_.insert(buffer_.end(), first, first + size);
 }
 
@@ -31,6 +38,11 @@ std::vector<Bytes> PieceWriter::take_pieces() {
 
 void PieceWriter::flush_buffer() {
   if (buffer_.empty()) return;
+  if (buffer_.size() >= kFullBufferSize / 2) {
+    const auto owner = std::make_shared<const std::vector<std::byte>>(std::exchange(buffer_, {}));
+    pieces_.emplace_back(owner, *owner);
+    return;
+  }
   pieces_.push_back(Bytes::copy_from(buffer_));
   buffer_.clear();
 }

@@ -85,13 +85,14 @@ void Migration::start_migration(const FirstWritersReply& first_writes, const Bar
 }
 
 void Migration::handle_message(NodeId /*source*/, MigrationPrepare& prepare) {
-  node_.send_to_children(prepare, prepare.moves.count_bytes());
+  const size_t size = prepare.moves.count_bytes();
+  for (const NodeId child : table_tree_.get_children()) node_.send_message(child, prepare, size);
   plan_ = std::move(prepare);
   // The release removes these copies anyway. Until then they would add to the old and new replicas.
   plan_.moves.for_each_block([&](BlockId block, const HomeTable::BlockHomes& moved) {
     coherence_.discard_pages({block, moved.pages});
   });
-  unready_count_ = node_.tree.get_children().size() + 1;
+  unready_count_ = table_tree_.get_children().size() + 1;
   // All replicas of the old home must be equal first: one may share a node with the new home.
   sequencer_.await_seals([this] {
     for (const ShardId shard : replicas_.get_primary_shards()) {
@@ -162,7 +163,7 @@ void Migration::handle_message(NodeId /*source*/, const MigrationReady& ready) {
                                  ready.combined_pages.end());
   if (--unready_count_ != 0) return;
   MigrationReady total = std::exchange(subtree_, {});
-  if (const auto parent = node_.tree.get_parent())
+  if (const auto parent = table_tree_.get_parent())
     return node_.send_message(*parent, std::move(total));
   const ShardId metadata = node_.configuration->get_metadata_shard();
   MoveEntry entry{plan_.moves};

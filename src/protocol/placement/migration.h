@@ -29,7 +29,10 @@ class Migration final : public BarrierParticipant {
         sequencer_(sequencer),
         coherence_(coherence),
         policy_(policy),
-        survey_(node, replicas, policy, std::move(has_arrived)),
+        table_tree_(*node.configuration, node.self,
+                    std::min(kTableTreeFanout,
+                             node.options.get_tree_fanout(node.configuration->members.size()))),
+        survey_(node, table_tree_, replicas, policy, std::move(has_arrived)),
         claim_release_barrier_(claim_release_barrier) {
     claim_release_barrier_.reset();
   }
@@ -65,6 +68,8 @@ class Migration final : public BarrierParticipant {
   void handle_message(NodeId source, const MigrationReady& ready);
 
  private:
+  static constexpr size_t kTableTreeFanout = 4;
+
   // Receives the pages that become combined.
   using SwitchHandler = std::function<void(std::vector<PageImage>)>;
   // The pages of one MigrationPages message, with their new homes.
@@ -89,6 +94,8 @@ class Migration final : public BarrierParticipant {
   Sequencer& sequencer_;
   Coherence& coherence_;
   MigrationPolicy& policy_;
+  // Surveys go up this tree and plans down it. A table of column strips has 600 kB for each GB.
+  const NodeTree table_tree_;
   WriterSurvey survey_;
   // The barrier counts at which this node last forwarded a ClaimStart, and applied a ClaimRelease.
   std::optional<uint64_t> claim_start_barrier_;

@@ -7,8 +7,13 @@ namespace {
 void add_writers(HomeTable& writers, BlockId block, const HomeTable::BlockHomes& added) {
   const HomeTable::BlockHomes* known = writers.find_block(block);
   const PageMask contested_pages = known == nullptr ? 0 : known->pages & added.pages;
-  writers.assign_block(block, added);
-  writers.assign_pages({block, contested_pages}, kNoSoleWriter);
+  if (contested_pages == 0) return writers.assign_block(block, added);
+  std::array<ShardId, kPagesPerBlock> homes{};
+  for_each_page(added.pages, [&](unsigned index) {
+    homes[index] =
+        (contested_pages & get_page_bit(index)) != 0 ? kNoSoleWriter : added.get_home(index);
+  });
+  writers.assign_pages({block, added.pages}, homes);
 }
 
 void merge_replies(FirstWritersReply& total, const FirstWritersReply& part) {
@@ -76,10 +81,10 @@ void WriterSurvey::add_stored_pages(FirstWritersReply& reply) const {
 
 void WriterSurvey::handle_message(NodeId /*source*/, const FirstWritersReply& reply) {
   merge_replies(subtree_, reply);
-  if (++answered_count_ <= node_.tree.get_children().size()) return;
+  if (++answered_count_ <= reply_tree_.get_children().size()) return;
   answered_count_ = 0;
   FirstWritersReply total = std::exchange(subtree_, {});
-  const auto parent = node_.tree.get_parent();
+  const auto parent = reply_tree_.get_parent();
   if (!parent) return std::exchange(on_complete_, {})(total);
   const size_t size = total.writers.count_bytes();
   node_.send_message(*parent, std::move(total), size);

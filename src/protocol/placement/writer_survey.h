@@ -16,9 +16,13 @@ class WriterSurvey {
   // Whether a local rank has completed its commit for the next barrier, or will commit no more.
   using ArrivalPredicate = std::function<bool(Rank)>;
 
-  WriterSurvey(const Endpoint<PlacementMessage>& node, const ReplicaSet& replicas,
-               MigrationPolicy& policy, ArrivalPredicate has_arrived)
-      : node_(node), replicas_(replicas), policy_(policy), has_arrived_(std::move(has_arrived)) {}
+  WriterSurvey(const Endpoint<PlacementMessage>& node, const NodeTree& reply_tree,
+               const ReplicaSet& replicas, MigrationPolicy& policy, ArrivalPredicate has_arrived)
+      : node_(node),
+        reply_tree_(reply_tree),
+        replicas_(replicas),
+        policy_(policy),
+        has_arrived_(std::move(has_arrived)) {}
 
   // The root calls this, for one survey at a time. A survey of claims completes only when every
   // rank has made a claim or has arrived.
@@ -35,6 +39,8 @@ class WriterSurvey {
   void add_stored_pages(FirstWritersReply& reply) const;
 
   const Endpoint<PlacementMessage>& node_;
+  // It has the root of the barriers' tree. Queries use that one, so they follow the last release.
+  const NodeTree& reply_tree_;
   const ReplicaSet& replicas_;
   MigrationPolicy& policy_;
   const ArrivalPredicate has_arrived_;

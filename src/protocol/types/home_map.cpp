@@ -123,8 +123,13 @@ PageMask HomeMap::get_pages_at_home(PageSet pages, ShardId home) const {
 }
 
 PageMask HomeMap::get_pages_at_homes(BlockId block, const HomeTable::BlockHomes& homes) const {
-  const std::vector<HomePages> groups = split_by_home({block, homes.pages});
+  const HomeTable::BlockHomes* moved = moved_pages_.find_block(block);
+  const PageMask moved_pages = moved == nullptr ? 0 : moved->pages & homes.pages;
   PageMask matching_pages = 0;
+  for_each_page(moved_pages, [&](unsigned index) {
+    if (moved->get_home(index) == homes.get_home(index)) matching_pages |= get_page_bit(index);
+  });
+  const std::vector<HomePages> groups = split_by_home({block, homes.pages & ~moved_pages});
   homes.for_each_part([&](PageMask pages, ShardId home) {
     const auto group = std::ranges::find(groups, home, &HomePages::home);
     if (group != groups.end()) matching_pages |= pages & group->pages;

@@ -1,12 +1,13 @@
 #include "protocol/types/home_table.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace tidemark {
 
 void add_home_pages(std::vector<HomePages>& groups, ShardId home, PageMask pages) {
   if (pages == 0) return;
-  for (HomePages& group : groups) {
+  for (HomePages& group : std::views::reverse(groups)) {
     if (group.home != home) continue;
     group.pages |= pages;
     return;
@@ -45,10 +46,14 @@ void HomeTable::assign_pages(PageSet pages, const std::array<ShardId, kPagesPerB
   BlockHomes merged{pages.pages | (previous == nullptr ? 0 : previous->pages)};
   std::array<uint16_t, kPagesPerBlock> indices{};
   auto end = indices.begin();
+  size_t previous_position = 0;
   for_each_page(merged.pages, [&](unsigned index) {
-    const bool is_assigned = (pages.pages & get_page_bit(index)) != 0;
-    *end++ =
-        static_cast<uint16_t>(to_index(is_assigned ? homes[index] : previous->get_home(index)));
+    if (previous != nullptr && (previous->pages & get_page_bit(index)) != 0) {
+      *end = previous->homes[previous->homes.size() == 1 ? 0 : previous_position++];
+    }
+    if ((pages.pages & get_page_bit(index)) != 0)
+      *end = static_cast<uint16_t>(to_index(homes[index]));
+    ++end;
   });
   const bool is_uniform = std::equal(indices.begin() + 1, end, indices.begin());
   merged.homes.assign(indices.begin(), is_uniform ? indices.begin() + 1 : end);
@@ -72,8 +77,14 @@ void HomeTable::assign_pages(PageSet pages, ShardId home) {
 
 void HomeTable::replace_block(BlockId block, BlockHomes homes) {
   Run run{get_next(block), std::move(homes)};
-  if (find_block(block) != nullptr) remove_blocks({block, run.end_block});
   auto next = runs_.lower_bound(block);
+  if (next != runs_.end() && next->first == block && next->second.end_block == run.end_block) {
+    next = runs_.erase(next);
+  } else if ((next != runs_.end() && next->first == block) ||
+             (next != runs_.begin() && std::prev(next)->second.end_block > block)) {
+    remove_blocks({block, run.end_block});
+    next = runs_.lower_bound(block);
+  }
   if (next != runs_.end() && next->first == run.end_block && next->second.homes == run.homes) {
     run.end_block = next->second.end_block;
     next = runs_.erase(next);
@@ -90,6 +101,11 @@ void HomeTable::assign_block(BlockId block, const BlockHomes& block_homes,
                              PageMask selected_pages) {
   const PageSet pages{block, block_homes.pages & selected_pages};
   if (block_homes.homes.size() == 1) return assign_pages(pages, block_homes.get_home(0));
+  if (pages.pages == block_homes.pages) {
+    const BlockHomes* previous = find_block(block);
+    if (previous == nullptr || (previous->pages & ~pages.pages) == 0)
+      return replace_block(block, block_homes);
+  }
   std::array<ShardId, kPagesPerBlock> homes{};
   for_each_page(pages.pages, [&](unsigned index) { homes[index] = block_homes.get_home(index); });
   assign_pages(pages, homes);

@@ -28,7 +28,9 @@ class HomeTable {
 
     // Requires that page `index` is in `pages`.
     ShardId get_home(unsigned index) const {
-      return ShardId{homes[homes.size() == 1 ? 0 : count_pages(pages & get_page_range(0, index))]};
+      if (homes.size() == 1) return ShardId{homes.front()};
+      return ShardId{
+          homes[pages == kAllPages ? index : count_pages(pages & get_page_range(0, index))]};
     }
     // Adds `pages & selected_pages` to `groups`.
     void group_pages(PageMask selected_pages, std::vector<HomePages>& groups) const;
@@ -36,7 +38,8 @@ class HomeTable {
     template <class Visitor>
     void for_each_part(Visitor&& visit) const {
       if (homes.size() == 1) return visit(pages, get_home(0));
-      for_each_page(pages, [&](unsigned index) { visit(get_page_bit(index), get_home(index)); });
+      auto home = homes.begin();
+      for_each_page(pages, [&](unsigned index) { visit(get_page_bit(index), ShardId{*home++}); });
     }
     bool operator==(const BlockHomes&) const = default;
     TIDEMARK_FIELDS(pages, homes)
