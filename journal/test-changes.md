@@ -187,6 +187,10 @@ keeps both cases with that much data, and adds delayed acknowledgements and idle
 `PartialConnectivity` allows 2.3 s for the eviction instead of 5 s. `LargeJobKeepsMostOfEachMachineForWorkersAndTheCache`
 expects a larger reserve for a recovery, which now includes a replay's copies of unchanged pages.
 
+`HistoryChecker` no longer takes a return from a barrier for proof that another rank's empty arrival is committed. It
+does so at the next commit or output of the rank that returned; see [round-trips.md](round-trips.md). Half of the random
+scenarios omit four of five contributions, and check the sum of the others.
+
 ## Remaining gaps
 
 - Since e08491c, the simulated node repeats an acquire after any `TDM_TIMED_OUT`, even without a
