@@ -20,7 +20,9 @@ SaveResult save_image(int, AddressRange) { return {.message = kReason}; }
 uint64_t measure_image(AddressRange) { return 0; }
 void restore_image(int, uint64_t, std::string_view) { throw std::runtime_error(kReason); }
 std::optional<std::string> restore_working_directory() { return kReason; }
+#ifndef __x86_64__
 void check_image_processor(std::span<const std::byte>) {}
+#endif
 int translate_thread_id(int thread_id) { return thread_id; }
 
 }  // namespace tidemark

@@ -5,7 +5,6 @@
 #include "restart/calls/record_reader.h"
 #include "restart/image/image_format.h"
 #include "restart/image/process_image.h"
-#include "restart/image/processor_features.h"
 #include "worker/restart/replayer.h"
 
 namespace tidemark::test {
@@ -47,9 +46,8 @@ void read_checkpoint_part(const std::string& input) {
 }
 
 std::vector<std::string> create_checkpoint_parts() {
-  ImageHeader header;
-  describe_processor().copy(header.processor.data(), header.processor.size() - 1);
-  return {to_raw_text(header) + create_image_records().front()};
+  return {to_raw_text(ImageHeader{.processor = {"sse3 ssse3 popcnt"}}) +
+          create_image_records().front()};
 }
 
 constexpr uint64_t kReplayedCommitCount = 2;
@@ -177,7 +175,7 @@ std::vector<FuzzTarget> get_restart_targets() {
   return {{"process_image", reject_on<std::runtime_error>(read_process_image), create_image_records,
            kFileInputCount},
           {"checkpoint_part", reject_on<std::runtime_error>(read_checkpoint_part),
-           create_checkpoint_parts, kFileInputCount},
+           create_checkpoint_parts},
           {"input_log", reject_on<std::runtime_error>(replay_input_log), create_input_logs,
            kFileInputCount},
           {"call_log", reject_on<std::runtime_error>(read_call_log), create_call_logs}};
