@@ -24,9 +24,15 @@ void initialize_crypto() {
 JobKey derive_key(const JobKey& key, std::string_view purpose) {
   initialize_crypto();
   JobKey result;
-  check_openssl(HMAC(EVP_sha256(), key.data(), key.size(),
-                     reinterpret_cast<const unsigned char*>(purpose.data()), purpose.size(),
-                     result.data(), nullptr));
+  // Each process derives a key first, so this is where a missing provider shows.
+  if (HMAC(EVP_sha256(), key.data(), key.size(),
+           reinterpret_cast<const unsigned char*>(purpose.data()), purpose.size(), result.data(),
+           nullptr) == nullptr) {
+    throw std::runtime_error(std::string("OpenSSL has no provider of HMAC-SHA-256 (") +
+                             take_openssl_error() +
+                             "). If openssl.cnf selects the FIPS provider, set OPENSSL_MODULES to "
+                             "the directory of fips.so");
+  }
   return result;
 }
 

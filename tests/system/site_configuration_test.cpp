@@ -78,5 +78,24 @@ rh-allow-sha1-signatures = yes
           .wait_for_exit());
 }
 
+TEST(Site, MissingFipsProviderIsExplained) {
+  const TemporaryDirectory directory;
+  write_file(directory.get_path() / "openssl.cnf", R"(openssl_conf = modules
+[modules]
+alg_section = algorithms
+[algorithms]
+default_properties = fips=yes
+)");
+  const ProcessResult result =
+      Process(directory,
+              {get_tidemark_executable(), "node", "--hosts", get_private_host(0), "--node-index=0",
+               "--replicas=1", "--", kWorker, "wait_at_barrier"},
+              {"OPENSSL_CONF=" + (directory.get_path() / "openssl.cnf").string(),
+               "TIDEMARK_SECRET=a secret for this test only"})
+          .wait_for_exit();
+  EXPECT_EQ(result.exit_status, 1);
+  EXPECT_THAT(result.error_output, HasSubstr("set OPENSSL_MODULES"));
+}
+
 }  // namespace
 }  // namespace tidemark::test
