@@ -20,7 +20,7 @@ INSTALL_PACKAGES ?= cmake/install-packages.sh
 JOBS ?= $(shell awk -v cores=$$(nproc) \
   '/^MemTotal/ { n = int($$2 / 2^21); print (n < 1 ? 1 : n < cores ? n : cores) }' /proc/meminfo)
 # Each test may run several nodes and workers, which mostly wait.
-TEST_JOBS ?= $(shell echo $$(( $$(nproc) / 2 + 1 )))
+TEST_JOBS ?= $(shell echo $$(( $$(nproc) * 3 / 4 + 1 )))
 
 BUILD_PACKAGES := g++ cmake ninja-build pkgconf libasio-dev libbenchmark-dev libcairo2-dev \
   libcereal-dev libcli11-dev libcurl4-openssl-dev libfmt-dev libgdal-dev libhwy-dev liblz4-dev \
@@ -157,12 +157,14 @@ sanitize-simulator: build-asan
 sanitize-thread: build-tsan
 	$(call test_with_sanitizer,tsan,$(TSAN_MODULES),-E '^etcd.EtcdJobTest')
 
-# The corpora, logs and failing inputs remain in $(BUILD_DIRECTORY)-fuzz/bin.
+# The corpora, logs and failing inputs remain in $(BUILD_DIRECTORY)-fuzz/bin. The test harness
+# depends on a C program that the fuzzer never runs, and that lacks the sanitizer's C++ runtime.
 fuzz:
 	@$(INSTALL_PACKAGES) $(BUILD_PACKAGES) $(TEST_PACKAGES) $(FUZZ_PACKAGES)
 	CC=clang CXX=clang++ $(CONFIGURE) -B $(BUILD_DIRECTORY)-fuzz -DCMAKE_BUILD_TYPE=None \
 	  -DTIDEMARK_SANITIZERS=address,undefined,fuzzer-no-link -DTIDEMARK_WITH_GDAL=OFF \
-	  -DCMAKE_CXX_FLAGS='-O1 -g1 -D_GLIBCXX_ASSERTIONS'
+	  -DCMAKE_CXX_FLAGS='-O1 -g1 -D_GLIBCXX_ASSERTIONS' \
+	  -DCMAKE_EXE_LINKER_FLAGS=-Wl,--allow-shlib-undefined
 	cmake --build $(BUILD_DIRECTORY)-fuzz -j $(JOBS) --target tidemark-fuzz
 	cd $(BUILD_DIRECTORY)-fuzz/bin && setarch --addr-no-randomize ./tidemark-fuzz | \
 	  xargs -n 1 -P $(JOBS) sh -c 'TIDEMARK_FUZZ_TARGET=$$0 setarch --addr-no-randomize \
