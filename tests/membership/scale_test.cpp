@@ -178,6 +178,7 @@ std::set<std::pair<NodeId, NodeId>> list_tree_links(const Configuration& configu
 TEST(MemberTree, EvictionChangesFewLinks) {
   const JobLayout layout = create_layout(1000, 1000);
   std::vector<Member> members;
+  members.reserve(1000);
   for (uint32_t index = 0; index < 1000; ++index) members.push_back({NodeId{index}, 1});
   Configuration configuration = plan_initial_configuration(layout, members);
   for (const uint32_t index : {0, 500, 999, 77}) {

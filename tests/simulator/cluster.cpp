@@ -18,6 +18,7 @@ Cluster::Cluster(EventLoop& loop, const Scenario& scenario, StepHandler handle_s
 
 void Cluster::start_job() {
   std::vector<Member> members;
+  members.reserve(scenario_.layout.host_indices.size());
   for (uint32_t index = 0; index < scenario_.layout.host_indices.size(); ++index) {
     members.push_back(create_node(NodeId{index}));
   }
