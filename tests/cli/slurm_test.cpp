@@ -33,8 +33,6 @@ TEST(Slurm, GivesEachTaskOneNode) {
   const SlurmStep step = read_step({}).value();
   std::vector<std::string> hosts;
   hosts.reserve(step.hosts.addresses.size());
-  hosts.reserve(step.hosts.addresses.size());
-  hosts.reserve(step.hosts.addresses.size());
   for (const NodeAddress& address : step.hosts.addresses) hosts.push_back(address.host);
   EXPECT_THAT(hosts, ElementsAre("n08", "n08", "n09", "n09", "n10"));
   EXPECT_EQ(step.node_index, 3);
