@@ -58,11 +58,12 @@ class BackupPlacer {
     return std::count(current_[shard].begin(), current_[shard].end(), node) == 0;
   }
 
-  // Returns the first shard of every node, then the second, and so on. Choosing backups in that
-  // order makes each round a permutation of the nodes, and so balances them.
+  // Returns the last shard of every node, then the one before, and so on. Choosing backups in that
+  // order makes each round a permutation of the nodes, and so balances them. The last rank gets the
+  // next node, with whose ranks it most likely shares pages (see HomeSelector).
   std::vector<size_t> assign_primaries(const std::vector<NodeId>& primaries) {
     std::vector<uint32_t> rounds(target_.size(), UINT32_MAX);
-    for (size_t shard = 0; shard < target_.size(); ++shard) {
+    for (size_t shard = target_.size(); shard-- > 0;) {
       for (const NodeId node : current_[shard]) get_load(node).was_empty = false;
       target_[shard] = {primaries[shard]};
       if (is_metadata(shard)) continue;

@@ -11,11 +11,11 @@ constexpr uint64_t kStepCount = 5;
 
 // In each step, every rank increments its own cell of one page in `commit_count` intervals, and
 // then checks the cells of all ranks.
-Scenario create_shared_page_scenario(uint64_t commit_count) {
+Scenario create_shared_page_scenario(uint64_t commit_count, uint64_t step_count = kStepCount) {
   std::array<Instructions, kRankCount> programs;
   for (uint32_t rank = 0; rank < kRankCount; ++rank) {
     Instructions& program = programs[rank];
-    for (uint64_t step = 1; step <= kStepCount; ++step) {
+    for (uint64_t step = 1; step <= step_count; ++step) {
       for (uint64_t commit = 0; commit < commit_count; ++commit) {
         program.insert(program.end(),
                        {acquire_lock(rank), increment_cell(rank), release_lock(rank)});
@@ -83,6 +83,43 @@ TEST(EarlyUpdates, InvalidateThePagesWhoseDiffsWereDropped) {
   Scenario scenario = create_early_update_scenario();
   scenario.options.max_logged_page_size = 1;
   EXPECT_EQ(run_with_many_schedules(scenario, 100)["node: early pages"], 0);
+}
+
+// Each rank increments its own word of one page, and has its diffs prepared.
+Scenario create_bulk_scenario() {
+  Scenario scenario = create_shared_page_scenario(1, 2);
+  for (CellIndex cell = 0; cell < kRankCount; ++cell) {
+    scenario.program.cells[cell] = {.offset = kPageSize / 2 + size_t{8} * cell, .size = 8};
+  }
+  scenario.options.max_outbox_size = 0;
+  scenario.options.max_exact_notice_count = 1;
+  return scenario;
+}
+
+TEST(CheckedRecords, OfSeparateWordsNeverMismatch) {
+  Scenario scenario = create_bulk_scenario();
+  scenario.options.max_exact_notice_count = SIZE_MAX;
+  Coverage coverage = run_with_many_schedules(scenario, 50);
+  EXPECT_GT(coverage["checked: records at homes"], 0);
+  EXPECT_GT(coverage["node: patched pages"], 0);
+  EXPECT_EQ(coverage["checked: rejected by a home"], 0);
+  EXPECT_EQ(coverage["checked: mismatch in a cache"], 0);
+}
+
+TEST(CheckedRecords, OfOneWordFallBackToMaskedRecordsAndFetches) {
+  Scenario scenario = create_shared_page_scenario(1);
+  scenario.options.max_outbox_size = 0;
+  Coverage coverage = run_with_many_schedules(scenario, 50);
+  EXPECT_GT(coverage["checked: rejected by a home"], 0);
+  EXPECT_GT(coverage["checked: mismatch in a cache"], 0);
+}
+
+TEST(Backups, GetNoEchoAndCopyPagesFromTheirReplicasDespiteACrash) {
+  Coverage coverage =
+      run_with_fault_at_every_step(create_bulk_scenario(), FaultKind::machine_crash);
+  EXPECT_GT(coverage["checked: crash while prepared"], 0);
+  EXPECT_GT(coverage["backup: diffs without an echo"], 0);
+  EXPECT_GT(coverage["backup: copied pages"], 0);
 }
 
 TEST(Patches, DelayTheBarrierThatOvertakesThem) {

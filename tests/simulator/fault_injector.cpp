@@ -18,7 +18,12 @@ void FaultInjector::record_step(NodeId node, std::string_view name) {
     loop_.schedule_event(0, [this, kind = fault.kind, target = fault.target.value_or(node)] {
       if (cluster_.get_exit_status() || cluster_.find_node(target) == nullptr) return;
       loop_.write_trace("{} at node {}", get_fault_name(kind), to_index(target));
-      loop_.count_branch(inject_fault(kind, target) ? get_fault_name(kind) : "fault: skipped");
+      const bool has_checked_records = cluster_.find_node(target)->has_prepared_checked_records();
+      if (!inject_fault(kind, target)) return loop_.count_branch("fault: skipped");
+      loop_.count_branch(get_fault_name(kind));
+      if (has_checked_records && kind == FaultKind::machine_crash) {
+        loop_.count_branch("checked: crash while prepared");
+      }
     });
   }
 }

@@ -419,10 +419,29 @@ void SimulatedNode::flush_messages() {
   }
 }
 
+bool SimulatedNode::has_prepared_checked_records() const {
+  if (is_stopped() || !protocol_->is_running()) return false;
+  for (uint32_t index = 0; index < configuration_->get_worker_count(); ++index) {
+    if (configuration_->get_primary(ShardId{index}) != member_.node) continue;
+    for (const auto& [key, diffs] : protocol_->get_replica(ShardId{index}).get_prepared_diffs()) {
+      for (const auto& [block, prepared] : diffs) {
+        if (get_checked_pages(prepared.diff) != 0) return true;
+      }
+    }
+  }
+  return false;
+}
+
 void SimulatedNode::count_statistics() {
   const ProtocolStatistics statistics = protocol_->get_statistics();
   loop_.count_branch("node: commits", statistics.commit_count);
   loop_.count_branch("node: prepared diffs", statistics.prepared_diff_count);
+  loop_.count_branch("checked: records at homes", statistics.checked_page_count);
+  loop_.count_branch("checked: rejected by a home", statistics.rejected_page_count);
+  loop_.count_branch("checked: mismatch in a cache", statistics.mismatched_page_count);
+  loop_.count_branch("backup: diffs without an echo", statistics.unechoed_diff_count);
+  loop_.count_branch("backup: copied pages", statistics.replica_copy_page_count);
+  loop_.count_branch("backup: copied later commits", statistics.late_replica_copy_page_count);
   loop_.count_branch("node: confirmed pages", statistics.confirmed_page_count);
   loop_.count_branch("node: pushed pages", statistics.pushed_page_count);
   loop_.count_branch("node: patched pages", statistics.patched_page_count);

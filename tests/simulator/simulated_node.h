@@ -58,6 +58,8 @@ class SimulatedNode final : private NodeHost, private SnapshotHost {
   // Sends SIGKILL to a running worker. Returns false if there is none.
   bool kill_random_worker();
 
+  bool has_prepared_checked_records() const;
+
   // Fences the workers that `configuration`, which all its members have entered, excludes.
   void fence_workers(std::shared_ptr<const Configuration> configuration);
   // Requires that no event is pending.

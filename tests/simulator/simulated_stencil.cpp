@@ -84,9 +84,10 @@ void SimulatedStencil::send_stencil_message(NodeId destination, StencilMessage m
   } else if (!std::get<BatchResult>(message).missing_indices.empty()) {
     loop_.count_branch("stencil: batches with missing diffs");
   }
-  Packet packet{.envelope = {std::visit([](const auto& part) { return part.epoch; }, message)},
-                .is_bulk = is_bulk,
-                .stencil_message = decode_value<StencilMessage>(encode_value(message))};
+  Packet packet;
+  packet.envelope.epoch = std::visit([](const auto& part) { return part.epoch; }, message);
+  packet.is_bulk = is_bulk;
+  packet.stencil_message = decode_value<StencilMessage>(encode_value(message));
   TIDEMARK_CHECK(packet.stencil_message.has_value());
   handlers_.send_packet(destination, std::move(packet));
 }

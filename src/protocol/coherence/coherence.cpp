@@ -13,10 +13,10 @@ Coherence::Coherence(const Endpoint<CoherenceMessage>& node, ReplicatedLog& log,
       cache_(node, copies),
       combined_(node, log, copies),
       restorer_(node, log.get_replicas(), combined_),
-      publisher_(node, log.get_replicas(), sequencer, copies, combined_, uses),
+      publisher_(node, log, sequencer, copies, combined_, uses),
       server_(node, log.get_replicas(), sequencer, copies, cache_, combined_, uses),
       notices_(node, cache_, combined_),
-      updates_(node, cache_) {
+      updates_(node, log, cache_) {
   sequencer.set_observer(publisher_);
 }
 

@@ -43,17 +43,18 @@ void Copysets::remove_subscriptions(std::optional<NodeId> node, PageSet pages) {
   if (copyset.subscriptions.empty()) blocks_.erase(pages.block);
 }
 
-PageMask Copysets::record_change(Subscription& subscription, PageMask pages) {
+PageMask Copysets::record_change(Subscription& subscription, PageMask pages, bool may_be_early) {
   const PageMask first_changes = pages & ~subscription.changed;
   const PageMask early = first_changes & subscription.changed_once & subscription.pushed;
   subscription.changed |= pages;
   subscription.changed_once = (subscription.changed_once & ~pages) | first_changes;
-  if (early_page_count_ >= options_.max_early_page_count) return 0;
+  if (!may_be_early || early_page_count_ >= options_.max_early_page_count) return 0;
   early_page_count_ += count_pages(early);
   return early;
 }
 
-void Copysets::record_seal(NodeId writer_node, PageSet pages, PageMask delta_pages, SealAck& ack,
+void Copysets::record_seal(NodeId writer_node, PageSet pages, PageMask delta_pages,
+                           const std::set<NodeId>& copying_nodes, SealAck& ack,
                            EarlyPages& early_pages) {
   const auto block = blocks_.find(pages.block);
   if (block == blocks_.end()) return;
@@ -75,7 +76,7 @@ void Copysets::record_seal(NodeId writer_node, PageSet pages, PageMask delta_pag
       subscription.changed_once &= ~affected;
     } else {
       shared |= affected;
-      const PageMask early = record_change(subscription, affected);
+      const PageMask early = record_change(subscription, affected, !copying_nodes.contains(node));
       if (early != 0) early_pages[node].push_back({pages.block, early});
       subscription.early_deltas |= early & delta_pages;
       affected &= ~early;

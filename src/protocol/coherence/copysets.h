@@ -2,6 +2,7 @@
 
 #include <array>
 #include <map>
+#include <set>
 
 #include "protocol/commit/messages.h"
 #include "protocol/types/block_map.h"
@@ -30,9 +31,10 @@ class Copysets {
   void remove_subscriber(NodeId node, PageSet pages) { remove_subscriptions(node, pages); }
   void remove_pages(PageSet pages) { remove_subscriptions(std::nullopt, pages); }
   // Records a seal with ack.version from `writer_node`, and fills in the rest of `ack`. The subset
-  // `delta_pages` has delta records. The caller must send what this adds to `early_pages`.
-  void record_seal(NodeId writer_node, PageSet pages, PageMask delta_pages, SealAck& ack,
-                   EarlyPages& early_pages);
+  // `delta_pages` has delta records. The caller must send what this adds to `early_pages`, which is
+  // nothing for `copying_nodes`.
+  void record_seal(NodeId writer_node, PageSet pages, PageMask delta_pages,
+                   const std::set<NodeId>& copying_nodes, SealAck& ack, EarlyPages& early_pages);
   PageMask get_subscribed_pages(BlockId block) const {
     const auto copyset = blocks_.find(block);
     return copyset == blocks_.end() ? 0 : copyset->second.subscribed_pages;
@@ -76,7 +78,7 @@ class Copysets {
   // Ends the subscriptions of `node`, or of all nodes.
   void remove_subscriptions(std::optional<NodeId> node, PageSet pages);
   // Records another node's change of `pages`, and returns the early ones.
-  PageMask record_change(Subscription& subscription, PageMask pages);
+  PageMask record_change(Subscription& subscription, PageMask pages, bool may_be_early);
 
   const ProtocolOptions& options_;
   uint64_t barrier_index_ = 0;

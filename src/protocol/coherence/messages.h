@@ -32,16 +32,19 @@ struct VersionedUpdate {
   // If this exceeds `version`, the contents are *partial*: of the diffs between the two, they have
   // those that their sender knows of.
   uint64_t last_version = 0;
+  // The whole pages are in the receiver's backup replica; see PageUpdate::log_position.
+  bool is_in_replica = false;
 
   static VersionedUpdate from_image(PageImage image, uint64_t version) {
     return {image.get_page_set(), version, std::move(image.contents)};
   }
+  bool has_whole_pages() const { return contents || is_in_replica; }
   size_t count_bytes() const {
     size_t size = contents ? contents->bytes.size() : 0;
     for (const VersionedDiff& sealed : diffs) size += sizeof sealed + sealed.diff.bytes.size();
     return size;
   }
-  TIDEMARK_FIELDS(pages, version, contents, diffs, last_version)
+  TIDEMARK_FIELDS(pages, version, contents, diffs, last_version, is_in_replica)
 };
 
 // Subscribes the sender to pages. One or more PageReply messages answer it.
@@ -70,6 +73,12 @@ struct Unsubscribe {
   TIDEMARK_FIELDS(pages)
 };
 
+struct LogPosition {
+  ShardId shard{};
+  uint64_t index = 0;
+  TIDEMARK_FIELDS(shard, index)
+};
+
 // One of `part_count` messages in which a home reports its changes at a barrier.
 struct PageUpdate {
   // Only the last message has the count, so the home can send the others while it builds more.
@@ -81,7 +90,9 @@ struct PageUpdate {
   // Marks an *early* update, which is complete in itself and has only the diffs of one interval.
   // The receiver keeps it for the barrier with this number. A page without a diff becomes invalid.
   std::optional<uint64_t> barrier_number;
-  TIDEMARK_FIELDS(part_count, version, invalid_pages, updates, barrier_number)
+  // All `updates` refer to the receiver's replica of this shard, as it is at this index.
+  std::optional<LogPosition> log_position;
+  TIDEMARK_FIELDS(part_count, version, invalid_pages, updates, barrier_number, log_position)
 };
 
 // The Lamport time of each node's latest known interval. Sparse: it has only the nodes that have

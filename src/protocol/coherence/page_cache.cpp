@@ -99,13 +99,17 @@ void PageCache::handle_update(const PageUpdate& update) {
     invalidate_copies(pushed.pages, pushed.version);
     unsubscribe_unused_pages(pushed.pages);
     const PageMask refused = pushed.pages.pages & ~install_update(pushed);
-    const auto entry = blocks_.find(pushed.pages.block);
-    if (refused == 0 || entry == blocks_.end()) continue;
+    if (refused == 0 || blocks_.find(pushed.pages.block) == blocks_.end()) continue;
     // These copies lack diffs that no later barrier delivers.
-    entry->second.patchable &= ~refused;
-    if (!pushed.contents) node_.statistics.unpatched_page_count += count_pages(refused);
+    forbid_patches({pushed.pages.block, refused});
+    if (!pushed.has_whole_pages()) node_.statistics.unpatched_page_count += count_pages(refused);
   }
   send_requests();
+}
+
+void PageCache::forbid_patches(PageSet pages) {
+  const auto entry = blocks_.find(pages.block);
+  if (entry != blocks_.end()) entry->second.patchable &= ~pages.pages;
 }
 
 void PageCache::record_missing_diffs(PageSet pages, uint64_t version) {
@@ -141,13 +145,18 @@ PageMask PageCache::install_update(const VersionedUpdate& update) {
   if (entry == blocks_.end()) return 0;
   CachedBlock& cached = entry->second;
   const PageMask current = select_current_pages(cached, update.pages, update.version);
-  PageMask accepted = update.contents ? current & cached.subscribed & ~cached.requested
-                                      : update.pages.pages & cached.patchable;
+  PageMask accepted = update.has_whole_pages() ? current & cached.subscribed & ~cached.requested
+                                               : update.pages.pages & cached.patchable;
   if (update.contents) {
     count_received_pages(cached, update.pages.pages);
     const PageMask written = accepted & (update.contents->pages | cached.resident);
     write_image(node_.store, Area::cache, {update.pages.pages, *update.contents}, written);
     add_resident_pages(block, cached, written);
+  } else if (update.is_in_replica && accepted != 0) {
+    copy_pages(node_.store.get_block(Area::cache, block),
+               node_.store.get_block(Area::replica, block), accepted);
+    add_resident_pages(block, cached, accepted);
+    node_.statistics.replica_copy_page_count += count_pages(accepted);
   } else if (!update.diffs.empty()) {
     count_received_pages(cached, update.pages.pages);
     node_.statistics.patched_page_count += count_pages(accepted);

@@ -40,6 +40,8 @@ class PageCache {
   // Returns false for a reply from before homes moved.
   bool handle_reply(const PageReply& reply);
   void handle_update(const PageUpdate& update);
+  // Only whole pages may update the copies of `pages`.
+  void forbid_patches(PageSet pages);
   // Copies of `pages` that are older than `version` lack a diff that no update will deliver.
   void record_missing_diffs(PageSet pages, uint64_t version);
   // Follows the last update of a barrier. All seals before that barrier have at most `version`.

@@ -7,6 +7,8 @@ namespace {
 
 // A bulk interval usually writes one range in each of a few arrays.
 constexpr size_t kMaxNoticeRangeCount = 16;
+// Blocks that a backup copies for one message.
+constexpr size_t kMaxReplicaUpdateCount = 128;
 
 // Covers the ascending single `blocks` with at most `range_count` ranges, leaving the longest gaps.
 std::vector<WrittenPages> merge_into_ranges(const std::vector<WrittenPages>& blocks,
@@ -43,6 +45,7 @@ void Publisher::handle_seal(SealedInterval& interval) {
       std::min<size_t>(node_.options.min_combining_node_count,
                        std::max<size_t>(node_.configuration->members.size(), 3) - 1);
   Copysets::EarlyPages early_pages;
+  const std::set<NodeId> copying_nodes = list_copying_nodes(interval);
   auto next_diff = interval.diffs.begin();
   for (const auto& [block, pages] : interval.pages) {
     const bool has_subscriber = copysets_.get_subscribed_pages(block) != 0;
@@ -51,7 +54,8 @@ void Publisher::handle_seal(SealedInterval& interval) {
       if (has_subscriber && next_diff->home == to_shard(key.writer))
         delta_pages |= get_delta_pages(next_diff->diff);
     }
-    copysets_.record_seal(interval.source, {block, pages}, delta_pages, interval.ack, early_pages);
+    copysets_.record_seal(interval.source, {block, pages}, delta_pages, copying_nodes, interval.ack,
+                          early_pages);
     copies_.mark_stale({block, pages}, key.writer);
   }
   promise_early_updates(early_pages, interval.ack);
@@ -66,6 +70,24 @@ void Publisher::handle_seal(SealedInterval& interval) {
     combined_.get_policy().record_write(
         diff, copysets_.get_widely_shared_pages({diff.block, diff.pages}, combining_node_count));
   }
+}
+
+std::set<NodeId> Publisher::list_copying_nodes(const SealedInterval& interval) const {
+  const auto is_subscribed = [this](PageSet pages) {
+    return (copysets_.get_subscribed_pages(pages.block) & pages.pages) != 0;
+  };
+  const size_t limit = node_.options.max_exact_notice_count;
+  if (interval.pages.size() < limit ||
+      std::cmp_less(std::ranges::count_if(interval.pages, is_subscribed), limit)) {
+    return {};
+  }
+  std::set<NodeId> nodes;
+  for (const HomeDiff& diff : interval.diffs) {
+    for (const Replica& backup : node_.configuration->get_backups(diff.home)) {
+      if (backup.is_in_sync) nodes.insert(backup.node);
+    }
+  }
+  return nodes;
 }
 
 void Publisher::handle_apply(const SealedInterval& interval) {
@@ -208,11 +230,44 @@ VersionedUpdate Publisher::build_patch(NodeId node, PageSet pages, uint64_t vers
   return patch;
 }
 
-void Publisher::send_update(NodeId node, uint64_t version, const Copysets::Changes& changes) {
+uint32_t Publisher::send_replica_updates(NodeId node, uint64_t version,
+                                         std::vector<PageSet>& page_sets) {
+  // For a few pages, the wait for the log could take longer than their diffs.
+  if (page_sets.size() < node_.options.max_exact_notice_count) return 0;
+  uint32_t part_count = 0;
+  for (const ShardId shard : replicas_.get_primary_shards()) {
+    if (!node_.configuration->has_in_sync_backup(shard, node)) continue;
+    const ShardReplica& replica = replicas_.get_replica(shard);
+    std::vector<VersionedUpdate> updates;
+    const auto send_part = [&] {
+      const size_t size = updates.size() * sizeof(VersionedUpdate);
+      node_.send_message(node,
+                         PageUpdate{.version = version,
+                                    .updates = std::exchange(updates, {}),
+                                    .log_position = {{shard, replica.get_last_change_index()}}},
+                         size);
+      ++part_count;
+    };
+    for (auto& [block, pages] : page_sets) {
+      const PageMask copied =
+          pages & replica.get_stored_pages(block) & ~replica.get_unsent_pages(block);
+      if (copied == 0) continue;
+      pages &= ~copied;
+      updates.push_back({.pages = {block, copied}, .version = version, .is_in_replica = true});
+      if (updates.size() == kMaxReplicaUpdateCount) send_part();
+    }
+    if (!updates.empty()) send_part();
+  }
+  if (part_count != 0) log_.expedite_entries();
+  return part_count;
+}
+
+void Publisher::send_update(NodeId node, uint64_t version, Copysets::Changes changes) {
   PageUpdate part{std::nullopt, version, changes.invalid_pages};
   size_t size = changes.invalid_pages.size() * sizeof(PageSet);
-  uint32_t part_count = 1;
+  uint32_t part_count = 1 + send_replica_updates(node, version, changes.pushed_pages);
   for (const PageSet& pages : changes.pushed_pages) {
+    if (pages.pages == 0) continue;
     if (size >= node_.options.get_batch_size()) {
       node_.send_message(node, std::exchange(part, {std::nullopt, version}),
                          std::exchange(size, 0));

@@ -11,13 +11,16 @@ namespace tidemark {
 
 // The home's side of coherence, for one epoch: serves the fetches of other nodes, and tells them
 // after each barrier how the pages that they cache have changed.
+//
+// The log has already brought the changes to a backup. If it caches many of the changed pages, it
+// copies them from its replica instead of getting their diffs again.
 class Publisher final : public SealObserver {
  public:
-  Publisher(const Endpoint<CoherenceMessage>& node, const ReplicaSet& replicas,
-            Sequencer& sequencer, WorkerCopies& copies, CombinedPages& combined,
-            PageUseObserver& uses)
+  Publisher(const Endpoint<CoherenceMessage>& node, ReplicatedLog& log, Sequencer& sequencer,
+            WorkerCopies& copies, CombinedPages& combined, PageUseObserver& uses)
       : node_(node),
-        replicas_(replicas),
+        log_(log),
+        replicas_(log.get_replicas()),
         sequencer_(sequencer),
         copies_(copies),
         combined_(combined),
@@ -47,9 +50,14 @@ class Publisher final : public SealObserver {
   void send_early_updates(IntervalKey key);
   // Covers those of `pages` that the logged diffs can bring up to date on `node`.
   VersionedUpdate build_patch(NodeId node, PageSet pages, uint64_t version) const;
-  void send_update(NodeId node, uint64_t version, const Copysets::Changes& changes);
+  // The backups that will copy the pages of `interval` from their replicas.
+  std::set<NodeId> list_copying_nodes(const SealedInterval& interval) const;
+  // Moves the pages that `node` can copy from `page_sets` into messages. Returns their number.
+  uint32_t send_replica_updates(NodeId node, uint64_t version, std::vector<PageSet>& page_sets);
+  void send_update(NodeId node, uint64_t version, Copysets::Changes changes);
 
   const Endpoint<CoherenceMessage>& node_;
+  ReplicatedLog& log_;
   const ReplicaSet& replicas_;
   Sequencer& sequencer_;
   WorkerCopies& copies_;

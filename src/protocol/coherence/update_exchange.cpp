@@ -36,9 +36,25 @@ void UpdateExchange::apply_release(const BarrierRelease& release, BarrierGate& g
   finish_if_complete();
 }
 
-void UpdateExchange::handle_message(NodeId source, const PageUpdate& update) {
+void UpdateExchange::handle_message(NodeId source, PageUpdate& update) {
   if (update.barrier_number) return add_early_update(source, update);
+  if (!update.log_position) return apply_update(source, update);
+  const auto [shard, index] = *update.log_position;
+  log_.await_entry(shard, index,
+                   [this, source, update = std::move(update)] { apply_update(source, update); });
+}
+
+void UpdateExchange::apply_update(NodeId source, const PageUpdate& update) {
   cache_.handle_update(update);
+  // A replica that has executed later commits gives valid copies, but not the bases of later diffs.
+  if (const std::optional<LogPosition>& position = update.log_position;
+      position &&
+      log_.get_replicas().get_replica(position->shard).get_last_change_index() > position->index) {
+    for (const VersionedUpdate& copied : update.updates) {
+      cache_.forbid_patches(copied.pages);
+      node_.statistics.late_replica_copy_page_count += count_pages(copied.pages.pages);
+    }
+  }
   if ((missing_part_counts_[source] += int64_t{update.part_count.value_or(0)} - 1) != 0) return;
   missing_part_counts_.erase(source);
   --missing_update_count_;

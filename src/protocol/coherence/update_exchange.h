@@ -3,6 +3,7 @@
 #include <map>
 
 #include "protocol/coherence/page_cache.h"
+#include "protocol/replication/replicated_log.h"
 #include "protocol/types/barrier_participant.h"
 
 namespace tidemark {
@@ -12,8 +13,8 @@ namespace tidemark {
 // nothing. Early updates (see Copysets) count too, and wait here until all others are applied.
 class UpdateExchange final : public BarrierParticipant {
  public:
-  UpdateExchange(const Endpoint<CoherenceMessage>& node, PageCache& cache)
-      : node_(node), cache_(cache) {}
+  UpdateExchange(const Endpoint<CoherenceMessage>& node, ReplicatedLog& log, PageCache& cache)
+      : node_(node), log_(log), cache_(cache) {}
 
   // Records the updates that a home has promised in its acknowledgement of a local interval.
   void add_promises(const SealAck& ack);
@@ -23,7 +24,7 @@ class UpdateExchange final : public BarrierParticipant {
   void split_release(BarrierRelease& release,
                      std::map<NodeId, BarrierRelease>& child_releases) override;
   void apply_release(const BarrierRelease& release, BarrierGate& gate) override;
-  void handle_message(NodeId source, const PageUpdate& update);
+  void handle_message(NodeId source, PageUpdate& update);
 
  private:
   struct EarlyUpdates {
@@ -33,12 +34,14 @@ class UpdateExchange final : public BarrierParticipant {
     DiffLog diffs;
   };
 
+  void apply_update(NodeId source, const PageUpdate& update);
   EarlyUpdates& get_early_updates(uint64_t barrier_number);
   void add_early_update(NodeId source, const PageUpdate& update);
   void apply_early_updates(const EarlyUpdates& early);
   void finish_if_complete();
 
   const Endpoint<CoherenceMessage>& node_;
+  ReplicatedLog& log_;
   PageCache& cache_;
   UpdateCounts promised_counts_;
   // The counts for the nodes of this subtree stay here, so the root does not get one for every

@@ -107,6 +107,9 @@ void Committer::send_stage(Rank rank, NodeId node, HomeNode& home) {
   if (std::exchange(home.unsent_size, 0) == 0) return;
   home.unsent.key = get_open_key(rank);
   home.unsent.sequence = home.stage_count++;
+  for (const auto& [staged, is_prepared] : home.unsent.parts) {
+    if (is_prepared) log_.retain_prepared_diff(home.unsent.key, home.unsent.sequence, staged);
+  }
   node_.send_message(node, std::exchange(home.unsent, {}), intervals_.at(rank).remote_size);
 }
 

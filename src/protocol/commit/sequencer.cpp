@@ -21,6 +21,7 @@ void Sequencer::handle_message(NodeId /*source*/, StageDiff& stage) {
 void Sequencer::add_stage(PendingInterval& interval, StageDiff stage) {
   ++interval.next_sequence;
   std::map<ShardId, std::vector<StagedDiff>> home_diffs;
+  PrepareOrigin origin{node_.get_primary(to_shard(stage.key.writer)), stage.sequence, true};
   const auto get_diff = [](const StageDiff::Part& part) -> const BlockDiff& {
     return part.staged.diff.diff;
   };
@@ -30,13 +31,15 @@ void Sequencer::add_stage(PendingInterval& interval, StageDiff stage) {
                         if (!part.is_prepared)
                           return add_staged_diff(interval.outbox_diffs, staged);
                         supersede_pages(interval.outbox_diffs, staged.get_compared_pages());
+                        const PageMask sent_pages = staged.diff.diff.pages;
                         reject_unusable_records(interval, staged.diff);
+                        origin.is_unchanged &= staged.diff.diff.pages == sent_pages;
                         home_diffs[staged.diff.home].push_back(std::move(staged));
                       });
   for (auto& [home, diffs] : home_diffs) {
     interval.prepared_homes.insert(home);
     node_.statistics.prepared_diff_count += diffs.size();
-    log_.append_entry(home, PrepareEntry{stage.key, std::move(diffs)});
+    log_.append_prepare_entry(home, {stage.key, std::move(diffs)}, origin);
   }
 }
 

@@ -68,6 +68,7 @@ void MigrationPolicy::record_write(Rank writer, const HomeDiff& write) {
     return;
   BlockUsage& block = foreign_usage_[diff.block];
   const PageMask unmoved = node_.home_map.get_unmoved_pages({diff.block, pages});
+  block.writers.add_pages(writer, pages);
   for_each_page(pages, [&](unsigned index) {
     PageUsage& page = record_use(block, index, writer);
     const uint16_t size = compute_write_weight(diff, index, writer);
@@ -106,14 +107,17 @@ void MigrationPolicy::record_other_users(PageSet pages) {
 
 HomeTable MigrationPolicy::take_first_writers() {
   HomeTable writers;
+  HomeSelector selector(*node_.configuration);
   for (const auto& [block, pages] : std::exchange(first_writes_, {})) {
     const auto usage = foreign_usage_.find(block);
     if (usage == foreign_usage_.end() || node_.home_map.find_region(block) == nullptr) continue;
     std::array<ShardId, kPagesPerBlock> targets{};
     std::ranges::transform(usage->second.pages, targets.begin(),
                            [](const PageUsage& page) { return to_shard(page.writer); });
-    const PageMask movable = pages & usage->second.used_pages & ~get_own_writes(block);
-    writers.assign_pages({block, node_.home_map.get_unmoved_pages({block, movable})}, targets);
+    const PageMask movable = node_.home_map.get_unmoved_pages(
+        {block, pages & usage->second.used_pages & ~get_own_writes(block)});
+    selector.select_homes(usage->second.writers, movable, targets);
+    writers.assign_pages({block, movable}, targets);
   }
   return writers;
 }
@@ -123,8 +127,10 @@ void MigrationPolicy::add_proposals(BarrierArrive& arrival) {
   for (const auto& [block, pages] : first_writes_) first_write_count += count_pages(pages);
   arrival.has_first_writes |= first_write_count >= node_.options.min_first_write_count;
   if ((node_.barrier_count + 1) % node_.options.migration_period != 0) return;
+  HomeSelector selector(*node_.configuration);
   for (auto block = foreign_usage_.begin(); block != foreign_usage_.end();) {
-    propose_block_moves(block->first, block->second, arrival.proposed_moves);
+    propose_block_moves(block->first, block->second, selector, arrival.proposed_moves);
+    if (!arrival.has_first_writes) block->second.writers = {};
     block = block->second.used_pages == 0 ? foreign_usage_.erase(block) : std::next(block);
   }
   if (!arrival.has_first_writes) first_writes_.clear();
@@ -134,7 +140,8 @@ void MigrationPolicy::add_proposals(BarrierArrive& arrival) {
   }
 }
 
-void MigrationPolicy::propose_block_moves(BlockId block, BlockUsage& usage, HomeTable& moves) {
+void MigrationPolicy::propose_block_moves(BlockId block, BlockUsage& usage, HomeSelector& selector,
+                                          HomeTable& moves) {
   usage.used_pages &= ~get_own_writes(block);
   if (node_.home_map.find_region(block) == nullptr) usage.used_pages = 0;
   const PageMask unmoved = node_.home_map.get_unmoved_pages({block, usage.used_pages});
@@ -146,6 +153,7 @@ void MigrationPolicy::propose_block_moves(BlockId block, BlockUsage& usage, Home
     const PageMask unused_at_home = unmoved & ~copies_.get_held_pages(to_rank(group.home), block);
     std::array<ShardId, kPagesPerBlock> targets{};
     PageMask moved = 0;
+    PageMask written = 0;
     const auto propose_move = [&](unsigned index, Rank rank) {
       targets[index] = to_shard(rank);
       if (targets[index] != group.home) moved |= get_page_bit(index);
@@ -158,6 +166,7 @@ void MigrationPolicy::propose_block_moves(BlockId block, BlockUsage& usage, Home
           page.write_size >= node_.options.large_write_size ? kLargeWriteStreak : kSmallWriteStreak;
       if (page.write_streak >= streak) {
         propose_move(index, page.writer);
+        if (page.write_size >= node_.options.large_write_size) written |= bit;
       } else if (idle_time >= kIdleBarrierCount && page.user_count <= kMaxSoleUserCount &&
                  (unused_at_home & bit) != 0) {
         propose_move(index, page.last_user);
@@ -166,6 +175,7 @@ void MigrationPolicy::propose_block_moves(BlockId block, BlockUsage& usage, Home
       }
       usage.used_pages &= ~bit;
     });
+    selector.select_homes(usage.writers, moved & written, targets);
     moves.assign_pages({block, moved}, targets);
   }
 }

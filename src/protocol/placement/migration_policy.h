@@ -6,6 +6,7 @@
 #include "protocol/coherence/page_use_observer.h"
 #include "protocol/coherence/worker_copies.h"
 #include "protocol/placement/first_moves.h"
+#include "protocol/placement/home_selector.h"
 #include "protocol/types/barrier_participant.h"
 #include "protocol/types/block_map.h"
 
@@ -19,7 +20,7 @@ uint64_t get_max_moved_page_count(const NodeEnvironment& node);
 // A page whose home's rank does not write it moves to the rank that keeps writing most of it. A
 // page that has never moved follows its first bulk write at the next barrier, unless one rank is
 // initializing the data for the others. A page that nobody writes any more moves, once, to its only
-// user.
+// user. HomeSelector may prefer another writer of a page that several nodes write.
 class MigrationPolicy final : public PageUseObserver {
  public:
   MigrationPolicy(const NodeEnvironment& node, const WorkerCopies& copies)
@@ -52,11 +53,14 @@ class MigrationPolicy final : public PageUseObserver {
   struct BlockUsage {
     PageMask used_pages = 0;
     std::array<PageUsage, kPagesPerBlock> pages;
+    // In this migration period.
+    BlockWriters writers;
   };
 
   uint16_t get_time() const { return static_cast<uint16_t>(node_.barrier_count); }
   PageUsage& record_use(BlockUsage& block, unsigned index, Rank rank) const;
-  void propose_block_moves(BlockId block, BlockUsage& usage, HomeTable& moves);
+  void propose_block_moves(BlockId block, BlockUsage& usage, HomeSelector& selector,
+                           HomeTable& moves);
   PageMask get_own_writes(BlockId block) const;
 
   const NodeEnvironment& node_;

@@ -14,7 +14,11 @@ struct LogAppend {
   // Every replica has the entries up to this index.
   uint64_t stable_index = 0;
   std::vector<LogEntry> entries;
-  TIDEMARK_FIELDS(shard, first_index, stable_index, entries)
+  // For each PrepareEntry that came from the receiver, by log index: the sequence number of its
+  // message. Such an entry has no diffs if they equal those that the receiver has retained. The
+  // parts of a message that was split may name each other's entries.
+  std::map<uint64_t, uint32_t> echo_sequences;
+  TIDEMARK_FIELDS(shard, first_index, stable_index, entries, echo_sequences)
 };
 
 // From a backup: it has executed the log up to `index`. Also its first message in each epoch.

@@ -4,8 +4,17 @@
 
 namespace tidemark {
 
-// The logs of this node's primary shards, as the layers above replication use them. A continuation
-// runs after the current event, and never once the epoch has ended.
+// The message in which the diffs of a PrepareEntry have reached the primary.
+struct PrepareOrigin {
+  NodeId node{};
+  // Counts the messages of the entry's interval.
+  uint32_t sequence = 0;
+  // The entry has exactly the message's prepared diffs for this shard.
+  bool is_unchanged = false;
+};
+
+// The logs of this node's shards, as the layers above replication use them. A continuation runs
+// after the current event, and never once the epoch has ended.
 class ReplicatedLog {
  public:
   virtual ~ReplicatedLog() = default;
@@ -15,6 +24,13 @@ class ReplicatedLog {
   // Executes the entry at the local primary. A small entry travels with the next one that someone
   // waits for.
   virtual void append_entry(ShardId shard, LogEntry entry) = 0;
+  // The same. If the origin is an in-sync backup, it does not get its own diffs back.
+  virtual void append_prepare_entry(ShardId shard, PrepareEntry entry, PrepareOrigin origin) = 0;
+  // At the origin, for each diff that it sends to be prepared, in order.
+  virtual void retain_prepared_diff(IntervalKey key, uint32_t sequence,
+                                    const StagedDiff& staged) = 0;
+  // At a backup: continues once the local replica has executed entry `index`.
+  virtual void await_entry(ShardId shard, uint64_t index, Continuation continuation) = 0;
   // Continues once every backup has all that was appended to `shards` so far.
   virtual void await_replication(const std::vector<ShardId>& shards, Continuation continuation) = 0;
   // The same, but without causing a message.

@@ -131,6 +131,37 @@ void Replicator::append_entry(ShardId shard, LogEntry entry) {
   }
 }
 
+void Replicator::append_prepare_entry(ShardId shard, PrepareEntry entry, PrepareOrigin origin) {
+  append_entry(shard, std::move(entry));
+  if (!node_.configuration->has_in_sync_backup(shard, origin.node)) return;
+  logs_.at(shard).echoes[replicas_.get_replica(shard).get_log_index()] = origin;
+}
+
+void Replicator::retain_prepared_diff(IntervalKey key, uint32_t sequence,
+                                      const StagedDiff& staged) {
+  if (!node_.configuration->has_in_sync_backup(staged.diff.home, node_.self)) return;
+  retained_diffs_[{staged.diff.home, key, sequence}].push_back(staged);
+}
+
+void Replicator::restore_echoes(LogAppend& append) {
+  for (const auto& [index, sequence] : append.echo_sequences) {
+    if (index < append.first_index || index >= append.first_index + append.entries.size()) continue;
+    auto& entry = std::get<PrepareEntry>(append.entries[index - append.first_index]);
+    auto retained = retained_diffs_.extract({append.shard, entry.key, sequence});
+    TIDEMARK_CHECK(!retained.empty());
+    if (!entry.diffs.empty()) continue;
+    entry.diffs = std::move(retained.mapped());
+    node_.statistics.unechoed_diff_count += entry.diffs.size();
+  }
+}
+
+void Replicator::await_entry(ShardId shard, uint64_t index, Continuation continuation) {
+  if (replicas_.get_replica(shard).get_log_index() >= index) {
+    return node_.defer_continuation(std::move(continuation));
+  }
+  entry_waiters_[shard].emplace(index, std::move(continuation));
+}
+
 void Replicator::await_replication(const std::vector<ShardId>& shards, Continuation continuation) {
   unsent_logs_.insert(shards.begin(), shards.end());
   observe_replication(shards, std::move(continuation));
@@ -181,6 +212,7 @@ void Replicator::advance_stable_index(ShardId shard) {
 
 void Replicator::handle_message(NodeId /*source*/, LogAppend& append) {
   ShardReplica& replica = replicas_.get_replica(append.shard);
+  restore_echoes(append);
   std::map<uint64_t, LogEntry>& early = early_entries_[append.shard];
   uint64_t index = append.first_index;
   const bool is_started = !unstarted_copies_.contains(append.shard);
@@ -205,6 +237,10 @@ void Replicator::handle_message(NodeId /*source*/, LogAppend& append) {
     return;
   }
   release_backup_entries(append.shard, append.stable_index);
+  auto& waiters = entry_waiters_[append.shard];
+  while (!waiters.empty() && waiters.begin()->first <= replica.get_log_index()) {
+    node_.defer_continuation(std::move(waiters.extract(waiters.begin()).mapped()));
+  }
   if (replica.get_log_index() >= append.first_index) unsent_acks_.insert(append.shard);
 }
 
@@ -237,6 +273,21 @@ void Replicator::handle_message(NodeId source, const LogPull& pull) {
   send_entries(pull.shard, source, pull.index, 0);
 }
 
+LogEntry Replicator::select_entry(LogAppend& append, uint64_t index, NodeId destination) const {
+  const LogEntry& entry = replicas_.get_replica(append.shard).get_entry(index);
+  if (std::holds_alternative<CopyEntry>(entry) && !is_joining(append.shard, destination)) {
+    return CopyEntry{};
+  }
+  const auto* prepare = std::get_if<PrepareEntry>(&entry);
+  const auto log = logs_.find(append.shard);
+  if (prepare == nullptr || log == logs_.end()) return entry;
+  const auto echo = log->second.echoes.find(index);
+  if (echo == log->second.echoes.end() || echo->second.node != destination) return entry;
+  append.echo_sequences[index] = echo->second.sequence;
+  if (echo->second.is_unchanged) return PrepareEntry{prepare->key};
+  return entry;
+}
+
 void Replicator::send_entries(ShardId shard, NodeId destination, uint64_t after_index,
                               uint64_t stable_index) {
   const ShardReplica& replica = replicas_.get_replica(shard);
@@ -246,11 +297,8 @@ void Replicator::send_entries(ShardId shard, NodeId destination, uint64_t after_
     size_t size = 0;
     while (after_index < replica.get_log_index() && size < kMaxBatchSize &&
            append.entries.size() < kMaxBatchEntryCount) {
-      const LogEntry& entry = replica.get_entry(++after_index);
-      const bool is_omitted =
-          std::holds_alternative<CopyEntry>(entry) && !is_joining(shard, destination);
-      size += get_payload_size(is_omitted ? append.entries.emplace_back(CopyEntry{})
-                                          : append.entries.emplace_back(entry));
+      size += get_payload_size(
+          append.entries.emplace_back(select_entry(append, ++after_index, destination)));
     }
     // Many small diffs are bulk data too.
     node_.send_message(destination, std::move(append), is_bulk && size != 0 ? SIZE_MAX : 0);
@@ -267,6 +315,7 @@ void Replicator::flush_messages() {
     }
     log.sent_index = replicas_.get_replica(shard).get_log_index();
     log.unsent_size = 0;
+    log.echoes.clear();
   }
   const bool is_disk_behind =
       node_.replay_host != nullptr && node_.replay_host->has_input_backlog();

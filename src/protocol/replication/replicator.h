@@ -28,6 +28,9 @@ class Replicator final : public ReplicatedLog {
 
   const ReplicaSet& get_replicas() const override { return replicas_; }
   void append_entry(ShardId shard, LogEntry entry) override;
+  void append_prepare_entry(ShardId shard, PrepareEntry entry, PrepareOrigin origin) override;
+  void retain_prepared_diff(IntervalKey key, uint32_t sequence, const StagedDiff& staged) override;
+  void await_entry(ShardId shard, uint64_t index, Continuation continuation) override;
   void await_replication(const std::vector<ShardId>& shards, Continuation continuation) override;
   void observe_replication(const std::vector<ShardId>& shards, Continuation continuation) override;
   void resend_pages(ShardId shard, PageSet pages) override;
@@ -63,6 +66,8 @@ class Replicator final : public ReplicatedLog {
     size_t unsent_size = 0;
     size_t unacknowledged_size = 0;
     std::deque<std::pair<uint64_t, std::shared_ptr<Waiter>>> waiters;
+    // The unsent entries that came from an in-sync backup, by index.
+    std::map<uint64_t, PrepareOrigin> echoes;
   };
 
   std::vector<NodeId> get_backups(ShardId shard, bool is_in_sync) const;
@@ -71,6 +76,9 @@ class Replicator final : public ReplicatedLog {
   void finish_synchronization();
   void release_backup_entries(ShardId shard, uint64_t stable_index);
   void advance_stable_index(ShardId shard);
+  // The form in which `destination` gets entry `index`. Completes append.echo_sequences.
+  LogEntry select_entry(LogAppend& append, uint64_t index, NodeId destination) const;
+  void restore_echoes(LogAppend& append);
   void send_entries(ShardId shard, NodeId destination, uint64_t after_index, uint64_t stable_index);
 
   const Endpoint<ReplicationMessage>& node_;
@@ -78,6 +86,11 @@ class Replicator final : public ReplicatedLog {
   std::map<ShardId, PrimaryLog> logs_;
   // Entries that overtook their predecessors, by index.
   std::map<ShardId, std::map<uint64_t, LogEntry>> early_entries_;
+  // The diffs that local ranks have sent to be prepared in shards with a backup here, by shard,
+  // interval and sequence number. They stay until their entry arrives.
+  std::map<std::tuple<ShardId, IntervalKey, uint32_t>, std::vector<StagedDiff>> retained_diffs_;
+  // The continuations of await_entry(), by index.
+  std::map<ShardId, std::multimap<uint64_t, Continuation>> entry_waiters_;
   // The local joining replicas that lack their CopyStart.
   std::set<ShardId> unstarted_copies_;
   std::set<ShardId> unsent_logs_;

@@ -254,7 +254,7 @@ void ShardReplica::execute(const ApplyCombinedEntry& entry) {
 void ShardReplica::execute(const InstallEntry& entry) {
   unpin_pages(store_, entry.image.get_page_set());
   write_image(store_, Area::replica, entry.image, kAllPages);
-  stored_pages_[entry.image.contents.block] |= entry.image.pages;
+  record_change(entry.image.get_page_set());
   remove_unsent_pages(entry.image.get_page_set());
 }
 
@@ -317,7 +317,12 @@ void ShardReplica::apply_diff(const BlockDiff& diff, const DiffFootprint& footpr
   }
   for (auto& [key, diffs] : prepared_) convert_records(diffs, diff.block, select_dependent_pages);
   store_.apply_diff(diff);
-  stored_pages_[diff.block] |= diff.pages;
+  record_change({diff.block, diff.pages});
+}
+
+void ShardReplica::record_change(PageSet pages) {
+  stored_pages_[pages.block] |= pages.pages;
+  last_change_index_ = header_.log_index + 1;
 }
 
 void ShardReplica::apply_foreign_diff(const BlockDiff& diff, const DiffFootprint& footprint) {

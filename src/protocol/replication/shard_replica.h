@@ -38,6 +38,8 @@ class ShardReplica {
   void forget_pages(PageSet pages);
 
   uint64_t get_log_index() const { return header_.log_index; }
+  // No later entry has changed a page of any replica.
+  uint64_t get_last_change_index() const { return last_change_index_; }
   // Requires that the entry is retained.
   const LogEntry& get_entry(uint64_t index) const;
   void release_entries(uint64_t last_index);
@@ -121,6 +123,7 @@ class ShardReplica {
   void convert_records(DiffSet& diffs, BlockId block, Selector&& select_pages);
   void convert_prepared_records(const std::vector<PageSet>& page_sets);
   void apply_diff(const BlockDiff& diff, const DiffFootprint& footprint);
+  void record_change(PageSet pages);
   // Ends the pins of the pages first.
   void apply_foreign_diff(const BlockDiff& diff, const DiffFootprint& footprint);
 
@@ -132,6 +135,7 @@ class ShardReplica {
   std::map<IntervalId, OutboxEntry> outbox_;
   std::map<IntervalKey, DiffSet> prepared_;
   BlockMap<PageMask> stored_pages_;
+  uint64_t last_change_index_ = 0;
   std::vector<PageSet> uncopied_writes_;
   bool lacks_unsent_pages_ = false;
   // The end of the log, which some in-sync replica may lack.

@@ -65,6 +65,8 @@ void ShardReplica::execute(const ResendEntry& entry) {
   const PageSet pages = entry.image.get_page_set();
   TIDEMARK_CHECK((find_pages(uncopied_writes_, pages.block) & pages.pages) == 0);
   remove_unsent_pages(pages);
+  // The backups' pages change only now.
+  last_change_index_ = header_.log_index + 1;
 }
 
 }  // namespace tidemark

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <compare>
 #include <cstdint>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -67,6 +68,12 @@ struct Configuration {
   ShardId get_metadata_shard() const { return ShardId{get_worker_count()}; }
   const ShardPlacement& get_placement(ShardId shard) const { return shards.at(to_index(shard)); }
   NodeId get_primary(ShardId shard) const { return get_placement(shard).replicas.front().node; }
+  std::span<const Replica> get_backups(ShardId shard) const {
+    return std::span(get_placement(shard).replicas).subspan(1);
+  }
+  bool has_in_sync_backup(ShardId shard, NodeId node) const {
+    return std::ranges::count(get_backups(shard), Replica{node, true}) != 0;
+  }
   bool has_member(const Member& member) const {
     return std::binary_search(members.begin(), members.end(), member);
   }

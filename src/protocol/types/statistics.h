@@ -19,6 +19,11 @@ struct ProtocolStatistics {
   uint64_t rejected_page_count = 0;
   // Copies that became invalid because they lacked the base of a checked record.
   uint64_t mismatched_page_count = 0;
+  // At a backup: prepared diffs that it did not get back, pages that its cache has copied from its
+  // replica, and the subset that had later commits.
+  uint64_t unechoed_diff_count = 0;
+  uint64_t replica_copy_page_count = 0;
+  uint64_t late_replica_copy_page_count = 0;
   uint64_t remote_fetch_count = 0;
   uint64_t received_page_count = 0;
   // Pages that reached this node again with no acquire or barrier since their last arrival.

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <vector>
+
+#include "common/pages.h"
+#include "protocol/types/configuration.h"
+
+namespace tidemark {
+
+// The ranks that have recently written one block.
+class BlockWriters {
+ public:
+  struct Writer {
+    Rank rank{};
+    PageMask pages = 0;
+  };
+
+  // Ignores further ranks once the list is full (I6).
+  void add_pages(Rank rank, PageMask pages);
+  const std::vector<Writer>& get_writers() const { return writers_; }
+
+ private:
+  std::vector<Writer> writers_;
+};
+
+// Chooses among the writers of the pages that move at one barrier.
+//
+// Every node that writes a page needs all its changes, and so does the home's backup. If the backup
+// is one of those nodes, each change takes one transfer less (see Publisher and Replicator).
+class HomeSelector {
+ public:
+  explicit HomeSelector(const Configuration& configuration)
+      : configuration_(configuration), loads_(configuration.get_worker_count()) {}
+
+  // `homes` has the main writer of each of `pages`. Replaces it with a writer whose backup also
+  // writes the page, unless that would overload the writer's shard.
+  void select_homes(const BlockWriters& writers, PageMask pages,
+                    std::array<ShardId, kPagesPerBlock>& homes);
+
+ private:
+  struct Load {
+    // The pages of which the rank is the main writer, and those that it has received.
+    uint64_t main_page_count = 0;
+    uint64_t assigned_page_count = 0;
+    double get_ratio() const;
+  };
+
+  // Among the writers of page `index`.
+  std::optional<Rank> find_least_loaded(const std::vector<BlockWriters::Writer>& writers,
+                                        unsigned index) const;
+
+  const Configuration& configuration_;
+  // Indexed by rank.
+  std::vector<Load> loads_;
+};
+
+}  // namespace tidemark
