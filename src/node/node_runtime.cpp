@@ -24,6 +24,9 @@ constexpr auto kFencedExitTimeout = 10'000ms;
 constexpr auto kHeapTrimDelay = 1s;
 // The output rate of DeltaEffort::smallest on one core.
 constexpr double kEncodedBytesPerSecond = 1.5e9;
+// If prediction saves this part of the bytes, few of the workers' own records cross the link. Both
+// ends then gain more from the processor time of DeltaEffort::fastest.
+constexpr double kMinPredictedSaving = 0.2;
 
 uint64_t generate_incarnation() {
   std::random_device device;
@@ -274,9 +277,10 @@ void NodeRuntime::adapt_delta_effort() {
       static_cast<double>(load.backlog_bytes + stencils_.count_queued_bytes()) /
       load.bytes_per_second;
   const double encoding_seconds = static_cast<double>(staged_bytes) / kEncodedBytesPerSecond;
-  if (backlog_seconds > 2 * encoding_seconds) {
+  const bool is_predicting = stencils_.get_saved_fraction() >= kMinPredictedSaving;
+  if (!is_predicting && backlog_seconds > 2 * encoding_seconds) {
     store_.get_node_state().delta_effort = DeltaEffort::smallest;
-  } else if (backlog_seconds < encoding_seconds) {
+  } else if (is_predicting || backlog_seconds < encoding_seconds) {
     store_.get_node_state().delta_effort = DeltaEffort::fastest;
   }
 }

@@ -29,7 +29,8 @@ ArrayBytes to_bytes(const std::vector<Real>& values) {
 struct Interval {
   ArrayWindow build_window() const {
     ArrayWindow window(0);
-    for (ArrayBlock location; location.array < committed.size(); ++location.array) {
+    for (ArrayBlock location; location.array < static_cast<uint8_t>(committed.size());
+         ++location.array) {
       for (location.offset = 0; location.offset < kArrayBlockCount; ++location.offset) {
         window.add_committed_pages(location, kAllPages,
                                    &committed[location.array][location.offset * kBlockSize]);
@@ -54,9 +55,17 @@ struct Interval {
   }
 
   PredictedBatch encode_diffs() const {
+    ArrayWindow sample = build_window();
+    for (const WindowDiff& diff : diffs) sample.apply_diff(diff);
+    const StencilModel model = search_model(sample, 0);
+    std::vector<WindowDiff> ordered_diffs;
+    for (const ArrayPredictor& predictor : model.predictors) {
+      std::ranges::copy_if(diffs, std::back_inserter(ordered_diffs), [&](const WindowDiff& diff) {
+        return diff.location.array == predictor.array;
+      });
+    }
     ArrayWindow window = build_window();
-    for (const WindowDiff& diff : diffs) window.apply_diff(diff);
-    return encode_batch(window, search_model(window, 0), diffs);
+    return encode_batch(window, model, ordered_diffs);
   }
 
   // Checks that each decoded diff equals its original.
@@ -64,7 +73,9 @@ struct Interval {
     ArrayWindow window = build_window();
     const std::map<uint32_t, Bytes> decoded = decode_batch(window, batch);
     for (const auto& [index, bytes] : decoded) {
-      EXPECT_TRUE(std::ranges::equal(bytes.get_view(), diffs.at(index).diff.bytes.get_view()));
+      const auto original =
+          std::ranges::find(diffs, batch.blocks.at(index).location, &WindowDiff::location);
+      EXPECT_TRUE(std::ranges::equal(bytes.get_view(), original->diff.bytes.get_view()));
     }
     return decoded.size();
   }
@@ -132,8 +143,8 @@ void expect_round_trip(const Interval& interval, const PredictedBatch& batch, do
 TEST(StencilCodec, FindsTheStrideAndTheStencilOfALinearSolver) {
   const Interval interval = simulate_species<double>(0);
   const PredictedBatch batch = interval.encode_diffs();
-  EXPECT_EQ(batch.shape.stride, kStride);
-  EXPECT_FALSE(batch.shape.is_single_precision);
+  EXPECT_EQ(batch.model.shape.stride, kStride);
+  EXPECT_FALSE(batch.model.shape.is_single_precision);
   expect_round_trip(interval, batch, 0.2);
 }
 
@@ -145,8 +156,8 @@ TEST(StencilCodec, PredictsANonlinearSolver) {
 TEST(StencilCodec, PredictsANonlinearSolverInSinglePrecision) {
   const Interval interval = simulate_species<float>(0.5F);
   const PredictedBatch batch = interval.encode_diffs();
-  EXPECT_EQ(batch.shape.stride, kStride);
-  EXPECT_TRUE(batch.shape.is_single_precision);
+  EXPECT_EQ(batch.model.shape.stride, kStride);
+  EXPECT_TRUE(batch.model.shape.is_single_precision);
   expect_round_trip(interval, batch, 0.7);
 }
 
@@ -154,8 +165,8 @@ TEST(StencilCodec, PredictsAnArrayOfStructures) {
   for (const Interval& interval :
        {simulate_species<double>(0.5, true), simulate_species<float>(0.5F, true)}) {
     const PredictedBatch batch = interval.encode_diffs();
-    EXPECT_EQ(batch.shape.field_count, 2);
-    EXPECT_EQ(batch.shape.stride, 2 * kStride);
+    EXPECT_EQ(batch.model.shape.field_count, 2);
+    EXPECT_EQ(batch.model.shape.stride, 2 * kStride);
     expect_round_trip(interval, batch, 0.9);
   }
 }
@@ -204,7 +215,8 @@ TEST(StencilCodec, PredictsTheSameBitsWithEveryInstructionSetAndRoundingMode) {
       FieldPredictor predictor{{{0}}, {}, {0.1}};
       for (int index = 0; index < std::ssize(pages); ++index) {
         const GridShape shape{index % 2 == 0, static_cast<uint8_t>(1 + index % 3)};
-        predict_field(window, shape, predictor, predictor.coefficients, index, 0, pages[index]);
+        predict_field(window, shape, predictor, predictor.coefficients, index, 0,
+                      pages[index].data());
         if (index % 6 != 5) continue;
         predictor.features.push_back(
             {{{0}, -index}, {{1}, 70 * index}, static_cast<int8_t>(index % 5 % 3 - 1)});
@@ -240,22 +252,19 @@ TEST(StencilCodec, OmitsTheDiffsThatDependOnADifferentCommittedPage) {
 TEST(StencilCodec, ReturnsNoWrongDiffFromAMalformedBatch) {
   const Interval interval = simulate_species<double>(0.5);
   const PredictedBatch original = interval.encode_diffs();
-  const std::vector<std::function<void(PredictedArray&)>> defects{
-      [](PredictedArray& array) { array.predictor.fields[0].coefficients.clear(); },
-      [](PredictedArray& array) { array.predictor.fields.clear(); },
-      [](PredictedArray& array) { array.tile_coefficients[0] = {}; },
-      [](PredictedArray& array) { array.predictor.fields[0].base.input.array = 200; },
-      [](PredictedArray& array) {
-        array.predictor.fields[0].features.at(0).first.offset = INT32_MIN;
-      },
-      [](PredictedArray& array) { array.blocks[0].location.offset = 200; },
-      [](PredictedArray& array) { array.blocks[0].records = array.blocks[1].records; },
-      [](PredictedArray& array) {
-        array.blocks[0].records = array.blocks[0].records.get_slice(1, 5000);
-      }};
+  using Fields = std::vector<FieldPredictor>;
+  const std::vector<std::function<void(Fields&, PredictedBlock&)>> defects{
+      [](Fields& fields, PredictedBlock&) { fields.clear(); },
+      [](Fields& fields, PredictedBlock&) { fields[0].coefficients.clear(); },
+      [](Fields& fields, PredictedBlock&) { fields[0].base.input.array = 200; },
+      [](Fields& fields, PredictedBlock&) { fields[0].features.at(0).first.offset = INT32_MIN; },
+      [](Fields&, PredictedBlock& block) { block.tile_coefficients[0] = {}; },
+      [](Fields&, PredictedBlock& block) { block.location.array = 200; },
+      [](Fields&, PredictedBlock& block) { block.location.offset = 200; },
+      [](Fields&, PredictedBlock& block) { block.records = block.records.get_slice(1, 5000); }};
   for (const auto& add_defect : defects) {
     PredictedBatch batch = original;
-    add_defect(batch.arrays.back());
+    add_defect(batch.model.predictors.back().fields, batch.blocks.back());
     EXPECT_LT(interval.count_decoded_diffs(batch), interval.diffs.size());
   }
 }

@@ -25,6 +25,13 @@ std::byte* ArrayWindow::allocate_block() {
   return owned_blocks_.emplace_back(std::make_unique_for_overwrite<BlockBuffer>())->bytes.data();
 }
 
+bool ArrayWindow::has_offset(uint32_t offset) const {
+  for (ArrayBlock location{0, offset}; contains_block(location); ++location.array) {
+    if (block_table_[get_table_index(location)].committed.pages != 0) return true;
+  }
+  return false;
+}
+
 void ArrayWindow::add_committed_pages(ArrayBlock location, PageMask pages, const std::byte* block) {
   add_block(location).committed = {pages, block};
 }

@@ -50,6 +50,8 @@ class ArrayWindow {
     return location.array < kMaxWindowArrayCount && location.offset >= first_offset_ &&
            location.offset - first_offset_ < kWindowBlockCount;
   }
+  // Whether any array has committed pages at `offset`.
+  bool has_offset(uint32_t offset) const;
   // Refers to `pages` of the kBlockSize bytes at `block`. If they change during their use, the
   // results are meaningless but within their bounds.
   void add_committed_pages(ArrayBlock location, PageMask pages, const std::byte* block);

@@ -11,40 +11,33 @@
 
 namespace tidemark {
 
+// By the index of a range of columns * GridShape::field_count + field.
+using TileCoefficients = std::map<uint32_t, std::vector<double>>;
+
 struct PredictedBlock {
-  // The index of the original in the encoder's diffs.
-  uint32_t diff_index = 0;
   ArrayBlock location;
   PageMask pages = 0;
   uint64_t original_hash = 0;
+  // They replace the predictor's, in this block and the array's later ones.
+  TileCoefficients tile_coefficients;
   Bytes records;
-  TIDEMARK_FIELDS(diff_index, location, pages, original_hash, records)
-};
-
-struct PredictedArray {
-  ArrayPredictor predictor;
-  // The tiles of the grid for which other coefficients than the predictor's are better, by
-  // tile index * GridShape::field_count + field.
-  std::map<uint64_t, std::vector<double>> tile_coefficients;
-  // In ascending order of offset.
-  std::vector<PredictedBlock> blocks;
-  TIDEMARK_FIELDS(predictor, tile_coefficients, blocks)
+  TIDEMARK_FIELDS(location, pages, original_hash, tile_coefficients, records)
 };
 
 struct PredictedBatch {
-  GridShape shape;
-  std::vector<PredictedArray> arrays;
+  StencilModel model;
+  std::vector<PredictedBlock> blocks;
   size_t count_record_bytes() const;
-  TIDEMARK_FIELDS(shape, arrays)
+  TIDEMARK_FIELDS(model, blocks)
 };
 
-// Requires that `diffs` are applied to `window`, and have no superseded records. Omits the diffs of
-// arrays without a predictor.
-PredictedBatch encode_batch(const ArrayWindow& window, const StencilModel& model,
+// Applies each of `diffs` to `window` and encodes it, so it is predicted from the earlier ones.
+// Requires that they have no superseded records, and that `model` predicts their arrays.
+PredictedBatch encode_batch(ArrayWindow& window, const StencilModel& model,
                             std::span<const WindowDiff> diffs);
 
-// `window` equals the encoder's without the batch's diffs. Returns the bytes of the verified diffs
-// by diff_index. Accepts malformed batches.
+// `window` equals the encoder's before the batch. Returns the bytes of the verified diffs by their
+// index. Accepts malformed batches.
 std::map<uint32_t, Bytes> decode_batch(ArrayWindow& window, const PredictedBatch& batch);
 
 }  // namespace tidemark

@@ -26,7 +26,7 @@ class FieldPrediction {
   static HWY_NOINLINE void predict_words(const ArrayWindow& window, GridShape shape,
                                          const FieldPredictor& predictor,
                                          std::span<const double> coefficients, int64_t page_index,
-                                         unsigned field, PageBuffer& output) {
+                                         unsigned field, std::byte* output) {
     FieldPrediction prediction(window, shape, page_index, field, coefficients[0]);
     for (size_t index = 0; index < predictor.features.size(); index += kPassFeatureCount) {
       const StencilFeature* features = &predictor.features[index];
@@ -98,9 +98,9 @@ class FieldPrediction {
     }
   }
 
-  void write_words(StencilTerm base_term, PageBuffer& output) {
+  void write_words(StencilTerm base_term, std::byte* output) {
     const Real* base = read_term(base_term, 0);
-    Real* words = reinterpret_cast<Real*>(output.data()) + first_word_;
+    Real* words = reinterpret_cast<Real*>(output) + first_word_;
     const int64_t step = get_step();
     const int64_t word_count = count_words();
 #pragma omp simd
@@ -137,7 +137,7 @@ namespace tidemark {
 
 void predict_field(const ArrayWindow& window, GridShape shape, const FieldPredictor& predictor,
                    std::span<const double> coefficients, int64_t page_index, unsigned field,
-                   PageBuffer& output) {
+                   std::byte* output) {
   const DefaultFloatEnvironment environment;
   const auto predict_words = TIDEMARK_DISPATCH(select_word_predictor)(shape);
   predict_words(window, shape, predictor, coefficients, page_index, field, output);

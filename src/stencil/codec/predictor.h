@@ -77,13 +77,14 @@ struct GridShape {
 struct StencilModel {
   GridShape shape;
   std::vector<ArrayPredictor> predictors;
+  TIDEMARK_FIELDS(shape, predictors)
 };
 
-// Writes the words of `field` in `output`, which is aligned for them. Uses `coefficients`, of which
-// there is one more than features, instead of the predictor's own. The words have the same bits on
-// every processor and in every floating-point environment.
+// Writes the words of `field` in the page at `output`, which is aligned for them. Uses
+// `coefficients`, of which there is one more than features, instead of the predictor's own. The
+// words have the same bits on every processor and in every floating-point environment.
 void predict_field(const ArrayWindow& window, GridShape shape, const FieldPredictor& predictor,
                    std::span<const double> coefficients, int64_t page_index, unsigned field,
-                   PageBuffer& output);
+                   std::byte* output);
 
 }  // namespace tidemark

@@ -35,6 +35,42 @@ void subtract_products(double* target, double factor, const double* source, size
   for (size_t row = 0; row < count; ++row) target[row] -= factor * source[row];
 }
 
+using WordTag = hn::CappedTag<uint64_t, 8>;
+
+unsigned compare_words(const uint64_t* first, const uint64_t* second, WordMask& mask) {
+  const WordTag tag;
+  unsigned count = 0;
+  for (uint8_t& bits : mask) {
+    unsigned line_bits = 0;
+    for (size_t lane = 0; lane < 8; lane += hn::Lanes(tag)) {
+      std::array<uint8_t, 8> lane_bits{};
+      hn::StoreMaskBits(tag, hn::LoadU(tag, first + lane) == hn::LoadU(tag, second + lane),
+                        lane_bits.data());
+      line_bits |= lane_bits[0] << lane;
+    }
+    bits = line_bits;
+    count += __builtin_popcount(line_bits);
+    first += 8;
+    second += 8;
+  }
+  return count;
+}
+
+void blend_words(const WordMask& mask, const uint64_t* source, uint64_t* target) {
+  const WordTag tag;
+  for (const uint8_t bits : mask) {
+    for (size_t lane = 0; lane < 8; lane += hn::Lanes(tag)) {
+      const std::array<uint8_t, 8> lane_bits{static_cast<uint8_t>(bits >> lane)};
+      const auto is_copied = hn::LoadMaskBits(tag, lane_bits.data());
+      hn::StoreU(
+          hn::IfThenElse(is_copied, hn::LoadU(tag, source + lane), hn::LoadU(tag, target + lane)),
+          tag, target + lane);
+    }
+    source += 8;
+    target += 8;
+  }
+}
+
 int64_t sum_sign_products(const uint64_t* signs, const uint64_t* masks, size_t word_count,
                           size_t lag) {
   const size_t skipped_count = lag / 64;
@@ -63,6 +99,16 @@ double compute_dot_product(const Column& first, const Column& second) {
 
 void subtract_multiple(Column& target, double factor, const Column& source) {
   TIDEMARK_DISPATCH(subtract_products)(target.data(), factor, source.data(), target.size());
+}
+
+unsigned find_equal_words(const std::byte* first, const std::byte* second, WordMask& mask) {
+  return TIDEMARK_DISPATCH(compare_words)(reinterpret_cast<const uint64_t*>(first),
+                                          reinterpret_cast<const uint64_t*>(second), mask);
+}
+
+void copy_words(const WordMask& mask, const std::byte* source_page, std::byte* target_page) {
+  TIDEMARK_DISPATCH(blend_words)
+  (mask, reinterpret_cast<const uint64_t*>(source_page), reinterpret_cast<uint64_t*>(target_page));
 }
 
 int64_t correlate_signs(std::span<const uint64_t> signs, std::span<const uint64_t> masks,

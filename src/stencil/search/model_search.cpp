@@ -36,7 +36,8 @@ class ModelSearch {
  public:
   ModelSearch(const ArrayWindow& window, std::stop_token stop_token)
       : window_(window), stop_token_(std::move(stop_token)) {
-    for (uint8_t array = 0; array < window.get_array_count(); ++array) {
+    for (unsigned index = 0; index < window.get_array_count(); ++index) {
+      const auto array = static_cast<uint8_t>(index);
       const std::vector<int64_t>& pages =
           inner_pages_.emplace_back(list_inner_pages(window, array));
       const size_t sample_count = kStrideOptions.sample_count;

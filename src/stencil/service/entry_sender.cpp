@@ -6,7 +6,7 @@ namespace {
 // The transport keeps unsent data for this long, which covers a late tick.
 constexpr double kLinkReserveSeconds = 0.01;
 // With a shorter backlog, the link has sent the diffs before a batch is encoded and decoded.
-constexpr double kMinBacklogSeconds = 0.04;
+constexpr double kMinBacklogSeconds = 0.08;
 // Unanswered batches for each encoder, which bound the wait for a slow decoder. Each log may have
 // kMinLogBatchCount, so that a stalled backup delays no other.
 constexpr size_t kEncoderBatchCount = 6;
@@ -15,6 +15,8 @@ constexpr size_t kMinLogBatchCount = 2;
 constexpr size_t kBackoffFactor = 16;
 // A program can map regions of ever new sizes (I6).
 constexpr size_t kMaxHistoryCount = 4096;
+// Several steps of a full node.
+constexpr double kMaxRecentBytes = 1e9;
 
 }  // namespace
 
@@ -26,11 +28,22 @@ bool EntrySender::can_predict(LogKey log) const {
              replicas.end();
 }
 
+bool EntrySender::has_backlog() const {
+  const LinkState link = context_.host.get_link_state();
+  return static_cast<double>(link.backlog_bytes + count_queued_bytes()) >=
+         kMinBacklogSeconds * link.bytes_per_second;
+}
+
 std::ranges::subrange<EntrySender::Intervals::iterator> EntrySender::get_intervals(LogKey log) {
   return {intervals_.lower_bound({log, 0}), intervals_.upper_bound({log, UINT64_MAX})};
 }
 
 void EntrySender::observe_entry(LogKey log, uint64_t log_index, const LogEntry& entry) {
+  recent_bytes_ += static_cast<double>(get_payload_size(entry));
+  if (recent_bytes_ > kMaxRecentBytes) {
+    recent_bytes_ /= 2;
+    recent_saved_bytes_ /= 2;
+  }
   if (std::holds_alternative<ApplyOwnEntry>(entry) || std::holds_alternative<InstallEntry>(entry)) {
     // A batch waits for its base, and so for all entries before it.
     for (auto& [key, interval] : get_intervals(log)) flush_interval(log.destination, interval);
@@ -66,10 +79,7 @@ EntrySender::Interval& EntrySender::prepare_interval(LogKey log, const Region& r
     if (model != interval.model) flush_interval(log.destination, interval);
     interval.model = std::move(model);
   }
-  const LinkState link = context_.host.get_link_state();
-  interval.had_backlog |=
-      context_.is_forced() || static_cast<double>(link.backlog_bytes + count_queued_bytes()) >=
-                                  kMinBacklogSeconds * link.bytes_per_second;
+  interval.had_backlog = interval.had_backlog || has_backlog();
   interval.idle_tick_count = 0;
   return interval;
 }
@@ -168,6 +178,7 @@ size_t EntrySender::count_batches(LogKey log) const {
 
 // The batches of one log are decoded one after the other, so those of different logs alternate.
 bool EntrySender::start_batch() {
+  if (!has_backlog()) return false;
   std::multimap<size_t, Intervals::value_type*> candidates;
   for (auto& entry : intervals_) {
     if (entry.second.diffs.get_queued_bytes() == 0) continue;
@@ -212,7 +223,6 @@ void EntrySender::encode_stripe(LogKey log, WindowPlan plan,
       [entries = std::move(entries), window = std::move(window), plan = std::move(plan),
        model]() mutable {
         for (const WindowDiff& diff : plan.input_diffs) window.apply_diff(diff);
-        for (const WindowDiff& diff : plan.diffs) window.apply_diff(diff);
         entries.batch = encode_batch(window, model->model, plan.diffs);
         return std::move(entries);
       },
@@ -230,8 +240,9 @@ void EntrySender::send_batch(PredictedEntries entries, const RegionModel& model,
     original_size += find_staged_diff(envelope)->bytes.size();
   }
   const uint64_t size = entries.batch.count_record_bytes();
-  models_.record_batch(model, static_cast<double>(original_size) - static_cast<double>(size),
-                       seconds);
+  const double saved_bytes = static_cast<double>(original_size) - static_cast<double>(size);
+  models_.record_batch(model, saved_bytes, seconds);
+  recent_saved_bytes_ += saved_bytes;
   statistics_.predicted_diff_count += entries.envelopes.size();
   statistics_.original_bytes += original_size;
   statistics_.predicted_bytes += size;

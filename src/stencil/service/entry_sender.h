@@ -30,6 +30,7 @@ class EntrySender {
   void discard_entries();
 
   uint64_t count_queued_bytes() const;
+  double get_saved_fraction() const { return recent_saved_bytes_ / std::max(recent_bytes_, 1.0); }
   const StencilStatistics& get_statistics() const { return statistics_; }
   bool is_idle() const { return intervals_.empty() && batches_.empty(); }
   void request_stop() { models_.request_stop(); }
@@ -61,8 +62,9 @@ class EntrySender {
   };
 
   bool can_predict(LogKey log) const;
+  bool has_backlog() const;
   std::ranges::subrange<Intervals::iterator> get_intervals(LogKey log);
-  // Handles an entry that ends an interval or changes the committed pages.
+  // Counts an entry, and handles one that ends an interval or changes the committed pages.
   void observe_entry(LogKey log, uint64_t log_index, const LogEntry& entry);
   Interval& prepare_interval(LogKey log, const Region& region);
   // Sends the queued entries as they are.
@@ -90,6 +92,9 @@ class EntrySender {
   // This many diffs are not queued, because the backups have failed to decode.
   size_t backoff_diff_count_ = 0;
   bool is_tick_scheduled_ = false;
+  // Decaying sums over all entries.
+  double recent_bytes_ = 0;
+  double recent_saved_bytes_ = 0;
   StencilStatistics statistics_;
 };
 

@@ -48,15 +48,17 @@ Envelope IntervalDiffs::take_entry(const RegionModel* model) {
   return take_envelope(*best.second, best.second->queue.begin()->first);
 }
 
+// A worker stages its diffs in bursts of about a stripe. If the link sends each burst before the
+// next one, prediction would only take processor time from the workers.
 bool IntervalDiffs::has_passed_stripe(const RegionModel& model, int64_t begin) const {
   return std::ranges::all_of(model.schedules, [&](const ArraySchedule& schedule) {
     const auto entry = regions_.find(model.regions[schedule.array]);
     if (entry == regions_.end()) return false;
     const RegionDiffs& diffs = entry->second;
     const int64_t position = diffs.last_offset + schedule.lag - begin;
-    return diffs.last_offset >= diffs.first_offset
-               ? position >= context_.options.stripe_block_count - 1
-               : position <= 0;
+    const int64_t block_count = context_.options.stripe_block_count;
+    return diffs.last_offset >= diffs.first_offset ? position >= 2 * block_count - 1
+                                                   : position <= -block_count;
   });
 }
 
@@ -83,12 +85,12 @@ std::optional<WindowPlan> IntervalDiffs::take_stripe(const RegionModel& model, b
   if (!begin) return std::nullopt;
   WindowPlan plan;
   std::map<ArrayBlock, bool> locations;
-  for (const ArraySchedule& schedule : model.schedules) {
-    const auto entry = regions_.find(model.regions[schedule.array]);
-    if (entry == regions_.end()) continue;
-    for (int64_t index = 0; index < context_.options.stripe_block_count; ++index) {
+  // The arrays alternate, so that their common inputs are still in the processor's cache.
+  for (int64_t index = 0; index < context_.options.stripe_block_count; ++index) {
+    for (const ArraySchedule& schedule : model.schedules) {
+      const auto entry = regions_.find(model.regions[schedule.array]);
       const int64_t offset = *begin - schedule.lag + index;
-      if (!entry->second.queue.contains(offset)) continue;
+      if (entry == regions_.end() || !entry->second.queue.contains(offset)) continue;
       plan.diffs.push_back(
           {{schedule.array, static_cast<uint32_t>(offset)}, entry->second.blocks.at(offset).diff});
       for (const auto& [input, distances] : schedule.inputs) {

@@ -33,7 +33,8 @@ class IntervalDiffs {
   // Requires one.
   Envelope take_entry(const RegionModel* model);
   // Dispatches the queued diffs of a stripe: a range of offsets, shifted by each array's lag.
-  // Unless `is_complete`, only a stripe that the worker has passed in every predicted array.
+  // Unless `is_complete`, only a stripe that the worker has left well behind in every predicted
+  // array.
   std::optional<WindowPlan> take_stripe(const RegionModel& model, bool is_complete);
   // The range of offsets with the most bytes, in `regions`.
   WindowPlan select_sample(const std::vector<BlockId>& regions) const;

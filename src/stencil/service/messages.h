@@ -34,7 +34,8 @@ struct PredictedEntries {
   // See ArrayWindow.
   uint32_t first_offset = 0;
   std::vector<InputBlock> inputs;
-  // By diff_index. Each satisfies find_staged_diff(), and lacks the bytes of that diff.
+  // One for each of batch.blocks. Each satisfies find_staged_diff(), and lacks the bytes of that
+  // diff.
   std::vector<Envelope> envelopes;
   PredictedBatch batch;
   TIDEMARK_FIELDS(epoch, shard, batch_index, base_log_index, first_offset, inputs, envelopes, batch)

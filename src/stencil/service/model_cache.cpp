@@ -6,16 +6,20 @@ namespace tidemark {
 namespace {
 
 constexpr size_t kMaxModelCount = 32;
-// The link time that a batch saves has to exceed this multiple of its encoding time per core: once
-// for each end, and once as a margin. It then gains even if every core is busy.
-constexpr double kMinGainFactor = 3;
+// The link time that a batch saves has to exceed this multiple of its encoding time per core, which
+// includes the decoder's. It then gains even if the transfer keeps every core busy.
+constexpr double kMinGainFactor = 1.8;
+// Each refusal lowers a model's cost, so that it gets another trial after a slow period.
+constexpr double kRefusalDecayFactor = 0.999;
+// These batches fault in the threads' memory, and do not count.
+constexpr unsigned kWarmupBatchCount = 16;
 // Until a model's first batch.
 constexpr double kEncodingSecondsPerPage = 4e-6;
 // Hardly any model repays its time above this rate for each encoder.
 constexpr double kMaxBytesPerEncoderSecond = 200e6;
 // The clock's rate with StencilPolicy::always.
 constexpr double kForcedBytesPerSecond = 10e6;
-constexpr double kBatchDecayFactor = 0.95;
+constexpr double kBatchDecayFactor = 0.99;
 // After search n, none starts for n / kPauseDivisor times its duration.
 constexpr unsigned kMaxSearchCount = 64;
 constexpr double kPauseDivisor = 2;
@@ -24,15 +28,14 @@ constexpr double kPauseDivisor = 2;
 constexpr double kMinLifetimeFactor = 8;
 constexpr double kMaxLifetimeFactor = 256;
 
-double count_saved_bytes(const ArrayWindow& window, const StencilModel& model,
-                         const std::vector<WindowDiff>& diffs) {
-  double saved_bytes = 0;
-  for (const PredictedArray& array : encode_batch(window, model, diffs).arrays) {
-    for (const PredictedBlock& block : array.blocks) {
-      saved_bytes += static_cast<double>(diffs[block.diff_index].diff.bytes.size()) -
-                     static_cast<double>(block.records.size());
-    }
-  }
+double count_saved_bytes(ArrayWindow& window, const StencilModel& model,
+                         std::vector<WindowDiff> diffs) {
+  std::erase_if(diffs, [&](const WindowDiff& diff) {
+    return std::ranges::count(model.predictors, diff.location.array, &ArrayPredictor::array) == 0;
+  });
+  double saved_bytes =
+      -static_cast<double>(encode_batch(window, model, diffs).count_record_bytes());
+  for (const WindowDiff& diff : diffs) saved_bytes += static_cast<double>(diff.diff.bytes.size());
   return saved_bytes;
 }
 
@@ -51,10 +54,10 @@ void ModelCache::record_diff(size_t size) {
 }
 
 // Prefers the same predecessor, then the most regions, because more may still change.
-const ModelCache::Entry* ModelCache::find_entry(const ModelKey& key) const {
-  const Entry* best = nullptr;
+ModelCache::Entry* ModelCache::find_entry(const ModelKey& key) {
+  Entry* best = nullptr;
   std::tuple<bool, size_t, double> best_score;
-  for (const auto& [other, entry] : entries_) {
+  for (auto& [other, entry] : entries_) {
     if (other.region_size != key.region_size ||
         !std::ranges::includes(other.changed_regions, key.changed_regions)) {
       continue;
@@ -67,18 +70,20 @@ const ModelCache::Entry* ModelCache::find_entry(const ModelKey& key) const {
   return best;
 }
 
-std::shared_ptr<const RegionModel> ModelCache::find_model(const ModelKey& key) const {
-  const Entry* entry = find_entry(key);
+std::shared_ptr<const RegionModel> ModelCache::find_model(const ModelKey& key) {
+  Entry* entry = find_entry(key);
   if (entry == nullptr) return nullptr;
   if (context_.is_forced()) return entry->model;
   const double saved_seconds = entry->saved_bytes / context_.host.get_link_state().bytes_per_second;
   const unsigned core_count =
       std::min(context_.options.core_count, 2 * context_.options.get_encoder_count());
-  return saved_seconds * core_count > kMinGainFactor * entry->encoding_seconds ? entry->model
-                                                                               : nullptr;
+  if (saved_seconds * core_count > kMinGainFactor * entry->encoding_seconds) return entry->model;
+  entry->encoding_seconds *= kRefusalDecayFactor;
+  return nullptr;
 }
 
 void ModelCache::record_batch(const RegionModel& model, double saved_bytes, double seconds) {
+  if (++batch_count_ <= kWarmupBatchCount) return;
   for (auto& [key, entry] : entries_) {
     if (entry.model.get() != &model) continue;
     entry.saved_bytes = kBatchDecayFactor * entry.saved_bytes + saved_bytes;
@@ -133,7 +138,7 @@ void ModelCache::search_if_due(const ModelKey& key, ShardId shard, const Interva
         }
         const auto model = std::make_shared<const RegionModel>(
             regions, search_model(window, known_stride, stop_token));
-        const RatedModel found{model, count_saved_bytes(window, model->model, diffs), seconds};
+        RatedModel found{model, count_saved_bytes(window, model->model, diffs), seconds};
         // The search is a heuristic, so the previous model can remain the better one.
         if (!previous_model || previous_model->regions != regions) return found;
         const double saved_bytes = count_saved_bytes(window, previous_model->model, diffs);

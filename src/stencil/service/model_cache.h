@@ -25,7 +25,7 @@ class ModelCache {
   void record_diff(size_t size);
   // The model for an interval that has changed only key.changed_regions so far. Null if there is
   // none that repays its processor time at the link's rate.
-  std::shared_ptr<const RegionModel> find_model(const ModelKey& key) const;
+  std::shared_ptr<const RegionModel> find_model(const ModelKey& key);
   // Call at the end of an interval, before its diffs are applied.
   void search_if_due(const ModelKey& key, ShardId shard, const IntervalDiffs& diffs);
   // `seconds` is the encoder's processor time.
@@ -44,7 +44,7 @@ class ModelCache {
     double lifetime_factor = 0;
   };
 
-  const Entry* find_entry(const ModelKey& key) const;
+  Entry* find_entry(const ModelKey& key);
   std::vector<BlockId> select_regions(const ModelKey& key) const;
   void store_model(const ModelKey& key, RatedModel model, double search_seconds);
 
@@ -53,6 +53,7 @@ class ModelCache {
   double clock_seconds_ = 0;
   double next_search_seconds_ = 0;
   unsigned search_count_ = 0;
+  uint64_t batch_count_ = 0;
   std::stop_source stop_source_;
 };
 

@@ -47,6 +47,8 @@ class StencilService {
 
   // The bytes of the diffs that wait for an encoder or for the link.
   uint64_t count_queued_bytes() const { return sender_.count_queued_bytes(); }
+  // The part of the recent log entries' bytes that prediction has saved.
+  double get_saved_fraction() const { return sender_.get_saved_fraction(); }
   const StencilStatistics& get_statistics() const { return sender_.get_statistics(); }
   // Whether it holds no diff.
   bool is_idle() const { return sender_.is_idle() && receiver_.is_idle(); }
