@@ -9,8 +9,8 @@ nodes fail, and a separate program compares the records with each promise.
 ## The check of automatic restart and replication by replay
 
 **Result, at 1b6f570** (18 of the jobs at its parent). No single failure lost a rank of a deterministic program, and no
-job lost an acknowledged write, in 241 jobs with 733 fault episodes. **One defect is open:** after a second failure has
-lost a rank, a replayed rank can get `TDM_ERROR_WORKER_LOST` one barrier early. All ran on one machine with 32 cores
+job lost an acknowledged write, in 241 jobs with 733 fault episodes. **One defect was fixed only later:** after a second failure had
+lost a rank, a replayed rank could get `TDM_ERROR_WORKER_LOST` one barrier early. All ran on one machine with 32 cores
 and a load of 100 to 260.
 
 The workload has no phases, was written from the public header and the manual, and is not in the repository. A seeded
@@ -53,8 +53,8 @@ workload is unprotected, so it tests the start in `main`.
 |---|---|
 | `tdm_get_restart_count` differed in a later replay, so a single failure after a move lost a rank that printed it | Found at e6e4bae, fixed by b12a57c, and checked again |
 | `SIGKILL` to a rebuild ended the job | Fixed by 4ec2031, and checked again with 33 episodes |
-| A replayed rank gets `TDM_ERROR_WORKER_LOST` from a barrier that returned `TDM_OK` to the others, if another rank is lost before it continues. It then reads their next step's writes | **Open** unless it wrote output after that barrier; 6 jobs, and probably a seventh, whose final unlocked read saw a mismatch. It needs `TDM_RETURN_ERRORS` to matter |
-| A second failure before the new backup has a checkpoint loses a rank, even after `all shard copies are complete` | As documented; 38 of 76 jobs with second failures |
+| A replayed rank gets `TDM_ERROR_WORKER_LOST` from a barrier that returned `TDM_OK` to the others, if another rank is lost before it continues. It then reads their next step's writes | [Fixed](checkpoint-transfer.md#the-status-of-a-barrier) since |
+| A second failure before the new backup has a checkpoint loses a rank, even after `all shard copies are complete` | 38 of 76 jobs with second failures. [Fixed](checkpoint-transfer.md#a-new-backup) since |
 | An audit of this deterministic program diverged: it reached `tdm_get_restart_count` where the log had `getrandom`. The rank continued with diffs | Fixed: the replay lacked a page that was [evicted just before the checkpoint](automatic-restart.md#a-page-that-no-replay-had). Seen once |
 | At a load of 500, no etcd member answered for 150 s in `node_whose_packets_are_lost` | Seen once before b0f763b, and not in four later runs |
 

@@ -96,4 +96,4 @@ has the parts at 12 GB: most of the difference is round trips on a machine whose
 The hosting service lost one machine during a run of `staged`'s `periodic`, which was repeated on its replacement.
 
 The independent [fault check](fault-check.md) left one audit that diverged for an unknown reason, and
-[checkpoint-transfer.md](checkpoint-transfer.md#the-window-of-an-unprotected-rank) has a job that a second failure lost.
+[checkpoint-transfer.md](checkpoint-transfer.md#a-new-backup) has a job that a second failure lost, and the fix.
