@@ -69,7 +69,7 @@ TEST_F(Adaptation, ShortStripThatRevisitsItsLatestPagesIsStreamedOnce) {
   for (size_t page = 0; page < kStripPageCount; ++page) ASSERT_EQ(read_committed_byte(page), 3);
 }
 
-TEST_F(Adaptation, ReturnToAStreamedExtentOpensAllOfIt) {
+TEST_F(Adaptation, ReturnToAStreamedExtentFaultsOncePerBlock) {
   write_pages(0, kPageCount, 1);
   wait_barrier();
   const size_t previous_count = node_.get_state().compared_page_count;
@@ -77,7 +77,7 @@ TEST_F(Adaptation, ReturnToAStreamedExtentOpensAllOfIt) {
   while (node_.get_state().compared_page_count == previous_count) std::this_thread::yield();
   fault_count_ = 0;
   for (size_t page = kPagesPerExtent; page-- > 0;) get_byte(page) = 3;
-  EXPECT_EQ(fault_count_, 1);
+  EXPECT_LE(fault_count_, kBlocksPerExtent);
   write_pages(kPagesPerExtent, kPageCount, 3);
   wait_barrier();
   for (size_t page = 0; page < kPageCount; ++page) ASSERT_EQ(read_committed_byte(page), 3);

@@ -116,18 +116,6 @@ void DiffStager::stream_blocks(PageRange range, bool is_descending,
   if (queue_.size() != previous_size) work_available_.notify_one();
 }
 
-bool DiffStager::suspend_streaming(BlockId block) {
-  StagingState& state = states_[block];
-  if (!state.was_streamed || state.is_streamed_late || state.backoff_length != 0) return false;
-  state.backoff_length = 1;
-  get_aligned_range(to_page(block), kPagesPerExtent).for_each_block([&](BlockId member, PageMask) {
-    StagingState& member_state = states_[member];
-    member_state.was_streamed = false;
-    member_state.backoff_remaining = std::max<uint8_t>(member_state.backoff_remaining, 1);
-  });
-  return true;
-}
-
 bool DiffStager::detect_early_streaming(BlockId block) {
   StagingState& state = states_[block];
   if (!std::exchange(state.was_streamed, false)) return false;

@@ -24,9 +24,6 @@ class DiffStager {
   // Stages in the background the blocks of `range`, which a sequential writer has left behind. They
   // stay writable for `delay`, unless a flush comes first.
   void stream_blocks(PageRange range, bool is_descending, std::chrono::nanoseconds delay);
-  // Call when the writer returns to the `block` that it has just left. If that was streamed, and in
-  // time in the previous interval, exempts its extent for this interval and returns true.
-  bool suspend_streaming(BlockId block);
   // Call when pages are opened again. Returns whether `block` was streamed in this interval; it is
   // then streamed later, and after that exempt from streaming for a growing number of intervals.
   bool detect_early_streaming(BlockId block);

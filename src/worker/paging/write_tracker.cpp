@@ -16,10 +16,8 @@ constexpr size_t kMaxSpanPageCount = 16 * kPagesPerExtent;
 // least this much CPU time to compute.
 constexpr std::chrono::microseconds kSlowBlockDuration{600};
 // A kernel may return to its latest row, so streaming stays this many pages behind a fault. Spans
-// of a whole extent lag in time instead, because a lag in pages would split their huge pages.
+// of a whole extent have no lag, because it would split their huge pages.
 constexpr size_t kStreamingLagPageCount = kPagesPerBlock / 4;
-constexpr std::chrono::nanoseconds kMinStreamingDelay = std::chrono::microseconds(200);
-constexpr int kStreamingDelayBlockCount = 4;
 // A slow kernel is the critical path. With this delay, a background thread protects its spans,
 // after the faults in all of its arrays.
 constexpr std::chrono::nanoseconds kSlowKernelStreamingDelay = std::chrono::microseconds(400);
@@ -78,12 +76,6 @@ void WriteTracker::handle_write_fault(size_t page, PageRange region) {
     scope = {std::min(page, span.begin + lag), span.end + lag};
     window = window.intersect_with(scope);
   }
-  if (!is_first_write && lag == 0 && stream.length == 0 && has_just_left_extent(page) &&
-      stager_.suspend_streaming(to_block(page))) {
-    is_streaming_delayed_ = true;
-    // Opening one block again would split the huge page.
-    extent.for_each_block([&](BlockId block, PageMask) { open_pages(block, table[block].opened); });
-  }
   // Comparing the pages in short gaps costs less than protecting each run separately.
   const bool is_dense = is_predicted && is_bulk_interval && is_densely_predicted(extent);
 
@@ -130,25 +122,7 @@ void WriteTracker::stream_previous_spans(PageRange span, size_t page, bool is_de
       is_descending ? PageRange{current.end, current.end + distance}
                     : PageRange{std::max(current.begin, distance) - distance, current.begin};
   stager_.stream_blocks(behind.intersect_with(region.extend_to(current)), is_descending,
-                        get_streaming_delay());
-}
-
-std::chrono::nanoseconds WriteTracker::get_streaming_delay() const {
-  if (is_streaming_delayed_ && span_page_count_ == kPagesPerExtent) {
-    return std::max(kStreamingDelayBlockCount * block_duration_, kMinStreamingDelay);
-  }
-  return block_duration_ >= kSlowBlockDuration ? kSlowKernelStreamingDelay
-                                               : std::chrono::nanoseconds{};
-}
-
-bool WriteTracker::has_just_left_extent(size_t page) const {
-  const PageRange extent = get_aligned_range(page, kPagesPerExtent);
-  const auto is_writable = [&](size_t neighbor) {
-    return context_.table[to_block(neighbor)].writable != 0;
-  };
-  return (extent.end - page <= kPagesPerBlock && is_writable(extent.end)) ||
-         (page - extent.begin < kPagesPerBlock && extent.begin != 0 &&
-          is_writable(extent.begin - 1));
+                        is_kernel_slow_ ? kSlowKernelStreamingDelay : std::chrono::nanoseconds{});
 }
 
 bool WriteTracker::is_densely_predicted(PageRange extent) const {
@@ -200,11 +174,12 @@ void WriteTracker::adapt_span_size() {
   timespec time{};
   ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
   const auto cpu_time = std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
-  block_duration_ =
+  const auto block_duration =
       (cpu_time - std::exchange(last_cpu_time_, cpu_time)) / std::ssize(opened_blocks_);
+  is_kernel_slow_ = block_duration >= kSlowBlockDuration;
   const bool is_link_slow =
       context_.channel.get_node_memory().get_node_state().delta_effort == DeltaEffort::smallest;
-  const size_t block_count = is_link_slow || block_duration_ >= kSlowBlockDuration
+  const size_t block_count = is_link_slow || is_kernel_slow_
                                  ? std::bit_floor(opened_blocks_.size() / kSpansPerInterval)
                                  : kBlocksPerExtent;
   span_page_count_ = std::clamp<size_t>(block_count, 1, kBlocksPerExtent) * kPagesPerBlock;

@@ -31,8 +31,6 @@ class WriteTracker {
   // Call at the end of a bulk interval.
   void adapt_span_size();
   void trim_after_growth(size_t new_page_count, size_t changed_page_count);
-  std::chrono::nanoseconds get_streaming_delay() const;
-  bool has_just_left_extent(size_t page) const;
   bool is_densely_predicted(PageRange extent) const;
 
   WorkerContext& context_;
@@ -44,10 +42,8 @@ class WriteTracker {
   // The most that a fault opens where pages are dense: a power of two from a block to an extent.
   size_t span_page_count_ = kPagesPerExtent;
   unsigned remaining_trim_count_ = 0;
-  // Set once the writer has returned to an extent just after it was streamed.
-  bool is_streaming_delayed_ = false;
-  // The CPU time per opened block in the previous bulk interval.
-  std::chrono::nanoseconds block_duration_{};
+  // Whether the previous bulk interval took kSlowBlockDuration of CPU time per opened block.
+  bool is_kernel_slow_ = false;
   // Of the thread that ended the previous bulk interval.
   std::chrono::nanoseconds last_cpu_time_{};
   // With so few diffs nothing is worth streaming, and each fault opens as much as possible.
