@@ -7,6 +7,13 @@
 namespace tidemark::transport {
 namespace {
 
+// Within a large payload, the reader sleeps until up to this many bytes have arrived, instead of
+// waking for each packet of a slow link.
+constexpr size_t kMinLowWaterMark = size_t{16} << 10;
+constexpr size_t kMaxLowWaterMark = size_t{256} << 10;
+// Fewer bytes are read after this time, so that the peer's stall detection sees their progress.
+constexpr std::chrono::milliseconds kLowWaterMarkTimeout{25};
+
 FrameProtection derive_protection(const Session& session, bool is_from_dialer) {
   const JobKey secret = session.tls->export_secret(
       is_from_dialer ? "EXPERIMENTAL tidemark dialer" : "EXPERIMENTAL tidemark acceptor");
@@ -26,7 +33,8 @@ Connection::Connection(asio::io_context& io_context, Session& session, size_t re
       encoder_(derive_protection(session, session.is_outgoing)),
       decoder_(derive_protection(session, !session.is_outgoing), read_ahead_size),
       socket_(adopt_socket(io_context, std::move(session.socket))),
-      read_timer_(io_context) {}
+      read_timer_(io_context),
+      low_water_mark_timer_(io_context) {}
 
 void Connection::start_read() {
   if (owner_ == nullptr) return;
@@ -39,9 +47,25 @@ void Connection::start_read() {
   const auto [payload, read_ahead] = decoder_.get_buffers();
   const std::array buffers{asio::buffer(payload.data(), payload.size()),
                            asio::buffer(read_ahead.data(), read_ahead.size())};
+  set_low_water_mark(
+      payload.size() < kMinLowWaterMark ? 1 : std::min(payload.size(), kMaxLowWaterMark));
   // recv() is cheaper than recvmsg().
   if (payload.empty()) return socket_.async_read_some(buffers[1], std::move(handler));
   socket_.async_read_some(buffers, std::move(handler));
+}
+
+void Connection::set_low_water_mark(size_t size) {
+  if (std::exchange(low_water_mark_, size) == size) return;
+  // The kernel reports the socket as readable if it already has that many bytes.
+  std::error_code ignored_error;
+  socket_.set_option(Socket::receive_low_watermark(static_cast<int>(size)), ignored_error);
+  if (size == 1 || std::exchange(is_low_water_mark_timed_, true)) return;
+  low_water_mark_timer_.expires_after(kLowWaterMarkTimeout);
+  low_water_mark_timer_.async_wait(
+      bind_weakly(this, [](Connection& connection, const std::error_code&) {
+        connection.is_low_water_mark_timed_ = false;
+        connection.set_low_water_mark(1);
+      }));
 }
 
 void Connection::complete_read(const std::error_code& error, size_t size) {

@@ -42,6 +42,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool has_partial_payload() const { return decoder_.has_partial_payload(); }
 
  private:
+  void set_low_water_mark(size_t size);
   void complete_read(const std::error_code& error, size_t size);
   // Makes one system call, and returns false if the socket did not take all bytes of the encoder.
   bool write_frames();
@@ -56,6 +57,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
   FrameDecoder decoder_;
   Socket socket_;
   asio::steady_timer read_timer_;
+  asio::steady_timer low_water_mark_timer_;
+  // The socket's SO_RCVLOWAT. While it exceeds 1, `low_water_mark_timer_` is pending.
+  size_t low_water_mark_ = 1;
+  bool is_low_water_mark_timed_ = false;
   bool is_write_suspended_ = false;
 };
 
