@@ -18,6 +18,8 @@ namespace {
 
 // Amortizes the node's wake-up without leaving its links idle.
 constexpr size_t kSendThresholdBytes = size_t{128} << 10;
+// A slow link has a backlog, so larger batches delay nothing and save wake-ups on both nodes.
+constexpr size_t kSlowLinkSendThresholdBytes = size_t{512} << 10;
 
 }  // namespace
 
@@ -96,7 +98,9 @@ void WorkerChannel::queue_request(WorkerRequest request, ArenaRange diff_range,
   batch_.push_back({std::move(request), diff_range, checked_range});
   // The bytes of another request may belong to the caller.
   if (!is_stage) encode_batch();
-  if (queued_size_ + output_.size() >= kSendThresholdBytes) send_requests();
+  const bool is_link_slow = node_memory_.get_node_state().delta_effort == DeltaEffort::smallest;
+  const size_t threshold = is_link_slow ? kSlowLinkSendThresholdBytes : kSendThresholdBytes;
+  if (queued_size_ + output_.size() >= threshold) send_requests();
 }
 
 void WorkerChannel::encode_batch() {

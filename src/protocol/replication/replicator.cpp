@@ -9,7 +9,8 @@ namespace {
 
 constexpr uint64_t kMaxUnsentEntryCount = 16;
 constexpr size_t kMaxBatchEntryCount = 1024;
-constexpr size_t kMaxBatchSize = kBlockSize / 2;
+// Each message costs both nodes several wake-ups. No entry waits for a message to fill.
+constexpr size_t kMaxBatchSize = 2 * kBlockSize;
 
 }  // namespace
 
