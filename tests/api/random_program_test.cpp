@@ -32,5 +32,13 @@ INSTANTIATE_TEST_SUITE_P(Kernels, RandomProgram,
                                   std::to_string(std::get<1>(info.param));
                          });
 
+TEST(StripProgram, KeepsEveryByteOfNeighboursThatShareWords) {
+  const ProcessResult result = run_job({.worker_count = 5,
+                                        .command = {API_TEST_WORKER, "strip_program"},
+                                        .environment = {"PROGRAM_SEED=1"}});
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_THAT(result.output, testing::EndsWith("passed\n")) << result;
+}
+
 }  // namespace
 }  // namespace tidemark::test

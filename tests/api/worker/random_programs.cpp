@@ -2,8 +2,10 @@
 // every value that it reads with that reference.
 #include <sys/mman.h>
 
+#include <algorithm>
 #include <cstdlib>
 #include <fstream>
+#include <mutex>
 #include <random>
 #include <thread>
 #include <vector>
@@ -135,14 +137,58 @@ class RandomProgram {
   std::vector<uint32_t> reference_ = std::vector<uint32_t>(kCellCount);
 };
 
+// Strips of bytes that all change by the same amount, which suits checked records. Their edges lie
+// within words, and the commits of a step often restore the values that preceded the last one.
+class StripProgram {
+ public:
+  StripProgram(const Worker& worker, uint32_t seed) : rank_(worker.get_rank()), random_(seed) {}
+
+  void run_steps() {
+    for (uint32_t step = 0; step < 2 * kStepCount; ++step) {
+      if (step % 4 == 0) strip_size_ = 100 + random_() % 1500;
+      const size_t shift = random_() % 4 == 0 ? random_() : 0;
+      for (uint32_t commit_count = 1 + random_() % 3; commit_count > 0; --commit_count) {
+        Lock lock(rank_);
+        const std::scoped_lock guard(lock);
+        add_to_strips(shift, random_() % 2 == 0 ? 1 : UINT8_MAX);
+      }
+      wait_barrier();
+      EXPECT_HOLDS(std::ranges::all_of(bytes_, [&](uint8_t byte) { return byte == value_; }));
+      wait_barrier();
+    }
+  }
+
+ private:
+  void add_to_strips(size_t shift, uint8_t increment) {
+    const size_t period = strip_size_ * tdm_get_worker_count();
+    const size_t first = (rank_ + shift) % tdm_get_worker_count() * strip_size_;
+    for (size_t begin = first; begin < bytes_.size(); begin += period) {
+      for (uint8_t& byte : bytes_.subspan(begin, std::min(strip_size_, bytes_.size() - begin))) {
+        byte += increment;
+      }
+    }
+    value_ += increment;
+  }
+
+  size_t rank_;
+  std::mt19937 random_;
+  size_t strip_size_ = 0;
+  std::span<uint8_t> bytes_ = map_array<uint8_t>("bytes", size_t{6} << 20);
+  uint8_t value_ = 0;
+};
+
+template <class Program>
 void run_random_program(const Worker& worker) {
   const char* seed = std::getenv("PROGRAM_SEED");
   EXPECT_HOLDS(seed != nullptr);
-  RandomProgram(worker, std::stoul(seed)).run_steps();
+  Program(worker, std::stoul(seed)).run_steps();
 }
 
 }  // namespace
 
-Scenarios get_random_scenarios() { return {{"random_program", run_random_program}}; }
+Scenarios get_random_scenarios() {
+  return {{"random_program", run_random_program<RandomProgram>},
+          {"strip_program", run_random_program<StripProgram>}};
+}
 
 }  // namespace tidemark::test
