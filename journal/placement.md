@@ -15,7 +15,7 @@ target and switches to it. Every change thus takes at most two epochs, and the s
 
 - **Ranks** form contiguous groups, one per active node. A group stays on the node that runs most of
   it, else goes whole to a node without a group, else is spread up to `ceil(workers / members)`.
-- **Backups** are chosen in rounds: the first shard of every node, then the second. The order of
+- **Backups** are chosen in rounds: the last shard of every node, then the one before. The order of
   preference is load, an unused link, and ring distance. On a symmetric layout each round is a
   permutation, so all nodes hold equally many backups, with at most 8 backup peers each.
 - When ranks cannot move, the number of incoming copies precedes load in that order. Losing one of 16

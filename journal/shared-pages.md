@@ -54,9 +54,7 @@ Not built, in the order of their expected gain:
 
 1. Merge the diffs of one machine's workers, and keep the node's tables by ranges of blocks. The cost is per
    diff, and no single function has more than an eighth of it.
-2. Delta records for shared pages. A masked record takes about 7 bytes per changed word, and a delta 4.3. A
-   delta over the changed range, with a hash of its base, could be checked when the home prepares it. The
-   writer would have to keep the masked form for a mismatch.
+2. Delta records for shared pages, since built as [checked records](checked-records.md).
 3. Read ahead from several homes at once. Four column readers start at the same home, and reach 37% of the
    link rate.
 
