@@ -113,7 +113,8 @@ void SimulatedStencil::schedule_tick() {
 
 LinkState SimulatedStencil::get_link_state() const {
   const bool is_idle = loop_.get_random().draw_chance(scenario_.prediction->idle_link_percent);
-  return {.unsent_bytes = is_idle ? 0 : UINT64_MAX, .bytes_per_second = 1};
+  const uint64_t size = is_idle ? 0 : kBlockSize;
+  return {.unsent_bytes = size, .backlog_bytes = size, .bytes_per_second = 1};
 }
 
 uint64_t SimulatedStencil::get_spare_memory_bytes() const {
