@@ -31,7 +31,7 @@ PACKAGING_PACKAGES := dpkg-dev file
 TEST_PACKAGES := $(PACKAGING_PACKAGES) etcd-client etcd-server fonts-dejavu-core gfortran iproute2 \
   libgmock-dev libgtest-dev libhdf5-dev libnetcdf-dev libopenmpi-dev librapidcheck-dev nftables \
   openmpi-bin openssh-client openssh-server openssl procps python3 python3-numpy python3-venv
-LINT_PACKAGES := clang-format clang-tidy-22 flake8 git mypy
+LINT_PACKAGES := clang-format clang-tidy-22 clang-tools-14 flake8 git mypy
 FUZZ_PACKAGES := clang libclang-rt-dev
 FUZZ_SECONDS ?= 180
 
@@ -48,6 +48,9 @@ CLANG_TIDY ?= clang-tidy-22 --quiet
 CTEST = ctest --output-on-failure --no-tests=error -j $(TEST_JOBS)
 list_files = $(wildcard $(shell git ls-files --cached --others --exclude-standard -- $(1)))
 C_FILES = $(call list_files,'*.c' '*.cpp' '*.h' '*.hpp')
+# The oldest supported Clang must accept the product, and what `make fuzz` builds.
+CLANG_SOURCES = $(filter %.c %.cpp,$(filter-out tests/%,$(C_FILES)) \
+  $(filter tests/fuzz/% tests/support/%,$(C_FILES)))
 PYTHON_FILES = $(call list_files,'*.py')
 PYTHON_SOURCES = $(filter-out tests/%,$(PYTHON_FILES))
 
@@ -110,6 +113,8 @@ lint: configure-tests
 	$(if $(PYTHON_SOURCES),mypy $(PYTHON_SOURCES))
 	@echo clang-tidy; echo $(filter %.c %.cpp,$(C_FILES)) | xargs -n 1 -P $(JOBS) sh -c \
 	  'output=$$($(CLANG_TIDY) -p $(BUILD_DIRECTORY) "$$0" 2>&1) || { echo "$$output"; exit 1; }'
+	@echo clang-check; echo $(CLANG_SOURCES) | xargs -n 4 -P $(JOBS) \
+	  clang-check-14 --extra-arg=-w -p $(BUILD_DIRECTORY)
 
 format:
 	@$(INSTALL_PACKAGES) $(LINT_PACKAGES)
