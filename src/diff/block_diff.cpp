@@ -130,13 +130,13 @@ PageMask find_dependent_pages(const BlockDiff& waiting, const BlockDiff& diff) {
 DiffFootprint get_footprint(const BlockDiff& diff) {
   constexpr uint32_t kWordSize = sizeof(uint64_t);
   DiffFootprint footprint{{}};
-  auto& [first, second] = footprint.ranges;
   get_index(diff).for_each_record(diff.pages, [&](unsigned index, const Record& record) {
     const ByteRange changes = get_changed_range(record);
     const DiffFootprint::Range range{
         static_cast<uint32_t>(index * kPageSize + changes.begin) / kWordSize * kWordSize,
         static_cast<uint32_t>(index * kPageSize + changes.end + kWordSize - 1) / kWordSize *
             kWordSize};
+    auto& [first, second] = footprint.ranges;
     const bool is_in_first =
         second.end == 0 && (first.end == 0 || range.begin < first.end + kPageSize);
     DiffFootprint::Range& extended = is_in_first ? first : second;

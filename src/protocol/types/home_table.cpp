@@ -1,15 +1,14 @@
 #include "protocol/types/home_table.h"
 
 #include <algorithm>
-#include <ranges>
 
 namespace tidemark {
 
 void add_home_pages(std::vector<HomePages>& groups, ShardId home, PageMask pages) {
   if (pages == 0) return;
-  for (HomePages& group : std::views::reverse(groups)) {
-    if (group.home != home) continue;
-    group.pages |= pages;
+  for (auto group = groups.rbegin(); group != groups.rend(); ++group) {
+    if (group->home != home) continue;
+    group->pages |= pages;
     return;
   }
   groups.push_back({home, pages});
