@@ -115,8 +115,14 @@ but those of a dead lock manager would get hundreds of connections while they ev
 | 400 nodes in the model | 4.0 s | 2.18 s |
 | 40 network namespaces; one node loses 3, 10, 23 or 32 peers | 3.2 s | 2.20, 2.20, 2.19, 2.29 s |
 
-In those runs the node stayed out until its links worked, and joined 0.35 to 1.35 s later. If neither ring
+In those runs the node stayed out until its links worked, and joined 0.35 to 1.35 s later. A node without a
+majority reports its stall through a witness, and the other end evicts it within 3.2 s. If neither ring
 neighbour reaches the suspect, and the suspect has no stalled link itself, the later investigation applies.
+
+The first link check let one short stall start the timeout. Behind a saturated link of 3 Mbit/s, the probes' own
+handshake then took longer than that, and the slow node was evicted in 2 of 2 runs, against 0 of 2 before. The
+connection must now stay stalled for the whole timeout. In 4 further runs, one had an eviction, after 3.1 s, when
+the contact grace had ended.
 
 - Any earlier contact was first taken as proof that a stall is no slow first contact. Idle connections
   close, and the model evicted healthy nodes; the connection must be open.

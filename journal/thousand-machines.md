@@ -105,6 +105,27 @@ With 16 machines an epoch took 0.014 and 0.020 s. In the simulator, both epochs 
 and 40 consecutive messages at 16, 256 and 1,000 nodes, which suggests about 0.06 s per epoch at 1,000.
 That is an estimate. A node that joins still gets the whole map and record: 0.15 s for that epoch.
 
+## 1,008 nodes on 12 machines
+
+One later run had 84 nodes on each of 12 machines with 8 cores, 4,032 workers, 1,000 MiB, managed etcd and
+`--restart phases`. Ten nodes share a core, so any processor time that grows with the job counts tenfold. The
+median step took 0.76 s.
+
+| Event | Epochs at node 0, s | Longest step, s | Above the median, s |
+|---|---|---|---|
+| A node is paused | 0.15, 0.17, 0.15 | 3.04 | 2.28 |
+| It rejoins | 0.38, 0.22 | 1.17 | 0.41 |
+| A node is killed | 0.25, 0.30, 0.27 | 1.58 | 0.82 |
+
+An epoch took 0.6 s on 1,000 cores before the changes above, and 0.15 s on 96 now. A profile of one machine's nodes
+during the recovery has no function of membership or planning above 1%. The fitting of diff predictors, which does not
+depend on the size of the job, took 30%.
+
+A second run, with one worker per node and automatic restart, never finished a step. Five seconds after its first
+epoch, connections to one machine stalled, also those between ring neighbours. That machine's nodes were evicted one
+per epoch, and 70 s later the machine that was profiled was still busy with TLS handshakes. Why that machine's links
+stalled was not found. The run had the first version of the [link check](failure-detection.md).
+
 ## What the simulated counts found
 
 | Case, on the busiest node | Before | After | Change |

@@ -22,9 +22,11 @@ void FailureDetector::handle_tick(const std::vector<LinkStall>& stalls, Duration
     }
   }
   stalls_ = std::move(observed_stalls);
-  std::erase_if(link_report_times_, [&](const auto& entry) {
+  const auto has_expired = [&](const auto& entry) {
     return view_.now - entry.second > view_.get_suspicion_timeout();
-  });
+  };
+  std::erase_if(link_report_times_, has_expired);
+  std::erase_if(stall_report_times_, has_expired);
   send_due_heartbeats();
 }
 
@@ -62,6 +64,7 @@ void FailureDetector::remove_peer(NodeId node) {
   stalls_.erase(node);
   established_stalls_.erase(node);
   link_report_times_.erase(node);
+  stall_report_times_.erase(node);
 }
 
 void FailureDetector::handle_heartbeat(NodeId source) {
@@ -85,6 +88,11 @@ Duration FailureDetector::get_grace(NodeId node) const {
 void FailureDetector::handle_relayed_probe(NodeId witness, const RelayedProbe& probe) {
   if (view_.get_incarnation(probe.origin) == 0) return;
   link_report_times_[probe.origin] = view_.now;
+  if (probe.is_stalled) {
+    stall_report_times_[probe.origin] = view_.now;
+    // The origin may reach none of this node's witnesses, but it reaches its own.
+    if (prober_.is_silent(probe.origin)) view_.send_datagram(witness, Probe{{{probe.origin}}});
+  }
   view_.send_datagram(witness, RelayedReply{probe.origin, view_.get_node(),
                                             static_cast<uint32_t>(get_failed_links().size())});
 }
@@ -115,10 +123,16 @@ Duration FailureDetector::limit_silence(Duration silence) const {
 
 // A busy peer answers the first probe, and so involves no witness.
 void FailureDetector::check_stalled_links() {
-  for (const auto& [node, duration] : established_stalls_) {
-    prober_.add_target(node);
-    if (duration >= 5 * view_.get_suspicion_timeout() / 4)
-      prober_.suspect_link(node, limit_silence(duration));
+  using enum Prober::StallEvidence;
+  for (const auto& [node, duration] : established_stalls_) prober_.add_target(node);
+  for (const auto& [node, target] : prober_.get_targets()) {
+    const auto stall = established_stalls_.find(node);
+    if (stall != established_stalls_.end() &&
+        stall->second >= 5 * view_.get_suspicion_timeout() / 4) {
+      prober_.set_stall_evidence(node, observed, limit_silence(stall->second));
+    } else {
+      prober_.set_stall_evidence(node, stall_report_times_.contains(node) ? reported : none);
+    }
   }
 }
 
@@ -139,9 +153,6 @@ void FailureDetector::update_targets(bool needs_sample) {
   prober_.add_sample();
   for (const auto& [node, silence] : suspects) prober_.add_target(node, limit_silence(silence));
   check_stalled_links();
-  // A peer reports only a link whose contact grace has ended or does not apply.
-  for (const auto& [node, time] : link_report_times_)
-    prober_.suspect_link(node, view_.get_suspicion_timeout());
   if (suspects.empty() || !prober_.has_majority()) return;
   // A failed node may have any number of stalled links, but only two ring neighbours.
   if (std::any_of(heartbeat_times_.begin(), heartbeat_times_.end(),

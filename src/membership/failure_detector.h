@@ -55,6 +55,8 @@ class FailureDetector {
   std::map<NodeId, Duration> established_stalls_;
   // When each peer last reported, through a witness, that it cannot reach this node.
   std::map<NodeId, Duration> link_report_times_;
+  // The same, for the reports of a stalled connection.
+  std::map<NodeId, Duration> stall_report_times_;
   Duration send_time_ = kDistantPast;
 };
 

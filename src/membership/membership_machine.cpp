@@ -178,8 +178,8 @@ void MembershipMachine::process_body(Member source, const Message& message) {
                  [&](const Probe& probe) {
                    view_.send_datagram(source.node, ProbeReply{is_protocol_busy_});
                    if (!is_from_member) return;
-                   for (const NodeId node : probe.suspects)
-                     send_if_member(node, RelayedProbe{source.node});
+                   for (const auto& [node, is_stalled] : probe.suspects)
+                     send_if_member(node, RelayedProbe{source.node, is_stalled});
                  },
                  [&](const ProbeReply& reply) {
                    if (!is_from_member) return;

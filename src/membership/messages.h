@@ -48,9 +48,16 @@ struct RecordUpdate {
   TIDEMARK_FIELDS(record)
 };
 
+struct Suspect {
+  NodeId node{};
+  // Whether the sender has an open connection to `node` that is stalled.
+  bool is_stalled = false;
+  TIDEMARK_FIELDS(node, is_stalled)
+};
+
 // The recipient replies, and as a witness sends a RelayedProbe to each suspect.
 struct Probe {
-  std::vector<NodeId> suspects;
+  std::vector<Suspect> suspects;
   TIDEMARK_FIELDS(suspects)
 };
 struct ProbeReply {
@@ -62,7 +69,9 @@ struct ProbeReply {
 // Witness to suspect: `origin` cannot reach it.
 struct RelayedProbe {
   NodeId origin{};
-  TIDEMARK_FIELDS(origin)
+  // See Suspect.
+  bool is_stalled = false;
+  TIDEMARK_FIELDS(origin, is_stalled)
 };
 
 // Suspect to witness, and then witness to origin.

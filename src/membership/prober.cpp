@@ -14,7 +14,7 @@ void Prober::add_target(NodeId node, Duration silence) {
   if (node == view_.get_node()) return;
   if (const auto target = targets_.find(node); target != targets_.end()) {
     Target& known = target->second;
-    if (!known.has_replied && !known.is_link_suspect && silence > 0s) {
+    if (!known.has_replied && known.stall_evidence == StallEvidence::none && silence > 0s) {
       known.reply_time = std::min(known.reply_time, view_.now - silence);
       known.grace = 0s;
     }
@@ -41,12 +41,18 @@ void Prober::add_targets(const std::vector<NodeId>& nodes) {
   for (const NodeId node : nodes) add_target(node);
 }
 
-void Prober::suspect_link(NodeId node, Duration silence) {
+void Prober::set_stall_evidence(NodeId node, StallEvidence evidence, Duration silence) {
   const auto entry = targets_.find(node);
   if (entry == targets_.end() || entry->second.grace == 0s) return;
   Target& target = entry->second;
-  target.reply_time = std::min(target.reply_time, view_.now - silence);
-  target.is_link_suspect = true;
+  if (evidence != StallEvidence::none) {
+    const bool is_new = target.stall_evidence == StallEvidence::none;
+    target.reply_time = std::min(is_new ? view_.now : target.reply_time, view_.now - silence);
+  } else if (target.stall_evidence != StallEvidence::none) {
+    // On a saturated link, the probes' own connection can take much longer than a stall.
+    target = {.reply_time = view_.now, .grace = target.grace};
+  }
+  target.stall_evidence = evidence;
 }
 
 void Prober::add_sample() {
@@ -95,7 +101,7 @@ void Prober::send_due_probes() {
     const bool has_witness = target.witness && is_reachable(*target.witness) &&
                              view_.now - target.last_relay_time < 2 * interval;
     probes[has_witness ? *target.witness : witnesses[round_count_ % witnesses.size()]]
-        .suspects.push_back(node);
+        .suspects.push_back({node, target.stall_evidence == StallEvidence::observed});
   }
   for (auto& [node, probe] : probes) view_.send_datagram(node, std::move(probe));
 }

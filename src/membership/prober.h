@@ -11,14 +11,18 @@ inline constexpr size_t kMajoritySampleSize = 8;
 // reply counts, because it proves that the link works in both directions.
 class Prober {
  public:
+  // Why a target's silence is not that of a slow first contact: an open connection is stalled, as
+  // seen at the target's end or at this one.
+  enum class StallEvidence : uint8_t { none, reported, observed };
+
   struct Target {
     // The last direct reply, or the time from which one has been expected.
     Duration reply_time{};
     bool has_replied = false;
     // The extension of the failure timeout while the probes may be waiting for a first contact.
     Duration grace{};
-    // Whether a link that has worked is stalled. Only the witnesses then need `grace`.
-    bool is_link_suspect = false;
+    // With any, only the witnesses need `grace`.
+    StallEvidence stall_evidence = StallEvidence::none;
     // The first and last replies through a witness since the last direct one.
     std::optional<Duration> first_relay_time;
     Duration last_relay_time = kDistantPast;
@@ -29,7 +33,7 @@ class Prober {
     // The number of failed links that the target has reported.
     uint32_t failed_link_count = 0;
 
-    Duration get_link_grace() const { return is_link_suspect ? 0s : grace; }
+    Duration get_link_grace() const { return stall_evidence == StallEvidence::none ? grace : 0s; }
     Duration get_answer_time() const { return std::max(reply_time, last_relay_time); }
   };
 
@@ -40,9 +44,9 @@ class Prober {
   // gets the contact grace.
   void add_target(NodeId node, Duration silence = 0s);
   void add_targets(const std::vector<NodeId>& nodes);
-  // The link to the target `node` has been silent for `silence`, and not for a slow first contact.
-  // Has no effect on a target without a contact grace.
-  void suspect_link(NodeId node, Duration silence);
+  // The link to the target `node` has been stalled for `silence`, or, with StallEvidence::none, is
+  // making progress. Has no effect on a target without a contact grace.
+  void set_stall_evidence(NodeId node, StallEvidence evidence, Duration silence = 0s);
   void remove_target(NodeId node) { targets_.erase(node); }
   void remove_targets_if(const std::function<bool(NodeId)>& predicate) {
     std::erase_if(targets_, [&](const auto& entry) { return predicate(entry.first); });

@@ -92,7 +92,8 @@ class Cluster::Node final : public MachineHost, public std::enable_shared_from_t
     }
     for (const auto& [link, time] : cluster_.congestion_times_) {
       const auto peer = find_member(link.second);
-      if (link.first == index_ && peer) stalls.push_back({*peer, cluster_.now_ - time});
+      if (link.first == index_ && peer)
+        stalls.push_back({.peer = *peer, .duration = cluster_.now_ - time, .is_connected = true});
     }
     machine_.handle_tick(cluster_.now_ - std::exchange(tick_time_, cluster_.now_), stalls);
     if (unreported_pause_ > 0s) machine_.handle_pause(std::exchange(unreported_pause_, 0s));
@@ -110,7 +111,8 @@ class Cluster::Node final : public MachineHost, public std::enable_shared_from_t
     ++get_history().message_count;
     const uint32_t index = to_index(destination);
     const Duration contact_delay = cluster_.use_link(index_, index);
-    if (cluster_.nodes_.at(index) && !cluster_.blocked_links_.contains({index_, index})) {
+    if (cluster_.nodes_.at(index) && !cluster_.blocked_links_.contains({index_, index}) &&
+        !cluster_.datagramless_links_.contains(std::minmax(index_, index))) {
       transmit_message(*cluster_.nodes_[index], encode_value(message),
                        contact_delay + cluster_.draw_duration(100us, 3ms));
     }

@@ -66,8 +66,12 @@ class Cluster {
   void heal_links();
   // The protocol keeps sending from `source` to `destination`.
   void require_link(uint32_t source, uint32_t destination);
-  // Reports the link as stalled although membership messages pass.
+  // Reports an open connection as stalled although membership messages pass.
   void set_congestion(uint32_t source, uint32_t destination, bool is_congested);
+  // Datagrams between the two nodes are lost, like those that wait for a connection of their own.
+  void drop_datagrams(uint32_t first, uint32_t second) {
+    datagramless_links_.insert(std::minmax(first, second));
+  }
   // A failing store takes some swaps without saying so, and a hung one completes calls later.
   void set_store_state(StoreState state) { store_state_ = state; }
   void disconnect_store(uint32_t index);
@@ -122,6 +126,7 @@ class Cluster {
   std::vector<bool> is_destroyed_;
   // The value says whether the link rejects connections.
   std::map<Link, bool> blocked_links_;
+  std::set<Link> datagramless_links_;
   bool has_rejected_connections_ = false;
   std::multimap<uint32_t, uint32_t> required_links_;
   std::map<Link, Contact> contacts_;

@@ -130,6 +130,32 @@ TEST(Scale, FailedLinkAndFailedHostAreResolvedAfterTheContactGrace) {
   EXPECT_THAT(cluster.get_absent_nodes(), testing::SizeIs(9));
 }
 
+TEST(Scale, StallsShorterThanTheTimeoutEvictNobodyAlthoughProbesHaveNoConnection) {
+  Cluster cluster(create_options());
+  cluster.start_job();
+  cluster.drop_datagrams(20, 150);
+  for (const Duration length : {1500ms, 800ms, 1800ms, 1500ms, 1500ms}) {
+    cluster.set_congestion(20, 150, true);
+    cluster.run_for(length);
+  }
+  cluster.set_congestion(20, 150, false);
+  cluster.run_for(15s);
+  EXPECT_THAT(cluster.get_warnings(), IsEmpty());
+}
+
+TEST(Scale, NodeWithoutAMajorityIsEvictedOnItsOwnReportOfAStall) {
+  constexpr uint32_t kFaultyNode = 150;
+  Cluster cluster(create_options());
+  cluster.start_job();
+  cluster.require_link(kFaultyNode, 20);
+  cluster.run_for(100ms);
+  for (uint32_t index = 0; index < kNodeCount; ++index) {
+    if (index + 1 < kFaultyNode || index > kFaultyNode + 1) cluster.block_link(kFaultyNode, index);
+  }
+  EXPECT_TRUE(cluster.run_until([&] { return !cluster.get_absent_nodes().empty(); }, 3200ms));
+  EXPECT_THAT(cluster.get_absent_nodes(), ElementsAre(kFaultyNode));
+}
+
 // Parameter: the percentage of its peers that a node loses. Its ring neighbours are not among them.
 class PartialConnectivity : public testing::TestWithParam<uint32_t> {};
 INSTANTIATE_TEST_SUITE_P(Percentages, PartialConnectivity, testing::Values(5, 30, 60, 90));
