@@ -54,7 +54,7 @@ class ChangeQueue {
   };
   struct Batch {
     explicit Batch(uint64_t first_sequence) : first_sequence(first_sequence) {}
-    static constexpr size_t kCapacity = 64;
+    static constexpr size_t kCapacity = 256;
 
     const uint64_t first_sequence;
     size_t task_count = 0;

@@ -18,7 +18,7 @@ constexpr unsigned kMaxInlineCopyPageCount = 4;
 // More small changes in one event belong to a bulk commit.
 constexpr unsigned kMaxInlineChangeCount = 64;
 // A record takes as long to apply as this many of its bytes, however small it is.
-constexpr size_t kRecordCostBytes = 512;
+constexpr size_t kRecordCostBytes = 256;
 
 constexpr uint32_t kBlocksPerHugePage = kHugePageSize / kBlockSize;
 // A huge page at most doubles the memory of the pages that it replaces.

@@ -154,13 +154,12 @@ void PageServer::collect_stale_pages(Rank rank, bool is_barrier, Granted& grante
       node_.statistics.deferred_page_count += count_pages(hot);
       copies_.defer_refresh(rank, {block, std::exchange(hot, 0)});
     }
+    // The cache has only pages whose home is another node.
+    if (hot != 0) hot &= ~cache_.locate_pages({block, hot}, source);
     for (const HomePages& group : node_.home_map.split_by_home({block, hot})) {
-      if (node_.is_primary(group.home)) {
-        locate_local_pages(group.home,
-                           {block, group.pages & ~sequencer_.get_unapplied_pages(block)}, source);
-      } else {
-        cache_.locate_pages({block, group.pages}, source);
-      }
+      if (!node_.is_primary(group.home)) continue;
+      locate_local_pages(group.home, {block, group.pages & ~sequencer_.get_unapplied_pages(block)},
+                         source);
     }
     const PageMask refreshed = source.replica_pages | source.cache_pages | source.zero_pages;
     holder.held &= ~(stale & ~holder.hot);

@@ -14,6 +14,7 @@ constexpr uint8_t kSmallWriteStreak = 4;
 // The rank that initialized a page, and the rank that uses it.
 constexpr uint8_t kMaxSoleUserCount = 2;
 constexpr size_t kMaxTrackedBlockCount = 65536;
+constexpr size_t kSurveyCostDivisor = 64;
 // A shard may attract this multiple of an equal share, plus a constant.
 constexpr uint64_t kMaxImbalance = 2;
 constexpr uint64_t kFreeMovePageCount = 1024;
@@ -125,7 +126,10 @@ HomeTable MigrationPolicy::take_first_writers() {
 void MigrationPolicy::add_proposals(BarrierArrive& arrival) {
   size_t first_write_count = 0;
   for (const auto& [block, pages] : first_writes_) first_write_count += count_pages(pages);
-  arrival.has_first_writes |= first_write_count >= node_.options.min_first_write_count;
+  // A survey visits all blocks of the homes, so a few pages wait for the next period.
+  arrival.has_first_writes |=
+      first_write_count >=
+      std::max(node_.options.min_first_write_count, own_writes_.size() / kSurveyCostDivisor);
   if ((node_.barrier_count + 1) % node_.options.migration_period != 0) return;
   HomeSelector selector(*node_.configuration);
   for (auto block = foreign_usage_.begin(); block != foreign_usage_.end();) {

@@ -95,10 +95,10 @@ void ShardReplica::install_copy(const BlockCopy& copy) {
       outbox_[copied.interval].lamport_time = copied.lamport_time;
       diffs = &outbox_[copied.interval].diffs;
     }
-    diffs->add_diff(copied.diff);
+    add_waiting_diff(*diffs, copied.diff);
   }
   for (auto& [key, diffs] : prepared_) diffs.remove_block(block);
-  for (const auto& [key, diff] : copy.prepared_diffs) prepared_[key].add_diff(diff);
+  for (const auto& [key, diff] : copy.prepared_diffs) add_waiting_diff(prepared_[key], diff);
 }
 
 void ShardReplica::forget_pages(PageSet pages) {
@@ -147,7 +147,7 @@ void ShardReplica::execute(const InitializeEntry& entry) {
 
 void ShardReplica::execute(const StageEntry& entry) {
   supersede_pages(staged_, entry.compared_pages);
-  for (const HomeDiff& diff : entry.diffs) staged_.add_diff(diff);
+  for (const HomeDiff& diff : entry.diffs) add_waiting_diff(staged_, diff);
 }
 
 WriteRuns ShardReplica::get_staged_writes(const std::vector<PageSet>& pages, uint64_t lamport_time,
@@ -225,27 +225,34 @@ void ShardReplica::execute(const ExitEntry& /*entry*/) {
 
 void ShardReplica::execute(const ApplyOwnEntry& entry) {
   for (const RetainedDiff& own : take_outbox_diffs(entry.interval, {shard_})) {
-    apply_diff(own.diff, own.footprint);
+    apply_waiting_diff(own);
   }
+  reset_overlap_filter();
 }
 
 void ShardReplica::execute(const PrepareEntry& entry) {
   DiffSet& diffs = prepared_[entry.key];
-  for (const StagedDiff& staged : entry.diffs) add_staged_diff(diffs, staged);
+  for (const StagedDiff& staged : entry.diffs) {
+    supersede_pages(diffs, staged.get_compared_pages());
+    if (staged.diff.diff.pages != 0) add_waiting_diff(diffs, staged.diff);
+  }
 }
 
 void ShardReplica::execute(const ApplyEntry& entry) {
   if (entry.diff.pages != 0) {
-    apply_foreign_diff(entry.diff, {});
+    apply_foreign_diff(entry.diff);
   } else if (const auto prepared = prepared_.extract({entry.writer, entry.interval})) {
-    for (const auto& [block, diff] : prepared.mapped())
-      apply_foreign_diff(diff.diff, diff.footprint);
+    for (const auto& [block, waiting] : prepared.mapped()) {
+      unpin_pages(store_, {block, waiting.diff.pages});
+      apply_waiting_diff(waiting);
+    }
+    reset_overlap_filter();
   }
   if (entry.is_last) header_.applied_intervals[entry.writer] = entry.interval;
 }
 
 void ShardReplica::execute(const ApplyCombinedEntry& entry) {
-  for (const BlockDiff& diff : entry.diffs) apply_foreign_diff(diff, {});
+  for (const BlockDiff& diff : entry.diffs) apply_foreign_diff(diff);
   header_.combined_time = entry.lamport_time;
 }
 
@@ -307,7 +314,27 @@ void ShardReplica::convert_prepared_records(const std::vector<PageSet>& page_set
   }
 }
 
-void ShardReplica::apply_diff(const BlockDiff& diff, const DiffFootprint& footprint) {
+void ShardReplica::add_waiting_diff(DiffSet& diffs, const HomeDiff& diff) {
+  const RetainedDiff& added = diffs.add_diff(diff);
+  if (diff.home == shard_) overlaps_.add_diff(diff.diff.block, added.footprint);
+}
+
+void ShardReplica::reset_overlap_filter() {
+  const auto has_own_diffs = [this](const DiffSet& diffs) {
+    for (const auto& [block, diff] : diffs) {
+      if (diff.home == shard_) return true;
+    }
+    return false;
+  };
+  if (prepared_.empty() && !has_own_diffs(staged_) &&
+      std::ranges::none_of(outbox_,
+                           [&](const auto& entry) { return has_own_diffs(entry.second.diffs); })) {
+    overlaps_.clear_diffs();
+  }
+}
+
+void ShardReplica::convert_dependent_records(const BlockDiff& diff,
+                                             const DiffFootprint& footprint) {
   const auto select_dependent_pages = [&](const RetainedDiff& waiting) {
     return waiting.footprint.overlaps(footprint) ? find_dependent_pages(waiting.diff, diff) : 0;
   };
@@ -316,6 +343,15 @@ void ShardReplica::apply_diff(const BlockDiff& diff, const DiffFootprint& footpr
     convert_records(entry.diffs, diff.block, select_dependent_pages);
   }
   for (auto& [key, diffs] : prepared_) convert_records(diffs, diff.block, select_dependent_pages);
+}
+
+void ShardReplica::apply_waiting_diff(const RetainedDiff& waiting) {
+  if (overlaps_.may_have_overlap(waiting.diff.block))
+    convert_dependent_records(waiting.diff, waiting.footprint);
+  apply_diff(waiting.diff);
+}
+
+void ShardReplica::apply_diff(const BlockDiff& diff) {
   store_.apply_diff(diff);
   record_change({diff.block, diff.pages});
 }
@@ -325,9 +361,10 @@ void ShardReplica::record_change(PageSet pages) {
   last_change_index_ = header_.log_index + 1;
 }
 
-void ShardReplica::apply_foreign_diff(const BlockDiff& diff, const DiffFootprint& footprint) {
+void ShardReplica::apply_foreign_diff(const BlockDiff& diff) {
   unpin_pages(store_, {diff.block, diff.pages});
-  apply_diff(diff, footprint);
+  convert_dependent_records(diff, {});
+  apply_diff(diff);
 }
 
 }  // namespace tidemark

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "protocol/replication/log_entry.h"
+#include "protocol/replication/overlap_filter.h"
 #include "protocol/types/block_map.h"
 
 namespace tidemark {
@@ -122,10 +123,17 @@ class ShardReplica {
   template <class Selector>
   void convert_records(DiffSet& diffs, BlockId block, Selector&& select_pages);
   void convert_prepared_records(const std::vector<PageSet>& page_sets);
-  void apply_diff(const BlockDiff& diff, const DiffFootprint& footprint);
+  // A *waiting* diff is staged, in the outbox or prepared.
+  void add_waiting_diff(DiffSet& diffs, const HomeDiff& diff);
+  // Does nothing while a diff of this shard's pages is waiting.
+  void reset_overlap_filter();
+  void convert_dependent_records(const BlockDiff& diff, const DiffFootprint& footprint);
+  // Requires that `waiting` has left its set.
+  void apply_waiting_diff(const RetainedDiff& waiting);
+  void apply_diff(const BlockDiff& diff);
   void record_change(PageSet pages);
   // Ends the pins of the pages first.
-  void apply_foreign_diff(const BlockDiff& diff, const DiffFootprint& footprint);
+  void apply_foreign_diff(const BlockDiff& diff);
 
   ShardId shard_;
   PageStore& store_;
@@ -134,6 +142,8 @@ class ShardReplica {
   DiffSet staged_;
   std::map<IntervalId, OutboxEntry> outbox_;
   std::map<IntervalKey, DiffSet> prepared_;
+  // Has all waiting diffs of this shard's pages.
+  OverlapFilter overlaps_;
   BlockMap<PageMask> stored_pages_;
   uint64_t last_change_index_ = 0;
   std::vector<PageSet> uncopied_writes_;

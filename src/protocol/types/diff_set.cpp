@@ -39,14 +39,16 @@ std::span<DiffSet::Entry> DiffSet::find_entries(BlockId block) const {
                               [&](const Entry& entry) { return entry.first != block; })};
 }
 
-void DiffSet::add_diff(HomeDiff diff) {
+const RetainedDiff& DiffSet::add_diff(HomeDiff diff) {
   const BlockId block = diff.diff.block;
   std::vector<Entry>& entries = chunks_.get_chunk(to_index(block) / kChunkBlockCount);
+  // A bulk interval fills its chunks alike, so this saves most reallocations.
+  if (entries.empty()) entries.reserve(size_ / chunks_.get_slots().size() * 5 / 4);
   const auto position = entries.empty() || entries.back().first <= block
                             ? entries.end()
                             : std::ranges::upper_bound(entries, block, {}, &Entry::first);
-  entries.emplace(position, block, RetainedDiff(std::move(diff)));
   ++size_;
+  return entries.emplace(position, block, RetainedDiff(std::move(diff)))->second;
 }
 
 void DiffSet::remove_empty_diffs(BlockId block) {

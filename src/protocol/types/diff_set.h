@@ -67,7 +67,7 @@ class DiffSet {
   std::span<Entry> get_block_diffs(BlockId block) { return find_entries(block); }
   std::span<const Entry> get_block_diffs(BlockId block) const { return find_entries(block); }
 
-  void add_diff(HomeDiff diff);
+  const RetainedDiff& add_diff(HomeDiff diff);
   // Removes the diffs of `block` that have no pages.
   void remove_empty_diffs(BlockId block);
   void remove_block(BlockId block);
