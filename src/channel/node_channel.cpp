@@ -22,6 +22,9 @@ struct Connection {
     check_system_call(::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, descriptors),
                       "socketpair");
     worker_end = FileDescriptor(descriptors[1]);
+    // A worker that waits for the socket blocks its own page faults. The kernel may grant less.
+    constexpr int kSendBufferSize = 2 << 20;
+    ::setsockopt(descriptors[1], SOL_SOCKET, SO_SNDBUF, &kSendBufferSize, sizeof kSendBufferSize);
     socket.assign(asio::local::stream_protocol(), descriptors[0]);
     socket.non_blocking(true);
   }

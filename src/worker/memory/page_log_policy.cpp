@@ -7,8 +7,6 @@
 namespace tidemark {
 namespace {
 
-// The log travels during the computation, but a checkpoint delays its commit.
-constexpr uint64_t kActivationFactor = 3;
 constexpr uint64_t kTypicalDiffSize = kPageSize / 2;
 // The diffs of a bulk commit still count after the small commits of its step.
 constexpr uint64_t kOmissionDecayDivisor = 16;
@@ -31,7 +29,7 @@ void PageLogPolicy::record_whole_pages(size_t page_count) {
 bool PageLogPolicy::is_checkpoint_cheaper() const {
   if (checkpoint_cost_bytes_ == 0) return false;
   return is_active_ ? change_bytes_ + whole_page_bytes_ > checkpoint_cost_bytes_
-                    : change_bytes_ > kActivationFactor * checkpoint_cost_bytes_ + omittable_bytes_;
+                    : change_bytes_ > checkpoint_cost_bytes_ + omittable_bytes_;
 }
 
 void PageLogPolicy::record_commit_checkpoint(size_t view_page_count) {
