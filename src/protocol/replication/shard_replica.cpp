@@ -346,7 +346,7 @@ void ShardReplica::convert_dependent_records(const BlockDiff& diff,
 }
 
 void ShardReplica::apply_waiting_diff(const RetainedDiff& waiting) {
-  if (overlaps_.may_have_overlap(waiting.diff.block))
+  if (overlaps_.has_overlap(waiting.diff.block))
     convert_dependent_records(waiting.diff, waiting.footprint);
   apply_diff(waiting.diff);
 }
@@ -363,7 +363,8 @@ void ShardReplica::record_change(PageSet pages) {
 
 void ShardReplica::apply_foreign_diff(const BlockDiff& diff) {
   unpin_pages(store_, {diff.block, diff.pages});
-  convert_dependent_records(diff, {});
+  const DiffFootprint footprint = get_footprint(diff);
+  if (overlaps_.overlaps_diffs(diff.block, footprint)) convert_dependent_records(diff, footprint);
   apply_diff(diff);
 }
 
