@@ -13,6 +13,7 @@ The first complete version, tagged `baseline`, is commit `b86ede7aaed59bdeee3793
 | | [combined-pages](combined-pages.md) | Pages that every node uses |
 | | [page-pushes](page-pushes.md) | Patches, early diffs, and push against prefetch |
 | | [shared-pages](shared-pages.md) | Layers, and tiles and columns at the users' size |
+| | [small-diffs](small-diffs.md) | The protocol thread's cost for each diff of a column strip, and the start |
 | | [checked-records](checked-records.md) | Delta records for pages with several writers, and backups that write them |
 | | [first-writes](first-writes.md) | The start and the end of a job: claims, gaps and pins |
 | | [regions](regions.md) | Freeing and mapping many regions |

@@ -34,12 +34,25 @@ its commit is atomic with a checkpoint that follows the computation:
 
 ## The policy
 
-The first commit checkpoint requires logged changes of three times the image. Rows never reach that, and tiles, with
-about 20 MB, usually do not. The size is measured at that moment: the last checkpoint may precede all of the program's
+The first commit checkpoint requires logged changes of the image's size. Rows never reach that, and tiles, with about
+20 MB per rank, do. The factor was 3 until checkpoints travelled as deltas. The size is measured at that moment: the last checkpoint may precede all of the program's
 allocations. Returning to the log costs a copy of the view, so the policy returns only when its checkpoints have wasted
 that much, as in ski rental.
 
 The checkpoint's pause was part of its cost at first. That made the decision depend on the machine's load, and was removed.
+
+## Deltas
+
+At full size an image has 22 MB, of which 9 are libraries and most of the rest is the library's heap. Four of them would
+take 1.1 s of a link, after the diffs and inside the commit. A part now travels as ranges of the selected checkpoint, which
+every replica has (`file_delta.h`): 16 MB per machine and step instead of 88, on six machines. The search costs 0.1 s of the
+disk thread. It compares bytes and trusts no hash.
+
+## Verification
+
+The simulator's workers take commit checkpoints in 10% or 60% of their commits in half of the seeds, and its replays fail
+if they pass an unlogged commit. A build that ended the page records at every seventh decision passed 60 tests: the crash
+suite with automatic restart, the restart jobs, and the random race-free programs.
 
 ## What failed
 
