@@ -34,7 +34,7 @@ bool EntrySender::has_backlog() const {
          kMinBacklogSeconds * link.bytes_per_second;
 }
 
-std::ranges::subrange<EntrySender::Intervals::iterator> EntrySender::get_intervals(LogKey log) {
+EntrySender::IntervalRange EntrySender::get_intervals(LogKey log) {
   return {intervals_.lower_bound({log, 0}), intervals_.upper_bound({log, UINT64_MAX})};
 }
 

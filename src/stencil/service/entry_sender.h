@@ -55,6 +55,13 @@ class EntrySender {
     bool has_ended = false;
   };
   using Intervals = std::map<IntervalKey, Interval>;
+  // Clang 14 cannot compile std::ranges::subrange.
+  struct IntervalRange {
+    Intervals::iterator first;
+    Intervals::iterator last;
+    Intervals::iterator begin() const { return first; }
+    Intervals::iterator end() const { return last; }
+  };
 
   struct SentBatch {
     LogKey log;
@@ -63,7 +70,7 @@ class EntrySender {
 
   bool can_predict(LogKey log) const;
   bool has_backlog() const;
-  std::ranges::subrange<Intervals::iterator> get_intervals(LogKey log);
+  IntervalRange get_intervals(LogKey log);
   // Counts an entry, and handles one that ends an interval or changes the committed pages.
   void observe_entry(LogKey log, uint64_t log_index, const LogEntry& entry);
   Interval& prepare_interval(LogKey log, const Region& region);
