@@ -14,7 +14,7 @@ install(DIRECTORY include/tidemark TYPE INCLUDE)
 
 # The manual and the examples keep the repository's layout, because they link to each other.
 set(manual_directory ${CMAKE_INSTALL_DATADIR}/doc/tidemark)
-install(FILES CHANGELOG.md LICENSE README.md DESTINATION ${manual_directory})
+install(FILES CHANGELOG.md CONTRIBUTING.md LICENSE README.md DESTINATION ${manual_directory})
 install(FILES bench/README.md DESTINATION ${manual_directory}/bench)
 install(DIRECTORY docs examples journal DESTINATION ${manual_directory}
         PATTERN CMakeLists.txt EXCLUDE PATTERN tests EXCLUDE PATTERN __pycache__ EXCLUDE)

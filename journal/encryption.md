@@ -11,7 +11,7 @@ Variants alternated, and ranges cover three runs. [docs/security.md](../docs/sec
 
 | Option | Result |
 |---|---|
-| TLS 1.3 with an external pre-shared key and X25519, records moved by the transport | Chosen. No certificates or signatures, and one system call moves several records |
+| TLS 1.3 with an external pre-shared key and X25519 (now P-256, [for FIPS](site-conventions.md#openssl)), records moved by the transport | Chosen. No certificates or signatures, and one system call moves several records |
 | Asio's `ssl::stream` | Not built. It moves one record per system call, like the 16 KiB row below |
 | Kernel TLS | Not built. This kernel does not offer it, and OpenSSL 1.1.1 cannot use it |
 | The Hello as early data | Not built. It would save the round trip that TLS adds to a new connection, but can be replayed |

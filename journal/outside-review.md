@@ -31,6 +31,11 @@ The targets stop at the decoded value. A well-formed message with an absurd rank
 the receiving node; peers are authenticated and trusted. The tests run seeded mutations of all targets
 but `frames` and `diff`, whose modules have such runs.
 
+Later targets cover input logs, call logs, checkpoint parts, snapshot messages and control streams. Seeded mutations
+aborted both log readers at once, with a block beyond the address space and with a truncated record; they now fail the
+replay with a reason. Writing the targets also showed four type names with two definitions in one namespace, hence
+`tests/headers`.
+
 ## The code against its documentation
 
 | Source | Mismatch | Fix |

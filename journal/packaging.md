@@ -28,8 +28,15 @@ These alternatives were rejected by reasoning, and not built.
   one include file, typed by each module's `IMPLICIT` statement, so that no preprocessor is needed.
 - The bundled libcurl looks for CA certificates in `/etc/ssl/cacert.pem`, which none of the target
   distributions has. The etcd client now names the system's file.
-- conda-forge offered only etcd 3.4.16, which is past its end of life. The recipes take the newest
-  release that is available.
+
+## etcd
+
+| Source | Result |
+|---|---|
+| conda-forge | 3.4.16 at most, which is past its end of life. The conda recipe still depends on it |
+| Debian's executables: 3.4.23 in Debian 12, 3.5.16 in 13, 3.5.30 in 14 | All need glibc 2.34 |
+| One of those with a bundled glibc | Not built. The host's preloaded libraries would meet a foreign loader |
+| A static build from Debian 14's Go source packages | Chosen: 2.5 CPU-minutes. The 56 `etcd` tests pass with it. Debian 14 is not released, so its packages still change |
 
 ## The trial
 

@@ -39,6 +39,9 @@ With an unknown option in `openssl.cnf`, OpenSSL 3.6 failed some handshakes. The
 first call fails, so loading the file early would do. It changed nothing: the failure recurs, apparently once per
 thread. Disabling the automatic load and loading the file once by hand works. OpenSSL 3.0 does not show the fault.
 
+A configuration file only imitates FIPS mode. Under Debian 13's real FIPS provider, 3.5.9, no job started, because it
+refuses X25519. With P-256, jobs run under it with OpenSSL 3.0 and with the tarball's.
+
 ## Missing barriers
 
 Read sets by page would report every pair of neighbouring strips. Single-stepping would be exact but far
