@@ -35,7 +35,7 @@ The first complete version, tagged `baseline`, is commit `b86ede7aaed59bdeee3793
 | | [phases](phases.md) | Commits that a position does not describe, and resumes that do not fit |
 | Transport | [transport-connections](transport-connections.md) | Connections, resets and stalls |
 | | [transport-performance](transport-performance.md) | Latency, rate and memory |
-| | [encryption](encryption.md) | TLS between nodes, and its cost |
+| | [encryption](encryption.md) | Encryption between nodes, and its cost |
 | | [address-selection](address-selection.md) | `--network`, and hosts with several addresses |
 | Membership | [membership](membership.md) | Forming and ending a job |
 | | [failure-detection](failure-detection.md) | Deciding whom to evict |
@@ -67,6 +67,8 @@ The first complete version, tagged `baseline`, is commit `b86ede7aaed59bdeee3793
 | | [outside-review](outside-review.md) | Fuzzing, and a review of system calls, defaults and structure |
 | Measurement | [flood-kernel](flood-kernel.md) | The flood kernel and its solver |
 | | [raster-input](raster-input.md) | Units, directions and axes of real rasters |
+| | [processor-time](processor-time.md) | Row strips on fast links: profile, rooflines and the missed targets |
+| | [heuristics](heuristics.md) | What each heuristic gains alone, and the two that were removed |
 | | [step-time](step-time.md) | Where a step's time goes, and the missed targets |
 | | [site-conventions](site-conventions.md) | OpenMP, Slurm, a start without a launcher, OpenSSL and missing barriers |
 | | [baselines](baselines.md) | The message-passing baselines |

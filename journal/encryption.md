@@ -58,6 +58,29 @@ A later series, with more outside load. "Old" is commit 77f5cb6.
 | The same, median step in ms | 23 to 49 | 24 to 44 | 33 to 69 | |
 | Flood at 1 Gbit/s, median step in ms (load about 200) | 91 to 115 | 94 to 110 | 97 to 123 | |
 
+## Whole frames instead of TLS records
+
+The sections above describe the first design, which commit `7275b0a` has. In a whole job, the copies and allocations
+around OpenSSL's record layer took a quarter of the bulk threads' time, and not the 9% estimated above.
+
+TLS now only authenticates, and exports one secret per direction. `FrameCipher` encrypts a frame's header and payload as
+two AES-128-GCM texts, from the message's pieces straight into the send buffer. The receiver reads a payload into its final
+allocation and decrypts it there. Both modes thus share one data path, with tags in place of checksums.
+
+- The nonce is the index of the text, as in TLS. A header is authenticated before its `payload_size` is used, and a
+  payload before it is delivered.
+- Both ends derive the next key with HMAC-SHA-256 after 1 GiB.
+- The price is that the bytes after the handshake follow no standard, and that the sender holds an encrypted copy of a whole message.
+
+| Idle machine with AVX2, three alternating runs | TLS records | Whole frames | Unencrypted |
+|---|---|---|---|
+| Processor seconds per GB | 1.59, 1.70, 1.84 | 1.28, 1.38, 1.25 | 0.65, 0.68, 0.84 |
+| One stream, MB/s | 1,310, 1,210, 1,070 | 1,610, 1,460, 1,690 | 3,230, 3,040, 2,430 |
+| Round trip of 100 bytes, spinning, µs | 17.9, 19.4, 22.4 | 15.7, 15.8, 19.8 | 12.9, 12.8, 12.8 |
+
+ChaCha20-Poly1305 is no faster than AES-GCM with OpenSSL 3.0: 4.0 against 4.3 GB/s.
+[processor-time.md](processor-time.md) has the effect on jobs.
+
 ## Start-up
 
 A handshake takes 0.47 ms of processor time for both ends (`transport_bench handshake`, one run). A job

@@ -45,7 +45,8 @@ all three systems 60 to 75 GB/s, and no change of threads or scheduling moved th
 The kernel and the encoder alone move 140. Even without encryption and without the backup's decoding, the step would
 be about 26 ms, against a target of 22.
 
-**Real machines.** The new code's 39 s divide as follows. The parts that are mostly arithmetic or copies make 26 s.
+**Real machines.** The new code's 39 s divide as follows. Without the protocol thread and the last row, 29 s would remain,
+so the target needs cheaper codecs, ciphers and first touches, and not only less overhead.
 
 | Part | Share | Seconds |
 |---|---|---|

@@ -191,6 +191,16 @@ expects a larger reserve for a recovery, which now includes a replay's copies of
 does so at the next commit or output of the rank that returned; see [round-trips.md](round-trips.md). Half of the random
 scenarios omit four of five contributions, and check the sum of the others.
 
+These changes followed the removal of [two heuristics](heuristics.md) and of TLS's record layer for frames:
+
+| Change | Reason |
+|---|---|
+| `ReturnToAStreamedExtentOpensAllOfIt` allows one fault per block instead of one in all | It tested the removed suspension. Its check of the contents stays |
+| The two `ATwinSurvivesTheMoveOfItsPage...` tests and the random scenarios set no `refresh_credit` | The option is gone. The scenarios draw `max_refreshed_block_count` instead |
+| `SenderUpdatesItsKeyPeriodically` and the checks of `has_partial_record` are deleted | A TLS session now carries three messages. `FrameCipherTest` covers key changes, replays and gaps, and `FrameTest` mutates encrypted streams too |
+| `AcknowledgementOfUnsentMessagesIsRejected` encrypts its frame with the exported key | The assertion is unchanged |
+| The frame fuzzer requires that no input is authentic under a key | It compared with the mode without checksums, which is gone |
+
 ## Remaining gaps
 
 - Since e08491c, the simulated node repeats an acquire after any `TDM_TIMED_OUT`, even without a

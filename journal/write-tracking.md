@@ -20,8 +20,7 @@ runs than `vm.max_map_count` allows mappings.
   encode a block outside the mutex, and stage what was not written again meanwhile. A block that is
   written after it was streamed is next streamed one fault later, and then exempt for 4, 16, 64 and 128
   intervals.
-- Spans of an extent must stay huge pages. The first return to one that was just streamed reopens all of
-  it, and later spans stay writable for a short time ([step-time](step-time.md)).
+- A return to an extent that was just streamed used to reopen all of it, [without a gain](heuristics.md).
 - A page that equals its twin when it is compared is clean again. Speculatively opened pages therefore
   cause no message, and need no private twin when a grant invalidates them.
 - Protection is a cache of the page table: any page may have fewer rights than it could have, and a
