@@ -121,7 +121,8 @@ a log of 1 GiB. With 3 machines it is four shards, and full logs would add a min
 move needs. Between faults 14 s apart most moves did not finish, so 20 ranks crowded on three machines and sent diffs.
 The fresh checkpoint is now requested at once, and its transfer replaces the copy. Under the same faults the job
 with `--replication replay` reached step 1,350 after 195 s, where it had been at 570 after 175 s. Those are single
-runs on different machines, and the second also had the back-pressure below and other changes.
+runs on different machines, and the second also had the back-pressure below and other changes. A third run needed 375 s
+for 1,500 steps, against about 900 steps for the first, so the gain is uncertain.
 
 **Evidence.** The simulator now reports any rank that misses its replay without a refusal, a disk error, a full log
 or a failed replay before. Two system tests kill a second node while no rank can take a checkpoint; both lose the
@@ -132,6 +133,7 @@ lost the job, 13 pauses of 4 s and 8 kills in 375 s (`7264fc3`):
 |---|---|---|---|---|
 | Diffs | 700 | 21 | 8.2 | `halo`'s |
 | `--replication replay` | 1,500 | 11 | 7.0 | `halo`'s |
+| The same, on other machines (`b45f42e`) | 3,200 | 21 | 15.8 | `halo`'s |
 
 ## A slow disk
 
