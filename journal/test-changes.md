@@ -196,7 +196,7 @@ These changes followed the removal of [two heuristics](heuristics.md) and of TLS
 | Change | Reason |
 |---|---|
 | `ReturnToAStreamedExtentOpensAllOfIt` allows one fault per block instead of one in all | It tested the removed suspension. Its check of the contents stays |
-| The two `ATwinSurvivesTheMoveOfItsPage...` tests and the random scenarios set no `refresh_credit` | The option is gone. The scenarios draw `max_refreshed_block_count` instead |
+| The two `ATwinSurvivesTheMoveOfItsPage...` tests and the random scenarios set no `refresh_credit` | The option is gone. The scenarios draw `max_refreshed_block_count` instead. Both tests still fail without the fixes that they cover |
 | `SenderUpdatesItsKeyPeriodically` and the checks of `has_partial_record` are deleted | A TLS session now carries three messages. `FrameCipherTest` covers key changes, replays and gaps, and `FrameTest` mutates encrypted streams too |
 | `AcknowledgementOfUnsentMessagesIsRejected` encrypts its frame with the exported key | The assertion is unchanged |
 | The frame fuzzer requires that no input is authentic under a key | It compared with the mode without checksums, which is gone |
