@@ -70,9 +70,43 @@ time and the copy 9.2%, but huge pages did not shorten the step. On the rank tha
 So a round trip of 2 ms takes 4 to 7 on that machine, whose four cores also run three computing workers, the
 copy and the network's tunnel. [round-trips.md](round-trips.md) has their number.
 
-In some runs, one or two ranks at the edge of a machine waited 55 to 65 ms in the first acquire of many steps. It
-followed the run and not the machine, so the state of a TCP connection is the suspect; the machines use BBR,
-which paces each stream at 40 to 100 MB/s. The one run with socket statistics did not show it. The cause is open.
+### A factorial experiment
+
+Separate runs cannot resolve less than 8 ms on these machines. So one run of 2,300 steps on 16 machines switched six
+changes at random every 1.2 s, by a hash of the clock that all nodes share. A regression over 180 such periods, with a
+moving baseline for the drift, has a standard error of 1.3 ms. The step took 96 ms, and `halo`'s 36 to 40.
+
+| Change, alone | Step, ms | Verdict |
+|---|---|---|
+| Omit 15/16 of the copy into the primary, which gives wrong results | -13.0 | **The copy is not hidden**, contrary to the table above |
+| [Early arrivals](round-trips.md) | -2.7 | Kept |
+| CUBIC instead of BBR | -1.1 | No gain |
+| Copy threads in `SCHED_IDLE` | -0.1 | No gain |
+| Copy with non-temporal stores | +1.8 | No gain |
+| Idle-priority threads that spin, so that no virtual processor halts | +10.6 | Slower; the four probably share cores or a quota |
+
+The copy takes 0.6 to 0.8 times the kernel's processor time, and is the largest cost after the round trips. It exists
+only so that a fetch of an open page has the committed bytes. Without it, such a fetch would wait for the owner's commit,
+and need a local replay whenever the owner waits for the reader's lock. That design is not built.
+
+### The slow first acquire
+
+In some runs, one or two ranks at the edge of a machine waited 35 to 65 ms in their first acquire. TCP's congestion control
+was the suspect, wrongly. A trace showed the wait in every second step, so it followed the time levels, and it ended
+after 130 steps. The neighbour's first read-ahead had cached some MB of those strips. It dropped them within a few
+steps, but the writer sent their diffs for 64 more intervals. It now tries to omit them again after 1, 2, 4 and so on.
+With 100 ms links, that alone took `staged` from 7.2 to 6.2 round trips, because the diffs had also overflowed a TCP window.
+
+### The final read
+
+A rank that reads its whole strip fetches the dry ends of its rows, which it never accessed. Read-ahead took that for one
+long stream, overshot into the next strip by up to a third, and logged those pages. A stream's batches now grow anew
+beyond the last page that the worker holds. With 4 local nodes, the input logs of a short run fell from 417 to 262 MB,
+and the final read from 0.33 to 0.27 s. On 16 machines it fell from 1.2 to 1.4 s to about 0.8.
+
+What remains is allocation. Reading a hole of a memory file allocates a page, whereas `halo`'s anonymous memory maps the
+zero page, and these machines provide fresh memory at 250 to 600 MB/s. An anonymous mapping over each run of zero pages
+would avoid it, but every change of protection would have to undo that first.
 
 ## Results at 48 GB
 

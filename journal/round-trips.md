@@ -25,13 +25,14 @@ simulator's count. These runs do not show what a round trip costs on real machin
 | Seals before the commit | 6.9 / 6.9 | 7.0 / 7.2 |
 | A rank's lock is managed on its node (range of 8 runs) | 6.3 to 6.5 | 6.8 to 7.3 |
 | Early arrivals | 5.4 / 5.3 | Unchanged |
+| [Omission soon after a read-ahead](replication-by-replay.md#the-slow-first-acquire), with 64 MiB and 100 ms | | Replay: from 7.2 to 6.2 |
 
-In all rows but the last, the copied installation lacked the program that runs audits. So the figures for replay are
+Before early arrivals, the copied installation lacked the program that runs audits. So the figures for replay are
 those of its fallback to diffs, which was noticed only later.
 
 What remains in `buffered` is one round trip for each of two acquires, two releases and the tree.
-`staged` has a commit and the tree for each of three barriers, and 0.5 for late updates of the pages that rank 0
-reads. In some steps rank 0 takes one more round trip; the cause was not found.
+`staged` has a commit and the tree for each of three barriers. In a grid of 16 MiB one of its gauges is on a page with two
+writers, whose late update costs rank 0 one more.
 
 **The tree.** The fan-out is 32 above 72 nodes, which gives two levels up to 1,057 nodes. A fan-out of the square
 root would make a node's traffic grow with the job. The cost is at the inner nodes: an empty barrier is 70 messages
