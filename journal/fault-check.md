@@ -60,6 +60,24 @@ workload is unprotected, so it tests the start in `main`.
 
 Not checked: real machines, managed etcd with this workload, conditions, the heap, threads that compute, and full disks.
 
+### The bulk-commit workload with protected ranks
+
+A variant writes its events to a file instead of a FIFO and has no writing thread, so its ranks continue. It numbers
+its records, which checks that each appears once. It also uses the heap, computing threads, timed acquires and managed etcd.
+
+| Commit | `--max-replay-time` | Jobs | Diffs | Replay |
+|---|---|---|---|---|
+| 5112eec | 2 | The fixed list | 30 of 37: [timeouts after the last commit](automatic-restart.md#timeouts-after-the-last-commit) diverged | |
+| e255ccd | 2 | The fixed list | 37 of 37 | 37 of 37 |
+| e255ccd | 2 | Earlier findings | 15 of 16 | 15 of 16 |
+| 0129854 | 2 | The fixed list | 37 of 37; 389 restarts | 37 of 37; 402 restarts |
+| 0129854 | 2 | New seeds, a third under a memory limit | 23 of 24 | 23 of 24 |
+| d085a25 | 45 | The fixed list | 37 of 37; 435 restarts | |
+
+The failed earlier finding kills all nodes and expects progress; the job ends with its documented error. The failed new
+seed loses two of four nodes under a limit that is sized for one loss: after the warning, a node used 152 MiB of 141.
+From 0129854 on, no rank started again in `main`.
+
 ## The check of 0.2.0
 
 **Result, at 4ca5c1b, 70126bb, 5ffba4c and de018a1.** No wrong byte, lost acknowledged commit or partial

@@ -38,7 +38,8 @@ at that moment reproduced a failure each time: the node's lease had expired when
 renewed it any more, and its worker stayed suspended until `SIGKILL`, with its file unclosed. The lease was not
 extended because the node might have missed its eviction. The message of the end now has the version of its record, and a
 member of the preceding version has missed nothing. Separately, an extension in the last tick never reached the workers,
-which left their handlers less than a second.
+which left their handlers less than a second. With 60 jobs at a time on four cores, 91 of 120 failed before these
+two fixes, and one afterwards, whose interrupted node's own worker did not finish in time.
 
 ### The launcher's machine
 
