@@ -55,7 +55,9 @@ class ProtectionTest(unittest.TestCase):
             paths = [job.path / f"slow-{job.get_node_process_id(node)}" for node in nodes]
             for path in paths:
                 path.touch()
+            first_step = job.get_step()
             job.wait_until(is_blocked, "the job blocks")
+            self.assertLess(job.get_step() - first_step, 16)
             for path in paths:
                 path.unlink()
             job.wait_for_steps(10)
