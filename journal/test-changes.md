@@ -201,6 +201,27 @@ These changes followed the removal of [two heuristics](heuristics.md) and of TLS
 | `AcknowledgementOfUnsentMessagesIsRejected` encrypts its frame with the exported key | The assertion is unchanged |
 | The frame fuzzer requires that no input is authentic under a key | It compared with the mode without checksums, which is gone |
 
+## Seventh review: 8ae7241 to the final check
+
+It covers, by reading, every changed or removed line of existing tests, including the entries above from `BulkMeterTest`
+on. No timeout was lengthened, and no seed or workload was replaced to make a fault test pass. Three checks had become less
+strict. One is restored, one follows a changed protocol, and one lost its feature.
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| 7264fc3: the slow disk's test waits for a stall, instead of allowing 15 steps in 1 s | It could pass on a slow machine without a stall | **No,** and it was not listed: any backlog passed. It now requires both. 3 or 4 steps pass the stalled disk (6 samples) |
+| e23b00e: `HistoryChecker` defers the proof of an empty arrival | Yes, for the new protocol. It was changed after a sweep had failed | **Weaker by one case:** an arrival without writes or contributions, directly after a release, may be repeated if no rank that passed has had a commit or an output. P1 is vacuous for it, and the clocks are still merged. The exemption covers all ranks of a job with checkpoints, and the protocol needs it only for protected ones |
+| Odd seeds omit four of five contributions | No, but it never reached an early arrival | Yes. Every barrier's sum is still checked, including the empty ones |
+| The simulator requires one status per barrier, and a checkpoint after every failure | No | Stricter |
+| `ReplicationChecker` sees messages before their encoding and after their decoding | No; prediction changes the packets | Yes. A backup counts only once its protocol has the entry |
+| `ReturnToAStreamedExtent...` allows one fault per block | No; its heuristic is removed | **No,** for the number of faults, which is a cost. The contents are checked as before |
+| Scenarios and the two twin tests without `refresh_credit` | The option is gone | Yes. The new draw takes the old one's position, so the other choices of each seed remain |
+| `BulkMeterTest` | The estimate's window changed | Yes. A slower link may take twice the data, and tolerances of 0.01 to 0.05% replace those of 1 byte/s; the burst's limit falls from 20% to 1.6% |
+| TLS records, key updates, the forged acknowledgement, the frame fuzzer | The record layer is gone | Yes. `FrameCipherTest` and 10,000 more mutated streams replace them |
+| `PartialConnectivity` | No | Stricter: 2.3 s instead of 5 s |
+| The recovery reserve in `LargeJobKeeps...` | The forecast changed | Yes. It is still an equality, and the bound on the pool is unchanged |
+| The fault suite runs in three modes; the fuzzer of process images moved; `RequestBatch` is fuzzed | No | Equal or stricter |
+
 ## Remaining gaps
 
 - Since e08491c, the simulated node repeats an acquire after any `TDM_TIMED_OUT`, even without a
