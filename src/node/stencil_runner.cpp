@@ -2,6 +2,7 @@
 
 #include <pthread.h>
 
+#include <algorithm>
 #include <asio/post.hpp>
 #include <ctime>
 
@@ -13,13 +14,15 @@ namespace {
 
 constexpr std::chrono::milliseconds kTickInterval{2};
 
-// With ReplicationMode::replay, a backup's unsent pages are stale, and so most predictions would
-// fail.
+// With ReplicationMode::replay, a backup's unsent pages are stale, so most predictions would fail.
+// On a single host only processor time limits a transfer, so even a search would delay it.
 StencilOptions build_stencil_options(const NodeOptions& options) {
-  const bool is_replay = options.restart.replication == ReplicationMode::replay;
-  return {.policy = is_replay && options.stencil_policy != StencilPolicy::always
-                        ? StencilPolicy::never
-                        : options.stencil_policy,
+  const std::vector<uint32_t>& hosts = options.layout.host_indices;
+  const bool can_gain = options.restart.replication == ReplicationMode::diffs &&
+                        std::ranges::adjacent_find(hosts, std::not_equal_to()) != hosts.end();
+  return {.policy = can_gain || options.stencil_policy == StencilPolicy::always
+                        ? options.stencil_policy
+                        : StencilPolicy::never,
           .core_count = compute_host_share(options).cores_per_node};
 }
 

@@ -15,13 +15,15 @@ constexpr double kRefusalDecayFactor = 0.999;
 constexpr unsigned kWarmupBatchCount = 16;
 // Until a model's first batch.
 constexpr double kEncodingSecondsPerPage = 4e-6;
-// Hardly any model repays its time above this rate for each encoder.
-constexpr double kMaxBytesPerEncoderSecond = 200e6;
+// Hardly any model repays its time above this rate for each core.
+constexpr double kMaxBytesPerCoreSecond = 100e6;
 // The clock's rate with StencilPolicy::always.
 constexpr double kForcedBytesPerSecond = 10e6;
 constexpr double kBatchDecayFactor = 0.99;
 // After search n, none starts for n / kPauseDivisor times its duration.
+// A search whose model is refused counts several times.
 constexpr unsigned kMaxSearchCount = 64;
+constexpr unsigned kRefusedSearchWeight = 32;
 constexpr double kPauseDivisor = 2;
 // A model is kept for a multiple of its search's duration, which doubles with each search of its
 // key. The first steps of a simulation change its data most.
@@ -44,13 +46,20 @@ double count_saved_bytes(ArrayWindow& window, const StencilModel& model,
 bool ModelCache::is_link_slow() const {
   if (context_.options.policy != StencilPolicy::if_faster) return context_.is_forced();
   const double rate = context_.host.get_link_state().bytes_per_second;
-  return rate > 0 && rate < kMaxBytesPerEncoderSecond * context_.options.get_encoder_count();
+  return rate > 0 && rate < kMaxBytesPerCoreSecond * context_.options.count_usable_cores();
 }
 
 void ModelCache::record_diff(size_t size) {
   clock_seconds_ += static_cast<double>(size) /
                     (context_.is_forced() ? kForcedBytesPerSecond
                                           : context_.host.get_link_state().bytes_per_second);
+}
+
+bool ModelCache::is_profitable(const RatedModel& model) const {
+  if (context_.is_forced()) return true;
+  const double saved_seconds = model.saved_bytes / context_.host.get_link_state().bytes_per_second;
+  return saved_seconds * context_.options.count_usable_cores() >
+         kMinGainFactor * model.encoding_seconds;
 }
 
 // Prefers the same predecessor, then the most regions, because more may still change.
@@ -73,11 +82,7 @@ ModelCache::Entry* ModelCache::find_entry(const ModelKey& key) {
 std::shared_ptr<const RegionModel> ModelCache::find_model(const ModelKey& key) {
   Entry* entry = find_entry(key);
   if (entry == nullptr) return nullptr;
-  if (context_.is_forced()) return entry->model;
-  const double saved_seconds = entry->saved_bytes / context_.host.get_link_state().bytes_per_second;
-  const unsigned core_count =
-      std::min(context_.options.core_count, 2 * context_.options.get_encoder_count());
-  if (saved_seconds * core_count > kMinGainFactor * entry->encoding_seconds) return entry->model;
+  if (is_profitable(*entry)) return entry->model;
   entry->encoding_seconds *= kRefusalDecayFactor;
   return nullptr;
 }
@@ -151,8 +156,9 @@ void ModelCache::search_if_due(const ModelKey& key, ShardId shard, const Interva
 }
 
 void ModelCache::store_model(const ModelKey& key, RatedModel model, double search_seconds) {
+  search_count_ =
+      std::min(search_count_ + (is_profitable(model) ? 1 : kRefusedSearchWeight), kMaxSearchCount);
   next_search_seconds_ = clock_seconds_ + search_seconds * search_count_ / kPauseDivisor;
-  search_count_ = std::min(search_count_ + 1, kMaxSearchCount);
   if (entries_.size() == kMaxModelCount && !entries_.contains(key)) {
     entries_.erase(std::ranges::min_element(
         entries_, {}, [](const auto& entry) { return entry.second.expiry_seconds; }));

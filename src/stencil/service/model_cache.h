@@ -44,6 +44,7 @@ class ModelCache {
     double lifetime_factor = 0;
   };
 
+  bool is_profitable(const RatedModel& model) const;
   Entry* find_entry(const ModelKey& key);
   std::vector<BlockId> select_regions(const ModelKey& key) const;
   void store_model(const ModelKey& key, RatedModel model, double search_seconds);

@@ -53,6 +53,8 @@ struct StencilOptions {
       tidemark::search_model;
 
   unsigned get_encoder_count() const { return std::clamp(core_count / 2, 1U, 4U); }
+  // The cores that the encoders and decoders can use.
+  unsigned count_usable_cores() const { return std::min(core_count, 2 * get_encoder_count()); }
   // With as many threads, an encoder, a decoder and a search do not wait for each other.
   unsigned get_thread_count() const { return 2 * get_encoder_count() + 1; }
 };
