@@ -19,6 +19,7 @@ TEST(RegionModel, DelaysAnArrayUntilTheNewValuesThatItReadsAreSent) {
         create_predictor(1, {{2, true}, kBlockWordCount + 1}),
         create_predictor(4, {{1, true}, -kBlockWordCount})}});
   std::vector<int64_t> lags;
+  lags.reserve(model.schedules.size());
   for (const ArraySchedule& schedule : model.schedules) lags.push_back(schedule.lag);
   EXPECT_EQ(lags, (std::vector<int64_t>{0, 1, 3, 3}));
   const BlockDistances distances = model.schedules.back().inputs.at({1, true});
