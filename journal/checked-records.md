@@ -50,6 +50,16 @@ Megabytes that the busiest node sends per step, near step 15. Checksums were equ
 |---|---|---|---|
 | `tiles`, 8 machines with 750 MB each; about 70 MB of these are the input log | 216 | 186 | |
 | Strips of 64 columns and 1/16 of the rows at 48 GB, 6 local nodes, `--restart phases` | | 27.3 | 21.7 |
+| Tiles of 1,027 columns and a quarter of their rows, 2 local nodes, `--restart phases` | | 24.9 | 23.5 |
+
+The last job ran on links of 170 Mbit/s, a quarter of the users' rate, on a loaded machine. A step took 1.46 and 1.51 s
+with checked records, and 1.32 s twice with the backup as a holder. The second build also had cheaper encryption and
+containers. Rows of equal size took 1.27 s and 21.8 MB without prediction.
+
+In the first job the links were faster than 120 MB/s, and checked records gained no time: 1.48 s before and 1.52 s after,
+one run each. Without the input log it sent 104 to 115 MB and took 1.12 s, where rows sent 99 MB and took 0.65 s. Its
+processor time was 1.6 times that of rows, and no function had more than 4% of it. The backup as a holder was not
+timed alone on real machines.
 
 ## Mistakes
 
