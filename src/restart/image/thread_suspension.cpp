@@ -27,6 +27,8 @@ constexpr size_t kMaxThreadCount = 4096;
 constexpr int kSignalValue = 0x74646d73;
 // The red zone, and the frames that a suspended thread needs after a restore.
 constexpr uintptr_t kStackGapSize = 256;
+// These were meant for the saved process. They would end or stop every process that restores it.
+constexpr std::array kJobControlSignals{SIGKILL, SIGTERM, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU};
 
 enum class Phase : int { unused, needs_signal, signalled, entering, suspended };
 
@@ -108,7 +110,7 @@ void pause_briefly() {
 void raise_pending_signals() {
   const int process_id = get_real_process_id();
   for (int signal = 1; signal < NSIG; ++signal) {
-    if (signal == kSuspendSignal) continue;
+    if (signal == kSuspendSignal || std::ranges::count(kJobControlSignals, signal) != 0) continue;
     if ((process_pending_signals & to_signal_bit(signal)) != 0) {
       call_kernel(SYS_kill, process_id, signal);
       continue;

@@ -29,6 +29,14 @@ class ScenarioTest(unittest.TestCase):
         job.crash_node_of_rank(1)
         self.finish_job(job, 2)
 
+    def restart_from_a_step(self, job: RestartJob) -> None:
+        # One checkpoint that precedes the steps may still be in transit.
+        minimum_count = job.wait_for_protection()[1]["checkpoint_count"] + 2
+        job.wait_until(lambda: job.wait_for_protection()[1]["checkpoint_count"] >= minimum_count,
+                       "a checkpoint within a step")
+        job.kill_rank(1)
+        self.finish_job(job, 1)
+
     def test_threads_and_library_internals(self) -> None:
         self.restart_twice(self.start_job("use_threads"))
 
@@ -49,6 +57,9 @@ class ScenarioTest(unittest.TestCase):
 
     def test_signals_and_timers(self) -> None:
         self.restart_twice(self.start_job("use_signals_and_clocks"))
+
+    def test_sigterm_that_was_pending_at_the_checkpoint_is_not_restored(self) -> None:
+        self.restart_from_a_step(self.start_job("keep_signals_pending"))
 
     def test_monotonic_clock_continues_on_a_host_with_a_shorter_uptime(self) -> None:
         if subprocess.run(["unshare", "--time", "true"], capture_output=True).returncode != 0:
@@ -105,12 +116,7 @@ class ScenarioTest(unittest.TestCase):
     def test_page_evicted_before_a_checkpoint_and_fetched_after_it_is_replayed(self) -> None:
         command = [get_program("restart_scenarios_1"), "refetch_after_checkpoints"]
         job = self.enterContext(RestartJob(command, f"{DEFAULT_OPTIONS} --memory-limit 64M"))
-        # One checkpoint that precedes the steps may still be in transit.
-        minimum_count = job.wait_for_protection()[1]["checkpoint_count"] + 2
-        job.wait_until(lambda: job.wait_for_protection()[1]["checkpoint_count"] >= minimum_count,
-                       "a checkpoint within a step")
-        job.kill_rank(1)
-        self.finish_job(job, 1)
+        self.restart_from_a_step(job)
 
     def test_commit_checkpoints_replace_the_log_of_shared_pages(self) -> None:
         job = self.start_job("share_all_pages")

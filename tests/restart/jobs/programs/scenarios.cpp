@@ -113,6 +113,21 @@ void use_signals_and_clocks() {
   TIDEMARK_CHECK(::alarm(0) > 500);
 }
 
+// A restore keeps the program's pending signal, but not those that would end or stop it.
+void keep_signals_pending() {
+  const std::array signals{SIGUSR1, SIGTERM, SIGTSTP};
+  sigset_t mask{};
+  for (const int signal : signals) ::sigaddset(&mask, signal);
+  ::pthread_sigmask(SIG_BLOCK, &mask, nullptr);
+  for (const int signal : signals) TIDEMARK_CHECK(std::raise(signal) == 0);
+  run_steps([](long) {});
+  ::sigpending(&mask);
+  for (const int signal : signals) {
+    const bool is_expected = signal == SIGUSR1 || tdm_get_restart_count() == 0;
+    TIDEMARK_CHECK(::sigismember(&mask, signal) == static_cast<int>(is_expected));
+  }
+}
+
 void use_large_heap() {
   constexpr size_t kUsedSize = size_t{64} << 20;
   auto* const bytes = static_cast<char*>(std::calloc(size_t{2} << 30, 1));
@@ -222,6 +237,7 @@ int main(int argument_count, char** arguments) try {
       {"grow_heap_and_stack", grow_heap_and_stack},
       {"check_identity", check_identity},
       {"use_signals_and_clocks", use_signals_and_clocks},
+      {"keep_signals_pending", keep_signals_pending},
       {"use_large_heap", use_large_heap},
       {"share_all_pages", share_all_pages},
       {"refetch_after_checkpoints", refetch_after_checkpoints}};
