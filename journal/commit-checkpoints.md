@@ -48,6 +48,13 @@ take 1.1 s of a link, after the diffs and inside the commit. A part now travels 
 every replica has (`file_delta.h`): 16 MB per machine and step instead of 88, on six machines. The search costs 0.1 s of the
 disk thread. It compares bytes and trusts no hash.
 
+## Results
+
+[Column strips](small-diffs.md#results) send 395 instead of about 1,800 MB per step. Tiles of 48 GB on six machines, one run of
+20 steps each: 185 MB and 1.3 to 1.6 s per step with the log, and 101 MB and 0.7 to 1.3 s with commit checkpoints. The second build
+also had other changes for shared pages. Both jobs took 46 s from launch to exit, because the faster one spent 9 s more outside its
+steps. It directly followed a job of 12 GB per machine, but the cause was not examined.
+
 ## Verification
 
 The simulator's workers take commit checkpoints in 10% or 60% of their commits in half of the seeds, and its replays fail

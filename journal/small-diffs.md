@@ -35,12 +35,28 @@ The shares are those of the protocol thread in a profile at 1/4 of the rows, bef
 
 These were not timed apart: the machine had a load of 50 to 180, under which equal runs differed by a third.
 
+## Results
+
+Six four-core machines with the strips of 48 GB, one run each, on different sets of machines:
+
+| Code | Sent per step, MB | Step, s | To the first step, and the first two steps, s |
+|---|---|---|---|
+| Before, on 64 machines | About 1,800, scaled from local nodes | 20 | 63 |
+| Commit checkpoints, checked records, flat tables | 395 | 8.6 to 9.7 | 17; 35 and 19 |
+| Also the overlap filter, and backups that write the page | 305 | 8.2 to 10.3 | 20; 38 and 20 |
+
+**The target of 5 s is missed.** In the first run the protocol thread was busy for 6.7 s of a step: 1.3 s in the barrier's
+updates, 0.4 s in its grants, and the rest in stages and commits. The second run was not profiled, and its changes show no
+gain. The profile stayed flat, so the wrong guess was that containers made up most of it: they were a quarter. What remains
+needs fewer operations or more threads, and so one of the options that were not built.
+
 ## The start
 
 Two costs grow with the number of machines, and do not show on a few. The root merged five million claims, and sent
 a plan of 27 MB to 63 nodes, which is 21 s of its link. Both tables now use a tree with a fan-out of 4. Queries and
 releases stay in the barriers' tree, because a query that overtook a release would be answered for the wrong barrier.
-With 256 workers on 16 local nodes and 1/64 of the rows, the root's work on tables then scales to about 3 s.
+With 256 workers on 16 local nodes and 1/64 of the rows, the root's work on tables then scales to about 3 s. The start was
+not timed on 64 machines.
 
 That run also showed a quadratic cost: until the homes move, a shard has prepared diffs of all 256 writers.
 
