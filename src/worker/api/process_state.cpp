@@ -113,9 +113,8 @@ tdm_status finalize_worker() {
   Worker& running_worker = get_running_worker();
   running_worker.check_outside_barrier();
   phase = Phase::finalized;
-  // A machine that shuts down signals its processes in any order. Once the node has its signal, it
-  // refuses this commit, which may hold half a step.
-  if (was_termination_requested()) std::this_thread::sleep_for(std::chrono::milliseconds(500));
+  // This commit may hold half a step.
+  if (get_termination_count() != 0) wait_for_node_shutdown();
   running_worker.wait_barrier(CommitKind::finalize);
   return TDM_OK;
 }

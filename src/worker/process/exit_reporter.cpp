@@ -7,6 +7,7 @@
 #include <array>
 #include <atomic>
 #include <cstdlib>
+#include <thread>
 
 #include "common/posix.h"
 #include "interpose/redirection.h"
@@ -25,11 +26,11 @@ ExitCallback exit_callback = nullptr;
 // to_application_handler() finds the previous one after it was replaced.
 std::array<std::atomic<sighandler_t>, 2> termination_handlers;
 std::atomic<unsigned> termination_handler_count = 0;
-std::atomic<bool> has_handled_termination = false;
+std::atomic<unsigned> termination_count = 0;
 
 template <size_t Index>
 void handle_termination(int signal, siginfo_t* information, void* context) {
-  has_handled_termination = true;
+  ++termination_count;
   struct sigaction action {};
   action.sa_handler = termination_handlers[Index];
   action.sa_sigaction(signal, information, context);
@@ -84,7 +85,9 @@ void report_exit(int wait_status) {
   if (exit_callback != nullptr && is_worker_process()) exit_callback(wait_status);
 }
 
-bool was_termination_requested() { return has_handled_termination; }
+unsigned get_termination_count() { return termination_count; }
+
+void wait_for_node_shutdown() { std::this_thread::sleep_for(std::chrono::milliseconds(500)); }
 
 sighandler_t to_kernel_handler(int signal, sighandler_t handler) {
   if (signal == SIGTERM && handler != SIG_DFL && handler != SIG_IGN && handler != SIG_ERR &&

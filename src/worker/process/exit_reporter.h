@@ -16,8 +16,11 @@ void install_exit_reporter(ExitCallback callback);
 // Runs the callback, unless this is a child process. It is async-signal-safe.
 void report_exit(int wait_status);
 
-// Whether a handler of the application has received SIGTERM.
-bool was_termination_requested();
+// How often a handler of the application has received SIGTERM.
+unsigned get_termination_count();
+// A machine that shuts down signals its processes in any order. This waits until the node would
+// have its signal too, after which it refuses all requests.
+void wait_for_node_shutdown();
 
 // A reporting handler replaces SIG_DFL for such signals, and wraps a handler of SIGTERM. These
 // functions convert between the handler that the application sets or gets and the one in the

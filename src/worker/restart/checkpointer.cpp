@@ -4,6 +4,7 @@
 
 #include "restart/calls/call_log.h"
 #include "restart/system/raw_system_call.h"
+#include "worker/process/exit_reporter.h"
 
 namespace tidemark {
 namespace {
@@ -11,6 +12,8 @@ namespace {
 using Clock = CheckpointTrigger::Clock;
 
 constexpr std::chrono::seconds kSuspensionTimeout{2};
+// A program that runs this long after SIGTERM is not taken to be exiting.
+constexpr std::chrono::seconds kTerminationTimeout{10};
 // The node asks for a checkpoint long before this size. It bounds one interval's inputs.
 constexpr uint64_t kMaxLogSizeBytes = uint64_t{16} << 30;
 
@@ -148,9 +151,24 @@ std::optional<std::string> Checkpointer::find_temporary_obstacle(CheckpointKind 
   return std::nullopt;
 }
 
+// A handler of SIGTERM often sets a flag at which the program exits. Every process that restored
+// that flag would exit too.
+bool Checkpointer::must_skip_checkpoint(CheckpointKind kind) {
+  const unsigned count = get_termination_count();
+  if (std::exchange(termination_count_, count) != count) {
+    termination_deadline_ = Clock::now() + kTerminationTimeout;
+    has_awaited_shutdown_ = false;
+  }
+  if (Clock::now() >= termination_deadline_) return false;
+  if (kind == CheckpointKind::regular) return true;
+  if (!std::exchange(has_awaited_shutdown_, true)) wait_for_node_shutdown();
+  return false;
+}
+
 std::optional<std::string> Checkpointer::take_checkpoint(CheckpointKind kind,
                                                          const RegionMap& regions,
                                                          ReplayOrigin& origin) {
+  if (must_skip_checkpoint(kind)) return std::nullopt;
   const Clock::time_point start_time = Clock::now();
   std::optional<std::string> obstacle = find_temporary_obstacle(kind);
   if (obstacle) return postpone_checkpoint(kind, *obstacle), std::nullopt;
@@ -164,6 +182,8 @@ std::optional<std::string> Checkpointer::take_checkpoint(CheckpointKind kind,
   // A thread in the fault handler needs the mutex, so the suspension precedes it.
   if (!refusal) refusal = suspend_threads(kSuspensionTimeout);
   if (refusal) return refuse_checkpoint(*refusal), std::nullopt;
+  // Another thread may have run the handler meanwhile.
+  if (must_skip_checkpoint(kind)) return resume_threads(), std::nullopt;
   obstacle = find_temporary_obstacle(kind);
   if (obstacle) return resume_threads(), postpone_checkpoint(kind, *obstacle), std::nullopt;
 

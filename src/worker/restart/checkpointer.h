@@ -52,6 +52,7 @@ class Checkpointer {
 
  private:
   // Returns what prevents a checkpoint at this call, but may not at a later one.
+  bool must_skip_checkpoint(CheckpointKind kind);
   std::optional<std::string> find_temporary_obstacle(CheckpointKind kind);
   // Refuses the checkpoint if it is overdue, or if a commit needs it.
   void postpone_checkpoint(CheckpointKind kind, const std::string& obstacle);
@@ -66,6 +67,9 @@ class Checkpointer {
   WorkerContext& context_;
   const WriteTracker& tracker_;
   CheckpointTrigger trigger_;
+  unsigned termination_count_ = 0;
+  CheckpointTrigger::Clock::time_point termination_deadline_;
+  bool has_awaited_shutdown_ = false;
   bool takes_checkpoints_ = false;
   bool is_in_barrier_ = false;
   // A request in the grant of this barrier was sent before the node knew of this attempt.

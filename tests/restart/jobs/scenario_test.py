@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import signal
 import subprocess
 import tempfile
 import unittest
@@ -60,6 +61,14 @@ class ScenarioTest(unittest.TestCase):
 
     def test_sigterm_that_was_pending_at_the_checkpoint_is_not_restored(self) -> None:
         self.restart_from_a_step(self.start_job("keep_signals_pending"))
+
+    def test_flag_of_a_sigterm_handler_is_not_restored(self) -> None:
+        job = self.start_job("exit_after_sigterm")
+        process_id = job.wait_for_protection()[1]["process_id"]
+        os.kill(process_id, signal.SIGTERM)
+        job.wait_until(lambda: job.wait_for_protection()[1]["process_id"] != process_id,
+                       "the restart of rank 1")
+        self.finish_job(job, 1)
 
     def test_monotonic_clock_continues_on_a_host_with_a_shorter_uptime(self) -> None:
         if subprocess.run(["unshare", "--time", "true"], capture_output=True).returncode != 0:

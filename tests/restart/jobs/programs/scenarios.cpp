@@ -17,6 +17,7 @@
 #include <cstring>
 #include <map>
 #include <mutex>
+#include <optional>
 #include <thread>
 #include <tidemark/tidemark.hpp>
 #include <vector>
@@ -126,6 +127,17 @@ void keep_signals_pending() {
     const bool is_expected = signal == SIGUSR1 || tdm_get_restart_count() == 0;
     TIDEMARK_CHECK(::sigismember(&mask, signal) == static_cast<int>(is_expected));
   }
+}
+
+// Several checkpoints are due between the handler and the exit.
+void exit_after_sigterm() {
+  std::signal(SIGTERM, count_signal);
+  std::optional<std::chrono::steady_clock::time_point> exit_time;
+  run_steps([&](long) {
+    const auto now = std::chrono::steady_clock::now();
+    if (signal_counts[SIGTERM] != 0 && !exit_time) exit_time = now + 2s;
+    if (exit_time && now > *exit_time) std::exit(128 + SIGTERM);
+  });
 }
 
 void use_large_heap() {
@@ -238,6 +250,7 @@ int main(int argument_count, char** arguments) try {
       {"check_identity", check_identity},
       {"use_signals_and_clocks", use_signals_and_clocks},
       {"keep_signals_pending", keep_signals_pending},
+      {"exit_after_sigterm", exit_after_sigterm},
       {"use_large_heap", use_large_heap},
       {"share_all_pages", share_all_pages},
       {"refetch_after_checkpoints", refetch_after_checkpoints}};
