@@ -78,6 +78,27 @@ The failed earlier finding kills all nodes and expects progress; the job ends wi
 seed loses two of four nodes under a limit that is sized for one loss: after the warning, a node used 152 MiB of 141.
 From 0129854 on, no rank started again in `main`.
 
+### A timeout that was taken for a hang
+
+`flood_checksum_under_kills_while_homes_move` failed once with `--restart auto`: five concurrent tests on four cores, at a
+load of 180. The first reading was a deadlock of commit checkpoints with a move of ranks. The output refutes that: the last
+move completed, and 230 more steps followed, up to step 254 of 312 in the `tiles` job. The test's 150 s bound the whole wait
+after the last kill, not the interval between steps.
+
+The same job and kills at ee4c87a, on four cores of a machine at a load of 120 to 135:
+
+| Concurrent jobs | `--restart` | Runs | From the last kill to the exit | Longest step |
+|---|---|---|---|---|
+| 1 | `phases` | 1 | 38 s | 0.6 s |
+| 1 | `auto` | 7 | 53 to 78 s | 1.7 s |
+| 5 | `auto` | 5 | 128 to 144 s | 4.5 s |
+| 6 | `auto` | 6 | 165 to 186 s; step 250 after 123 to 151 s | 5.1 s |
+
+All 19 ended with the serial checksum. Too little processor time thus reproduces the failure: the test needs about 0.8 cores.
+The failed run's output has no times, so it cannot exclude a stall at step 254. A review of the waits for commit checkpoints,
+moves and slow disks found none that is not examined again. The limit and the workload are unchanged, and a timeout's message now
+gives the age of the last output.
+
 ## The check of 0.2.0
 
 **Result, at 4ca5c1b, 70126bb, 5ffba4c and de018a1.** No wrong byte, lost acknowledged commit or partial

@@ -97,7 +97,10 @@ class Job:
                 return result
             if has_ended or time.monotonic() > deadline:
                 cause = "the job ended" if has_ended else "timeout"
-                raise AssertionError(f"{cause} before {description}:\n{self.read_output()[-6000:]}")
+                # Progress does not extend the deadline. The age tells a slow job from a hung one.
+                output_age = time.time() - (self.path / "output").stat().st_mtime
+                raise AssertionError(f"{cause} before {description}, {output_age:.1f} s after the "
+                                     f"last output:\n{self.read_output()[-6000:]}")
             time.sleep(0.005)
 
     def wait_for_output(self, pattern, count=1):
