@@ -5,7 +5,9 @@
 #include <sys/wait.h>
 
 #include "restart/calls/call_log.h"
+#include "restart/system/raw_system_call.h"
 #include "worker/process/code_files.h"
+#include "worker/process/exit_reporter.h"
 #include "worker/process/process_identity.h"
 #include "worker/process/signal_dispatcher.h"
 #include "worker/restart/restore_startup.h"
@@ -131,6 +133,7 @@ bool RestartController::take_checkpoint(CheckpointKind kind, AwaitedGrant awaite
   origin_ = {.commit_count = commit_count_,
              .awaited_grant = awaited_grant,
              .restart_count = restart_count_};
+  restored_termination_count_ = get_termination_count();
   const auto restore_message =
       get_live_engine()->get_checkpointer().take_checkpoint(kind, session_.regions, origin_);
   if (restore_message) start_replay(*restore_message);
@@ -237,6 +240,10 @@ void RestartController::send_final_report(ReplayReport report) {
 void RestartController::fail_replay(const std::string& reason) {
   const LibraryScope scope;
   const SignalBlocker signal_blocker;
+  // The handler of a shutdown's SIGTERM has changed this replay, so another one can succeed.
+  if (get_termination_count() != recording_controller->restored_termination_count_) {
+    call_kernel(SYS_kill, get_real_process_id(), SIGKILL);
+  }
   recording_controller->send_final_report(ReplayFailed{reason});
 }
 

@@ -86,6 +86,8 @@ class RestartController {
   std::atomic<uint32_t> restart_count_ = 0;
   // The program sees this count while it repeats the output of the failed process.
   std::atomic<uint32_t> recorded_restart_count_ = 0;
+  // get_termination_count() at the last checkpoint.
+  unsigned restored_termination_count_ = 0;
   // That of this process, if it has restored a checkpoint.
   Invocation restored_invocation_;
 
