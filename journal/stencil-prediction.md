@@ -83,7 +83,8 @@ and runs of equal length had equal checksums.
 | Euler equations, `double`, separate arrays | 12 | 0.97 | 0.93 | Ratio 0.84, so mostly refused |
 | Euler equations, `float`, an array of structures | 12 | 1.30 | 1.04 | Ratio 0.69; 101 to 107 MB instead of 113 |
 
-With `--replication replay` the service is off; steps took 73 ms by default and 70 ms with `--predict-diffs never`.
+With `--replication replay` the service was off at first, which made a rank that falls back send 12% more than with diffs. It is
+now off only for shards with unsent pages. With the first rule, steps took 73 ms by default and 70 ms with `--predict-diffs never`.
 
 Two such nodes in network namespaces of an idle eight-core machine, limited by `tc tbf`. Median step in seconds, from
 alternating runs: three pairs for rows, two for `staged` and tiles, one for Euler.

@@ -14,12 +14,10 @@ namespace {
 
 constexpr std::chrono::milliseconds kTickInterval{2};
 
-// With ReplicationMode::replay, a backup's unsent pages are stale, so most predictions would fail.
 // On a single host only processor time limits a transfer, so even a search would delay it.
 StencilOptions build_stencil_options(const NodeOptions& options) {
   const std::vector<uint32_t>& hosts = options.layout.host_indices;
-  const bool can_gain = options.restart.replication == ReplicationMode::diffs &&
-                        std::ranges::adjacent_find(hosts, std::not_equal_to()) != hosts.end();
+  const bool can_gain = std::ranges::adjacent_find(hosts, std::not_equal_to()) != hosts.end();
   return {.policy = can_gain || options.stencil_policy == StencilPolicy::always
                         ? options.stencil_policy
                         : StencilPolicy::never,

@@ -23,7 +23,10 @@ constexpr double kMaxRecentBytes = 1e9;
 // A joining backup lacks the committed pages.
 bool EntrySender::can_predict(LogKey log) const {
   const std::vector<Replica>& replicas = context_.configuration->get_placement(log.shard).replicas;
-  return context_.protocol.is_running() &&
+  // A backup's unsent pages are stale, so most predictions would fail.
+  const bool has_unsent_pages =
+      !context_.protocol.get_replica(log.shard).get_header().unsent_pages.empty();
+  return context_.protocol.is_running() && (!has_unsent_pages || context_.is_forced()) &&
          std::find(replicas.begin() + 1, replicas.end(), Replica{log.destination, true}) !=
              replicas.end();
 }
