@@ -70,6 +70,24 @@ class ScenarioTest(unittest.TestCase):
                        "the restart of rank 1")
         self.finish_job(job, 1)
 
+    def test_sigterm_during_a_replay_is_no_divergence(self) -> None:
+        command = [get_program("restart_scenarios_1"), "compute_until_sigterm"]
+        job = self.enterContext(RestartJob(command, "--restart auto"))
+        job.wait_for_steps(40)
+        first_process_id = job.wait_for_protection()[1]["process_id"]
+        job.kill_rank(1)
+
+        def find_process_with_handler() -> int:
+            process_id = (job.read_ranks()[1:2] or [{}])[0].get("process_id")
+            if process_id in (None, 0, first_process_id):
+                return 0
+            status = Path(f"/proc/{process_id}/status").read_text()
+            caught_signals = int(status.partition("SigCgt:")[2].split()[0], 16)
+            return process_id if caught_signals >> (signal.SIGTERM - 1) & 1 else 0
+        os.kill(job.wait_until(find_process_with_handler, "the replay"), signal.SIGTERM)
+        job.wait_for_steps(3)
+        self.finish_job(job, 2)
+
     def test_monotonic_clock_continues_on_a_host_with_a_shorter_uptime(self) -> None:
         if subprocess.run(["unshare", "--time", "true"], capture_output=True).returncode != 0:
             self.skipTest("time namespaces need CAP_SYS_ADMIN and Linux 5.6")

@@ -140,6 +140,14 @@ void exit_after_sigterm() {
   });
 }
 
+// A replay takes as long as the computation.
+void compute_until_sigterm() {
+  std::signal(SIGTERM, [](int) { ::_exit(128 + SIGTERM); });
+  run_steps([](long) {
+    for (std::atomic<long> count = 0; count < 3'000'000; ++count) continue;
+  });
+}
+
 void use_large_heap() {
   constexpr size_t kUsedSize = size_t{64} << 20;
   auto* const bytes = static_cast<char*>(std::calloc(size_t{2} << 30, 1));
@@ -251,6 +259,7 @@ int main(int argument_count, char** arguments) try {
       {"use_signals_and_clocks", use_signals_and_clocks},
       {"keep_signals_pending", keep_signals_pending},
       {"exit_after_sigterm", exit_after_sigterm},
+      {"compute_until_sigterm", compute_until_sigterm},
       {"use_large_heap", use_large_heap},
       {"share_all_pages", share_all_pages},
       {"refetch_after_checkpoints", refetch_after_checkpoints}};
