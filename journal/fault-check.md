@@ -6,6 +6,42 @@ The simulator shares the protocol's code and its authors' assumptions. This chec
 headers, the command line and the documents: real processes record what they write and read while
 nodes fail, and a separate program compares the records with each promise.
 
+## The check of second failures, checked records, prediction and early arrivals
+
+**Result, at 27e6f4d.** All 96 jobs passed, with 404 fault episodes. No job on any commit read a wrong value or lost an
+acknowledged write. On earlier commits, **`SIGTERM` could lose the job in three ways**, which are fixed but for one
+documented case. All ran on 12 cores of one machine, at a load of up to 240.
+
+| Commit | 4be5b2c | 752a441 | 788c424 | 27e6f4d |
+|---|---|---|---|---|
+| Jobs; those that failed | 197; 5 | 72; 7 | 145; 7 | 96; 0 |
+
+370 jobs ran the plain workload of the next section. It now also has a grid of `float` or `double` in rows, columns or
+tiles, with edges inside words, and releases that a barrier follows directly. 140 ran the earlier workload with phases,
+with protected ranks. 158 used `--replication replay`, 160 three replicas, 165 network namespaces and 30 shaped links. There
+were 1,578 node kills and shutdowns, over 900 signals to workers, 295 pauses and 259 partitions.
+
+| Promise | Evidence, from all 510 jobs |
+|---|---|
+| P1, P2, I2 to I4 | 425 GiB compared with a model; 222,448 locked updates in unbroken chains; 71,801 locked reads, none stale; 215 snapshots |
+| Once commits resume, every protected rank survives the next failure | 260 episodes killed a second node as the copies became complete, and 119 aimed at the node that replayed. No rank was lost |
+| Checked records and commit checkpoints change no byte | 152 jobs with columns or tiles. The report counts neither, so `gcov` confirmed in 8 jobs that both occur |
+| A wrong prediction cannot change a result | 219,076 predicted and 2,407 resent diffs in 111 jobs |
+| An early arrival survives its node | 79 jobs. 110 episodes cut one link and then killed its sender. **Recovery rarely restores an arrival:** `gcov` saw 1 in 4 such jobs, among the nodes that survived |
+| P5, and no eviction without a fault | 49 isolations; 55 outages of 75 to 95% of the timeout; links of 30 to 400 Mbit/s. Each of 1,871 evictions followed a fault of its node or link |
+| Each write to a file happens once | No record is missing or repeated. Standard output was repeated only without a launcher |
+
+| Finding | State |
+|---|---|
+| A `SIGTERM` at the start of a checkpoint was saved as pending, and killed each restored process. 2 jobs ended so by chance, and 2 of 4 with aimed signals. Commit checkpoints make that window frequent | Fixed by 752a441. 168 aimed signals since lost no job |
+| A program's handler sets a flag at which it exits. A checkpoint saved the flag, so each restored process exited. 6 jobs, 2 of them in a shutdown that signalled the workers 0.1 to 0.4 s before their node | Fixed for shutdowns by 788c424. **Open and documented** if only the worker is signalled and a commit checkpoint follows: 3 of 3 jobs ended with status 1 |
+| The shutdown's `SIGTERM` reached a replay, whose handler's exit counted as a divergence. 4 of 4 jobs lost a rank | Fixed by bf3fd69. 12 jobs with 42 shutdowns passed |
+| `tidemark restart`, 2 ms after the node's kill, failed with `Address already in use` and did not retry. The job continued without that node | **Open**; once in 1,545 restarts. The node was starting a worker, which probably still held the socket |
+| A worker that outlives its node's `SIGTERM` gets "the job has ended", although the job continues | **Open.** The check flagged one job for printing that error |
+
+Not checked: real machines, more than 12 nodes, threads that compute in the plain workload, full disks, and hostile frames.
+Encryption was checked only by carrying these jobs, which included 62 episodes of connection resets.
+
 ## The check of automatic restart and replication by replay
 
 **Result, at 1b6f570** (18 of the jobs at its parent). No single failure lost a rank of a deterministic program, and no
