@@ -75,6 +75,7 @@ class ViewRecorder {
     return entry == retained_pages_.end() ? 0 : entry->second;
   }
 
+  void forget_block(BlockId block) { logged_pages_.erase(block); }
   void free_buffer() { std::exchange(replaced_contents_, {}); }
 
  private:

@@ -129,6 +129,7 @@ void LiveEngine::free_region(const FreedRegion& region) {
                                       region.name));
       }
       if (state.resident != 0) resident_pages.push_back({block, state.resident});
+      context_.recorder.forget_block(block);
     });
     evictor_.drop_pages(std::move(resident_pages));
     evictor_.free_blocks(region.unused_blocks);
