@@ -40,7 +40,7 @@ Result select_homes(uint32_t writer_count) {
     std::array<ShardId, kPagesPerBlock> homes{};
     for_each_page(kAllPages, [&](unsigned page) {
       for (unsigned offset = 0; offset < writer_count; ++offset) {
-        writers.add_pages(get_writer(page, offset), get_page_bit(page));
+        writers.add_pages(get_writer(page, offset), get_page_bit(page), 0);
       }
       homes[page] = to_shard(get_writer(page, block % writer_count));
     });

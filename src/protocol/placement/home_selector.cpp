@@ -12,13 +12,21 @@ constexpr double kMaxLoadRatio = 1.75;
 
 }  // namespace
 
-void BlockWriters::add_pages(Rank rank, PageMask pages) {
+void BlockWriters::add_pages(Rank rank, PageMask pages, uint64_t barrier_count) {
+  if (barrier_count != barrier_count_) remove_earlier_writers();
+  barrier_count_ = barrier_count;
   const auto writer = std::ranges::lower_bound(writers_, rank, {}, &Writer::rank);
   if (writer != writers_.end() && writer->rank == rank) {
     writer->pages |= pages;
+    writer->barrier_count = barrier_count;
   } else if (pages != 0 && writers_.size() < kMaxBlockWriterCount) {
-    writers_.insert(writer, {rank, pages});
+    writers_.insert(writer, {rank, pages, barrier_count});
   }
+}
+
+void BlockWriters::remove_earlier_writers() {
+  std::erase_if(writers_,
+                [this](const Writer& writer) { return writer.barrier_count != barrier_count_; });
 }
 
 double HomeSelector::Load::get_ratio() const {
@@ -58,7 +66,7 @@ void HomeSelector::select_homes(const BlockWriters& writers, PageMask pages,
 std::optional<Rank> HomeSelector::find_least_loaded(
     const std::vector<BlockWriters::Writer>& writers, unsigned index) const {
   std::optional<Rank> best;
-  for (const auto& [rank, pages] : writers) {
+  for (const auto& [rank, pages, barrier_count] : writers) {
     if ((pages & get_page_bit(index)) == 0) continue;
     if (!best || loads_[to_index(rank)].get_ratio() < loads_[to_index(*best)].get_ratio())
       best = rank;

@@ -9,20 +9,25 @@
 
 namespace tidemark {
 
-// The ranks that have recently written one block.
+// The ranks that have written one block in the last two barrier periods in which any rank did. The
+// last one may be incomplete, and an earlier writer may only have initialized the block.
 class BlockWriters {
  public:
   struct Writer {
     Rank rank{};
     PageMask pages = 0;
+    uint64_t barrier_count = 0;
   };
 
   // Ignores further ranks once the list is full (I6).
-  void add_pages(Rank rank, PageMask pages);
+  void add_pages(Rank rank, PageMask pages, uint64_t barrier_count);
+  // Call when the last period is complete.
+  void remove_earlier_writers();
   const std::vector<Writer>& get_writers() const { return writers_; }
 
  private:
   std::vector<Writer> writers_;
+  uint64_t barrier_count_ = 0;
 };
 
 // Chooses among the writers of the pages that move at one barrier.

@@ -69,7 +69,7 @@ void MigrationPolicy::record_write(Rank writer, const HomeDiff& write) {
     return;
   BlockUsage& block = foreign_usage_[diff.block];
   const PageMask unmoved = node_.home_map.get_unmoved_pages({diff.block, pages});
-  block.writers.add_pages(writer, pages);
+  block.writers.add_pages(writer, pages, node_.barrier_count);
   for_each_page(pages, [&](unsigned index) {
     PageUsage& page = record_use(block, index, writer);
     const uint16_t size = compute_write_weight(diff, index, writer);
@@ -117,6 +117,7 @@ HomeTable MigrationPolicy::take_first_writers() {
                            [](const PageUsage& page) { return to_shard(page.writer); });
     const PageMask movable = node_.home_map.get_unmoved_pages(
         {block, pages & usage->second.used_pages & ~get_own_writes(block)});
+    usage->second.writers.remove_earlier_writers();
     selector.select_homes(usage->second.writers, movable, targets);
     writers.assign_pages({block, movable}, targets);
   }
