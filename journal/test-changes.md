@@ -210,7 +210,7 @@ strict. One is restored, one follows a changed protocol, and one lost its featur
 | Change | Was the old test wrong? | Is the new one as strict? |
 |---|---|---|
 | 7264fc3: the slow disk's test waits for a stall, instead of allowing 15 steps in 1 s | It could pass on a slow machine without a stall | **No,** and it was not listed: any backlog passed. It now requires both. 3 or 4 steps pass the stalled disk (6 samples) |
-| e23b00e: `HistoryChecker` defers the proof of an empty arrival | Yes, for the new protocol. It was changed after a sweep had failed | **Weaker by one case:** an arrival without writes or contributions, directly after a release, may be repeated if no rank that passed has had a commit or an output. P1 is vacuous for it, and the clocks are still merged. The exemption covers all ranks of a job with checkpoints, and the protocol needs it only for protected ones |
+| e23b00e: `HistoryChecker` defers the proof of an empty arrival | Yes, for the new protocol. It was changed after a sweep had failed | **Weaker by one case:** an arrival without writes or contributions, directly after a release, may be repeated if no rank that passed has had a commit or an output. P1 is vacuous for it, and the clocks are still merged. It first covered ranks that had ended their protection too, and no longer does |
 | Odd seeds omit four of five contributions | No, but it never reached an early arrival | Yes. Every barrier's sum is still checked, including the empty ones |
 | The simulator requires one status per barrier, and a checkpoint after every failure | No | Stricter |
 | `ReplicationChecker` sees messages before their encoding and after their decoding | No; prediction changes the packets | Yes. A backup counts only once its protocol has the entry |

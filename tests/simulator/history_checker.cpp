@@ -55,6 +55,10 @@ void HistoryChecker::record_request(ProcessIndex process, const WorkerRequest& r
     PageMask& pages = state.changed_pages[stage->diff.block];
     pages = (pages & ~stage->compared_pages) | stage->diff.pages;
     if (pages == 0) state.changed_pages.erase(stage->diff.block);
+  } else if (std::holds_alternative<UnprotectRequest>(request)) {
+    state.has_ended_protection = true;
+  } else if (std::holds_alternative<CheckpointRequest>(request)) {
+    state.has_ended_protection = false;
   } else if (std::holds_alternative<OutputRequest>(request)) {
     state.awaits_output = true;
     state.is_request_fenced = state.is_fenced;
@@ -87,8 +91,8 @@ void HistoryChecker::record_commit(ProcessIndex process, const CommitRequest& re
     std::vector<Commit>& arrivals = ranks_[to_index(state.rank)].arrivals;
     arrivals.resize(state.barrier_count);
     arrivals.push_back(state.last_commit);
-    arrivals.back().is_empty_arrival =
-        is_empty && follows_release && request.kind == CommitKind::barrier;
+    arrivals.back().is_empty_arrival = is_empty && follows_release && !state.has_ended_protection &&
+                                       request.kind == CommitKind::barrier;
     if (request.kind == CommitKind::finalize) final_barrier_ = arrivals.size();
   }
 }

@@ -80,6 +80,7 @@ class HistoryChecker {
     std::optional<CommitRequest> unacknowledged_request;
     bool awaits_barrier = false;
     bool follows_release = false;
+    bool has_ended_protection = false;
     // Other ranks' empty arrivals at the barrier that this process passed last. They must be
     // committed once it has had an effect.
     std::vector<IntervalName> observed_arrivals;
