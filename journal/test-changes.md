@@ -222,6 +222,10 @@ strict. One is restored, one follows a changed protocol, and one lost its featur
 | The recovery reserve in `LargeJobKeeps...` | The forecast changed | Yes. It is still an equality, and the bound on the pool is unchanged |
 | The fault suite runs in three modes; the fuzzer of process images moved; `RequestBatch` is fuzzed | No | Equal or stricter |
 
+The snapshot tests' worker ignored the request to stop at its first barrier, which a resumed job needs. A rank that moved
+exactly at the last barrier did so too, and went on while the others finalized. The request now names the file `stop` by
+its modification time, so such a rank obeys it. The checks are unchanged.
+
 ## Remaining gaps
 
 - Since e08491c, the simulated node repeats an acquire after any `TDM_TIMED_OUT`, even without a

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <tidemark/tidemark.h>
 
+#include <cmath>
 #include <filesystem>
 
 namespace {
@@ -28,6 +29,13 @@ double get_result(tdm_reduction operation) {
   return result;
 }
 
+// Identifies the file ./stop, or is 0 without one. A snapshot may have that of an earlier job.
+double read_stop_token() {
+  std::error_code error;
+  const auto time = std::filesystem::last_write_time("stop", error).time_since_epoch();
+  return error ? 0 : std::abs(static_cast<double>(time.count()));
+}
+
 // The ranks' words alternate in runs of 100, so every page has several writers.
 template <class Visitor>
 void for_each_own_word(Visitor&& visit) {
@@ -50,7 +58,9 @@ int main() {
 
   for (uint64_t barrier = first_barrier;; ++barrier) {
     uint64_t error_count = barrier != 0 && get_result(TDM_SUM) != static_cast<double>(barrier);
-    if (barrier == first_barrier || get_result(TDM_MAXIMUM) == 1) {
+    const double token = get_result(TDM_MAXIMUM);
+    const bool is_last = token > 0 && (barrier != first_barrier || token == read_stop_token());
+    if (barrier == first_barrier || is_last) {
       for_each_own_word([&](uint64_t index) {
         error_count += words[index] != get_expected_word(index, barrier);
       });
@@ -59,13 +69,13 @@ int main() {
       fmt::print(stderr, "{} wrong values at barrier {}\n", error_count, barrier);
       return 1;
     }
-    if (barrier != first_barrier && get_result(TDM_MAXIMUM) == 1) break;
+    if (is_last) break;
     for_each_own_word([&](uint64_t index) {
       if (is_written(index, barrier + 1)) words[index] = get_expected_word(index, barrier + 1);
     });
     if (tdm_get_rank() == 0) {
       tdm_contribute_value(0, TDM_SUM, static_cast<double>(barrier + 1));
-      tdm_contribute_value(0, TDM_MAXIMUM, std::filesystem::exists("stop") ? 1 : 0);
+      tdm_contribute_value(0, TDM_MAXIMUM, read_stop_token());
     }
     tdm_wait_barrier();
   }
