@@ -66,8 +66,10 @@ class ScenarioTest(unittest.TestCase):
         job = self.start_job("exit_after_sigterm")
         process_id = job.wait_for_protection()[1]["process_id"]
         os.kill(process_id, signal.SIGTERM)
-        job.wait_until(lambda: job.wait_for_protection()[1]["process_id"] != process_id,
-                       "the restart of rank 1")
+        # The status has no process between the exit and the restart.
+        job.wait_until(
+            lambda: job.wait_for_protection()[1].get("process_id", process_id) != process_id,
+            "the restart of rank 1")
         self.finish_job(job, 1)
 
     def test_sigterm_during_a_replay_is_no_divergence(self) -> None:
