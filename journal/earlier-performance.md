@@ -150,3 +150,61 @@ At commit `f865c10`, `bench/scripts/run_benchmark.py gigabit --wet 100 --systems
 gave a peak memory per node of 312 MiB with shadows and 219 MiB without. With `--size 128MiB`, shadows
 reached 4.2 times `partner`. At 48 GB, the median machine used 47 to 49 s of processor time per run with shadows,
 and 42 to 44 s without, including the start. A small call costs 32 ns (`tidemark-kernels`, on a busy machine).
+
+## Both replication modes at commit 6b7e976
+
+The method is that of [docs/performance.md](../docs/performance.md#method), with one job at a time.
+
+Seconds are the minimum / median / maximum of three runs, or one run. The other columns belong to the median run.
+
+| `buffered` | Steps | Seconds | Steps per hour | Step p50 / p99, s |
+|---|---|---|---|---|
+| Tidemark, default mode | 600 | 797 | **2,710** | 1.28 / 2.06 |
+| `partner` | 8 | 57 | 505 | 6.9 / 9.6 |
+| Tidemark, `--replication replay` | 2,000 | 251 / 265 / 277 | **27,100** | 0.120 / 0.23 |
+| The same, with one machine destroyed after step 600 | 2,000 | 291 | 24,700 | 0.115 / 0.35 |
+| `periodic` | 2,000 | 228 / 246 / 256 | 29,300 | 0.063 / 3.7 |
+| `halo` | 2,000 | 133 / 141 / 147 | 51,100 | 0.065 / 0.14 |
+
+The first two rows ran on another set of machines. Every checksum but `partner`'s was compared with `halo`'s, and was
+equal. The destroyed machine stalled the job for 19 s.
+
+`staged` has two in-place stages, private arrays and three barriers per step, like a production solver. Its two
+systems had equal checksums.
+
+| `staged` | Steps | Seconds | Steps per hour | Step p50 / p99, s |
+|---|---|---|---|---|
+| Tidemark, `--replication replay` | 2,000 | 537 / 542 / 550 | **13,300** | 0.236 / 0.51 |
+| `periodic` | 2,000 | 403 / 403 / 416 | 17,800 | 0.138 / 4.2 |
+
+### Resources
+
+One machine's figures in one run of `buffered`:
+
+| | Default mode, 600 steps | `--replication replay`, 2,000 steps |
+|---|---|---|
+| Launch to the first step, s | 7.4 | 5.0 |
+| Final read of the grid, s | 1.3 | 1.5 |
+| Sent per step, with checkpoints, MB | 108 | 2.7 |
+| Peak memory, for 750 MB of the grid, GB | 2.3 | 2.2 |
+| Peak disk space for checkpoints and logs, GB | 2.5 | 4.7 |
+| Checkpoints per rank, and the longest pause, s | 3, 0.72 | 3, 0.86 |
+
+### A fast network
+
+With 8 nodes and 512 MiB on one idle 32-core machine, the default mode makes 0.85 to 0.86 times `partner`'s steps per hour:
+a step takes 32 to 35 ms, against 27 to 29 for `partner` and 6 to 8 for `halo` and `periodic`. The command is
+`bench/scripts/run_benchmark.py loopback --steps 600`. With `--predict-diffs never`, 40 steps at 750 MB take a four-core
+machine 37 to 45 s of processor time; [the journal](../journal/processor-time.md) has the profile.
+
+### 12 GB on 16 machines
+
+The same command with 64 workers and `--size 12000MB`. Seconds from launch to exit, as above:
+
+| Workload | Steps | Default | Alternative |
+|---|---|---|---|
+| `--scheme staged` | 60 | 103 / 112 / 113 | `--restart phases`: 103 / 110 / 113 |
+| `--layout tiles` | 30 | 73 / 81 / 95 | `--replication replay`: 65 / 77 / 89 |
+| `--layout columns` | 10 | 171 | `--replication replay`: 159 |
+
+The machines became faster during the last two series, in which the default ran first.

@@ -110,7 +110,7 @@ would avoid it, but every change of protection would have to undo that first.
 
 ## Results at 48 GB
 
-Commit `6b7e976`; [docs/performance.md](../docs/performance.md) has the runs and their method.
+The first series, at commit `6b7e976`; [earlier-performance.md](earlier-performance.md#both-replication-modes-at-commit-6b7e976) has its runs.
 
 | Case | Required | Goal | Result |
 |---|---|---|---|
@@ -129,5 +129,39 @@ has the parts at 12 GB: most of the difference is round trips on a machine whose
 
 The hosting service lost one machine during a run of `staged`'s `periodic`, which was repeated on its replacement.
 
-The independent [fault check](fault-check.md) left one audit that diverged for an unknown reason, and
-[checkpoint-transfer.md](checkpoint-transfer.md#a-new-backup) has a job that a second failure lost, and the fix.
+### The second series
+
+Commit `ee4c87a`; [docs/performance.md](../docs/performance.md) has the runs. Three groups of 64 machines ran at once to
+save time, two of them with saturated links. That was a mistake: every system was slower than in the first series
+(`periodic` 300 s against 246), and the noise hides the changes. Two alternating pairs of 312 steps gave median steps of 132
+and 146 ms with the earlier code, and 123 and 187 ms with the new.
+
+| Case | Required | Result |
+|---|---|---|
+| `buffered` rows, steps per hour / diffs | 8 | **Missed:** 6.4, across two groups. Prediction made diffs 20% faster |
+| The same / `periodic` | 0.7 | 0.87 (medians) |
+| `staged` / its `periodic`, one run of 600 steps | 0.6 | 0.69 |
+| One machine destroyed: the stall | 60 s | 23 s |
+| Bytes sent / diffs | 0.05 | 0.035 |
+| Launch to the first step | 8 s | 4.2 to 7.4 s |
+| Final read | 1 s | **Missed:** 1.1 to 1.4 s after 2,000 steps. After 312 steps it took 0.83 and 0.85 s, against 1.4 and 2.6 s with the earlier code. The difference between the two lengths is unexplained |
+| Round trips of `buffered` and `staged` | 6 and 7 | 5.4 and 6.2, [on one machine](round-trips.md) |
+| An OpenMP program, time / diffs | 1.05 | **Missed:** 1.14 |
+
+The OpenMP program is a nonlinear Jacobi iteration on 4 machines, each with one rank, four threads and 268 MB. It falls back
+to diffs. At first 40 steps took 80, 81 and 96 s against 50, 58 and 60 s, because this mode turned prediction off for the
+whole job, and took one more checkpoint. With prediction for shards without unsent pages, 100 steps took 93, 106 and 124 s
+against 84, 92 and 95 s. The checkpoint after 16 commits remains, with 5% of the bytes. In the slowest pair the mode sent
+fewer bytes than diffs, so the links' drift explains a part.
+
+The default mode's targets, from the same series:
+
+| Case | Required | Result |
+|---|---|---|
+| Rows, steps per hour / `partner` | 5 | 5.0, against 8 steps of `partner` |
+| Rows, bytes per machine at step 600 | 75 MB | 61 to 79 MB on eight machines |
+| Tiles, step | 1.8 s | **Missed:** a median of 2.2 s and a mean of 2.8. At the end a machine sent 126 MB per step, without prediction, and steps took 5 s. Whether the links had slowed was not established |
+| Columns, step | 5 s | **Missed:** 11.2 s. The protocol thread needs 6.7 s, and the link about 4 |
+| Columns, launch to the first step | 30 s | **Missed:** 50 s |
+
+[processor-time.md](processor-time.md) has the other two, which are missed.
