@@ -190,13 +190,6 @@ One machine's figures in one run of `buffered`:
 | Peak disk space for checkpoints and logs, GB | 2.5 | 4.7 |
 | Checkpoints per rank, and the longest pause, s | 3, 0.72 | 3, 0.86 |
 
-### A fast network
-
-With 8 nodes and 512 MiB on one idle 32-core machine, the default mode makes 0.85 to 0.86 times `partner`'s steps per hour:
-a step takes 32 to 35 ms, against 27 to 29 for `partner` and 6 to 8 for `halo` and `periodic`. The command is
-`bench/scripts/run_benchmark.py loopback --steps 600`. With `--predict-diffs never`, 40 steps at 750 MB take a four-core
-machine 37 to 45 s of processor time; [the journal](../journal/processor-time.md) has the profile.
-
 ### 12 GB on 16 machines
 
 The same command with 64 workers and `--size 12000MB`. Seconds from launch to exit, as above:
