@@ -10,7 +10,8 @@ nodes fail, and a separate program compares the records with each promise.
 
 **Result, at 27e6f4d.** All 96 jobs passed, with 404 fault episodes. No job on any commit read a wrong value or lost an
 acknowledged write. On earlier commits, **`SIGTERM` could lose the job in three ways**, which are fixed but for one
-documented case. All ran on 12 cores of one machine, at a load of up to 240.
+documented case. All ran on 12 cores of one machine, at a load of up to 240. After two later fixes, of a leak and of the
+choice of homes, the same driver passed 13 of 13 jobs with 75 episodes at 1c75db9.
 
 | Commit | 4be5b2c | 752a441 | 788c424 | 27e6f4d |
 |---|---|---|---|---|
