@@ -15,25 +15,14 @@ if [ "$ID" != debian ]; then
   echo "Building etcd needs Debian, not $ID. Set ETCD_DIRECTORY; see docs/installation.md." >&2
   exit 1
 fi
-mirror=$(apt-get indextargets --no-release-info --format '$(REPO_URI)' \
-  "Release: $VERSION_CODENAME" | sed -n 1p)
+unpack_packages=$(dirname "$(realpath "$0")")/../../cmake/unpack-debian-packages.sh
 
 directory=$(mktemp -d)
 trap 'rm -rf "$directory"' EXIT
 cd "$directory"
-mkdir -p lists/partial archives/partial root result/licenses
-touch status
-echo "deb [signed-by=/usr/share/keyrings/debian-archive-keyring.gpg] $mirror $suite main" >sources.list
-
-# The private state directory leaves the machine's own package lists unchanged.
-run_apt() {
-  apt-get -qq -o Dir::Etc::SourceList="$directory/sources.list" -o Dir::Etc::SourceParts=- \
-    -o Dir::State="$directory" -o Dir::State::status="$directory/status" \
-    -o Dir::Cache="$directory" -o APT::Sandbox::User="$(id -un)" "$@"
-}
-run_apt update --error-on=any
-run_apt install --download-only --no-install-recommends golang-etcd-server-dev golang-go
-printf '%s\0' archives/golang-*.deb | xargs -0 -P 4 -I {} dpkg-deb --extract {} root
+mkdir -p result/licenses
+"$unpack_packages" $suite root 'golang-*.deb' golang-etcd-server-dev golang-go \
+  >result/licenses/VERSIONS
 
 GOENV=off GOFLAGS='' GOROOT=$directory/root/usr/lib/go GOPATH=$directory/root/usr/share/gocode \
   GOCACHE=$directory/go-cache GO111MODULE=off CGO_ENABLED=0 \
@@ -42,6 +31,5 @@ GOENV=off GOFLAGS='' GOROOT=$directory/root/usr/lib/go GOPATH=$directory/root/us
 for file in root/usr/share/doc/*/copyright; do
   cp "$file" "result/licenses/$(basename "$(dirname "$file")")"
 done
-for file in archives/golang-*.deb; do dpkg-deb --show "$file"; done >result/licenses/VERSIONS
 mkdir -p "$output_directory"
 cp -r result/licenses result/etcd "$output_directory"
