@@ -209,6 +209,32 @@ TEST_F(CallLogTest, ABlockedThreadCanBeCanceledAfterARestore) {
   EXPECT_EQ(result.exit_status, 0) << result;
 }
 
+TEST_F(CallLogTest, AChildKeepsTheTrapHandlerUntilItExecutesAProgram) {
+  const ProcessResult result = record_scenario("clone_with_cleared_handlers");
+  EXPECT_EQ(result.exit_status, 0) << result;
+}
+
+TEST_F(CallLogTest, AChildProgramHasItsLibrariesOutsideTheFilteredAddresses) {
+  const Command legacy_layout{"setarch", "--addr-compat-layout"};
+  if (!can_run_under(legacy_layout)) GTEST_SKIP() << "personality() is unavailable";
+  for (const Command& prefix : {Command{}, legacy_layout}) {
+    prefix_ = prefix;
+    const ProcessResult result = record_scenario("compare_child_library_address");
+    EXPECT_EQ(result.exit_status, 0) << result;
+  }
+}
+
+TEST_F(CallLogTest, AThreadThatAwaitsSigsysPreventsTheFilter) {
+  expect_failure(record_scenario("wait_in_sigwait"), kRefusedStatus, "blocks SIGSYS");
+}
+
+TEST_F(CallLogTest, AThreadSurvivesTheEndOfAWaitWithATemporarySignalMask) {
+  for (const char* scenario : {"wait_in_sigsuspend", "wait_in_ppoll"}) {
+    const ProcessResult result = record_scenario(scenario);
+    EXPECT_EQ(result.exit_status, 0) << scenario << result;
+  }
+}
+
 TEST_F(CallLogTest, ReplayRefusesALogWithAnUnreplayableOperation) {
   for (const auto& [scenario, reason] :
        {std::pair{"run_subprocess", "started a subprocess"},

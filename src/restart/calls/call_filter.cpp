@@ -27,9 +27,12 @@ constexpr size_t kMaxRangeCount = 400;
 // A new thread blocks all signals for a moment.
 constexpr int kMaskCheckCount = 200;
 constexpr timespec kMaskCheckInterval{0, 5'000'000};
+// Linux places libraries here under ADDR_COMPAT_LAYOUT, and otherwise above or below this range.
+constexpr AddressRange kLegacyLibraryRange{0x2aaa'aaaa'a000, 0x4000'0000'0000};
+constexpr unsigned long kQueryPersonality = 0xffffffff;
 
 // The filter survives execve(), where a trap would be fatal. So it matches only the addresses of
-// this process's code, which address randomization gives to no other program.
+// this process's code; see separate_child_address_layout().
 constinit std::array<AddressRange, kMaxRangeCount> code_ranges;
 constinit size_t code_range_count = 0;
 
@@ -171,25 +174,82 @@ int add_code_ranges(dl_phdr_info* object, size_t, void* is_strict) {
 }
 
 bool has_address_randomization() {
-  bool is_enabled = (call_kernel(SYS_personality, 0xffffffff) & ADDR_NO_RANDOMIZE) == 0;
+  bool is_enabled = (call_kernel(SYS_personality, kQueryPersonality) & ADDR_NO_RANDOMIZE) == 0;
   for_each_line("/proc/sys/kernel/randomize_va_space",
                 [&](std::string_view line) { is_enabled &= line != "0"; });
   return is_enabled;
 }
 
+// The system call in which a thread waits.
+struct SignalWait {
+  bool is_running = false;
+  long number = -1;
+  // The address of the call's signal set, or 0.
+  uintptr_t set_address = 0;
+};
+
+SignalWait read_signal_wait(int thread_id) {
+  SignalWait wait;
+  const auto parse_line = [&](std::string_view line) {
+    wait.is_running = line == "running";
+    wait.number = parse_integer<long>(take_word(line));
+    const CallDescription* call = find_call_description(wait.number);
+    const int set_index = wait.number == SYS_pselect6 ? 5
+                          : call != nullptr           ? call->mask_index
+                                                      : kNoArgument;
+    for (int index = 0; index <= set_index; ++index) {
+      const std::string_view word = take_word(line);
+      wait.set_address = parse_integer(word.substr(word.find('x') + 1), 16);
+    }
+  };
+  for_each_line(FixedMessage("/proc/self/task/{}/syscall", thread_id).get_text(), parse_line);
+  return wait;
+}
+
+// During sigwait(), SigBlk omits the awaited signals.
+bool blocks_trap_signal(int thread_id) {
+  unsigned long signals = 0;
+  for_each_line(FixedMessage("/proc/self/task/{}/status", thread_id).get_text(),
+                [&](std::string_view line) {
+                  if (take_word(line) == "SigBlk:") signals = parse_integer(take_word(line), 16);
+                });
+  const SignalWait wait = read_signal_wait(thread_id);
+  if (wait.number == SYS_rt_sigtimedwait && wait.set_address != 0) {
+    signals |= *reinterpret_cast<const unsigned long*>(wait.set_address);
+  }
+  return (signals & to_signal_bit(SIGSYS)) != 0;
+}
+
+// During sigsuspend(), ppoll() and the like, SigBlk is the call's temporary mask. Only a signal
+// handler can see and change the mask that follows it.
+void unblock_trap_signal_after_wait(int thread_id) {
+  const SignalWait wait = read_signal_wait(thread_id);
+  if (!wait.is_running && (wait.set_address == 0 || wait.number == SYS_rt_sigtimedwait)) return;
+  siginfo_t info{};
+  info.si_signo = SIGSYS;
+  info.si_errno = kTrapTag;
+  info.si_code = SI_QUEUE;
+  call_kernel(SYS_rt_tgsigqueueinfo, get_real_process_id(), thread_id, SIGSYS, &info);
+}
+
+template <class Visitor>
+void for_each_other_thread(Visitor&& visit) {
+  for_each_numeric_entry("/proc/self/task", [&](int thread_id) {
+    if (thread_id != get_real_thread_id()) visit(thread_id);
+  });
+}
+
 // Returns another thread that blocks SIGSYS, or 0.
 int find_blocking_thread() {
   int blocking_thread_id = 0;
-  for_each_numeric_entry("/proc/self/task", [&](int thread_id) {
-    if (thread_id == get_real_thread_id()) return;
-    for_each_line(FixedMessage("/proc/self/task/{}/status", thread_id).get_text(),
-                  [&](std::string_view line) {
-                    if (take_word(line) == "SigBlk:" &&
-                        (parse_integer(take_word(line), 16) & to_signal_bit(SIGSYS)) != 0) {
-                      blocking_thread_id = thread_id;
-                    }
-                  });
-  });
+  const auto check_thread = [&](int thread_id) {
+    if (blocks_trap_signal(thread_id)) blocking_thread_id = thread_id;
+  };
+  for_each_other_thread(check_thread);
+  if (blocking_thread_id != 0) return blocking_thread_id;
+  for_each_other_thread(unblock_trap_signal_after_wait);
+  // A wait may have ended before the signal.
+  for_each_other_thread(check_thread);
   return blocking_thread_id;
 }
 
@@ -211,6 +271,15 @@ std::optional<std::string> prepare_filter(bool is_strict) {
   }
   if (code_range_count == 0) return "the C library is not a shared glibc";
   return std::nullopt;
+}
+
+void separate_child_address_layout() {
+  // The flag takes effect at execve().
+  const long personality = call_kernel(SYS_personality, kQueryPersonality) & ~ADDR_COMPAT_LAYOUT;
+  const bool has_legacy_layout =
+      std::ranges::any_of(std::span(code_ranges).first(code_range_count),
+                          [](AddressRange range) { return kLegacyLibraryRange.overlaps(range); });
+  call_kernel(SYS_personality, personality | (has_legacy_layout ? 0 : ADDR_COMPAT_LAYOUT));
 }
 
 std::optional<std::string> apply_filter(bool is_strict, bool traps_timed_futex) {

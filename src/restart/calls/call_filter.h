@@ -6,12 +6,16 @@
 
 namespace tidemark {
 
-// The `si_errno` of the filter's signals.
+// The `si_errno` of the filter's signals, and of those that prepare_filter() queues for threads
+// whose signal mask is hidden by a temporary one.
 constexpr int kTrapTag = 0x7d3;
 
 // Returns why the filter would be fatal to this process or its children. Otherwise it notes the
 // code that the filter will match.
 std::optional<std::string> prepare_filter(bool is_strict);
+// Call before the calling thread starts a process. The programs that the process executes get their
+// libraries at other addresses than the filter matches.
+void separate_child_address_layout();
 // Applies the filter to all threads. Returns the reason of a failure.
 std::optional<std::string> apply_filter(bool is_strict, bool traps_timed_futex);
 

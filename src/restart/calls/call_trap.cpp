@@ -4,6 +4,7 @@
 
 #include "common/check.h"
 #include "restart/calls/call_filter.h"
+#include "restart/calls/cancellation.h"
 #include "restart/calls/descriptor_table.h"
 #include "restart/calls/emulated_calls.h"
 #include "restart/calls/hints.h"
@@ -38,6 +39,10 @@ namespace {
 
 constexpr size_t kCloneStubSize = 8;
 constexpr int kSeccompSignalCode = 1;
+// CLONE_CLEAR_SIGHAND is newer than the oldest supported kernel headers.
+constexpr long kCloneClearSignalHandlers = 1L << 32;
+// Linux transfers no more in one call.
+constexpr size_t kMaxCopySize = 0x7ffff000;
 
 uintptr_t get_clone_stub(uintptr_t site) {
   for (size_t index = 0;; ++index) {
@@ -50,16 +55,32 @@ uintptr_t get_clone_stub(uintptr_t site) {
   }
 }
 
-void note_clone(const Call& call) {
-  const bool has_flags = call.number != SYS_fork && call.number != SYS_vfork;
+long get_clone_flags(const Call& call) {
+  if (call.number == SYS_fork || call.number == SYS_vfork || call.arguments[0] == 0) return 0;
   // The argument of clone3() begins with the flags.
-  const long flags = !has_flags || call.arguments[0] == 0 ? 0
-                     : call.number == SYS_clone           ? call.arguments[0]
-                                                : *reinterpret_cast<long*>(call.arguments[0]);
-  const bool is_thread = (flags & CLONE_THREAD) != 0;
+  return call.number == SYS_clone ? static_cast<uint32_t>(call.arguments[0])
+                                  : *reinterpret_cast<long*>(call.arguments[0]);
+}
+
+void note_clone(bool is_thread) {
   const FixedMessage reason("the program started a {}", is_thread ? "thread" : "subprocess");
   if (!is_thread) note_unreplayable_operation(reason);
   note_unreproducible_event(reason);
+}
+
+void redirect_clone(const Call& call, greg_t* registers) {
+  const long flags = get_clone_flags(call);
+  // The child would keep the filter without the SIGSYS handler. Linux before 5.5 refuses this flag
+  // too, so posix_spawn() continues with clone().
+  if ((flags & kCloneClearSignalHandlers) != 0) {
+    registers[REG_RAX] = -EINVAL;
+    return;
+  }
+  const bool is_thread = (flags & CLONE_THREAD) != 0;
+  if (is_application_code()) note_clone(is_thread);
+  if (!is_thread) separate_child_address_layout();
+  registers[REG_RAX] = call.number;
+  registers[REG_RIP] = static_cast<greg_t>(get_clone_stub(registers[REG_RIP]));
 }
 
 long run_logged_call(const Call& call) {
@@ -69,7 +90,7 @@ long run_logged_call(const Call& call) {
   return is_replaying() ? replay_call(call) : record_call(call);
 }
 
-// The log needs the copied bytes. Callers of sendfile() and copy_file_range() handle short counts.
+// sendfile() and copy_file_range() become reads and writes, because the log needs the bytes.
 long run_copy(const Call& call) {
   alignas(4096) static std::array<std::byte, size_t{256} << 10> buffer;
   const bool is_sendfile = call.number == SYS_sendfile;
@@ -82,21 +103,29 @@ long run_copy(const Call& call) {
                                 {descriptor, reinterpret_cast<long>(buffer.data()),
                                  static_cast<long>(size), offset != nullptr ? *offset : 0}));
   };
-  const size_t max_size = std::min<size_t>(call.arguments[is_sendfile ? 3 : 4], buffer.size());
-  const long read_size = transfer_bytes(source_offset != nullptr ? SYS_pread64 : SYS_read, source,
-                                        max_size, source_offset);
-  if (read_size <= 0) return read_size;
-  const long result = transfer_bytes(target_offset != nullptr ? SYS_pwrite64 : SYS_write, target,
-                                     read_size, target_offset);
-  const long written_size = std::max(result, 0L);
-  if (target_offset != nullptr) *target_offset += written_size;
-  if (source_offset != nullptr) {
-    *source_offset += written_size;
-  } else if (written_size < read_size) {
-    run_logged_call(
-        Call(*find_call_description(SYS_lseek), {source, written_size - read_size, SEEK_CUR}));
+  const auto copy_chunk = [&](size_t max_size) {
+    const long read_size = transfer_bytes(source_offset != nullptr ? SYS_pread64 : SYS_read, source,
+                                          max_size, source_offset);
+    if (read_size <= 0) return read_size;
+    const long result = transfer_bytes(target_offset != nullptr ? SYS_pwrite64 : SYS_write, target,
+                                       read_size, target_offset);
+    const long written_size = std::max(result, 0L);
+    if (target_offset != nullptr) *target_offset += written_size;
+    if (source_offset != nullptr) {
+      *source_offset += written_size;
+    } else if (written_size < read_size) {
+      run_logged_call(
+          Call(*find_call_description(SYS_lseek), {source, written_size - read_size, SEEK_CUR}));
+    }
+    return result;
+  };
+  const size_t size = std::min<size_t>(call.arguments[is_sendfile ? 3 : 4], kMaxCopySize);
+  for (size_t copied_size = 0;;) {
+    const long result = copy_chunk(std::min(size - copied_size, buffer.size()));
+    if (result < 0 && copied_size == 0) return result;
+    copied_size += std::max(result, 0L);
+    if (result != std::ssize(buffer) || copied_size == size) return static_cast<long>(copied_size);
   }
-  return result;
 }
 
 long run_application_call(const Call& call) {
@@ -134,8 +163,14 @@ void announce_fork() {
 }
 
 bool handle_call_trap(const siginfo_t& info, void* context) {
-  if (info.si_code != kSeccompSignalCode || info.si_errno != kTrapTag) return false;
+  if (info.si_errno != kTrapTag) return false;
   auto& user_context = *static_cast<ucontext_t*>(context);
+  if (info.si_code != kSeccompSignalCode) {
+    // The signal of prepare_filter(). The context has the mask that follows the interrupted wait.
+    ::sigdelset(&user_context.uc_sigmask, SIGSYS);
+    return true;
+  }
+  const TrapScope trap_scope(user_context);
   greg_t* registers = user_context.uc_mcontext.gregs;
   const SystemCallArguments arguments{registers[REG_RDI], registers[REG_RSI], registers[REG_RDX],
                                       registers[REG_R10], registers[REG_R8],  registers[REG_R9]};
@@ -146,9 +181,7 @@ bool handle_call_trap(const siginfo_t& info, void* context) {
   }
   const Call call(*description, arguments);
   if (call.treatment == Treatment::clone) {
-    if (is_application_code()) note_clone(call);
-    registers[REG_RAX] = call.number;
-    registers[REG_RIP] = static_cast<greg_t>(get_clone_stub(registers[REG_RIP]));
+    redirect_clone(call, registers);
   } else if (call.treatment == Treatment::emulated) {
     registers[REG_RAX] = emulate_call(call, user_context);
   } else if (is_application_code()) {

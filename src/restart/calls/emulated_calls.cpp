@@ -3,6 +3,7 @@
 #include <sys/prctl.h>
 #include <sys/resource.h>
 
+#include "restart/calls/cancellation.h"
 #include "restart/calls/clocks.h"
 #include "restart/calls/hints.h"
 #include "restart/calls/signal_stacks.h"
@@ -20,7 +21,7 @@ constexpr unsigned long kUnwrappedSignals =
     to_signal_bit(SIGTRAP) | to_signal_bit(SIGSYS) | to_signal_bit(kSuspendSignal);
 
 // For pthread_cancel() and setuid().
-constexpr unsigned long kThreadingSignals = to_signal_bit(32) | to_signal_bit(33);
+constexpr unsigned long kThreadingSignals = to_signal_bit(kCancelSignal) | to_signal_bit(33);
 
 using SignalHandler = void (*)(int, siginfo_t*, void*);
 
@@ -67,7 +68,9 @@ void run_wrapped_handler(int signal, siginfo_t* info, void* context) {
   if (signal != SIGURG || !is_library_timer_signal(*info)) {
     note_unreproducible_event(FixedMessage("the program handled signal {}", signal));
   }
-  reinterpret_cast<SignalHandler>(wrapped_handlers[signal].load())(signal, info, context);
+  const auto handler = reinterpret_cast<SignalHandler>(wrapped_handlers[signal].load());
+  handler(signal, info, context);
+  if (signal == kCancelSignal) cancel_trapped_call(handler, info);
 }
 
 long change_signal_mask(const Call& call, unsigned long& signal_mask) {
@@ -105,8 +108,11 @@ long change_signal_action(int signal, const KernelSignalAction* requested_action
   if (requested_action != nullptr) {
     action = *requested_action;
     action.mask &= ~to_signal_bit(SIGSYS);
-    if (log_state.options.is_strict && (kUnwrappedSignals & to_signal_bit(signal)) == 0 &&
-        action.handler > reinterpret_cast<unsigned long>(SIG_IGN) && action.handler != wrapper) {
+    const bool needs_wrapper =
+        signal == kCancelSignal ||
+        (log_state.options.is_strict && (kUnwrappedSignals & to_signal_bit(signal)) == 0);
+    if (needs_wrapper && action.handler > reinterpret_cast<unsigned long>(SIG_IGN) &&
+        action.handler != wrapper) {
       wrapped_handlers[signal] = std::exchange(action.handler, wrapper);
     }
   }

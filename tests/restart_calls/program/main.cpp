@@ -4,6 +4,8 @@
 int main(int argument_count, char** arguments) {
   using namespace tidemark::test;
   REQUIRE(argument_count == 4);
+  const Scenarios preparations = get_preparations();
+  if (preparations.contains(arguments[3])) preparations.at(arguments[3])();
   start_harness(arguments[1], arguments[2]);
   Scenarios scenarios = get_file_scenarios();
   scenarios.merge(get_process_scenarios());

@@ -1,4 +1,6 @@
+#include <dlfcn.h>
 #include <fcntl.h>
+#include <poll.h>
 #include <sched.h>
 #include <sys/epoll.h>
 #include <sys/mman.h>
@@ -8,6 +10,7 @@
 #include <sys/time.h>
 #include <sys/times.h>
 #include <sys/un.h>
+#include <sys/wait.h>
 #include <unistd.h>
 #include <x86intrin.h>
 
@@ -181,6 +184,59 @@ std::function<void()> run_once(std::function<void()> operation, bool takes_check
 
 void run_subprocess() { REQUIRE(std::system("echo once >> subprocess.txt") == 0); }
 
+// posix_spawn() does this from glibc 2.39, and continues with clone() after EINVAL or ENOSYS.
+void clone_with_cleared_handlers() {
+  constexpr long kClone3 = 435;
+  // The fields `flags` and `exit_signal` of struct clone_args.
+  std::array<uint64_t, 8> options{uint64_t{1} << 32, 0, 0, 0, SIGCHLD};
+  long child_id = ::syscall(kClone3, options.data(), sizeof options);
+  if (child_id < 0 && (errno == EINVAL || errno == ENOSYS)) child_id = ::fork();
+  if (child_id == 0) ::_exit(::access(".", F_OK));
+  int status = -1;
+  REQUIRE(::waitpid(static_cast<pid_t>(child_id), &status, 0) == child_id && status == 0);
+}
+
+// Address randomization moves a library by less than 16 TiB.
+void compare_child_library_address() {
+  REQUIRE(std::system("grep -m 1 'libc[.-]' /proc/self/maps > child_maps.txt") == 0);
+  long child_address = 0;
+  REQUIRE(!(std::ifstream("child_maps.txt") >> std::hex >> child_address).fail());
+  const auto own_address = reinterpret_cast<long>(::dlsym(RTLD_DEFAULT, "getpgid"));
+  REQUIRE(std::abs(child_address - own_address) > 1L << 44);
+}
+
+std::atomic<long> waiting_thread_id = 0;
+std::atomic<bool> should_end_wait = false;
+
+// Starts a thread before the filter. It blocks all signals, and waits in the call `system_call`.
+void start_signal_thread(long system_call) {
+  std::thread([=] {
+    sigset_t all_signals;
+    sigset_t no_signals;
+    ::sigfillset(&all_signals);
+    ::sigemptyset(&no_signals);
+    ::pthread_sigmask(SIG_SETMASK, &all_signals, nullptr);
+    waiting_thread_id = call_kernel(SYS_gettid);
+    while (!should_end_wait) {
+      if (system_call == SYS_rt_sigtimedwait) ::sigwaitinfo(&all_signals, nullptr);
+      if (system_call == SYS_rt_sigsuspend) ::sigsuspend(&no_signals);
+      if (system_call == SYS_ppoll) ::ppoll(nullptr, 0, nullptr, &no_signals);
+    }
+    REQUIRE(::access(".", F_OK) == 0);
+    waiting_thread_id = 0;
+  }).detach();
+  wait_until_blocked(waiting_thread_id, system_call);
+}
+
+void end_signal_thread() {
+  count_signals();
+  should_end_wait = true;
+  while (const long thread_id = waiting_thread_id) {
+    call_kernel(SYS_tgkill, get_real_process_id(), thread_id, SIGUSR1);
+    std::this_thread::sleep_for(1ms);
+  }
+}
+
 // The C library does this in each name lookup.
 void connect_to_absent_daemon() {
   const int socket = ::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0);
@@ -233,12 +289,23 @@ void keep_pool_thread(bool has_task) {
 
 }  // namespace
 
+Scenarios get_preparations() {
+  return {{"wait_in_sigwait", [] { start_signal_thread(SYS_rt_sigtimedwait); }},
+          {"wait_in_sigsuspend", [] { start_signal_thread(SYS_rt_sigsuspend); }},
+          {"wait_in_ppoll", [] { start_signal_thread(SYS_ppoll); }}};
+}
+
 Scenarios get_process_scenarios() {
   return {{"read_values", [] { read_nondeterministic_values(false); }},
           {"read_values_of_strict_mode", [] { read_nondeterministic_values(true); }},
           {"wait_for_deadlines", wait_for_deadlines},
           {"cancel_blocked_thread", cancel_blocked_thread},
           {"block_all_signals", block_all_signals},
+          {"wait_in_sigwait", end_signal_thread},
+          {"wait_in_sigsuspend", end_signal_thread},
+          {"wait_in_ppoll", end_signal_thread},
+          {"clone_with_cleared_handlers", clone_with_cleared_handlers},
+          {"compare_child_library_address", compare_child_library_address},
           {"run_subprocess", run_once(run_subprocess)},
           {"run_subprocess_before_checkpoint", run_once(run_subprocess, true)},
           {"connect_to_absent_daemon", run_once(connect_to_absent_daemon)},

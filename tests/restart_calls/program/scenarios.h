@@ -12,6 +12,8 @@ namespace tidemark::test {
 
 using Scenarios = std::map<std::string, std::function<void()>>;
 
+// What some scenarios do before the filter is installed.
+Scenarios get_preparations();
 Scenarios get_file_scenarios();
 Scenarios get_process_scenarios();
 
