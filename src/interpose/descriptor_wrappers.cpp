@@ -124,15 +124,17 @@ ssize_t wrap_recv(int descriptor, void* data, size_t size, int flags) {
 
 ssize_t wrap_sendto(int descriptor, const void* data, size_t size, int flags,
                     const sockaddr* address, socklen_t address_size) {
-  return transfer_buffer(kOutput, descriptor, data, size, [=](void* chunk, size_t length, size_t) {
+  const auto send_chunk = [=](void* chunk, size_t length, size_t) {
     return ::sendto(descriptor, chunk, length, flags, address, address_size);
-  });
+  };
+  return transfer_buffer(kOutput, descriptor, data, size, send_chunk, flags);
 }
 
 ssize_t wrap_send(int descriptor, const void* data, size_t size, int flags) {
-  return transfer_buffer(kOutput, descriptor, data, size, [=](void* chunk, size_t length, size_t) {
+  const auto send_chunk = [=](void* chunk, size_t length, size_t) {
     return ::send(descriptor, chunk, length, flags);
-  });
+  };
+  return transfer_buffer(kOutput, descriptor, data, size, send_chunk, flags);
 }
 
 bool is_shared_message(const msghdr* message) {
@@ -149,7 +151,7 @@ msghdr make_chunk_message(const msghdr& message, iovec& chunk, size_t offset) {
 
 ssize_t wrap_sendmsg(int descriptor, const msghdr* message, int flags) {
   if (!is_shared_message(message)) return ::sendmsg(descriptor, message, flags);
-  return Transfer(kOutput, descriptor, {message->msg_iov, message->msg_iovlen})
+  return Transfer(kOutput, descriptor, {message->msg_iov, message->msg_iovlen}, flags)
       .run_chunks([&](iovec chunk, size_t offset) {
         const msghdr chunk_message = make_chunk_message(*message, chunk, offset);
         return ::sendmsg(descriptor, &chunk_message, flags);

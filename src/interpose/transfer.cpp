@@ -1,11 +1,14 @@
 #include "interpose/transfer.h"
 
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 
 #include <algorithm>
 #include <cstring>
+
+#include "common/check.h"
 
 namespace tidemark {
 namespace {
@@ -47,7 +50,15 @@ iovec Transfer::prepare_chunk(std::byte* buffer, size_t offset) const {
 }
 
 void Transfer::complete_chunk(iovec chunk, size_t offset, size_t transferred_size) const {
-  if (direction_ == Direction::output) return;
+  if (direction_ == Direction::output) {
+    // The socket refers to the pages until it has sent them, so the buffer needs new ones.
+    if ((message_flags_ & MSG_ZEROCOPY) != 0) {
+      TIDEMARK_CHECK(chunk.iov_len == 0 ||
+                     ::mmap(chunk.iov_base, chunk.iov_len, PROT_READ | PROT_WRITE,
+                            MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0) != MAP_FAILED);
+    }
+    return;
+  }
   // With MSG_TRUNC, `transferred_size` is that of the whole datagram.
   copy_chunk(Direction::input, {chunk.iov_base, std::min(chunk.iov_len, transferred_size)}, offset);
 }

@@ -15,7 +15,7 @@ enum class Direction { input, output };
 // Async-signal-safe, except that accesses to shared memory may fault.
 class Transfer {
  public:
-  // `segments` must outlive the object. `message_flags` are those of recv().
+  // `segments` must outlive the object. `message_flags` are those of send() or recv().
   Transfer(Direction direction, int descriptor, std::span<const iovec> segments,
            int message_flags = 0);
 
