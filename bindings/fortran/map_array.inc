@@ -1,7 +1,7 @@
 ! What the specific procedures of tdm_map_array have in common. The including procedure declares
 ! `array` and `array_rank`, and associates `array` with `elements` afterwards.
 character(*), intent(in) :: name
-class(*), intent(in), optional :: extents(:), lower_bounds(:)
+integer(int64), intent(in), optional :: extents(:), lower_bounds(:)
 class(*), intent(inout), optional :: status
 intent(inout) :: array
 pointer :: elements(:)

@@ -4,7 +4,7 @@ subroutine map_elements(name, element_kind, element_size, array_rank, extents, l
   character(*), intent(in) :: name
   integer(c_int), intent(in) :: element_kind
   integer, intent(in) :: element_size, array_rank
-  class(*), intent(in), optional :: extents(:), lower_bounds(:)
+  integer(int64), intent(in), optional :: extents(:), lower_bounds(:)
   integer(int64), intent(out) :: lower(max_rank), upper(max_rank), element_count
   type(c_ptr), intent(out) :: address
   class(*), intent(inout), optional :: status
@@ -17,7 +17,7 @@ subroutine map_elements(name, element_kind, element_size, array_rank, extents, l
   if (present(extents)) then
     call copy_dimensions(extents, 'extents', lengths)
   else
-    call copy_dimensions([integer ::], 'extents', lengths)
+    call copy_dimensions([integer(int64) ::], 'extents', lengths)
   end if
   if (present(lower_bounds)) call copy_dimensions(lower_bounds, 'lower_bounds', lower)
   lengths = max(lengths, 0_int64)
@@ -33,7 +33,7 @@ subroutine map_elements(name, element_kind, element_size, array_rank, extents, l
 contains
 
   subroutine copy_dimensions(source, argument_name, destination)
-    class(*), intent(in) :: source(:)
+    integer(int64), intent(in) :: source(:)
     character(*), intent(in) :: argument_name
     integer(int64), intent(inout) :: destination(max_rank)
     character(max_message_length) :: message
@@ -43,7 +43,7 @@ contains
         size(source), '; expected the rank of array, ', array_rank, ', of at most ', max_rank
       error stop trim(message)//', for region "'//trim(name)//'"'
     end if
-    destination(:array_rank) = convert_integer(source, argument_name)
+    destination(:array_rank) = source
   end subroutine
 
 end subroutine

@@ -1,8 +1,8 @@
 ! The Fortran interface over tidemark.h, whose rules on threads apply. See docs/fortran.md.
 !
 ! A subroutine stores its tdm_status in the optional argument `status`. If that is absent, an error
-! stops the program with its message. Integer arguments are class(*) and have 32 or 64 bits, so that
-! a program may be compiled with other default kinds than the module.
+! stops the program with its message. Integer arguments have 32 or 64 bits, and scalars are class(*),
+! so that a program may be compiled with other default kinds than the module.
 module tidemark_core
   use, intrinsic :: iso_c_binding
   use, intrinsic :: iso_fortran_env, only: int8, int16, int32, int64, real32, real64, real128

@@ -16,6 +16,7 @@ program scenarios
     call share_kinds()
   case ('ranks')
     call share_ranks()
+    call map_component_shapes()
   case ('threads')
     call share_among_threads()
   case ('files')
@@ -169,6 +170,31 @@ contains
     end if
     call tdm_wait_barrier()
     call expect_true(all(cells(:, 3) == cells(:, 1)), 'cells')
+  end subroutine
+
+  ! Components of an array of a derived type, in each combination of kinds.
+  subroutine map_component_shapes()
+    type :: axis
+      integer(int32) :: first_32, count_32
+      integer(int64) :: first_64, count_64
+    end type
+    type(axis), target :: axes(2)
+    integer(int32), pointer :: counts(:)
+    real(real64), pointer :: cells(:, :) => null()
+    integer :: variant
+
+    axes = [axis(-1, 4, -1, 4), axis(2, 6, 2, 6)]
+    counts => axes%count_32
+    do variant = 1, 5
+      cells => null()
+      if (variant == 1) call tdm_map_array('axes', cells, axes%count_32, axes%first_32)
+      if (variant == 2) call tdm_map_array('axes', cells, axes%count_32, axes%first_64)
+      if (variant == 3) call tdm_map_array('axes', cells, axes%count_64, axes%first_32)
+      if (variant == 4) call tdm_map_array('axes', cells, axes%count_64, axes%first_64)
+      if (variant == 5) call tdm_map_array('axes', cells, counts, lower_bounds=[-1, 2])
+      call expect_true(all(shape(cells) == [4, 6]), 'extents from components')
+      call expect_true(all(lbound(cells) == [-1, 2]), 'lower_bounds from components')
+    end do
   end subroutine
 
   subroutine check_statuses()
