@@ -6,6 +6,8 @@
 #   make tarball    writes the portable tarball to out/, with micromamba;
 #                   `make flood-tarball` writes that of tidemark-flood
 #   make test       builds everything and runs all tests
+#   make test-findings  runs the scripts in tests/findings, or those in FINDINGS; it needs root
+#   make test-recorded  checks the records of jobs under random faults; it needs root
 #   make test-tarball  checks the tarball on glibc 2.28 and the system calls of Linux 4.18
 #   make lint       checks format and style; `make format` corrects the format
 #   make sanitize   runs the tests that can run under sanitizers
@@ -31,9 +33,16 @@ PACKAGING_PACKAGES := dpkg-dev file
 TEST_PACKAGES := $(PACKAGING_PACKAGES) etcd-client etcd-server fonts-dejavu-core gfortran iproute2 \
   libgmock-dev libgtest-dev libhdf5-dev libnetcdf-dev libopenmpi-dev librapidcheck-dev nftables \
   openmpi-bin openssh-client openssh-server openssl procps python3 python3-numpy python3-venv
+FINDING_PACKAGES := bindfs e2fsprogs fuse3 gdal-bin munge netcdf-bin python3-fusepy python3-psutil \
+  python3-scipy slurm-client slurmctld slurmd
 LINT_PACKAGES := clang-format clang-tidy-22 clang-tools-14 flake8 git mypy
 FUZZ_PACKAGES := clang libclang-rt-dev
 FUZZ_SECONDS ?= 180
+# A finding runs up to 8 nodes, which mostly wait.
+FINDING_JOBS ?= $(shell echo $$(( ($$(nproc) + 1) / 2 )))
+RECORDED_PROFILES ?= default second+checkpoints storm late three network replay memory
+RECORDED_SEED ?= 1
+RECORDED_ROUNDS ?= 1
 
 # The modules that decode input, manage memory or share data between threads, and whole nodes.
 # `membership etcd` can run under ThreadSanitizer too, at the cost of a third build of the command.
@@ -55,8 +64,8 @@ PYTHON_FILES = $(call list_files,'*.py')
 PYTHON_SOURCES = $(filter-out tests/%,$(PYTHON_FILES))
 
 .PHONY: all demo package tarball flood-tarball install-check-packages configure-tests build-tests \
-  test test-tarball lint format sanitize build-asan build-tsan sanitize-address sanitize-simulator \
-  sanitize-thread fuzz clean
+  test test-findings test-recorded test-tarball lint format sanitize build-asan build-tsan \
+  sanitize-address sanitize-simulator sanitize-thread fuzz clean
 .NOTPARALLEL:
 
 all:
@@ -99,6 +108,17 @@ build-tests: configure-tests
 
 test: build-tests
 	$(CTEST) --test-dir $(BUILD_DIRECTORY)
+
+test-findings: build-tests
+	@$(INSTALL_PACKAGES) $(FINDING_PACKAGES)
+	GLIBC_DIRECTORY=$$(tests/support/provide_glibc.sh $(BUILD_DIRECTORY)/glibc) && \
+	  export GLIBC_DIRECTORY && python3 -B tests/findings/run_findings.py \
+	  --build-directory $(BUILD_DIRECTORY) --jobs $(FINDING_JOBS) $(FINDINGS)
+
+test-recorded: build-tests
+	PATH="$(abspath $(BUILD_DIRECTORY))/bin:$$PATH" ROUND_COUNT=$(RECORDED_ROUNDS) \
+	  tests/recorded_workload/campaign.sh $(BUILD_DIRECTORY)/bin/recorded_workload \
+	  $(BUILD_DIRECTORY)/recorded $(RECORDED_SEED) $(RECORDED_PROFILES)
 
 test-tarball: build-tests tarball
 	tests/system/tarball/check_tarball.sh \

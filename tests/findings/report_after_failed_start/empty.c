@@ -1,0 +1,5 @@
+#include <tidemark/tidemark.h>
+int main(void) {
+  tdm_init_worker(0);
+  tdm_finalize_worker();
+}

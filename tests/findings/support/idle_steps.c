@@ -1,0 +1,11 @@
+#include <tidemark/tidemark.h>
+#include <unistd.h>
+int main(void) {
+  tdm_init_worker(0);
+  for (double is_done = 0; is_done <= 0; tdm_get_reduction(0, TDM_MAXIMUM, &is_done)) {
+    usleep(100000);
+    tdm_contribute_value(0, TDM_MAXIMUM, access("stop", F_OK) == 0);
+    tdm_wait_barrier();
+  }
+  tdm_finalize_worker();
+}

@@ -1,0 +1,13 @@
+#!/bin/bash
+# An unlinked scratch file is open through several open file descriptions: in several ranks, or
+# twice in rank 1. The node of rank 1 is killed. `run.sh control` kills no node.
+source "$(dirname "$0")/../support/common.sh"
+source "$support_directory/scenarios.sh"
+compile_program cc -w -O1 "$source_directory/program.c" -o program
+
+accepts_lost_rank=yes
+
+run_scenario '1 2 3' program several_ranks
+run_scenario '[record]' program writer_and_reader
+
+finish_scenarios "each restored descriptor has a private copy of the unlinked file"
