@@ -5,14 +5,12 @@
 
 #include <algorithm>
 #include <random>
-#include <set>
 
 #include "common/files.h"
+#include "snapshot/directory_reader.h"
 
 namespace tidemark {
-namespace {
 
-// In ascending order, so a manifest precedes its parts.
 std::set<SnapshotFileName> list_files(const std::filesystem::path& directory) {
   std::set<SnapshotFileName> names;
   if (!std::filesystem::exists(directory)) return names;
@@ -22,8 +20,6 @@ std::set<SnapshotFileName> list_files(const std::filesystem::path& directory) {
   return names;
 }
 
-}  // namespace
-
 std::vector<SnapshotFileName> list_manifests(const std::filesystem::path& directory) {
   const std::set<SnapshotFileName> names = list_files(directory);
   std::vector<SnapshotFileName> manifests;
@@ -32,7 +28,21 @@ std::vector<SnapshotFileName> list_manifests(const std::filesystem::path& direct
   return manifests;
 }
 
+void check_single_lineage(const std::filesystem::path& directory,
+                          const std::map<std::string, std::string>& manifest_texts) {
+  std::map<uint64_t, std::string> paths_by_lineage;
+  for (const auto& [name, text] : manifest_texts) {
+    paths_by_lineage[parse_manifest(directory / name, text).lineage_id] = directory / name;
+  }
+  if (paths_by_lineage.size() < 2) return;
+  throw std::runtime_error(fmt::format(
+      "{} and {} are snapshots of different jobs; move those of the other job out of {} on all "
+      "hosts",
+      paths_by_lineage.begin()->second, paths_by_lineage.rbegin()->second, directory.string()));
+}
+
 Generation open_newest_generation(const std::filesystem::path& directory) {
+  check_single_lineage(directory, DirectoryReader(directory).answer_request(ManifestQuery{}).texts);
   std::string errors;
   for (const SnapshotFileName& name : list_manifests(directory)) {
     try {
@@ -63,9 +73,7 @@ SnapshotFileName generate_file_name(uint64_t barrier_count, SnapshotFileKind kin
 std::filesystem::path publish_generation(const std::filesystem::path& directory,
                                          const Manifest& manifest) {
   const std::string text = encode_manifest(manifest);
-  const std::span<const std::byte> bytes = std::as_bytes(std::span(text));
-  const SnapshotFileName name{manifest.header.barrier_count, SnapshotFileKind::manifest,
-                              compute_snapshot_checksum(bytes)};
+  const SnapshotFileName name = compute_manifest_name(manifest.header.barrier_count, text);
   std::filesystem::path path = directory / format_file_name(name);
   const SnapshotFileName temporary_name =
       generate_file_name(name.barrier_count, SnapshotFileKind::temporary);
@@ -84,75 +92,16 @@ std::filesystem::path publish_generation(const std::filesystem::path& directory,
   }
 }
 
-void check_no_other_job(const std::filesystem::path& directory, uint64_t job_id,
-                        const std::optional<InheritedGenerations>& inherited) {
-  for (const SnapshotFileName& name : list_manifests(directory)) {
-    if (inherited && name.barrier_count <= inherited->barrier_count) break;
-    try {
-      if (decode_manifest(read_manifest_text(directory, name)).job_id == job_id) continue;
-      // A node that joins a running job may also find intact generations of a concurrent job.
-      if (inherited && std::ranges::count(inherited->manifests, name) != 0) {
-        const Generation verified_generation(directory, name);
-      }
-    } catch (const DamagedSnapshot&) {
-      continue;
-    }
-    throw std::runtime_error(
-        fmt::format("another job has written {}; give each job its own --snapshot-directory",
-                    (directory / format_file_name(name)).string()));
-  }
+bool has_part(const std::filesystem::path& directory, const PartDescription& part) {
+  // Opening the part reports any other error.
+  std::error_code ignored_error;
+  return std::filesystem::status(directory / part.file_name, ignored_error).type() !=
+         std::filesystem::file_type::not_found;
 }
 
 size_t count_remote_parts(const std::filesystem::path& directory, const Manifest& manifest) {
-  return std::ranges::count_if(manifest.parts, [&](const PartDescription& part) {
-    return !std::filesystem::exists(directory / part.file_name);
-  });
-}
-
-void remove_old_generations(const std::filesystem::path& directory, uint64_t barrier_count) {
-  std::set<std::string> kept_names;
-  for (const SnapshotFileName& name : list_manifests(directory)) {
-    if (name.barrier_count >= barrier_count) continue;
-    try {
-      const Generation previous(directory, name);
-      kept_names.insert(format_file_name(name));
-      for (const auto& part : previous.get_manifest().parts) kept_names.insert(part.file_name);
-      break;
-    } catch (const DamagedSnapshot& error) {
-      spdlog::warn("removing the snapshot of barrier {}: {}", name.barrier_count, error.what());
-    }
-  }
-  for (const SnapshotFileName& name : list_files(directory)) {
-    if (name.barrier_count < barrier_count && !kept_names.contains(format_file_name(name))) {
-      std::filesystem::remove(directory / format_file_name(name));
-    }
-  }
-}
-
-void remove_old_local_generations(const std::filesystem::path& directory, uint64_t barrier_count) {
-  const std::vector<SnapshotFileName> manifests = list_manifests(directory);
-  const auto previous = std::ranges::find_if(
-      manifests, [&](const SnapshotFileName& name) { return name.barrier_count < barrier_count; });
-  if (previous == manifests.end()) return;
-  for (const SnapshotFileName& name : list_files(directory)) {
-    if (name.barrier_count >= previous->barrier_count) break;
-    std::filesystem::remove(directory / format_file_name(name));
-  }
-}
-
-void remove_abandoned_parts(const std::filesystem::path& directory, uint64_t job_id) {
-  const std::vector<SnapshotFileName> manifests = list_manifests(directory);
-  if (manifests.empty() ||
-      decode_manifest(read_manifest_text(directory, manifests.front())).job_id != job_id) {
-    return;
-  }
-  std::optional<uint64_t> published_barrier;
-  for (const SnapshotFileName& name : list_files(directory)) {
-    if (name.kind == SnapshotFileKind::manifest) published_barrier = name.barrier_count;
-    if (name.barrier_count != published_barrier) {
-      std::filesystem::remove(directory / format_file_name(name));
-    }
-  }
+  return std::ranges::count_if(
+      manifest.parts, [&](const PartDescription& part) { return !has_part(directory, part); });
 }
 
 }  // namespace tidemark

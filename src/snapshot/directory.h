@@ -3,12 +3,21 @@
 // std::exception.
 #pragma once
 
+#include <set>
+
 #include "snapshot/generation.h"
 
 namespace tidemark {
 
+// In ascending order, so a manifest precedes its parts. Empty if the directory does not exist.
+std::set<SnapshotFileName> list_files(const std::filesystem::path& directory);
 // The highest barrier first. Empty if the directory does not exist.
 std::vector<SnapshotFileName> list_manifests(const std::filesystem::path& directory);
+
+// Throws if the manifests stem from jobs of which neither continues the other. The texts are by
+// file name, and `directory` is for the message.
+void check_single_lineage(const std::filesystem::path& directory,
+                          const std::map<std::string, std::string>& manifest_texts);
 
 // Skips damaged generations with a warning. Throws if none is left, and at any other error.
 Generation open_newest_generation(const std::filesystem::path& directory);
@@ -24,31 +33,9 @@ SnapshotFileName generate_file_name(uint64_t barrier_count, SnapshotFileKind kin
 std::filesystem::path publish_generation(const std::filesystem::path& directory,
                                          const Manifest& manifest);
 
-// What a job may replace in the directory from which it has resumed.
-struct InheritedGenerations {
-  // Of the generation from which it has resumed.
-  uint64_t barrier_count = 0;
-  // Present when the node started. The resume has skipped those that are later and damaged.
-  std::vector<SnapshotFileName> manifests;
-};
-
-// Throws if an intact manifest has another `job_id` and is not `inherited`.
-void check_no_other_job(const std::filesystem::path& directory, uint64_t job_id,
-                        const std::optional<InheritedGenerations>& inherited);
-
+// Whether the directory has an entry for `part`, intact or not.
+bool has_part(const std::filesystem::path& directory, const PartDescription& part);
 // The number of parts that the directory lacks, because other hosts have them.
 size_t count_remote_parts(const std::filesystem::path& directory, const Manifest& manifest);
-
-// Of the files of barriers below `barrier_count`, keeps only the newest intact generation. It
-// touches no later barrier, so a delayed call cannot harm the two newest generations.
-void remove_old_generations(const std::filesystem::path& directory, uint64_t barrier_count);
-
-// The same for a directory that has only some parts, and so cannot tell which generation is intact.
-// Keeps all files from the newest manifest below `barrier_count` on.
-void remove_old_local_generations(const std::filesystem::path& directory, uint64_t barrier_count);
-
-// Removes the files of barriers that have no manifest. Requires that job `job_id` is writing no
-// snapshot. Does nothing unless the newest manifest is that job's: another one could still publish.
-void remove_abandoned_parts(const std::filesystem::path& directory, uint64_t job_id);
 
 }  // namespace tidemark

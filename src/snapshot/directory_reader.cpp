@@ -22,7 +22,7 @@ ManifestList DirectoryReader::answer_request(const ManifestQuery& query) const {
 PartList DirectoryReader::answer_request(const PartQuery& query) const {
   PartList list;
   for (const PartDescription& part : query.parts) {
-    if (!std::filesystem::exists(directory_ / part.file_name)) continue;
+    if (!has_part(directory_, part)) continue;
     try {
       list.blocks.emplace(part.file_name, Part(directory_, part).list_blocks());
     } catch (const DamagedSnapshot& error) {

@@ -8,12 +8,14 @@
 
 namespace tidemark {
 
-// A piece of a snapshot is missing, truncated or corrupt. Unlike an I/O error, it is permanent.
+// A piece of a snapshot is missing, truncated, corrupt or unreadable. Another generation may be
+// intact, which is unlikely after an error such as EACCES or EMFILE.
 struct DamagedSnapshot : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-// A file of a snapshot. Errors name the path: DamagedSnapshot for data that is absent, otherwise
+// A file of a snapshot. Errors name the path: DamagedSnapshot for data that is absent or that
+// the medium cannot supply, otherwise
 // std::system_error.
 class File {
  public:

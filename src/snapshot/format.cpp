@@ -119,6 +119,11 @@ uint64_t compute_snapshot_checksum(std::span<const std::byte> bytes) {
   return compute_checksum(bytes.data(), bytes.size(), 0);
 }
 
+SnapshotFileName compute_manifest_name(uint64_t barrier_count, std::string_view manifest_text) {
+  return {barrier_count, SnapshotFileKind::manifest,
+          compute_snapshot_checksum(std::as_bytes(std::span(manifest_text)))};
+}
+
 void to_json(nlohmann::json& json, const PartDescription& part) {
   json = {{"file_name", part.file_name},
           {"size_bytes", part.size_bytes},
@@ -140,6 +145,8 @@ std::string encode_manifest(const Manifest& manifest) {
       {"base_address", manifest.base_address}, {"regions", nlohmann::json::array()},
       {"reductions", nlohmann::json::array()}, {"parts", manifest.parts}};
   if (manifest.job_id != 0) json["job_id"] = format_word(manifest.job_id);
+  if (manifest.lineage_id != 0) json["lineage_id"] = format_word(manifest.lineage_id);
+  if (manifest.is_directory_shared) json["shared_directory"] = true;
   for (const Region& region : manifest.header.regions) {
     json["regions"].push_back(encode_region(region));
   }
@@ -160,6 +167,8 @@ Manifest decode_manifest(std::string_view text) {
   Manifest manifest{
       {get_unsigned(json, "barrier_count")}, get_unsigned(json, "base_address"), json.at("parts")};
   manifest.job_id = parse_word(json.value("job_id", "0"));
+  manifest.lineage_id = parse_word(json.value("lineage_id", "0"));
+  manifest.is_directory_shared = json.value("shared_directory", false);
   for (const nlohmann::json& region : json.at("regions")) {
     manifest.header.regions.push_back(parse_region(region, manifest.header.regions));
   }

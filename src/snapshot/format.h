@@ -35,6 +35,11 @@ struct Manifest {
   std::vector<PartDescription> parts;
   // Tells the snapshots of concurrent jobs apart. 0 if unknown.
   uint64_t job_id = 0;
+  // The `job_id` of the job that began the directory, which each resume passes on. 0 if the first
+  // manifest had none.
+  uint64_t lineage_id = 0;
+  // Whether all nodes are known to have written to one directory.
+  bool is_directory_shared = false;
 };
 
 enum class SnapshotFileKind : uint8_t { manifest, part, temporary };
@@ -53,6 +58,7 @@ std::string format_file_name(const SnapshotFileName& name);
 std::optional<SnapshotFileName> parse_file_name(const std::string& text);
 
 uint64_t compute_snapshot_checksum(std::span<const std::byte> bytes);
+SnapshotFileName compute_manifest_name(uint64_t barrier_count, std::string_view manifest_text);
 
 // nlohmann::json's customization points.
 void to_json(nlohmann::json& json, const PartDescription& part);

@@ -51,7 +51,9 @@ struct ResumePlan {
   std::string manifest_text;
   // By the file names of the parts that have pages.
   std::map<std::string, Source> sources;
-  TIDEMARK_FIELDS(manifest_name, manifest_text, sources)
+  // Of the newest manifest, whether the plan uses or skips it.
+  uint64_t newest_checksum = 0;
+  TIDEMARK_FIELDS(manifest_name, manifest_text, sources, newest_checksum)
 };
 
 // Reply: ImageReply.
@@ -67,12 +69,33 @@ struct ImageReply {
   TIDEMARK_FIELDS(images, damage)
 };
 
+// From the coordinator, if the nodes do not share the directory. Reply: Inventory.
+struct PublishRequest {
+  std::string manifest_text;
+  // The manifests that the reply omits.
+  std::set<std::string> known_names;
+  TIDEMARK_FIELDS(manifest_text, known_names)
+};
+
+// The generations in a --snapshot-directory.
+struct Inventory {
+  // The file names of the parts, by the file name of their manifest.
+  std::map<std::string, std::vector<std::string>> generations;
+  // The parts of all manifests whose size and index have been verified.
+  std::set<std::string> intact_parts;
+  // If it is not empty, the snapshot fails.
+  std::string error;
+  TIDEMARK_FIELDS(generations, intact_parts, error)
+};
+
 // From the coordinator, if the nodes do not share the directory. Reply: Acknowledgement.
 struct SnapshotResult {
-  // Empty if the snapshot has failed.
-  std::string manifest_text;
-  std::vector<PartDescription> failed_parts;
-  TIDEMARK_FIELDS(manifest_text, failed_parts)
+  uint64_t barrier_count = 0;
+  // After a success: the files of lower barriers that remain.
+  std::set<std::string> kept_names;
+  // After a failure: the snapshot's files.
+  std::vector<std::string> failed_names;
+  TIDEMARK_FIELDS(barrier_count, kept_names, failed_names)
 };
 
 struct Acknowledgement {
@@ -85,9 +108,9 @@ struct PeerError {
   TIDEMARK_FIELDS(message)
 };
 
-using PeerRequest =
-    std::variant<ManifestQuery, PartQuery, PlanRequest, ImageRequest, SnapshotResult>;
-using PeerReply =
-    std::variant<ManifestList, PartList, ResumePlan, ImageReply, Acknowledgement, PeerError>;
+using PeerRequest = std::variant<ManifestQuery, PartQuery, PlanRequest, ImageRequest,
+                                 PublishRequest, SnapshotResult>;
+using PeerReply = std::variant<ManifestList, PartList, ResumePlan, ImageReply, Inventory,
+                               Acknowledgement, PeerError>;
 
 }  // namespace tidemark

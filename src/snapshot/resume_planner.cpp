@@ -1,6 +1,9 @@
 #include "snapshot/resume_planner.h"
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
+
+#include <algorithm>
 
 #include "snapshot/directory.h"
 
@@ -13,43 +16,48 @@ void ResumePlanner::request_plan(PeerCalls::ReplyHandler on_plan) {
 }
 
 void ResumePlanner::find_manifests() {
-  calls_.call_node<ManifestList>(self_, ManifestQuery{}, [this](const ManifestList& own_list) {
-    add_manifests(own_list);
-    ManifestQuery query;
-    for (const auto& [name, text] : own_list.texts) query.known_names.insert(name);
-    calls_.call_others<ManifestList>(self_, query, [this](const auto& lists) {
-      for (const auto& [node, list] : lists) add_manifests(list);
-      try_newest_generation();
-    });
-  });
+  calls_.call_node<ManifestList>(
+      settings_.self, ManifestQuery{}, [this](const ManifestList& own_list) {
+        add_manifests(own_list);
+        ManifestQuery query;
+        for (const auto& [name, text] : own_list.texts) query.known_names.insert(name);
+        calls_.call_others<ManifestList>(settings_.self, query, [this](const auto& lists) {
+          for (const auto& [node, list] : lists) add_manifests(list);
+          check_single_lineage(settings_.directory, manifest_texts_);
+          if (!candidates_.empty()) newest_checksum_ = candidates_.rbegin()->id;
+          try_newest_generation();
+        });
+      });
 }
 
 void ResumePlanner::add_manifests(const ManifestList& list) {
-  for (const auto& [name, text] : list.texts) candidates_[parse_file_name(name).value()] = text;
-  for (const auto& [name, error] : list.damage) {
-    candidates_.try_emplace(parse_file_name(name).value());
-    damage_[name] = error;
+  manifest_texts_.insert(list.texts.begin(), list.texts.end());
+  damage_.insert(list.damage.begin(), list.damage.end());
+  for (const auto* files : {&list.texts, &list.damage}) {
+    for (const auto& [name, text] : *files) candidates_.insert(parse_file_name(name).value());
   }
 }
 
 void ResumePlanner::try_newest_generation() {
-  if (candidates_.empty()) throw_no_generation(directory_, errors_);
-  auto candidate = candidates_.extract(std::prev(candidates_.end()));
-  plan_ = {format_file_name(candidate.key()), std::move(candidate.mapped())};
-  if (plan_.manifest_text.empty()) {
-    errors_ += "; " + damage_.at(plan_.manifest_name);
+  if (candidates_.empty()) throw_no_generation(settings_.directory, errors_);
+  const std::string name =
+      format_file_name(candidates_.extract(std::prev(candidates_.end())).value());
+  if (!manifest_texts_.contains(name)) {
+    errors_ += "; " + damage_.at(name);
     return try_newest_generation();
   }
-  manifest_ = parse_manifest(directory_ / plan_.manifest_name, plan_.manifest_text);
-  calls_.call_node<PartList>(self_, list_missing_parts(), [this](const PartList& own_list) {
-    add_parts(self_, own_list);
-    const PartQuery query = list_missing_parts();
-    if (query.parts.empty()) return finish_generation();
-    calls_.call_others<PartList>(self_, query, [this](const auto& lists) {
-      for (const auto& [node, list] : lists) add_parts(node, list);
-      finish_generation();
-    });
-  });
+  plan_ = {name, manifest_texts_.at(name), {}, newest_checksum_};
+  manifest_ = parse_manifest(settings_.directory / plan_.manifest_name, plan_.manifest_text);
+  calls_.call_node<PartList>(
+      settings_.self, list_missing_parts(), [this](const PartList& own_list) {
+        add_parts(settings_.self, own_list);
+        const PartQuery query = list_missing_parts();
+        if (query.parts.empty()) return finish_generation();
+        calls_.call_others<PartList>(settings_.self, query, [this](const auto& lists) {
+          for (const auto& [node, list] : lists) add_parts(node, list);
+          finish_generation();
+        });
+      });
 }
 
 void ResumePlanner::add_parts(NodeId node, const PartList& list) {
@@ -69,15 +77,40 @@ PartQuery ResumePlanner::list_missing_parts() const {
 void ResumePlanner::finish_generation() {
   const std::vector<PartDescription> missing_parts = list_missing_parts().parts;
   if (!missing_parts.empty()) {
-    const std::string& name = missing_parts.front().file_name;
-    damage_.try_emplace(name, (directory_ / name).string() + " is missing on all hosts");
+    const auto damaged_part = std::ranges::find_if(
+        missing_parts, [&](const auto& part) { return damage_.contains(part.file_name); });
+    const bool is_damaged = damaged_part != missing_parts.end();
+    const std::string& name = (is_damaged ? *damaged_part : missing_parts.front()).file_name;
+    if (!is_damaged && !manifest_.is_directory_shared && !settings_.absent_nodes.empty()) {
+      return await_absent_nodes(name);
+    }
+    damage_.try_emplace(name, (settings_.directory / name).string() + " is missing on all hosts");
     errors_ += "; " + damage_[name];
     return try_newest_generation();
   }
   log_skipped_generations(manifest_.header.barrier_count, errors_);
-  spdlog::info("resuming from {}", (directory_ / plan_.manifest_name).string());
+  spdlog::info("resuming from {}", (settings_.directory / plan_.manifest_name).string());
   is_complete_ = true;
   for (const PeerCalls::ReplyHandler& on_plan : std::exchange(waiters_, {})) on_plan(plan_);
+}
+
+// The previous generation would silently discard the work of a snapshot that may be intact.
+void ResumePlanner::await_absent_nodes(const std::string& part_name) {
+  std::vector<uint32_t> indices;
+  indices.reserve(settings_.absent_nodes.size());
+  for (const NodeId node : settings_.absent_nodes) indices.push_back(to_index(node));
+  const std::string reason =
+      fmt::format("{} may be on the disk of an absent node ({})",
+                  (settings_.directory / part_name).string(), fmt::join(indices, ", "));
+  if (join_timer_->expiry() > asio::steady_timer::clock_type::now()) {
+    spdlog::warn("{}; waiting until the start timeout", reason);
+  }
+  join_timer_->async_wait([this, reason, timer = std::weak_ptr(join_timer_)](std::error_code) {
+    if (timer.expired()) return;
+    on_error_(
+        fmt::format("{}; start all nodes, or remove {} on all hosts to use the previous generation",
+                    reason, (settings_.directory / plan_.manifest_name).string()));
+  });
 }
 
 }  // namespace tidemark

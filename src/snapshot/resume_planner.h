@@ -1,5 +1,7 @@
 #pragma once
 
+#include <asio/steady_timer.hpp>
+
 #include "snapshot/peer_calls.h"
 
 namespace tidemark {
@@ -9,9 +11,23 @@ namespace tidemark {
 // is read once. Errors reach PeerCalls::Handlers::on_error.
 class ResumePlanner {
  public:
-  // `directory` is for messages.
-  ResumePlanner(PeerCalls& calls, NodeId self, std::filesystem::path directory)
-      : calls_(calls), self_(self), directory_(std::move(directory)) {}
+  struct Settings {
+    NodeId self{};
+    // For messages.
+    std::filesystem::path directory;
+    // The nodes of the job that are not members. They may have parts.
+    std::vector<NodeId> absent_nodes;
+    // Until then, a plan that lacks a part waits for an epoch with those nodes.
+    asio::steady_timer::time_point join_deadline;
+  };
+
+  // `on_error` reports that `join_deadline` has passed.
+  ResumePlanner(asio::io_context& io_context, PeerCalls& calls, Settings settings,
+                std::function<void(const std::string& message)> on_error)
+      : calls_(calls),
+        settings_(std::move(settings)),
+        on_error_(std::move(on_error)),
+        join_timer_(std::make_shared<asio::steady_timer>(io_context, settings_.join_deadline)) {}
 
   void request_plan(PeerCalls::ReplyHandler on_plan);
 
@@ -22,12 +38,18 @@ class ResumePlanner {
   void add_parts(NodeId node, const PartList& list);
   PartQuery list_missing_parts() const;
   void finish_generation();
+  void await_absent_nodes(const std::string& part_name);
 
   PeerCalls& calls_;
-  const NodeId self_;
-  const std::filesystem::path directory_;
-  // Manifests that have not been tried. The text is empty if all copies are damaged.
-  std::map<SnapshotFileName, std::string> candidates_;
+  const Settings settings_;
+  const std::function<void(const std::string& message)> on_error_;
+  // Its handler holds a weak reference, because it may be queued when the epoch ends.
+  const std::shared_ptr<asio::steady_timer> join_timer_;
+  // The intact manifests, by file name.
+  std::map<std::string, std::string> manifest_texts_;
+  uint64_t newest_checksum_ = 0;
+  // Manifests that have not been tried.
+  std::set<SnapshotFileName> candidates_;
   // By file name.
   std::map<std::string, std::string> damage_;
   // Why the newer generations are unusable.

@@ -6,18 +6,18 @@
 
 namespace tidemark {
 
-void ResumePoint::record_generation(const SnapshotFileName& manifest_name, uint64_t base_address) {
+void ResumePoint::record_generation(const GenerationId& id, uint64_t base_address) {
   // Shared memory may hold pointers.
   if (base_address != base_address_) {
     throw ResumeError(fmt::format("{} requires --base-address {:#x}, not {:#x}",
                                   directory_.string(), base_address, base_address_));
   }
-  record_id({manifest_name.barrier_count, manifest_name.id});
+  record_id(id);
 }
 
 void ResumePoint::append_id(std::vector<Bytes>& message_pieces) const {
   if (directory_.empty()) return;
-  message_pieces.push_back(encode_value(GenerationId{barrier_count_, checksum_}));
+  message_pieces.push_back(encode_value(id_));
 }
 
 Bytes ResumePoint::check_id(Bytes message) {
@@ -28,16 +28,13 @@ Bytes ResumePoint::check_id(Bytes message) {
   return message.get_slice(0, size);
 }
 
-void ResumePoint::record_id(GenerationId id) {
-  if (checksum_ == 0) {
-    checksum_ = id.checksum;
-    barrier_count_ = id.barrier_count;
-  }
-  if (id.checksum == 0 || id.checksum == checksum_) return;
+void ResumePoint::record_id(const GenerationId& id) {
+  if (id_.checksum == 0) id_ = id;
+  if (id.checksum == 0 || id.checksum == id_.checksum) return;
   throw ResumeError(fmt::format(
       "the newest complete snapshot in {} changed from checksum {:016x} to {:016x} while the job "
       "was reading it",
-      directory_.string(), checksum_, id.checksum));
+      directory_.string(), id_.checksum, id.checksum));
 }
 
 }  // namespace tidemark

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <filesystem>
 #include <stdexcept>
 #include <vector>
@@ -21,15 +20,24 @@ struct ResumeError : std::runtime_error {
 // Throws ResumeError.
 class ResumePoint {
  public:
+  struct GenerationId {
+    // Of the manifest in use. The checksum is 0 until the generation is known.
+    uint64_t barrier_count = 0;
+    uint64_t checksum = 0;
+    uint64_t lineage_id = 0;
+    // As in ResumePlan.
+    uint64_t newest_checksum = 0;
+    TIDEMARK_FIELDS(barrier_count, checksum, lineage_id, newest_checksum)
+  };
+
   ResumePoint(const SnapshotOptions& options, uint64_t base_address)
       : directory_(options.resume_directory), base_address_(base_address) {}
 
   // Empty unless the job resumes.
   const std::filesystem::path& get_directory() const { return directory_; }
   // Precedes any use of a generation.
-  void record_generation(const SnapshotFileName& manifest_name, uint64_t base_address);
-  // Of the generation in use, or 0 until it is known. Any thread may call it.
-  uint64_t get_barrier_count() const { return barrier_count_; }
+  void record_generation(const GenerationId& id, uint64_t base_address);
+  const GenerationId& get_id() const { return id_; }
 
   // In a job that resumes, every protocol message ends with the ID of the generation that its
   // sender or an earlier one has used, or with 0.
@@ -38,18 +46,11 @@ class ResumePoint {
   Bytes check_id(Bytes message);
 
  private:
-  struct GenerationId {
-    uint64_t barrier_count = 0;
-    uint64_t checksum = 0;
-    TIDEMARK_FIELDS(barrier_count, checksum)
-  };
-
-  void record_id(GenerationId id);
+  void record_id(const GenerationId& id);
 
   std::filesystem::path directory_;
   uint64_t base_address_;
-  uint64_t checksum_ = 0;
-  std::atomic<uint64_t> barrier_count_ = 0;
+  GenerationId id_;
 };
 
 }  // namespace tidemark

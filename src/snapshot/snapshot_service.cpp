@@ -24,19 +24,37 @@ struct UnreportedPart {
   std::string path;
 };
 
-void remove_parts(const std::filesystem::path& directory,
-                  const std::vector<PartDescription>& parts) {
-  for (const PartDescription& part : parts) ::unlink((directory / part.file_name).c_str());
+PeerReply answer_request(const PeerRequest& request, DirectoryReader& reader,
+                         const OwnedDirectory& directory) try {
+  return std::visit(
+      Overloaded{[](const PlanRequest&) -> PeerReply { return Acknowledgement{}; },
+                 [](const SnapshotResult&) -> PeerReply { return Acknowledgement{}; },
+                 [&](const PublishRequest& publish_request) -> PeerReply {
+                   return directory.publish_manifest(publish_request);
+                 },
+                 [&](const auto& query) -> PeerReply { return reader.answer_request(query); }},
+      request);
+} catch (const std::exception& error) {
+  return PeerError{error.what()};
 }
 
-// Gives each host the manifest, so that it can remove its old parts.
-void apply_result(const std::filesystem::path& directory, const SnapshotResult& result) try {
-  if (result.manifest_text.empty()) return remove_parts(directory, result.failed_parts);
-  const Manifest manifest = decode_manifest(result.manifest_text);
-  publish_generation(directory, manifest);
-  remove_old_local_generations(directory, manifest.header.barrier_count);
-} catch (const std::exception& error) {
-  spdlog::error("--snapshot-directory {}: {}", directory.string(), error.what());
+// `descriptions` are JSON: a PartDescription, or a string with the error of a node.
+Publication begin_publication(const OwnedDirectory& directory, Manifest manifest,
+                              const std::vector<std::string>& descriptions) {
+  std::string error;
+  for (const std::string& description : descriptions) {
+    const auto json = nlohmann::json::parse(description);
+    if (json.is_string()) {
+      error = json;
+    } else {
+      manifest.parts.push_back(json);
+    }
+  }
+  manifest.is_directory_shared = count_remote_parts(directory.path, manifest) == 0;
+  Publication publication(directory.path, manifest, error);
+  if (error.empty())
+    publication.add_inventory(directory.publish_manifest(publication.build_request()));
+  return publication;
 }
 
 }  // namespace
@@ -48,9 +66,10 @@ SnapshotService::SnapshotService(asio::io_context& io_context, PageStore& store,
       resume_point_(resume_point),
       settings_(std::move(settings)),
       handlers_(std::move(handlers)),
-      reader_(resume_point.get_directory()),
+      reader_(std::make_shared<DirectoryReader>(resume_point.get_directory())),
       signal_descriptor_(io_context),
-      interval_timer_(io_context) {
+      interval_timer_(io_context),
+      disk_thread_(io_context, "--snapshot-directory " + settings_.options.directory) {
   const SnapshotOptions& options = settings_.options;
   if (options.directory.empty()) return;
   const std::string description = "--snapshot-directory " + options.directory;
@@ -60,7 +79,10 @@ SnapshotService::SnapshotService(asio::io_context& io_context, PageStore& store,
     throw std::system_error(error.code(), description);
   }
   check_system_call(::access(options.directory.c_str(), W_OK | X_OK), description);
-  initial_manifests_ = list_manifests(options.directory);
+  initial_files_ = list_files(options.directory);
+  std::error_code ignored_error;
+  is_directory_inherited_ =
+      std::filesystem::equivalent(options.directory, options.resume_directory, ignored_error);
 
   sigset_t signals;
   ::sigemptyset(&signals);
@@ -71,18 +93,17 @@ SnapshotService::SnapshotService(asio::io_context& io_context, PageStore& store,
   schedule_snapshot();
 }
 
-SnapshotService::~SnapshotService() {
-  cancel_part();
-  disk_thread_.join();
-}
+SnapshotService::~SnapshotService() { cancel_part(); }
 
 void SnapshotService::connect_peers(Transport& transport, ResumeHandlers handlers) {
   resume_handlers_ = std::move(handlers);
   calls_.emplace(transport,
                  PeerCalls::Handlers{std::bind_front(&SnapshotService::handle_peer_request, this),
-                                     [this](const std::string& message) {
-                                       resume_handlers_.on_error("--resume: " + message);
-                                     }});
+                                     std::bind_front(&SnapshotService::report_resume_error, this)});
+}
+
+void SnapshotService::report_resume_error(const std::string& message) const {
+  resume_handlers_.on_error("--resume: " + message);
 }
 
 void SnapshotService::handle_peer_request(Epoch epoch, PeerRequest request,
@@ -92,22 +113,15 @@ void SnapshotService::handle_peer_request(Epoch epoch, PeerRequest request,
     if (epoch == epoch_) planner_.value().request_plan(std::move(send_reply));
     return;
   }
-  post_disk_task([this, request = std::move(request), send_reply = std::move(send_reply)] {
-    asio::post(io_context_, [send_reply, reply = answer_request(request)] { send_reply(reply); });
+  if (const auto* result = std::get_if<SnapshotResult>(&request)) {
+    disk_thread_.post_task(
+        std::bind_front(&OwnedDirectory::apply_result, get_directory(), *result));
+  }
+  disk_thread_.post_task_with_continuation([reader = reader_, directory = get_directory(),
+                                            request = std::move(request),
+                                            send_reply = std::move(send_reply)] {
+    return [send_reply, reply = answer_request(request, *reader, directory)] { send_reply(reply); };
   });
-}
-
-PeerReply SnapshotService::answer_request(const PeerRequest& request) try {
-  return std::visit(
-      Overloaded{[](const PlanRequest&) -> PeerReply { return Acknowledgement{}; },
-                 [this](const SnapshotResult& result) -> PeerReply {
-                   apply_result(settings_.options.directory, result);
-                   return Acknowledgement{};
-                 },
-                 [this](const auto& query) -> PeerReply { return reader_.answer_request(query); }},
-      request);
-} catch (const std::exception& error) {
-  return PeerError{error.what()};
 }
 
 void SnapshotService::load_initial_pages(const std::vector<PageSet>& pages,
@@ -143,35 +157,19 @@ void SnapshotService::cancel_part() {
   if (const auto pages = frozen_pages_.lock()) pages->cancel_copying("the epoch has ended");
 }
 
-void SnapshotService::post_disk_task(std::function<void()> task) {
-  asio::post(disk_thread_, [this, task = std::move(task)] {
-    // A write past `ulimit -f` then fails, like one to a full disk, instead of ending the node.
-    sigset_t signals;
-    ::sigfillset(&signals);
-    ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-    try {
-      task();
-    } catch (const std::exception& error) {
-      spdlog::error("--snapshot-directory {}: {}", settings_.options.directory, error.what());
-    }
-  });
-}
-
-bool SnapshotService::is_directory_inherited() const {
-  std::error_code ignored_error;
-  return std::filesystem::equivalent(settings_.options.directory,
-                                     settings_.options.resume_directory, ignored_error);
-}
-
-void SnapshotService::check_directory_is_own() const {
-  std::optional<InheritedGenerations> inherited;
-  if (is_directory_inherited()) inherited = {resume_point_.get_barrier_count(), initial_manifests_};
-  check_no_other_job(settings_.options.directory, job_id_, inherited);
+OwnedDirectory SnapshotService::get_directory() const {
+  OwnedDirectory directory{settings_.options.directory, job_id_, job_id_, {}, initial_files_};
+  if (is_directory_inherited_) {
+    const ResumePoint::GenerationId& id = resume_point_.get_id();
+    directory.lineage_id = id.lineage_id;
+    directory.inherited = {id.barrier_count, id.newest_checksum};
+  }
+  return directory;
 }
 
 void SnapshotService::check_directory_is_unused() const {
   const SnapshotOptions& options = settings_.options;
-  if (options.directory.empty() || is_directory_inherited() ||
+  if (options.directory.empty() || is_directory_inherited_ ||
       list_manifests(options.directory).empty()) {
     return;
   }
@@ -181,122 +179,146 @@ void SnapshotService::check_directory_is_unused() const {
                   options.directory));
 }
 
+void SnapshotService::create_planner(const Configuration& configuration) {
+  // Only a node that starts late is awaited, and not one that has failed.
+  if (!std::ranges::includes(configuration.members, members_)) join_deadline_ = {};
+  members_ = configuration.members;
+  std::vector<NodeId> absent_nodes;
+  for (uint32_t index = 0; index < settings_.node_count; ++index) {
+    if (!std::ranges::binary_search(members_, NodeId{index}, {}, &Member::node)) {
+      absent_nodes.push_back(NodeId{index});
+    }
+  }
+  planner_.emplace(io_context_, calls_.value(),
+                   ResumePlanner::Settings{settings_.node, resume_point_.get_directory(),
+                                           std::move(absent_nodes), join_deadline_},
+                   std::bind_front(&SnapshotService::report_resume_error, this));
+}
+
 void SnapshotService::handle_configuration(const Configuration& configuration) {
   epoch_ = configuration.epoch;
   const NodeId coordinator = configuration.get_primary(configuration.get_metadata_shard());
-  const bool was_coordinator = std::exchange(is_coordinator_, coordinator == settings_.node);
-  if (is_coordinator_ && !was_coordinator && settings_.options.interval_ms != 0 &&
+  is_coordinator_ = coordinator == settings_.node;
+  if (std::exchange(is_writing_part_, false)) schedule_snapshot();
+  if (is_coordinator_ && settings_.options.interval_ms != 0 &&
       interval_timer_.expiry() <= asio::steady_timer::clock_type::now()) {
     handlers_.on_snapshot_due();
   }
-  PeerCalls& calls = calls_.value();
-  calls.handle_configuration(configuration);
-  planner_.emplace(calls, settings_.node, resume_point_.get_directory());
-  loader_.emplace(calls, resume_point_, settings_.node, coordinator);
+  calls_.value().handle_configuration(configuration);
+  create_planner(configuration);
+  loader_.emplace(calls_.value(), resume_point_, settings_.node, coordinator);
   // A node that joins later may find the snapshots of this job.
   if (epoch_ == Epoch{1}) check_directory_is_unused();
   cancel_part();
+  for (auto& [barrier, publication] : std::exchange(publications_, {})) {
+    abandon_publication(std::move(publication));
+  }
   const std::optional<uint64_t> barrier = std::exchange(last_part_barrier_, std::nullopt);
   if (!barrier) return;
-  schedule_snapshot();
-  post_disk_task([this, barrier] {
-    for (const SnapshotFileName& name : list_manifests(settings_.options.directory)) {
-      if (name.barrier_count == barrier) return;
-    }
-    asio::post(io_context_, handlers_.on_snapshot_due);
+  disk_thread_.post_task_with_continuation([directory = settings_.options.directory, barrier,
+                                            on_snapshot_due = handlers_.on_snapshot_due] {
+    const bool is_published = std::ranges::count(list_manifests(directory), *barrier,
+                                                 &SnapshotFileName::barrier_count) != 0;
+    return is_published ? DiskThread::Continuation() : on_snapshot_due;
   });
 }
 
 void SnapshotService::remove_incomplete_snapshots() {
   if (!is_coordinator_ || settings_.options.directory.empty()) return;
   cancel_part();
-  post_disk_task([this] {
-    check_directory_is_own();
-    remove_abandoned_parts(settings_.options.directory, job_id_);
-  });
+  disk_thread_.post_task(std::bind_front(&OwnedDirectory::remove_final_parts, get_directory()));
 }
 
 void SnapshotService::write_part(uint64_t barrier_count, std::vector<PageSet> pages) {
   interval_timer_.cancel();
-  last_part_barrier_ = barrier_count;
+  is_writing_part_ = true;
+  // The first snapshot of an epoch may need the space of an interrupted one.
+  if (!std::exchange(last_part_barrier_, barrier_count)) {
+    disk_thread_.post_task(
+        std::bind_front(&OwnedDirectory::remove_abandoned_parts, get_directory(), barrier_count));
+  }
   const spdlog::stopwatch stopwatch;
   const std::shared_ptr<FrozenPages> frozen_pages = store_.freeze_pages(
       pages, std::max<size_t>(settings_.max_copy_size_bytes / kBlockSize, kMinCopyCount));
   frozen_pages_ = frozen_pages;
   spdlog::debug("froze {} blocks for the snapshot of barrier {} in {:.4f} s", pages.size(),
                 barrier_count, stopwatch.elapsed().count());
-  post_disk_task([this, barrier_count, frozen_pages, epoch = epoch_] {
-    const std::filesystem::path directory = settings_.options.directory;
+  disk_thread_.post_task_with_continuation([this, barrier_count, frozen_pages,
+                                            directory = get_directory(), node = settings_.node,
+                                            epoch = epoch_] {
     auto unreported = std::make_shared<UnreportedPart>();
     nlohmann::json result;
     try {
-      const PartDescription part = write_part_file(directory, barrier_count, *frozen_pages);
-      unreported->path = directory / part.file_name;
+      const PartDescription part = write_part_file(directory.path, barrier_count, *frozen_pages);
+      unreported->path = directory.path / part.file_name;
       result = part;
     } catch (const std::exception& error) {
-      result = fmt::format("node {}: {}", to_index(settings_.node), error.what());
+      result = fmt::format("node {}: {}", to_index(node), error.what());
     }
-    asio::post(io_context_, [this, epoch, unreported = std::move(unreported), result]() mutable {
-      if (epoch != epoch_) return post_disk_task([unreported = std::move(unreported)] {});
+    return [this, epoch, unreported = std::move(unreported), result]() mutable {
+      if (epoch != epoch_) return disk_thread_.post_task([unreported = std::move(unreported)] {});
       unreported->path.clear();
+      is_writing_part_ = false;
       schedule_snapshot();
       handlers_.on_part_written(
           result.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
-    });
+    };
   });
-}
-
-SnapshotOutcome SnapshotService::publish_parts(Manifest& manifest,
-                                               const std::vector<std::string>& descriptions) const {
-  SnapshotOutcome outcome{manifest.header.barrier_count};
-  for (const std::string& description : descriptions) {
-    const auto json = nlohmann::json::parse(description);
-    if (json.is_string()) {
-      outcome.error = json;
-    } else {
-      manifest.parts.push_back(json);
-    }
-  }
-  try {
-    check_directory_is_own();
-    if (!outcome.error.empty()) return outcome;
-    outcome.manifest_path = publish_generation(settings_.options.directory, manifest);
-    // Of two jobs that publish at once, at least one sees the other here.
-    check_directory_is_own();
-  } catch (const std::exception& error) {
-    outcome.error = error.what();
-    if (!outcome.manifest_path.empty()) ::unlink(std::exchange(outcome.manifest_path, {}).c_str());
-  }
-  return outcome;
 }
 
 void SnapshotService::complete_snapshot(SnapshotHeader header, std::vector<std::string> parts) {
-  post_disk_task([this, header = std::move(header), parts = std::move(parts)] {
-    const std::string& directory = settings_.options.directory;
-    Manifest manifest{header, settings_.base_address, {}, job_id_};
-    const SnapshotOutcome outcome = publish_parts(manifest, parts);
-    const bool has_failed = !outcome.error.empty();
-    const size_t remote_count = count_remote_parts(directory, manifest);
-    if (has_failed) remove_parts(directory, manifest.parts);
-    const SnapshotResult result =
-        has_failed ? SnapshotResult{"", manifest.parts} : SnapshotResult{encode_manifest(manifest)};
-    asio::post(io_context_, [this, outcome, remote_count, result] {
-      last_outcome_ = outcome;
-      if (remote_count == 0) return;
-      calls_.value().call_others<Acknowledgement>(settings_.node, result, [](const auto&) {});
-    });
-    if (has_failed) {
-      spdlog::error("the snapshot of barrier {} FAILED, and the job continues: {}",
-                    outcome.barrier_count, outcome.error);
-    } else if (remote_count == 0) {
-      spdlog::warn("wrote the snapshot {}", outcome.manifest_path);
-      remove_old_generations(directory, outcome.barrier_count);
-    } else {
-      spdlog::warn("wrote the snapshot {}; {} of its {} parts are on the disks of other hosts",
-                   outcome.manifest_path, remote_count, manifest.parts.size());
-      remove_old_local_generations(directory, outcome.barrier_count);
+  disk_thread_.post_task_with_continuation(
+      [this, directory = get_directory(), header = std::move(header), parts = std::move(parts),
+       base_address = settings_.base_address, epoch = epoch_]() -> DiskThread::Continuation {
+        const Publication publication = begin_publication(
+            directory, {header, base_address, {}, directory.job_id, directory.lineage_id}, parts);
+        if (publication.lacks_parts() && !publication.has_error()) {
+          return [this, publication, epoch] {
+            if (epoch == epoch_) return publish_on_members(publication);
+            abandon_publication(publication);
+          };
+        }
+        // On this thread, because the event loop stops when the job ends.
+        directory.apply_result(publication.build_result());
+        publication.log_outcome();
+        return [this, publication] {
+          last_outcome_ = publication.get_outcome();
+          if (publication.has_error()) distribute_result(publication.build_result());
+        };
+      });
+}
+
+void SnapshotService::publish_on_members(Publication publication) {
+  const uint64_t barrier = publication.get_outcome().barrier_count;
+  const PublishRequest request = publication.build_request();
+  publications_.emplace(barrier, std::move(publication));
+  calls_.value().call_others<Inventory>(settings_.node, request, [this, barrier](auto inventories) {
+    Publication complete_publication = std::move(publications_.extract(barrier).mapped());
+    for (auto& [node, inventory] : inventories) {
+      if (!inventory.error.empty()) {
+        inventory.error = fmt::format("node {}: {}", to_index(node), inventory.error);
+      }
+      complete_publication.add_inventory(inventory);
     }
+    finish_publication(complete_publication);
   });
+}
+
+void SnapshotService::finish_publication(const Publication& publication) {
+  distribute_result(publication.build_result());
+  last_outcome_ = publication.get_outcome();
+  publication.log_outcome();
+}
+
+void SnapshotService::abandon_publication(Publication publication) {
+  publication.record_error("the epoch has ended");
+  distribute_result(publication.build_result());
+  handlers_.on_snapshot_due();
+}
+
+void SnapshotService::distribute_result(const SnapshotResult& result) {
+  disk_thread_.post_task(std::bind_front(&OwnedDirectory::apply_result, get_directory(), result));
+  calls_.value().call_others<Acknowledgement>(settings_.node, result, [](const auto&) {});
 }
 
 }  // namespace tidemark

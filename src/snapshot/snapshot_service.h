@@ -3,24 +3,18 @@
 #include <asio/io_context.hpp>
 #include <asio/posix/stream_descriptor.hpp>
 #include <asio/steady_timer.hpp>
-#include <asio/thread_pool.hpp>
 #include <functional>
 
 #include "protocol/types/configuration.h"
-#include "snapshot/directory.h"
 #include "snapshot/directory_reader.h"
+#include "snapshot/disk_thread.h"
 #include "snapshot/frozen_pages.h"
+#include "snapshot/owned_directory.h"
 #include "snapshot/page_loader.h"
+#include "snapshot/publication.h"
 #include "snapshot/resume_planner.h"
 
 namespace tidemark {
-
-struct SnapshotOutcome {
-  uint64_t barrier_count = 0;
-  // Exactly one of these is not empty.
-  std::string manifest_path;
-  std::string error;
-};
 
 // The snapshots of one incarnation of a node: their triggers, and a thread for the disk. All calls
 // and handlers run on the thread of `io_context`. Requires reserve_snapshot_signal().
@@ -32,6 +26,9 @@ class SnapshotService final : public SnapshotHost {
     uint64_t base_address = 0;
     uint64_t max_copy_size_bytes = 0;
     JobKey job_key{};
+    size_t node_count = 0;
+    // How long a resume waits for a node that may have a part.
+    std::chrono::milliseconds start_timeout{};
   };
   struct Handlers {
     std::function<void()> on_snapshot_due;
@@ -46,7 +43,7 @@ class SnapshotService final : public SnapshotHost {
   // Throws std::exception if the snapshot directory cannot be created.
   SnapshotService(asio::io_context& io_context, PageStore& store, ResumePoint& resume_point,
                   Settings settings, Handlers handlers);
-  // Abandons this node's part, but finishes a manifest.
+  // Abandons this node's part, but finishes a manifest unless the disk hangs.
   ~SnapshotService() override;
 
   // Precedes the first configuration. `transport` must exist while `io_context` runs.
@@ -75,20 +72,18 @@ class SnapshotService final : public SnapshotHost {
   void watch_signal();
   void schedule_snapshot();
   void cancel_part();
-  // Whether the directory may hold the snapshots of an earlier job.
-  bool is_directory_inherited() const;
+  void create_planner(const Configuration& configuration);
+  void report_resume_error(const std::string& message) const;
   void check_directory_is_unused() const;
-  // These two run on the disk thread. The first throws if a concurrent job writes to the directory.
-  void check_directory_is_own() const;
-  // `descriptions` are JSON: a PartDescription, or a string with the error of a node. Adds the
-  // parts to `manifest`.
-  SnapshotOutcome publish_parts(Manifest& manifest,
-                                const std::vector<std::string>& descriptions) const;
+  // A copy for the disk thread. In a job that resumes, the generation must be known.
+  OwnedDirectory get_directory() const;
   void handle_peer_request(Epoch epoch, PeerRequest request, PeerCalls::ReplyHandler send_reply);
-  // On the disk thread.
-  PeerReply answer_request(const PeerRequest& request);
-  // Logs an exception of `task`.
-  void post_disk_task(std::function<void()> task);
+  // For a snapshot with parts outside the coordinator's directory: gives each member the manifest.
+  void publish_on_members(Publication publication);
+  void finish_publication(const Publication& publication);
+  // Removes a snapshot whose epoch has ended before its confirmation, and requests another.
+  void abandon_publication(Publication publication);
+  void distribute_result(const SnapshotResult& result);
 
   asio::io_context& io_context_;
   CopyOnWriteStore store_;
@@ -96,24 +91,33 @@ class SnapshotService final : public SnapshotHost {
   const Settings settings_;
   const Handlers handlers_;
   const uint64_t job_id_ = compute_snapshot_checksum(std::as_bytes(std::span(settings_.job_key)));
+  // Whether the directory may hold the snapshots of an earlier job.
+  bool is_directory_inherited_ = false;
   // In the snapshot directory when this object was created.
-  std::vector<SnapshotFileName> initial_manifests_;
+  std::set<SnapshotFileName> initial_files_;
+  asio::steady_timer::time_point join_deadline_ =
+      asio::steady_timer::clock_type::now() + settings_.start_timeout;
+  std::vector<Member> members_;
   ResumeHandlers resume_handlers_;
   std::optional<PeerCalls> calls_;
   // These two belong to the current epoch.
   std::optional<ResumePlanner> planner_;
   std::optional<PageLoader> loader_;
-  // Owned by the disk thread.
-  DirectoryReader reader_;
+  // Only the disk thread calls it.
+  std::shared_ptr<DirectoryReader> reader_;
   asio::posix::stream_descriptor signal_descriptor_;
   asio::steady_timer interval_timer_;
   Epoch epoch_{};
   bool is_coordinator_ = false;
   // Owned by the disk thread.
   std::weak_ptr<FrozenPages> frozen_pages_;
+  // Of the current epoch.
   std::optional<uint64_t> last_part_barrier_;
+  bool is_writing_part_ = false;
+  // By barrier: the snapshots that wait for the inventories of the members.
+  std::map<uint64_t, Publication> publications_;
   std::optional<SnapshotOutcome> last_outcome_;
-  asio::thread_pool disk_thread_{1};
+  DiskThread disk_thread_;
 };
 
 }  // namespace tidemark

@@ -26,9 +26,9 @@ class LocalDisks : public testing::Test {
     return directory_.get_path() / fmt::format("disk-{}", index);
   }
 
-  // Node i uses the disk `disk_indexes[i]`.
+  // Node i uses the disk `disk_indexes[i]`. Only the first `started_count` nodes start.
   void start_job(const std::vector<unsigned>& disk_indexes, unsigned worker_count,
-                 const Arguments& options) {
+                 const Arguments& options, size_t started_count = SIZE_MAX) {
     nodes_.clear();
     fs::remove(directory_.get_path() / "stop");
     // An address that no concurrent test uses.
@@ -36,7 +36,7 @@ class LocalDisks : public testing::Test {
     const Arguments hosts(disk_indexes.size(), fmt::format("127.{}.{}.{}", suffix >> 16,
                                                            (suffix >> 8) % 256, suffix % 256));
     ++job_count_;
-    for (size_t node = 0; node < disk_indexes.size(); ++node) {
+    for (size_t node = 0; node < std::min(disk_indexes.size(), started_count); ++node) {
       Arguments words = {get_tidemark_executable(),
                          "node",
                          fmt::format("--hosts={}", fmt::join(hosts, ",")),
@@ -78,7 +78,7 @@ class LocalDisks : public testing::Test {
     return std::distance(fs::directory_iterator(get_disk(disk_index)), {});
   }
 
-  // Returns the barrier once all three disks have the manifest.
+  // Returns the barrier once all three disks have the manifest, and the snapshot is confirmed.
   uint64_t take_snapshot() {
     const uint64_t previous_barrier = get_newest_barrier(0);
     nodes_.front().send_signal(SIGUSR1);
@@ -86,6 +86,7 @@ class LocalDisks : public testing::Test {
       nodes_.front().wait_for_condition([&] { return get_newest_barrier(disk) > previous_barrier; },
                                         "a new manifest");
     }
+    nodes_.front().wait_for_output(fmt::format("barrier-{}-", get_newest_barrier(0)));
     return get_newest_barrier(0);
   }
 
@@ -157,6 +158,42 @@ TEST_F(LocalDisks, CopiedFilesResumeOnFewerHosts) {
   fs::copy(get_disk(1), get_disk(2), kMergeOptions);
   EXPECT_EQ(open_newest_generation(get_disk(2)).get_manifest().header.barrier_count,
             newest_barrier_);
+}
+
+TEST_F(LocalDisks, DisksOfTwoJobsAreRefused) {
+  write_generations();
+  stop_job(0);
+  start_job({3, 4}, 2, {"--snapshot-directory=", "--snapshot-interval=0.05"});
+  nodes_.front().wait_for_output("wrote the snapshot");
+  stop_job(0);
+  EXPECT_THAT(
+      resume_job({0, 1, 2, 3, 4}, 1),
+      testing::AllOf(HasSubstr("are snapshots of different jobs"), Not(HasSubstr("started at"))));
+  fs::copy(get_disk(3), get_disk(4), kMergeOptions);
+  fs::copy(get_disk(0), get_disk(4), kMergeOptions);
+  EXPECT_THAT([&] { open_newest_generation(get_disk(4)); },
+              testing::ThrowsMessage<std::runtime_error>(HasSubstr("different jobs")));
+}
+
+TEST_F(LocalDisks, AbsentNodeCausesRefusalInsteadOfPreviousGeneration) {
+  write_generations();
+  stop_job(0);
+  fs::copy(find_file(2, previous_barrier_, SnapshotFileKind::part), get_disk(1));
+  start_job({0, 1, 2}, 4, {"--resume=", "--spares=1", "--start-timeout=8"}, 2);
+  EXPECT_THAT(stop_job(1), testing::AllOf(HasSubstr("an absent node (2); start all nodes"),
+                                          Not(HasSubstr("started at"))));
+}
+
+TEST_F(LocalDisks, DamagedGenerationDoesNotDisplaceIntactOne) {
+  write_generations();
+  const uint64_t intact_barrier = take_snapshot();
+  fs::resize_file(find_file(2, take_snapshot(), SnapshotFileKind::part), 5000);
+  const uint64_t last_barrier = take_snapshot();
+  wait_until([&] { return count_files(0) + count_files(1) + count_files(2) == 3 * 4; },
+             "the removal of one generation");
+  stop_job(0);
+  fs::remove(find_file(1, last_barrier, SnapshotFileKind::part));
+  EXPECT_THAT(resume_job({0, 1, 2}), starts_at(intact_barrier));
 }
 
 TEST_F(LocalDisks, FailedWriteRemovesThePartsOfAllHosts) {

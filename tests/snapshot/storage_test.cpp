@@ -3,8 +3,9 @@
 #include <cstring>
 
 #include "node/shared_page_store.h"
-#include "snapshot/directory.h"
+#include "snapshot/owned_directory.h"
 #include "snapshot/part_writer.h"
+#include "snapshot/publication.h"
 #include "snapshot/resume_point.h"
 #include "support/process.h"
 
@@ -34,10 +35,18 @@ class SnapshotStorage : public testing::Test {
     return {{barrier}, kBaseAddress, {write_part_file(directory_, barrier, *pages)}};
   }
 
+  Publication publish_manifest(const Manifest& manifest) const {
+    Publication publication(directory_, manifest, "");
+    publication.add_inventory(
+        OwnedDirectory{directory_}.publish_manifest(publication.build_request()));
+    return publication;
+  }
+
   fs::path write_generation(uint64_t barrier) {
-    fs::path path = publish_generation(directory_, write_parts(barrier));
-    remove_old_generations(directory_, barrier);
-    return path;
+    const Publication publication = publish_manifest(write_parts(barrier));
+    results_.push_back(publication.build_result());
+    OwnedDirectory{directory_}.apply_result(results_.back());
+    return publication.get_outcome().manifest_path;
   }
 
   uint64_t get_newest_barrier() const {
@@ -50,6 +59,7 @@ class SnapshotStorage : public testing::Test {
 
   TemporaryDirectory storage_;
   const fs::path directory_ = storage_.get_path() / "snapshots";
+  std::vector<SnapshotResult> results_;
   SharedPageStore shared_store_{1};
   CopyOnWriteStore store_{shared_store_};
 };
@@ -132,7 +142,7 @@ TEST_F(SnapshotStorage, DelayedCoordinatorCannotHarmGenerations) {
   EXPECT_THROW(publish_generation(directory_, removed), DamagedSnapshot);
   write_generation(1);
   const fs::path newest = write_generation(5);
-  for (const uint64_t barrier : {1, 2, 3, 4, 5}) remove_old_generations(directory_, barrier);
+  for (const SnapshotResult& result : results_) OwnedDirectory{directory_}.apply_result(result);
   EXPECT_EQ(count_files(), 4);
   EXPECT_EQ(get_newest_barrier(), 5);
   fs::remove(newest);
@@ -151,9 +161,9 @@ TEST_F(SnapshotStorage, RemovesAbandonedPartsButNoForeignFile) {
   write_parts(1);
   write_generation(2);
   write_parts(3);
-  remove_abandoned_parts(directory_, 7);
+  OwnedDirectory{directory_, 7}.remove_final_parts();
   EXPECT_EQ(count_files(), 4) << "only the job of the newest manifest may remove parts";
-  remove_abandoned_parts(directory_, 0);
+  OwnedDirectory{directory_, 0}.remove_final_parts();
   EXPECT_EQ(count_files(), 3);
   EXPECT_EQ(get_newest_barrier(), 2);
 }
@@ -162,16 +172,65 @@ TEST_F(SnapshotStorage, ResumedJobInheritsOnlyEarlierAndSkippedGenerations) {
   constexpr uint64_t kOwnJobId = 7;
   write_generation(1);
   write_generation(2);
-  const std::vector<SnapshotFileName> manifests = list_manifests(directory_);
-  const auto check_directory = [&](const InheritedGenerations& inherited) {
-    check_no_other_job(directory_, kOwnJobId, inherited);
+  const std::set<SnapshotFileName> files = list_files(directory_);
+  const auto check_directory = [&](uint64_t barrier,
+                                   const std::set<SnapshotFileName>& initial_files) {
+    OwnedDirectory{directory_, kOwnJobId, 0, InheritedGenerations{barrier}, initial_files}
+        .check_no_other_job();
   };
-  EXPECT_NO_THROW(check_directory({2, {}}));
-  EXPECT_THROW(check_directory({1, manifests}), std::runtime_error);
+  EXPECT_NO_THROW(check_directory(2, {}));
+  EXPECT_THROW(check_directory(1, files), std::runtime_error);
   // The part is now damaged, or on another host.
   fs::remove(directory_ / open_newest_generation(directory_).get_manifest().parts.at(0).file_name);
-  EXPECT_NO_THROW(check_directory({1, manifests}));
-  EXPECT_THROW(check_directory({1, {}}), std::runtime_error);
+  EXPECT_NO_THROW(check_directory(1, files));
+  EXPECT_THROW(check_directory(1, {}), std::runtime_error);
+}
+
+TEST_F(SnapshotStorage, SkippedGenerationMayBecomeComplete) {
+  write_generation(1);
+  const SnapshotFileName skipped = parse_file_name(write_generation(2).filename()).value();
+  OwnedDirectory directory{directory_, 7, 0, InheritedGenerations{1, skipped.id}};
+  EXPECT_NO_THROW(directory.check_no_other_job());
+  directory.lineage_id = 7;
+  EXPECT_THROW(directory.check_no_other_job(), std::runtime_error);
+}
+
+TEST_F(SnapshotStorage, SnapshotWithRemovedPartIsNotConfirmed) {
+  write_generation(1);
+  Manifest manifest = write_parts(2);
+  OwnedDirectory{directory_}.remove_abandoned_parts(3);
+  manifest.parts.push_back(write_parts(2).parts.at(0));
+  const Publication publication = publish_manifest(manifest);
+  EXPECT_THAT(publication.get_outcome().error, HasSubstr(manifest.parts[0].file_name));
+  OwnedDirectory{directory_}.apply_result(publication.build_result());
+  EXPECT_EQ(count_files(), 2);
+  EXPECT_EQ(get_newest_barrier(), 1);
+}
+
+TEST_F(SnapshotStorage, AbandonedPartsAreRemovedBeforeTheNextSnapshot) {
+  const auto write_part = [&](uint64_t barrier) {
+    return directory_ / write_parts(barrier).parts.at(0).file_name;
+  };
+  const fs::path resumed_part = write_part(2);
+  const fs::path earlier_job_part = write_part(9);
+  const OwnedDirectory directory{directory_, 0, 0, InheritedGenerations{2}, list_files(directory_)};
+  publish_manifest(write_parts(3));
+  const fs::path interrupted_part = write_part(4);
+  const fs::path current_part = write_part(5);
+  directory.remove_abandoned_parts(5);
+  EXPECT_TRUE(fs::exists(resumed_part)) << "another host may have its manifest";
+  EXPECT_TRUE(fs::exists(current_part));
+  EXPECT_FALSE(fs::exists(earlier_job_part));
+  EXPECT_FALSE(fs::exists(interrupted_part));
+  EXPECT_EQ(count_files(), 4);
+  EXPECT_EQ(get_newest_barrier(), 3);
+}
+
+TEST_F(SnapshotStorage, PartsInTheDirectoryOfAnotherJobRemain) {
+  write_generation(1);
+  write_parts(2);
+  EXPECT_THROW((OwnedDirectory{directory_, 7, 7}.remove_abandoned_parts(3)), std::runtime_error);
+  EXPECT_EQ(count_files(), 3);
 }
 
 TEST_F(SnapshotStorage, LaterVersionIsRefusedWithoutFallback) {
@@ -192,10 +251,11 @@ TEST_F(SnapshotStorage, NodesThatReadDifferentGenerationsRefuse) {
   };
   ResumePoint first(options, kBaseAddress);
   ResumePoint second(options, kBaseAddress);
-  first.record_generation({.barrier_count = 10, .id = 1}, kBaseAddress);
+  first.record_generation({.barrier_count = 10, .checksum = 1}, kBaseAddress);
   EXPECT_TRUE(pass_message(first, second).empty());
-  EXPECT_EQ(second.get_barrier_count(), 10);
-  EXPECT_THROW(second.record_generation({.barrier_count = 20, .id = 2}, kBaseAddress), ResumeError);
+  EXPECT_EQ(second.get_id().barrier_count, 10);
+  EXPECT_THROW(second.record_generation({.barrier_count = 20, .checksum = 2}, kBaseAddress),
+               ResumeError);
 }
 
 }  // namespace

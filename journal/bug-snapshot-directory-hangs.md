@@ -1,0 +1,23 @@
+# A hung snapshot directory kept a finished job from exiting
+
+Findings: `snapshot_directory_hangs`. Found by the tester of the open leads, a model.
+
+## Symptom
+
+A write to the directory blocked. The program finished, and the job neither exited nor said why.
+
+## Cause
+
+The snapshot service joined its disk thread without a timeout, at the end of the job and after an eviction.
+
+## Fix
+
+Disk tasks own all that they access, so `DiskThread` can detach its thread after 10 s, with a warning.
+
+## Cost
+
+A part whose `fsync` takes longer at the job's end stays in the directory until the next job's first snapshot.
+
+## Test
+
+The script, on a FUSE file system.

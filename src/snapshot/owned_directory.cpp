@@ -1,0 +1,136 @@
+#include "snapshot/owned_directory.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace tidemark {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::set<uint64_t> list_published_barriers(const fs::path& directory) {
+  std::set<uint64_t> barriers;
+  for (const SnapshotFileName& name : list_manifests(directory))
+    barriers.insert(name.barrier_count);
+  return barriers;
+}
+
+// An evicted coordinator or another job may publish a manifest at any time, and then verifies the
+// parts. Renaming a part first lets either that verification fail, or this function see the
+// manifest.
+void remove_unpublished_file(const fs::path& directory, const SnapshotFileName& name) {
+  const fs::path path = directory / format_file_name(name);
+  const fs::path temporary_path =
+      directory / format_file_name({name.barrier_count, SnapshotFileKind::temporary, name.id});
+  std::error_code error;
+  fs::rename(path, temporary_path, error);
+  // Another node of a shared directory was first.
+  if (error == std::errc::no_such_file_or_directory) return;
+  if (error) throw fs::filesystem_error("cannot rename", path, error);
+  if (list_published_barriers(directory).contains(name.barrier_count)) {
+    fs::rename(temporary_path, path, error);
+  } else {
+    fs::remove(temporary_path);
+  }
+}
+
+void remove_unpublished_files(const OwnedDirectory& directory,
+                              const std::function<bool(const SnapshotFileName&)>& is_abandoned) {
+  std::set<SnapshotFileName> names = list_files(directory.path);
+  const std::set<uint64_t> published_barriers = list_published_barriers(directory.path);
+  std::erase_if(names, [&](const SnapshotFileName& name) {
+    // --resume needs the manifest on only one host.
+    return (directory.inherited && name.barrier_count <= directory.inherited->barrier_count) ||
+           published_barriers.contains(name.barrier_count) || !is_abandoned(name);
+  });
+  if (!names.empty()) directory.check_no_other_job();
+  for (const SnapshotFileName& name : names) remove_unpublished_file(directory.path, name);
+}
+
+void add_generation(Inventory& inventory, const fs::path& directory, const SnapshotFileName& name) {
+  const Manifest manifest = decode_manifest(read_manifest_text(directory, name));
+  std::vector<std::string>& part_names = inventory.generations[format_file_name(name)];
+  for (const PartDescription& part : manifest.parts) {
+    part_names.push_back(part.file_name);
+    if (!has_part(directory, part)) continue;
+    try {
+      const Part verified_part(directory, part);
+      inventory.intact_parts.insert(part.file_name);
+    } catch (const DamagedSnapshot&) {
+      continue;
+    }
+  }
+}
+
+}  // namespace
+
+void OwnedDirectory::check_no_other_job() const {
+  for (const SnapshotFileName& name : list_manifests(path)) {
+    try {
+      const Manifest manifest = decode_manifest(read_manifest_text(path, name));
+      if (manifest.lineage_id == lineage_id && manifest.job_id == job_id) continue;
+      if (manifest.lineage_id == lineage_id && inherited) {
+        if (name.barrier_count <= inherited->barrier_count) continue;
+        if (name.id == inherited->newest_checksum) continue;
+        // The resume has skipped the other incomplete generations too. A node that joins a running
+        // job may also find complete ones, of a concurrent job.
+        if (initial_files.contains(name)) const Generation verified_generation(path, name);
+      }
+    } catch (const DamagedSnapshot&) {
+      continue;
+    }
+    throw std::runtime_error(
+        fmt::format("another job has written {}; give each job its own --snapshot-directory",
+                    (path / format_file_name(name)).string()));
+  }
+}
+
+Inventory OwnedDirectory::publish_manifest(const PublishRequest& request) const try {
+  check_no_other_job();
+  publish_generation(path, decode_manifest(request.manifest_text));
+  // Of two jobs that publish at once, at least one sees the other here.
+  check_no_other_job();
+  Inventory inventory;
+  for (const SnapshotFileName& name : list_manifests(path)) {
+    try {
+      add_generation(inventory, path, name);
+    } catch (const DamagedSnapshot&) {
+      continue;
+    }
+  }
+  for (const std::string& name : request.known_names) inventory.generations.erase(name);
+  return inventory;
+} catch (const std::exception& error) {
+  return {.error = error.what()};
+}
+
+void OwnedDirectory::apply_result(const SnapshotResult& result) const try {
+  for (const std::string& name : result.failed_names) fs::remove(path / name);
+  if (!result.failed_names.empty()) return;
+  for (const SnapshotFileName& name : list_files(path)) {
+    const std::string file_name = format_file_name(name);
+    if (name.barrier_count < result.barrier_count && !result.kept_names.contains(file_name)) {
+      fs::remove(path / file_name);
+    }
+  }
+} catch (const std::exception& error) {
+  spdlog::error("--snapshot-directory {}: {}", path.string(), error.what());
+}
+
+void OwnedDirectory::remove_abandoned_parts(uint64_t barrier_count) const {
+  remove_unpublished_files(*this, [&](const SnapshotFileName& name) {
+    return name.barrier_count < barrier_count || initial_files.contains(name);
+  });
+}
+
+void OwnedDirectory::remove_final_parts() const {
+  const std::vector<SnapshotFileName> manifests = list_manifests(path);
+  if (manifests.empty() ||
+      decode_manifest(read_manifest_text(path, manifests.front())).job_id != job_id) {
+    return;
+  }
+  remove_unpublished_files(*this, [](const SnapshotFileName&) { return true; });
+}
+
+}  // namespace tidemark

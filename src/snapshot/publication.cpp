@@ -1,0 +1,87 @@
+#include "snapshot/publication.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace tidemark {
+
+Publication::Publication(std::filesystem::path directory, const Manifest& manifest,
+                         std::string error)
+    : directory_(std::move(directory)),
+      barrier_count_(manifest.header.barrier_count),
+      manifest_text_(encode_manifest(manifest)),
+      manifest_name_(format_file_name(compute_manifest_name(barrier_count_, manifest_text_))),
+      error_(std::move(error)) {
+  std::vector<std::string>& part_names = total_.generations[manifest_name_];
+  for (const PartDescription& part : manifest.parts) part_names.push_back(part.file_name);
+}
+
+PublishRequest Publication::build_request() const {
+  PublishRequest request{manifest_text_};
+  for (const auto& [name, part_names] : total_.generations) request.known_names.insert(name);
+  return request;
+}
+
+void Publication::add_inventory(const Inventory& inventory) {
+  total_.generations.insert(inventory.generations.begin(), inventory.generations.end());
+  total_.intact_parts.insert(inventory.intact_parts.begin(), inventory.intact_parts.end());
+  record_error(inventory.error);
+  if (!remote_part_count_) remote_part_count_ = list_missing_parts(manifest_name_).size();
+}
+
+void Publication::record_error(const std::string& error) {
+  if (error_.empty()) error_ = error;
+}
+
+std::vector<std::string> Publication::list_missing_parts(const std::string& manifest_name) const {
+  std::vector<std::string> names = total_.generations.at(manifest_name);
+  std::erase_if(names, [&](const std::string& name) { return total_.intact_parts.contains(name); });
+  return names;
+}
+
+SnapshotOutcome Publication::get_outcome() const {
+  if (has_error()) return {barrier_count_, "", error_};
+  if (!lacks_parts()) return {barrier_count_, directory_ / manifest_name_};
+  return {barrier_count_, "",
+          fmt::format("{} has been removed or damaged",
+                      (directory_ / list_missing_parts(manifest_name_).front()).string())};
+}
+
+std::set<std::string> Publication::select_kept_names() const {
+  // Whether a generation is complete, and its manifest.
+  std::optional<std::pair<bool, SnapshotFileName>> best;
+  for (const auto& [name, part_names] : total_.generations) {
+    const std::pair candidate(list_missing_parts(name).empty(), parse_file_name(name).value());
+    if (candidate.second.barrier_count < barrier_count_ && candidate > best) best = candidate;
+  }
+  if (!best) return {};
+  const std::string manifest_name = format_file_name(best->second);
+  const std::vector<std::string>& part_names = total_.generations.at(manifest_name);
+  std::set<std::string> names(part_names.begin(), part_names.end());
+  names.insert(manifest_name);
+  return names;
+}
+
+SnapshotResult Publication::build_result() const {
+  if (get_outcome().error.empty()) return {barrier_count_, select_kept_names()};
+  std::vector<std::string> names = total_.generations.at(manifest_name_);
+  names.insert(names.begin(), manifest_name_);
+  return {barrier_count_, {}, names};
+}
+
+void Publication::log_outcome() const {
+  const SnapshotOutcome outcome = get_outcome();
+  if (!outcome.error.empty()) {
+    spdlog::error("the snapshot of barrier {} FAILED, and the job continues: {}", barrier_count_,
+                  outcome.error);
+  } else if (remote_part_count_ == 0) {
+    spdlog::warn("wrote the snapshot {}", outcome.manifest_path);
+  } else {
+    spdlog::warn("wrote the snapshot {}; {} of its {} parts are on the disks of other hosts",
+                 outcome.manifest_path, remote_part_count_.value(),
+                 total_.generations.at(manifest_name_).size());
+  }
+}
+
+}  // namespace tidemark
