@@ -67,6 +67,31 @@ TEST_F(Export, WritesNumPyArray) {
             header + "\n" + get_expected_words(2, 8));
 }
 
+TEST_F(Export, SymbolicLinkKeepsItsTargetAfterAnError) {
+  namespace fs = std::filesystem;
+  const fs::path link = directory_.get_path() / "latest.bin";
+  fs::create_symlink("first.bin", link);
+  ASSERT_EQ(run_export({"--region=grid", "--output=latest.bin"}).exit_status, 0);
+
+  const fs::path copy = directory_.get_path() / "corrupt";
+  fs::copy(kFixture, copy);
+  const fs::path part = copy / open_newest_generation(copy).get_manifest().parts.at(0).file_name;
+  std::string contents = read_file(part);
+  contents[100] ^= 1;
+  write_file(part, contents);
+  const ProcessResult result = Process(directory_, {get_tidemark_executable(), "export", copy,
+                                                    "--region=grid", "--output=latest.bin"})
+                                   .wait_for_exit();
+  EXPECT_THAT(result.error_output, HasSubstr("does not match its checksum"));
+  EXPECT_TRUE(fs::is_symlink(link));
+  EXPECT_TRUE(read_file(link) == get_expected_words(0, kWordCount));
+}
+
+TEST_F(Export, WritesToStandardOutput) {
+  EXPECT_EQ(run_export({"--region=grid", "--output=/dev/stdout", "--shape=64"}).output,
+            get_expected_words(0, 8));
+}
+
 TEST_F(Export, BadInputKeepsExistingOutput) {
   write_file(directory_.get_path() / "old.npy", "old");
   for (const auto& [option, message] : {std::pair("--shape=270321", "does not fit"),

@@ -109,17 +109,32 @@ void copy_range(const Generation& generation, uint64_t begin, uint64_t end,
   }
 }
 
+// Follows symbolic links, also to a target that does not exist yet. Returns nothing for a device, a
+// pipe or an open descriptor such as /dev/stdout, which a rename cannot replace.
+std::optional<std::filesystem::path> resolve_output_path(std::filesystem::path path) {
+  namespace fs = std::filesystem;
+  // This throws for a cycle of links.
+  if (fs::is_other(path)) return std::nullopt;
+  while (fs::is_symlink(path)) {
+    const fs::path directory = fs::canonical(fs::absolute(path).parent_path());
+    if (directory.string().starts_with("/proc/")) return std::nullopt;
+    path = directory / fs::read_symlink(path);
+  }
+  return path;
+}
+
 // An error leaves an existing regular file unchanged.
 void write_export_file(const std::string& path, const std::function<void(const ByteSink&)>& write) {
   const auto write_contents = [&](int descriptor) {
     write([&](std::span<const std::byte> bytes) { write_bytes(descriptor, bytes, path); });
   };
-  if (std::filesystem::is_other(path) || std::filesystem::is_symlink(path)) {
-    const FileDescriptor file(check_system_call(
-        ::open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0666), path));
-    return write_contents(file.get());
+  if (const std::optional<std::filesystem::path> target = resolve_output_path(path)) {
+    publish_file(*target, write_contents, {.mode = 0666, .is_durable = true});
+    return;
   }
-  publish_file(path, write_contents, {.mode = 0666, .is_durable = true});
+  const FileDescriptor file(
+      check_system_call(::open(path.c_str(), O_WRONLY | O_TRUNC | O_CLOEXEC), path));
+  write_contents(file.get());
 }
 
 }  // namespace
