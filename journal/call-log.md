@@ -38,19 +38,10 @@ stdio writes 4 KiB at a time, so a file of 100 MB would cost 25,000 round trips.
 with no input between them, therefore need only their first intent: a successor computes the same bytes from
 the same state. It compares them with what the file has, so a nondeterministic program still gets an error.
 
-The failed host's cache may have lost earlier writes. The prototype repeated all writes since the checkpoint.
-That is wrong when ranks share a file: it reverts another rank's later overwrite, and shows old contents to a
-rank that reads the file during the replay. The options were:
-
-| Option | Drawback |
-|---|---|
-| Repeat nothing on the same host, and everything elsewhere | The wrong case remains, in a path that tests on one machine never take |
-| Sync every written file at each commit | A gauge file would cost a sync of a parallel file system in every step |
-| **Sync at a commit only after a write that does not extend the rank's own previous one** | NetCDF output costs one sync per output step |
-
-So a committed write is either durable, or a pure extension, which replay repeats only where the file lacks
-it. Writes after the last commit are repeated as they were, under the reserved locks. On a host-local file
-system nothing is synced, because no other host could use the result.
+The failed host's cache may have lost earlier writes. Repeating them reverts later changes of the same bytes, and the file's
+contents do not tell the two cases apart ([the bug](bug-file-repair-by-contents.md)). So each write is synced before the
+backup gets its result, and a replay repeats only the last intent. On a host-local file system nothing is synced, because
+no other host could use the result.
 
 An append by another process may precede or follow the last intent, so a successor searches for its bytes
 from the recorded size on. Writing at the recorded offset, as the prototype did, overwrites foreign lines.

@@ -226,6 +226,13 @@ The snapshot tests' worker ignored the request to stop at its first barrier, whi
 exactly at the last barrier did so too, and went on while the others finalized. The request now names the file `stop` by
 its modification time, so such a rank obeys it. The checks are unchanged.
 
+## Writes that a failed host's cache loses
+
+`ReplayRepeatsWritesThatWereLostInTheCache` cut committed bytes off a file and expected a replay to write them again. That
+is the bug `other_rank_zeroes_or_truncates_file`: another rank's truncation looks the same.
+`NoWriteIsLostWithTheCacheOfTheFailedHost` replaces it. At every kill point of three scenarios it reverts each file to its
+contents at the last `fdatasync`, and requires the files of an undisturbed run.
+
 ## Remaining gaps
 
 - Since e08491c, the simulated node repeats an acquire after any `TDM_TIMED_OUT`, even without a

@@ -7,7 +7,7 @@
 #include <algorithm>
 #include <climits>
 
-#include "restart/system/raw_system_call.h"
+#include "restart/system/proc_files.h"
 
 namespace tidemark {
 namespace {
@@ -24,6 +24,17 @@ constinit std::array<DescriptorState, kFirstLibraryDescriptor> descriptor_states
 constinit std::array<std::atomic<bool>, kFirstLibraryDescriptor> used_descriptors{};
 
 }  // namespace
+
+std::vector<int> list_application_descriptors() {
+  std::vector<int> descriptors;
+  for_each_numeric_entry("/proc/self/fd",
+                         [&](int descriptor) { descriptors.push_back(descriptor); });
+  std::erase_if(descriptors, [](int descriptor) {
+    return !is_application_descriptor(descriptor) ||
+           call_kernel(SYS_fcntl, descriptor, F_GETFD) < 0;
+  });
+  return descriptors;
+}
 
 void identify_standard_streams() {
   stream_identities = {};
@@ -81,16 +92,19 @@ DescriptorState& track_descriptor(int descriptor) {
   state.identity = get_identity(status);
   if (state.identity == previous_state.identity) state.sync_error = previous_state.sync_error;
   state.is_host_local = is_on_host_local_file_system(descriptor);
-  state.is_fresh = status.st_size == 0;
   return state;
 }
 
-void sync_descriptor(int descriptor) {
+bool sync_descriptor(int descriptor) {
   DescriptorState& state = descriptor_states[descriptor];
-  if (!std::exchange(state.is_dirty, false) || state.is_host_local) return;
+  if (!std::exchange(state.is_dirty, false) || state.is_host_local) return true;
   const long result = call_kernel(SYS_fdatasync, descriptor);
   // EINVAL means that the file system has nothing to sync.
-  if (result < 0 && result != -EINVAL) state.sync_error = static_cast<int>(-result);
+  if (result >= 0 || result == -EINVAL) return true;
+  for (DescriptorState& other_state : descriptor_states) {
+    if (other_state.identity == state.identity) other_state.sync_error = static_cast<int>(-result);
+  }
+  return false;
 }
 
 void mark_descriptor_used(int descriptor) {

@@ -5,6 +5,7 @@
 
 #include <array>
 #include <cstdint>
+#include <vector>
 
 #include "common/posix.h"
 #include "restart/calls/log_state.h"
@@ -25,16 +26,18 @@ inline FileIdentity get_identity(const struct stat& status) {
 struct DescriptorState {
   // Zero unless the descriptor is open on a regular file.
   FileIdentity identity;
-  // The end of the last write, or -1.
-  int64_t write_end = -1;
   // The kernel reports a failed write-back only once. If the library's sync has received it, the
   // application's next fsync() or close() returns it.
   int sync_error = 0;
   bool is_host_local = false;
   // The file has writes that may be only in this host's cache.
   bool is_dirty = false;
-  // The file was empty when the log saw it being opened.
-  bool is_fresh = false;
+  // The number of the interval in which this descriptor has created the file, or 0.
+  uint64_t creation_interval = 0;
+  // The descriptor is a placeholder for a file that a restore could not open, for this reason.
+  const FixedMessage* open_failure = nullptr;
+  // For such a placeholder: the file was open for writing.
+  bool is_missing_output = false;
   // Its path was removed, and the log does not have its contents.
   bool is_path_stale = false;
   // A restore has created the file from the image or empty, so replay repeats all writes.
@@ -59,6 +62,8 @@ inline bool is_application_descriptor(long descriptor) {
   return descriptor >= 0 && descriptor < kFirstLibraryDescriptor;
 }
 
+std::vector<int> list_application_descriptors();
+
 // Takes the pipes, sockets and terminals at descriptors 0 to 2 as the standard streams.
 void identify_standard_streams();
 // Thread-safe.
@@ -71,8 +76,9 @@ bool is_on_host_local_file_system(int descriptor);
 DescriptorState& get_descriptor_state(int descriptor);
 // Resets the state of a descriptor that was just opened, or that a checkpoint saves.
 DescriptorState& track_descriptor(int descriptor);
-// Makes the file's writes survive the loss of this host, if other hosts can reach it.
-void sync_descriptor(int descriptor);
+// Makes the file's writes survive the loss of this host, if other hosts can reach it. Returns false
+// after an error, which becomes the `sync_error` of all descriptors of the file.
+bool sync_descriptor(int descriptor);
 
 // An inherited pipe or socket prevents checkpoints only once the application has used it.
 void mark_descriptor_used(int descriptor);

@@ -9,6 +9,8 @@
 #include <vector>
 
 #include "restart/calls/call.h"
+#include "restart/calls/file_location.h"
+#include "restart/calls/file_locks.h"
 #include "restart/calls/log_state.h"
 
 namespace tidemark {
@@ -31,27 +33,6 @@ int64_t get_file_size(int descriptor) {
   struct stat status {};
   call_kernel(SYS_fstat, descriptor, &status);
   return status.st_size;
-}
-
-// Reads up to `max_size` bytes, also through a write-only descriptor.
-long read_bytes(int descriptor, int64_t offset, size_t max_size, ByteVector& bytes) {
-  bytes.resize(std::clamp<int64_t>(get_file_size(descriptor) - offset, 0, max_size));
-  if (bytes.empty()) return 0;
-  const bool is_readable = (call_kernel(SYS_fcntl, descriptor, F_GETFL) & O_ACCMODE) == O_RDWR;
-  const long reader =
-      is_readable ? descriptor
-                  : call_kernel(SYS_open, FixedMessage("/proc/self/fd/{}", descriptor).get_text(),
-                                O_RDONLY | O_CLOEXEC);
-  if (reader < 0) return reader;
-  size_t size = 0;
-  long result = 1;
-  while (size < bytes.size() && result > 0) {
-    result = call_kernel(SYS_pread64, reader, &bytes[size], bytes.size() - size, offset + size);
-    size += std::max(result, 0L);
-  }
-  bytes.resize(size);
-  if (!is_readable) call_kernel(SYS_close, reader);
-  return std::min(result, 0L);
 }
 
 long write_bytes(int descriptor, std::span<const std::byte> bytes, int64_t offset) {
@@ -80,6 +61,31 @@ bool has_only_lost_differences(const ByteVector& present, const ByteVector& expe
 
 }  // namespace
 
+bool is_readable(int descriptor) {
+  const long flags = call_kernel(SYS_fcntl, descriptor, F_GETFL);
+  return (flags & O_ACCMODE) != O_WRONLY && (flags & (O_DIRECT | O_PATH)) == 0;
+}
+
+long read_bytes(int descriptor, int64_t offset, size_t max_size, ByteVector& bytes) {
+  bytes.resize(std::clamp<int64_t>(get_file_size(descriptor) - offset, 0, max_size));
+  if (bytes.empty()) return 0;
+  const long reader =
+      is_readable(descriptor) ? descriptor : open_new_description(descriptor, O_RDONLY | O_CLOEXEC);
+  if (reader < 0) return reader;
+  size_t size = 0;
+  long result = 1;
+  while (size < bytes.size() && result > 0) {
+    result = call_kernel(SYS_pread64, reader, &bytes[size], bytes.size() - size, offset + size);
+    size += std::max(result, 0L);
+  }
+  bytes.resize(size);
+  if (reader != descriptor) {
+    call_kernel(SYS_close, reader);
+    if (has_process_lock(descriptor)) restore_file_locks(get_file_locks());
+  }
+  return std::min(result, 0L);
+}
+
 long write_segments(int descriptor, std::span<const iovec> segments, size_t size, int64_t offset) {
   // Under O_APPEND, Linux ignores the offset even of pwrite().
   const long flags = offset < 0 ? 0 : call_kernel(SYS_fcntl, descriptor, F_GETFL);
@@ -91,17 +97,6 @@ long write_segments(int descriptor, std::span<const iovec> segments, size_t size
   });
   if ((flags & O_APPEND) != 0) call_kernel(SYS_fcntl, descriptor, F_SETFL, flags);
   return result;
-}
-
-long fill_missing_bytes(int descriptor, std::span<const iovec> segments, size_t size,
-                        int64_t offset) {
-  // Earlier writes were repeated, so a gap means that another process has truncated the file.
-  if (get_file_size(descriptor) < offset) return 0;
-  ByteVector present;
-  if (const long result = read_bytes(descriptor, offset, size, present); result < 0) return result;
-  const ByteVector expected = gather_bytes(segments, size);
-  if (present == expected || !has_only_lost_differences(present, expected)) return 0;
-  return write_segments(descriptor, segments, size, offset);
 }
 
 bool has_other_bytes(int descriptor, std::span<const iovec> segments, size_t size, int64_t offset) {

@@ -7,15 +7,18 @@
 
 #include <cstdint>
 #include <span>
+#include <vector>
 
 namespace tidemark {
 
+// Whether pread() accepts the descriptor, with any buffer.
+bool is_readable(int descriptor);
+// Reads up to `max_size` bytes, also unless is_readable(). The process's record locks on the file
+// are then released for a moment.
+long read_bytes(int descriptor, int64_t offset, size_t max_size, std::vector<std::byte>& bytes);
+
 // Ignores O_APPEND. A negative `offset` writes at the descriptor's offset, as for a pipe.
 long write_segments(int descriptor, std::span<const iovec> segments, size_t size, int64_t offset);
-
-// Writes at `offset` only if the file lacks the bytes there, and has no other data in their stead.
-long fill_missing_bytes(int descriptor, std::span<const iovec> segments, size_t size,
-                        int64_t offset);
 
 // Whether the file has other data at `offset`, apart from holes.
 bool has_other_bytes(int descriptor, std::span<const iovec> segments, size_t size, int64_t offset);

@@ -4,17 +4,18 @@
 
 #include <memory>
 
+#include "restart/calls/attachment.h"
 #include "restart/calls/descriptor_table.h"
+#include "restart/calls/file_locks.h"
+#include "restart/calls/path_changes.h"
+#include "restart/calls/saved_descriptors.h"
 #include "restart/calls/write_run.h"
 
 namespace tidemark {
 namespace {
 
-// Replay repeats a committed write only where the file lacks its bytes, because other ranks may
-// use the file meanwhile. That suffices for a file that only grows by this rank's writes. After any
-// other change, the commit syncs the files.
-constinit bool must_sync_at_commit = false;
-constinit bool has_stale_path = false;
+// The only descriptor that can have writes that are not synced, or -1.
+constinit std::atomic<int> last_written_descriptor = -1;
 constinit std::atomic<int> unrecorded_effect_count = 0;
 constinit FirstReason host_local_output;
 
@@ -25,6 +26,7 @@ bool transfers_data(const Call& call) {
 
 DescriptorStatus inspect_descriptor(const Call& call) {
   mark_descriptor_used(call.get_descriptor());
+  if (call.effect != Effect::close) check_descriptor_restored(call.get_descriptor());
   if (!transfers_data(call)) return {};
   const DescriptorStatus descriptor = get_descriptor_status(call.get_descriptor());
   if (descriptor.kind == DescriptorKind::other) {
@@ -37,6 +39,27 @@ DescriptorStatus inspect_descriptor(const Call& call) {
 
 bool has_external_effect(const Call& call, const DescriptorStatus& descriptor) {
   return call.treatment == Treatment::output && descriptor.kind != DescriptorKind::device;
+}
+
+// Precedes each transfer of records to the backup. A replay repeats no write whose result it has,
+// because other descriptors and other ranks may have changed the same bytes since.
+void sync_last_write() {
+  const int descriptor = last_written_descriptor.exchange(-1);
+  if (descriptor < 0 || sync_descriptor(descriptor)) return;
+  // Only a checkpoint has DescriptorState::sync_error.
+  log_state.unreplayable_reason.set_reason(
+      FixedMessage("fdatasync of {} failed", get_descriptor_path(descriptor).get_text()));
+}
+
+void replicate_synced_records() {
+  if (!is_log_active()) return;
+  sync_last_write();
+  replicate_records();
+}
+
+void mark_descriptor_dirty(int descriptor) {
+  get_descriptor_state(descriptor).is_dirty = true;
+  last_written_descriptor = descriptor;
 }
 
 bool is_appending(int descriptor) {
@@ -59,41 +82,10 @@ bool add_write_precondition(const Call& call, CallRecord& record,
   return is_continuation;
 }
 
-bool is_rename(const Call& call) {
-  return call.number == SYS_rename || call.number == SYS_renameat || call.number == SYS_renameat2;
-}
-
-// A restore cannot open a file by a path that was removed. Returns a descriptor of the file if the
-// log has all of its contents, and otherwise -1.
-int note_removed_path(const Call& call, const struct stat& status) {
-  int fresh_descriptor = -1;
-  for (int descriptor = 0; descriptor < kFirstLibraryDescriptor; ++descriptor) {
-    DescriptorState& state = get_descriptor_state(descriptor);
-    // Another thread may have closed the descriptor.
-    if (state.identity != get_identity(status) ||
-        state.identity != get_identity(get_descriptor_status(descriptor).status)) {
-      continue;
-    }
-    if (state.is_fresh && !is_rename(call) && status.st_nlink == 1 && fresh_descriptor < 0) {
-      fresh_descriptor = descriptor;
-    } else {
-      has_stale_path = state.is_path_stale = true;
-    }
-  }
-  return fresh_descriptor;
-}
-
-void add_path_precondition(const Call& call, CallRecord& record) {
-  const bool is_exclusive_open =
-      call.effect == Effect::open && (call.get_open_flags() & O_EXCL) != 0;
-  if (!is_exclusive_open && call.effect != Effect::create_path &&
-      call.effect != Effect::remove_path) {
-    return;
-  }
-  const std::optional<struct stat> status = find_path_status(call);
-  record.did_path_exist = status.has_value();
-  if (call.effect != Effect::remove_path) return;
-  record.descriptor = static_cast<int16_t>(status ? note_removed_path(call, *status) : -1);
+// Whether the call's result depends on the existence of its path.
+bool has_path_precondition(const Call& call) {
+  return (call.get_open_flags() & (O_CREAT | O_EXCL)) == (O_CREAT | O_EXCL) ||
+         call.effect == Effect::create_path || call.effect == Effect::remove_path;
 }
 
 void track_write(const Call& call, CallRecord& record, const DescriptorStatus& descriptor) {
@@ -103,31 +95,26 @@ void track_write(const Call& call, CallRecord& record, const DescriptorStatus& d
   if (!call.has_offset()) {
     record.offset = call_kernel(SYS_lseek, call.get_descriptor(), 0, SEEK_CUR) - record.result;
   }
-  must_sync_at_commit |=
-      record.offset != state.write_end || record.offset != descriptor.status.st_size;
-  state.write_end = record.offset + record.result;
-  state.is_dirty = true;
+  mark_descriptor_dirty(call.get_descriptor());
   if (state.is_host_local && descriptor.status.st_nlink != 0 && !host_local_output.is_set()) {
     host_local_output.set_reason(get_descriptor_path(call.get_descriptor()));
   }
 }
 
-// For a successful call.
-void track_effect(const Call& call, CallRecord& record, const DescriptorStatus& descriptor) {
+// For a successful call. Returns the attachment of its record, if any.
+Bytes track_effect(const Call& call, CallRecord& record, const DescriptorStatus& descriptor) {
   const int result = static_cast<int>(record.result);
   if ((call.effect == Effect::open || call.effect == Effect::duplicate) &&
       !is_application_descriptor(result)) {
-    return note_unreplayable_operation(
+    note_unreplayable_operation(
         FixedMessage("the program has a descriptor above {}", kFirstLibraryDescriptor - 1));
+    return {};
   }
   switch (call.effect) {
     case Effect::open: {
-      const DescriptorState& state = track_descriptor(result);
-      record.offset = static_cast<int64_t>(state.identity.inode);
-      record.is_host_local = state.is_host_local;
-      record.is_unlinked = (call.get_open_flags() & O_TMPFILE) == O_TMPFILE;
-      // Earlier writes to the same file must not be repeated after its truncation.
-      must_sync_at_commit |= (call.get_open_flags() & O_TRUNC) != 0;
+      track_descriptor(result);
+      if (has_path_precondition(call)) note_created_file(result);
+      if (call.number == SYS_openat) return encode_value(locate_file(result));
       break;
     }
     case Effect::duplicate:
@@ -142,15 +129,21 @@ void track_effect(const Call& call, CallRecord& record, const DescriptorStatus& 
       track_write(call, record, descriptor);
       break;
     case Effect::resize:
-      must_sync_at_commit = get_descriptor_state(call.get_descriptor()).is_dirty = true;
+      mark_descriptor_dirty(call.get_descriptor());
+      break;
+    case Effect::set_attribute:
+      record.changes_directory = call.number == SYS_chdir || call.number == SYS_fchdir;
+      if (record.changes_directory) return encode_value(resolve_directory(AT_FDCWD, "."));
       break;
     default:
-      must_sync_at_commit |= call.number == SYS_truncate;
+      break;
   }
+  return {};
 }
 
 long execute_with_sync(const Call& call) {
   const int descriptor = call.get_descriptor();
+  if (call.effect == Effect::lock) return execute_lock_call(call);
   const bool is_sync = call.number == SYS_fsync || call.number == SYS_fdatasync;
   const bool is_replacement =
       (call.number == SYS_dup2 || call.number == SYS_dup3) && call.arguments[1] != descriptor;
@@ -178,17 +171,24 @@ CallRecord begin_record(const Call& call, const DescriptorStatus& descriptor) {
 }
 
 long finish_record(const Call& call, CallRecord& record, const DescriptorStatus& descriptor,
-                   long result, bool is_repetition) {
+                   long result, Bytes attachment, bool is_repetition) {
   record.kind = CallRecordKind::call;
   record.result = result;
   record.data_size = call.get_result_size(result);
   if (call.number == SYS_connect && (result == 0 || result == -EINPROGRESS || result == -EINTR)) {
     note_unreplayable_operation(FixedMessage("the program connected a socket"));
   }
-  if (result >= 0) track_effect(call, record, descriptor);
-  append_record(record, call.get_segments());
+  if (result >= 0 && attachment.empty()) attachment = track_effect(call, record, descriptor);
+  if (record.has_lock_state) attachment = encode_value(read_file_locks(call.get_descriptor()));
+  if (attachment.empty()) {
+    append_record(record, call.get_segments());
+  } else {
+    append_record_with_attachment(record, attachment);
+  }
   update_write_run(record, is_repetition);
   count_stream_bytes(descriptor.stream, result);
+  // The path does not show which process has created or removed it.
+  if (has_path_precondition(call)) replicate_synced_records();
   return result;
 }
 
@@ -208,25 +208,36 @@ void count_stream_bytes(int stream, long result) {
 }
 
 long record_call(const Call& call) {
+  check_outputs_restored();
   const DescriptorStatus descriptor = inspect_descriptor(call);
   CallRecord record = begin_record(call, descriptor);
+  record.has_lock_state = affects_file_locks(call);
+  // A successor must not repeat a write that the next holder of the lock has replaced.
+  if (record.has_lock_state && last_written_descriptor >= 0) replicate_synced_records();
+  Bytes attachment;
   if (has_external_effect(call, descriptor) && !add_write_precondition(call, record, descriptor)) {
-    add_path_precondition(call, record);
+    record.did_path_exist = has_path_precondition(call) && find_path_status(call).has_value();
+    attachment = describe_path_call(call);
     record.kind = CallRecordKind::intent;
-    append_record(record);
-    if (is_log_active()) replicate_records();
+    append_record_with_attachment(record, attachment);
+    replicate_synced_records();
   }
-  return finish_record(call, record, descriptor, execute_with_sync(call), /*is_repetition=*/false);
+  return finish_record(call, record, descriptor, execute_with_sync(call), attachment,
+                       /*is_repetition=*/false);
 }
 
-long record_intent_result(const Call& call, CallRecord intent, long result) {
-  must_sync_at_commit = true;
-  return finish_record(call, intent, inspect_descriptor(call), result, /*is_repetition=*/true);
+long record_intent_result(const Call& call, const CallRecord& intent, long result) {
+  check_outputs_restored();
+  CallRecord record = intent;
+  return finish_record(call, record, inspect_descriptor(call), result,
+                       Bytes(nullptr, {intent.get_data(), intent.data_size}),
+                       /*is_repetition=*/true);
 }
 
 long execute_unrecorded_call(const Call& call) {
   if (log_state.is_detached) report_divergence(FixedMessage("another thread called {}", call.name));
   const DescriptorStatus descriptor = inspect_descriptor(call);
+  if (call.effect == Effect::lock && is_recorded_thread) return execute_lock_call(call);
   if (!has_external_effect(call, descriptor) && descriptor.kind != DescriptorKind::stream) {
     return call.execute_call();
   }
@@ -244,20 +255,11 @@ long execute_unrecorded_call(const Call& call) {
 bool is_unrecorded_effect_in_progress() { return unrecorded_effect_count != 0; }
 
 bool finish_interval_writes() {
-  const bool is_durable = std::exchange(must_sync_at_commit, false);
-  if (!is_durable && !std::exchange(has_stale_path, false)) return false;
-  for (int descriptor = 0; descriptor < kFirstLibraryDescriptor; ++descriptor) {
-    if (is_durable) sync_descriptor(descriptor);
-    if (std::exchange(get_descriptor_state(descriptor).is_path_stale, false)) {
-      log_state.unreplayable_reason.set_reason(
-          FixedMessage("the program renamed or removed the open file {}",
-                       get_descriptor_path(descriptor).get_text()));
-    }
-  }
-  return is_durable;
+  check_outputs_restored();
+  sync_last_write();
+  finish_interval_paths();
+  return true;
 }
-
-void request_sync_at_commit() { must_sync_at_commit = true; }
 
 std::optional<std::string> find_host_local_file() { return host_local_output.get_reason(); }
 

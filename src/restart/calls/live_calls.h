@@ -12,15 +12,14 @@ namespace tidemark {
 // For the initial thread, inside a RecordingScope. Returns the call's result.
 long record_call(const Call& call);
 // Likewise, for the last intent of a replay, which has just been executed.
-long record_intent_result(const Call& call, CallRecord intent, long result);
+long record_intent_result(const Call& call, const CallRecord& intent, long result);
 // For the other threads, and while the log is not active.
 long execute_unrecorded_call(const Call& call);
 // Whether a thread is inside such a call that a restored process must not repeat.
 bool is_unrecorded_effect_in_progress();
 
-// Precedes the record of a live commit. Returns whether all writes so far are durable.
+// Precedes the record of a live commit. Syncs the last write.
 bool finish_interval_writes();
-void request_sync_at_commit();
 
 // The status of the call's path, if that exists.
 std::optional<struct stat> find_path_status(const Call& call);

@@ -10,7 +10,7 @@ enum class CallRecordKind : uint8_t {
   call,          // A finished call.
   intent,        // An output that is about to execute. Its `call` record follows.
   hint,          // A value that an attached replay may skip or lack.
-  commit,        // The end of an interval. `result` is 1 if all earlier writes are durable.
+  commit,        // The end of an interval.
   unreplayable,  // The data is the reason. No record follows before the next checkpoint.
   discard,       // A restart has dropped the `result` bytes before this record.
 };
@@ -39,26 +39,25 @@ struct CallRecord {
   uint16_t number = 0;
   CallRecordKind kind = CallRecordKind::call;
   Effect effect = Effect::none;
-  // For remove_path: a descriptor of the removed file, which the log has seen empty.
   int16_t descriptor = -1;
   // The standard stream that `descriptor` refers to, or -1.
   int8_t stream = -1;
-  // For open: a file that only this host can reach.
-  bool is_host_local : 1 = false;
+  // The data is the locks that the process holds after the call; see file_locks.h.
+  bool has_lock_state : 1 = false;
   // For an intent with a path.
   bool did_path_exist : 1 = false;
   // For write: it extends the file, so the next one may continue a WriteRun.
   bool extends_file : 1 = false;
-  // CallRecordReader sets these two. For open: the file is open at the end of the log. For lock: it
-  // is the last lock operation on such a file.
+  // For set_attribute: the data is the new working directory.
+  bool changes_directory : 1 = false;
+  // CallRecordReader sets it. For open: the file is open at the end of the log. Otherwise this is
+  // the last record with `has_lock_state`, or with `changes_directory`.
   bool is_needed : 1 = false;
-  // For open: the log unlinks the file, and has all of its contents.
-  bool is_unlinked : 1 = false;
   uint64_t data_size = 0;
   // Of the arguments that select the call's object, and of the bytes that it writes.
   uint64_t checksum = 0;
   int64_t result = 0;
-  // For write: the file offset of the first byte, or -1. For open: the inode number.
+  // For write: the file offset of the first byte, or -1.
   int64_t offset = -1;
 
   const std::byte* get_data() const { return reinterpret_cast<const std::byte*>(this + 1); }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <numeric>
 #include <stdexcept>
 
 #include "restart/system/raw_system_call.h"
@@ -100,32 +101,23 @@ void CallRecordReader::remove_finished_intents() {
     }
     position = next_position;
     if (position <= committed_size) committed_size_ = size;
-    if (position <= committed_size && record.kind == CallRecordKind::commit && record.result != 0) {
-      durable_size_ = size;
-    }
   }
   end_ = size;
 }
 
 // Follows each open file description through dup() and close().
 void CallRecordReader::compute_outcomes() {
-  struct Description {
-    // One of these two is set.
-    CallRecord* open_record = nullptr;
-    Outcome* outcome = nullptr;
-    CallRecord* last_lock_record = nullptr;
-  };
-  std::vector<Description> descriptions;
-  std::vector<long> indices;
-  for (Outcome& outcome : outcomes_) {
-    indices.push_back(std::ssize(descriptions));
-    descriptions.push_back({.outcome = &outcome});
-  }
+  // Those of the checkpoint have no record, and their descriptor as the index.
+  std::vector<CallRecord*> open_records(kFirstLibraryDescriptor);
+  std::vector<long> indices(kFirstLibraryDescriptor);
+  std::iota(indices.begin(), indices.end(), 0);
   for (size_t position = 0; position < end_; position += get_record(position).get_total_size()) {
     CallRecord& record = get_record(position);
     if (record.kind == CallRecordKind::unreplayable && unreplayable_record_ == nullptr) {
       unreplayable_record_ = &record;
     }
+    if (record.has_lock_state) last_lock_record_ = &record;
+    if (record.changes_directory) last_directory_record_ = &record;
     const long index = is_tracked(record.descriptor) ? indices[record.descriptor] : -1;
     if (record.effect == Effect::close && index >= 0) indices[record.descriptor] = -1;
     if (record.result < 0) continue;
@@ -133,24 +125,30 @@ void CallRecordReader::compute_outcomes() {
         record.effect == Effect::open || record.effect == Effect::duplicate;
     if (returns_descriptor && !is_tracked(record.result)) throw_malformed_record(position);
     if (record.effect == Effect::open && record.kind == CallRecordKind::call) {
-      indices[record.result] = std::ssize(descriptions);
-      descriptions.push_back({.open_record = &record});
+      indices[record.result] = std::ssize(open_records);
+      open_records.push_back(&record);
     }
-    if (index < 0) continue;
-    Description& description = descriptions[index];
     if (record.effect == Effect::duplicate) indices[record.result] = index;
-    if (record.effect == Effect::lock) description.last_lock_record = &record;
-    if (record.effect == Effect::remove_path && description.open_record != nullptr) {
-      description.open_record->is_unlinked = true;
-    }
   }
   for (const long index : indices) {
-    if (index < 0) continue;
-    const auto [open_record, outcome, last_lock_record] = descriptions[index];
-    if (open_record != nullptr) open_record->is_needed = true;
-    if (outcome != nullptr) *outcome = {true, last_lock_record != nullptr};
-    if (last_lock_record != nullptr) last_lock_record->is_needed = true;
+    if (is_tracked(index)) needed_descriptors_[index] = true;
+    if (index >= kFirstLibraryDescriptor) open_records[index]->is_needed = true;
   }
+  for (CallRecord* record : {last_lock_record_, last_directory_record_}) {
+    if (record != nullptr) record->is_needed = true;
+  }
+}
+
+std::vector<const CallRecord*> CallRecordReader::list_path_records() const {
+  std::vector<const CallRecord*> records;
+  for (size_t position = 0; position < end_; position += get_record(position).get_total_size()) {
+    const CallRecord& record = get_record(position);
+    if ((record.effect == Effect::create_path || record.effect == Effect::remove_path) &&
+        record.result >= 0) {
+      records.push_back(&record);
+    }
+  }
+  return records;
 }
 
 void CallRecordReader::skip_hints() {

@@ -23,8 +23,6 @@ class CallRecordReader {
   bool is_at_end() const { return position_ == end_; }
   // Whether the next record follows the last commit.
   bool is_in_tail() const { return position_ >= committed_size_; }
-  // Whether the next record precedes a commit at which all writes were durable.
-  bool is_durable() const { return position_ < durable_size_; }
 
   // The next record, or null. The only intent among the records is the last one.
   const CallRecord* peek_record() const { return is_at_end() ? nullptr : &get_record(position_); }
@@ -37,13 +35,13 @@ class CallRecordReader {
   // The first record of the kind `unreplayable`, or null.
   const CallRecord* get_unreplayable_record() const { return unreplayable_record_; }
 
-  struct Outcome {
-    // It or a duplicate is open at the end.
-    bool is_needed = false;
-    bool has_lock_operation = false;
-  };
-  // For a descriptor that was open at the checkpoint.
-  Outcome get_outcome(int descriptor) const { return outcomes_[descriptor]; }
+  // Whether the checkpoint's `descriptor` or a duplicate of it is open at the end.
+  bool is_needed(int descriptor) const { return needed_descriptors_[descriptor]; }
+  // Whether a record replaces that part of the checkpoint's state.
+  bool has_lock_state() const { return last_lock_record_ != nullptr; }
+  bool changes_directory() const { return last_directory_record_ != nullptr; }
+  // The records with the effects create_path and remove_path that have not failed.
+  std::vector<const CallRecord*> list_path_records() const;
 
  private:
   CallRecord& get_record(size_t position) const {
@@ -59,9 +57,10 @@ class CallRecordReader {
   size_t position_ = 0;
   size_t end_ = 0;
   size_t committed_size_ = 0;
-  size_t durable_size_ = 0;
   const CallRecord* unreplayable_record_ = nullptr;
-  std::array<Outcome, kFirstLibraryDescriptor> outcomes_{};
+  CallRecord* last_lock_record_ = nullptr;
+  CallRecord* last_directory_record_ = nullptr;
+  std::array<bool, kFirstLibraryDescriptor> needed_descriptors_{};
 };
 
 }  // namespace tidemark

@@ -4,9 +4,12 @@
 
 #include <cstring>
 
+#include "restart/calls/attachment.h"
 #include "restart/calls/descriptor_table.h"
+#include "restart/calls/file_locks.h"
 #include "restart/calls/file_repair.h"
 #include "restart/calls/live_calls.h"
+#include "restart/calls/path_changes.h"
 #include "restart/calls/saved_descriptors.h"
 #include "restart/calls/write_run.h"
 
@@ -36,33 +39,19 @@ void check_repetition(const Call& call, long result) {
                            std::strerror(static_cast<int>(-result))));
 }
 
-// Returns the state of the call's file if replay must repeat changes to it now. A placeholder for
-// a file that the log closes has no identity.
-DescriptorState* find_file_to_repair(const Call& call) {
-  DescriptorState& state = get_descriptor_state(call.get_descriptor());
-  if (state.identity == FileIdentity{}) return nullptr;
-  if (!state.is_rebuilt && log_state.reader.is_durable()) return nullptr;
-  state.is_dirty = true;
-  request_sync_at_commit();
-  return &state;
-}
-
 // Returns 0 or a negated error number.
 long repeat_write(const Call& call, const CallRecord& record, size_t size) {
   const std::span<const iovec> segments = call.get_segments();
   if (record.stream >= 0) return write_segments(get_stream_copy(record.stream), segments, size, -1);
   if (record.offset < 0) return 0;
   const int descriptor = call.get_descriptor();
-  const bool is_append = (call_kernel(SYS_fcntl, descriptor, F_GETFL) & O_APPEND) != 0;
+  const bool is_rebuilt = get_descriptor_state(descriptor).is_rebuilt;
   long result = 0;
-  if (const DescriptorState* state = find_file_to_repair(call)) {
-    if (!state->is_rebuilt && !log_state.reader.is_in_tail()) {
-      result = fill_missing_bytes(descriptor, segments, size, record.offset);
-    } else if (!state->is_rebuilt && is_append) {
-      result = complete_append(descriptor, segments, size, record.offset);
-    } else {
-      result = write_segments(descriptor, segments, size, record.offset);
-    }
+  // A write whose result is in the log was synced.
+  if (is_rebuilt || record.kind == CallRecordKind::intent) {
+    const bool is_append = (call_kernel(SYS_fcntl, descriptor, F_GETFL) & O_APPEND) != 0;
+    result = is_append && !is_rebuilt ? complete_append(descriptor, segments, size, record.offset)
+                                      : write_segments(descriptor, segments, size, record.offset);
   }
   if (!call.has_offset()) call_kernel(SYS_lseek, descriptor, record.offset + size, SEEK_SET);
   return result;
@@ -76,12 +65,25 @@ void repeat_open(const Call& call, const CallRecord& record) {
     return move_descriptor(created, descriptor,
                            call_kernel(SYS_fcntl, created, F_GETFD) != 0 ? O_CLOEXEC : 0);
   }
-  if (record.is_unlinked) {
-    return recreate_unlinked_file(call.get_path(), call.get_open_flags(), descriptor);
+  const auto location = decode_attachment<FileLocation>(record);
+  const int flags = call.get_open_flags();
+  if ((flags & O_TMPFILE) == O_TMPFILE) {
+    return recreate_unlinked_file(location.path, flags, descriptor);
   }
-  reopen_file({call.get_directory(), call.get_path(), call.get_open_flags(),
-               static_cast<uint64_t>(record.offset), record.is_host_local, record.is_needed},
-              descriptor);
+  reopen_file(location, call.get_path(), flags, record.is_needed, descriptor);
+}
+
+void repeat_attribute_change(const Call& call, const CallRecord& record) {
+  if (record.changes_directory) {
+    return enter_working_directory(decode_attachment<std::string>(record), record.is_needed);
+  }
+  const long result = call.execute_call();
+  const DescriptorStatus descriptor = get_descriptor_status(call.get_descriptor());
+  // A placeholder is a device, and a rebuilt file may be on another file system.
+  if (descriptor.kind != DescriptorKind::device &&
+      !get_descriptor_state(call.get_descriptor()).is_rebuilt) {
+    check_repetition(call, result);
+  }
 }
 
 void repeat_duplicate(const Call& call, const CallRecord& record) {
@@ -106,7 +108,6 @@ void repeat_effect(const Call& call, const CallRecord& record) {
     case Effect::write:
       return check_repetition(call, repeat_write(call, record, record.result));
     case Effect::close:
-      sync_descriptor(descriptor);
       get_descriptor_state(descriptor) = {};
       call.execute_call();
       return;
@@ -117,13 +118,13 @@ void repeat_effect(const Call& call, const CallRecord& record) {
       call_kernel(SYS_lseek, descriptor, record.offset, SEEK_SET);
       return;
     case Effect::resize:
-      if (find_file_to_repair(call) != nullptr) check_repetition(call, call.execute_call());
-      return;
-    case Effect::lock:
-      if (record.is_needed) call.execute_call();
+      if (get_descriptor_state(descriptor).is_rebuilt) check_repetition(call, call.execute_call());
       return;
     case Effect::set_attribute:
-      return check_repetition(call, call.execute_call());
+      return repeat_attribute_change(call, record);
+    case Effect::create_path:
+    case Effect::remove_path:
+      return repeat_path_call(record);
     default:
       return;
   }
@@ -172,7 +173,9 @@ long replay_call(const Call& call) {
   mark_descriptor_used(call.get_descriptor());
   if (record.kind == CallRecordKind::intent) {
     if (log_state.is_detached) fail_replay(FixedMessage("the log has no result of {}", call.name));
+    check_descriptor_restored(call.get_descriptor());
     const long result = execute_intent(call, record);
+    if (result >= 0) repeat_path_call(record);
     log_state.reader.consume_record();
     return record_intent_result(call, record, result);
   }
@@ -181,7 +184,15 @@ long replay_call(const Call& call) {
     std::memcpy(part, data, size);
     data += size;
   });
-  if (record.result >= 0 && !log_state.is_detached) repeat_effect(call, record);
+  if (!log_state.is_detached) {
+    // close() frees its descriptor also when it reports an error.
+    const bool is_close =
+        call.effect == Effect::close && is_application_descriptor(call.get_descriptor());
+    if (record.result >= 0 || is_close) repeat_effect(call, record);
+    if (record.has_lock_state && record.is_needed) {
+      restore_file_locks(decode_attachment<std::vector<FileLock>>(record));
+    }
+  }
   update_write_run(record, /*is_repetition=*/true);
   count_stream_bytes(record.stream, record.result);
   log_state.reader.consume_record();

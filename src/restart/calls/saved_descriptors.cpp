@@ -1,16 +1,16 @@
 #include "restart/calls/saved_descriptors.h"
 
 #include <fcntl.h>
-#include <sys/file.h>
 
 #include <algorithm>
-#include <climits>
 #include <cstring>
 #include <vector>
 
-#include "restart/calls/descriptor_table.h"
+#include "restart/calls/file_locks.h"
 #include "restart/calls/file_repair.h"
+#include "restart/calls/path_changes.h"
 #include "restart/calls/written_paths.h"
+#include "restart/image/process_image.h"
 #include "restart/system/proc_files.h"
 
 namespace tidemark {
@@ -22,178 +22,150 @@ constexpr int64_t kMaxSavedContentsSize = int64_t{1} << 30;
 constexpr int64_t kMaxSavedStreamSize = int64_t{64} << 20;
 constexpr std::string_view kDeletedSuffix = " (deleted)";
 
-struct SavedDescriptor {
-  int descriptor = -1;
-  // An earlier descriptor with the same open file description.
-  int original = -1;
-  int stream = -1;
-  int flags = 0;
-  int descriptor_flags = 0;
-  // LOCK_SH or LOCK_EX, if the description holds a lock of flock().
-  int lock_operation = 0;
-  int64_t offset = 0;
-  FileIdentity identity;
-  bool is_host_local = false;
-  bool is_unlinked = false;
-  // The process has inherited it by accident, as far as the call log can tell.
-  bool is_unused = false;
-  std::string path;
-  std::optional<std::string> contents;
-};
-
-struct Checkpoint {
-  std::string boot_id;
-  std::vector<SavedDescriptor> descriptors;
-};
-
 // Never destroyed: exit handlers make system calls too.
-constinit Checkpoint* checkpoint = nullptr;
-constinit bool is_same_host = true;
+constinit std::vector<SavedDescriptor>* checkpoint_descriptors = nullptr;
 constinit std::array<FileIdentity, kFirstLibraryDescriptor> inherited_identities;
 constinit std::array<int, 3> stream_copies{-1, -1, -1};
+constinit bool has_missing_output = false;
 
-// Unlike a stream, it does not call malloc().
-std::string read_whole_file(const char* path) {
-  const RawFile file(path);
-  std::string text;
-  std::array<char, 16384> buffer;
-  for (long size = 0;
-       (size = call_kernel(SYS_read, file.get(), buffer.data(), buffer.size())) > 0;) {
-    text.append(buffer.data(), size);
-  }
-  return text;
+// NFS renames a file that is unlinked while it is open.
+bool is_unlinked_nfs_path(std::string_view path) {
+  const std::string_view name = path.substr(path.rfind('/') + 1);
+  return name.size() > 4 && name.starts_with(".nfs") &&
+         name.find_first_not_of("0123456789abcdef", 4) == std::string_view::npos;
 }
-
-std::string read_boot_id() { return read_whole_file("/proc/sys/kernel/random/boot_id"); }
 
 bool is_writable(long flags) { return (flags & O_ACCMODE) != O_RDONLY; }
 
-std::vector<int> list_application_descriptors() {
-  std::vector<int> descriptors;
-  for_each_numeric_entry("/proc/self/fd",
-                         [&](int descriptor) { descriptors.push_back(descriptor); });
-  std::erase_if(descriptors, [](int descriptor) {
-    return !is_application_descriptor(descriptor) ||
-           call_kernel(SYS_fcntl, descriptor, F_GETFD) < 0;
-  });
-  return descriptors;
+FileIdentity read_identity(int descriptor) {
+  return get_identity(get_descriptor_status(descriptor).status);
+}
+
+bool is_inherited(int descriptor) {
+  return inherited_identities[descriptor] == read_identity(descriptor);
 }
 
 // Two descriptors share a description if a change of one's flags shows in the other's.
 bool is_same_description(const SavedDescriptor& first, const SavedDescriptor& second) {
-  if (first.identity != second.identity || first.flags != second.flags) return false;
+  if (first.flags != second.flags || first.location.path != second.location.path) return false;
   call_kernel(SYS_fcntl, first.descriptor, F_SETFL, first.flags ^ O_NONBLOCK);
   const bool is_same = call_kernel(SYS_fcntl, second.descriptor, F_GETFL) != second.flags;
   call_kernel(SYS_fcntl, first.descriptor, F_SETFL, first.flags);
   return is_same;
 }
 
-std::string read_path(int descriptor) {
-  std::string path(PATH_MAX, '\0');
-  const long size =
-      call_kernel(SYS_readlink, FixedMessage("/proc/self/fd/{}", descriptor).get_text(),
-                  path.data(), path.size());
-  path = path.substr(0, std::max(size, 0L));
-  const std::string own_directory = fmt::format("/proc/{}/", get_real_process_id());
-  if (path.starts_with(own_directory)) path.replace(0, own_directory.size(), "/proc/self/");
-  return path;
+// Returns another process of this host that has the file open, if it or this process can write to
+// the file. Otherwise returns 0.
+int find_sharing_process(int descriptor, bool is_written) {
+  const FixedMessage path = get_descriptor_path(descriptor);
+  int sharing_process_id = 0;
+  for_each_numeric_entry("/proc", [&](int process_id) {
+    if (process_id <= 0 || process_id == get_real_process_id()) return;
+    for_each_numeric_entry(FixedMessage("/proc/{}/fd", process_id).get_text(), [&](int other) {
+      const FixedMessage link("/proc/{}/fd/{}", process_id, other);
+      std::array<char, sizeof(FixedMessage)> target{};
+      call_kernel(SYS_readlink, link.get_text(), target.data(), target.size() - 1);
+      // stat() of an unrelated file could wait for a failed server. The link has the access mode.
+      struct stat status {};
+      if (std::strcmp(target.data(), path.get_text()) == 0 &&
+          call_kernel(SYS_lstat, link.get_text(), &status) == 0 &&
+          (is_written || (status.st_mode & S_IWUSR) != 0) &&
+          call_kernel(SYS_stat, link.get_text(), &status) == 0 &&
+          get_identity(status) == read_identity(descriptor)) {
+        sharing_process_id = process_id;
+      }
+    });
+  });
+  return sharing_process_id;
 }
 
-int read_lock_operation(int descriptor) {
-  const std::string text =
-      read_whole_file(FixedMessage("/proc/self/fdinfo/{}", descriptor).get_text());
-  const size_t position = text.find("FLOCK");
-  if (position == std::string::npos) return 0;
-  return text.find("WRITE", position) < text.find('\n', position) ? LOCK_EX : LOCK_SH;
+// `reader` is a descriptor of the same file. Returns why that fails.
+std::optional<std::string> save_contents(SavedDescriptor& saved, int reader) {
+  const auto contents = std::make_shared<std::vector<std::byte>>();
+  const int64_t size = saved.location.size;
+  if ((size != 0 && !is_readable(reader) && has_process_lock(reader)) ||
+      read_bytes(reader, 0, size, *contents) < 0 || std::ssize(*contents) < size) {
+    return fmt::format("descriptor {} ({}) cannot be read", saved.descriptor, saved.location.path);
+  }
+  saved.contents = Bytes(contents, *contents);
+  return std::nullopt;
 }
 
-// Returns why the file cannot be saved.
+// For a file whose opening name was removed. It looks beside that name, and at the paths that the
+// program has created.
+std::optional<std::string> find_other_name(const SavedDescriptor& saved) {
+  const std::string directory = saved.location.path.substr(0, saved.location.path.rfind('/') + 1);
+  std::vector<std::string> paths = get_written_paths();
+  for_each_entry(directory.c_str(), [&](const char* name) { paths.push_back(directory + name); });
+  const FileIdentity identity = read_identity(saved.descriptor);
+  const auto path = std::ranges::find_if(paths, [&](const std::string& name) {
+    struct stat status {};
+    return call_kernel(SYS_lstat, name.c_str(), &status) == 0 && get_identity(status) == identity &&
+           !is_unlinked_nfs_path(name);
+  });
+  return path != paths.end() ? std::optional(*path) : std::nullopt;
+}
+
+// Returns why the regular file cannot be saved.
 std::optional<std::string> save_file(SavedDescriptor& saved, const struct stat& status,
                                      int64_t& contents_size) {
-  saved.offset = call_kernel(SYS_lseek, saved.descriptor, 0, SEEK_CUR);
-  saved.is_host_local = track_descriptor(saved.descriptor).is_host_local;
-  get_descriptor_state(saved.descriptor).is_fresh = false;
-  for (const SavedDescriptor& earlier : checkpoint->descriptors) {
-    if (saved.original < 0 && is_same_description(earlier, saved)) {
-      saved.original = earlier.descriptor;
+  std::string& path = saved.location.path;
+  const bool is_renamed_by_nfs = is_unlinked_nfs_path(path);
+  const bool is_unlinked = status.st_nlink <= (is_renamed_by_nfs ? 1 : 0);
+  if (!is_unlinked && (is_renamed_by_nfs || path.ends_with(kDeletedSuffix))) {
+    const std::optional<std::string> other_name = find_other_name(saved);
+    if (!other_name) {
+      return fmt::format("descriptor {} ({}) refers to a file with another, unknown name",
+                         saved.descriptor, path);
     }
+    path = *other_name;
   }
-  if (saved.original >= 0 || !S_ISREG(status.st_mode)) return std::nullopt;
-  if (is_writable(saved.flags)) add_written_path(AT_FDCWD, saved.path.c_str());
-  saved.lock_operation = read_lock_operation(saved.descriptor);
-  // NFS renames a file that is unlinked while it is open.
-  saved.is_unlinked = status.st_nlink == 0 || saved.path.ends_with(kDeletedSuffix) ||
-                      saved.path.find("/.nfs") != std::string::npos;
-  const bool is_truncated_by_wrapper = saved.descriptor < 3 &&
-                                       inherited_identities[saved.descriptor] == saved.identity &&
+  if (is_writable(saved.flags)) add_written_path(AT_FDCWD, path.c_str());
+  const bool is_truncated_by_wrapper = saved.descriptor < 3 && is_inherited(saved.descriptor) &&
                                        is_writable(saved.flags) && (saved.flags & O_APPEND) == 0;
-  if (!saved.is_unlinked && !is_truncated_by_wrapper) return std::nullopt;
+  if (saved.is_unlinked || saved.original >= 0 || (!is_unlinked && !is_truncated_by_wrapper)) {
+    return std::nullopt;
+  }
   contents_size += status.st_size;
   if (contents_size > kMaxSavedContentsSize ||
       (is_truncated_by_wrapper && status.st_size > kMaxSavedStreamSize)) {
     return fmt::format("descriptor {} ({}) has {} bytes, too many to save in a checkpoint",
-                       saved.descriptor, saved.path, status.st_size);
+                       saved.descriptor, path, status.st_size);
   }
-  saved.contents = read_whole_file(FixedMessage("/proc/self/fd/{}", saved.descriptor).get_text());
-  if (std::ssize(*saved.contents) >= status.st_size) return std::nullopt;
-  return fmt::format("descriptor {} ({}) cannot be read", saved.descriptor, saved.path);
+  if (!is_unlinked) return save_contents(saved, saved.descriptor);
+  std::vector<SavedDescriptor*> descriptors;
+  for (SavedDescriptor& other : *checkpoint_descriptors) {
+    if (read_identity(other.descriptor) == get_identity(status)) descriptors.push_back(&other);
+  }
+  return save_unlinked_file(descriptors, !is_inherited(saved.descriptor));
 }
 
-[[noreturn]] void fail_to_open(const char* path, long result) {
+void check_opened(const std::string& path, long result) {
+  if (result >= 0) return;
   fail_replay(FixedMessage("the open file {} cannot be opened again on this host: {}", path,
                            std::strerror(static_cast<int>(-result))));
 }
 
+void adopt_rebuilt_file(const std::string& path, long opened, int descriptor) {
+  check_opened(path, opened);
+  move_descriptor(opened, descriptor, 0);
+  track_descriptor(descriptor).is_rebuilt = true;
+}
+
 void restore_contents(const SavedDescriptor& saved) {
+  const std::string& path = saved.location.path;
   if (saved.is_unlinked) {
-    recreate_unlinked_file(saved.path.c_str(), saved.flags, saved.descriptor);
+    recreate_unlinked_file(path, O_RDWR, saved.descriptor);
   } else {
-    const long opened = call_kernel(SYS_open, saved.path.c_str(), saved.flags);
-    if (opened < 0) fail_to_open(saved.path.c_str(), opened);
-    move_descriptor(opened, saved.descriptor, 0);
-    track_descriptor(saved.descriptor).is_rebuilt = true;
+    adopt_rebuilt_file(path, call_kernel(SYS_open, path.c_str(), saved.flags), saved.descriptor);
   }
-  const iovec segment{const_cast<char*>(saved.contents->data()), saved.contents->size()};
-  const long result = write_segments(saved.descriptor, {&segment, 1}, segment.iov_len, 0);
-  if (result < 0) fail_to_open(saved.path.c_str(), result);
+  const iovec segment{const_cast<std::byte*>(saved.contents->data()), saved.contents->size()};
+  check_opened(path, write_segments(saved.descriptor, {&segment, 1}, segment.iov_len, 0));
 }
 
-bool is_reachable(const SavedDescriptor& saved) {
-  struct stat status {};
-  if (call_kernel(SYS_stat, saved.path.c_str(), &status) != 0) return false;
-  if (!saved.is_host_local) return true;
-  return is_same_host ? status.st_ino == saved.identity.inode : !is_writable(saved.flags);
-}
-
-void restore_descriptor(const SavedDescriptor& saved) {
-  CallRecordReader::Outcome outcome;
-  for (const SavedDescriptor& other : checkpoint->descriptors) {
-    if (other.descriptor != saved.descriptor && other.original != saved.descriptor) continue;
-    outcome.is_needed |= log_state.reader.get_outcome(other.descriptor).is_needed;
-    outcome.has_lock_operation |= log_state.reader.get_outcome(other.descriptor).has_lock_operation;
-  }
-  if (saved.is_unused && !saved.contents && !is_reachable(saved)) {
-    move_descriptor(call_kernel(SYS_open, "/dev/null", O_PATH), saved.descriptor, 0);
-  } else if (saved.stream >= 0) {
-    call_kernel(SYS_dup2, stream_copies[saved.stream], saved.descriptor);
-  } else if (saved.original >= 0) {
-    call_kernel(SYS_dup2, saved.original, saved.descriptor);
-    get_descriptor_state(saved.descriptor) = get_descriptor_state(saved.original);
-  } else {
-    if (saved.contents) {
-      restore_contents(saved);
-    } else {
-      reopen_file({AT_FDCWD, saved.path.c_str(), saved.flags, saved.identity.inode,
-                   saved.is_host_local, outcome.is_needed},
-                  saved.descriptor);
-    }
-    call_kernel(SYS_lseek, saved.descriptor, saved.offset, SEEK_SET);
-    // A paused predecessor, or the server's memory of a lost host, may still hold the lock.
-    if (saved.lock_operation != 0 && outcome.is_needed && !outcome.has_lock_operation) {
-      call_kernel(SYS_flock, saved.descriptor, saved.lock_operation | LOCK_NB);
-    }
-  }
-  call_kernel(SYS_fcntl, saved.descriptor, F_SETFD, saved.descriptor_flags);
+void open_placeholder(int descriptor, int flags) {
+  move_descriptor(call_kernel(SYS_open, "/dev/null", flags), descriptor, flags);
+  track_descriptor(descriptor);
 }
 
 [[gnu::constructor]] void note_inherited_descriptors() {
@@ -215,50 +187,123 @@ void sync_open_files() {
   }
 }
 
-std::optional<std::string> save_descriptors() {
-  if (checkpoint == nullptr) checkpoint = new Checkpoint;
-  *checkpoint = {.boot_id = read_boot_id()};
-  int64_t contents_size = 0;
-  for (const int descriptor : list_application_descriptors()) {
-    const auto [kind, stream, status] = get_descriptor_status(descriptor);
+std::vector<SavedDescriptor> describe_descriptors(const std::vector<int>& descriptors) {
+  std::vector<SavedDescriptor> result;
+  for (const int descriptor : descriptors) {
+    const DescriptorStatus status = get_descriptor_status(descriptor);
     SavedDescriptor saved{
         .descriptor = descriptor,
-        .stream = stream,
+        .stream = status.stream,
         .flags = static_cast<int>(call_kernel(SYS_fcntl, descriptor, F_GETFL)),
         .descriptor_flags = static_cast<int>(call_kernel(SYS_fcntl, descriptor, F_GETFD)),
-        .identity = get_identity(status),
-        .is_unused = descriptor > 2 && inherited_identities[descriptor] == get_identity(status) &&
-                     !is_descriptor_used(descriptor),
-        .path = read_path(descriptor)};
+        .is_unused = descriptor > 2 && is_inherited(descriptor) && !is_descriptor_used(descriptor),
+        .location = locate_file(descriptor)};
+    if (status.kind == DescriptorKind::file) {
+      saved.offset = call_kernel(SYS_lseek, descriptor, 0, SEEK_CUR);
+      const auto original = std::ranges::find_if(
+          result, [&](const auto& earlier) { return is_same_description(earlier, saved); });
+      if (original != result.end()) saved.original = original->descriptor;
+    }
+    result.push_back(std::move(saved));
+  }
+  return result;
+}
+
+std::optional<std::string> save_unlinked_file(const std::vector<SavedDescriptor*>& descriptors,
+                                              bool may_be_shared) {
+  SavedDescriptor& first = *descriptors.front();
+  int reader = first.descriptor;
+  bool is_written = false;
+  for (SavedDescriptor* saved : descriptors) {
+    saved->is_unlinked = true;
+    saved->contents_descriptor = first.descriptor;
+    is_written |= is_writable(saved->flags);
+    if (is_readable(saved->descriptor)) reader = saved->descriptor;
+  }
+  // A restore creates a private copy.
+  if (const int process_id = may_be_shared ? find_sharing_process(reader, is_written) : 0) {
+    return fmt::format("descriptor {} ({}) is an unlinked file that process {} has open too",
+                       first.descriptor, first.location.path, process_id);
+  }
+  return save_contents(first, reader);
+}
+
+void restore_descriptor(const SavedDescriptor& saved, bool is_needed) {
+  // The file has another st_dev on another host, so track_descriptor() can drop the error.
+  const int sync_error = get_descriptor_state(saved.descriptor).sync_error;
+  if (saved.stream >= 0) {
+    call_kernel(SYS_dup2, stream_copies[saved.stream], saved.descriptor);
+  } else if (saved.original >= 0) {
+    call_kernel(SYS_dup2, saved.original, saved.descriptor);
+    get_descriptor_state(saved.descriptor) = get_descriptor_state(saved.original);
+  } else {
+    if (saved.contents) restore_contents(saved);
+    if (saved.is_unlinked) {
+      // A memory file has no O_DIRECT.
+      adopt_rebuilt_file(saved.location.path,
+                         open_new_description(saved.contents_descriptor, saved.flags & ~O_DIRECT),
+                         saved.descriptor);
+    } else if (!saved.contents) {
+      reopen_file(saved.location, "", saved.flags, is_needed, saved.descriptor);
+    }
+    call_kernel(SYS_lseek, saved.descriptor, saved.offset, SEEK_SET);
+  }
+  call_kernel(SYS_fcntl, saved.descriptor, F_SETFD, saved.descriptor_flags);
+  DescriptorState& state = get_descriptor_state(saved.descriptor);
+  state.sync_error = sync_error;
+  if (saved.is_unused) state.open_failure = nullptr;
+}
+
+std::optional<std::string> save_descriptors() {
+  if (checkpoint_descriptors == nullptr) checkpoint_descriptors = new std::vector<SavedDescriptor>;
+  *checkpoint_descriptors = describe_descriptors(list_application_descriptors());
+  read_file_locks(-1);
+  int64_t contents_size = 0;
+  for (SavedDescriptor& saved : *checkpoint_descriptors) {
+    const auto [kind, stream, status] = get_descriptor_status(saved.descriptor);
     if (kind == DescriptorKind::other) {
       if (!saved.is_unused) {
-        return fmt::format("descriptor {} ({}) cannot be restored", descriptor, saved.path);
+        return fmt::format("descriptor {} ({}) cannot be restored", saved.descriptor,
+                           saved.location.path);
       }
       // A placeholder will keep the number occupied.
-      saved.path.clear();
+      saved.location.path.clear();
     }
-    if (kind == DescriptorKind::file) {
-      if (auto reason = save_file(saved, status, contents_size)) return reason;
-    }
-    checkpoint->descriptors.push_back(std::move(saved));
+    if (kind == DescriptorKind::file) track_descriptor(saved.descriptor);
+    if (!S_ISREG(status.st_mode)) continue;
+    if (auto reason = save_file(saved, status, contents_size)) return reason;
   }
   return std::nullopt;
 }
 
 void discard_saved_descriptors() {
-  if (checkpoint != nullptr) checkpoint->descriptors.clear();
+  if (checkpoint_descriptors != nullptr) checkpoint_descriptors->clear();
 }
 
 void restore_descriptors() {
-  is_same_host = read_boot_id() == checkpoint->boot_id;
+  const CallRecordReader& reader = log_state.reader;
+  prepare_file_search(list_path_changes());
+  enter_working_directory(get_saved_working_directory(), !reader.changes_directory());
   identify_standard_streams();
   for (int stream = 0; stream < 3; ++stream) {
     stream_copies[stream] =
         static_cast<int>(call_kernel(SYS_fcntl, stream, F_DUPFD_CLOEXEC, kFirstLibraryDescriptor));
   }
   for (const int descriptor : list_application_descriptors()) call_kernel(SYS_close, descriptor);
-  for (const SavedDescriptor& saved : checkpoint->descriptors) restore_descriptor(saved);
+  for (const SavedDescriptor& saved : *checkpoint_descriptors) {
+    const bool is_needed = std::ranges::any_of(*checkpoint_descriptors, [&](const auto& other) {
+      return (other.descriptor == saved.descriptor || other.original == saved.descriptor) &&
+             reader.is_needed(other.descriptor);
+    });
+    // It may be the placeholder of an earlier restore.
+    const FixedMessage* const open_failure = get_descriptor_state(saved.descriptor).open_failure;
+    restore_descriptor(saved, is_needed);
+    if (saved.location.path == "/dev/null") {
+      get_descriptor_state(saved.descriptor).open_failure = open_failure;
+    }
+  }
   discard_saved_descriptors();
+  if (!reader.has_lock_state()) restore_file_locks(get_file_locks());
 }
 
 void move_descriptor(long source, int target, int flags) {
@@ -273,39 +318,52 @@ void close_stream_copies() {
   for (int& descriptor : stream_copies) call_kernel(SYS_close, std::exchange(descriptor, -1));
 }
 
-void reopen_file(const ExpectedFile& file, int descriptor) {
-  const int flags = file.flags & ~(O_CREAT | O_EXCL | O_TRUNC);
-  if (file.is_needed && file.is_host_local && is_writable(flags) && !is_same_host) {
-    fail_replay(
-        FixedMessage("the open file {} is on a local file system of the failed host", file.path));
-  }
+void reopen_file(const FileLocation& location, const char* program_path, int flags, bool is_needed,
+                 int descriptor) {
   // A file that is only read is opened even if it is not needed, because it may be mapped.
-  long opened = file.is_needed || !is_writable(flags)
-                    ? call_kernel(SYS_openat, file.directory, file.path, flags)
-                    : -ENOENT;
-  if (opened < 0 && file.is_needed) fail_to_open(file.path, opened);
-  if (opened < 0) opened = call_kernel(SYS_open, "/dev/null", O_RDWR | (flags & O_CLOEXEC));
-  move_descriptor(opened, descriptor, flags);
-  DescriptorState& state = track_descriptor(descriptor);
-  state.is_fresh = false;
-  if (file.is_needed && file.is_host_local && is_same_host && state.identity.inode != file.inode) {
-    fail_replay(FixedMessage("the open file {} was replaced by another file", file.path));
+  std::string failure;
+  const long opened = is_needed || !is_writable(flags)
+                          ? open_located_file(location, program_path, flags, failure)
+                          : -1;
+  if (opened >= 0) {
+    move_descriptor(opened, descriptor, flags);
+    track_descriptor(descriptor);
+    return;
+  }
+  open_placeholder(descriptor, (is_needed ? O_PATH : O_RDWR) | (flags & O_CLOEXEC));
+  if (!is_needed) return;
+  DescriptorState& state = get_descriptor_state(descriptor);
+  // Never destroyed: duplicates of the descriptor share it.
+  state.open_failure = new FixedMessage("{}", failure);
+  state.is_missing_output = is_writable(flags);
+  has_missing_output |= state.is_missing_output;
+}
+
+void recreate_unlinked_file(const std::string& path, int flags, int descriptor) {
+  const std::string directory = path.substr(0, path.rfind('/') + 1);
+  long opened = call_kernel(SYS_open, directory.c_str(), O_TMPFILE | O_RDWR, 0600);
+  // The directory may belong to the failed host, and NFS has no O_TMPFILE.
+  if (opened < 0) opened = call_kernel(SYS_memfd_create, "unlinked", 0);
+  adopt_rebuilt_file(path, opened, descriptor);
+  call_kernel(SYS_fcntl, descriptor, F_SETFL, flags & O_APPEND);
+  call_kernel(SYS_fcntl, descriptor, F_SETFD, (flags & O_CLOEXEC) != 0 ? FD_CLOEXEC : 0);
+}
+
+void check_descriptor_restored(int descriptor) {
+  if (!is_application_descriptor(descriptor)) return;
+  const FixedMessage* const failure = get_descriptor_state(descriptor).open_failure;
+  // Another thread may have closed the placeholder.
+  if (failure != nullptr && call_kernel(SYS_fcntl, descriptor, F_GETFL) == O_PATH &&
+      get_descriptor_status(descriptor).kind == DescriptorKind::device) {
+    fail_replay(*failure);
   }
 }
 
-void recreate_unlinked_file(const char* path, int flags, int descriptor) {
-  const std::string_view name(path);
-  const std::string directory(name.starts_with('/') ? name.substr(0, name.rfind('/') + 1) : ".");
-  const int file_flags = O_RDWR | (flags & (O_APPEND | O_CLOEXEC));
-  long opened = call_kernel(SYS_open, directory.c_str(), O_TMPFILE | file_flags, 0600);
-  // The directory may belong to the failed host, and NFS has no O_TMPFILE.
-  if (opened < 0) opened = call_kernel(SYS_memfd_create, "unlinked", 0);
-  if (opened < 0) fail_to_open(path, opened);
-  move_descriptor(opened, descriptor, flags);
-  call_kernel(SYS_fcntl, descriptor, F_SETFL, file_flags);
-  DescriptorState& state = track_descriptor(descriptor);
-  state.is_rebuilt = true;
-  state.is_fresh = false;
+void check_outputs_restored() {
+  if (!std::exchange(has_missing_output, false)) return;
+  for (const int descriptor : list_application_descriptors()) {
+    if (get_descriptor_state(descriptor).is_missing_output) check_descriptor_restored(descriptor);
+  }
 }
 
 }  // namespace tidemark

@@ -4,8 +4,42 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <vector>
+
+#include "common/bytes.h"
+#include "restart/calls/descriptor_table.h"
+#include "restart/calls/file_location.h"
 
 namespace tidemark {
+
+struct SavedDescriptor {
+  int descriptor = -1;
+  // An earlier descriptor with the same open file description.
+  int original = -1;
+  // An earlier descriptor of the same unlinked file, which has the `contents`.
+  int contents_descriptor = -1;
+  int stream = -1;
+  int flags = 0;
+  int descriptor_flags = 0;
+  int64_t offset = 0;
+  bool is_unlinked = false;
+  // The process has inherited it by accident, as far as the call log can tell.
+  bool is_unused = false;
+  FileLocation location;
+  std::optional<Bytes> contents;
+
+  TIDEMARK_FIELDS(descriptor, original, contents_descriptor, stream, flags, descriptor_flags,
+                  offset, is_unlinked, is_unused, location, contents)
+};
+
+// Describes open `descriptors`, without the contents of their files.
+std::vector<SavedDescriptor> describe_descriptors(const std::vector<int>& descriptors);
+// Marks the descriptors of one file as unlinked, and adds its contents. Returns why that is not
+// possible. If `may_be_shared`, it looks for other processes that have the file open.
+std::optional<std::string> save_unlinked_file(const std::vector<SavedDescriptor*>& descriptors,
+                                              bool may_be_shared);
+// Requires the descriptors that `saved` refers to. For `is_needed`, see reopen_file().
+void restore_descriptor(const SavedDescriptor& saved, bool is_needed);
 
 // Syncs the open files.
 void sync_open_files();
@@ -23,21 +57,18 @@ void move_descriptor(long source, int target, int flags);
 int get_stream_copy(int stream);
 void close_stream_copies();
 
-// The file that a record or a checkpoint expects at a path.
-struct ExpectedFile {
-  int directory = 0;
-  const char* path = nullptr;
-  int flags = 0;
-  uint64_t inode = 0;
-  bool is_host_local = false;
-  // Otherwise the log closes the file, and its path may name a later file by now.
-  bool is_needed = false;
-};
-
-// Opens `file` at `descriptor` without creating or truncating it, or else /dev/null if it is not
-// needed. Otherwise the replay fails.
-void reopen_file(const ExpectedFile& file, int descriptor);
+// Opens the file at `descriptor`; see open_located_file(). Unless `is_needed`, the log closes the
+// descriptor, and a file for writing is not touched. A file that is not opened gets a placeholder.
+void reopen_file(const FileLocation& location, const char* program_path, int flags, bool is_needed,
+                 int descriptor);
 // Opens an empty file without a name at `descriptor`. `path` was the name of its predecessor.
-void recreate_unlinked_file(const char* path, int flags, int descriptor);
+void recreate_unlinked_file(const std::string& path, int flags, int descriptor);
+
+// Precedes a live call on `descriptor`. The replay fails if that is the placeholder of a missing
+// file.
+void check_descriptor_restored(int descriptor);
+// Likewise for all files that are open for writing, at the end of the log. Until then, a record can
+// still supply a file.
+void check_outputs_restored();
 
 }  // namespace tidemark

@@ -54,9 +54,10 @@ void add_written_path(int directory, const char* path) {
 void track_written_path(const Call& call) {
   if ((call.get_open_flags() & O_ACCMODE) != O_RDONLY) {
     add_written_path(call.get_directory(), call.get_path());
-  } else if (call.number == SYS_rename) {
+  } else if (call.number == SYS_rename || call.number == SYS_link) {
     add_written_path(AT_FDCWD, reinterpret_cast<const char*>(call.arguments[1]));
-  } else if (call.number == SYS_renameat || call.number == SYS_renameat2) {
+  } else if (call.number == SYS_renameat || call.number == SYS_renameat2 ||
+             call.number == SYS_linkat) {
     add_written_path(static_cast<int>(call.arguments[2]),
                      reinterpret_cast<const char*>(call.arguments[3]));
   }

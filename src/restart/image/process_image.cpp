@@ -123,6 +123,10 @@ void restore_image(int descriptor, uint64_t offset, std::string_view message) {
   replace_memory(descriptor, index, message);
 }
 
+const char* get_saved_working_directory() {
+  return image_state->kernel_state.get_working_directory();
+}
+
 std::optional<std::string> restore_working_directory() {
   const char* const path = image_state->kernel_state.get_working_directory();
   if (call_kernel(SYS_chdir, path) == 0) return std::nullopt;

@@ -82,6 +82,8 @@ uint64_t measure_image(AddressRange shared_range);
 // Any process may call it.
 void check_image_processor(std::span<const std::byte> first_bytes);
 
+// Of the saved process. A restore does not enter it, because it may not exist on this machine.
+const char* get_saved_working_directory();
 // For a restored process that uses the program's files. Returns the reason of a failure.
 [[nodiscard]] std::optional<std::string> restore_working_directory();
 

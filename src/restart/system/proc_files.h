@@ -66,10 +66,9 @@ bool for_each_line(const char* path, Visitor&& visit) {
   return false;
 }
 
-// Calls `visit` with the number of each entry of a directory such as /proc/self/task. Returns false
-// if the directory is unreadable.
+// Calls `visit` with the name of each entry of a directory. Returns false if that is unreadable.
 template <class Visitor>
-bool for_each_numeric_entry(const char* path, Visitor&& visit) {
+bool for_each_entry(const char* path, Visitor&& visit) {
   const RawFile directory(path);
   alignas(dirent64) std::array<char, 4096> buffer;
   while (true) {
@@ -77,10 +76,18 @@ bool for_each_numeric_entry(const char* path, Visitor&& visit) {
     if (size <= 0) return size == 0;
     for (long offset = 0; offset < size;) {
       const auto* entry = reinterpret_cast<const dirent64*>(&buffer[offset]);
-      if (entry->d_name[0] != '.') visit(parse_integer<int>(entry->d_name));
+      visit(entry->d_name);
       offset += entry->d_reclen;
     }
   }
+}
+
+// Likewise with the number of each entry of a directory such as /proc/self/task.
+template <class Visitor>
+bool for_each_numeric_entry(const char* path, Visitor&& visit) {
+  return for_each_entry(path, [&](const char* name) {
+    if (name[0] != '.') visit(parse_integer<int>(name));
+  });
 }
 
 // The number after `key`, such as "TracerPid:", in /proc/self/status, or 0.

@@ -129,7 +129,6 @@ void append_to_shared_file() {
   });
 }
 
-// The commits sync nothing after the first write.
 void grow_one_file() {
   take_checkpoint();
   const int log = ::open("log.txt", O_WRONLY | O_CREAT, 0600);
@@ -144,6 +143,104 @@ void write_runs() {
   const int file = ::open("runs.txt", O_WRONLY | O_CREAT, 0600);
   run_steps([&](int step) {
     for (int line = 0; line < 5; ++line) write_text(file, std::to_string(step * 5 + line) + "\n");
+  });
+}
+
+std::string read_text(int descriptor) {
+  std::string text(256, '\0');
+  const ssize_t size = ::read(descriptor, text.data(), text.size());
+  REQUIRE(size >= 0);
+  return text.substr(0, size);
+}
+
+void rename_open_files() {
+  take_checkpoint();
+  const int log = ::open("log.0", O_WRONLY | O_CREAT, 0600);
+  run_steps([&](int step) {
+    const std::string suffix = std::to_string(step);
+    const int state = ::open("state.tmp", O_WRONLY | O_CREAT | O_TRUNC, 0600);
+    write_text(state, "before " + suffix);
+    REQUIRE(::rename("state.tmp", ("state." + suffix).c_str()) == 0);
+    write_text(state, " after");
+    ::close(state);
+    REQUIRE(::rename(("log." + suffix).c_str(), ("log." + std::to_string(step + 1)).c_str()) == 0);
+    write_text(log, suffix);
+  });
+}
+
+void link_open_files() {
+  const int first = ::open("first.tmp", O_WRONLY | O_CREAT, 0600);
+  REQUIRE(::link("first.tmp", "first.txt") == 0 && ::unlink("first.tmp") == 0);
+  take_checkpoint();
+  REQUIRE(::mkdir(".nfs_results", 0700) == 0);
+  const int second = ::open(".", O_WRONLY | O_TMPFILE, 0600);
+  write_text(second, "header");
+  REQUIRE(::linkat(AT_FDCWD, ("/proc/self/fd/" + std::to_string(second)).c_str(), AT_FDCWD,
+                   ".nfs_results/second.txt", AT_SYMLINK_FOLLOW) == 0);
+  run_steps([&](int step) {
+    for (const int descriptor : {first, second}) write_text(descriptor, std::to_string(step));
+  });
+}
+
+void unlink_open_files() {
+  std::ofstream("restart.txt") << "abcd";
+  const int restart = ::open("restart.txt", O_RDONLY);
+  take_checkpoint();
+  const int writer = ::open("spool", O_WRONLY | O_CREAT | O_APPEND, 0600);
+  const int reader = ::open("spool", O_RDONLY);
+  std::ofstream("spool") << "filled through the path";
+  REQUIRE(::unlink("spool") == 0);
+  std::string text;
+  run_steps([&](int step) {
+    std::ofstream("restart.tmp") << step;
+    REQUIRE(::rename("restart.tmp", "restart.txt") == 0);
+    write_text(writer, std::to_string(step));
+    text += read_text(reader) + "?";
+    REQUIRE(::read(restart, &text.back(), 1) == 1);
+  });
+  std::ofstream("result.txt") << text;
+}
+
+void rename_working_directory() {
+  take_checkpoint();
+  run_steps([](int step) {
+    REQUIRE(::mkdir("step.tmp", 0700) == 0 && ::chdir("step.tmp") == 0);
+    const int file = ::open("output.txt", O_WRONLY | O_CREAT, 0600);
+    REQUIRE(::rename("../step.tmp", ("../step." + std::to_string(step)).c_str()) == 0);
+    write_text(file, "output");
+    ::close(file);
+    std::ofstream("last.txt") << step;
+    REQUIRE(::chdir("..") == 0);
+  });
+}
+
+// Each step writes the locks that another open file description sees.
+void lock_file_ranges() {
+  const int file = ::open("locked.txt", O_WRONLY | O_CREAT, 0600);
+  const int observer = ::open("locked.txt", O_RDWR);
+  const auto change_lock = [&](int command, short type, off_t offset, off_t size) {
+    const struct flock range {
+      .l_type = type, .l_whence = SEEK_SET, .l_start = offset, .l_len = size
+    };
+    REQUIRE(::fcntl(file, command, &range) == 0);
+  };
+  change_lock(F_SETLK, F_WRLCK, 0, 5);
+  REQUIRE(::flock(file, LOCK_EX) == 0);
+  take_checkpoint();
+  run_steps([&](int step) {
+    change_lock(F_SETLK, F_UNLCK, step, 1);
+    change_lock(F_SETLKW, F_WRLCK, 6 + step, 1);
+    change_lock(F_OFD_SETLK, F_WRLCK, 12 + 2 * step, 1);
+    std::string line = ::flock(observer, LOCK_SH | LOCK_NB) == 0 ? "free " : "locked ";
+    for (off_t offset = 0; offset < 20; ++offset) {
+      struct flock range {
+        .l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = offset, .l_len = 1
+      };
+      REQUIRE(::fcntl(observer, F_OFD_GETLK, &range) == 0);
+      line += range.l_type == F_UNLCK ? '0' : '1';
+    }
+    write_text(file, line);
+    write_text(file, "\n");
   });
 }
 
@@ -167,6 +264,11 @@ Scenarios get_file_scenarios() {
           {"append_to_shared_file", append_to_shared_file},
           {"grow_one_file", grow_one_file},
           {"write_runs", write_runs},
+          {"rename_open_files", rename_open_files},
+          {"link_open_files", link_open_files},
+          {"unlink_open_files", unlink_open_files},
+          {"rename_working_directory", rename_working_directory},
+          {"lock_file_ranges", lock_file_ranges},
           {"print_steps", print_steps}};
 }
 

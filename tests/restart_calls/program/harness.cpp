@@ -2,11 +2,16 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sys/prctl.h>
+#include <ucontext.h>
 
 #include <cstring>
 
 #include "common/check.h"
 #include "restart/calls/call_log.h"
+#include "restart/calls/descriptor_table.h"
 #include "restart/image/process_image.h"
 #include "restart/system/raw_system_call.h"
 
@@ -70,6 +75,31 @@ void start_replay(const std::string& message) {
                      is_audit ? ReplayMode::detached : ReplayMode::attached);
 }
 
+void imitate_shared_file_system() {
+  sock_filter instructions[] = {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+                                BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_fstatfs, 0, 1),
+                                BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | ENOSYS),
+                                BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_fdatasync, 0, 1),
+                                BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_TRAP),
+                                BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)};
+  const sock_fprog filter{std::size(instructions), instructions};
+  TIDEMARK_CHECK(::prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0);
+  TIDEMARK_CHECK(::prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter) == 0);
+}
+
+long imitate_fdatasync(int descriptor) {
+  const std::string path = get_descriptor_path(descriptor).get_text();
+  if (path.find("/files/") == std::string::npos) return 0;
+  if (call_kernel(SYS_unlinkat, kDirectoryDescriptor, "sync_error", 0) == 0) return -EIO;
+  const long source = call_kernel(SYS_open, path.c_str(), O_RDONLY);
+  const long target = call_kernel(SYS_openat, kDirectoryDescriptor,
+                                  ("synced" + path.substr(path.rfind('/'))).c_str(),
+                                  O_WRONLY | O_CREAT | O_TRUNC, 0600);
+  TIDEMARK_CHECK(call_kernel(SYS_sendfile, target, source, nullptr, 1 << 20) >= 0);
+  call_kernel(SYS_close, source);
+  return call_kernel(SYS_close, target);
+}
+
 void install_handler(int signal, int flags, void (*handler)(int, siginfo_t*, void*)) {
   struct sigaction action {};
   action.sa_sigaction = handler;
@@ -91,6 +121,7 @@ void start_harness(const char* mode, const char* kill_point) {
   ::dup2(STDERR_FILENO, kErrorDescriptor);
   open_descriptor(".", O_PATH, kDirectoryDescriptor);
   open_descriptor("log", O_RDWR | O_CREAT | O_APPEND, kLogDescriptor);
+  if (::access("synced", F_OK) == 0) imitate_shared_file_system();
   if (!std::string_view(mode).starts_with("record")) {
     isolate_library_resources();
     const FileDescriptor file(::open("image", O_RDONLY));
@@ -104,7 +135,10 @@ void start_harness(const char* mode, const char* kill_point) {
     TIDEMARK_CHECK(handle_suspend_signal(*info, context));
   });
   install_handler(SIGSYS, SA_NODEFER, [](int, siginfo_t* info, void* context) {
-    TIDEMARK_CHECK(handle_call_trap(*info, context));
+    if (handle_call_trap(*info, context)) return;
+    TIDEMARK_CHECK(info->si_syscall == SYS_fdatasync);
+    greg_t* registers = static_cast<ucontext_t*>(context)->uc_mcontext.gregs;
+    registers[REG_RAX] = imitate_fdatasync(static_cast<int>(registers[REG_RDI]));
   });
   install_handler(SIGSEGV, 0, [](int, siginfo_t* info, void* context) {
     TIDEMARK_CHECK(handle_timestamp_fault(*info, context));

@@ -15,6 +15,9 @@ constexpr int kDivergedStatus = 14;
 // `mode` is record, record-strict, restore or audit; the last two do not return. The process ends
 // with kKilledStatus at the execution point `kill_point`, which may be -1. There is one before and
 // one after each append to the log.
+//
+// If the directory `synced` exists beside `files`, no file system counts as host-local, and
+// fdatasync() copies its file into that directory. It fails once if the file `sync_error` exists.
 void start_harness(const char* mode, const char* kill_point);
 
 // Ends the process with kRefusedStatus if no checkpoint is possible.

@@ -1,0 +1,170 @@
+#include "restart/calls/file_location.h"
+
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/statfs.h>
+#include <sys/statvfs.h>
+
+#include <algorithm>
+#include <climits>
+
+#include "restart/calls/descriptor_table.h"
+#include "restart/system/proc_files.h"
+
+namespace tidemark {
+namespace {
+
+// Their inode numbers differ between processes or hosts.
+constexpr long kGeneratedFileSystems[] = {PROC_SUPER_MAGIC, SYSFS_MAGIC, CGROUP_SUPER_MAGIC,
+                                          CGROUP2_SUPER_MAGIC, DEBUGFS_MAGIC};
+
+constinit uint64_t cached_host_id = 0;
+// Never destroyed: exit handlers make system calls too.
+constinit std::vector<PathChange>* path_changes = nullptr;
+
+uint64_t get_host_id() {
+  if (cached_host_id != 0) return cached_host_id;
+  cached_host_id = 1;
+  for_each_line("/proc/sys/kernel/random/boot_id", [](std::string_view line) {
+    cached_host_id |= std::hash<std::string_view>()(line);
+  });
+  return cached_host_id;
+}
+
+// The paths that the remaining records give to the file at `path`, with the latest one first.
+std::vector<std::string> list_later_paths(const std::string& path) {
+  std::vector<std::string> paths{path};
+  const CallRecord* const next_record = log_state.reader.peek_record();
+  for (const auto& [record, source, target] : *path_changes) {
+    if (next_record == nullptr || record < next_record) continue;
+    const auto old_path = std::ranges::find_if(paths, [&source = source](std::string_view name) {
+      return name.starts_with(source) &&
+             (name.size() == source.size() || name[source.size()] == '/');
+    });
+    if (old_path == paths.end()) continue;
+    std::string new_path = target + old_path->substr(source.size());
+    // The last intent may not have executed.
+    if (record->effect == Effect::remove_path && record->kind == CallRecordKind::call) {
+      paths.erase(old_path);
+    }
+    std::erase(paths, new_path);
+    paths.insert(paths.begin(), std::move(new_path));
+  }
+  return paths;
+}
+
+bool is_on_other_host(const FileLocation& location) {
+  return location.host_id != 0 && location.host_id != get_host_id();
+}
+
+bool is_same_file(const FileLocation& expected, const FileLocation& present) {
+  if (expected.inode == 0) return true;
+  if (is_on_other_host(expected) || expected.is_on_read_only_mount) {
+    if (expected.size == present.size) return true;
+    if (is_on_other_host(expected)) return false;
+  }
+  return expected.inode == present.inode &&
+         (expected.birth_time_ns == present.birth_time_ns || expected.birth_time_ns == 0 ||
+          present.birth_time_ns == 0);
+}
+
+}  // namespace
+
+std::string read_descriptor_path(int descriptor) {
+  std::array<char, PATH_MAX> buffer;
+  const long size =
+      call_kernel(SYS_readlink, FixedMessage("/proc/self/fd/{}", descriptor).get_text(),
+                  buffer.data(), buffer.size());
+  std::string path(buffer.data(), std::max(size, 0L));
+  if (!path.starts_with("/proc/")) return path;
+  const std::string own_directory = fmt::format("/proc/{}/", get_real_process_id());
+  if (path.starts_with(own_directory)) path.replace(0, own_directory.size(), "/proc/self/");
+  return path;
+}
+
+FileLocation locate_file(int descriptor) {
+  FileLocation location{.path = read_descriptor_path(descriptor)};
+  struct stat status {};
+  struct statfs file_system {};
+  if (call_kernel(SYS_fstat, descriptor, &status) != 0 || !S_ISREG(status.st_mode)) return location;
+  call_kernel(SYS_fstatfs, descriptor, &file_system);
+  if (std::ranges::count(kGeneratedFileSystems, file_system.f_type) != 0) return location;
+  if (is_on_host_local_file_system(descriptor)) location.host_id = get_host_id();
+  location.inode = status.st_ino;
+  location.size = status.st_size;
+  location.is_on_read_only_mount = (file_system.f_flags & ST_RDONLY) != 0;
+  struct statx extended_status {};
+  call_kernel(SYS_statx, descriptor, "", AT_EMPTY_PATH, STATX_BTIME, &extended_status);
+  if ((extended_status.stx_mask & STATX_BTIME) != 0) {
+    location.birth_time_ns =
+        extended_status.stx_btime.tv_sec * 1'000'000'000 + extended_status.stx_btime.tv_nsec;
+  }
+  return location;
+}
+
+void prepare_file_search(std::vector<PathChange> changes) {
+  cached_host_id = 0;
+  delete std::exchange(path_changes, new std::vector(std::move(changes)));
+}
+
+long open_located_file(const FileLocation& location, const char* program_path, int flags,
+                       std::string& failure) {
+  const std::string name = program_path[0] != '\0' ? program_path : location.path;
+  if (is_on_other_host(location) && (flags & O_ACCMODE) != O_RDONLY) {
+    failure = fmt::format("the open file {} is on a local file system of the failed host", name);
+    return -1;
+  }
+  std::vector<std::string> paths = list_later_paths(location.path);
+  // Such a path may be a link that depends on the process or the host, as /dev/stdout does.
+  if (program_path[0] == '/') {
+    paths.insert(paths.front() == location.path ? paths.begin() : paths.end(), program_path);
+  }
+  bool is_replaced = false;
+  long result = -ENOENT;
+  for (const std::string& path : paths) {
+    // Unlike an open for writing, this has no effect on a file of another process.
+    const long handle = call_kernel(SYS_open, path.c_str(), O_PATH | (flags & O_NOFOLLOW));
+    if (handle < 0) {
+      if (result == -ENOENT) result = handle;
+      continue;
+    }
+    const bool is_found = is_same_file(location, locate_file(static_cast<int>(handle)));
+    if (is_found && (flags & O_PATH) != 0) return handle;
+    if (is_found) result = open_new_description(handle, flags);
+    call_kernel(SYS_close, handle);
+    if (result >= 0) return result;
+    is_replaced |= !is_found;
+  }
+  failure = is_replaced && result == -ENOENT
+                ? fmt::format("the open file {} was replaced by another file", name)
+                : fmt::format("the open file {} cannot be opened again on this host: {}", name,
+                              std::strerror(static_cast<int>(-result)));
+  return -1;
+}
+
+long open_new_description(long descriptor, int flags) {
+  const FixedMessage path("/proc/self/fd/{}", descriptor);
+  flags &= ~(O_CREAT | O_EXCL | O_TRUNC | O_NOFOLLOW | O_TMPFILE);
+  long result = call_kernel(SYS_open, path.get_text(), flags);
+  // The mode does not restrict the descriptor that has created a file, or one from before chmod().
+  struct stat status {};
+  if (result == -EACCES && call_kernel(SYS_fstat, descriptor, &status) == 0 &&
+      call_kernel(SYS_chmod, path.get_text(), status.st_mode | S_IRUSR | S_IWUSR) == 0) {
+    result = call_kernel(SYS_open, path.get_text(), flags);
+    call_kernel(SYS_chmod, path.get_text(), status.st_mode);
+  }
+  return result;
+}
+
+void enter_working_directory(const std::string& path, bool is_needed) {
+  if (!is_needed) {
+    call_kernel(SYS_chdir, path.c_str());
+    return;
+  }
+  for (const std::string& later_path : list_later_paths(path)) {
+    if (call_kernel(SYS_chdir, later_path.c_str()) == 0) return;
+  }
+  fail_replay(FixedMessage("the working directory '{}' is not accessible on this machine", path));
+}
+
+}  // namespace tidemark

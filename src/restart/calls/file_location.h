@@ -1,0 +1,55 @@
+// Finds the files and directories of a checkpoint or a record again, under their present paths.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "common/fields.h"
+#include "restart/calls/record.h"
+
+namespace tidemark {
+
+// Where an open file was, and what distinguishes it from a later file at that path.
+struct FileLocation {
+  // Absolute, and without symbolic links.
+  std::string path;
+  // Of the host's boot. It is zero unless the file is on a host-local file system.
+  uint64_t host_id = 0;
+  // Zero for a directory, a device, or a file that the kernel generates.
+  uint64_t inode = 0;
+  // Zero if the file system does not report it. Inode numbers are reused.
+  int64_t birth_time_ns = 0;
+  int64_t size = 0;
+  // Other hosts have a copy of the file, with another inode number.
+  bool is_on_read_only_mount = false;
+
+  TIDEMARK_FIELDS(path, host_id, inode, birth_time_ns, size, is_on_read_only_mount)
+};
+
+// A rename() or link() of the log. Both paths are like FileLocation::path.
+struct PathChange {
+  const CallRecord* record = nullptr;
+  std::string source;
+  std::string target;
+};
+
+// The target of /proc/self/fd/N, with /proc/self for the process's own directory.
+std::string read_descriptor_path(int descriptor);
+FileLocation locate_file(int descriptor);
+
+// Call in a restored process, before the functions below.
+void prepare_file_search(std::vector<PathChange> changes);
+
+// Opens the file without creating or truncating it. Returns the descriptor, or else -1 and sets
+// `failure`. The file may also be at `program_path`, if that is absolute, or where the remaining
+// records move it.
+long open_located_file(const FileLocation& location, const char* program_path, int flags,
+                       std::string& failure);
+// Opens the file of `descriptor` with a new open file description, also if its owner lacks the
+// permission. Returns the descriptor or a negated error number.
+long open_new_description(long descriptor, int flags);
+
+// Enters the directory that had `path`. If `is_needed`, the replay fails unless that succeeds.
+void enter_working_directory(const std::string& path, bool is_needed);
+
+}  // namespace tidemark

@@ -1,0 +1,166 @@
+#include "restart/calls/file_locks.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include <algorithm>
+
+#include "restart/calls/descriptor_table.h"
+#include "restart/system/proc_files.h"
+
+namespace tidemark {
+namespace {
+
+// For 2 s, if the holder of a lock is the predecessor or is on another host.
+constexpr int kMaxRetryCount = 200;
+constexpr timespec kRetryInterval{0, 10'000'000};
+
+struct LockState {
+  std::vector<FileLock> held_locks;
+  // Those that restore_file_locks() did not get.
+  std::vector<FileLock> predecessor_locks;
+};
+
+// Never destroyed: exit handlers make system calls too.
+LockState& get_lock_state() {
+  static constinit LockState* state = nullptr;
+  if (state == nullptr) state = new LockState;
+  return *state;
+}
+
+// The device numbers of /proc/locks differ from st_dev on some file systems.
+uint64_t get_inode(long descriptor) {
+  struct stat status {};
+  call_kernel(SYS_fstat, descriptor, &status);
+  return status.st_ino;
+}
+
+// `line` is "1: POSIX  ADVISORY  WRITE PID MAJOR:MINOR:INODE FIRST LAST", as in proc(5). Returns
+// nothing for a lease or a waiter.
+std::optional<FileLock> parse_lock(std::string_view line) {
+  take_word(line);
+  const std::string_view kind = take_word(line);
+  if (kind != "FLOCK" && kind != "POSIX" && kind != "OFDLCK") return std::nullopt;
+  FileLock lock{.kind = kind == "FLOCK"   ? FileLock::Kind::whole_file
+                        : kind == "POSIX" ? FileLock::Kind::process_range
+                                          : FileLock::Kind::description_range};
+  take_word(line);
+  lock.is_exclusive = take_word(line) == "WRITE";
+  lock.process_id = parse_integer<int>(take_word(line));
+  const std::string_view file = take_word(line);
+  lock.inode = parse_integer(file.substr(file.rfind(':') + 1));
+  lock.first_offset = parse_integer<int64_t>(take_word(line));
+  const std::string_view last_offset = take_word(line);
+  lock.last_offset = last_offset == "EOF" ? INT64_MAX : parse_integer<int64_t>(last_offset);
+  return lock;
+}
+
+bool is_locked(long descriptor) {
+  const std::vector<FileLock>& locks = get_lock_state().held_locks;
+  return !locks.empty() && std::ranges::count(locks, get_inode(descriptor), &FileLock::inode) != 0;
+}
+
+// Whether a process of this host other than `lock.process_id` holds a conflicting lock.
+bool has_other_holder(const FileLock& lock) {
+  bool has_holder = false;
+  for_each_line("/proc/locks", [&](std::string_view line) {
+    const std::optional<FileLock> other = parse_lock(line);
+    has_holder |=
+        other && other->inode == lock.inode && other->process_id > 0 &&
+        other->process_id != lock.process_id && other->process_id != get_real_process_id() &&
+        (other->is_exclusive || lock.is_exclusive) && other->first_offset <= lock.last_offset &&
+        lock.first_offset <= other->last_offset;
+  });
+  return has_holder;
+}
+
+// Returns false only for a conflict.
+bool try_lock(const FileLock& lock) {
+  const struct flock range {
+    .l_type = static_cast<short>(lock.is_exclusive ? F_WRLCK : F_RDLCK), .l_whence = SEEK_SET,
+    .l_start = lock.first_offset,
+    .l_len = lock.last_offset == INT64_MAX ? 0 : lock.last_offset - lock.first_offset + 1
+  };
+  const long result =
+      lock.kind == FileLock::Kind::whole_file
+          ? call_kernel(SYS_flock, lock.descriptor,
+                        (lock.is_exclusive ? LOCK_EX : LOCK_SH) | LOCK_NB)
+          : call_kernel(SYS_fcntl, lock.descriptor,
+                        lock.kind == FileLock::Kind::process_range ? F_SETLK : F_OFD_SETLK, &range);
+  if (result == -EAGAIN || result == -EACCES) return false;
+  // The placeholder of a missing file reports that at its first use.
+  if (result < 0 && get_descriptor_state(lock.descriptor).open_failure == nullptr) {
+    fail_replay(FixedMessage("the lock of {} cannot be taken again: {}",
+                             get_descriptor_path(lock.descriptor).get_text(),
+                             std::strerror(static_cast<int>(-result))));
+  }
+  return true;
+}
+
+}  // namespace
+
+bool affects_file_locks(const Call& call) {
+  const bool is_replacement = call.number == SYS_dup2 || call.number == SYS_dup3;
+  return call.effect == Effect::lock ||
+         (call.effect == Effect::close && is_locked(call.get_descriptor())) ||
+         (is_replacement && is_locked(call.arguments[1]));
+}
+
+const std::vector<FileLock>& read_file_locks(int descriptor) {
+  LockState& state = get_lock_state();
+  const uint64_t changed_inode = get_inode(descriptor);
+  std::vector<FileLock> locks;
+  for (const int other : list_application_descriptors()) {
+    const uint64_t inode = get_inode(other);
+    if (descriptor >= 0 && inode != changed_inode && !is_locked(other)) continue;
+    for_each_line(FixedMessage("/proc/self/fdinfo/{}", other).get_text(),
+                  [&](std::string_view line) {
+                    if (take_word(line) != "lock:") return;
+                    if (std::optional<FileLock> lock = parse_lock(line)) {
+                      lock->descriptor = other;
+                      lock->inode = inode;
+                      locks.push_back(*lock);
+                    }
+                  });
+  }
+  state.held_locks = std::move(locks);
+  return state.held_locks;
+}
+
+std::vector<FileLock> get_file_locks() { return get_lock_state().held_locks; }
+
+void restore_file_locks(const std::vector<FileLock>& locks) {
+  int retry_count = 0;
+  for (FileLock lock : locks) {
+    // A restore creates an unlinked file anew.
+    lock.inode = get_inode(lock.descriptor);
+    while (!try_lock(lock)) {
+      if (!has_other_holder(lock) && ++retry_count > kMaxRetryCount) {
+        get_lock_state().predecessor_locks.push_back(lock);
+        break;
+      }
+      call_kernel(SYS_nanosleep, &kRetryInterval, nullptr);
+    }
+  }
+  read_file_locks(-1);
+}
+
+long execute_lock_call(const Call& call) {
+  const long result = call.execute_call();
+  std::vector<FileLock>& locks = get_lock_state().predecessor_locks;
+  if (locks.empty() || call.number != SYS_flock || (call.arguments[1] & LOCK_UN) != 0) {
+    return result;
+  }
+  const uint64_t inode = get_inode(call.get_descriptor());
+  if (result == 0) std::erase_if(locks, [&](const FileLock& lock) { return lock.inode == inode; });
+  const auto lock = std::ranges::find(locks, inode, &FileLock::inode);
+  return result == -EAGAIN && lock != locks.end() && !has_other_holder(*lock) ? 0 : result;
+}
+
+bool has_process_lock(int descriptor) {
+  return std::ranges::any_of(get_lock_state().held_locks, [&](const FileLock& lock) {
+    return lock.kind == FileLock::Kind::process_range && lock.inode == get_inode(descriptor);
+  });
+}
+
+}  // namespace tidemark

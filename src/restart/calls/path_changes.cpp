@@ -1,0 +1,177 @@
+#include "restart/calls/path_changes.h"
+
+#include <fcntl.h>
+
+#include "restart/calls/attachment.h"
+#include "restart/calls/saved_descriptors.h"
+
+namespace tidemark {
+namespace {
+
+// A record has the contents of an unlinked file up to this fraction of the buffer for records.
+constexpr size_t kContentsSizeDivisor = 16;
+
+constinit uint64_t interval_number = 1;
+constinit bool has_stale_path = false;
+
+struct PathAttachment {
+  // Both are empty for unlink() and rmdir().
+  std::string source;
+  std::string target;
+  // Those of the one file that loses its last name or gets its first, in their state afterwards.
+  std::vector<SavedDescriptor> descriptors;
+
+  TIDEMARK_FIELDS(source, target, descriptors)
+};
+
+struct RelativePath {
+  int directory = AT_FDCWD;
+  const char* path = nullptr;
+};
+
+// `index` is 0 for the source of a rename or link, and 1 for the target.
+RelativePath get_path_argument(const Call& call, size_t index) {
+  if (call.number == SYS_rename || call.number == SYS_link) {
+    return {AT_FDCWD, reinterpret_cast<const char*>(call.arguments[index])};
+  }
+  return {static_cast<int>(call.arguments[2 * index]),
+          reinterpret_cast<const char*>(call.arguments[2 * index + 1])};
+}
+
+// The last component need not exist, and is not followed.
+std::string resolve_path(const RelativePath& relative_path) {
+  std::string_view path = relative_path.path != nullptr ? relative_path.path : "";
+  path = path.substr(0, path.find_last_not_of('/') + 1);
+  const size_t name_index = path.rfind('/') + 1;
+  const std::string parent = resolve_directory(
+      relative_path.directory, fmt::format("{}.", path.substr(0, name_index)).c_str());
+  return fmt::format("{}/{}", parent == "/" ? "" : parent, path.substr(name_index));
+}
+
+// It is zero for a path that does not exist.
+struct stat read_path_status(const RelativePath& path, int flags = AT_SYMLINK_NOFOLLOW) {
+  struct stat status {};
+  call_kernel(SYS_newfstatat, path.directory, path.path, &status, flags);
+  return status;
+}
+
+std::vector<int> list_descriptors_of_file(const struct stat& status) {
+  std::vector<int> descriptors;
+  if (!S_ISREG(status.st_mode)) return descriptors;
+  for (int descriptor = 0; descriptor < kFirstLibraryDescriptor; ++descriptor) {
+    // Another thread may have closed the descriptor.
+    if (get_descriptor_state(descriptor).identity == get_identity(status) &&
+        get_identity(get_descriptor_status(descriptor).status) == get_identity(status)) {
+      descriptors.push_back(descriptor);
+    }
+  }
+  return descriptors;
+}
+
+std::vector<SavedDescriptor> describe_removed_file(const struct stat& status) {
+  const std::vector<int> descriptors = list_descriptors_of_file(status);
+  if (descriptors.empty()) return {};
+  std::vector<SavedDescriptor> saved_descriptors = describe_descriptors(descriptors);
+  std::vector<SavedDescriptor*> pointers;
+  // No other rank can rely on a file that was created since the last commit.
+  bool may_be_shared = true;
+  for (SavedDescriptor& saved : saved_descriptors) {
+    pointers.push_back(&saved);
+    may_be_shared &= get_descriptor_state(saved.descriptor).creation_interval != interval_number;
+  }
+  const size_t max_size = log_state.options.max_pending_size_bytes / kContentsSizeDivisor;
+  if (status.st_nlink == 1 && std::cmp_less_equal(status.st_size, max_size) &&
+      !save_unlinked_file(pointers, may_be_shared)) {
+    return saved_descriptors;
+  }
+  for (const int descriptor : descriptors) get_descriptor_state(descriptor).is_path_stale = true;
+  has_stale_path = true;
+  return {};
+}
+
+// For a file of O_TMPFILE.
+std::vector<SavedDescriptor> describe_linked_file(const Call& call, const std::string& target) {
+  if (call.number != SYS_linkat) return {};
+  const struct stat status = read_path_status(get_path_argument(call, 0), AT_EMPTY_PATH);
+  if (status.st_nlink != 0) return {};
+  std::vector<SavedDescriptor> descriptors = describe_descriptors(list_descriptors_of_file(status));
+  for (SavedDescriptor& saved : descriptors) saved.location.path = target;
+  return descriptors;
+}
+
+}  // namespace
+
+std::string resolve_directory(int directory, const char* path) {
+  const long handle = call_kernel(SYS_openat, directory, path, O_PATH | O_CLOEXEC);
+  if (handle < 0) return {};
+  std::string result = read_descriptor_path(static_cast<int>(handle));
+  call_kernel(SYS_close, handle);
+  return result;
+}
+
+void note_created_file(int descriptor) {
+  get_descriptor_state(descriptor).creation_interval = interval_number;
+}
+
+Bytes describe_path_call(const Call& call) {
+  const bool is_link = call.number == SYS_link || call.number == SYS_linkat;
+  const bool is_rename =
+      call.number == SYS_rename || call.number == SYS_renameat || call.number == SYS_renameat2;
+  PathAttachment attachment;
+  if (is_link || is_rename) {
+    attachment.source = resolve_path(get_path_argument(call, 0));
+    attachment.target = resolve_path(get_path_argument(call, 1));
+  }
+  if (is_link) {
+    attachment.descriptors = describe_linked_file(call, attachment.target);
+  } else if (is_rename) {
+    const struct stat target = read_path_status(get_path_argument(call, 1));
+    if (get_identity(target) != get_identity(read_path_status(get_path_argument(call, 0)))) {
+      attachment.descriptors = describe_removed_file(target);
+    }
+  } else if (call.effect == Effect::remove_path) {
+    attachment.descriptors =
+        describe_removed_file(read_path_status({call.get_directory(), call.get_path()}));
+  }
+  return attachment.target.empty() && attachment.descriptors.empty() ? Bytes()
+                                                                     : encode_value(attachment);
+}
+
+void finish_interval_paths() {
+  ++interval_number;
+  if (!std::exchange(has_stale_path, false)) return;
+  for (int descriptor = 0; descriptor < kFirstLibraryDescriptor; ++descriptor) {
+    if (std::exchange(get_descriptor_state(descriptor).is_path_stale, false)) {
+      log_state.unreplayable_reason.set_reason(FixedMessage(
+          "the program removed the open file {}", get_descriptor_path(descriptor).get_text()));
+    }
+  }
+}
+
+std::vector<PathChange> list_path_changes() {
+  std::vector<PathChange> changes;
+  for (const CallRecord* record : log_state.reader.list_path_records()) {
+    if (record->data_size == 0) continue;
+    auto attachment = decode_attachment<PathAttachment>(*record);
+    if (attachment.target.empty()) continue;
+    changes.push_back({record, std::move(attachment.source), std::move(attachment.target)});
+  }
+  return changes;
+}
+
+void repeat_path_call(const CallRecord& record) {
+  if (record.data_size == 0) return;
+  auto attachment = decode_attachment<PathAttachment>(record);
+  for (SavedDescriptor& saved : attachment.descriptors) {
+    // This process has executed the last intent, a link of the file that it has rebuilt.
+    if (!saved.is_unlinked && get_descriptor_status(saved.descriptor).status.st_nlink != 0) {
+      get_descriptor_state(saved.descriptor).is_dirty = true;
+      sync_descriptor(saved.descriptor);
+      saved.location = locate_file(saved.descriptor);
+      saved.location.path = attachment.target;
+    }
+    restore_descriptor(saved, /*is_needed=*/true);
+  }
+}
+
+}  // namespace tidemark

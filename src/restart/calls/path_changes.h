@@ -1,0 +1,31 @@
+// What the calls that rename, link or remove a path do to the open files.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "common/bytes.h"
+#include "restart/calls/call.h"
+#include "restart/calls/file_location.h"
+
+namespace tidemark {
+
+// The absolute path of a directory, without symbolic links. `path` is relative to `directory`.
+std::string resolve_directory(int directory, const char* path);
+
+// Follows a live open() with O_CREAT and O_EXCL.
+void note_created_file(int descriptor);
+// Precedes a live output. Returns the attachment of its records, which is empty unless it is such
+// a call. It has the contents of an open file that loses its last name.
+Bytes describe_path_call(const Call& call);
+// Precedes the record of a live commit. Ends the recording if an open file has lost its path, and
+// the log does not have its contents.
+void finish_interval_paths();
+
+// The renames and links among the loaded records.
+std::vector<PathChange> list_path_changes();
+// Follows the replay of a successful output. Rebuilds the files that it has unlinked, and opens
+// those to which it has given a first name.
+void repeat_path_call(const CallRecord& record);
+
+}  // namespace tidemark

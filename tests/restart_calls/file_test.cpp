@@ -1,0 +1,83 @@
+#include <thread>
+
+#include "restart_calls/call_log_fixture.h"
+
+namespace tidemark::test {
+namespace {
+
+class OpenFileTest : public CallLogTest, public testing::WithParamInterface<const char*> {};
+
+TEST_P(OpenFileTest, IsRestoredExactly) {
+  point_stride_ = 1;
+  expect_identical_files(GetParam());
+}
+
+INSTANTIATE_TEST_SUITE_P(CallLog, OpenFileTest,
+                         testing::Values("rename_open_files", "link_open_files",
+                                         "unlink_open_files", "rename_working_directory",
+                                         "lock_file_ranges"),
+                         [](const auto& info) { return info.param; });
+
+class SharedFileSystemTest : public CallLogTest {
+ protected:
+  SharedFileSystemTest() { fs::create_directory(synced_directory_); }
+
+  // Reverts each file to its contents at the last fdatasync().
+  void discard_cached_writes() {
+    for (const fs::directory_entry& entry : fs::directory_iterator(files_)) {
+      const fs::path synced_path = synced_directory_ / entry.path().filename();
+      write_file(entry.path(), fs::exists(synced_path) ? read_file(synced_path) : "");
+    }
+  }
+
+  void clear_synced_files() {
+    fs::remove_all(synced_directory_);
+    fs::create_directory(synced_directory_);
+  }
+
+  fs::path synced_directory_ = directory_.get_path() / "synced";
+};
+
+TEST_F(SharedFileSystemTest, NoWriteIsLostWithTheCacheOfTheFailedHost) {
+  point_stride_ = 1;
+  for (const char* scenario : {"grow_one_file", "write_runs", "append_to_files"}) {
+    SCOPED_TRACE(scenario);
+    ASSERT_EQ(record_scenario(scenario).exit_status, 0);
+    const Files expected_files = read_files();
+    clear_synced_files();
+    kill_at_each_point(
+        scenario, [&] { discard_cached_writes(); },
+        [&] {
+          EXPECT_EQ(read_files(), expected_files);
+          clear_synced_files();
+        });
+  }
+}
+
+TEST_F(SharedFileSystemTest, AReplayDoesNotCrossAFailedSync) {
+  write_file(directory_.get_path() / "sync_error", "");
+  ASSERT_EQ(record_scenario("grow_one_file").exit_status, 0);
+  expect_failure(restore_process(), kReplayFailedStatus, "log.txt failed");
+}
+
+TEST_F(SharedFileSystemTest, AReplacedFileIsNamed) {
+  ASSERT_EQ(record_scenario("grow_one_file", 6).exit_status, kKilledStatus);
+  // The new file may get the same inode number. Birth times have the resolution of a timer tick.
+  std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  fs::remove(files_ / "log.txt");
+  write_file(files_ / "log.txt", "other");
+  expect_failure(restore_process(), kReplayFailedStatus, "log.txt was replaced");
+  EXPECT_EQ(read_file(files_ / "log.txt"), "other");
+}
+
+TEST_F(SharedFileSystemTest, ReplayKeepsAnotherRanksLaterZerosAndTruncation) {
+  for (const std::string& contents : {std::string("01\0003", 4), std::string("01")}) {
+    ASSERT_EQ(record_scenario("grow_one_file").exit_status, 0);
+    write_file(files_ / "log.txt", contents);
+    ASSERT_EQ(restore_process().exit_status, 0);
+    EXPECT_EQ(read_file(files_ / "log.txt"), contents);
+  }
+}
+
+}  // namespace
+}  // namespace tidemark::test
