@@ -10,15 +10,26 @@
 namespace tidemark {
 namespace {
 
-// The limits that programs raise for themselves.
-constexpr std::array kRaisedLimits{RLIMIT_STACK, RLIMIT_NOFILE};
-
 // A process must request the AMX registers (Linux 5.16) before it uses them.
 constexpr int kGetRegisterPermissions = 0x1022;
 constexpr int kRequestRegisterPermission = 0x1023;
 constexpr int kTileDataRegisters = 18;
 
+// The hard limit of this host bounds `value`.
+void set_soft_limit(size_t resource, rlim_t value) {
+  rlimit limit{};
+  call_kernel(SYS_getrlimit, resource, &limit);
+  limit.rlim_cur = std::min(value, limit.rlim_max);
+  call_kernel(SYS_setrlimit, resource, &limit);
+}
+
 }  // namespace
+
+void raise_soft_limits() {
+  for (size_t resource = 0; resource < RLIM_NLIMITS; ++resource) {
+    set_soft_limit(resource, RLIM_INFINITY);
+  }
+}
 
 bool KernelState::save_state() {
   for (int signal = 1; signal < NSIG; ++signal) {
@@ -28,7 +39,7 @@ bool KernelState::save_state() {
     call_kernel(SYS_getitimer, index, &interval_timers_[index]);
   }
   for (size_t index = 0; index < limits_.size(); ++index) {
-    call_kernel(SYS_getrlimit, kRaisedLimits[index], &limits_[index]);
+    call_kernel(SYS_getrlimit, index, &limits_[index]);
   }
   call_kernel(SYS_arch_prctl, kGetRegisterPermissions, &permitted_register_sets_);
   umask_ = static_cast<long>(read_status_field("Umask:", 8));
@@ -92,10 +103,7 @@ bool KernelState::save_posix_timers() {
 
 void KernelState::restore_state() const {
   for (size_t index = 0; index < limits_.size(); ++index) {
-    rlimit limit{};
-    call_kernel(SYS_getrlimit, kRaisedLimits[index], &limit);
-    limit.rlim_cur = std::clamp(limits_[index].rlim_cur, limit.rlim_cur, limit.rlim_max);
-    call_kernel(SYS_setrlimit, kRaisedLimits[index], &limit);
+    set_soft_limit(index, limits_[index].rlim_cur);
   }
   check_restore_step(
       call_kernel(SYS_prctl, PR_SET_MM, PR_SET_MM_MAP, &memory_layout_, sizeof memory_layout_),
@@ -110,8 +118,11 @@ void KernelState::restore_state() const {
   }
   for (size_t index = 0; index < interval_timers_.size(); ++index) {
     itimerval setting = interval_timers_[index];
-    // A periodic timer that has expired is started again only when its signal is delivered.
-    if (!timerisset(&setting.it_value)) setting.it_value = setting.it_interval;
+    // A periodic ITIMER_REAL that has expired is started again only when its signal is delivered.
+    // The other two keep their interval while they are disarmed.
+    if (index == ITIMER_REAL && !timerisset(&setting.it_value)) {
+      setting.it_value = setting.it_interval;
+    }
     call_kernel(SYS_setitimer, index, &setting, nullptr);
   }
   restore_posix_timers();

@@ -15,6 +15,10 @@
 
 namespace tidemark {
 
+// Precedes a restore: the saved process may have raised its limits before it allocated its memory
+// and threads. KernelState::restore_state() lowers them again.
+void raise_soft_limits();
+
 // Its functions run in the handler of kSuspendSignal, while the other threads are suspended.
 class KernelState {
  public:
@@ -41,7 +45,7 @@ class KernelState {
   std::array<KernelSignalAction, NSIG> signal_actions_{};
   std::array<itimerval, 3> interval_timers_{};
   std::vector<PosixTimer> posix_timers_;
-  std::array<rlimit, 2> limits_{};
+  std::array<rlimit, RLIM_NLIMITS> limits_{};
   unsigned long permitted_register_sets_ = 0;
   long umask_ = 0;
   std::array<char, PATH_MAX> working_directory_{};

@@ -120,6 +120,7 @@ void restore_image(int descriptor, uint64_t offset, std::string_view message) {
   const ImageIndex index = read_image_index(descriptor, offset);
   check_image_processor(std::as_bytes(std::span(&index.header, 1)));
   locate_restartable_sequences();
+  raise_soft_limits();
   replace_memory(descriptor, index, message);
 }
 
