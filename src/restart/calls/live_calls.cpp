@@ -226,11 +226,10 @@ long record_call(const Call& call) {
                        /*is_repetition=*/false);
 }
 
-long record_intent_result(const Call& call, const CallRecord& intent, long result) {
+long record_intent_result(const Call& call, CallRecord intent, long result,
+                          const Bytes& attachment) {
   check_outputs_restored();
-  CallRecord record = intent;
-  return finish_record(call, record, inspect_descriptor(call), result,
-                       Bytes(nullptr, {intent.get_data(), intent.data_size}),
+  return finish_record(call, intent, inspect_descriptor(call), result, attachment,
                        /*is_repetition=*/true);
 }
 

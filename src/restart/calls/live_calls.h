@@ -5,6 +5,7 @@
 
 #include <optional>
 
+#include "common/bytes.h"
 #include "restart/calls/call.h"
 
 namespace tidemark {
@@ -12,7 +13,8 @@ namespace tidemark {
 // For the initial thread, inside a RecordingScope. Returns the call's result.
 long record_call(const Call& call);
 // Likewise, for the last intent of a replay, which has just been executed.
-long record_intent_result(const Call& call, const CallRecord& intent, long result);
+long record_intent_result(const Call& call, CallRecord intent, long result,
+                          const Bytes& attachment);
 // For the other threads, and while the log is not active.
 long execute_unrecorded_call(const Call& call);
 // Whether a thread is inside such a call that a restored process must not repeat.

@@ -159,19 +159,21 @@ std::vector<PathChange> list_path_changes() {
   return changes;
 }
 
-void repeat_path_call(const CallRecord& record) {
-  if (record.data_size == 0) return;
+Bytes repeat_path_call(const CallRecord& record) {
+  if (record.data_size == 0) return {};
   auto attachment = decode_attachment<PathAttachment>(record);
+  const bool is_intent = record.kind == CallRecordKind::intent;
   for (SavedDescriptor& saved : attachment.descriptors) {
-    // This process has executed the last intent, a link of the file that it has rebuilt.
-    if (!saved.is_unlinked && get_descriptor_status(saved.descriptor).status.st_nlink != 0) {
-      get_descriptor_state(saved.descriptor).is_dirty = true;
-      sync_descriptor(saved.descriptor);
-      saved.location = locate_file(saved.descriptor);
-      saved.location.path = attachment.target;
-    }
+    // This process or an earlier successor may have linked the file that it had rebuilt.
+    const bool is_new_link = is_intent && !saved.is_unlinked;
+    if (is_new_link) saved.location.inode = 0;
     restore_descriptor(saved, /*is_needed=*/true);
+    if (!is_new_link) continue;
+    saved.location = locate_file(saved.descriptor);
+    get_descriptor_state(saved.descriptor).is_dirty = true;
+    sync_descriptor(saved.descriptor);
   }
+  return is_intent ? encode_value(attachment) : Bytes();
 }
 
 }  // namespace tidemark

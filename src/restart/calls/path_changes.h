@@ -25,7 +25,7 @@ void finish_interval_paths();
 // The renames and links among the loaded records.
 std::vector<PathChange> list_path_changes();
 // Follows the replay of a successful output. Rebuilds the files that it has unlinked, and opens
-// those to which it has given a first name.
-void repeat_path_call(const CallRecord& record);
+// those to which it has given a first name. For an intent, it returns the attachment of the result.
+Bytes repeat_path_call(const CallRecord& record);
 
 }  // namespace tidemark

@@ -124,7 +124,8 @@ void repeat_effect(const Call& call, const CallRecord& record) {
       return repeat_attribute_change(call, record);
     case Effect::create_path:
     case Effect::remove_path:
-      return repeat_path_call(record);
+      repeat_path_call(record);
+      return;
     default:
       return;
   }
@@ -175,9 +176,9 @@ long replay_call(const Call& call) {
     if (log_state.is_detached) fail_replay(FixedMessage("the log has no result of {}", call.name));
     check_descriptor_restored(call.get_descriptor());
     const long result = execute_intent(call, record);
-    if (result >= 0) repeat_path_call(record);
+    const Bytes attachment = result >= 0 ? repeat_path_call(record) : Bytes();
     log_state.reader.consume_record();
-    return record_intent_result(call, record, result);
+    return record_intent_result(call, record, result, attachment);
   }
   const std::byte* data = record.get_data();
   for_each_segment(call.get_segments(), record.data_size, [&](std::byte* part, size_t size) {

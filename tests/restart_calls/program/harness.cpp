@@ -89,7 +89,9 @@ void imitate_shared_file_system() {
 
 long imitate_fdatasync(int descriptor) {
   const std::string path = get_descriptor_path(descriptor).get_text();
-  if (path.find("/files/") == std::string::npos) return 0;
+  if (!path.starts_with(
+          fmt::format("{}/files/", get_descriptor_path(kDirectoryDescriptor).get_text())))
+    return 0;
   if (call_kernel(SYS_unlinkat, kDirectoryDescriptor, "sync_error", 0) == 0) return -EIO;
   const long source = call_kernel(SYS_open, path.c_str(), O_RDONLY);
   const long target = call_kernel(SYS_openat, kDirectoryDescriptor,
