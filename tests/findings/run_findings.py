@@ -24,7 +24,7 @@ EXIT_TIMEOUT_SECONDS = 15
 VERDICTS = {0: "PASS", 1: "BUG", 2: "NOT_REACHED", 124: "TIMEOUT"}
 # As PID 1, this shell reaps orphans, and its exit kills all processes of the finding. SIGTERM must
 # reach the script first, whose EXIT trap may have to thaw a file system.
-INIT_SCRIPT = """ip link set lo up || exit 2
+INIT_SCRIPT = """ip link set lo up && mount -t tmpfs tmpfs /dev/shm || exit 2
 timeout "$@" &
 trap 'kill $!; wait $!' TERM
 wait $!"""

@@ -2,6 +2,7 @@
 # Kills the node of rank 0 of a Python solver that uses a thread pool and prints each step's
 # duration. `control` computes on the initial thread instead.
 source "$(dirname "$0")/../support/common.sh"
+export OMP_NUM_THREADS=1
 select_python_with_wheel
 mode=threads
 [ "$1" = control ] && mode=serial

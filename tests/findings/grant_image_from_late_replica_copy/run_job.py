@@ -4,10 +4,10 @@ between nodes 0 and 2 for LOSS_SECONDS while one barrier completes.
 
 import os
 import shutil
-import subprocess
 import sys
 import time
 
+from local_job import start_job
 from packet_loss import drop_packets, remove_rules
 
 NODE_COUNT = 4
@@ -17,29 +17,7 @@ loss_seconds = float(sys.argv[1])
 for directory in ("run", "flags"):
     shutil.rmtree(directory, ignore_errors=True)
 os.mkdir("flags")
-job = subprocess.Popen(
-    [
-        "timeout",
-        "-s",
-        "KILL",
-        "45",
-        "tidemark",
-        "run",
-        "--nodes",
-        str(NODE_COUNT),
-        "--run-directory",
-        "run",
-        "--checkpoint-directory",
-        os.getcwd(),
-        "--",
-        "./program",
-        os.path.abspath("flags"),
-    ],
-    stdin=subprocess.DEVNULL,
-    stdout=subprocess.PIPE,
-    stderr=subprocess.STDOUT,
-    text=True,
-)
+job = start_job(45, NODE_COUNT, [os.path.abspath("flags")])
 arrival_count = 0
 for line in job.stdout:
     if not line.endswith("arrives\n"):

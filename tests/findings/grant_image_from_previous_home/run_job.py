@@ -4,10 +4,10 @@ between nodes 0 and 5 for LOSS_SECONDS before the barrier that moves a page's ho
 
 import os
 import shutil
-import subprocess
 import sys
 import time
 
+from local_job import start_job
 from packet_loss import drop_packets, remove_rules
 
 
@@ -15,29 +15,7 @@ loss_seconds = float(sys.argv[1])
 for directory in ("run", "flags"):
     shutil.rmtree(directory, ignore_errors=True)
 os.mkdir("flags")
-job = subprocess.Popen(
-    [
-        "timeout",
-        "-s",
-        "KILL",
-        "45",
-        "tidemark",
-        "run",
-        "--nodes",
-        "7",
-        "--run-directory",
-        "run",
-        "--checkpoint-directory",
-        os.getcwd(),
-        "--",
-        "./program",
-        os.path.abspath("flags"),
-    ],
-    stdin=subprocess.DEVNULL,
-    stdout=subprocess.PIPE,
-    stderr=subprocess.STDOUT,
-    text=True,
-)
+job = start_job(45, 7, [os.path.abspath("flags")])
 for line in job.stdout:
     if line != "ready\n":
         print(line, end="")

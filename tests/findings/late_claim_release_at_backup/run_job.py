@@ -6,10 +6,10 @@ it kills node 5, if KILLS_NODE is 1.
 import os
 import shutil
 import signal
-import subprocess
 import sys
 import time
 
+from local_job import start_job
 from packet_loss import drop_packets, read_node_pid, remove_rules
 
 NODE_COUNT = 8
@@ -19,29 +19,7 @@ loss_seconds, kills_node = float(sys.argv[1]), sys.argv[2] == "1"
 for directory in ("run", "flags"):
     shutil.rmtree(directory, ignore_errors=True)
 os.mkdir("flags")
-job = subprocess.Popen(
-    [
-        "timeout",
-        "-s",
-        "KILL",
-        "45",
-        "tidemark",
-        "run",
-        "--nodes",
-        str(NODE_COUNT),
-        "--run-directory",
-        "run",
-        "--checkpoint-directory",
-        os.getcwd(),
-        "--",
-        "./program",
-        os.path.abspath("flags"),
-    ],
-    stdin=subprocess.DEVNULL,
-    stdout=subprocess.PIPE,
-    stderr=subprocess.STDOUT,
-    text=True,
-)
+job = start_job(45, NODE_COUNT, [os.path.abspath("flags")])
 arrival_count = 0
 for line in job.stdout:
     if line.endswith("arrives\n"):

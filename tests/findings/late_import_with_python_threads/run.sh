@@ -3,6 +3,7 @@
 # module that had no bytecode file yet. `control` makes Python write no bytecode files.
 source "$(dirname "$0")/../support/common.sh"
 source "$support_directory/python_solver.sh"
+export OMP_NUM_THREADS=1
 select_python_with_wheel scipy
 # One arena excludes the allocator's own file access, which is a separate cause of divergence.
 export MALLOC_ARENA_MAX=1

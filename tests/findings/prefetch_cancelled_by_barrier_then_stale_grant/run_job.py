@@ -3,12 +3,11 @@ Before the scan of each round, it drops the packets of node 3 that exceed MAX_PA
 LOSS_SECONDS.
 """
 
-import os
 import shutil
-import subprocess
 import sys
 import time
 
+from local_job import start_job
 from packet_loss import apply_rules, list_port_pairs, remove_rules
 
 OWNER_NODE = 3
@@ -26,30 +25,7 @@ def drop_large_packets():
 
 loss_seconds = float(sys.argv[1])
 shutil.rmtree("run", ignore_errors=True)
-job = subprocess.Popen(
-    [
-        "timeout",
-        "-s",
-        "KILL",
-        "70",
-        "tidemark",
-        "run",
-        "--nodes",
-        "4",
-        "--run-directory",
-        "run",
-        "--checkpoint-directory",
-        os.getcwd(),
-        "--",
-        "./program",
-        sys.argv[3],
-        sys.argv[2],
-    ],
-    stdin=subprocess.DEVNULL,
-    stdout=subprocess.PIPE,
-    stderr=subprocess.STDOUT,
-    text=True,
-)
+job = start_job(70, 4, [sys.argv[3], sys.argv[2]])
 for line in job.stdout:
     if line != "scan\n":
         print(line, end="", flush=True)

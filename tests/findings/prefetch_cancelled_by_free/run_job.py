@@ -5,10 +5,10 @@ bulk lanes but not their control lanes.
 
 import os
 import shutil
-import subprocess
 import sys
 import time
 
+from local_job import start_job
 from packet_loss import apply_rules, list_listening_ports, remove_rules
 
 NODE_COUNT = 6
@@ -27,29 +27,7 @@ loss_seconds = float(sys.argv[1])
 for directory in ("run", "flags"):
     shutil.rmtree(directory, ignore_errors=True)
 os.mkdir("flags")
-job = subprocess.Popen(
-    [
-        "timeout",
-        "-s",
-        "KILL",
-        "45",
-        "tidemark",
-        "run",
-        "--nodes",
-        str(NODE_COUNT),
-        "--run-directory",
-        "run",
-        "--checkpoint-directory",
-        os.getcwd(),
-        "--",
-        "./program",
-        os.path.abspath("flags"),
-    ],
-    stdin=subprocess.DEVNULL,
-    stdout=subprocess.PIPE,
-    stderr=subprocess.STDOUT,
-    text=True,
-)
+job = start_job(45, NODE_COUNT, [os.path.abspath("flags")])
 arrival_count = 0
 for line in job.stdout:
     if not line.endswith("arrives\n"):

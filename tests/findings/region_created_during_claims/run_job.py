@@ -5,10 +5,10 @@ nothing.
 
 import os
 import shutil
-import subprocess
 import sys
 import time
 
+from local_job import start_job
 from packet_loss import drop_packets, remove_rules
 
 NODE_COUNT = 8
@@ -18,29 +18,7 @@ first_node, second_node = map(int, sys.argv[1:3])
 shutil.rmtree("run", ignore_errors=True)
 if os.path.exists("start"):
     os.remove("start")
-job = subprocess.Popen(
-    [
-        "timeout",
-        "-s",
-        "KILL",
-        "40",
-        "tidemark",
-        "run",
-        "--nodes",
-        str(NODE_COUNT),
-        "--run-directory",
-        "run",
-        "--checkpoint-directory",
-        os.getcwd(),
-        "--",
-        "./program",
-        os.path.abspath("start"),
-    ],
-    stdin=subprocess.DEVNULL,
-    stdout=subprocess.PIPE,
-    stderr=subprocess.STDOUT,
-    text=True,
-)
+job = start_job(40, NODE_COUNT, [os.path.abspath("start")])
 arrival_count = 0
 for line in job.stdout:
     if not line.endswith("arrives\n"):

@@ -2,6 +2,7 @@
 # Kills the node of rank 0 after that rank has replaced the restart file, which all ranks have read
 # and not closed. `control` closes the file after reading it.
 source "$(dirname "$0")/../support/common.sh"
+export OMP_NUM_THREADS=1
 select_python_with_wheel
 mode=open
 [ "$1" = control ] && mode=closed

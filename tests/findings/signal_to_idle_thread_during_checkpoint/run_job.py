@@ -6,9 +6,10 @@ import glob
 import os
 import shutil
 import signal
-import subprocess
 import sys
 import time
+
+from local_job import start_job
 
 
 def read_text(path):
@@ -35,29 +36,8 @@ shutil.rmtree("run", ignore_errors=True)
 for name in ("stop", "continue"):
     if os.path.exists(name):
         os.remove(name)
-job = subprocess.Popen(
-    [
-        "timeout",
-        "60",
-        "tidemark",
-        "run",
-        "--nodes",
-        "3",
-        "--replication",
-        sys.argv[2],
-        "--max-replay-time",
-        "3",
-        "--run-directory",
-        "run",
-        "--checkpoint-directory",
-        os.getcwd(),
-        "--",
-        "./program",
-    ],
-    stdin=subprocess.DEVNULL,
-    stdout=subprocess.PIPE,
-    stderr=subprocess.STDOUT,
-    text=True,
+job = start_job(
+    60, 3, [], ["--replication", sys.argv[2], "--max-replay-time", "3"], timeout_signal="TERM"
 )
 for line in job.stdout:
     print(line, end="", flush=True)

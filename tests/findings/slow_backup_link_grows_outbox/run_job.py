@@ -7,10 +7,10 @@ is restored, and KILLED_NODE is killed unless it is -1.
 import os
 import shutil
 import signal
-import subprocess
 import sys
 import time
 
+from local_job import start_job
 from packet_loss import apply_rules, list_port_pairs, read_node_pid, remove_rules
 
 NODE_COUNT = 4
@@ -35,31 +35,8 @@ fault, killed_node, update_count = sys.argv[1], int(sys.argv[2]), sys.argv[3]
 for directory in ("run", "flags"):
     shutil.rmtree(directory, ignore_errors=True)
 os.mkdir("flags")
-job = subprocess.Popen(
-    [
-        "timeout",
-        "-s",
-        "KILL",
-        "160",
-        "tidemark",
-        "run",
-        "--nodes",
-        str(NODE_COUNT),
-        "--run-directory",
-        "run",
-        "--verbose",
-        "--checkpoint-directory",
-        os.getcwd(),
-        *sys.argv[4:],
-        "--",
-        "./program",
-        os.path.abspath("flags"),
-        update_count,
-    ],
-    stdin=subprocess.DEVNULL,
-    stdout=subprocess.PIPE,
-    stderr=subprocess.STDOUT,
-    text=True,
+job = start_job(
+    160, NODE_COUNT, [os.path.abspath("flags"), update_count], ["--verbose", *sys.argv[4:]]
 )
 for line in job.stdout:
     print(line, end="", flush=True)

@@ -5,10 +5,10 @@ Rank 6 starts WRITE_DELAY_SECONDS later.
 
 import os
 import shutil
-import subprocess
 import sys
 import time
 
+from local_job import start_job
 from packet_loss import drop_packets, remove_rules
 
 NODE_COUNT = 8
@@ -18,29 +18,7 @@ loss_seconds, write_delay_seconds = map(float, sys.argv[1:3])
 for directory in ("run", "flags"):
     shutil.rmtree(directory, ignore_errors=True)
 os.mkdir("flags")
-job = subprocess.Popen(
-    [
-        "timeout",
-        "-s",
-        "KILL",
-        "25",
-        "tidemark",
-        "run",
-        "--nodes",
-        str(NODE_COUNT),
-        "--run-directory",
-        "run",
-        "--checkpoint-directory",
-        os.getcwd(),
-        "--",
-        "./program",
-        os.path.abspath("flags"),
-    ],
-    stdin=subprocess.DEVNULL,
-    stdout=subprocess.PIPE,
-    stderr=subprocess.STDOUT,
-    text=True,
-)
+job = start_job(25, NODE_COUNT, [os.path.abspath("flags")])
 arrival_count = 0
 for line in job.stdout:
     if not line.endswith("arrives\n"):

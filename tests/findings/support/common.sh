@@ -49,9 +49,8 @@ select_python() {
   done
 }
 
-# Usage: select_python_with_wheel [MODULE...]. Imports tidemark from its wheel, and limits OpenMP to one thread.
+# Usage: select_python_with_wheel [MODULE...]. Imports tidemark from its wheel.
 select_python_with_wheel() {
-  export OMP_NUM_THREADS=1
   python_package=$(ls "$(pkg-config --variable=libdir tidemark)"/../share/tidemark/*.whl) select_python "$@"
 }
 

@@ -3,8 +3,7 @@
 #include <tidemark/tidemark.h>
 #include <unistd.h>
 
-/* clang-tidy does not find GCC's omp.h. */
-int omp_get_thread_num(void);
+#include "openmp_functions.h"
 
 enum { ROW_COUNT = 200, COLUMN_COUNT = 100, STEP_COUNT = 100, KILL_STEP = 60 };
 
