@@ -11,5 +11,5 @@ wait_until 21 eval "grep -q 'STEP 20' output.log" || finish_test 2 "NOT REACHED:
 node_pid=$(cat run/node-1.pid); kill -STOP -- -$node_pid
 wait_until 21 eval "grep -q 'evicted node 1' job.log" || { kill -CONT -- -$node_pid; finish_test 2 "NOT REACHED: no eviction"; }
 line_count=$(wc -l <output.log); kill -CONT -- -$node_pid
-wait_until 30 '(($(wc -l <output.log) > line_count + 20))' && finish_test 0 "PASS: the job continued"
+wait_until 31 eval '(($(wc -l <output.log) > line_count + 20))' && finish_test 0 "PASS: the job continued"
 cut -c 1-200 job.log; finish_test 1 "BUG: the woken node did not rejoin, and the job is lost"

@@ -7,7 +7,7 @@ start_job() {
   tidemark run --nodes 8 --memory-limit "${MEMORY_LIMIT:-440M}" --run-directory run --snapshot-directory snapshots "$@" -- ./steps $allocation \
     </dev/null >output.log 2>job.log &
   job_pid=$!
-  wait_until 90 '(($(grep -c STEP output.log) >= 16)) || ! kill -0 $job_pid 2>/dev/null' && kill -0 $job_pid 2>/dev/null
+  wait_until 91 eval '(($(grep -c STEP output.log) >= 16)) || ! kill -0 $job_pid 2>/dev/null' && kill -0 $job_pid 2>/dev/null
 }
 start_job && tidemark snapshot --run-directory run || { cat job.log; finish_test 2 "NOT REACHED: the first job failed"; }
 kill $job_pid; wait; cat job.log
