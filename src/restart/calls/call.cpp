@@ -23,6 +23,7 @@ constexpr uint32_t kGetTerminalSettings2 = 0x802c542a;
 Call::Call(const CallDescription& description, const SystemCallArguments& arguments)
     : CallDescription(description), arguments(arguments) {
   if (effect == Effect::open && path_index != kNoArgument) refine_open();
+  if (number == SYS_preadv2 || number == SYS_pwritev2) refine_vector_transfer();
   if (number == SYS_fcntl) refine_fcntl();
   if (number == SYS_ioctl) refine_ioctl();
   // The exchange of two paths leaves no trace of whether it has happened.
@@ -41,6 +42,15 @@ void Call::refine_open() {
   }
   static_cast<CallDescription&>(*this) = *find_call_description(SYS_openat);
   if ((get_open_flags() & (O_CREAT | O_TRUNC)) != 0) treatment = Treatment::output;
+}
+
+// Without flags, these calls equal older ones. The offset -1 means that of the descriptor.
+void Call::refine_vector_transfer() {
+  if (static_cast<int>(arguments[5]) != 0) return;
+  const bool has_own_offset = arguments[3] != -1;
+  static_cast<CallDescription&>(*this) =
+      *find_call_description(number == SYS_preadv2 ? (has_own_offset ? SYS_preadv : SYS_readv)
+                                                   : (has_own_offset ? SYS_pwritev : SYS_writev));
 }
 
 void Call::refine_fcntl() {

@@ -38,6 +38,7 @@ class Call : public CallDescription {
 
  private:
   void refine_open();
+  void refine_vector_transfer();
   void refine_fcntl();
   void refine_ioctl();
 
