@@ -60,6 +60,26 @@ TEST_F(SharedFileSystemTest, AReplayDoesNotCrossAFailedSync) {
   expect_failure(restore_process(), kReplayFailedStatus, "log.txt failed");
 }
 
+TEST_F(CallLogTest, AnAppendIsNotConfusedWithEqualOnesOfOtherProcesses) {
+  const std::string line = "step 0\n";
+  int ambiguous_point_count = 0;
+  for (int point = 0; point < 6; ++point) {
+    SCOPED_TRACE(testing::Message() << "kill point " << point);
+    ASSERT_EQ(record_scenario("append_to_shared_file", point).exit_status, kKilledStatus);
+    std::ofstream(files_ / "shared.txt", std::ios::app) << line << line;
+    const ProcessResult result = restore_process();
+    if (result.exit_status == 0) {
+      EXPECT_EQ(read_file(files_ / "shared.txt"),
+                "step 0\nstep 0\nstep 0\nstep 1\nstep 2\nstep 3\n");
+    } else {
+      expect_failure(result, kReplayFailedStatus, "does not show whether that write has happened");
+      ++ambiguous_point_count;
+    }
+  }
+  // Only the two between the intent and the result.
+  EXPECT_EQ(ambiguous_point_count, 2);
+}
+
 TEST_F(SharedFileSystemTest, AReplacedFileIsNamed) {
   ASSERT_EQ(record_scenario("grow_one_file", 6).exit_status, kKilledStatus);
   // The new file may get the same inode number. Birth times have the resolution of a timer tick.

@@ -4,6 +4,7 @@
 #include <linux/magic.h>
 #include <sys/statfs.h>
 #include <sys/statvfs.h>
+#include <sys/sysmacros.h>
 
 #include <algorithm>
 #include <climits>
@@ -18,6 +19,17 @@ namespace {
 constexpr long kGeneratedFileSystems[] = {PROC_SUPER_MAGIC, SYSFS_MAGIC, CGROUP_SUPER_MAGIC,
                                           CGROUP2_SUPER_MAGIC, DEBUGFS_MAGIC};
 
+constexpr size_t kMaxDeviceCount = 256;
+// Linux's device numbers have only 12 bits for the major number.
+constexpr unsigned kUnusedMajorBit = 1 << 12;
+
+struct DeviceTranslation {
+  uint64_t kernel_number = 0;
+  uint64_t program_number = 0;
+};
+
+constinit std::array<DeviceTranslation, kMaxDeviceCount> device_translations;
+constinit std::atomic<size_t> device_count = 0;
 constinit uint64_t cached_host_id = 0;
 // Never destroyed: exit handlers make system calls too.
 constinit std::vector<PathChange>* path_changes = nullptr;
@@ -51,6 +63,17 @@ std::vector<std::string> list_later_paths(const std::string& path) {
     paths.insert(paths.begin(), std::move(new_path));
   }
   return paths;
+}
+
+void add_device_translation(int descriptor, const FileLocation& expected) {
+  const struct stat status = get_descriptor_status(descriptor).status;
+  const auto translations = std::span(device_translations).first(device_count);
+  if (status.st_ino != expected.inode || device_count == kMaxDeviceCount ||
+      std::ranges::count(translations, status.st_dev, &DeviceTranslation::kernel_number) != 0) {
+    return;
+  }
+  device_translations[device_count] = {status.st_dev, expected.device};
+  ++device_count;
 }
 
 bool is_on_other_host(const FileLocation& location) {
@@ -91,6 +114,7 @@ FileLocation locate_file(int descriptor) {
   if (std::ranges::count(kGeneratedFileSystems, file_system.f_type) != 0) return location;
   if (is_on_host_local_file_system(descriptor)) location.host_id = get_host_id();
   location.inode = status.st_ino;
+  location.device = translate_device_number(status.st_dev);
   location.size = status.st_size;
   location.is_on_read_only_mount = (file_system.f_flags & ST_RDONLY) != 0;
   struct statx extended_status {};
@@ -104,6 +128,7 @@ FileLocation locate_file(int descriptor) {
 
 void prepare_file_search(std::vector<PathChange> changes) {
   cached_host_id = 0;
+  device_count = 0;
   delete std::exchange(path_changes, new std::vector(std::move(changes)));
 }
 
@@ -129,6 +154,7 @@ long open_located_file(const FileLocation& location, const char* program_path, i
       continue;
     }
     const bool is_found = is_same_file(location, locate_file(static_cast<int>(handle)));
+    if (is_found) add_device_translation(static_cast<int>(handle), location);
     if (is_found && (flags & O_PATH) != 0) return handle;
     if (is_found) result = open_new_description(handle, flags);
     call_kernel(SYS_close, handle);
@@ -154,6 +180,16 @@ long open_new_description(long descriptor, int flags) {
     call_kernel(SYS_chmod, path.get_text(), status.st_mode);
   }
   return result;
+}
+
+uint64_t translate_device_number(uint64_t device) {
+  bool is_taken = false;
+  for (const auto& [kernel_number, program_number] :
+       std::span(device_translations).first(device_count)) {
+    if (kernel_number == device) return program_number;
+    is_taken |= program_number == device;
+  }
+  return is_taken ? makedev(major(device) | kUnusedMajorBit, minor(device)) : device;
 }
 
 void enter_working_directory(const std::string& path, bool is_needed) {

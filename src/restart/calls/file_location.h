@@ -17,13 +17,15 @@ struct FileLocation {
   uint64_t host_id = 0;
   // Zero for a directory, a device, or a file that the kernel generates.
   uint64_t inode = 0;
+  // The st_dev that the program sees.
+  uint64_t device = 0;
   // Zero if the file system does not report it. Inode numbers are reused.
   int64_t birth_time_ns = 0;
   int64_t size = 0;
   // Other hosts have a copy of the file, with another inode number.
   bool is_on_read_only_mount = false;
 
-  TIDEMARK_FIELDS(path, host_id, inode, birth_time_ns, size, is_on_read_only_mount)
+  TIDEMARK_FIELDS(path, host_id, inode, device, birth_time_ns, size, is_on_read_only_mount)
 };
 
 // A rename() or link() of the log. Both paths are like FileLocation::path.
@@ -48,6 +50,10 @@ long open_located_file(const FileLocation& location, const char* program_path, i
 // Opens the file of `descriptor` with a new open file description, also if its owner lacks the
 // permission. Returns the descriptor or a negated error number.
 long open_new_description(long descriptor, int flags);
+
+// Each host numbers its mounts itself. Converts an st_dev of this host to the one that the program
+// has seen for the files that open_located_file() has found. Thread-safe.
+uint64_t translate_device_number(uint64_t device);
 
 // Enters the directory that had `path`. If `is_needed`, the replay fails unless that succeeds.
 void enter_working_directory(const std::string& path, bool is_needed);

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "restart/calls/call.h"
+#include "restart/calls/descriptor_table.h"
 #include "restart/calls/file_location.h"
 #include "restart/calls/file_locks.h"
 #include "restart/calls/log_state.h"
@@ -49,6 +50,15 @@ long write_bytes(int descriptor, std::span<const std::byte> bytes, int64_t offse
     if (offset >= 0) offset += result;
   }
   return 0;
+}
+
+// Counts the occurrences that do not overlap.
+size_t count_matches(std::span<const std::byte> bytes, const ByteVector& pattern) {
+  for (size_t count = 0;; ++count) {
+    const void* match = ::memmem(bytes.data(), bytes.size(), pattern.data(), pattern.size());
+    if (match == nullptr) return count;
+    bytes = bytes.subspan(static_cast<const std::byte*>(match) - bytes.data() + pattern.size());
+  }
 }
 
 // A lost part of a file is absent, or a hole.
@@ -106,15 +116,26 @@ bool has_other_bytes(int descriptor, std::span<const iovec> segments, size_t siz
 }
 
 long complete_append(int descriptor, std::span<const iovec> segments, size_t size, int64_t offset) {
+  if (size == 0) return 0;
   const ByteVector expected = gather_bytes(segments, size);
   ByteVector present;
-  for (const size_t max_size : {size, size + kMaxSearchSize}) {
-    const long result = read_bytes(descriptor, offset, max_size, present);
-    if (result < 0) return result;
-    if (::memmem(present.data(), present.size(), expected.data(), size) != nullptr) return 0;
+  if (const long result = read_bytes(descriptor, offset, size + kMaxSearchSize, present);
+      result < 0) {
+    return result;
+  }
+  const size_t match_count = count_matches(present, expected);
+  if (match_count == 1) return 0;
+  if (match_count > 1) {
+    fail_replay(FixedMessage(
+        "other processes have appended the {} bytes of its last write to {} too, so the file does "
+        "not show whether that write has happened",
+        size, get_descriptor_path(descriptor).get_text()));
   }
   // An append at the end must stay one, because another process may append at the same time.
-  if (!present.empty() && has_only_lost_differences(present, expected)) {
+  if (present.size() < size && std::equal(present.begin(), present.end(), expected.begin())) {
+    return write_bytes(descriptor, std::span(expected).subspan(present.size()), -1);
+  }
+  if (has_only_lost_differences(present, expected)) {
     return write_segments(descriptor, segments, size, offset);
   }
   return write_bytes(descriptor, expected, -1);

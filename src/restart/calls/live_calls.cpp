@@ -1,6 +1,7 @@
 #include "restart/calls/live_calls.h"
 
 #include <fcntl.h>
+#include <sys/sysmacros.h>
 
 #include <memory>
 
@@ -141,6 +142,24 @@ Bytes track_effect(const Call& call, CallRecord& record, const DescriptorStatus&
   return {};
 }
 
+// The program keeps the device numbers of its first host.
+long execute_with_translation(const Call& call) {
+  const long result = call.execute_call();
+  if (result != 0 || !log_state.is_restored) return result;
+  if (call.number == SYS_statx) {
+    auto& status = *static_cast<struct statx*>(call.get_segments().front().iov_base);
+    const dev_t device =
+        translate_device_number(makedev(status.stx_dev_major, status.stx_dev_minor));
+    status.stx_dev_major = major(device);
+    status.stx_dev_minor = minor(device);
+  } else if (call.number == SYS_stat || call.number == SYS_lstat || call.number == SYS_fstat ||
+             call.number == SYS_newfstatat) {
+    auto& status = *static_cast<struct stat*>(call.get_segments().front().iov_base);
+    status.st_dev = translate_device_number(status.st_dev);
+  }
+  return result;
+}
+
 long execute_with_sync(const Call& call) {
   const int descriptor = call.get_descriptor();
   if (call.effect == Effect::lock) return execute_lock_call(call);
@@ -151,7 +170,7 @@ long execute_with_sync(const Call& call) {
     sync_descriptor(static_cast<int>(call.arguments[1]));
   }
   if (!is_application_descriptor(descriptor) || (!is_sync && call.effect != Effect::close)) {
-    return call.execute_call();
+    return execute_with_translation(call);
   }
   // Replay does not touch a file that the log closes.
   if (!is_sync) sync_descriptor(descriptor);
@@ -187,8 +206,10 @@ long finish_record(const Call& call, CallRecord& record, const DescriptorStatus&
   }
   update_write_run(record, is_repetition);
   count_stream_bytes(descriptor.stream, result);
-  // The path does not show which process has created or removed it.
-  if (has_path_precondition(call)) replicate_synced_records();
+  // The file system does not show which process has created or removed a path, or appended bytes.
+  const bool is_append = call.effect == Effect::write && descriptor.kind == DescriptorKind::file &&
+                         is_appending(call.get_descriptor());
+  if (is_append || has_path_precondition(call)) replicate_synced_records();
   return result;
 }
 
@@ -238,7 +259,7 @@ long execute_unrecorded_call(const Call& call) {
   const DescriptorStatus descriptor = inspect_descriptor(call);
   if (call.effect == Effect::lock && is_recorded_thread) return execute_lock_call(call);
   if (!has_external_effect(call, descriptor) && descriptor.kind != DescriptorKind::stream) {
-    return call.execute_call();
+    return execute_with_translation(call);
   }
   // Cancellation unwinds this function.
   ++unrecorded_effect_count;
