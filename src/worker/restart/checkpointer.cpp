@@ -89,6 +89,10 @@ void Checkpointer::prepare_commit(CommitRequest& request) {
 
 void Checkpointer::record_commit(const Committed& reply) {
   has_acquired_since_commit_ = has_attempted_in_barrier_ = false;
+  record_reply(reply);
+}
+
+void Checkpointer::record_reply(const Committed& reply) {
   if (reply.is_checkpoint_due) trigger_.record_request(!context_.log.is_recording(), Clock::now());
 }
 
@@ -96,7 +100,8 @@ void Checkpointer::record_grant(bool is_acquire, Granted& grant) {
   has_acquired_since_commit_ |= is_acquire && grant.status != TDM_TIMED_OUT;
   const bool is_outdated = std::exchange(has_attempted_in_barrier_, false);
   const bool is_protected = context_.log.is_recording();
-  if (grant.is_checkpoint_due && !is_outdated) trigger_.record_request(!is_protected, Clock::now());
+  // The node asks only once, and may have done so after an attempt in this barrier.
+  if (grant.is_checkpoint_due) trigger_.record_request(!is_protected, Clock::now());
   if (std::exchange(is_in_barrier_, false)) {
     trigger_.record_barrier(grant.barrier_results, is_protected && !is_outdated);
   }

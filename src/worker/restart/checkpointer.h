@@ -35,6 +35,8 @@ class Checkpointer {
   bool begin_commit();
   void prepare_commit(CommitRequest& request);
   void record_commit(const Committed& reply);
+  // Each reply can have the node's request for a checkpoint, which it does not repeat.
+  void record_reply(const Committed& reply);
   void record_grant(bool is_acquire, Granted& grant);
 
   // The synchronizing thread calls these three without the mutex.
@@ -72,7 +74,7 @@ class Checkpointer {
   bool has_awaited_shutdown_ = false;
   bool takes_checkpoints_ = false;
   bool is_in_barrier_ = false;
-  // A request in the grant of this barrier was sent before the node knew of this attempt.
+  // This attempt has answered the checkpoint flag among the results of this barrier.
   bool has_attempted_in_barrier_ = false;
   // The node reserves only the locks that the rank held at a commit or an output.
   bool has_acquired_since_commit_ = false;

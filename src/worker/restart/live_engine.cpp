@@ -156,7 +156,9 @@ Granted LiveEngine::repeat_timeout(LockId lock_id, const SignalBlocker& signal_b
 }
 
 void LiveEngine::start_wait(ConditionId condition_id) {
-  run_locked([&](WorkerLock&) { context_.call_node<Committed>(WaitRequest{condition_id}); });
+  run_locked([&](WorkerLock&) {
+    checkpointer_.record_reply(context_.call_node<Committed>(WaitRequest{condition_id}));
+  });
   is_awaiting_condition_ = true;
 }
 
