@@ -79,10 +79,39 @@ struct CheckpointStore::Files {
     return std::bind_front(&StoredFile::read_cached, &checkpoint);
   }
 
+  // Keeps `bytes` in memory if this or an earlier call fails to write them. Returns the first
+  // error.
+  std::optional<std::string> append_inputs(uint64_t offset, const Bytes& bytes,
+                                           const std::string& directory) {
+    if (bytes.empty()) return std::nullopt;
+    try {
+      if (unwritten_inputs.empty()) return log.write_at(offset, bytes, directory), std::nullopt;
+    } catch (const std::exception& write_error) {
+      unwritten_inputs[offset] = bytes;
+      return write_error.what();
+    }
+    unwritten_inputs[offset] = bytes;
+    return std::nullopt;
+  }
+
+  FileDescriptor open_log() const {
+    if (unwritten_inputs.empty()) return log.open_again();
+    StoredFile copy{create_memory_file("tidemark-input-log", 0)};
+    const uint64_t written_size = unwritten_inputs.begin()->first;
+    for (uint64_t offset = 0; offset < written_size; offset += kInputBufferSize) {
+      const size_t size = std::min<uint64_t>(kInputBufferSize, written_size - offset);
+      copy.write_at(offset, log.read_cached(offset, size), "memory");
+    }
+    for (const auto& [offset, bytes] : unwritten_inputs) copy.write_at(offset, bytes, "memory");
+    return copy.open_again();
+  }
+
   StoredFile checkpoint;
   // It exists once a newer checkpoint has used this one as its base.
   std::optional<FileDeltaEncoder> encoder;
   StoredFile log;
+  // The end of the log, by offset.
+  std::map<uint64_t, Bytes> unwritten_inputs;
   std::string error;
 };
 
@@ -108,10 +137,14 @@ void CheckpointStore::run_task(ShardId shard, CheckpointId checkpoint,
       if (on_done) asio::post(io_context_, on_done);
     } catch (const std::exception& error) {
       files->error = error.what();
-      asio::post(io_context_,
-                 [=, this, text = files->error] { fail_checkpoint(shard, checkpoint, text); });
+      post_error(shard, checkpoint, files->error);
     }
   });
+}
+
+void CheckpointStore::post_error(ShardId shard, CheckpointId checkpoint, std::string error) {
+  asio::post(io_context_,
+             [=, this, error = std::move(error)] { fail_checkpoint(shard, checkpoint, error); });
 }
 
 bool CheckpointStore::is_open(ShardId shard, CheckpointId checkpoint) const {
@@ -167,8 +200,10 @@ InputLogSummary CheckpointStore::summarize_input_log(ShardId shard, CheckpointId
 
 void CheckpointStore::adopt_checkpoint(ShardId shard, CheckpointId checkpoint, FileDescriptor file,
                                        uint64_t size) {
-  shards_.at(shard).checkpoints.at(checkpoint).size = size;
-  if (!check_size(shard)) return release_file(std::move(file));
+  StoredCheckpoint& stored = shards_.at(shard).checkpoints.at(checkpoint);
+  stored.size = size;
+  stored.is_incomplete |= !check_size(shard);
+  if (stored.is_incomplete) return release_file(std::move(file));
   run_task(shard, checkpoint,
            [file = std::make_shared<FileDescriptor>(std::move(file))](Files& files) {
              if (file->get() < 0) throw std::runtime_error("it has no free descriptor (ulimit -n)");
@@ -202,15 +237,17 @@ void CheckpointStore::store_part(const PartAddress& address, Bytes bytes,
   if (!is_open(address.shard, address.checkpoint)) return;
   const bool is_image = address.file == CheckpointFile::image;
   auto& checkpoints = shards_.at(address.shard).checkpoints;
+  StoredCheckpoint& stored = checkpoints.at(address.checkpoint);
   const std::optional<FileDelta> delta =
       address.base ? decode_value<FileDelta>(bytes) : FileDelta{{{bytes}}};
   if (!delta || (address.base && !is_open(address.shard, *address.base))) {
+    stored.is_incomplete = true;
     return fail_shard(address.shard, "a part of the checkpoint is malformed or lacks its base");
   }
   const std::shared_ptr<Files> base = address.base ? checkpoints.at(*address.base).files : nullptr;
-  uint64_t& size = checkpoints.at(address.checkpoint).size;
-  if (is_image) size = std::max(size, address.offset + delta->get_decoded_size());
-  if (!check_size(address.shard)) return;
+  if (is_image) stored.size = std::max(stored.size, address.offset + delta->get_decoded_size());
+  stored.is_incomplete |= !check_size(address.shard);
+  if (stored.is_incomplete) return;
   run_task(
       address.shard, address.checkpoint,
       [this, address, is_image, base, delta = *delta,
@@ -241,7 +278,9 @@ bool CheckpointStore::has_input_backlog() const { return is_queue_full() && !is_
 
 void CheckpointStore::store_inputs(ShardId shard, const Bytes& bytes) {
   const auto entry = shards_.find(shard);
-  if (entry == shards_.end() || !check_size(shard)) return;
+  if (entry == shards_.end()) return;
+  if (!check_size(shard)) entry->second.input_bytes_since_error += bytes.size();
+  if (entry->second.input_bytes_since_error > options_.max_memory_bytes) return drop_inputs(shard);
   const Clock::time_point now = Clock::now();
   for (auto& [checkpoint, stored] : entry->second.checkpoints) {
     stored.log_size += bytes.size();
@@ -254,22 +293,34 @@ void CheckpointStore::store_inputs(ShardId shard, const Bytes& bytes) {
   if (buffer.size() >= kInputBufferSize) write_inputs(shard, {});
 }
 
+void CheckpointStore::drop_inputs(ShardId shard) {
+  for (auto& [checkpoint, stored] : shards_.at(shard).checkpoints) stored.is_incomplete = true;
+}
+
 // While a checkpoint is pending, the inputs go into two logs. A replay thus reads a single file.
 void CheckpointStore::write_inputs(ShardId shard, const Bytes& last_bytes) {
   Shard& entry = shards_.at(shard);
   const Bytes buffered = Bytes::copy_from(std::exchange(entry.buffered_inputs, {}));
   const size_t size = buffered.size() + last_bytes.size();
-  if (size == 0 || !entry.error.empty()) return;
+  if (size == 0) return;
   if (is_queue_full() && is_write_overdue()) {
+    drop_inputs(shard);
+    if (!entry.error.empty()) return;
     return fail_shard(shard, fmt::format("the disk of {} has completed no write for {} s",
                                          options_.directory, options_.write_timeout.count()));
   }
   const std::shared_ptr<void> room = reserve_queue(size);
   for (const auto& [checkpoint, stored] : entry.checkpoints) {
+    if (stored.is_incomplete) continue;
     run_task(shard, checkpoint,
-             [this, buffered, last_bytes, room, offset = stored.log_size - size](Files& files) {
-               files.log.write_at(offset, buffered, options_.directory);
-               files.log.write_at(offset + buffered.size(), last_bytes, options_.directory);
+             [this, shard, id = checkpoint, buffered, last_bytes, room,
+              offset = stored.log_size - size](Files& files) mutable {
+               for (const Bytes& bytes : {buffered, last_bytes}) {
+                 if (auto error = files.append_inputs(offset, bytes, options_.directory)) {
+                   post_error(shard, id, std::move(*error));
+                 }
+                 offset += bytes.size();
+               }
              });
   }
 }
@@ -298,13 +349,13 @@ void CheckpointStore::open_replay_files(ShardId shard, CheckpointId checkpoint,
   const StoredCheckpoint stored = shards_.at(shard).checkpoints.at(checkpoint);
   asio::post(disk_thread_, [this, stored, shard_error = get_error(shard),
                             on_opened = std::move(on_opened)]() mutable {
-    ReplayFiles files{.error = shard_error.empty() ? stored.files->error : shard_error};
+    ReplayFiles files{.error = stored.is_incomplete ? shard_error : stored.files->error};
     try {
       if (files.error.empty()) {
-        files = {stored.files->checkpoint.open_again(), stored.files->log.open_again(),
-                 stored.log_size, stored.longest_input_gap};
+        files = {stored.files->checkpoint.open_again(), stored.files->open_log(), stored.log_size,
+                 stored.longest_input_gap};
       }
-    } catch (const std::system_error& error) {
+    } catch (const std::exception& error) {
       files.error = error.what();
     }
     asio::post(io_context_, [files = std::move(files), on_opened = std::move(on_opened)]() mutable {

@@ -34,7 +34,8 @@ class CheckpointStore {
     std::string directory;
     // The size of the inputs that wait for the disk, from which has_input_backlog() holds.
     size_t max_queued_bytes = 0;
-    // The bound on all files if the directory is on a tmpfs, where they take memory.
+    // The bound on all files if the directory is on a tmpfs, where they take memory. It also bounds
+    // the inputs that a shard keeps after an error.
     uint64_t max_memory_bytes = UINT64_MAX;
     // A disk that writes none of such a backlog for this long has failed.
     std::chrono::seconds write_timeout{30};
@@ -75,12 +76,16 @@ class CheckpointStore {
     uint64_t log_size = 0;
     Clock::time_point last_input_time;
     Clock::duration longest_input_gap{};
+    // The shard's error has dropped a part of it, or an input.
+    bool is_incomplete = false;
   };
   struct Shard {
     std::map<CheckpointId, StoredCheckpoint> checkpoints;
     // These are the end of each checkpoint's log, and are counted in its size.
     std::vector<std::byte> buffered_inputs;
     std::string error;
+    // A rebuild of unsent pages needs these inputs, until the primary has sent the pages.
+    uint64_t input_bytes_since_error = 0;
   };
 
   // Runs `task` on the disk thread, and then `on_done`, unless the checkpoint has had an error.
@@ -88,10 +93,14 @@ class CheckpointStore {
                 std::function<void()> on_done = {});
   bool is_open(ShardId shard, CheckpointId checkpoint) const;
   void fail_checkpoint(ShardId shard, CheckpointId checkpoint, const std::string& error);
+  // For the disk thread.
+  void post_error(ShardId shard, CheckpointId checkpoint, std::string error);
   // Reports an error that the caller has found, after the current event.
   void fail_shard(ShardId shard, std::string error);
   // Returns false if the shard has an error, or gets one because the files have become too large.
   bool check_size(ShardId shard);
+  // Makes all checkpoints of the shard incomplete.
+  void drop_inputs(ShardId shard);
   // Writes the buffered inputs, followed by `last_bytes`.
   void write_inputs(ShardId shard, const Bytes& last_bytes);
   // Counts `size` bytes as queued while the result exists.

@@ -179,6 +179,34 @@ TEST_F(CheckpointStoreTest, FailedWriteIsReportedOnceAndPreventsReplays) {
   EXPECT_EQ(open_files(kNewer).error, "");
 }
 
+TEST_F(CheckpointStoreTest, FullDiskKeepsTheStoredCheckpointAndAllItsInputs) {
+  store_.open_checkpoint(kShard, kOlder);
+  store_.store_part({kShard, kOlder, CheckpointFile::image, 3}, to_bytes("image"), [] {});
+  std::string expected(100'000, 'a');
+  store_.store_inputs(kShard, to_bytes(expected));
+  open_files(kOlder);
+
+  rlimit original{};
+  ASSERT_EQ(::getrlimit(RLIMIT_FSIZE, &original), 0);
+  const rlimit limit{150'000, original.rlim_max};
+  ASSERT_EQ(::setrlimit(RLIMIT_FSIZE, &limit), 0);
+  store_.open_checkpoint(kShard, kNewer);
+  store_.store_part({kShard, kNewer, CheckpointFile::image, 1 << 20}, to_bytes("x"), [] {});
+  for (const char character : {'b', 'c'}) {
+    const std::string input(100'000, character);
+    store_.store_inputs(kShard, to_bytes(input));
+    expected += input;
+    EXPECT_THAT(open_files(kNewer).error, HasSubstr("ulimit -f"));
+  }
+  ASSERT_EQ(::setrlimit(RLIMIT_FSIZE, &original), 0);
+
+  const ReplayFiles files = open_files(kOlder);
+  ASSERT_EQ(files.error, "");
+  EXPECT_TRUE(read_text(files.log) == expected);
+  EXPECT_EQ(read_text(files.checkpoint).substr(3), "image");
+  EXPECT_THAT(failed_shards_, testing::ElementsAre(kShard));
+}
+
 TEST_F(CheckpointStoreTest, FilesInMemoryHaveABound) {
   CheckpointStore store(io_context_, {"/dev/shm", 1 << 20, 5}, [](ShardId) {});
   store.open_checkpoint(kShard, kOlder);

@@ -66,8 +66,9 @@ struct ReplayOutcome {
 // take effect in the order of their calls. Implementations never call back synchronously: they pass
 // each callback to NodeProtocol::run_continuation(), also after the end of the caller's epoch.
 //
-// After an error the host drops the shard's operations and their callbacks, calls
-// NodeProtocol::handle_storage_error(), and has get_storage_error() until it retains nothing.
+// After an error the host drops the shard's transfers and their callbacks, calls
+// NodeProtocol::handle_storage_error(), and has get_storage_error() until it retains nothing. A
+// replay may still succeed if the error has not damaged its checkpoint.
 class ReplayHost {
  public:
   virtual ~ReplayHost() = default;
