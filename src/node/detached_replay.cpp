@@ -8,14 +8,14 @@
 namespace tidemark {
 namespace {
 
-// It bounds the repetitions of a rebuild that exhausts the machine's memory each time.
-constexpr unsigned kMaxProcessCount = 5;
+// The delay before a killed rebuild starts again doubles, so that a memory shortage can end.
+constexpr ReplayWatchdog::Duration kMinRetryDelay = std::chrono::milliseconds(50);
+constexpr ReplayWatchdog::Duration kMaxRetryDelay = std::chrono::seconds(10);
 
 }  // namespace
 
 void DetachedReplay::start_process(ReplayFiles files) try {
   if (!files.error.empty()) return finish_replay(files.error);
-  ++process_count_;
   WorkerSettings settings = build_worker_settings(context_.options, rank_);
   settings_.log_size = files.log_size;
   settings.replay = settings_;
@@ -52,7 +52,7 @@ void DetachedReplay::handle_exit(int wait_status) { wait_status_ = wait_status; 
 
 void DetachedReplay::handle_early_exit(int wait_status) {
   const std::string description = "its process " + describe_wait_status(wait_status);
-  if (!rebuild_files_ || process_count_ == kMaxProcessCount ||
+  if (!rebuild_files_ || retry_time_ >= context_.options.unavailable_timeout ||
       classify_worker_exit(rank_, wait_status, false).kind != WorkerExit::Kind::killed) {
     return finish_replay(description);
   }
@@ -61,10 +61,18 @@ void DetachedReplay::handle_early_exit(int wait_status) {
   wait_status_.reset();
   pages_.clear();
   process_.reset();
-  start_process(std::move(*rebuild_files_));
+  channel_.reset();
+  watchdog_.reset();
+  retry_delay_ = std::clamp(2 * retry_delay_, kMinRetryDelay, kMaxRetryDelay);
+  next_start_time_ = retry_time_ + retry_delay_;
 }
 
 void DetachedReplay::advance_time(ReplayWatchdog::Duration tick) {
+  if (retry_delay_.count() != 0) retry_time_ += tick;
+  if (next_start_time_ && retry_time_ >= *next_start_time_) {
+    next_start_time_.reset();
+    return start_process(std::move(*rebuild_files_));
+  }
   if (!watchdog_) return;
   if (wait_status_ && !channel_->has_unread_requests()) return handle_early_exit(*wait_status_);
   if (auto reason = watchdog_->advance_time(tick)) finish_replay(std::move(*reason));

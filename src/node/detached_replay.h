@@ -45,7 +45,10 @@ class DetachedReplay {
   std::optional<int> wait_status_;
   // For another process, if SIGKILL or SIGTERM ends the current one. An audit does not keep them.
   std::optional<ReplayFiles> rebuild_files_;
-  unsigned process_count_ = 0;
+  // These count from the first such end.
+  ReplayWatchdog::Duration retry_time_{};
+  std::optional<ReplayWatchdog::Duration> next_start_time_;
+  ReplayWatchdog::Duration retry_delay_{};
 };
 
 }  // namespace tidemark
