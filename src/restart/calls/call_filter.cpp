@@ -69,7 +69,7 @@ Instructions allow_library_mapping() {
 
 Instructions allow_futex_without_deadline() {
   return {load_word(get_argument_offset(1)),
-          BPF_STMT(BPF_ALU | BPF_AND, ~uint32_t{FUTEX_PRIVATE_FLAG}),
+          BPF_STMT(BPF_ALU | BPF_AND, static_cast<uint32_t>(FUTEX_CMD_MASK)),
           jump_if(BPF_JEQ, FUTEX_WAIT_BITSET, 0, 4),
           load_word(get_argument_offset(3) + kHighWordOffset),
           jump_if(BPF_JEQ, 0, 0, 3),
@@ -94,8 +94,8 @@ class FilterBuilder {
     code_.push_back(kAllow);
   }
 
-  Instructions finish_filter(bool traps_other_calls) {
-    if (!traps_other_calls) code_.push_back(kAllow);
+  // Traps all other calls too.
+  Instructions finish_filter() {
     for (const size_t index : jump_indices_) code_[index].k = code_.size() - index - 1;
     for (const AddressRange& range : std::span(code_ranges).first(code_range_count)) {
       // The reported address follows the instruction.
@@ -130,29 +130,27 @@ class FilterBuilder {
   std::vector<size_t> jump_indices_;
 };
 
-Instructions build_filter(bool is_strict, bool traps_timed_futex) {
+Instructions build_filter() {
   FilterBuilder builder;
-  if (traps_timed_futex) builder.trap_calls({SYS_futex}, allow_futex_without_deadline());
+  builder.trap_calls({SYS_futex}, allow_futex_without_deadline());
   // This also passes the library's most frequent calls early on kernels without the cache.
   const std::span<const int> deterministic_calls = get_deterministic_calls();
   builder.allow_calls({deterministic_calls.begin(), deterministic_calls.end()});
   builder.trap_calls({SYS_mmap}, allow_library_mapping());
   std::vector<int> descriptor_calls;
-  std::vector<int> other_calls;
   for (const CallDescription& call : get_call_descriptions()) {
-    if (call.is_strict_only) continue;
-    (call.has_descriptor ? descriptor_calls : other_calls).push_back(call.number);
+    if (call.has_descriptor) descriptor_calls.push_back(call.number);
   }
   builder.trap_calls(descriptor_calls, allow_library_descriptor(0));
-  builder.trap_calls(other_calls);
-  return builder.finish_filter(is_strict);
+  return builder.finish_filter();
 }
 
-// Before version 2.34, the C library's cancellable calls are in libpthread.
+// The dynamic loader counts too. Before version 2.34, the cancellable calls are in libpthread.
 bool is_c_library(std::string_view path) {
   const std::string_view name = path.substr(path.rfind('/') + 1);
-  return std::ranges::any_of(std::array{"libc.so", "libc-2.", "libpthread.so", "libpthread-2."},
-                             [&](const char* prefix) { return name.starts_with(prefix); });
+  return std::ranges::any_of(
+      std::array{"libc.so", "libc-2.", "libpthread.so", "libpthread-2.", "ld-linux", "ld-2."},
+      [&](const char* prefix) { return name.starts_with(prefix); });
 }
 
 int add_code_ranges(dl_phdr_info* object, size_t, void* is_strict) {
@@ -282,8 +280,8 @@ void separate_child_address_layout() {
   call_kernel(SYS_personality, personality | (has_legacy_layout ? 0 : ADDR_COMPAT_LAYOUT));
 }
 
-std::optional<std::string> apply_filter(bool is_strict, bool traps_timed_futex) {
-  Instructions code = build_filter(is_strict, traps_timed_futex);
+std::optional<std::string> apply_filter() {
+  Instructions code = build_filter();
   const sock_fprog program{static_cast<unsigned short>(code.size()), code.data()};
   long result = call_kernel(SYS_prctl, PR_SET_NO_NEW_PRIVS, 1);
   // Without SPEC_ALLOW, kernels before 5.16 slow the process down with mitigations of Spectre.

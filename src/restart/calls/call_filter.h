@@ -17,6 +17,6 @@ std::optional<std::string> prepare_filter(bool is_strict);
 // libraries at other addresses than the filter matches.
 void separate_child_address_layout();
 // Applies the filter to all threads. Returns the reason of a failure.
-std::optional<std::string> apply_filter(bool is_strict, bool traps_timed_futex);
+std::optional<std::string> apply_filter();
 
 }  // namespace tidemark

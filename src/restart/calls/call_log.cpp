@@ -14,6 +14,7 @@
 #include "restart/calls/replayed_calls.h"
 #include "restart/calls/saved_descriptors.h"
 #include "restart/calls/strict_mode.h"
+#include "restart/calls/thread_checks.h"
 #include "restart/calls/write_run.h"
 #include "restart/image/process_image.h"
 
@@ -63,13 +64,13 @@ std::optional<std::string> install_call_filter(const CallLogOptions& options) {
   prepare_call_emulation();
   const unsigned long signals = to_signal_bit(SIGSYS);
   call_kernel(SYS_rt_sigprocmask, SIG_UNBLOCK, &signals, nullptr, sizeof signals);
-  if (auto reason = apply_filter(options.is_strict, false)) return reason;
+  if (auto reason = apply_filter()) return reason;
   // The trap of this query enlarges the calling thread's stack.
   stack_t signal_stack{};
   ::sigaltstack(nullptr, &signal_stack);
   is_recorded_thread = true;
   redirect_clock_functions();
-  if (options.is_strict) redirect_vdso();
+  redirect_vdso();
   return std::nullopt;
 }
 
@@ -117,7 +118,7 @@ std::optional<std::string> find_unreproducible_event() {
   if (!log_state.options.is_strict) return "the call log is not strict";
   if (!log_state.has_started) return "the rank has no checkpoint";
   if (log_state.is_detached) return std::nullopt;
-  if (!is_checkpoint_in_progress) check_idle_threads();
+  if (!is_checkpoint_in_progress) detect_thread_activity();
   if (auto reason = log_state.unreproducible_reason.get_reason()) return reason;
   return get_unreplayable_reason();
 }
@@ -127,11 +128,9 @@ std::optional<std::string> prepare_call_checkpoint() {
   if (has_child_process()) return "the program has a child process";
   finish_replay();
   sync_open_files();
-  if (log_state.options.is_strict) {
-    if (log_state.has_started) check_idle_threads();
-    inspect_threads_before_checkpoint();
-    is_checkpoint_in_progress = true;
-  }
+  if (log_state.has_started) detect_thread_activity();
+  inspect_threads_before_checkpoint();
+  is_checkpoint_in_progress = true;
   return std::nullopt;
 }
 
@@ -143,14 +142,22 @@ std::optional<std::string> save_call_state() {
   if (auto reason = save_descriptors()) return reason;
   // Another thread's first call after its release already belongs to the new log.
   activate_log();
+  log_state.unreproducible_reason.clear_reason();
+  check_mappings();
   return std::nullopt;
 }
 
 void start_call_log() {
-  is_checkpoint_in_progress = false;
   discard_saved_descriptors();
-  log_state.unreproducible_reason.clear_reason();
-  if (log_state.options.is_strict) start_strict_checks();
+  start_event_detection();
+}
+
+void start_event_detection() {
+  is_checkpoint_in_progress = false;
+  if (log_state.is_detached) return;
+  // The vDSO's own functions execute RDTSC.
+  if (log_state.options.is_strict && is_vdso_redirected()) set_timestamp_trap(true);
+  start_thread_checks();
 }
 
 std::array<uint64_t, 3> get_stream_offsets() {
@@ -162,11 +169,8 @@ void restore_call_state(std::span<const std::byte> committed_records,
   log_state.process_id = get_real_process_id();
   log_state.is_restored = true;
   log_state.is_detached = mode == ReplayMode::detached;
-  log_state.unreproducible_reason.clear_reason();
-  if (log_state.options.is_strict) {
-    stop_strict_checks();
-    redirect_vdso();
-  }
+  set_timestamp_trap(false);
+  redirect_vdso();
   log_state.writer.map_buffer(log_state.options.max_pending_size_bytes);
   const size_t dropped_size = log_state.reader.load_records(committed_records, tail_records);
   restore_clock_origins();
@@ -182,7 +186,7 @@ void restore_call_state(std::span<const std::byte> committed_records,
     append_record({.kind = CallRecordKind::discard, .result = static_cast<int64_t>(dropped_size)});
     restore_descriptors();
   }
-  if (auto reason = apply_filter(log_state.options.is_strict, is_monotonic_clock_shifted())) {
+  if (auto reason = apply_filter()) {
     fail_replay(FixedMessage("{}", *reason));
   }
 }

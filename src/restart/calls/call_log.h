@@ -3,7 +3,8 @@
 //
 // Checkpoint:  prepare_call_checkpoint(); suspend threads; save_call_state(); save the image;
 //              release threads; start_call_log().
-// Restore:     save_image() returns again; restore_call_state(); recreate or release threads.
+// Restore:     save_image() returns again; restore_call_state(); release threads;
+//              start_event_detection().
 // Commit:      mark_commit(), live and in replay; when live, take_records() for the input log.
 //
 // Call everything inside a LibraryScope, and on the initial thread unless a comment says otherwise.
@@ -32,7 +33,7 @@ struct CallLogOptions {
   void (*report_divergence)(const char* difference) = nullptr;
   // The replay fails for another reason, such as a missing file. It must not return.
   void (*report_replay_failure)(const char* reason) = nullptr;
-  // Traps every call that may have a nondeterministic result; see find_unreproducible_event().
+  // Also traps RDTSC, and the calls of other libraries than the C library and the dynamic loader.
   bool is_strict = false;
   // More records than this between two calls of take_records() make the log unreplayable.
   size_t max_pending_size_bytes = size_t{256} << 20;
@@ -82,10 +83,34 @@ void mark_grant();
 // Names an operation since the last checkpoint that replay cannot repeat. Recording has then
 // stopped, and the next checkpoint restores protection. Thread-safe.
 std::optional<std::string> get_unreplayable_reason();
-// Strict mode: names an event since start_call_log() after which a replay may compute other values.
-// It makes one system call per idle application thread. A restored process misses events until its
-// own first checkpoint, so its predecessor's checkpoint must not count as reproducible.
+// Strict mode: names an event since the last checkpoint after which a detached replay may compute
+// other values. A restored process does not know the events of its predecessor, whose checkpoint
+// therefore must not count as reproducible.
 std::optional<std::string> find_unreproducible_event();
+
+// ---- Events ----
+
+// How another thread that has run affects the next commit.
+enum class ThreadRule {
+  // The commit needs a checkpoint.
+  strict,
+  // It needs one unless all other threads become idle within 100 ms. A replay then trusts their
+  // order, and compares the results.
+  relaxed,
+  // The recorded process has found them idle, so the call waits until they are.
+  replay,
+};
+
+// Precedes each commit and grant, on the synchronizing thread. It makes four system calls per idle
+// thread.
+void check_other_threads(ThreadRule rule);
+// Whether an event has occurred that no replay may pass on its way to a commit. Thread-safe.
+bool is_commit_checkpoint_required();
+// Precedes save_call_state() if no replay can start from an earlier checkpoint after the next
+// commit.
+void clear_replay_events();
+// Follows the release of the threads in a restored process. start_call_log() includes it.
+void start_event_detection();
 
 // ---- Checkpoints ----
 

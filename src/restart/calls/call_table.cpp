@@ -9,6 +9,7 @@
 #include <sys/times.h>
 #include <sys/utsname.h>
 
+#include <algorithm>
 #include <array>
 
 namespace tidemark {
@@ -50,10 +51,6 @@ struct Row : CallDescription {
     mask_index = index;
     return *this;
   }
-  constexpr Row& limit_to_strict_mode() {
-    is_strict_only = true;
-    return *this;
-  }
 };
 
 #define TIDEMARK_CALL(name) SYS_##name, #name
@@ -80,6 +77,10 @@ constexpr CallDescription kDescriptions[] = {
     Row(TIDEMARK_CALL(fsync), input).add_descriptor(),
     Row(TIDEMARK_CALL(fdatasync), input).add_descriptor(),
     Row(TIDEMARK_CALL(fadvise64), input).add_descriptor(),
+    Row(TIDEMARK_CALL(sync_file_range), input).add_descriptor(),
+    Row(TIDEMARK_CALL(fgetxattr), input).add_descriptor().add_buffer(2),
+    Row(TIDEMARK_CALL(flistxattr), input).add_descriptor().add_buffer(1),
+    Row(TIDEMARK_CALL(fsetxattr), output).add_descriptor(),
     Row(TIDEMARK_CALL(fstat), input).add_descriptor().add_buffer(1, kStatSize),
     Row(TIDEMARK_CALL(fstatfs), input).add_descriptor().add_buffer(1, sizeof(struct statfs)),
     Row(TIDEMARK_CALL(flock), input, Effect::lock).add_descriptor(),
@@ -113,6 +114,10 @@ constexpr CallDescription kDescriptions[] = {
     Row(kFileAccessAt2, "faccessat2", input).add_descriptor().add_path(1),
     Row(TIDEMARK_CALL(readlink), input).add_path(0).add_buffer(1),
     Row(TIDEMARK_CALL(readlinkat), input).add_descriptor().add_path(1).add_buffer(2),
+    Row(TIDEMARK_CALL(getxattr), input).add_path(0).add_buffer(2),
+    Row(TIDEMARK_CALL(lgetxattr), input).add_path(0).add_buffer(2),
+    Row(TIDEMARK_CALL(listxattr), input).add_path(0).add_buffer(1),
+    Row(TIDEMARK_CALL(llistxattr), input).add_path(0).add_buffer(1),
     Row(TIDEMARK_CALL(getcwd), input).add_buffer(0),
     Row(TIDEMARK_CALL(chdir), input, Effect::set_attribute).add_path(0),
     Row(TIDEMARK_CALL(mkdir), output, Effect::create_path).add_path(0),
@@ -137,6 +142,9 @@ constexpr CallDescription kDescriptions[] = {
     Row(TIDEMARK_CALL(fchownat), output).add_descriptor().add_path(1),
     Row(TIDEMARK_CALL(utime), output).add_path(0),
     Row(TIDEMARK_CALL(utimes), output).add_path(0),
+    Row(TIDEMARK_CALL(setxattr), output).add_path(0),
+    Row(TIDEMARK_CALL(lsetxattr), output).add_path(0),
+    Row(TIDEMARK_CALL(futimesat), output).add_descriptor().add_path(1),
     Row(TIDEMARK_CALL(utimensat), output).add_descriptor().add_path(1),
 
     // The machine and the process.
@@ -149,13 +157,13 @@ constexpr CallDescription kDescriptions[] = {
     Row(TIDEMARK_CALL(time), hint).add_buffer(0, sizeof(time_t)),
     Row(TIDEMARK_CALL(gettimeofday), hint).add_buffer(0, sizeof(timeval)),
     Row(TIDEMARK_CALL(clock_gettime), emulated),
-    Row(TIDEMARK_CALL(clock_getres), hint).add_buffer(1, sizeof(timespec)).limit_to_strict_mode(),
-    Row(TIDEMARK_CALL(getuid), hint).limit_to_strict_mode(),
-    Row(TIDEMARK_CALL(geteuid), hint).limit_to_strict_mode(),
-    Row(TIDEMARK_CALL(getgid), hint).limit_to_strict_mode(),
-    Row(TIDEMARK_CALL(getegid), hint).limit_to_strict_mode(),
-    Row(TIDEMARK_CALL(getpgrp), hint).limit_to_strict_mode(),
-    Row(TIDEMARK_CALL(prlimit64), emulated).limit_to_strict_mode(),
+    Row(TIDEMARK_CALL(clock_getres), hint).add_buffer(1, sizeof(timespec)),
+    Row(TIDEMARK_CALL(getuid), hint),
+    Row(TIDEMARK_CALL(geteuid), hint),
+    Row(TIDEMARK_CALL(getgid), hint),
+    Row(TIDEMARK_CALL(getegid), hint),
+    Row(TIDEMARK_CALL(getpgrp), hint),
+    Row(TIDEMARK_CALL(prlimit64), emulated),
     Row(TIDEMARK_CALL(mmap), memory),
     Row(TIDEMARK_CALL(mremap), memory),
     Row(TIDEMARK_CALL(getpid), emulated),
@@ -206,6 +214,9 @@ constexpr CallDescription kDescriptions[] = {
     Row(TIDEMARK_CALL(copy_file_range), copy).add_descriptor(),
     Row(TIDEMARK_CALL(splice), unreplayable).add_descriptor(),
     Row(TIDEMARK_CALL(vmsplice), unreplayable).add_descriptor(),
+    Row(TIDEMARK_CALL(removexattr), unreplayable),
+    Row(TIDEMARK_CALL(lremovexattr), unreplayable),
+    Row(TIDEMARK_CALL(fremovexattr), unreplayable).add_descriptor(),
     Row(TIDEMARK_CALL(mknod), unreplayable),
     Row(TIDEMARK_CALL(mknodat), unreplayable),
     Row(TIDEMARK_CALL(signalfd4), unreplayable),
@@ -230,12 +241,45 @@ constexpr auto kDescriptionsByNumber = [] {
   return table;
 }();
 
-// futex() is here because another thread that answers it has run, which strict mode detects.
+// futex() is here because another thread that answers it has run, which thread_checks.h detects.
 constexpr int kDeterministicCalls[] = {SYS_futex,           SYS_mprotect,        SYS_madvise,
                                        SYS_sched_yield,     SYS_munmap,          SYS_brk,
                                        SYS_rt_sigreturn,    SYS_umask,           SYS_exit,
                                        SYS_exit_group,      SYS_set_robust_list, SYS_rseq,
                                        SYS_set_tid_address, SYS_restart_syscall, SYS_mbind};
+
+constexpr int kProcessLocalCalls[] = {SYS_alarm,
+                                      SYS_getitimer,
+                                      SYS_setitimer,
+                                      SYS_timer_create,
+                                      SYS_timer_settime,
+                                      SYS_timer_gettime,
+                                      SYS_timer_getoverrun,
+                                      SYS_timer_delete,
+                                      SYS_pause,
+                                      SYS_rt_sigpending,
+                                      SYS_prctl,
+                                      SYS_arch_prctl,
+                                      SYS_getpriority,
+                                      SYS_setpriority,
+                                      SYS_getrlimit,
+                                      SYS_setrlimit,
+                                      SYS_mlock,
+                                      SYS_munlock,
+                                      SYS_mlockall,
+                                      SYS_munlockall,
+                                      SYS_mincore,
+                                      SYS_membarrier,
+                                      SYS_get_mempolicy,
+                                      SYS_set_mempolicy,
+                                      SYS_getcpu,
+                                      SYS_getgroups,
+                                      SYS_getresuid,
+                                      SYS_getresgid,
+                                      SYS_getpgid,
+                                      SYS_getsid,
+                                      SYS_sched_get_priority_min,
+                                      SYS_sched_get_priority_max};
 
 }  // namespace
 
@@ -246,5 +290,9 @@ const CallDescription* find_call_description(long number) {
 }
 
 std::span<const int> get_deterministic_calls() { return kDeterministicCalls; }
+
+bool is_process_local_call(long number) {
+  return std::ranges::count(kProcessLocalCalls, number) != 0;
+}
 
 }  // namespace tidemark

@@ -10,6 +10,7 @@
 #include "restart/calls/hints.h"
 #include "restart/calls/live_calls.h"
 #include "restart/calls/replayed_calls.h"
+#include "restart/calls/thread_checks.h"
 #include "restart/calls/written_paths.h"
 
 // clone() cannot run inside a signal handler, because the child continues on another stack or on
@@ -63,8 +64,9 @@ long get_clone_flags(const Call& call) {
 }
 
 void note_clone(bool is_thread) {
-  const FixedMessage reason("the program started a {}", is_thread ? "thread" : "subprocess");
-  if (!is_thread) note_unreplayable_operation(reason);
+  if (is_thread) return note_thread_start();
+  const FixedMessage reason("the program started a subprocess");
+  note_unreplayable_operation(reason);
   note_unreproducible_event(reason);
 }
 
@@ -83,7 +85,23 @@ void redirect_clone(const Call& call, greg_t* registers) {
   registers[REG_RIP] = static_cast<greg_t>(get_clone_stub(registers[REG_RIP]));
 }
 
+// See note_unlogged_input().
+void check_output_after_unlogged_input(const Call& call) {
+  if (!log_state.unlogged_input.is_set() || call.treatment != Treatment::output || is_replaying()) {
+    return;
+  }
+  const DescriptorKind kind = get_descriptor_status(call.get_descriptor()).kind;
+  if (kind == DescriptorKind::stream || kind == DescriptorKind::device) return;
+  note_unreplayable_operation(FixedMessage("{}, and then called {} before its next commit",
+                                           log_state.unlogged_input.get_text(), call.name));
+}
+
 long run_logged_call(const Call& call) {
+  if (is_recorded_thread) {
+    check_output_after_unlogged_input(call);
+  } else if (call.treatment == Treatment::input) {
+    note_unlogged_input(FixedMessage("a second thread or a signal handler called {}", call.name));
+  }
   if (!is_recorded_thread || !is_log_active()) return execute_unrecorded_call(call);
   const RecordingScope scope;
   skip_optional_hints();
@@ -150,8 +168,8 @@ long run_application_call(const Call& call) {
 long run_unlisted_call(int number, const SystemCallArguments& arguments) {
   if (number == SYS_futex) return emulate_timed_futex(arguments);
   if (is_application_code()) {
-    note_unreproducible_event(
-        FixedMessage("the program made the system call with number {}", number));
+    const FixedMessage reason("the program made the system call with number {}", number);
+    is_process_local_call(number) ? note_unreproducible_event(reason) : note_unlogged_input(reason);
   }
   return invoke_system_call(number, arguments);
 }

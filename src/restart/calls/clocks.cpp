@@ -33,6 +33,8 @@ constinit VirtualClock virtual_clocks[] = {{CLOCK_MONOTONIC},          {CLOCK_MO
                                            {CLOCK_PROCESS_CPUTIME_ID}, {CLOCK_THREAD_CPUTIME_ID}};
 
 constinit bool has_redirected_vdso = false;
+// The age of the initial thread's last reading of the time, if that was replayed.
+constinit int64_t replayed_reading_age_ns = 0;
 
 VirtualClock* find_virtual_clock(clockid_t id) {
   const auto clock = std::ranges::find(virtual_clocks, id, &VirtualClock::id);
@@ -89,6 +91,11 @@ long read_clock(clockid_t id, timespec* time, bool may_use_vdso) {
   if (VirtualClock* clock = is_live ? nullptr : find_virtual_clock(id)) {
     clock->latest_ns = to_nanoseconds(value);
     prevent_decrease(*clock);
+  }
+  if (is_recorded_thread && !is_processor_clock(id)) {
+    timespec now = value;
+    if (!is_live) read_live_clock(id, &now, may_use_vdso);
+    replayed_reading_age_ns = std::max<int64_t>(to_nanoseconds(now) - to_nanoseconds(value), 0);
   }
   *time = value;
   return 0;
@@ -179,11 +186,10 @@ void redirect_clock_functions() {
                       {"clock", wrap_clock},
                       {"timespec_get", wrap_timespec_get},
                       {"getrandom", wrap_getrandom},
+                      {"sched_getcpu", wrap_sched_getcpu},
+                      {"getcpu", wrap_getcpu},
                       // std::random_device::_M_getval() of libstdc++.
                       {"_ZNSt13random_device9_M_getvalEv", wrap_random_device}});
-  if (log_state.options.is_strict) {
-    redirect_functions({{"sched_getcpu", wrap_sched_getcpu}, {"getcpu", wrap_getcpu}});
-  }
 }
 
 void redirect_vdso() {
@@ -205,7 +211,10 @@ timespec to_kernel_time(clockid_t id, const timespec& time) {
   return clock != nullptr ? add_nanoseconds(time, -clock->offset_ns) : time;
 }
 
-bool is_monotonic_clock_shifted() { return find_virtual_clock(CLOCK_MONOTONIC)->offset_ns != 0; }
+timespec to_kernel_deadline(clockid_t id, const timespec& deadline) {
+  return add_nanoseconds(to_kernel_time(id, deadline),
+                         is_recorded_thread ? replayed_reading_age_ns : 0);
+}
 
 void save_clock_origins() {
   for (VirtualClock& clock : virtual_clocks) {

@@ -8,8 +8,8 @@ namespace tidemark {
 
 // Redirects the functions that read clocks or random values without a system call. Call it once.
 void redirect_clock_functions();
-// Strict mode also records the readings that the C library takes for itself. Call it again after a
-// restore. It fails on kernels that seal the vDSO.
+// Records the readings that the C library takes for itself. Call it again after a restore. It fails
+// on kernels that seal the vDSO.
 void redirect_vdso();
 bool is_vdso_redirected();
 
@@ -17,7 +17,8 @@ bool is_vdso_redirected();
 long read_application_clock(clockid_t clock, timespec* time);
 // Converts a deadline on the application's `clock` to the kernel's.
 timespec to_kernel_time(clockid_t clock, const timespec& time);
-bool is_monotonic_clock_shifted();
+// Likewise for a timeout, which keeps its length if the program has added it to a replayed reading.
+timespec to_kernel_deadline(clockid_t clock, const timespec& deadline);
 
 void save_clock_origins();
 void restore_clock_origins();

@@ -1,5 +1,6 @@
 #include "restart/calls/emulated_calls.h"
 
+#include <linux/futex.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 
@@ -27,6 +28,9 @@ using SignalHandler = void (*)(int, siginfo_t*, void*);
 
 constinit int original_process_id = 0;
 constinit std::array<std::atomic<unsigned long>, kSignalCount + 1> wrapped_handlers{};
+
+// The signal that the thread is sending, if it is the initial one.
+constinit thread_local int raised_signal [[gnu::tls_model("initial-exec")]] = 0;
 
 enum class SleepState { awake, asleep, interrupted_by_timer };
 constinit thread_local std::atomic<SleepState> sleep_state [[gnu::tls_model("initial-exec")]] =
@@ -66,7 +70,10 @@ void run_wrapped_handler(int signal, siginfo_t* info, void* context) {
   if (log_state.is_detached) return;
   // The kernel fills `info` only under SA_SIGINFO, which the library's dispatcher of SIGURG has.
   if (signal != SIGURG || !is_library_timer_signal(*info)) {
-    note_unreproducible_event(FixedMessage("the program handled signal {}", signal));
+    const FixedMessage reason("the program handled signal {}", signal);
+    // An attached replay repeats raise(). It must omit SIGTERM, which was meant for this process.
+    const bool is_replayable = std::exchange(raised_signal, 0) == signal || signal == SIGTERM;
+    is_replayable ? note_unrebuildable_event(reason) : note_unreproducible_event(reason);
   }
   const auto handler = reinterpret_cast<SignalHandler>(wrapped_handlers[signal].load());
   handler(signal, info, context);
@@ -91,7 +98,7 @@ long change_signal_mask(const Call& call, unsigned long& signal_mask) {
   // A trapped RDTSC would be fatal.
   if (is_timestamp_trapped() && is_application_code() &&
       (signal_mask & to_signal_bit(SIGSEGV)) != 0) {
-    note_unreproducible_event(
+    note_unrebuildable_event(
         FixedMessage("the program blocked SIGSEGV, or started a thread or process"));
   }
   return 0;
@@ -108,11 +115,8 @@ long change_signal_action(int signal, const KernelSignalAction* requested_action
   if (requested_action != nullptr) {
     action = *requested_action;
     action.mask &= ~to_signal_bit(SIGSYS);
-    const bool needs_wrapper =
-        signal == kCancelSignal ||
-        (log_state.options.is_strict && (kUnwrappedSignals & to_signal_bit(signal)) == 0);
-    if (needs_wrapper && action.handler > reinterpret_cast<unsigned long>(SIG_IGN) &&
-        action.handler != wrapper) {
+    if ((kUnwrappedSignals & to_signal_bit(signal)) == 0 &&
+        action.handler > reinterpret_cast<unsigned long>(SIG_IGN) && action.handler != wrapper) {
       wrapped_handlers[signal] = std::exchange(action.handler, wrapper);
     }
   }
@@ -159,7 +163,11 @@ long send_signal(Call& call) {
       call.arguments[0] != log_state.process_id) {
     note_unreplayable_operation(FixedMessage("the program sent a signal to process {}", target));
   }
-  return call.execute_call();
+  // The kernel delivers an unblocked signal to its sender before the call returns.
+  if (is_recorded_thread) raised_signal = static_cast<int>(call.arguments[has_thread ? 2 : 1]);
+  const long result = call.execute_call();
+  raised_signal = 0;
+  return result;
 }
 
 long run_sleep(Call& call) {
@@ -183,13 +191,12 @@ long run_sleep(Call& call) {
   return result;
 }
 
-// For the calls whose argument 0 is a process or thread, and that only strict mode records.
+// For the calls whose argument 0 is a process or thread.
 long run_query(Call& call, const iovec& buffer) {
   call.arguments[0] = translate_thread_id(static_cast<int>(call.arguments[0]));
   // A restored program binds threads to the cores of its first process, which may be absent here.
   const bool is_ignored = call.number == SYS_sched_setaffinity && log_state.is_restored;
   const auto execute = [&] { return is_ignored ? 0 : call.execute_call(); };
-  if (!log_state.options.is_strict) return execute();
   return run_hint(call.number, buffer.iov_len, call.name, buffer, execute);
 }
 
@@ -279,7 +286,11 @@ long emulate_call(Call call, ucontext_t& context) {
 
 long emulate_timed_futex(SystemCallArguments arguments) {
   timespec deadline = *reinterpret_cast<timespec*>(arguments[3]);
-  if (is_application_code()) deadline = to_kernel_time(CLOCK_MONOTONIC, deadline);
+  if (is_application_code()) {
+    note_unreproducible_event(FixedMessage("a thread of the program waited with a deadline"));
+    const bool is_real_time = (arguments[1] & FUTEX_CLOCK_REALTIME) != 0;
+    deadline = to_kernel_deadline(is_real_time ? CLOCK_REALTIME : CLOCK_MONOTONIC, deadline);
+  }
   arguments[3] = reinterpret_cast<long>(&deadline);
   return invoke_system_call(SYS_futex, arguments);
 }

@@ -7,8 +7,8 @@
 
 namespace tidemark {
 
-// Call it once. It removes SIGSYS from the masks of the present signal handlers, and in strict mode
-// wraps those handlers.
+// Call it once. It removes SIGSYS from the masks of the present signal handlers, and wraps those
+// handlers.
 void prepare_call_emulation();
 
 // The return from the SIGSYS handler installs the signal mask and stack of `context`.

@@ -5,6 +5,7 @@
 #include "restart/calls/call_log.h"
 #include "restart/calls/descriptor_table.h"
 #include "restart/calls/replayed_calls.h"
+#include "restart/calls/strict_mode.h"
 #include "restart/calls/write_run.h"
 
 namespace tidemark {
@@ -45,7 +46,10 @@ void check_mapping(const Call& call) {
     note_unreplayable_operation(
         FixedMessage("the program made a writable shared mapping of {}", name.get_text()));
   }
-  note_unreproducible_event(FixedMessage("the program mapped {}", name.get_text()));
+  const FixedMessage reason("the program mapped {}", name.get_text());
+  // The dynamic loader sets MAP_DENYWRITE.
+  const bool is_constant = (flags & MAP_DENYWRITE) != 0 || is_system_data(name.get_text());
+  is_constant ? note_unreproducible_event(reason) : note_unlogged_input(reason);
 }
 
 }  // namespace
@@ -90,6 +94,12 @@ void append_hint(int number, uint64_t checksum, long result, const iovec& data) 
                  .checksum = checksum,
                  .result = result},
                 {&data, 1});
+}
+
+void note_unrecorded_hint(const char* name) {
+  // Threads may read a clock in a tight loop.
+  if (is_commit_checkpoint_required() && log_state.unreproducible_reason.is_set()) return;
+  note_unreproducible_event(FixedMessage("a second thread called {}", name));
 }
 
 long run_hint_call(const Call& call) {

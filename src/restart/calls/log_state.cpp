@@ -54,14 +54,30 @@ void note_unreplayable_operation(const FixedMessage& reason) {
   }
 }
 
-void note_unreproducible_event(const FixedMessage& reason) {
-  if (!log_state.options.is_strict) return;
+void note_unrebuildable_event(const FixedMessage& reason) {
   if (log_state.is_detached) {
     report_divergence(reason);
   }
   log_state.unreproducible_reason.set_reason(reason);
   // The trap has no further use before the next checkpoint, and children would inherit it.
   set_timestamp_trap(false);
+}
+
+void note_unreproducible_event(const FixedMessage& reason) {
+  note_unrebuildable_event(reason);
+  log_state.is_commit_checkpoint_required = true;
+}
+
+void note_unlogged_input(const FixedMessage& reason) {
+  note_unreproducible_event(reason);
+  log_state.unlogged_input.set_reason(reason);
+}
+
+bool is_commit_checkpoint_required() { return log_state.is_commit_checkpoint_required; }
+
+void clear_replay_events() {
+  log_state.is_commit_checkpoint_required = false;
+  log_state.unlogged_input.clear_reason();
 }
 
 FixedMessage describe_overflow() {

@@ -5,76 +5,25 @@
 
 #include <algorithm>
 #include <set>
-#include <vector>
 
-#include "restart/calls/clocks.h"
 #include "restart/calls/log_state.h"
 #include "restart/system/proc_files.h"
 
 namespace tidemark {
 namespace {
 
-// A released thread needs a processor before it can block again.
-constexpr int kBlockCheckCount = 5000;
-constexpr timespec kBlockCheckInterval{0, 100'000};
-
-struct IdleThread {
-  int id = 0;
-  // The line of /proc/PID/task/TID/syscall, with the arguments and the stack pointer.
-  std::string blocking_call;
-  int64_t run_time_ns = 0;
-};
-
-// Never destroyed. Its threads are those of the process that has taken the last checkpoint.
-constinit std::vector<IdleThread>* idle_threads = nullptr;
-constinit bool were_threads_idle = false;
 constinit thread_local bool has_timestamp_trap [[gnu::tls_model("initial-exec")]] = false;
 
-// Returns -1 if the thread has ended.
-int64_t read_run_time(int thread_id) {
-  // The kernel's identifier of a thread's scheduler clock.
-  const auto clock = static_cast<clockid_t>(~static_cast<unsigned>(thread_id) << 3 | 6);
-  timespec time{};
-  if (call_kernel(SYS_clock_gettime, clock, &time) != 0) return -1;
-  return time.tv_sec * 1'000'000'000 + time.tv_nsec;
-}
+}  // namespace
 
-std::string read_blocking_call(int thread_id) {
-  std::string call;
-  for_each_line(FixedMessage("/proc/self/task/{}/syscall", thread_id).get_text(),
-                [&](std::string_view line) { call = line; });
-  return call;
-}
-
-// Only another thread of the process, or a signal, ends a futex wait without a timeout.
-bool is_untimed_wait(std::string_view call) {
-  const bool is_futex = parse_integer<int>(take_word(call)) == SYS_futex;
-  for (int index = 0; index < 3; ++index) take_word(call);
-  return is_futex && take_word(call) == "0x0";
-}
-
-void note_running_thread() {
-  note_unreproducible_event(FixedMessage("a second thread of the program has run"));
-}
-
-void wait_until_blocked(IdleThread& thread) {
-  for (int count = 0; count < kBlockCheckCount; ++count) {
-    if (read_blocking_call(thread.id) == thread.blocking_call) {
-      thread.run_time_ns = read_run_time(thread.id);
-      return;
-    }
-    call_kernel(SYS_nanosleep, &kBlockCheckInterval, nullptr);
-  }
-  note_running_thread();
-}
-
-bool is_locale_data(std::string_view path) {
-  return path.ends_with("/locale-archive") || path.ends_with("/gconv-modules.cache") ||
+bool is_system_data(std::string_view path) {
+  const std::string_view name = path.substr(path.rfind('/') + 1);
+  return name.ends_with(".so") || name.find(".so.") != std::string_view::npos ||
+         name == "locale-archive" || name == "gconv-modules.cache" ||
          path.find("/LC_") != std::string_view::npos;
 }
 
-// The image has each mapping by value, while this process sees later changes of the file. Code is
-// exempt: Linux refuses writes to a running executable, and libraries are replaced, not rewritten.
+// Code is exempt, because Linux refuses writes to a running executable.
 void check_mappings() {
   std::set<std::string, std::less<>> code_paths;
   std::set<std::string, std::less<>> data_paths;
@@ -85,19 +34,17 @@ void check_mappings() {
     const std::string_view path = line.substr(std::min(line.find_first_not_of(' '), line.size()));
     // Shared memory is a memory file of the library, and checkpoints refuse the program's.
     if (!path.starts_with('/') || kLibraryMappingRange.contains(address) ||
-        path.starts_with("/memfd:tidemark") || is_locale_data(path)) {
+        path.starts_with("/memfd:tidemark") || is_system_data(path)) {
       return;
     }
     (permissions[2] == 'x' ? code_paths : data_paths).emplace(path);
   });
   for (const std::string& path : data_paths) {
     if (!code_paths.contains(path)) {
-      note_unreproducible_event(FixedMessage("the program has mapped {}", path));
+      note_unlogged_input(FixedMessage("the program has mapped {}", path));
     }
   }
 }
-
-}  // namespace
 
 bool is_timestamp_trapped() { return has_timestamp_trap; }
 
@@ -116,49 +63,6 @@ bool handle_timestamp_fault(const siginfo_t& info, void* context) {
   // This also ends the trap, so the instruction succeeds when the handler returns.
   note_unreproducible_event(FixedMessage("the program read the time-stamp counter"));
   return true;
-}
-
-void inspect_threads_before_checkpoint() {
-  if (idle_threads == nullptr) idle_threads = new std::vector<IdleThread>;
-  idle_threads->clear();
-  const std::vector<int> library_ids = get_library_thread_ids();
-  for_each_numeric_entry("/proc/self/task", [&](int id) {
-    if (id != get_real_thread_id() && std::ranges::count(library_ids, id) == 0) {
-      idle_threads->push_back({id, read_blocking_call(id), read_run_time(id)});
-    }
-  });
-  // If none has run during the inspection, all were blocked at once, and none can wake another.
-  were_threads_idle =
-      std::ranges::all_of(*idle_threads,
-                          [](const IdleThread& thread) {
-                            return is_untimed_wait(thread.blocking_call) &&
-                                   read_blocking_call(thread.id) == thread.blocking_call;
-                          }) &&
-      std::ranges::all_of(*idle_threads, [](const IdleThread& thread) {
-        return read_run_time(thread.id) == thread.run_time_ns;
-      });
-}
-
-void start_strict_checks() {
-  // The vDSO's own functions execute RDTSC.
-  if (is_vdso_redirected()) set_timestamp_trap(true);
-  if (!were_threads_idle) note_running_thread();
-  for (IdleThread& thread : *idle_threads) {
-    if (!log_state.unreproducible_reason.is_set()) wait_until_blocked(thread);
-  }
-  check_mappings();
-}
-
-void stop_strict_checks() {
-  set_timestamp_trap(false);
-  idle_threads->clear();
-}
-
-void check_idle_threads() {
-  if (log_state.unreproducible_reason.is_set()) return;
-  for (const IdleThread& thread : *idle_threads) {
-    if (read_run_time(thread.id) != thread.run_time_ns) return note_running_thread();
-  }
 }
 
 }  // namespace tidemark

@@ -22,6 +22,10 @@ void mark_commit() {}
 void mark_grant() {}
 std::optional<std::string> get_unreplayable_reason() { return kReason; }
 std::optional<std::string> find_unreproducible_event() { return kReason; }
+void check_other_threads(ThreadRule) {}
+bool is_commit_checkpoint_required() { return false; }
+void clear_replay_events() {}
+void start_event_detection() {}
 std::optional<std::string> prepare_call_checkpoint() { return kReason; }
 std::optional<std::string> save_call_state() { return kReason; }
 void start_call_log() {}

@@ -3,6 +3,7 @@
 #include <pthread.h>
 #include <sys/prctl.h>
 
+#include <algorithm>
 #include <atomic>
 #include <csignal>
 #include <memory>
@@ -52,9 +53,22 @@ void* run_thread(void* argument) {
   return nullptr;
 }
 
+// The C library caches only a few stacks, and allocates with the program's malloc() for any other.
+void free_abandoned_thread() {
+  const std::scoped_lock lock(get_registry().mutex);
+  std::vector<State*>& threads = get_registry().threads;
+  const auto position = std::ranges::find(threads, true, &State::is_abandoned);
+  if (position == threads.end()) return;
+  // The state remains allocated: its function may own objects that the restore has invalidated.
+  *(*position)->exit_word = 0;
+  ::pthread_join((*position)->handle, nullptr);
+  threads.erase(position);
+}
+
 }  // namespace
 
 LibraryThread::LibraryThread(const char* name, std::function<void(std::stop_token)> function) {
+  free_abandoned_thread();
   std::unique_ptr<State> state(new State{name, std::move(function)});
   sigset_t signals;
   sigset_t previous_signals;
@@ -91,17 +105,6 @@ std::vector<int> get_library_thread_ids() {
 
 void abandon_library_threads() {
   for (State* state : get_registry().threads) state->is_abandoned = true;
-}
-
-void free_abandoned_threads() {
-  const std::scoped_lock lock(get_registry().mutex);
-  // The states remain allocated: their functions may own objects that the restore has invalidated.
-  std::erase_if(get_registry().threads, [](const State* state) {
-    if (!state->is_abandoned) return false;
-    *state->exit_word = 0;
-    ::pthread_join(state->handle, nullptr);
-    return true;
-  });
 }
 
 }  // namespace tidemark

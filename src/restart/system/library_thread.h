@@ -8,7 +8,8 @@
 namespace tidemark {
 
 // A std::jthread with a name, which starts with all asynchronous signals blocked. Its creation
-// calls the program's malloc(), so create it only before the first checkpoint of a process.
+// calls the program's malloc(), unless it takes over the stack of an abandoned thread. So create it
+// only before the first checkpoint of a process.
 class LibraryThread {
  public:
   LibraryThread() = default;
@@ -40,9 +41,5 @@ std::vector<int> get_library_thread_ids();
 
 // For a restored process, in which the library threads of the image do not exist.
 void abandon_library_threads();
-
-// Frees the stacks of the abandoned threads. It calls the program's free(), so it must follow the
-// replay. The constructor of LibraryThread does not call it.
-void free_abandoned_threads();
 
 }  // namespace tidemark

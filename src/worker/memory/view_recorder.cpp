@@ -43,8 +43,10 @@ void ViewRecorder::end_installation(PageSet pages, PageMask valid_pages) {
     policy_.record_logged_change(size);
   });
   PageMask new_pages = pages.pages & ~replaced_pages_ & ~table_[block].unlogged;
-  new_pages &= ~(find_unchanged_pages({block, new_pages}) & valid_pages);
-  append_whole_pages({block, new_pages});
+  // A replay would apply a failed copy before the segment's earlier accesses to an evicted page.
+  states_[block].unlogged |= new_pages & ~valid_pages;
+  new_pages &= valid_pages;
+  append_whole_pages({block, new_pages & ~find_unchanged_pages({block, new_pages})});
   append_logged_pages(InputKind::valid_pages, {block, valid_pages});
   apply_policy();
 }
@@ -88,7 +90,7 @@ void ViewRecorder::exclude_pages(PageRange range) {
 void ViewRecorder::record_first_access(PageSet pages) {
   states_[pages.block].unlogged &= ~pages.pages;
   if (!is_logging_pages()) return;
-  append_whole_pages(pages);
+  append_whole_pages({pages.block, pages.pages & ~find_unchanged_pages(pages)});
   log_.append_pages(InputKind::valid_pages, pages);
   apply_policy();
 }
@@ -176,7 +178,7 @@ void ViewRecorder::begin_grant(const LoggedGrant& grant, std::span<const BlockId
 
 OpenedBlock ViewRecorder::describe_block(BlockId block, PageMask hashed_pages) const {
   const BlockState& state = table_[block];
-  OpenedBlock opened{block, state.opened & ~state.unlogged,
+  OpenedBlock opened{block, state.opened,
                      hashed_pages & ~state.unlogged & (state.valid | state.get_dirty_pages())};
   PageMask missing_pages = opened.hashed_pages;
   if (state.hash_generation == hash_generation_ && (state.hashed & ~missing_pages) == 0) {

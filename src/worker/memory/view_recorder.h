@@ -16,9 +16,9 @@ using BlockHashes = std::array<uint64_t, kPagesPerBlock>;
 // It does nothing unless the log is recording. The constructor's arguments must outlive it. Guarded
 // by the worker's mutex.
 //
-// An interval is *unlogged* from the moment at which PageLogPolicy prefers a commit checkpoint. It
-// then gets no page records, and must not commit without that checkpoint while the log is
-// recording.
+// An interval is *unlogged* from the moment at which PageLogPolicy prefers a commit checkpoint, or
+// an event requires one. It then gets no page records, and must not commit without that checkpoint
+// while the log is recording.
 class ViewRecorder {
  public:
   ViewRecorder(const PageTable& table, const AddressSpace& space, InputLog& log)
@@ -29,6 +29,7 @@ class ViewRecorder {
   void set_image_measurer(std::function<uint64_t()> measure_image) {
     measure_image_ = std::move(measure_image);
   }
+  void require_commit_checkpoint() { is_interval_unlogged_ = true; }
   bool is_interval_unlogged() const { return is_interval_unlogged_; }
   bool is_logging_pages() const { return log_.is_recording() && !is_interval_unlogged_; }
   // The interval cannot become unlogged from here to record_commit().

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "restart/calls/call_log.h"
 #include "restart/system/raw_system_call.h"
 #include "worker/process/exit_reporter.h"
 
@@ -16,6 +15,8 @@ constexpr std::chrono::seconds kSuspensionTimeout{2};
 constexpr std::chrono::seconds kTerminationTimeout{10};
 // The node asks for a checkpoint long before this size. It bounds one interval's inputs.
 constexpr uint64_t kMaxLogSizeBytes = uint64_t{16} << 30;
+// A rank with a larger image takes no commit checkpoint merely because another thread has run.
+constexpr uint64_t kMaxCheapImageSizeBytes = uint64_t{32} << 20;
 
 bool is_initial_thread() { return get_real_thread_id() == get_real_process_id(); }
 
@@ -44,7 +45,10 @@ void Checkpointer::log_system_calls() {
   if (!takes_checkpoints_) return;
   const std::vector<std::byte> records = take_records();
   if (!context_.log.is_recording()) return;
-  if (const auto reason = get_unreplayable_reason()) return end_protection(*reason);
+  if (const auto reason = get_unreplayable_reason()) {
+    should_retry_at_commit_ = true;
+    return end_protection(*reason);
+  }
   context_.log.append_system_calls({Bytes(nullptr, records), get_stream_offsets()[0]});
   if (auto path = has_reported_local_file_ ? std::nullopt : find_host_local_file()) {
     has_reported_local_file_ = true;
@@ -61,16 +65,33 @@ std::string Checkpointer::take_unreproducible_event() {
     return {};
   }
   if (!event_before_checkpoint_.empty()) return std::exchange(event_before_checkpoint_, {});
+  if (!repeated_event_.empty()) return repeated_event_;
   if (context_.recorder.has_racy_refetch()) {
     return "a page changed between two of its reads without synchronization";
   }
   return find_unreproducible_event().value_or("");
 }
 
+ThreadRule Checkpointer::get_thread_rule() {
+  const WorkerLock lock(context_.mutex);
+  const uint64_t size_bytes = context_.recorder.get_policy().get_checkpoint_cost();
+  const bool is_cheap = size_bytes != 0 && size_bytes <= kMaxCheapImageSizeBytes;
+  // See must_skip_checkpoint().
+  const bool may_be_exiting =
+      get_termination_count() != termination_count_ || Clock::now() < termination_deadline_;
+  return is_cheap && is_initial_thread() && !may_be_exiting ? ThreadRule::strict
+                                                            : ThreadRule::relaxed;
+}
+
 bool Checkpointer::begin_commit() {
   context_.recorder.begin_commit();
   has_committed_on_other_thread_ |= takes_checkpoints_ && !is_initial_thread();
   if (has_committed_on_other_thread_) context_.recorder.get_policy().set_checkpoint_cost(0);
+  if (context_.log.is_recording()
+          ? is_commit_checkpoint_required() || context_.recorder.has_racy_refetch()
+          : should_retry_at_commit_) {
+    context_.recorder.require_commit_checkpoint();
+  }
   return context_.recorder.is_interval_unlogged();
 }
 
@@ -136,6 +157,7 @@ void Checkpointer::refuse_checkpoint(const std::string& reason) {
   trigger_.record_attempt();
   has_attempted_in_barrier_ = is_in_barrier_;
   const WorkerLock lock(context_.mutex);
+  should_retry_at_commit_ = false;
   end_protection(reason);
 }
 
@@ -172,7 +194,8 @@ bool Checkpointer::must_skip_checkpoint(CheckpointKind kind) {
 
 std::optional<std::string> Checkpointer::take_checkpoint(CheckpointKind kind,
                                                          const RegionMap& regions,
-                                                         ReplayOrigin& origin) {
+                                                         ReplayOrigin& origin,
+                                                         WorkerLock& session_lock) {
   if (must_skip_checkpoint(kind)) return std::nullopt;
   const Clock::time_point start_time = Clock::now();
   std::optional<std::string> obstacle = find_temporary_obstacle(kind);
@@ -192,6 +215,7 @@ std::optional<std::string> Checkpointer::take_checkpoint(CheckpointKind kind,
   obstacle = find_temporary_obstacle(kind);
   if (obstacle) return resume_threads(), postpone_checkpoint(kind, *obstacle), std::nullopt;
 
+  session_lock.lock();
   WorkerLock lock(context_.mutex);
   SaveResult result;
   try {
@@ -219,6 +243,7 @@ std::optional<std::string> Checkpointer::take_checkpoint(CheckpointKind kind,
   resume_threads();
   trigger_.record_attempt();
   has_attempted_in_barrier_ = is_in_barrier_;
+  should_retry_at_commit_ = false;
   if (result.kind == SaveResult::Kind::failed) return end_protection(result.message), std::nullopt;
   start_call_log();
   if (kind == CheckpointKind::commit) context_.recorder.resume_page_records();
@@ -238,7 +263,11 @@ SaveResult Checkpointer::write_checkpoint(CheckpointKind kind, int descriptor,
   // The previous checkpoint and its log remain in use until the backups have this one.
   log_system_calls();
   context_.log.flush_records();
-  event_before_checkpoint_ = take_unreproducible_event();
+  std::string event = take_unreproducible_event();
+  repeated_event_ = kind == CheckpointKind::commit ? event : "";
+  if (kind == CheckpointKind::regular) event_before_checkpoint_ = std::move(event);
+  // The next commit does not wait for the selection of a regular checkpoint.
+  if (kind == CheckpointKind::commit || !context_.log.is_recording()) clear_replay_events();
   if (auto reason = save_call_state()) return {.message = std::move(*reason)};
   PageLogPolicy& policy = context_.recorder.get_policy();
   // An unprotected rank has no unsent pages, which a replay would have to rebuild from the view.

@@ -2,6 +2,7 @@
 // replay would not be possible.
 #pragma once
 
+#include "restart/calls/call_log.h"
 #include "restart/image/process_image.h"
 #include "worker/paging/write_tracker.h"
 #include "worker/restart/checkpoint_trigger.h"
@@ -12,7 +13,8 @@ namespace tidemark {
 enum class CheckpointKind {
   // It follows a commit, and has the worker's view of shared memory.
   regular,
-  // It precedes the commit of an unlogged interval, and has no shared pages; see PageLogPolicy.
+  // It precedes the commit of an interval that has an event or is unlogged (see PageLogPolicy),
+  // and has no shared pages.
   commit,
 };
 
@@ -39,13 +41,15 @@ class Checkpointer {
   void record_reply(const Committed& reply);
   void record_grant(bool is_acquire, Granted& grant);
 
-  // The synchronizing thread calls these three without the mutex.
+  // The synchronizing thread calls these four without the mutex.
+  ThreadRule get_thread_rule();
   bool is_checkpoint_due() const { return trigger_.is_due(CheckpointTrigger::Clock::now()); }
   // Takes a checkpoint, or postpones it, or refuses it. `origin` gets the view. In a process that
   // restores the checkpoint, it returns the message of restore_image() instead, with the other
-  // threads suspended; the engine must then be abandoned.
+  // threads suspended; the engine must then be abandoned. It locks `session_lock` once the threads
+  // are suspended, so that they access no revoked page until the caller unlocks it.
   std::optional<std::string> take_checkpoint(CheckpointKind kind, const RegionMap& regions,
-                                             ReplayOrigin& origin);
+                                             ReplayOrigin& origin, WorkerLock& session_lock);
   void refuse_checkpoint(const std::string& reason);
 
   // Any thread calls these without the mutex. The first precedes an output of the program.
@@ -80,7 +84,11 @@ class Checkpointer {
   bool has_acquired_since_commit_ = false;
   // A replay from the previous checkpoint would pass this event.
   std::string event_before_checkpoint_;
+  // This event precedes a commit checkpoint. The node expects it until a regular one.
+  std::string repeated_event_;
   bool has_reported_local_file_ = false;
+  // An operation has ended the protection, and no checkpoint was attempted since.
+  bool should_retry_at_commit_ = false;
   // Such a commit cannot have a checkpoint.
   bool has_committed_on_other_thread_ = false;
 };

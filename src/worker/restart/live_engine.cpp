@@ -8,8 +8,6 @@ namespace {
 // A timed acquire waits this long for other nodes to hand over a free lock or to report a holder,
 // even if its timeout is shorter. Workers that poll would otherwise only pass the token around.
 constexpr std::chrono::milliseconds kLockQueryTimeout{500};
-// A commit hashes these of a block's omitted pages, rotated by one page each time.
-constexpr PageMask kSampledPages = get_page_bit(0) | get_page_bit(kPagesPerBlock / 2);
 
 template <class Operation>
 std::chrono::nanoseconds measure_time(Operation&& operation) {
@@ -170,11 +168,8 @@ LoggedCommit LiveEngine::describe_commit(const CommitRequest& request) const {
   LoggedCommit commit{request.kind, request.lock, hash_contributions(request.contributions)};
   for (const BlockId block : tracker_.get_opened_blocks()) {
     const BlockState& state = context_.table[block];
-    if ((state.opened & ~state.unlogged) == 0) continue;
-    // Hashing all omitted pages would take a quarter as long as the flood kernel's computation.
-    const PageMask sampled_pages = std::rotl(kSampledPages, state.omission_count);
-    commit.blocks.push_back(
-        context_.recorder.describe_block(block, state.opened & (~state.omitted | sampled_pages)));
+    if (state.opened == 0) continue;
+    commit.blocks.push_back(context_.recorder.describe_block(block, state.opened));
   }
   std::ranges::sort(commit.blocks, {}, &OpenedBlock::block);
   return commit;

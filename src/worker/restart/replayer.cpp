@@ -133,12 +133,14 @@ Granted Replayer::replay_grant(std::optional<LockId> lock_id) {
 
 void Replayer::commit_interval(CommitRequest request) {
   run_locked([&] {
+    // A later store must fault, because the view ends with the last commit.
+    view_.close_pages(next_commit_);
+    view_.begin_segment();
     verify_commit(request);
     if (request.kind != CommitKind::release) awaited_grant_ = AwaitedGrant::barrier;
     if (--remaining_commit_count_ == 0) return;
     ++next_commit_number_;
     log_.skip_record();
-    view_.close_pages(next_commit_);
     view_.end_segment();
     begin_interval();
   });

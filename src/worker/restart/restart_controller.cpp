@@ -86,8 +86,21 @@ uint32_t RestartController::get_restart_count() const {
   return is_repeating ? recorded_restart_count_ : restart_count_;
 }
 
+void RestartController::check_threads() {
+  if (!has_call_log_) return;
+  LiveEngine* const engine = live_engine_;
+  check_other_threads(engine != nullptr ? engine->get_checkpointer().get_thread_rule()
+                                        : ThreadRule::replay);
+}
+
+Granted RestartController::wait_for_grant(const SignalBlocker& signal_blocker, Deadline deadline) {
+  check_threads();
+  return engine_->wait_for_grant(signal_blocker, deadline);
+}
+
 Granted RestartController::acquire_lock(LockId lock_id, const SignalBlocker& signal_blocker,
                                         Deadline deadline) {
+  check_threads();
   if (deadline == kNoDeadline) return engine_->acquire_lock(lock_id, signal_blocker, deadline);
   const std::optional<int> recorded_status = take_acquire_status(to_index(lock_id));
   if (!recorded_status) {
@@ -103,9 +116,14 @@ Granted RestartController::acquire_lock(LockId lock_id, const SignalBlocker& sig
 }
 
 void RestartController::commit_interval(CommitRequest request) {
-  if (LiveEngine* engine = live_engine_; engine != nullptr && engine->begin_commit()) {
+  check_threads();
+  WorkerLock session_lock(session_.mutex, std::defer_lock);
+  if (LiveEngine* engine = live_engine_; engine == nullptr) {
+    session_lock.lock();
+  } else if (engine->begin_commit()) {
     take_checkpoint(CheckpointKind::commit,
-                    engine->is_awaiting_condition() ? AwaitedGrant::condition : AwaitedGrant::none);
+                    engine->is_awaiting_condition() ? AwaitedGrant::condition : AwaitedGrant::none,
+                    session_lock);
   }
   if (has_call_log_) mark_commit();
   engine_->commit_interval(std::move(request));
@@ -124,18 +142,20 @@ void RestartController::take_checkpoint_if_due(bool is_in_barrier) {
       return get_live_engine()->get_checkpointer().refuse_checkpoint(*options_.unsupported_reason);
     }
     const AwaitedGrant awaited_grant = is_in_barrier ? AwaitedGrant::barrier : AwaitedGrant::none;
-    if (!take_checkpoint(CheckpointKind::regular, awaited_grant)) return;
+    WorkerLock session_lock(session_.mutex, std::defer_lock);
+    if (!take_checkpoint(CheckpointKind::regular, awaited_grant, session_lock)) return;
     if (get_replayer().is_finished()) finish_replay();
   }
 }
 
-bool RestartController::take_checkpoint(CheckpointKind kind, AwaitedGrant awaited_grant) {
+bool RestartController::take_checkpoint(CheckpointKind kind, AwaitedGrant awaited_grant,
+                                        WorkerLock& session_lock) {
   origin_ = {.commit_count = commit_count_,
              .awaited_grant = awaited_grant,
              .restart_count = restart_count_};
   restored_termination_count_ = get_termination_count();
-  const auto restore_message =
-      get_live_engine()->get_checkpointer().take_checkpoint(kind, session_.regions, origin_);
+  const auto restore_message = get_live_engine()->get_checkpointer().take_checkpoint(
+      kind, session_.regions, origin_, session_lock);
   if (restore_message) start_replay(*restore_message);
   return restore_message.has_value();
 }
@@ -184,6 +204,7 @@ void RestartController::start_replay(const std::string& restore_message) {
   }
   progress_time_ = std::chrono::steady_clock::now();
   resume_threads();
+  start_event_detection();
 }
 
 void RestartController::report_progress() {
@@ -195,15 +216,12 @@ void RestartController::report_progress() {
 
 void RestartController::finish_replay() {
   if (settings_.replay->is_detached) finish_detached_replay();
-  // A thread that accesses shared memory meanwhile faults, and waits for this mutex.
-  const std::scoped_lock lock(session_.mutex);
   const StateAfterReplay replay_end{
       get_replayer().get_awaited_grant(), get_replayer().get_log().get_tail_size(),
       logged_input_offset_, get_replayer().get_log().find_tail_grant(), origin_.page_log_policy};
   recorded_restart_count_ =
       std::max(restart_count_.load(), get_replayer().get_log().get_last_restart_count());
   try {
-    free_abandoned_threads();
     start_live_engine();
     start_lease_thread();
     checkpoint_ = {};

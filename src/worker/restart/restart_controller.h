@@ -37,6 +37,7 @@ class RestartController {
   // The wait for the reply may be interruptible.
   Initialized initialize_rank(bool is_restartable);
   Granted acquire_lock(LockId lock_id, const SignalBlocker& signal_blocker, Deadline deadline);
+  Granted wait_for_grant(const SignalBlocker& signal_blocker, Deadline deadline);
   // Replaces the Replayer with a LiveEngine inside the last commit of a replay. It returns again in
   // each process that restores its commit checkpoint.
   void commit_interval(CommitRequest request);
@@ -63,11 +64,14 @@ class RestartController {
 
   void install_call_log();
   void start_live_engine();
-  // Returns whether this process has restored the checkpoint, and replays.
-  bool take_checkpoint(CheckpointKind kind, AwaitedGrant awaited_grant);
+  void check_threads();
+  // Returns whether this process has restored the checkpoint, and replays. It then holds
+  // `session_lock`; see Checkpointer::take_checkpoint().
+  bool take_checkpoint(CheckpointKind kind, AwaitedGrant awaited_grant, WorkerLock& session_lock);
   void start_replay(const std::string& restore_message);
   void report_progress();
   void link_outputs_for_wrapper() const;
+  // Requires the session's mutex, for which a thread that accesses shared memory waits meanwhile.
   void finish_replay();
   [[noreturn]] void finish_detached_replay();
   // Waits until the node ends the process.

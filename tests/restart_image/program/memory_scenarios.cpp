@@ -118,7 +118,6 @@ void repeat_ten_cycles() {
     }).detach();
     image_sizes[cycle] = continue_in_new_process();
     TIDEMARK_CHECK(count_threads() == 1 && get_library_thread_ids().empty());
-    free_abandoned_threads();
     mapping_counts[cycle] = count_lines("/proc/self/maps");
   }
   TIDEMARK_CHECK(image_sizes[9] <= image_sizes[1] + 8 * kPageSize);

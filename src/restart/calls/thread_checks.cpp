@@ -1,0 +1,147 @@
+#include "restart/calls/thread_checks.h"
+
+#include <algorithm>
+#include <chrono>
+#include <set>
+#include <vector>
+
+#include "restart/calls/log_state.h"
+#include "restart/system/proc_files.h"
+
+namespace tidemark {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+// A released thread needs a processor before it can block again.
+constexpr std::chrono::milliseconds kReleaseTimeout{500};
+// The threads of OpenMP and BLAS spin for a while before they block.
+constexpr std::chrono::milliseconds kSpinTimeout{100};
+constexpr timespec kPollInterval{0, 100'000};
+
+struct IdleThread {
+  int id = 0;
+  // The line of /proc/PID/task/TID/syscall, with the arguments and the stack pointer.
+  std::string blocking_call;
+  int64_t run_time_ns = 0;
+};
+
+// The other threads at the last inspection. Never destroyed.
+constinit std::vector<IdleThread>* idle_threads = nullptr;
+constinit std::atomic<bool> were_threads_idle = false;
+
+// Returns -1 if the thread has ended.
+int64_t read_run_time(int thread_id) {
+  // The kernel's identifier of a thread's scheduler clock.
+  const auto clock = static_cast<clockid_t>(~static_cast<unsigned>(thread_id) << 3 | 6);
+  timespec time{};
+  if (call_kernel(SYS_clock_gettime, clock, &time) != 0) return -1;
+  return time.tv_sec * 1'000'000'000 + time.tv_nsec;
+}
+
+std::string read_blocking_call(int thread_id) {
+  std::string call;
+  for_each_line(FixedMessage("/proc/self/task/{}/syscall", thread_id).get_text(),
+                [&](std::string_view line) { call = line; });
+  return call;
+}
+
+// A library thread can end a wait on the library's own futexes, as in the fault handler.
+bool is_idle_call(std::string_view call) {
+  if (parse_integer<int>(take_word(call)) != SYS_futex) return false;
+  std::array<uintptr_t, 4> arguments{};
+  for (uintptr_t& argument : arguments) argument = parse_integer(take_word(call).substr(2), 16);
+  return !kLibraryHeapRange.contains(arguments[0]) && arguments[3] == 0;
+}
+
+// A woken thread gains no run time until it has a processor, but its call reads "running". If no
+// thread has run during the two passes, all were blocked at once, and none can wake another.
+bool are_threads_unchanged() {
+  return std::ranges::all_of(*idle_threads,
+                             [](const IdleThread& thread) {
+                               return read_blocking_call(thread.id) == thread.blocking_call;
+                             }) &&
+         std::ranges::all_of(*idle_threads, [](const IdleThread& thread) {
+           return read_run_time(thread.id) == thread.run_time_ns;
+         });
+}
+
+std::vector<int> list_other_threads() {
+  std::vector<int> thread_ids;
+  const std::vector<int> library_ids = get_library_thread_ids();
+  for_each_numeric_entry("/proc/self/task", [&](int id) {
+    if (id != get_real_thread_id() && std::ranges::count(library_ids, id) == 0) {
+      thread_ids.push_back(id);
+    }
+  });
+  return thread_ids;
+}
+
+// Returns whether all other threads are idle.
+bool inspect_threads() {
+  if (idle_threads == nullptr) idle_threads = new std::vector<IdleThread>;
+  idle_threads->clear();
+  const std::vector<int> thread_ids = list_other_threads();
+  for (const int id : thread_ids) {
+    idle_threads->push_back({id, read_blocking_call(id), read_run_time(id)});
+  }
+  // A thread may have started another one before it blocked.
+  return were_threads_idle =
+             std::ranges::all_of(*idle_threads, is_idle_call, &IdleThread::blocking_call) &&
+             are_threads_unchanged() && list_other_threads() == thread_ids;
+}
+
+bool wait_for_idle_threads(Clock::time_point deadline) {
+  while (!inspect_threads()) {
+    if (Clock::now() >= deadline) return false;
+    call_kernel(SYS_nanosleep, &kPollInterval, nullptr);
+  }
+  return true;
+}
+
+std::multiset<std::string> get_blocking_calls() {
+  std::multiset<std::string> calls;
+  for (const IdleThread& thread : *idle_threads) calls.insert(thread.blocking_call);
+  return calls;
+}
+
+void note_thread_activity() {
+  were_threads_idle = false;
+  // This also ends the timestamp trap, which a new thread would inherit.
+  note_unrebuildable_event(FixedMessage("a second thread of the program has run"));
+}
+
+}  // namespace
+
+void inspect_threads_before_checkpoint() { inspect_threads(); }
+
+void start_thread_checks() {
+  if (!were_threads_idle) return note_thread_activity();
+  if (idle_threads->empty()) return;
+  // The suspension has made the threads run. Only a signal handler can have run any other code.
+  const std::multiset<std::string> blocking_calls = get_blocking_calls();
+  if (!wait_for_idle_threads(Clock::now() + kReleaseTimeout) ||
+      get_blocking_calls() != blocking_calls) {
+    note_thread_activity();
+  }
+}
+
+void note_thread_start() { note_thread_activity(); }
+
+bool detect_thread_activity() {
+  if (were_threads_idle && are_threads_unchanged()) return false;
+  note_thread_activity();
+  return true;
+}
+
+void check_other_threads(ThreadRule rule) {
+  if (!is_log_active() || log_state.is_detached) return;
+  const bool is_replay = rule == ThreadRule::replay;
+  if ((!is_replay && is_commit_checkpoint_required()) || !detect_thread_activity()) return;
+  if (rule == ThreadRule::strict ||
+      !wait_for_idle_threads(is_replay ? Clock::time_point::max() : Clock::now() + kSpinTimeout)) {
+    log_state.is_commit_checkpoint_required = true;
+  }
+}
+
+}  // namespace tidemark

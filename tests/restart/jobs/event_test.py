@@ -1,0 +1,62 @@
+"""No replay passes an event that its log cannot repeat."""
+
+import os
+import signal
+import unittest
+
+from jobs import get_program
+from restart_jobs import RestartJob
+
+
+class EventTest(unittest.TestCase):
+    def start_job(self, scenario: str) -> RestartJob:
+        command = [get_program("restart_event_scenarios"), scenario]
+        return self.enterContext(RestartJob(command, "--restart auto --max-replay-time 600"))
+
+    def finish_job(self, job: RestartJob, restart_count: int) -> None:
+        job.finish_steps()
+        self.assertIn(f"rank 1 has restart_count={restart_count}\n", job.read_messages())
+
+    def begin_operation(self, job: RestartJob, expected_output: str) -> int:
+        """Returns the process ID of rank 1."""
+        process_id = job.wait_for_protection()[1]["process_id"]
+        (job.path / "input").write_text("3")
+        (job.path / "begin").touch()
+        job.wait_until(lambda: expected_output in job.read_messages(), expected_output)
+        return process_id
+
+    def test_thread_that_runs_during_barriers_loses_no_store(self) -> None:
+        job = self.start_job("store_during_barriers")
+        job.kill_rank(1)
+        self.finish_job(job, 1)
+        self.assertNotIn("not protected", job.read_messages())
+
+    def test_large_rank_replays_its_joined_threads(self) -> None:
+        job = self.start_job("store_in_joined_thread")
+        job.wait_for_steps(100)
+        self.assertLess(job.wait_for_protection()[1]["checkpoint_count"], 50)
+        job.kill_rank(1)
+        self.finish_job(job, 1)
+
+    def test_replay_never_maps_a_file_that_its_own_output_has_changed(self) -> None:
+        job = self.start_job("overwrite_mapped_input")
+        os.kill(self.begin_operation(job, "input is overwritten"), signal.SIGKILL)
+        (job.path / "continue").touch()
+        job.request_stop()
+        self.assertEqual(job.wait_for_exit(), {1}, job.read_messages())
+        self.assertRegex(job.read_messages(), "rank 1 is lost.*mapped .*input, and then called")
+
+    def test_next_commit_ends_the_window_of_an_unlogged_input(self) -> None:
+        job = self.start_job("overwrite_mapped_input")
+        self.begin_operation(job, "input is overwritten")
+        (job.path / "continue").touch()
+        job.kill_rank(1)
+        self.finish_job(job, 1)
+        self.assertIn("input was 3\n", job.read_messages())
+
+    def test_timeout_keeps_its_length_after_the_last_commit(self) -> None:
+        job = self.start_job("wait_with_deadline")
+        os.kill(self.begin_operation(job, "deadline has passed"), signal.SIGKILL)
+        (job.path / "continue").touch()
+        self.finish_job(job, 1)
+        self.assertIn("is_ready=true\n", job.read_messages())
