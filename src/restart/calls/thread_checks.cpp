@@ -14,16 +14,16 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 // A released thread needs a processor before it can block again.
-constexpr std::chrono::milliseconds kReleaseTimeout{500};
+constexpr std::chrono::milliseconds kReleaseTimeout{2000};
 // The threads of OpenMP and BLAS spin for a while before they block.
 constexpr std::chrono::milliseconds kSpinTimeout{100};
 constexpr timespec kPollInterval{0, 100'000};
 
 struct IdleThread {
   int id = 0;
+  int64_t run_time_ns = 0;
   // The line of /proc/PID/task/TID/syscall, with the arguments and the stack pointer.
   std::string blocking_call;
-  int64_t run_time_ns = 0;
 };
 
 // The other threads at the last inspection. Never destroyed.
@@ -54,13 +54,20 @@ bool is_idle_call(std::string_view call) {
   return !kLibraryHeapRange.contains(arguments[0]) && arguments[3] == 0;
 }
 
-// A woken thread gains no run time until it has a processor, but its call reads "running". If no
-// thread has run during the two passes, all were blocked at once, and none can wake another.
+// Just after a wake-up, /proc/PID/task/TID/syscall still shows the wait, unlike this state.
+bool is_sleeping(const IdleThread& thread) {
+  bool is_sleeping = false;
+  for_each_line(FixedMessage("/proc/self/task/{}/stat", thread.id).get_text(),
+                [&](std::string_view line) {
+                  is_sleeping = line.substr(line.rfind(')') + 1).starts_with(" S");
+                });
+  return is_sleeping;
+}
+
+// A woken thread gains no run time until it has a processor. If no thread has run during the two
+// passes, all were blocked at once, and none can wake another.
 bool are_threads_unchanged() {
-  return std::ranges::all_of(*idle_threads,
-                             [](const IdleThread& thread) {
-                               return read_blocking_call(thread.id) == thread.blocking_call;
-                             }) &&
+  return std::ranges::all_of(*idle_threads, is_sleeping) &&
          std::ranges::all_of(*idle_threads, [](const IdleThread& thread) {
            return read_run_time(thread.id) == thread.run_time_ns;
          });
@@ -83,7 +90,7 @@ bool inspect_threads() {
   idle_threads->clear();
   const std::vector<int> thread_ids = list_other_threads();
   for (const int id : thread_ids) {
-    idle_threads->push_back({id, read_blocking_call(id), read_run_time(id)});
+    idle_threads->push_back({id, read_run_time(id), read_blocking_call(id)});
   }
   // A thread may have started another one before it blocked.
   return were_threads_idle =

@@ -156,7 +156,7 @@ void start_harness(const char* mode, const char* kill_point) {
   if (reason) exit_with_message(kRefusedStatus, *reason);
 }
 
-void take_checkpoint() {
+void take_checkpoint(void (*on_resumed)()) {
   const LibraryScope scope;
   if (has_unconsumed_records()) return;
   take_records();
@@ -173,6 +173,7 @@ void take_checkpoint() {
   }
   TIDEMARK_CHECK(::ftruncate(kLogDescriptor, 0) == 0);
   resume_threads();
+  on_resumed();
   start_call_log();
 }
 

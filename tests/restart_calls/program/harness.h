@@ -20,8 +20,9 @@ constexpr int kDivergedStatus = 14;
 // fdatasync() copies its file into that directory. It fails once if the file `sync_error` exists.
 void start_harness(const char* mode, const char* kill_point);
 
-// Ends the process with kRefusedStatus if no checkpoint is possible.
-void take_checkpoint();
+// Ends the process with kRefusedStatus if no checkpoint is possible. `on_resumed` runs between the
+// release of the other threads and the start of the new log.
+void take_checkpoint(void (*on_resumed)() = [] {});
 
 // A replay fails unless it has the same `state_hash`. An audit ends after the last commit. In
 // strict mode, an unreproducible interval ends the process.
