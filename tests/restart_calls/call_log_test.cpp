@@ -205,6 +205,16 @@ TEST_F(CallLogTest, ADetachedReplayNeedsNoFileAndHasNoEffect) {
   }
 }
 
+TEST_F(CallLogTest, AWokenThreadIsAnEventBeforeItRuns) {
+  expect_failure(record_scenario("wake_thread_before_commit", kNoKill, "record-strict"),
+                 kUnreproducibleStatus, "a second thread");
+}
+
+TEST_F(CallLogTest, ASignalDuringACheckpointIsAnEvent) {
+  expect_failure(record_scenario("signal_thread_during_checkpoint", kNoKill, "record-strict"),
+                 kUnreproducibleStatus, "handled signal 12");
+}
+
 TEST_F(CallLogTest, StrictModeNamesEachUnreproducibleEvent) {
   for (const auto& [scenario, reason] :
        {std::pair{"run_subprocess", "process"}, std::pair{"start_thread", "thread"},

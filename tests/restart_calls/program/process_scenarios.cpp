@@ -2,6 +2,7 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <sched.h>
+#include <semaphore.h>
 #include <sys/epoll.h>
 #include <sys/mman.h>
 #include <sys/random.h>
@@ -270,6 +271,42 @@ void map_file(int protection, int flags) {
   REQUIRE(::mmap(nullptr, 4096, protection, flags, file, 0) != MAP_FAILED);
 }
 
+// Under SCHED_BATCH, the woken thread does not preempt the initial one on their only processor.
+void wake_thread_before_commit() {
+  static sem_t semaphore;
+  static std::atomic<long> thread_id = 0;
+  cpu_set_t processors{};
+  CPU_SET(::sched_getcpu(), &processors);
+  REQUIRE(::sched_setaffinity(0, sizeof processors, &processors) == 0);
+  REQUIRE(::sem_init(&semaphore, 0, 0) == 0);
+  std::thread([] {
+    const sched_param parameters{};
+    REQUIRE(::sched_setscheduler(0, SCHED_BATCH, &parameters) == 0);
+    thread_id = call_kernel(SYS_gettid);
+    while (true) ::sem_wait(&semaphore);
+  }).detach();
+  wait_until_blocked(thread_id, SYS_futex);
+  take_checkpoint();
+  REQUIRE(::sem_post(&semaphore) == 0);
+  commit_interval();
+}
+
+void signal_thread_during_checkpoint() {
+  static std::atomic<bool> has_handled_signal = false;
+  static std::atomic<long> thread_id = 0;
+  std::signal(SIGUSR2, [](int) { has_handled_signal = true; });
+  std::thread([] {
+    thread_id = call_kernel(SYS_gettid);
+    thread_id.wait(thread_id);
+  }).detach();
+  wait_until_blocked(thread_id, SYS_futex);
+  take_checkpoint([] {
+    call_kernel(SYS_tgkill, get_real_process_id(), thread_id.load(), SIGUSR2);
+    while (!has_handled_signal) ::sched_yield();
+  });
+  commit_interval();
+}
+
 // A pool thread, which works once if `has_task` and is otherwise blocked.
 void keep_pool_thread(bool has_task) {
   static pthread_barrier_t barrier;
@@ -319,6 +356,8 @@ Scenarios get_process_scenarios() {
           {"map_private_file", run_once([] { map_file(PROT_READ, MAP_PRIVATE); })},
           {"keep_mapped_file", [] { map_file(PROT_READ, MAP_PRIVATE), run_once([] {})(); }},
           {"start_thread", run_once([] { std::thread([] {}).join(); })},
+          {"wake_thread_before_commit", wake_thread_before_commit},
+          {"signal_thread_during_checkpoint", signal_thread_during_checkpoint},
           {"keep_idle_thread", [] { keep_pool_thread(false); }},
           {"wake_idle_thread", [] { keep_pool_thread(true); }},
           {"handle_signal", run_once([] { ::kill(::getpid(), SIGUSR1); })},
