@@ -7,12 +7,13 @@
 #include "flood/raster/gdal_scope.h"
 #include "flood/raster/georeference.h"
 #include "flood/raster/length_units.h"
+#include "flood/raster/mosaic.h"
 
 namespace tidemark::flood {
 namespace {
 
-std::string get_attribute(GDALRasterBand& band, const char* name, const char* default_text = "") {
-  return CSLFetchNameValueDef(band.GetMetadata(), name, default_text);
+std::string get_attribute(GDALRasterBand& band, const char* name) {
+  return CSLFetchNameValueDef(band.GetMetadata(), name, "");
 }
 
 bool contains_pattern(const std::string& text, const char* pattern) {
@@ -25,14 +26,15 @@ struct Declaration {
   double factor;
 };
 
+// The tolerance covers files that call the US survey foot "ft".
+bool is_same_factor(double left, double right) { return std::abs(left / right - 1) < 1e-5; }
+
 double get_common_factor(const std::string& path, const std::vector<Declaration>& declarations,
                          const char* option) {
   const Declaration& first = declarations.front();
   for (const Declaration& other : declarations) {
-    // The tolerance covers files that call the US survey foot "ft".
-    require(std::abs(other.factor / first.factor - 1) < 1e-5,
-            "'{}' declares both {} and {}; pass {}", path, first.description, other.description,
-            option);
+    require(is_same_factor(other.factor, first.factor), "'{}' declares both {} and {}; pass {}",
+            path, first.description, other.description, option);
   }
   return first.factor;
 }
@@ -51,38 +53,50 @@ std::string read_arcinfo_unit(const std::string& path) {
   return "";
 }
 
-double determine_metres_per_value(const RasterSource& source, GDALRasterBand& band,
-                                  const OGRSpatialReference& reference) {
-  const auto parse_unit = [&](const std::string& unit) {
-    const std::optional<double> metres = parse_length_unit(unit);
-    require(metres.has_value(),
-            "the elevation unit '{:.40}' of '{}' is not a known length; pass --elevation-units "
-            "with m, cm, ft, us-ft or fathoms",
-            unit, source.path);
-    return *metres;
-  };
-  if (!source.elevation_unit.empty()) return parse_unit(source.elevation_unit);
+double parse_unit(const std::string& path, const std::string& unit) {
+  const std::optional<double> metres = parse_length_unit(unit);
+  require(metres.has_value(),
+          "the elevation unit '{:.40}' of '{}' is not a known length; pass --elevation-units "
+          "with m, cm, ft, us-ft or fathoms",
+          unit, path);
+  return *metres;
+}
+
+std::vector<Declaration> list_unit_declarations(const std::string& path, GDALRasterBand& band,
+                                                const OGRSpatialReference& reference) {
   std::vector<Declaration> declarations;
   if (reference.IsVertical() != 0) {
     const char* name = "";
     const double metres = reference.GetTargetLinearUnits("VERT_CS", &name);
     declarations.push_back({fmt::format("a vertical coordinate system in '{}'", name), metres});
   }
-  for (const std::string& unit :
-       {std::string(band.GetUnitType()), read_arcinfo_unit(source.path)}) {
-    if (!unit.empty()) declarations.push_back({"elevations in '" + unit + "'", parse_unit(unit)});
+  for (const std::string& unit : {std::string(band.GetUnitType()), read_arcinfo_unit(path)}) {
+    if (unit.empty()) continue;
+    declarations.push_back({"elevations in '" + unit + "'", parse_unit(path, unit)});
   }
-  if (!declarations.empty())
-    return get_common_factor(source.path, declarations, "--elevation-units");
+  return declarations;
+}
+
+void check_default_unit(const RasterSource& source, const std::string& path,
+                        const OGRSpatialReference& reference) {
   const char* horizontal_unit = source.coordinate_unit.c_str();
   if (source.coordinate_unit.empty()) reference.GetLinearUnits(&horizontal_unit);
   require(!contains_pattern(horizontal_unit, "f(oo|ee)?t"),
           "'{}' has coordinates in '{}' and no elevation unit; pass --elevation-units with m, ft "
           "or us-ft",
-          source.path, horizontal_unit);
+          path, horizontal_unit);
+}
+
+std::optional<double> determine_metres_per_value(const RasterSource& source, GDALRasterBand& band,
+                                                 const OGRSpatialReference& reference) {
+  if (!source.elevation_unit.empty()) return parse_unit(source.path, source.elevation_unit);
+  const auto declarations = list_unit_declarations(source.path, band, reference);
+  if (!declarations.empty())
+    return get_common_factor(source.path, declarations, "--elevation-units");
+  check_default_unit(source, source.path, reference);
   source.report_warning(fmt::format(
       "'{}' declares no elevation unit; using the default, --elevation-units metres", source.path));
-  return 1;
+  return std::nullopt;
 }
 
 double parse_direction(const std::string& path, const std::string& direction) {
@@ -122,77 +136,74 @@ std::vector<Declaration> list_direction_declarations(const std::string& path, GD
   return declarations;
 }
 
-// A mosaic does not repeat the attributes of its tiles, and may or may not rescale their values.
-void check_mosaic_direction(const std::string& path, GDALDataset& mosaic, double sign) {
-  const CPLErrorHandlerPusher handler(CPLQuietErrorHandler);
-  const CPLStringList tile_paths(mosaic.GetFileList());
-  for (int index = 1; index < tile_paths.size(); ++index) {
-    const GDALDatasetUniquePtr tile(GDALDataset::Open(tile_paths[index], GDAL_OF_RASTER));
-    if (!tile || tile->GetRasterCount() == 0) continue;
-    const OGRSpatialReference* reference = tile->GetSpatialRef();
-    for (const Declaration& declaration :
-         list_direction_declarations(tile_paths[index], *tile->GetRasterBand(1),
-                                     reference != nullptr ? *reference : OGRSpatialReference())) {
-      require(declaration.factor == sign,
-              "'{}' and its source '{}', which declares {}, differ in direction; pass --positive "
-              "up or --positive down",
-              path, tile_paths[index], declaration.description);
-    }
-  }
-}
-
-double determine_sign(const RasterSource& source, GDALRasterBand& band,
-                      const OGRSpatialReference& reference) {
-  if (!source.positive_direction.empty()) {
-    return parse_direction(source.path, source.positive_direction);
-  }
-  const auto declarations = list_direction_declarations(source.path, band, reference);
-  const double sign = declarations.empty() ? 1
-                                           : get_common_factor(source.path, declarations,
-                                                               "--positive up or --positive down");
-  if (GDALDataset& dataset = *band.GetDataset(); EQUAL(dataset.GetDriverName(), "VRT")) {
-    check_mosaic_direction(source.path, dataset, sign);
-  }
-  if (!declarations.empty()) return sign;
-  // Files with such names use either sign.
+// Files with such names use either sign.
+void check_default_direction(const std::string& path, GDALRasterBand& band) {
   for (const std::string& name :
        {get_attribute(band, "NETCDF_VARNAME"), get_attribute(band, "long_name"),
         std::string(band.GetDescription())}) {
     require(!contains_pattern(name, "depth|bathy"),
             "'{}' calls its values '{:.60}' and declares no direction; pass --positive up if the "
             "sea floor is negative, or else --positive down",
-            source.path, name);
+            path, name);
   }
-  return 1;
+}
+
+std::optional<double> determine_sign(const RasterSource& source, GDALRasterBand& band,
+                                     const OGRSpatialReference& reference) {
+  if (!source.positive_direction.empty()) {
+    return parse_direction(source.path, source.positive_direction);
+  }
+  const auto declarations = list_direction_declarations(source.path, band, reference);
+  if (!declarations.empty()) {
+    return get_common_factor(source.path, declarations, "--positive up or --positive down");
+  }
+  check_default_direction(source.path, band);
+  return std::nullopt;
 }
 
 }  // namespace
 
 ElevationDecoder::ElevationDecoder(const RasterSource& source, GDALRasterBand& band,
                                    const OGRSpatialReference& reference)
-    : min_valid_value_(std::strtod(get_attribute(band, "valid_min", "-inf").c_str(), nullptr)),
-      max_valid_value_(std::strtod(get_attribute(band, "valid_max", "inf").c_str(), nullptr)) {
-  const double sign = determine_sign(source, band, reference);
-  const double factor = sign * determine_metres_per_value(source, band, reference);
+    : source_(source),
+      sign_(determine_sign(source, band, reference)),
+      metres_per_value_(determine_metres_per_value(source, band, reference)) {
+  const double factor = sign_.value_or(1) * metres_per_value_.value_or(1);
   scale_ = band.GetScale() * factor;
   offset_ = band.GetOffset() * factor;
-  if (source.no_data_value) missing_values_.push_back(*source.no_data_value);
-  // GDAL's mask ignores missing_value if a netCDF variable also has a _FillValue.
-  const CPLStringList tokens(
-      CSLTokenizeString2(get_attribute(band, "missing_value").c_str(), "{,}", 0));
-  for (int index = 0; index < tokens.size(); ++index) {
-    if (CPLGetValueType(tokens[index]) == CPL_VALUE_STRING) continue;
-    missing_values_.push_back(CPLAtof(tokens[index]));
-  }
 }
 
 double ElevationDecoder::decode_value(double stored_value) const {
-  const auto rounded = static_cast<float>(stored_value);
-  const bool is_missing = rounded < static_cast<float>(min_valid_value_) ||
-                          rounded > static_cast<float>(max_valid_value_) ||
-                          std::ranges::count(missing_values_, rounded) > 0;
+  const bool is_missing = source_.no_data_value && static_cast<float>(*source_.no_data_value) ==
+                                                       static_cast<float>(stored_value);
   // Adding 0 turns the -0 of a negated value into 0, so that equal terrains have equal checksums.
   return is_missing ? NAN : stored_value * scale_ + offset_ + 0.0;
+}
+
+void ElevationDecoder::check_mosaic_source(const std::string& name, GDALRasterBand& band) const {
+  const OGRSpatialReference* declared_reference = band.GetDataset()->GetSpatialRef();
+  const OGRSpatialReference reference =
+      declared_reference != nullptr ? *declared_reference : OGRSpatialReference();
+  const auto check_declarations = [&](const std::vector<Declaration>& declarations,
+                                      std::optional<double> factor, const char* difference) {
+    for (const Declaration& declaration : declarations) {
+      require(is_same_factor(declaration.factor, factor.value_or(1)),
+              "'{}' and its source '{}', which declares {}, differ in {}", source_.path, name,
+              declaration.description, difference);
+    }
+    return factor || !declarations.empty();
+  };
+  if (source_.positive_direction.empty() &&
+      !check_declarations(list_direction_declarations(name, band, reference), sign_,
+                          "direction; pass --positive up or --positive down")) {
+    check_default_direction(name, band);
+  }
+  if (source_.elevation_unit.empty() &&
+      !check_declarations(list_unit_declarations(name, band, reference), metres_per_value_,
+                          "unit; convert all sources to one unit, and pass --elevation-units") &&
+      !is_mosaic(*band.GetDataset())) {
+    check_default_unit(source_, name, reference);
+  }
 }
 
 }  // namespace tidemark::flood

@@ -3,31 +3,33 @@
 
 #include <gdal_priv.h>
 
-#include <vector>
-
 #include "flood/raster/raster.h"
 
 namespace tidemark::flood {
 
-// Applies the scale, offset, unit, direction and missing values that the band, the vertical
-// coordinate system and the options declare. Options take precedence over the file.
+// Applies the scale, offset, unit and direction that the band, the vertical coordinate system
+// and the options declare. Options take precedence over the file.
 class ElevationDecoder {
  public:
-  // `reference` may be empty. Throws std::runtime_error if the unit or the direction is unknown,
-  // ambiguous or declared inconsistently.
+  // `source` must outlive the object. `reference` may be empty. Throws std::runtime_error if the
+  // unit or the direction is unknown, ambiguous or declared inconsistently.
   ElevationDecoder(const RasterSource& source, GDALRasterBand& band,
                    const OGRSpatialReference& reference);
 
-  // Returns metres, positive up, or NaN for a missing value. GDAL's mask band is not applied.
+  // Returns metres, positive up, or NaN for NaN and for the value of --no-data.
   double decode_value(double stored_value) const;
 
+  // Throws std::runtime_error if a source of a mosaic declares another unit or direction. A mosaic
+  // does not repeat the attributes of its sources, and may or may not rescale their values.
+  void check_mosaic_source(const std::string& name, GDALRasterBand& band) const;
+
  private:
+  const RasterSource& source_;
+  // These are empty if neither an option nor the file declares them.
+  std::optional<double> sign_;
+  std::optional<double> metres_per_value_;
   double scale_;
   double offset_;
-  double min_valid_value_;
-  double max_valid_value_;
-  // These are compared in single precision, in which GDAL prints the attributes of such variables.
-  std::vector<float> missing_values_;
 };
 
 }  // namespace tidemark::flood

@@ -5,11 +5,12 @@
 #include <cmath>
 #include <limits>
 
-#include "flood/raster/ascii_grid.h"
+#include "flood/raster/band_reader.h"
+#include "flood/raster/dataset_opener.h"
 #include "flood/raster/elevation_decoder.h"
 #include "flood/raster/gdal_scope.h"
 #include "flood/raster/georeference.h"
-#include "flood/raster/source_files.h"
+#include "flood/raster/source_driver.h"
 
 namespace tidemark::flood {
 namespace {
@@ -39,45 +40,14 @@ std::string select_variable(const RasterSource& source, GDALDataset& container) 
                                        source.path, name_count, fmt::join(names, ", ")));
 }
 
-// Copies what GDAL has read from an ASCII grid's .prj and .aux.xml files.
-void copy_declarations(GDALDataset& source, GDALDataset& destination) {
-  destination.SetSpatialRef(source.GetSpatialRef());
-  GDALRasterBand& source_band = *source.GetRasterBand(1);
-  GDALRasterBand& band = *destination.GetRasterBand(1);
-  band.SetMetadata(source_band.GetMetadata());
-  band.SetUnitType(source_band.GetUnitType());
-  band.SetScale(source_band.GetScale());
-  band.SetOffset(source_band.GetOffset());
-}
-
-std::string identify_format(const std::string& name) {
-  GDALDriverH driver = GDALIdentifyDriverEx(name.c_str(), GDAL_OF_RASTER, nullptr, nullptr);
-  return driver != nullptr ? GDALGetDriverShortName(driver) : "";
-}
-
-GDALDatasetUniquePtr open_with_gdal(const std::string& name) {
-  // read_axes() needs this line order. It would flip the netCDF sources of any other format.
-  std::optional<CPLConfigOptionSetter> line_order;
-  if (identify_format(name) == "netCDF") line_order.emplace("GDAL_NETCDF_BOTTOMUP", "NO", false);
-  GDALDatasetUniquePtr dataset(
-      GDALDataset::Open(name.c_str(), GDAL_OF_RASTER | GDAL_OF_VERBOSE_ERROR));
-  require(dataset != nullptr, "cannot open raster '{}': {}", name, CPLGetLastErrorMsg());
-  return dataset;
-}
-
-GDALDatasetUniquePtr open_dataset(const RasterSource& source) {
-  const std::string& path = source.path;
-  const std::string format = identify_format(path);
-  if (format == "AAIGrid" || (format.empty() && has_ascii_grid_header(path))) {
-    GDALDatasetUniquePtr grid = read_ascii_grid(path);
-    if (!format.empty()) copy_declarations(*open_with_gdal(path), *grid);
-    return grid;
-  }
-  GDALDatasetUniquePtr dataset = open_with_gdal(path);
-  if (dataset->GetRasterCount() == 0) return open_with_gdal(select_variable(source, *dataset));
-  const char* name = dataset->GetRasterBand(1)->GetMetadataItem("NETCDF_VARNAME");
-  require(source.variable.empty() || (name != nullptr && source.variable == name),
-          "'{}' holds one grid, which is not named '{}'; omit --variable", path, source.variable);
+// Sets `name` to GDAL's name of the selected grid.
+GDALDatasetUniquePtr open_dataset(const RasterSource& source, std::string& name) {
+  GDALDatasetUniquePtr dataset = open_raster(name = source.path);
+  if (dataset->GetRasterCount() == 0) return open_raster(name = select_variable(source, *dataset));
+  const char* variable = dataset->GetRasterBand(1)->GetMetadataItem("NETCDF_VARNAME");
+  require(source.variable.empty() || (variable != nullptr && source.variable == variable),
+          "'{}' holds one grid, which is not named '{}'; omit --variable", source.path,
+          source.variable);
   return dataset;
 }
 
@@ -110,7 +80,7 @@ struct IndexMapping {
   }
 };
 
-std::vector<float> read_elevations(const RasterSource& source, GDALRasterBand& band,
+std::vector<float> read_elevations(const RasterSource& source, const BandReader& reader,
                                    const RasterAxes& axes, const Rectangle& cells,
                                    const ElevationDecoder& decoder) {
   IndexMapping rows(cells.rows, axes.y.cell_count, axes.y.spacing > 0, cells.columns.size());
@@ -119,21 +89,12 @@ std::vector<float> read_elevations(const RasterSource& source, GDALRasterBand& b
   const int width = columns.file_indices.size();
   std::vector<float> elevations(cells.count_cells());
   std::vector<double> row_values(width);
-  std::vector<uint8_t> row_mask(width);
-  const SourceCoverage coverage(band);
   for (int64_t row = rows.file_indices.begin; row < rows.file_indices.end; ++row) {
-    const auto read_row = [&](GDALRasterBand& input, void* buffer, GDALDataType type) {
-      const CPLErr error = input.RasterIO(GF_Read, columns.file_indices.begin, row, width, 1,
-                                          buffer, width, 1, type, 0, 0, nullptr);
-      require(error == CE_None, "cannot read '{}': {}", source.path, CPLGetLastErrorMsg());
-    };
-    read_row(band, row_values.data(), GDT_Float64);
-    read_row(*band.GetMaskBand(), row_mask.data(), GDT_Byte);
-    coverage.clear_uncovered_cells(row, columns.file_indices.begin, row_mask);
+    reader.read_row(row, columns.file_indices.begin, row_values);
     for (int index = 0; index < width; ++index) {
       const int64_t column = columns.file_indices.begin + index;
       const double value = row_values[index];
-      const double elevation = row_mask[index] != 0 ? decoder.decode_value(value) : NAN;
+      const double elevation = reader.is_no_data(value) ? NAN : decoder.decode_value(value);
       const bool is_sentinel =
           !source.no_data_value && std::ranges::count(kCommonNoDataValues, value) > 0;
       require(std::isnan(elevation) || (std::abs(elevation) <= kMaxElevationM && !is_sentinel),
@@ -157,8 +118,8 @@ Raster read_raster(const RasterSource& source) {
   const GdalScope scope(source.report_warning);
   // GDAL otherwise omits the vertical coordinate system of a GeoTIFF 1.0 file.
   const CPLConfigOptionSetter vertical_system("GTIFF_REPORT_COMPD_CS", "YES", false);
-  const GDALDatasetUniquePtr dataset = open_dataset(source);
-  check_file_lengths(*dataset);
+  std::string name;
+  const GDALDatasetUniquePtr dataset = open_dataset(source, name);
   GDALRasterBand& band = select_band(source, *dataset);
   const RasterAxes axes = read_axes(source, *dataset);
   const OGRSpatialReference reference = read_coordinate_system(source, *dataset);
@@ -167,7 +128,14 @@ Raster read_raster(const RasterSource& source) {
           "{} cells of '{}' are selected and the limit is {}; pass a smaller --window",
           cells.count_cells(), source.path, kMaxWindowCellCount);
   const ElevationDecoder decoder(source, band, reference);
-  return {geometry, read_elevations(source, band, axes, cells, decoder)};
+  SourceDriver driver(std::bind_front(&ElevationDecoder::check_mosaic_source, &decoder));
+  Raster raster{geometry};
+  driver.run_action([&, &cells = cells] {
+    const BandReader reader(source.path, band, std::bind_front(open_raster, name),
+                            driver.get_replacer());
+    raster.values = read_elevations(source, reader, axes, cells, decoder);
+  });
+  return raster;
 }
 
 void write_geotiff(const std::string& path, const Raster& raster) {

@@ -1,9 +1,8 @@
 #include "flood/raster/source_files.h"
 
-#include <cpl_minixml.h>
 #include <cpl_virtualmem.h>
+#include <rawdataset.h>
 
-#include <cmath>
 #include <filesystem>
 #include <fstream>
 
@@ -65,40 +64,24 @@ void check_file_lengths(GDALDataset& dataset) {
   for (int index = 0; index < paths.size(); ++index) {
     if (is_classic_netcdf_file(paths[index])) check_netcdf_length(paths[index]);
   }
-}
-
-SourceCoverage::SourceCoverage(GDALRasterBand& band) {
-  for (CSLConstList source = band.GetMetadata("vrt_sources"); source && *source; ++source) {
-    const CPLXMLTreeCloser tree(CPLParseXMLString(CPLParseNameValue(*source, nullptr)));
-    const CPLXMLNode* window = CPLGetXMLNode(tree.get(), "DstRect");
-    if (window == nullptr) {
-      windows_.clear();
-      return;
-    }
-    const auto get_number = [&](const char* name) {
-      return CPLAtof(CPLGetXMLValue(window, name, "0"));
-    };
-    const double row = get_number("yOff");
-    const double column = get_number("xOff");
-    windows_.push_back({std::llround(row), std::llround(row + get_number("ySize")),
-                        std::llround(column), std::llround(column + get_number("xSize"))});
+  for (GDALRasterBand* band : dataset.GetBands()) {
+    auto* raw_band = dynamic_cast<RawRasterBand*>(band);
+    if (raw_band == nullptr || raw_band->GetFPL() == nullptr) continue;
+    VSIFSeekL(raw_band->GetFPL(), 0, SEEK_END);
+    check_raw_length(dataset.GetDescription(), VSIFTellL(raw_band->GetFPL()), *band,
+                     {static_cast<int64_t>(raw_band->GetImgOffset()), raw_band->GetPixelOffset(),
+                      raw_band->GetLineOffset()});
   }
 }
 
-void SourceCoverage::clear_uncovered_cells(int64_t row, int64_t first_column,
-                                           std::span<uint8_t> mask) const {
-  if (windows_.empty()) return;
-  std::vector<bool> is_covered(mask.size());
-  const auto locate_column = [&](int64_t column) {
-    return is_covered.begin() + std::clamp<int64_t>(column - first_column, 0, std::ssize(mask));
-  };
-  for (const Window& window : windows_) {
-    if (row < window.first_row || row >= window.end_row) continue;
-    std::fill(locate_column(window.first_column), locate_column(window.end_column), true);
-  }
-  for (size_t index = 0; index < mask.size(); ++index) {
-    if (!is_covered[index]) mask[index] = 0;
-  }
+void check_raw_length(const std::string& path, int64_t file_size, GDALRasterBand& band,
+                      const RawLayout& layout) {
+  const int64_t end_offset = layout.image_offset +
+                             std::max<int64_t>(layout.pixel_offset, 0) * (band.GetXSize() - 1) +
+                             std::max<int64_t>(layout.line_offset, 0) * (band.GetYSize() - 1) +
+                             GDALGetDataTypeSizeBytes(band.GetRasterDataType());
+  require(end_offset <= file_size, "'{}' is truncated: its values need {} bytes, but it has {}",
+          path, end_offset, file_size);
 }
 
 }  // namespace tidemark::flood

@@ -1,34 +1,25 @@
-// Gaps in a dataset's files that GDAL fills with zeros instead of reporting them.
+// Truncated files, which GDAL extends with zeros instead of reporting them.
 #pragma once
 
 #include <gdal_priv.h>
 
-#include <span>
-#include <vector>
+#include <string>
 
 namespace tidemark::flood {
 
-// Throws std::runtime_error if `dataset`, or a source of it, is a truncated classic netCDF file.
+// Throws std::runtime_error if `dataset` is a truncated raw file, or if one of its files is a
+// truncated classic netCDF file.
 void check_file_lengths(GDALDataset& dataset);
 
-// The cells of a band that have a source. Only a mosaic (VRT) can lack some.
-class SourceCoverage {
- public:
-  explicit SourceCoverage(GDALRasterBand& band);
-
-  // `mask` has one element for each cell of `row` from `first_column` on.
-  void clear_uncovered_cells(int64_t row, int64_t first_column, std::span<uint8_t> mask) const;
-
- private:
-  struct Window {
-    int64_t first_row;
-    int64_t end_row;
-    int64_t first_column;
-    int64_t end_column;
-  };
-
-  // Empty if every cell is covered.
-  std::vector<Window> windows_;
+// The position of a band's values in an uncompressed file, in bytes.
+struct RawLayout {
+  int64_t image_offset;
+  int64_t pixel_offset;
+  int64_t line_offset;
 };
+
+// Throws std::runtime_error if the values of `band` end beyond `file_size`.
+void check_raw_length(const std::string& path, int64_t file_size, GDALRasterBand& band,
+                      const RawLayout& layout);
 
 }  // namespace tidemark::flood

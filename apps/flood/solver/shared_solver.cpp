@@ -1,5 +1,6 @@
 #include "flood/solver/shared_solver.h"
 
+#include <fmt/format.h>
 #include <tidemark/tidemark.h>
 
 #include <bit>
@@ -45,7 +46,7 @@ struct StepRecord {
   int64_t worker_count;
 };
 
-// Samples the terrain, because every restart of rank 0 computes the hash.
+// Snapshots contain the hash. It only samples the terrain, which the ranks compare in parallel.
 uint64_t hash_inputs(const Model& model) {
   constexpr int64_t kSamplesPerAxis = 64;
   uint64_t hash = model.is_random;
@@ -99,10 +100,8 @@ class Worker {
   }
 
   void run_steps(const StepObserver& observe_step) {
-    const bool is_staged = model_.time_scheme == TimeScheme::kStaged;
-    const int phases_per_step = is_staged ? StagedStepper::kPhaseCount : 1;
-    if (count_completed_phases() > schedule_.step_count * phases_per_step) return;
-    if (is_staged) {
+    if (has_finished_steps()) return;
+    if (model_.time_scheme == TimeScheme::kStaged) {
       run_staged_steps(observe_step);
     } else {
       run_buffered_steps(observe_step);
@@ -125,9 +124,29 @@ class Worker {
 
  private:
   void check_inputs() const {
-    if (rank_ != 0 || state_.input_hash == hash_inputs(model_)) return;
-    throw std::runtime_error(
-        "the snapshot of --resume was written with another terrain or other model options");
+    if (rank_ == 0 && state_.input_hash != hash_inputs(model_)) {
+      throw std::runtime_error(
+          "the snapshot of --resume was written with another terrain or other model options");
+    }
+    // After the last barrier, rank 0 would report before another rank refuses its part.
+    const Rectangle cells = rank_ == 0 && has_finished_steps() ? grid_.extent : part_;
+    for (int64_t row = cells.rows.begin; row < cells.rows.end; ++row) {
+      for (int64_t column = cells.columns.begin; column < cells.columns.end; ++column) {
+        const double saved_bed = grid_.bed[grid_.get_index(row, column)];
+        const double bed = model_.terrain->get_bed(row, column);
+        if (bed == saved_bed) continue;
+        throw std::runtime_error(fmt::format(
+            "the run began with another terrain: the bed in row {}, column {} was {:g} m, and is "
+            "{:g} m now",
+            row, column, saved_bed, bed));
+      }
+    }
+  }
+
+  bool has_finished_steps() const {
+    const bool is_staged = model_.time_scheme == TimeScheme::kStaged;
+    const int phases_per_step = is_staged ? StagedStepper::kPhaseCount : 1;
+    return count_completed_phases() > schedule_.step_count * phases_per_step;
   }
 
   void record_step(int64_t step, const StepObserver& observe_step = {}) {

@@ -1,0 +1,107 @@
+#include "flood/raster/band_reader.h"
+
+#include <algorithm>
+
+#include "flood/raster/gdal_scope.h"
+
+namespace tidemark::flood {
+namespace {
+
+// GDAL prints the attributes of a variable with single precision in that precision.
+bool is_equal_as_float(double left, double right) {
+  return ARE_REAL_EQUAL(static_cast<float>(left), static_cast<float>(right));
+}
+
+}  // namespace
+
+BandReader::BandReader(std::string path, GDALRasterBand& band, const Opener& open_again,
+                       const SourceReplacer& replace_source)
+    : path_(std::move(path)),
+      type_(band.GetRasterDataType()),
+      is_signed_byte_(
+          type_ == GDT_Byte &&
+          EQUAL(CSLFetchNameValueDef(band.GetMetadata("IMAGE_STRUCTURE"), "PIXELTYPE", ""),
+                "SIGNEDBYTE")),
+      // GDAL ignores missing_value if a netCDF variable also has a _FillValue.
+      missing_values_(read_numeric_attribute(band, "missing_value")),
+      valid_range_(path_, band),
+      copy_(valid_range_.is_misread_by_gdal()
+                ? MosaicCopy{open_again(std::array<const char*, 2>{"HONOUR_VALID_RANGE=NO"}.data()),
+                             true}
+                : copy_mosaic(band, replace_source)),
+      value_band_(&band) {
+  if (copy_.dataset) {
+    (copy_.has_values ? value_band_ : coverage_band_) =
+        copy_.dataset->GetRasterBand(band.GetBand());
+  }
+  int has_no_data_value = 0;
+  if (const double value = band.GetNoDataValue(&has_no_data_value); has_no_data_value != 0) {
+    no_data_value_ = value;
+  }
+  if (const int flags = band.GetMaskFlags(); flags != GMF_ALL_VALID && flags != GMF_NODATA) {
+    mask_bands_.push_back(band.GetMaskBand());
+  }
+  // GDAL's mask omits an alpha band that has a signed or floating-point type.
+  for (GDALRasterBand* other : band.GetDataset()->GetBands()) {
+    if (other != &band && other->GetColorInterpretation() == GCI_AlphaBand) {
+      mask_bands_.push_back(other);
+    }
+  }
+}
+
+bool BandReader::changes_values() const {
+  return copy_.dataset || is_signed_byte_ || valid_range_.is_declared() || !mask_bands_.empty() ||
+         !std::ranges::all_of(missing_values_, [this](double value) { return is_no_data(value); });
+}
+
+bool BandReader::is_no_data(double value) const {
+  return no_data_value_ && is_equal_as_float(value, *no_data_value_);
+}
+
+std::vector<double> BandReader::read_cells(GDALRasterBand& band, int row, int first_column,
+                                           size_t cell_count) const {
+  std::vector<double> values(cell_count);
+  const int width = static_cast<int>(cell_count);
+  const CPLErr error = band.RasterIO(GF_Read, first_column, row, width, 1, values.data(), width, 1,
+                                     GDT_Float64, 0, 0, nullptr);
+  require(error == CE_None, "cannot read '{}': {}", path_, CPLGetLastErrorMsg());
+  return values;
+}
+
+double BandReader::convert_value(double value) const {
+  if (std::isnan(value)) return value;
+  if (copy_.has_values && GDALDataTypeIsInteger(type_) != 0) {
+    // The copy of a mosaic has a floating-point type. A mosaic of bytes may have signed sources.
+    value = std::round(value);
+    if (type_ != GDT_Byte || value < INT8_MIN || value > 0) {
+      value = GDALAdjustValueToDataType(type_, value, nullptr, nullptr);
+    }
+  }
+  if (is_signed_byte_ && value > INT8_MAX && !is_no_data(value)) value -= UINT8_MAX + 1;
+  if (is_no_data(value)) return value;
+  const auto is_equal = [&](double missing_value) {
+    return is_equal_as_float(value, missing_value);
+  };
+  return std::ranges::any_of(missing_values_, is_equal) || !valid_range_.contains_value(value)
+             ? NAN
+             : value;
+}
+
+void BandReader::read_row(int row, int first_column, std::span<double> values) const {
+  std::ranges::copy(read_cells(*value_band_, row, first_column, values.size()), values.begin());
+  const auto apply_mask = [&](GDALRasterBand& band, auto is_missing) {
+    const std::vector<double> mask = read_cells(band, row, first_column, values.size());
+    for (size_t index = 0; index < values.size(); ++index) {
+      if (is_missing(mask[index])) values[index] = NAN;
+    }
+  };
+  for (GDALRasterBand* band : mask_bands_) {
+    apply_mask(*band, [](double mask) { return mask == 0; });
+  }
+  if (coverage_band_ != nullptr) {
+    apply_mask(*coverage_band_, [](double value) { return std::isnan(value); });
+  }
+  for (double& value : values) value = convert_value(value);
+}
+
+}  // namespace tidemark::flood

@@ -1,0 +1,56 @@
+#include "flood/raster/dataset_opener.h"
+
+#include "flood/raster/ascii_grid.h"
+#include "flood/raster/gdal_scope.h"
+#include "flood/raster/source_files.h"
+#include "flood/raster/text_values.h"
+
+namespace tidemark::flood {
+namespace {
+
+// Copies what GDAL has read from an ASCII grid's .prj and .aux.xml files.
+void copy_declarations(GDALDataset& source, GDALDataset& destination) {
+  destination.SetSpatialRef(source.GetSpatialRef());
+  GDALRasterBand& source_band = *source.GetRasterBand(1);
+  GDALRasterBand& band = *destination.GetRasterBand(1);
+  band.SetMetadata(source_band.GetMetadata());
+  band.SetUnitType(source_band.GetUnitType());
+  band.SetScale(source_band.GetScale());
+  band.SetOffset(source_band.GetOffset());
+}
+
+GDALDatasetUniquePtr open_with_gdal(const std::string& name, CSLConstList open_options) {
+  GDALDatasetUniquePtr dataset(GDALDataset::Open(
+      name.c_str(), GDAL_OF_RASTER | GDAL_OF_VERBOSE_ERROR, nullptr, open_options));
+  require(dataset != nullptr, "cannot open raster '{}': {}", name, CPLGetLastErrorMsg());
+  return dataset;
+}
+
+}  // namespace
+
+std::string identify_format(const std::string& name) {
+  GDALDriverH driver = GDALIdentifyDriverEx(name.c_str(), GDAL_OF_RASTER, nullptr, nullptr);
+  return driver != nullptr ? GDALGetDriverShortName(driver) : "";
+}
+
+GDALDatasetUniquePtr open_raster(const std::string& name, CSLConstList open_options) {
+  // This would flip the netCDF sources of any other format.
+  std::optional<CPLConfigOptionSetter> line_order;
+  if (identify_format(name) == "netCDF") line_order.emplace("GDAL_NETCDF_BOTTOMUP", "NO", false);
+  return open_mosaic_source(name, open_options);
+}
+
+GDALDatasetUniquePtr open_mosaic_source(const std::string& name, CSLConstList open_options) {
+  const std::string format = identify_format(name);
+  if (format == "AAIGrid" || (format.empty() && has_ascii_grid_header(name))) {
+    GDALDatasetUniquePtr grid = read_ascii_grid(name);
+    if (!format.empty()) copy_declarations(*open_with_gdal(name, open_options), *grid);
+    return grid;
+  }
+  check_text_values(name, format);
+  GDALDatasetUniquePtr dataset = open_with_gdal(name, open_options);
+  check_file_lengths(*dataset);
+  return dataset;
+}
+
+}  // namespace tidemark::flood

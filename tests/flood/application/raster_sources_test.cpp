@@ -1,0 +1,146 @@
+// A file is read alike on its own, and as a source at each level of a VRT.
+#include <fmt/format.h>
+
+#include "flood/application/raster_files.h"
+
+namespace tidemark::test {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsNan;
+
+// Runs gdalwarp.
+std::string warp_raster(const std::string& input_path, const std::string& output_name,
+                        const char* arguments) {
+  std::string path = std::filesystem::path(input_path).replace_filename(output_name);
+  const GDALDatasetUniquePtr input(GDALDataset::Open(input_path.c_str()));
+  GDALDatasetH handle = input.get();
+  GDALWarpAppOptions* options =
+      GDALWarpAppOptionsNew(CPLStringList(CSLTokenizeString(arguments)).List(), nullptr);
+  GDALClose(GDALWarp(path.c_str(), nullptr, 1, &handle, options, nullptr));
+  GDALWarpAppOptionsFree(options);
+  return path;
+}
+
+// Returns `path`, a mosaic of it, a mosaic of that mosaic, and a warped VRT of the latter.
+std::vector<std::string> build_levels(const std::string& path) {
+  const std::string inner_path = build_mosaic({path}, "inner.vrt");
+  const std::string outer_path = build_mosaic({inner_path}, "outer.vrt");
+  return {path, inner_path, outer_path, warp_raster(outer_path, "warped.vrt", "-of VRT")};
+}
+
+void expect_values(const std::string& path, const testing::Matcher<std::vector<float>>& matcher) {
+  for (const std::string& level_path : build_levels(path)) {
+    EXPECT_THAT(flood::read_raster({.path = level_path, .coordinate_unit = "m"}).values, matcher)
+        << level_path;
+  }
+}
+
+void expect_refusals(const std::vector<std::string>& paths, const std::string& expected) {
+  for (const std::string& path : paths) {
+    SCOPED_TRACE(path);
+    expect_refusal({.path = path, .coordinate_unit = "m"}, expected);
+  }
+}
+
+class RasterSources : public NetcdfFile {
+ protected:
+  std::string write_tile(const std::string& name, const std::string& arguments) {
+    return translate_raster(write_input(), name, ("-a_nodata none " + arguments).c_str());
+  }
+  std::string write_text(const std::string& name, const std::string& text) const {
+    write_file(directory.get_path() / name, text);
+    return directory.get_path() / name;
+  }
+};
+
+TEST_F(RasterSources, GapIsMissingAndShowsAnEarlierSource) {
+  const std::string mosaic = build_mosaic(
+      {write_tile("north.tif", "-srcwin 0 0 3 1"), write_tile("south.tif", "-srcwin 1 1 1 1")});
+  expect_values(mosaic, ElementsAre(1, 2, 3, IsNan(), 5, IsNan()));
+  expect_values(build_mosaic({write_tile("west.tif", "-srcwin 0 0 2 2"), mosaic}, "overlay.vrt"),
+                ElementsAre(1, 2, 3, 4, 5, IsNan()));
+}
+
+TEST_F(RasterSources, CellsOutsideTheSourceOfAWarpAreMissing) {
+  const std::string tile = write_tile("tile.tif", "-srcwin 0 0 2 1");
+  for (const auto& [name, format] : {std::pair{"wide.vrt", "-of VRT"},
+                                     {"alpha.vrt", "-of VRT -dstalpha"},
+                                     {"alpha.tif", "-dstalpha"}}) {
+    const std::string arguments = fmt::format("{} -te 9.5 60 12.5 61 -tr 1 1", format);
+    expect_values(warp_raster(tile, name, arguments.c_str()), ElementsAre(1, 2, IsNan()));
+  }
+}
+
+TEST_F(RasterSources, UnitOrDirectionThatOnlyASourceDeclaresIsRefused) {
+  for (const auto& [name, text, expected] :
+       {std::tuple{"units", "ft", "differ in unit"}, {"positive", "down", "differ in direction"}}) {
+    bed.text_attributes = {{name, text}};
+    const std::vector<std::string> paths = build_levels(write_input());
+    expect_refusals({paths.begin() + 1, paths.end()}, expected);
+  }
+}
+
+TEST_F(RasterSources, SignedBytesStayNegative) {
+  bed.type = NC_BYTE;
+  bed.values = {4, 5, 6, -100, -2, 3};
+  expect_values(write_input(), ElementsAre(-100, -2, 3, 4, 5, 6));
+}
+
+TEST_F(RasterSources, TypeOfTheValidRangeDecidesWhetherItIsPacked) {
+  bed.type = NC_SHORT;
+  bed.values = {4, 5, 6, 1, 2, 30};
+  bed.numeric_attributes = {{"scale_factor", 0.5}, {"valid_min", -4}, {"valid_max", 4}};
+  expect_values(write_input(), ElementsAre(0.5, 1, IsNan(), 2, 2.5, 3));
+  expect_refusals({translate_raster(write_input(), "copy.vrt", "")}, "does not say whether");
+  bed.limit_type = NC_SHORT;
+  expect_values(write_input(), ElementsAre(0.5, 1, IsNan(), 2, IsNan(), IsNan()));
+}
+
+TEST_F(RasterSources, LimitOfAnUnsignedVariableIsUnsigned) {
+  bed.type = bed.limit_type = NC_SHORT;
+  bed.values = {4, 5, 6, 1, 2, -1};
+  bed.text_attributes["_Unsigned"] = "true";
+  bed.numeric_attributes = {{"valid_max", -6}};
+  expect_values(write_input(), ElementsAre(1, 2, IsNan(), 4, 5, 6));
+}
+
+TEST_F(RasterSources, MissingValueBesideAFillValueIsMissing) {
+  bed.numeric_attributes = {{"_FillValue", 2}, {"missing_value", 3}};
+  expect_values(write_input(), ElementsAre(1, IsNan(), IsNan(), 4, 5, 6));
+}
+
+TEST_F(RasterSources, TruncatedRawFileIsRefused) {
+  const std::string path = write_tile("raw.dat", "-of ENVI");
+  expect_values(path, ElementsAre(1, 2, 3, 4, 5, 6));
+  std::vector<std::string> paths = build_levels(path);
+  paths.push_back(write_text(
+      "raw.vrt",
+      "<VRTDataset rasterXSize='3' rasterYSize='2'><GeoTransform>0,1,0,0,0,-1</GeoTransform>"
+      "<VRTRasterBand band='1' dataType='Float64' subClass='VRTRawRasterBand'>"
+      "<SourceFilename relativeToVRT='1'>raw.dat</SourceFilename></VRTRasterBand></VRTDataset>"));
+  std::filesystem::resize_file(path, std::filesystem::file_size(path) - 1);
+  expect_refusals(paths, "raw.dat' is truncated");
+}
+
+TEST_F(RasterSources, WordAmongTextValuesIsRefused) {
+  // GDAL identifies a format by the first kilobyte.
+  std::string points = "x,y,z\n";
+  for (int index = 0; index < 200; ++index) {
+    points += fmt::format("{},{},1.5\n", index % 2, 200 - index / 2);
+  }
+  for (const auto& [name, text] :
+       {std::pair<const char*, std::string>{"points.csv", points + "0,100,1.5\n1,100,{}\n"},
+        {"grid.asc", "ncols 2\nnrows 2\nxllcorner 0\nyllcorner 0\ncellsize 1\n1.5 2\n3 {}\n"},
+        {"grass.txt", "north: 2\nsouth: 0\neast: 2\nwest: 0\nrows: 2\ncols: 2\n1.5 2\n3 {}\n"},
+        {"surfer.grd", "DSAA\n2 2\n0 1\n0 1\n1 4\n1.5 2\n3 {}\n"}}) {
+    const std::string path = write_text(name, fmt::format(fmt::runtime(text), "4"));
+    expect_values(path, testing::Contains(4));
+    const std::vector<std::string> paths = build_levels(path);
+    write_text(name, fmt::format(fmt::runtime(text), "NA"));
+    expect_refusals(paths, "'NA' is not a number");
+  }
+}
+
+}  // namespace
+}  // namespace tidemark::test
