@@ -60,6 +60,14 @@ TEST_F(SharedFileSystemTest, AReplayDoesNotCrossAFailedSync) {
   expect_failure(restore_process(), kReplayFailedStatus, "log.txt failed");
 }
 
+TEST_F(CallLogTest, ARestoredMappingBelongsToItsFile) {
+  ASSERT_EQ(record_scenario("map_input_files", 0).exit_status, kKilledStatus);
+  std::fstream(files_ / "shared.bin") << "s";
+  const ProcessResult result = restore_process();
+  ASSERT_EQ(result.exit_status, 0) << result;
+  EXPECT_EQ(read_file(files_ / "result.txt"), "spbb");
+}
+
 TEST_F(CallLogTest, AnAppendIsNotConfusedWithEqualOnesOfOtherProcesses) {
   const std::string line = "step 0\n";
   int ambiguous_point_count = 0;

@@ -14,6 +14,7 @@
 
 #include "restart/calls/call_table.h"
 #include "restart/calls/log_state.h"
+#include "restart/calls/translated_calls.h"
 #include "restart/system/proc_files.h"
 
 namespace tidemark {
@@ -67,15 +68,22 @@ Instructions allow_library_mapping() {
   return code;
 }
 
+// In a restored process it does not allow kPriorityInheritanceOperations either.
 Instructions allow_futex_without_deadline() {
-  return {load_word(get_argument_offset(1)),
-          BPF_STMT(BPF_ALU | BPF_AND, static_cast<uint32_t>(FUTEX_CMD_MASK)),
-          jump_if(BPF_JEQ, FUTEX_WAIT_BITSET, 0, 4),
-          load_word(get_argument_offset(3) + kHighWordOffset),
-          jump_if(BPF_JEQ, 0, 0, 3),
-          load_word(get_argument_offset(3)),
-          jump_if(BPF_JEQ, 0, 0, 1),
-          kAllow};
+  Instructions code{BPF_STMT(BPF_ALU | BPF_AND, static_cast<uint32_t>(FUTEX_CMD_MASK)),
+                    jump_if(BPF_JEQ, FUTEX_WAIT_BITSET, 0, 4),
+                    load_word(get_argument_offset(3) + kHighWordOffset),
+                    jump_if(BPF_JEQ, 0, 0, 3),
+                    load_word(get_argument_offset(3)),
+                    jump_if(BPF_JEQ, 0, 0, 1),
+                    kAllow};
+  for (const int operation : kPriorityInheritanceOperations) {
+    if (log_state.is_restored)
+      code.insert(code.begin(), jump_if(BPF_JEQ, operation, code.size(), 0));
+  }
+  code.insert(code.begin(), {load_word(get_argument_offset(1)),
+                             BPF_STMT(BPF_ALU | BPF_AND, ~uint32_t{FUTEX_CLOCK_REALTIME})});
+  return code;
 }
 
 // Tests the call's number first, so that the kernel's cache passes the other calls without running

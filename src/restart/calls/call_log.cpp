@@ -11,8 +11,10 @@
 #include "restart/calls/emulated_calls.h"
 #include "restart/calls/hints.h"
 #include "restart/calls/live_calls.h"
+#include "restart/calls/processor_usage.h"
 #include "restart/calls/replayed_calls.h"
 #include "restart/calls/saved_descriptors.h"
+#include "restart/calls/saved_mappings.h"
 #include "restart/calls/strict_mode.h"
 #include "restart/calls/thread_checks.h"
 #include "restart/calls/write_run.h"
@@ -103,7 +105,8 @@ void mark_commit() {
     log_state.unreplayable_reason.set_reason(
         FixedMessage("a signal handler left a system call with longjmp"));
   }
-  const CallRecord record{.kind = CallRecordKind::commit, .result = finish_interval_writes()};
+  finish_interval_writes();
+  const CallRecord record{.kind = CallRecordKind::commit};
   // The caller holds locks that replicate_records() needs, and takes the records next.
   if (is_log_active() && !log_state.writer.append_record(record)) {
     log_state.unreplayable_reason.set_reason(describe_overflow());
@@ -139,11 +142,13 @@ std::optional<std::string> save_call_state() {
     return "a thread other than the initial one is writing output or reading the standard input";
   }
   save_clock_origins();
+  save_processor_usage();
+  if (auto reason = save_mappings()) return reason;
   if (auto reason = save_descriptors()) return reason;
   // Another thread's first call after its release already belongs to the new log.
   activate_log();
   log_state.unreproducible_reason.clear_reason();
-  check_mappings();
+  note_saved_mappings();
   return std::nullopt;
 }
 
@@ -174,6 +179,7 @@ void restore_call_state(std::span<const std::byte> committed_records,
   log_state.writer.map_buffer(log_state.options.max_pending_size_bytes);
   const size_t dropped_size = log_state.reader.load_records(committed_records, tail_records);
   restore_clock_origins();
+  restore_processor_usage();
   if (log_state.is_detached) {
     // The default action of an alarm would end a replay that is slower than the original.
     const itimerval never{};
@@ -185,6 +191,7 @@ void restore_call_state(std::span<const std::byte> committed_records,
     }
     append_record({.kind = CallRecordKind::discard, .result = static_cast<int64_t>(dropped_size)});
     restore_descriptors();
+    restore_mappings();
   }
   if (auto reason = apply_filter()) {
     fail_replay(FixedMessage("{}", *reason));

@@ -2,59 +2,27 @@
 #include <sched.h>
 #include <ucontext.h>
 
-#include "common/check.h"
 #include "restart/calls/call_filter.h"
 #include "restart/calls/cancellation.h"
 #include "restart/calls/descriptor_table.h"
 #include "restart/calls/emulated_calls.h"
 #include "restart/calls/hints.h"
 #include "restart/calls/live_calls.h"
+#include "restart/calls/processor_usage.h"
 #include "restart/calls/replayed_calls.h"
 #include "restart/calls/thread_checks.h"
+#include "restart/calls/translated_calls.h"
 #include "restart/calls/written_paths.h"
-
-// clone() cannot run inside a signal handler, because the child continues on another stack or on
-// the same one. So the handler returns to a stub that makes the call and jumps back to its site.
-// NOLINTNEXTLINE(readability-identifier-naming)
-extern "C" [[gnu::visibility("hidden")]] const char tidemark_clone_stubs[];
-extern "C" {
-[[gnu::visibility("hidden"), gnu::used]] constinit std::atomic<uintptr_t>
-    tidemark_clone_sites[32]{};
-}
-asm(R"(
-  .pushsection .text
-  .balign 8
-  .hidden tidemark_clone_stubs
-tidemark_clone_stubs:
-  .set index, 0
-  .rept 32
-  syscall
-  jmp *tidemark_clone_sites + 8 * index(%rip)
-  .set index, index + 1
-  .endr
-  .popsection
-)");
+#include "restart/image/clone_stubs.h"
 
 namespace tidemark {
 namespace {
 
-constexpr size_t kCloneStubSize = 8;
 constexpr int kSeccompSignalCode = 1;
 // CLONE_CLEAR_SIGHAND is newer than the oldest supported kernel headers.
 constexpr long kCloneClearSignalHandlers = 1L << 32;
 // Linux transfers no more in one call.
 constexpr size_t kMaxCopySize = 0x7ffff000;
-
-uintptr_t get_clone_stub(uintptr_t site) {
-  for (size_t index = 0;; ++index) {
-    TIDEMARK_CHECK(index < std::size(tidemark_clone_sites));
-    uintptr_t present_site = 0;
-    if (tidemark_clone_sites[index].compare_exchange_strong(present_site, site) ||
-        present_site == site) {
-      return reinterpret_cast<uintptr_t>(tidemark_clone_stubs) + index * kCloneStubSize;
-    }
-  }
-}
 
 long get_clone_flags(const Call& call) {
   if (call.number == SYS_fork || call.number == SYS_vfork || call.arguments[0] == 0) return 0;
@@ -82,7 +50,8 @@ void redirect_clone(const Call& call, greg_t* registers) {
   if (is_application_code()) note_clone(is_thread);
   if (!is_thread) separate_child_address_layout();
   registers[REG_RAX] = call.number;
-  registers[REG_RIP] = static_cast<greg_t>(get_clone_stub(registers[REG_RIP]));
+  registers[REG_RIP] =
+      static_cast<greg_t>(get_clone_stub(call.number, is_thread, registers[REG_RIP]));
 }
 
 // See note_unlogged_input().
@@ -152,7 +121,8 @@ long run_application_call(const Call& call) {
     case Treatment::output:
       return run_logged_call(call);
     case Treatment::hint:
-      return run_hint_call(call);
+      return call.number == SYS_getrusage || call.number == SYS_times ? run_usage_call(call)
+                                                                      : run_hint_call(call);
     case Treatment::memory:
       return run_memory_call(call);
     case Treatment::copy:
@@ -166,10 +136,11 @@ long run_application_call(const Call& call) {
 }
 
 long run_unlisted_call(int number, const SystemCallArguments& arguments) {
-  if (number == SYS_futex) return emulate_timed_futex(arguments);
+  if (number == SYS_futex) return emulate_futex(arguments);
   if (is_application_code()) {
     const FixedMessage reason("the program made the system call with number {}", number);
     is_process_local_call(number) ? note_unreproducible_event(reason) : note_unlogged_input(reason);
+    return execute_translated_call(number, arguments);
   }
   return invoke_system_call(number, arguments);
 }

@@ -9,6 +9,7 @@
 #include "common/check.h"
 #include "interpose/redirection.h"
 #include "restart/calls/hints.h"
+#include "restart/calls/translated_calls.h"
 #include "restart/image/vdso.h"
 
 namespace tidemark {
@@ -71,6 +72,7 @@ void prevent_decrease(VirtualClock& clock) {
 }
 
 long read_live_clock(clockid_t id, timespec* time, bool may_use_vdso) {
+  id = translate_clock_id(id);
   const long result = !may_use_vdso || has_redirected_vdso
                           ? call_kernel(SYS_clock_gettime, id, time)
                           : (::clock_gettime(id, time) == 0 ? 0 : -errno);
@@ -214,6 +216,10 @@ timespec to_kernel_time(clockid_t id, const timespec& time) {
 timespec to_kernel_deadline(clockid_t id, const timespec& deadline) {
   return add_nanoseconds(to_kernel_time(id, deadline),
                          is_recorded_thread ? replayed_reading_age_ns : 0);
+}
+
+int64_t read_monotonic_time_ns() {
+  return read_kernel_clock(CLOCK_MONOTONIC) + find_virtual_clock(CLOCK_MONOTONIC)->offset_ns;
 }
 
 void save_clock_origins() {

@@ -2,6 +2,7 @@
 // uptime.
 #pragma once
 
+#include <cstdint>
 #include <ctime>
 
 namespace tidemark {
@@ -19,6 +20,9 @@ long read_application_clock(clockid_t clock, timespec* time);
 timespec to_kernel_time(clockid_t clock, const timespec& time);
 // Likewise for a timeout, which keeps its length if the program has added it to a replayed reading.
 timespec to_kernel_deadline(clockid_t clock, const timespec& deadline);
+
+// The application's CLOCK_MONOTONIC, without a record.
+int64_t read_monotonic_time_ns();
 
 void save_clock_origins();
 void restore_clock_origins();

@@ -101,8 +101,10 @@ bool sync_descriptor(int descriptor) {
   const long result = call_kernel(SYS_fdatasync, descriptor);
   // EINVAL means that the file system has nothing to sync.
   if (result >= 0 || result == -EINVAL) return true;
+  state.sync_error = static_cast<int>(-result);
   for (DescriptorState& other_state : descriptor_states) {
-    if (other_state.identity == state.identity) other_state.sync_error = static_cast<int>(-result);
+    if (other_state.identity != FileIdentity{} && other_state.identity == state.identity)
+      other_state.sync_error = static_cast<int>(-result);
   }
   return false;
 }

@@ -9,6 +9,7 @@
 #include "restart/calls/hints.h"
 #include "restart/calls/signal_stacks.h"
 #include "restart/calls/strict_mode.h"
+#include "restart/calls/translated_calls.h"
 #include "restart/image/process_image.h"
 
 namespace tidemark {
@@ -284,7 +285,10 @@ long emulate_call(Call call, ucontext_t& context) {
                                                       : call.execute_call();
 }
 
-long emulate_timed_futex(SystemCallArguments arguments) {
+long emulate_futex(SystemCallArguments arguments) {
+  if (is_priority_inheritance_operation(arguments[1])) {
+    return emulate_priority_inheritance(arguments, get_original_thread_id());
+  }
   timespec deadline = *reinterpret_cast<timespec*>(arguments[3]);
   if (is_application_code()) {
     note_unreproducible_event(FixedMessage("a thread of the program waited with a deadline"));

@@ -14,6 +14,7 @@ void prepare_call_emulation();
 // The return from the SIGSYS handler installs the signal mask and stack of `context`.
 long emulate_call(Call call, ucontext_t& context);
 // A futex() with a deadline on the monotonic clock.
-long emulate_timed_futex(SystemCallArguments arguments);
+// In a restored process, also for is_priority_inheritance_operation().
+long emulate_futex(SystemCallArguments arguments);
 
 }  // namespace tidemark

@@ -10,6 +10,7 @@
 #include "restart/calls/file_locks.h"
 #include "restart/calls/path_changes.h"
 #include "restart/calls/saved_descriptors.h"
+#include "restart/calls/translated_calls.h"
 #include "restart/calls/write_run.h"
 
 namespace tidemark {
@@ -142,10 +143,16 @@ Bytes track_effect(const Call& call, CallRecord& record, const DescriptorStatus&
   return {};
 }
 
-// The program keeps the device numbers of its first host.
-long execute_with_translation(const Call& call) {
+// A restored program keeps its first process identifier, and the device numbers of its first host.
+long execute_with_translation(Call call) {
+  if (!log_state.is_restored) return call.execute_call();
+  PathBuffer buffer;
+  if (*call.get_path() != '\0') {
+    call.arguments[call.path_index] =
+        reinterpret_cast<long>(translate_proc_path(call.get_path(), buffer));
+  }
   const long result = call.execute_call();
-  if (result != 0 || !log_state.is_restored) return result;
+  if (result != 0) return result;
   if (call.number == SYS_statx) {
     auto& status = *static_cast<struct statx*>(call.get_segments().front().iov_base);
     const dev_t device =
@@ -267,18 +274,17 @@ long execute_unrecorded_call(const Call& call) {
       &unrecorded_effect_count, [](std::atomic<int>* count) { --*count; });
   note_unreplayable_operation(FixedMessage(
       "a signal handler, or a thread other than the initial one, called {}", call.name));
-  const long result = call.execute_call();
+  const long result = execute_with_translation(call);
   count_stream_bytes(descriptor.stream, result);
   return result;
 }
 
 bool is_unrecorded_effect_in_progress() { return unrecorded_effect_count != 0; }
 
-bool finish_interval_writes() {
+void finish_interval_writes() {
   check_outputs_restored();
   sync_last_write();
   finish_interval_paths();
-  return true;
 }
 
 std::optional<std::string> find_host_local_file() { return host_local_output.get_reason(); }

@@ -21,7 +21,7 @@ long execute_unrecorded_call(const Call& call);
 bool is_unrecorded_effect_in_progress();
 
 // Precedes the record of a live commit. Syncs the last write.
-bool finish_interval_writes();
+void finish_interval_writes();
 
 // The status of the call's path, if that exists.
 std::optional<struct stat> find_path_status(const Call& call);

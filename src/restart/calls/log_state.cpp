@@ -3,6 +3,7 @@
 #include <cstdlib>
 
 #include "restart/calls/strict_mode.h"
+#include "restart/system/library_heap.h"
 #include "restart/system/raw_system_call.h"
 
 namespace tidemark {
@@ -49,7 +50,8 @@ void note_unreplayable_operation(const FixedMessage& reason) {
     report_divergence(FixedMessage("{}, which the log does not have", reason.get_text()));
   }
   note_unreproducible_event(reason);
-  if (log_state.unreplayable_reason.set_reason(reason) && !RecordWriter::is_interrupted()) {
+  if (log_state.unreplayable_reason.set_reason(reason) && !RecordWriter::is_interrupted() &&
+      !is_inside_library_heap()) {
     replicate_records();
   }
 }

@@ -4,10 +4,9 @@
 #include <ucontext.h>
 
 #include <algorithm>
-#include <set>
 
 #include "restart/calls/log_state.h"
-#include "restart/system/proc_files.h"
+#include "restart/system/raw_system_call.h"
 
 namespace tidemark {
 namespace {
@@ -21,29 +20,6 @@ bool is_system_data(std::string_view path) {
   return name.ends_with(".so") || name.find(".so.") != std::string_view::npos ||
          name == "locale-archive" || name == "gconv-modules.cache" ||
          path.find("/LC_") != std::string_view::npos;
-}
-
-// Code is exempt, because Linux refuses writes to a running executable.
-void check_mappings() {
-  std::set<std::string, std::less<>> code_paths;
-  std::set<std::string, std::less<>> data_paths;
-  for_each_line("/proc/self/maps", [&](std::string_view line) {
-    const uintptr_t address = parse_integer(take_word(line), 16);
-    const std::string_view permissions = take_word(line);
-    for (int index = 0; index < 3; ++index) take_word(line);
-    const std::string_view path = line.substr(std::min(line.find_first_not_of(' '), line.size()));
-    // Shared memory is a memory file of the library, and checkpoints refuse the program's.
-    if (!path.starts_with('/') || kLibraryMappingRange.contains(address) ||
-        path.starts_with("/memfd:tidemark") || is_system_data(path)) {
-      return;
-    }
-    (permissions[2] == 'x' ? code_paths : data_paths).emplace(path);
-  });
-  for (const std::string& path : data_paths) {
-    if (!code_paths.contains(path)) {
-      note_unlogged_input(FixedMessage("the program has mapped {}", path));
-    }
-  }
 }
 
 bool is_timestamp_trapped() { return has_timestamp_trap; }

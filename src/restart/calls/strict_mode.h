@@ -13,7 +13,5 @@ void set_timestamp_trap(bool is_enabled);
 
 // Whether `path` names a library or the C library's data, which are replaced, not rewritten.
 bool is_system_data(std::string_view path);
-// Notes an unlogged input if a mapping of the process can change.
-void check_mappings();
 
 }  // namespace tidemark

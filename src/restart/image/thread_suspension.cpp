@@ -9,6 +9,7 @@
 #include <atomic>
 #include <climits>
 
+#include "restart/image/clone_stubs.h"
 #include "restart/image/process_image.h"
 #include "restart/image/restorer.h"
 #include "restart/image/thread_state.h"
@@ -137,6 +138,7 @@ void recreate_threads() {
     }
     thread.thread_id = thread_id;
     translations[translation_count++] = {thread.original_id, thread_id};
+    reserve_thread_id(thread.original_id);
   }
   while (starting_thread_count != 0) pause_briefly();
 }
@@ -240,8 +242,9 @@ bool handle_suspend_signal(const siginfo_t& info, void* context) {
       thread == nullptr || !thread->phase.compare_exchange_strong(expected, Phase::entering)) {
     return true;
   }
+  const uintptr_t address = static_cast<ucontext_t*>(context)->uc_mcontext.gregs[REG_RIP];
   if (thread->thread_id != thread_id || is_inside_library_heap() ||
-      is_kernel_vdso_address(static_cast<ucontext_t*>(context)->uc_mcontext.gregs[REG_RIP])) {
+      is_kernel_vdso_address(address) || is_clone_stub_address(address)) {
     thread->phase = Phase::needs_signal;
     return true;
   }

@@ -1,5 +1,6 @@
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -244,6 +245,31 @@ void lock_file_ranges() {
   });
 }
 
+// The test changes shared.bin before the restore.
+void map_input_files() {
+  constexpr size_t kPageSize = 4096;
+  const auto map_file = [](const char* path, int flags) {
+    std::ofstream(path) << std::string(kPageSize, 'a') << std::string(kPageSize, 'b');
+    const int file = ::open(path, O_RDONLY);
+    const int protection = flags == MAP_SHARED ? PROT_READ : PROT_READ | PROT_WRITE;
+    void* const address = ::mmap(nullptr, 2 * kPageSize, protection, flags, file, 0);
+    REQUIRE(address != MAP_FAILED && ::close(file) == 0);
+    return static_cast<char*>(address);
+  };
+  const char* const shared_bytes = map_file("shared.bin", MAP_SHARED);
+  char* const private_bytes = map_file("private.bin", MAP_PRIVATE);
+  char* const unlinked_bytes = map_file("unlinked.bin", MAP_PRIVATE);
+  REQUIRE(::unlink("unlinked.bin") == 0);
+  private_bytes[0] = 'p';
+  take_checkpoint();
+  REQUIRE(::madvise(private_bytes + kPageSize, kPageSize, MADV_DONTNEED) == 0);
+  REQUIRE(::madvise(unlinked_bytes, 2 * kPageSize, MADV_DONTNEED) == 0);
+  const std::string text{shared_bytes[0], private_bytes[0], private_bytes[kPageSize],
+                         unlinked_bytes[kPageSize]};
+  commit_interval();
+  std::ofstream("result.txt") << text;
+}
+
 void print_steps() {
   take_checkpoint();
   run_steps([](int step) {
@@ -269,6 +295,7 @@ Scenarios get_file_scenarios() {
           {"unlink_open_files", unlink_open_files},
           {"rename_working_directory", rename_working_directory},
           {"lock_file_ranges", lock_file_ranges},
+          {"map_input_files", map_input_files},
           {"print_steps", print_steps}};
 }
 

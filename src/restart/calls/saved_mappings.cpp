@@ -1,0 +1,164 @@
+#include "restart/calls/saved_mappings.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+
+#include <set>
+
+#include "restart/calls/descriptor_table.h"
+#include "restart/calls/file_location.h"
+#include "restart/calls/file_repair.h"
+#include "restart/calls/strict_mode.h"
+#include "restart/image/image_format.h"
+#include "restart/system/proc_files.h"
+
+namespace tidemark {
+namespace {
+
+struct SavedMapping {
+  AddressRange range;
+  int protection = 0;
+  bool is_shared = false;
+  uint64_t offset = 0;
+  uint64_t inode = 0;
+  std::string name;
+  // Nothing if no path leads to the file.
+  std::optional<FileLocation> location;
+  // The addresses of the pages that the program has changed in a private mapping.
+  std::vector<uintptr_t> changed_pages;
+};
+
+// Never destroyed: exit handlers make system calls too.
+constinit std::vector<SavedMapping>* saved_mappings = nullptr;
+
+// Code is exempt, because Linux refuses writes to a running executable.
+std::vector<SavedMapping> list_data_mappings() {
+  std::set<std::string, std::less<>> code_paths;
+  std::vector<SavedMapping> mappings;
+  for_each_line("/proc/self/maps", [&](std::string_view line) {
+    SavedMapping mapping{
+        .range = {parse_integer(take_word(line, "-"), 16), parse_integer(take_word(line), 16)}};
+    const std::string_view permissions = take_word(line);
+    mapping.protection =
+        (permissions[0] == 'r' ? PROT_READ : 0) | (permissions[1] == 'w' ? PROT_WRITE : 0);
+    mapping.is_shared = permissions[3] == 's';
+    mapping.offset = parse_integer(take_word(line), 16);
+    take_word(line);
+    mapping.inode = parse_integer(take_word(line));
+    const std::string_view path = line.substr(std::min(line.find_first_not_of(' '), line.size()));
+    // Shared memory is a memory file of the library, and checkpoints refuse the program's.
+    if (!path.starts_with('/') || kLibraryMappingRange.contains(mapping.range.begin) ||
+        path.starts_with("/memfd:tidemark") || is_system_data(path)) {
+      return;
+    }
+    if (permissions[2] == 'x') code_paths.emplace(path);
+    mapping.name = path;
+    mappings.push_back(std::move(mapping));
+  });
+  std::erase_if(mappings, [&](const auto& mapping) { return code_paths.contains(mapping.name); });
+  return mappings;
+}
+
+std::optional<FileLocation> locate_mapped_file(const SavedMapping& mapping) {
+  const long handle = call_kernel(SYS_open, mapping.name.c_str(), O_PATH | O_CLOEXEC);
+  if (handle < 0) return std::nullopt;
+  FileLocation location = locate_file(static_cast<int>(handle));
+  call_kernel(SYS_close, handle);
+  return location.inode != 0 ? std::optional(std::move(location)) : std::nullopt;
+}
+
+bool has_writable_descriptor(const SavedMapping& mapping) {
+  return std::ranges::any_of(list_application_descriptors(), [&](int descriptor) {
+    return get_descriptor_status(descriptor).status.st_ino == mapping.inode &&
+           (call_kernel(SYS_fcntl, descriptor, F_GETFL) & O_ACCMODE) != O_RDONLY;
+  });
+}
+
+std::vector<uintptr_t> list_changed_pages(AddressRange range) {
+  // See the kernel's Documentation/admin-guide/mm/pagemap.rst.
+  constexpr uint64_t kFilePageBit = uint64_t{1} << 61;
+  constexpr uint64_t kSwappedOrPresentBits = uint64_t{3} << 62;
+  const RawFile pagemap("/proc/self/pagemap");
+  std::vector<uintptr_t> pages;
+  std::array<uint64_t, 512> entries{};
+  for (uintptr_t address = range.begin; address < range.end; address += kImagePageSize) {
+    const size_t index = (address - range.begin) / kImagePageSize % entries.size();
+    if (index == 0) {
+      call_kernel(SYS_pread64, pagemap.get(), entries.data(), sizeof entries,
+                  address / kImagePageSize * sizeof(uint64_t));
+    }
+    if ((entries[index] & kSwappedOrPresentBits) != 0 && (entries[index] & kFilePageBit) == 0) {
+      pages.push_back(address);
+    }
+  }
+  return pages;
+}
+
+long check_mapping_step(const SavedMapping& mapping, long result) {
+  if (result >= 0) return result;
+  fail_replay(FixedMessage("the file {} cannot be mapped again: {}", mapping.name,
+                           std::strerror(static_cast<int>(-result))));
+}
+
+// Returns a memory file with the image's contents of the mapping.
+long copy_mapping(const SavedMapping& mapping) {
+  const long descriptor = check_mapping_step(mapping, call_kernel(SYS_memfd_create, "mapping", 0));
+  const iovec segment{reinterpret_cast<void*>(mapping.range.begin), mapping.range.size()};
+  check_mapping_step(
+      mapping, write_segments(static_cast<int>(descriptor), {&segment, 1}, segment.iov_len, 0));
+  return descriptor;
+}
+
+void restore_mapping(const SavedMapping& mapping) {
+  const size_t size = mapping.range.size();
+  check_mapping_step(mapping, call_kernel(SYS_mprotect, mapping.range.begin, size, PROT_READ));
+  std::string failure;
+  long file = mapping.location ? open_located_file(*mapping.location, "", O_RDONLY, failure) : -1;
+  // The image has the contents of a host's own disk, where another host may have a different copy.
+  const uint64_t host_id = mapping.location ? mapping.location->host_id : 0;
+  if (file >= 0 && locate_file(static_cast<int>(file)).host_id != host_id) {
+    call_kernel(SYS_close, std::exchange(file, -1));
+  }
+  if (!failure.empty() && host_id == 0 && mapping.is_shared)
+    fail_replay(FixedMessage("{}", failure));
+  const long descriptor = file >= 0 ? file : copy_mapping(mapping);
+  const bool is_shared = mapping.is_shared && file >= 0;
+  const long address = check_mapping_step(
+      mapping, call_kernel(SYS_mmap, 0, size, is_shared ? PROT_READ : PROT_READ | PROT_WRITE,
+                           is_shared ? MAP_SHARED : MAP_PRIVATE | MAP_NORESERVE, descriptor,
+                           file >= 0 ? mapping.offset : 0));
+  for (const uintptr_t page : mapping.changed_pages) {
+    std::memcpy(reinterpret_cast<void*>(address + page - mapping.range.begin),
+                reinterpret_cast<const void*>(page), kImagePageSize);
+  }
+  check_mapping_step(mapping, call_kernel(SYS_mprotect, address, size, mapping.protection));
+  check_mapping_step(mapping, call_kernel(SYS_mremap, address, size, size,
+                                          MREMAP_MAYMOVE | MREMAP_FIXED, mapping.range.begin));
+  call_kernel(SYS_close, descriptor);
+}
+
+}  // namespace
+
+std::optional<std::string> save_mappings() {
+  if (saved_mappings == nullptr) saved_mappings = new std::vector<SavedMapping>;
+  *saved_mappings = list_data_mappings();
+  for (SavedMapping& mapping : *saved_mappings) {
+    mapping.location = locate_mapped_file(mapping);
+    if (!mapping.location && mapping.is_shared && has_writable_descriptor(mapping)) {
+      return fmt::format("the program has mapped {}, and can write to it", mapping.name);
+    }
+    if (!mapping.is_shared) mapping.changed_pages = list_changed_pages(mapping.range);
+  }
+  return std::nullopt;
+}
+
+void note_saved_mappings() {
+  if (saved_mappings->empty()) return;
+  note_unlogged_input(FixedMessage("the program has mapped {}", saved_mappings->front().name));
+}
+
+void restore_mappings() {
+  for (const SavedMapping& mapping : *saved_mappings) restore_mapping(mapping);
+}
+
+}  // namespace tidemark
