@@ -88,7 +88,6 @@ nlohmann::json NodeMetrics::subtract_samples(const Sample& last, const Sample& f
                                      {"pushed_page_count", &Statistics::pushed_page_count},
                                      {"prepared_diff_count", &Statistics::prepared_diff_count},
                                      {"patched_page_count", &Statistics::patched_page_count},
-                                     {"partial_image_count", &Statistics::partial_image_count},
                                      {"diff_page_count", &Statistics::diff_page_count},
                                      {"unsent_page_count", &Statistics::unsent_page_count},
                                      {"resent_page_count", &Statistics::resent_page_count},

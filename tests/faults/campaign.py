@@ -23,8 +23,7 @@ from runner.networks import create_gigabit_network
 
 # Longer than the default failure timeout.
 OUTAGE_SECONDS = 2.5
-PATH_COUNTERS = ("patched_page_count", "partial_image_count",
-                 "combined_page_count", "migrated_page_count")
+PATH_COUNTERS = ("patched_page_count", "combined_page_count", "migrated_page_count")
 
 
 class Campaign:

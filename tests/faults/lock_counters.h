@@ -1,5 +1,4 @@
-// Critical sections of one page, which travels with the grant. Three ranks use each page, under
-// several unrelated locks.
+// Critical sections of one page. Three ranks use each page, under several unrelated locks.
 #pragma once
 
 #include <array>

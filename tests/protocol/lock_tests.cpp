@@ -81,7 +81,7 @@ TEST(TimedAcquire, PollingKeepsMutualExclusionUnderFaults) {
 }
 
 // Ranks 0 and 1 share a lock, while the home keeps changing the counter's page under another lock.
-TEST(PartialImages, CarryACounterPastUnrelatedWritesOfItsPage) {
+TEST(LockGrants, CarryACounterPastUnrelatedWritesOfItsPage) {
   constexpr CellIndex kUnrelatedCell = kRankCount * 2;
   std::array<Instructions, kRankCount> programs;
   for (uint32_t rank = 0; rank < kRankCount; ++rank) {
@@ -96,7 +96,6 @@ TEST(PartialImages, CarryACounterPastUnrelatedWritesOfItsPage) {
   scenario.program.cells.push_back({0, 2 * kPageSize + 16});
   Coverage total = run_with_many_schedules(scenario);
   EXPECT_EQ(total["job: succeeded"], 300);
-  EXPECT_GT(total["node: partial images"], 0);
   EXPECT_GT(run_with_fault_at_every_step(scenario, FaultKind::machine_crash)["worker: restarted"],
             0);
 }

@@ -52,6 +52,29 @@ TEST_F(CachedPage, IsNotPatchedAfterANoticeHasOvertakenAnImage) {
   EXPECT_TRUE(is_page_valid());
 }
 
+TEST_F(CachedPage, RefusesACopyOlderThanACancelledFetch) {
+  cache_.apply_notice(kExactNotice, 2);
+  cache_.request_pages(Rank{1}, ShardId{0}, kPage, kPage.pages);
+  node_.clock.observe_time(5);
+  cache_.cancel_requests();
+  receive_image(3);
+  EXPECT_FALSE(is_page_valid());
+  receive_image(6);
+  EXPECT_TRUE(is_page_valid());
+}
+
+TEST_F(CachedPage, RefusesACopyOlderThanARefusedReply) {
+  cache_.apply_notice(kRangeNotice, 2);
+  cache_.request_pages(Rank{1}, ShardId{0}, kPage, kPage.pages);
+  cache_.apply_notice(kRangeNotice, 5);
+  cache_.handle_reply({.updates = {{kPage, 4, BlockDiff{}}}});
+  cache_.finish_barrier(5);
+  receive_image(3);
+  EXPECT_FALSE(is_page_valid());
+  receive_image(6);
+  EXPECT_TRUE(is_page_valid());
+}
+
 TEST_F(CachedPage, IsValidAgainAfterABarrierThatFindsItUnchanged) {
   cache_.apply_notice(kRangeNotice, 3);
   EXPECT_FALSE(is_page_valid());

@@ -45,7 +45,6 @@ TEST(Simulator, ReachesEveryMessageTypeAndRareBranch) {
                              "node: patches without a copy",
                              "node: reordered local diffs",
                              "node: deferred refreshes",
-                             "node: partial images",
                              "backup: diffs without an echo",
                              "backup: copied pages",
                              "backup: copied later commits",

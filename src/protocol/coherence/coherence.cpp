@@ -35,19 +35,9 @@ void Coherence::handle_commit(CommittedInterval& interval) {
   }
 }
 
-GrantPayload Coherence::build_grant_payload(const VectorTimestamp& timestamp,
-                                            const std::vector<PageSet>& written_pages) const {
-  GrantPayload payload{notices_.collect_notices(timestamp)};
-  for (const PageSet& pages : written_pages) {
-    for (VersionedUpdate& image : server_.read_current_images(pages))
-      payload.images.push_back(std::move(image));
-  }
-  return payload;
-}
-
-void Coherence::apply_grant_payload(const GrantPayload& payload) {
+void Coherence::receive_notices(const NoticeBatch& batch) {
   cache_.count_synchronization();
-  cache_.install_grant_images(payload.images, [&] { notices_.receive_notices(payload.notices); });
+  notices_.receive_notices(batch);
 }
 
 void Coherence::apply_release(const BarrierRelease& /*release*/, BarrierGate& gate) {

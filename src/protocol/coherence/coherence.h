@@ -8,12 +8,6 @@
 
 namespace tidemark {
 
-// What a lock grant carries so that the acquirer sees what the releaser saw (P2).
-struct GrantPayload {
-  NoticeBatch notices;
-  std::vector<VersionedUpdate> images;
-};
-
 // Keeps the copies of pages on this node and in its workers current, for one epoch. The layers
 // above reach the cache, the copysets, the write notices and the combined pages only through this
 // class.
@@ -43,10 +37,11 @@ class Coherence final : public CommitObserver, private BarrierParticipant {
 
   // For locks.
   const VectorTimestamp& get_timestamp() const { return notices_.get_timestamp(); }
-  // The notices that a node with `timestamp` lacks, and this node's current `written_pages`.
-  GrantPayload build_grant_payload(const VectorTimestamp& timestamp,
-                                   const std::vector<PageSet>& written_pages) const;
-  void apply_grant_payload(const GrantPayload& payload);
+  // The notices that a node with `timestamp` lacks.
+  NoticeBatch collect_notices(const VectorTimestamp& timestamp) const {
+    return notices_.collect_notices(timestamp);
+  }
+  void receive_notices(const NoticeBatch& batch);
 
   // For barriers: the participants in their order, which has `placement` between those of this
   // layer.

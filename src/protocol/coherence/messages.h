@@ -18,8 +18,8 @@ struct VersionedDiff {
   TIDEMARK_FIELDS(version, diff)
 };
 
-// Brings copies of `pages` to `version`. Fetches, barriers and lock grants all deliver pages in
-// this form, and PageCache::install_update() decides which copies take it.
+// Brings copies of `pages` to `version`. Fetches and barriers deliver pages in this form, and
+// PageCache::install_update() decides which copies take it.
 struct VersionedUpdate {
   PageSet pages;
   uint64_t version = 0;
@@ -29,9 +29,6 @@ struct VersionedUpdate {
   // those of the receiver's own workers, in version order. None of the latter follows a delta
   // record of the same page.
   std::vector<VersionedDiff> diffs;
-  // If this exceeds `version`, the contents are *partial*: of the diffs between the two, they have
-  // those that their sender knows of.
-  uint64_t last_version = 0;
   // The whole pages are in the receiver's backup replica; see PageUpdate::log_position.
   bool is_in_replica = false;
 
@@ -44,7 +41,7 @@ struct VersionedUpdate {
     for (const VersionedDiff& sealed : diffs) size += sizeof sealed + sealed.diff.bytes.size();
     return size;
   }
-  TIDEMARK_FIELDS(pages, version, contents, diffs, last_version, is_in_replica)
+  TIDEMARK_FIELDS(pages, version, contents, diffs, is_in_replica)
 };
 
 // Subscribes the sender to pages. One or more PageReply messages answer it.

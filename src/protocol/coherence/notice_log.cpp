@@ -62,7 +62,6 @@ void NoticeLog::receive_notices(const NoticeBatch& batch) {
   if (batch.barrier_count < node_.barrier_count) return;
   const VectorTimestamp missing = subtract_timestamp(batch.dropped, timestamp_);
   if (!missing.empty()) cache_.invalidate_all_pages();
-  if (!subtract_timestamp(batch.timestamp, timestamp_).empty()) cache_.invalidate_partial_pages();
   merge_timestamp(dropped_, missing);
   for (const WriteNotice& notice : batch.notices) {
     if (covers_interval(timestamp_, notice.origin, notice.origin_time)) continue;

@@ -50,21 +50,6 @@ PageMask PageCache::locate_pages(PageSet pages, PageSource& source) const {
   return valid;
 }
 
-std::vector<VersionedUpdate> PageCache::read_current_images(PageSet pages) const {
-  std::vector<VersionedUpdate> images;
-  const auto entry = blocks_.find(pages.block);
-  if (entry == blocks_.end()) return images;
-  const CachedBlock& cached = entry->second;
-  for_each_page(pages.pages & cached.valid, [&](unsigned index) {
-    const PageSet page{pages.block, get_page_bit(index)};
-    PageImage image = read_image(node_.store, Area::cache, page, cached.resident);
-    images.push_back(
-        VersionedUpdate::from_image(std::move(image), cached.versions.get_value(index).current));
-    images.back().last_version = cached.versions.get_value(index).required;
-  });
-  return images;
-}
-
 bool PageCache::handle_reply(const PageReply& reply) {
   if (reply.placement_version != placement_version_) return false;
   for (const VersionedUpdate& update : reply.updates) {
@@ -72,7 +57,9 @@ bool PageCache::handle_reply(const PageReply& reply) {
     cached.requested &= ~update.pages.pages;
     // An older reply may belong to a subscription that a barrier has since ended.
     cached.subscribed |= select_current_pages(cached, update.pages, update.version);
-    install_update(update);
+    // No PageUpdate reports the changes that a refused reply has.
+    const PageMask refused = update.pages.pages & ~install_update(update);
+    if (refused != 0) invalidate_copies({update.pages.block, refused}, update.version);
   }
   return true;
 }
@@ -239,37 +226,6 @@ void PageCache::add_resident_pages(BlockId block, CachedBlock& cached, PageMask 
   }
 }
 
-void PageCache::install_grant_images(const std::vector<VersionedUpdate>& images,
-                                     const Continuation& apply_notices) {
-  std::vector<std::pair<PageSet, uint64_t>> installed;
-  for (const VersionedUpdate& image : images) {
-    const PageSet pages{image.pages.block, install_update(image)};
-    if (pages.pages != 0) installed.emplace_back(pages, image.last_version);
-  }
-  apply_notices();
-  for (const auto& [pages, last_version] : installed) {
-    CachedBlock& cached = blocks_.at(pages.block);
-    invalidate_copies(pages, last_version);
-    const PageSet partial{pages.block, pages.pages & ~cached.valid};
-    if (partial.pages == 0) continue;
-    node_.statistics.partial_image_count += count_pages(partial.pages);
-    add_valid_pages(partial.block, cached, partial.pages);
-    cached.patchable &= ~partial.pages;
-    partial_pages_[partial.block] |= partial.pages;
-  }
-}
-
-void PageCache::invalidate_partial_pages() {
-  for (const auto& [block, pages] : std::exchange(partial_pages_, {})) {
-    const auto entry = blocks_.find(block);
-    if (entry == blocks_.end()) continue;
-    for_each_page(pages, [&, block = block](unsigned index) {
-      invalidate_copies({block, get_page_bit(index)},
-                        entry->second.versions.get_value(index).required);
-    });
-  }
-}
-
 void PageCache::count_received_pages(CachedBlock& cached, PageMask pages) {
   if (std::exchange(cached.receive_time, synchronization_count_) != synchronization_count_) {
     cached.recently_received = 0;
@@ -385,7 +341,11 @@ void PageCache::discard_pages(PageSet pages) {
 
 void PageCache::cancel_requests() {
   ++placement_version_;
-  for (auto& [block, cached] : blocks_) cached.requested = 0;
+  for (auto& [block, cached] : blocks_) {
+    // A home that has served a request leaves its pages out of the barrier's PageUpdate.
+    if (const PageMask pages = std::exchange(cached.requested, 0); pages != 0)
+      invalidate_copies({block, pages}, node_.clock.get_time());
+  }
 }
 
 void PageCache::remove_all_pages() {

@@ -34,8 +34,6 @@ class PageCache {
   void send_requests();
   // Adds the valid pages among `pages` to `source`, and returns them.
   PageMask locate_pages(PageSet pages, PageSource& source) const;
-  // Copies of the valid pages among `pages` that contain all that this node knows of.
-  std::vector<VersionedUpdate> read_current_images(PageSet pages) const;
 
   // Returns false for a reply from before homes moved.
   bool handle_reply(const PageReply& reply);
@@ -46,13 +44,6 @@ class PageCache {
   void record_missing_diffs(PageSet pages, uint64_t version);
   // Follows the last update of a barrier. All seals before that barrier have at most `version`.
   void finish_barrier(uint64_t version);
-  // Installs a lock grant's images, and calls `apply_notices` for its notices. An image has all
-  // that its sender knows of, so it need only be as new as what this node knew before the grant.
-  void install_grant_images(const std::vector<VersionedUpdate>& images,
-                            const Continuation& apply_notices);
-  // Called before this node learns of further intervals. A batch omits a notice if the receiver has
-  // a newer one for the page, but a partial image may lack the older diff.
-  void invalidate_partial_pages();
   // Copies of `pages` that are older than `version` are invalid.
   void apply_notice(const WrittenPages& pages, uint64_t version);
   void invalidate_all_pages();
@@ -128,8 +119,6 @@ class PageCache {
   std::vector<DiffFootprint> footprints_;
   // The local diffs that were applied to a copy which may have lacked an earlier diff.
   DiffLog local_diffs_;
-  // A superset of the valid pages that come from partial images.
-  std::map<BlockId, PageMask> partial_pages_;
   std::deque<BlockId> eviction_queue_;
   size_t resident_page_count_ = 0;
   uint64_t synchronization_count_ = 0;

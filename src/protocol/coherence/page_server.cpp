@@ -174,17 +174,6 @@ void PageServer::collect_stale_pages(Rank rank, bool is_barrier, Granted& grante
   }
 }
 
-std::vector<VersionedUpdate> PageServer::read_current_images(PageSet pages) const {
-  std::vector<VersionedUpdate> images = cache_.read_current_images(pages);
-  pages.pages &= ~sequencer_.get_unapplied_pages(pages.block);
-  for (const HomePages& group : node_.home_map.split_by_home(pages)) {
-    if (!node_.is_primary(group.home)) continue;
-    images.push_back(VersionedUpdate::from_image(
-        replicas_.read_primary_pages({pages.block, group.pages}), node_.clock.get_time()));
-  }
-  return images;
-}
-
 void PageServer::evict_pages() {
   cache_.evict_pages([this](BlockId block) {
     return std::any_of(fetches_.begin(), fetches_.end(),

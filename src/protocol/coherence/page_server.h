@@ -33,8 +33,6 @@ class PageServer {
   void handle_message(NodeId source, const PageReply& reply);
   // Called after pages have moved or become combined.
   void repeat_fetches();
-  // Copies of `pages` for a lock grant; omits those that are not current here.
-  std::vector<VersionedUpdate> read_current_images(PageSet pages) const;
   void evict_pages();
 
  private:

@@ -158,7 +158,7 @@ void Committer::add_reads(Rank rank, const std::vector<uint64_t>& read_offsets) 
   }
 }
 
-void Committer::commit_interval(Rank rank, CommitEntry entry, CommitHandler on_complete) {
+void Committer::commit_interval(Rank rank, CommitEntry entry, Continuation on_complete) {
   const ShardId shard = to_shard(rank);
   OpenInterval& interval = intervals_[rank];
   interval.result.writer = rank;
@@ -235,12 +235,10 @@ void Committer::complete_if_acknowledged(Rank rank) {
   OpenInterval interval = std::move(intervals_.extract(entry).mapped());
 
   observer_.handle_commit(interval.result);
-  std::vector<WrittenPages> shared_pages;
   for (const auto& [node, ack] : interval.result.acks) {
     if (ack.race) races_.report_race(*ack.race);
-    shared_pages.insert(shared_pages.end(), ack.shared_pages.begin(), ack.shared_pages.end());
   }
-  interval.on_complete(std::move(shared_pages));
+  interval.on_complete();
 }
 
 void Committer::handle_message(NodeId /*source*/, IntervalApplied& applied) {

@@ -27,9 +27,6 @@ using PreparedDiffs = std::map<Rank, DiffSet>;
 // The masked form of a prepared diff stays here, for this node's cache and for a rejection.
 class Committer {
  public:
-  // The argument lists the interval's pages that other nodes cache.
-  using CommitHandler = std::function<void(std::vector<WrittenPages>)>;
-
   Committer(const Endpoint<CommitMessage>& node, ReplicatedLog& log, CommitObserver& observer,
             RaceDetector& races, PreparedDiffs& prepared)
       : node_(node),
@@ -52,7 +49,7 @@ class Committer {
   void add_reads(Rank rank, const std::vector<uint64_t>& read_offsets);
   // Completes `entry` and appends it at once, so the commit survives the end of the epoch. Requires
   // that flush_stages() has returned true since the last stage.
-  void commit_interval(Rank rank, CommitEntry entry, CommitHandler on_complete);
+  void commit_interval(Rank rank, CommitEntry entry, Continuation on_complete);
 
   void handle_message(NodeId source, const StageProbeAck& ack);
   void handle_message(NodeId source, SealAck& ack);
@@ -79,7 +76,7 @@ class Committer {
     std::vector<PageSet> unsent_pages;
     bool is_sealed = false;
     bool is_committed = false;
-    CommitHandler on_complete;
+    Continuation on_complete;
   };
   struct Drain {
     Rank rank{};

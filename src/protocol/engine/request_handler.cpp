@@ -318,21 +318,22 @@ void RequestHandler::start_commit(Rank rank, CommitRequest request) {
   const CommitKind kind = is_repeated ? CommitKind::release : request.kind;
   const std::set<LockId> unclaimed_locks = cancel_unclaimed_locks(rank);
   committer_.add_reads(rank, request.read_offsets);
-  committer_.commit_interval(
-      rank,
-      {.kind = kind,
-       .released_lock = lock,
-       .contributions = request.contributions,
-       .unsent_pages = std::move(request.omitted_pages)},
-      [this, rank, kind, lock, unclaimed_locks, is_early](const std::vector<WrittenPages>& pages) {
-        if (lock) {
-          early_arrivals_.record_release(rank);
-          locks_.release_lock(rank, *lock, pages);
-        }
-        for (const LockId unclaimed : unclaimed_locks) locks_.release_lock(rank, unclaimed, {});
-        finish_commit(rank);
-        if (kind != CommitKind::release && !is_early) barrier_.add_arrival(rank);
-      });
+  committer_.commit_interval(rank,
+                             {.kind = kind,
+                              .released_lock = lock,
+                              .contributions = request.contributions,
+                              .unsent_pages = std::move(request.omitted_pages)},
+                             [this, rank, kind, lock, unclaimed_locks, is_early] {
+                               if (lock) {
+                                 early_arrivals_.record_release(rank);
+                                 locks_.release_lock(rank, *lock);
+                               }
+                               for (const LockId unclaimed : unclaimed_locks)
+                                 locks_.release_lock(rank, unclaimed);
+                               finish_commit(rank);
+                               if (kind != CommitKind::release && !is_early)
+                                 barrier_.add_arrival(rank);
+                             });
   if (is_early) barrier_.add_arrival(rank);
 }
 

@@ -89,7 +89,7 @@ void RequestHandler::release_without_waiting(Rank rank, LockId lock) {
   log_.append_entry(to_shard(rank), CommitEntry{CommitKind::release, lock});
   ++node_.statistics.commit_count;
   ++node_.statistics.immediate_release_count;
-  locks_.release_lock(rank, lock, {});
+  locks_.release_lock(rank, lock);
   finish_commit(rank);
 }
 

@@ -37,7 +37,7 @@ void LockManager::handle_message(NodeId source, LockRequest& request) {
 }
 
 void LockManager::handle_message(NodeId source, const LockReturn& returned) {
-  coherence_.apply_grant_payload({returned.notices});
+  coherence_.receive_notices(returned.notices);
   for (const auto& [lock, ticket] : returned.tickets) {
     // Otherwise a LockForward is on its way to `source`, which grants the lock after all.
     const auto queue = queues_.find(lock);

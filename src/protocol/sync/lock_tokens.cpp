@@ -29,26 +29,13 @@ void LockTokens::send_query(const LockQuery& query) {
 
 void LockTokens::cancel_acquire(Rank rank, LockId lock) {
   queries_.erase(rank);
-  TokenState& token = locks_.at(lock);
-  std::erase(token.waiters, rank);
-  token.was_cancelled = true;
+  std::erase(locks_.at(lock).waiters, rank);
 }
 
-void LockTokens::release_lock(Rank rank, LockId lock,
-                              const std::vector<WrittenPages>& shared_pages) {
+void LockTokens::release_lock(Rank rank, LockId lock) {
   TokenState& token = locks_.at(lock);
   token.is_held = false;
   token.rank_timestamp = races_.get_timestamp(rank);
-  unsigned page_count = 0;
-  for (const WrittenPages& written : shared_pages) {
-    page_count += written.block_count * count_pages(written.pages);
-  }
-  if (page_count != 0 && page_count <= node_.options.max_grant_page_count) {
-    token.written_pages.clear();
-    for (const WrittenPages& written : shared_pages) {
-      token.written_pages.push_back({written.first_block, written.pages});
-    }
-  }
   advance_queue(lock);
 }
 
@@ -89,15 +76,12 @@ void LockTokens::advance_queue(LockId lock) {
 }
 
 void LockTokens::send_grant(LockForward forward, const TokenState& token) {
-  LockGrant grant{forward.lock, {}, {}, std::move(forward.dead_owners), token.rank_timestamp};
+  LockGrant grant{forward.lock, {}, std::move(forward.dead_owners), token.rank_timestamp};
   // If the waiters here timed out, nobody has been told.
   grant.dead_owners.insert(grant.dead_owners.end(), token.dead_owners.begin(),
                            token.dead_owners.end());
-  if (forward.requester != node_.self) {
-    GrantPayload payload = coherence_.build_grant_payload(forward.timestamp, token.written_pages);
-    grant.notices = std::move(payload.notices);
-    grant.images = std::move(payload.images);
-  }
+  if (forward.requester != node_.self)
+    grant.notices = coherence_.collect_notices(forward.timestamp);
   node_.send_message(forward.requester, std::move(grant));
 }
 
@@ -108,7 +92,7 @@ void LockTokens::return_idle_tokens() {
     locks_.erase(lock);
   }
   // The manager grants these locks from now on, so it must know what their releasers knew.
-  const NoticeBatch notices = coherence_.build_grant_payload({}, {}).notices;
+  const NoticeBatch notices = coherence_.collect_notices({});
   for (auto& [manager, returned] : returns) {
     returned.notices = notices;
     node_.send_message(manager, std::move(returned));
@@ -127,10 +111,7 @@ void LockTokens::handle_message(NodeId /*source*/, LockForward& forward) {
 
 void LockTokens::handle_message(NodeId /*source*/, LockGrant& grant) {
   TokenState& token = locks_.at(grant.lock);
-  // The workers may have reached a barrier since. An image from after it would make this node
-  // overlook the end of its subscription in a PageUpdate that is still on its way.
-  if (token.was_cancelled && token.waiters.empty()) grant.images.clear();
-  coherence_.apply_grant_payload({std::move(grant.notices), std::move(grant.images)});
+  coherence_.receive_notices(grant.notices);
   token.has_token = true;
   token.rank_timestamp = std::move(grant.rank_timestamp);
   token.dead_owners = std::move(grant.dead_owners);

@@ -9,8 +9,7 @@
 namespace tidemark {
 
 // The locks that this node's workers hold or await, for one epoch. A lock's token passes directly
-// from node to node, with the write notices that the next node lacks and the pages that the last
-// critical section wrote.
+// from node to node, with the write notices that the next node lacks.
 class LockTokens {
  public:
   LockTokens(const Endpoint<SyncMessage>& node, Coherence& coherence, RaceDetector& races,
@@ -25,8 +24,7 @@ class LockTokens {
   void query_contention(Rank rank, LockId lock, Continuation on_contended);
   // The node keeps its position in the lock's queue.
   void cancel_acquire(Rank rank, LockId lock);
-  // `shared_pages` are those of the releasing interval that other nodes cache.
-  void release_lock(Rank rank, LockId lock, const std::vector<WrittenPages>& shared_pages);
+  void release_lock(Rank rank, LockId lock);
   // During recovery: a local worker holds the lock.
   void restore_lock(LockId lock);
 
@@ -42,13 +40,11 @@ class LockTokens {
     uint64_t ticket = 0;
     bool has_token = false;
     bool is_held = false;
-    bool was_cancelled = false;
     std::vector<Rank> waiters;
     std::optional<LockForward> successor;
     // Since the successor became known.
     unsigned handover_count = 0;
     std::vector<Rank> dead_owners;
-    std::vector<PageSet> written_pages;
     RankTimestamp rank_timestamp;
   };
 

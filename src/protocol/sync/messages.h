@@ -32,10 +32,9 @@ struct LockForward {
 struct LockGrant {
   LockId lock{};
   NoticeBatch notices;
-  std::vector<VersionedUpdate> images;
   std::vector<Rank> dead_owners;
   RankTimestamp rank_timestamp;
-  TIDEMARK_FIELDS(lock, notices, images, dead_owners, rank_timestamp)
+  TIDEMARK_FIELDS(lock, notices, dead_owners, rank_timestamp)
 };
 
 // Gives unused tokens, with their tickets, back to their manager.

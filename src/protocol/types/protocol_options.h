@@ -22,8 +22,6 @@ struct ProtocolOptions {
   size_t max_idle_lock_count = 1024;
   // Handovers within a node while another node waits for the lock.
   unsigned max_local_handover_count = 4;
-  // Pages whose contents a lock grant carries.
-  unsigned max_grant_page_count = 4;
   // Children of a node in the tree of barriers and recovery. Each level costs a round trip.
   unsigned tree_fanout = 32;
   // In a job of at most this many nodes, all others are children of the root instead.

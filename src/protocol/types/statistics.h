@@ -48,8 +48,6 @@ struct ProtocolStatistics {
   uint64_t combined_page_count = 0;
   // At the root: pages that stayed combined in a new epoch.
   uint64_t restored_combined_page_count = 0;
-  // Pages from lock grants that lacked only the writes under unrelated locks.
-  uint64_t partial_image_count = 0;
   // Pages that commits replicated as diffs, and by replay.
   uint64_t diff_page_count = 0;
   uint64_t unsent_page_count = 0;
