@@ -10,7 +10,7 @@ COMPARISON_NAMES = ("single writer", "multiple writers", "racing read", "sparse"
 
 
 class CachedPagesTest(FaultTest):
-    def kill_writers(self, options, repetition_count=0):
+    def kill_writers(self, options):
         """Kills each writer before the first release of a step, when its diffs are staged."""
         program = [*get_workload(strip_word_count=1000), str(ZONE_PAGE_COUNT)]
         job = self.start_running_job(6, f"--workers 6 --report report.json {options}", program)
@@ -22,10 +22,7 @@ class CachedPagesTest(FaultTest):
             job.wait_until_blocked()
             job.kill_nodes(job.find_node(rank))
             job.wait_for_steps()
-        job.wait_for_steps()
-        job.request_stop()
-        self.assertEqual(job.wait_for_exit(), {0}, job.read_output())
-        checker = self.check_history(job, repetition_count=repetition_count)
+        checker = self.finish_job(job)
         self.assert_restarted(checker, 1, 4)
         for name in COMPARISON_NAMES:
             self.assertGreater(checker.counts[name], 0, name)
@@ -36,5 +33,4 @@ class CachedPagesTest(FaultTest):
         self.kill_writers("")
 
     def test_discarded_diffs_stay_invisible_with_three_replicas(self):
-        # Locks are granted during each of the two copies, and a copy ends with a reconfiguration.
-        self.kill_writers("--replicas 3", repetition_count=2)
+        self.kill_writers("--replicas 3")

@@ -49,14 +49,9 @@ class Process:
 
 
 class Checker:
-    """`is_complete`: no history was lost. `is_aborted`: the job was expected not to finish.
+    """`is_complete`: no history was lost. `is_aborted`: the job was expected not to finish."""
 
-    `repetition_count`: reconfigurations without a failure that may each repeat a TDM_OWNER_DIED.
-    """
-
-    def __init__(self, histories, is_complete=True, is_aborted=False, clock_skew_us=0,
-                 repetition_count=0):
-        self.repetition_count = repetition_count
+    def __init__(self, histories, is_complete=True, is_aborted=False, clock_skew_us=0):
         self.is_complete = is_complete
         self.is_aborted = is_aborted
         self.clock_skew_us = clock_skew_us
@@ -216,8 +211,7 @@ class Checker:
                                  f"{process} failed while holding the lock", successor[1])
         self.counts["TDM_OWNER_DIED"] = sum(report_counts.values())
         if self.is_complete:
-            max_report_count = self.count_failures() + self.repetition_count
-            self.expect_true(max(report_counts.values(), default=0) <= max_report_count,
+            self.expect_true(max(report_counts.values(), default=0) <= self.count_failures(),
                              "owner died", "job", "more reports than failures", report_counts)
 
     def check_restarts(self):

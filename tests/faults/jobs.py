@@ -292,9 +292,8 @@ class FaultTest(unittest.TestCase):
             report("network namespaces need root with CAP_SYS_ADMIN")
         return self.enterContext(create_gigabit_network(node_count, Path()))
 
-    def check_history(self, job, is_aborted=False, repetition_count=0):
-        checker = Checker(read_histories(job.path), is_aborted=is_aborted,
-                          repetition_count=repetition_count)
+    def check_history(self, job, is_aborted=False):
+        checker = Checker(read_histories(job.path), is_aborted=is_aborted)
         violations = checker.find_violations()
         self.assertFalse(violations, "\n".join([*map(str, violations[:10]), job.read_output()]))
         print(job.read_output(), dict(checker.counts))

@@ -32,7 +32,7 @@ TEST_P(AutomaticRestart, OneFaultAtAnyStepLosesNoRank) {
 }
 
 // The first two releases have no writes. The last has none either, but its lock is reserved.
-TEST_P(AutomaticRestart, AReleaseWithoutWritesMayBeUndone) {
+TEST_P(AutomaticRestart, AReleaseWithoutWritesIsSaved) {
   const Instructions instructions{
       acquire_lock(1), read_cell(kCellAtRank0), release_lock(1), acquire_lock(1),
       release_lock(1), acquire_lock(1),         acquire_lock(2), increment_cell(kCellAtRank0),
@@ -41,7 +41,6 @@ TEST_P(AutomaticRestart, AReleaseWithoutWritesMayBeUndone) {
   scenario.program.is_restartable = false;
   enable_checkpoints(scenario, {.output_percent = 10});
   Coverage total = run_with_fault_at_every_step(scenario, GetParam());
-  EXPECT_GT(total["node: immediate releases"], 0);
   EXPECT_EQ(total["replay: missed"], 0);
   EXPECT_EQ(total["lock: TDM_OWNER_DIED"], 0);
 }

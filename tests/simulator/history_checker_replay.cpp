@@ -13,10 +13,7 @@ void HistoryChecker::record_replay(ProcessIndex process, const CommitState& stat
   for (const ProcessIndex predecessor : rank.processes) {
     const IntervalName last = processes_[predecessor].last_commit.interval;
     if (last.number == 0 || predecessor < state.interval.process) continue;
-    // The replay may end in a later release without writes.
-    memory_.resolve_interval(
-        last, last.process == state.interval.process && last.number <= state.interval.number,
-        "the end of a replay");
+    memory_.resolve_interval(last, last == state.interval, "the end of a replay");
   }
   if (state.interval.number != 0)
     memory_.resolve_interval(state.interval, true, "the end of a replay");

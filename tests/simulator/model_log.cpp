@@ -11,8 +11,7 @@ enum RecordKind : uint8_t {
   kUnloggedCommit,
   kRestart,
   kCheckpoint,
-  kCommitCheckpoint,
-  kEmptyArrival
+  kCommitCheckpoint
 };
 
 // `size` includes this header and a filler that follows from `id`.
@@ -52,7 +51,6 @@ Record take_record(std::span<const std::byte>& bytes) {
 InputLogRequest ModelLogWriter::create_record(uint64_t kind) {
   const Record record{kind, random_.draw_bits(), point_, sizeof(Record) + random_.draw_below(64)};
   point_.last_record = record.id;
-  ends_with_commit_ = kind == kCommit;
   return {encode_record(record)};
 }
 
@@ -63,13 +61,6 @@ InputLogRequest ModelLogWriter::record_input() { return create_record(kInput); }
 InputLogRequest ModelLogWriter::record_commit(uint64_t state_index, bool is_unlogged) {
   point_.state_index = state_index;
   return create_record(is_unlogged ? kUnloggedCommit : kCommit);
-}
-
-InputLogRequest ModelLogWriter::record_empty_arrival() {
-  ++point_.state_index;
-  ++point_.last_record;
-  ends_with_commit_ = false;
-  return {encode_record({.kind = kEmptyArrival, .size = sizeof(Record)})};
 }
 
 Bytes ModelLogWriter::create_checkpoint(bool is_part_of_commit) {
@@ -88,11 +79,6 @@ ReplayPoint replay_model_log(std::span<const std::byte> checkpoint, std::span<co
   uint64_t last_record = image.previous.last_record;
   while (!log.empty()) {
     const Record record = take_record(log);
-    if (record.kind == kEmptyArrival) {
-      state_indices.push_back(state_indices.back() + 1);
-      ++last_record;
-      continue;
-    }
     TIDEMARK_CHECK(record.previous.last_record == std::exchange(last_record, record.id));
     if (record.kind == kUnloggedCommit) unlogged_states.insert(record.previous.state_index);
     if (record.kind == kCommit || record.kind == kUnloggedCommit)

@@ -43,11 +43,6 @@ class ModelLogWriter {
   InputLogRequest record_restart();
   // A replay reaches the commit of an unlogged interval only from its commit checkpoint.
   InputLogRequest record_commit(uint64_t state_index, bool is_unlogged = false);
-  // Like a real worker's, this record always has the same bytes. It follows the record of a commit,
-  // and names the state after that one's.
-  InputLogRequest record_empty_arrival();
-  bool ends_with_commit() const { return ends_with_commit_; }
-  uint64_t get_state_index() const { return point_.state_index; }
   InputLogRequest record_input();
   Bytes create_checkpoint(bool is_part_of_commit = false);
 
@@ -56,7 +51,6 @@ class ModelLogWriter {
 
   Random& random_;
   ReplayPoint point_;
-  bool ends_with_commit_ = false;
 };
 
 // Throws std::logic_error if a byte is wrong, or if the log lacks a record or a commit. Only

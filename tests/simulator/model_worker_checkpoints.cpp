@@ -60,15 +60,8 @@ void ModelWorker::log_commit(CommitRequest& request) {
     }
     state.unreproducible_state_index = unreproducible_state_index_;
   }
-  if (request.kind == CommitKind::barrier && request.unreproducible_event.empty() &&
-      log_->ends_with_commit() && !has_commit_checkpoint_) {
-    checker_.get_commit_states().at(log_->get_state_index() + 1) = std::move(state);
-    return send_request(log_->record_empty_arrival());
-  }
   send_request(log_->record_commit(add_commit_state(std::move(state)),
                                    std::exchange(has_commit_checkpoint_, false)));
-  // Reserves the index of an empty arrival's state.
-  add_commit_state({});
 }
 
 bool ModelWorker::run_checkpoint_actions() {

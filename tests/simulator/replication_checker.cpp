@@ -33,7 +33,7 @@ void ReplicationChecker::record_commit_request(const Member& primary, Rank rank,
   log.is_finalizing = kind == CommitKind::finalize;
 }
 
-void ReplicationChecker::check_commit(const Member& primary, Rank rank, bool must_be_saved,
+void ReplicationChecker::check_commit(const Member& primary, Rank rank,
                                       const Configuration& configuration) {
   const ShardId shard = to_shard(rank);
   const Log& log = logs_[{primary, shard}];
@@ -46,7 +46,6 @@ void ReplicationChecker::check_commit(const Member& primary, Rank rank, bool mus
   if (configuration.state != JobState::active || !is_redundant(configuration)) {
     return report_violation("while some shard lacks in-sync replicas on two machines");
   }
-  if (!must_be_saved) return;
   if (!log.commit_index) return report_violation("before its commit record was sent");
   for (const Replica& replica : configuration.get_placement(shard).replicas) {
     const Member& member = *std::lower_bound(configuration.members.begin(),

@@ -15,8 +15,7 @@ class ReplicationChecker {
   // Called when `primary` receives the request.
   void record_commit_request(const Member& primary, Rank rank, CommitKind kind);
   // Called when `primary`, which is in `configuration`, sends Committed.
-  void check_commit(const Member& primary, Rank rank, bool must_be_saved,
-                    const Configuration& configuration);
+  void check_commit(const Member& primary, Rank rank, const Configuration& configuration);
   // Called when a node in `configuration` sends Granted.
   void check_grant(Rank rank, const Configuration& configuration);
 

@@ -25,7 +25,6 @@ EpochState::EpochState(NodeState& node)
       replay_endpoint_(create_endpoint<ReplayMessage>()),
       sync_endpoint_(create_endpoint<SyncMessage>()),
       recovery_endpoint_(create_endpoint<RecoveryMessage>()) {
-  barrier_.add_participant(early_arrivals_);
   barrier_.add_participant(races_);
   for (BarrierParticipant* participant : coherence_.list_participants(migration_)) {
     barrier_.add_participant(*participant);

@@ -81,11 +81,10 @@ class EpochState {
                             coherence_,       committer_,  node_.replay_records};
 
   const Endpoint<SyncMessage> sync_endpoint_;
-  EarlyArrivals early_arrivals_{sync_endpoint_, replicator_};
   // It only stores the references to the three components that follow it.
-  RequestHandler requests_{sync_endpoint_, replicator_,   node_.sessions, coherence_, committer_,
-                           locks_,         conditions_,   barrier_,       regions_,   checkpoints_,
-                           replay_,        first_writes_, early_arrivals_};
+  RequestHandler requests_{sync_endpoint_, replicator_,  node_.sessions, coherence_,
+                           committer_,     locks_,       conditions_,    barrier_,
+                           regions_,       checkpoints_, replay_,        first_writes_};
   LockTokens locks_{sync_endpoint_, coherence_, races_, requests_};
   Conditions conditions_{sync_endpoint_, requests_};
   Barrier barrier_{sync_endpoint_, node_.replicas, node_.barriers, requests_};
@@ -96,8 +95,8 @@ class EpochState {
                        node_.is_snapshot_requested};
   Recovery recovery_{recovery_endpoint_,
                      {replicator_, copier_, transfers_, checkpoint_transfers_, sequencer_,
-                      coherence_, migration_, lock_manager_, locks_, barrier_, early_arrivals_,
-                      snapshots_, node_.rebuilder, [this] { node_.sessions.start_workers(); }}};
+                      coherence_, migration_, lock_manager_, locks_, barrier_, snapshots_,
+                      node_.rebuilder, [this] { node_.sessions.start_workers(); }}};
 
   bool is_running_ = false;
   std::vector<std::pair<NodeId, Envelope>> early_messages_;

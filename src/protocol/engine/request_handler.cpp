@@ -97,7 +97,6 @@ void RequestHandler::process_requests(Rank rank) {
         supersede_requests(waiting, *stage);
       waiting.push_back(std::move(request));
     } else {
-      early_arrivals_.record_request(rank, request);
       std::visit([&](auto& alternative) { handle_request(rank, alternative); }, request);
     }
   }
@@ -144,7 +143,6 @@ void RequestHandler::handle_request(Rank rank, const FetchRequest& request) {
 }
 
 void RequestHandler::handle_request(Rank rank, StageRequest& request) {
-  sessions_.get_session(rank).has_writes |= request.diff.pages != 0;
   first_writes_.stage_diff(rank, std::move(request));
 }
 
@@ -290,7 +288,6 @@ void RequestHandler::handle_request(Rank rank, const CommitRequest& request) {
                        to_index(rank)));
   }
   first_writes_.stage_deferred_diffs(rank);
-  session.has_writes |= !request.omitted_pages.empty();
   session.open_request = request;
   replay_.await_earlier_reads(request, [this, rank, request] { start_commit(rank, request); });
 }
@@ -309,9 +306,6 @@ void RequestHandler::start_commit(Rank rank, CommitRequest request) {
     lock = request.lock;
     session.held_locks.erase(request.lock);
   }
-  const bool is_early = early_arrivals_.prepare_commit(rank, request) && !session.has_writes;
-  if (is_undoable_release(rank, request)) return release_without_waiting(rank, request.lock);
-  session.has_writes = false;
   // A restarted rank that finalizes again has already arrived at the final barrier.
   const bool is_repeated =
       request.kind == CommitKind::finalize && replicas_.get_record(rank).is_finalized;
@@ -323,18 +317,13 @@ void RequestHandler::start_commit(Rank rank, CommitRequest request) {
                               .released_lock = lock,
                               .contributions = request.contributions,
                               .unsent_pages = std::move(request.omitted_pages)},
-                             [this, rank, kind, lock, unclaimed_locks, is_early] {
-                               if (lock) {
-                                 early_arrivals_.record_release(rank);
-                                 locks_.release_lock(rank, *lock);
-                               }
+                             [this, rank, kind, lock, unclaimed_locks] {
+                               if (lock) locks_.release_lock(rank, *lock);
                                for (const LockId unclaimed : unclaimed_locks)
                                  locks_.release_lock(rank, unclaimed);
                                finish_commit(rank);
-                               if (kind != CommitKind::release && !is_early)
-                                 barrier_.add_arrival(rank);
+                               if (kind != CommitKind::release) barrier_.add_arrival(rank);
                              });
-  if (is_early) barrier_.add_arrival(rank);
 }
 
 void RequestHandler::finish_commit(Rank rank) {

@@ -6,7 +6,6 @@
 #include "protocol/restart/checkpoints.h"
 #include "protocol/sync/barrier.h"
 #include "protocol/sync/conditions.h"
-#include "protocol/sync/early_arrivals.h"
 #include "protocol/sync/lock_tokens.h"
 
 namespace tidemark {
@@ -17,8 +16,7 @@ class RequestHandler final : public SyncListener {
   RequestHandler(const Endpoint<SyncMessage>& node, ReplicatedLog& log, WorkerSessions& sessions,
                  Coherence& coherence, Committer& committer, LockTokens& locks,
                  Conditions& conditions, Barrier& barrier, RegionDirectory& regions,
-                 Checkpoints& checkpoints, ReplayReplication& replay, FirstWrites& first_writes,
-                 EarlyArrivals& early_arrivals)
+                 Checkpoints& checkpoints, ReplayReplication& replay, FirstWrites& first_writes)
       : node_(node),
         log_(log),
         replicas_(log.get_replicas()),
@@ -31,8 +29,7 @@ class RequestHandler final : public SyncListener {
         regions_(regions),
         checkpoints_(checkpoints),
         replay_(replay),
-        first_writes_(first_writes),
-        early_arrivals_(early_arrivals) {}
+        first_writes_(first_writes) {}
 
   // After recovery: completes or repeats whatever the previous epochs left open.
   void resume_workers();
@@ -84,9 +81,6 @@ class RequestHandler final : public SyncListener {
   void acknowledge_request(Rank rank);
   void request_needed_checkpoint(Rank rank);
   void claim_reserved_lock(Rank rank);
-  // Whether a failure may undo the commit after its acknowledgement, without a visible effect.
-  bool is_undoable_release(Rank rank, const CommitRequest& request);
-  void release_without_waiting(Rank rank, LockId lock);
   // Returns the reserved locks that the worker has not acquired again. Its commit frees them.
   std::set<LockId> cancel_unclaimed_locks(Rank rank);
   void report_dead_owners(Rank rank, LockId lock, const std::vector<Rank>& dead_owners);
@@ -111,7 +105,6 @@ class RequestHandler final : public SyncListener {
   Checkpoints& checkpoints_;
   ReplayReplication& replay_;
   FirstWrites& first_writes_;
-  EarlyArrivals& early_arrivals_;
   std::map<Rank, OpenAcquire> acquires_;
 };
 

@@ -73,26 +73,6 @@ void RequestHandler::claim_reserved_lock(Rank rank) {
   });
 }
 
-// A replay that ends before a release without writes repeats the critical section, as if the rank
-// had been slower. Any later commit or output saves the release with it. The replay would need a
-// reserved lock, which another rank may hold by then. A rank that is not replayed would instead
-// leave the lock with a false TDM_OWNER_DIED.
-bool RequestHandler::is_undoable_release(Rank rank, const CommitRequest& request) {
-  const WorkerSession& session = sessions_.get_session(rank);
-  const RestartState& restart = replicas_.get_replica(to_shard(rank)).get_restart_state();
-  return request.kind == CommitKind::release && !session.has_writes &&
-         request.contributions.is_empty() && restart.selected && session.unclaimed_locks.empty() &&
-         !restart.reserved_locks.contains(request.lock) && restart.inherited_locks.empty();
-}
-
-void RequestHandler::release_without_waiting(Rank rank, LockId lock) {
-  log_.append_entry(to_shard(rank), CommitEntry{CommitKind::release, lock});
-  ++node_.statistics.commit_count;
-  ++node_.statistics.immediate_release_count;
-  locks_.release_lock(rank, lock);
-  finish_commit(rank);
-}
-
 std::set<LockId> RequestHandler::cancel_unclaimed_locks(Rank rank) {
   WorkerSession& session = sessions_.get_session(rank);
   for (const LockId lock : session.unclaimed_locks) {

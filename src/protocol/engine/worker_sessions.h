@@ -57,8 +57,6 @@ struct WorkerSession {
   bool is_awaiting_condition = false;
   bool is_awaiting_homes = false;
   DeferredStages deferred_stages;
-  // Whether the worker has changed shared memory since its last commit entry.
-  bool has_writes = false;
   // The kind of the commit whose entry is in the log, and which awaits its reply.
   std::optional<CommitKind> open_commit;
   std::optional<BarrierWait> awaited_barrier;

@@ -18,17 +18,14 @@ struct SnapshotParts {
 struct LogsSynchronized {
   // HomeMap::get_move_count() of the sender's own map.
   uint64_t move_count = 0;
-  // The maximum of EarlyArrivals::find_completed_barrier() in the subtree.
-  uint64_t completed_barrier = 0;
-  TIDEMARK_FIELDS(move_count, completed_barrier)
+  TIDEMARK_FIELDS(move_count)
 };
 
 // Down the tree: starts the replay, and the copies to joining replicas.
 struct RecoveryStart {
   // See HomeMap::create_update().
   HomeMap home_map;
-  uint64_t completed_barrier = 0;
-  TIDEMARK_FIELDS(home_map, completed_barrier)
+  TIDEMARK_FIELDS(home_map)
 };
 
 struct ReplayDiff {

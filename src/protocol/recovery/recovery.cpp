@@ -37,17 +37,13 @@ void Recovery::start_recovery(PreviousState previous, Continuation on_recovered)
 
 void Recovery::handle_message(NodeId source, const LogsSynchronized& message) {
   child_move_counts_[source] = message.move_count;
-  completed_barrier_ = std::max(completed_barrier_, message.completed_barrier);
   count_synchronized_part();
 }
 
 void Recovery::count_synchronized_part() {
   if (++synchronized_count_ <= node_.tree.get_children().size()) return;
-  completed_barrier_ =
-      std::max(completed_barrier_, components_.early_arrivals.find_completed_barrier());
   if (const auto parent = node_.tree.get_parent()) {
-    return node_.send_message(
-        *parent, LogsSynchronized{node_.home_map.get_move_count(), completed_barrier_});
+    return node_.send_message(*parent, LogsSynchronized{node_.home_map.get_move_count()});
   }
   components_.snapshots.restore_regions([this] {
     const ShardId metadata = node_.configuration->get_metadata_shard();
@@ -59,20 +55,18 @@ void Recovery::count_synchronized_part() {
 }
 
 void Recovery::send_start(NodeId destination, const HomeMap& map, uint64_t move_count) {
-  RecoveryStart start{map.create_update(move_count), completed_barrier_};
+  RecoveryStart start{map.create_update(move_count)};
   const size_t size = start.home_map.count_bytes();
   node_.send_message(destination, std::move(start), size);
 }
 
 void Recovery::handle_message(NodeId /*source*/, RecoveryStart& start) {
-  completed_barrier_ = start.completed_barrier;
   components_.migration.restore_home_map(std::move(start.home_map));
   for (const auto& [child, move_count] : child_move_counts_) {
     send_start(child, node_.home_map, move_count);
   }
 
   components_.replicator.release_synchronized_entries();
-  components_.early_arrivals.restore_arrivals(completed_barrier_);
   resend_unprotected_pages();
   record_failures();
   if (components_.rebuilder.has_missing_pages()) {

@@ -6,7 +6,6 @@
 #include "protocol/replication/shard_copier.h"
 #include "protocol/restart/checkpoint_transfers.h"
 #include "protocol/sync/barrier.h"
-#include "protocol/sync/early_arrivals.h"
 #include "protocol/sync/lock_manager.h"
 #include "protocol/sync/lock_tokens.h"
 
@@ -36,7 +35,6 @@ class Recovery {
     LockManager& lock_manager;
     LockTokens& locks;
     Barrier& barrier;
-    EarlyArrivals& early_arrivals;
     Snapshots& snapshots;
     PageRebuilder& rebuilder;
     // Lets the failed ranks replay while their pages are rebuilt.
@@ -90,7 +88,6 @@ class Recovery {
   size_t synchronized_count_ = 0;
   size_t reported_count_ = 0;
   std::map<NodeId, uint64_t> child_move_counts_;
-  uint64_t completed_barrier_ = 0;
   RecoveryReport subtree_report_;
   // Diffs that a source has announced less those that have arrived. Negative before ReplayEnd.
   std::map<NodeId, int64_t> missing_diff_counts_;

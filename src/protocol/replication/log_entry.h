@@ -94,12 +94,6 @@ struct CommitEntry {
                   unsent_pages)
 };
 
-// Every rank that is alive has arrived at `barrier`; see EarlyArrivals.
-struct BarrierEntry {
-  uint64_t barrier = 0;
-  TIDEMARK_FIELDS(barrier)
-};
-
 // Every replica of `homes` has applied the interval.
 struct CollectEntry {
   IntervalId interval{};
@@ -136,12 +130,6 @@ struct InputEntry {
   Bytes bytes;
   StreamOffsets streams;
   TIDEMARK_FIELDS(bytes, streams)
-};
-
-// Sets RestartState::empty_arrival_inputs.
-struct EmptyArrivalEntry {
-  std::string inputs;
-  TIDEMARK_FIELDS(inputs)
 };
 
 // Reserves the locks on which an output may depend.
@@ -274,8 +262,7 @@ using LogEntry =
                  ClearOrphanEntry, ExitEntry, ApplyOwnEntry, ApplyEntry, InstallEntry, RegionEntry,
                  MoveEntry, CollectCombinedEntry, ApplyCombinedEntry, RestoreEntry, CopyEntry,
                  PrepareEntry, DiscardPreparedEntry, InputEntry, OutputEntry, InheritLockEntry,
-                 CheckpointEntry, SelectCheckpointEntry, UnprotectEntry, ResendEntry, BarrierEntry,
-                 EmptyArrivalEntry>;
+                 CheckpointEntry, SelectCheckpointEntry, UnprotectEntry, ResendEntry>;
 
 // Bytes of diffs, pages, inputs and moves.
 size_t get_payload_size(const LogEntry& entry);
@@ -303,10 +290,8 @@ struct ShardHeader {
   std::map<IntervalId, PreparedCommit> prepared_commits;
   RestartState restart;
   std::map<BlockId, PageMask> unsent_pages;
-  // From the last BarrierEntry.
-  uint64_t completed_barrier = 0;
   TIDEMARK_FIELDS(log_index, record, restart, applied_intervals, home_map, combined_writes,
-                  combined_time, is_restored, prepared_commits, unsent_pages, completed_barrier)
+                  combined_time, is_restored, prepared_commits, unsent_pages)
 };
 
 }  // namespace tidemark

@@ -12,10 +12,6 @@ void ShardReplica::execute(const InputEntry& entry) {
   replay_host_->store_inputs(shard_, entry.bytes);
 }
 
-void ShardReplica::execute(const EmptyArrivalEntry& entry) {
-  header_.restart.empty_arrival_inputs = entry.inputs;
-}
-
 void ShardReplica::execute(const OutputEntry& entry) {
   header_.restart.has_effects = true;
   header_.restart.reserved_locks.insert(entry.held_locks.begin(), entry.held_locks.end());
@@ -92,7 +88,6 @@ void ShardReplica::record_committed_locks() {
   RestartState& restart = header_.restart;
   restart.has_effects = true;
   if (!restart.takes_checkpoints) return;
-  restart.committed_input_size = restart.input_log_size;
   restart.committed_locks = restart.reserved_locks = header_.record.locks;
   restart.inherited_locks.clear();
 }

@@ -34,11 +34,8 @@ struct RestartState {
   std::optional<Checkpoint> selected;
   std::optional<Checkpoint> pending;
   uint64_t selected_count = 0;
-  // The bytes of all inputs so far, and of those before the last commit.
+  // The bytes of all inputs so far.
   uint64_t input_log_size = 0;
-  uint64_t committed_input_size = 0;
-  // The inputs of the rank's last empty arrival at a barrier; see EarlyArrivals.
-  std::string empty_arrival_inputs;
   StreamOffsets streams;
   // Why the last checkpoint was discarded. It is empty while one is selected.
   std::string unprotected_reason;
@@ -63,8 +60,8 @@ struct RestartState {
   std::string explain_missing_protection() const;
 
   TIDEMARK_FIELDS(takes_checkpoints, first_incarnation, has_effects, selected, pending,
-                  selected_count, input_log_size, committed_input_size, empty_arrival_inputs,
-                  streams, unprotected_reason, committed_locks, reserved_locks, inherited_locks)
+                  selected_count, input_log_size, streams, unprotected_reason, committed_locks,
+                  reserved_locks, inherited_locks)
 };
 
 }  // namespace tidemark

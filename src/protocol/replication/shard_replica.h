@@ -85,8 +85,6 @@ class ShardReplica {
   void execute(const StageEntry& entry);
   void execute(const AcquireEntry& entry);
   void execute(const CommitEntry& entry);
-  void execute(const BarrierEntry& entry) { header_.completed_barrier = entry.barrier; }
-  void execute(const EmptyArrivalEntry& entry);
   void execute(const CollectEntry& entry);
   void execute(const FailureEntry& entry);
   void execute(const ClearOrphanEntry& entry);

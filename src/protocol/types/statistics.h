@@ -7,10 +7,6 @@ namespace tidemark {
 struct ProtocolStatistics {
   // Events since the node joined.
   uint64_t commit_count = 0;
-  // Releases without writes that did not wait for the backups.
-  uint64_t immediate_release_count = 0;
-  // Early arrivals whose entries a recovery had to append.
-  uint64_t restored_arrival_count = 0;
   uint64_t acquire_count = 0;
   // Diffs of other ranks that the homes on this node have prepared.
   uint64_t prepared_diff_count = 0;

@@ -22,7 +22,7 @@ Scenario create_plain_scenario(const std::array<Instructions, kRankCount>& instr
   return scenario;
 }
 
-// The barrier overtakes a commit only on a slow link, so this varies the schedule.
+// A barrier could overtake a commit only on a slow link, so this varies the schedule.
 Coverage run_with_crashes(Scenario scenario, std::string_view step_name, uint64_t step_count) {
   scenario.timing.slow_component_percent = 40;
   Coverage total;
@@ -36,18 +36,18 @@ Coverage run_with_crashes(Scenario scenario, std::string_view step_name, uint64_
   return total;
 }
 
-TEST(EarlyArrival, SurvivesACrashDuringItsBarrier) {
+TEST(EmptyArrival, SurvivesACrashDuringItsBarrier) {
   std::array<Instructions, kRankCount> instructions;
   for (CellIndex cell = 0; cell < kRankCount; ++cell) {
     instructions[cell] = create_steps(cell);
     instructions[cell].push_back(verify_cell((cell + 1) % kRankCount, 3));
   }
   Coverage total = run_with_crashes(create_plain_scenario(instructions), "BarrierRelease", 18);
-  EXPECT_GT(total["node: restored arrivals"], 0);
+  EXPECT_GT(total["replay: started"], 0);
 }
 
 // Rank 1 reads the region between its release and the barrier that frees it.
-TEST(EarlyArrival, IsNotRepeatedAfterItsBarrierHasFreedARegion) {
+TEST(EmptyArrival, IsNotRepeatedAfterItsBarrierHasFreedARegion) {
   constexpr CellIndex kTemporaryCell = 2 * kRankCount;
   Instructions reader = create_steps(kCellAtRank1);
   reader.insert(reader.end() - 1, verify_cell(kTemporaryCell, 0));
@@ -60,7 +60,7 @@ TEST(EarlyArrival, IsNotRepeatedAfterItsBarrierHasFreedARegion) {
   scenario.program.cells.push_back({1, kPageSize});
   scenario.program.temporary_cell_count = 1;
   Coverage total = run_with_crashes(scenario, "MigrationReady", 6);
-  EXPECT_GT(total["node: restored arrivals"], 0);
+
   EXPECT_GT(total["worker: region freed"], 0);
 }
 
