@@ -65,8 +65,6 @@ void Profiler::record_request(Rank rank, const WorkerRequest& request, Clock::ti
     enter_phase(rank, timeline, timeline.base_phase = Phase::lock, now);
     timeline.awaited_lock = acquire->lock;
     timeline.acquire_start = now;
-  } else if (std::holds_alternative<ClaimRequest>(request)) {
-    enter_phase(rank, timeline, timeline.base_phase = Phase::barrier, now);
   } else if (std::holds_alternative<WaitRequest>(request)) {
     enter_phase(rank, timeline, timeline.base_phase = Phase::condition, now);
   }

@@ -82,7 +82,7 @@ TEST_F(FirstMovePlan, NothingFollowsARankThatInitializesTheDataForTheOthers) {
 }
 
 // Each rank first writes a page of a second region whose initial home is the next rank.
-Scenario create_claiming_scenario() {
+Scenario create_first_write_scenario() {
   constexpr CellIndex kFirstCell = 2 * kRankCount;
   std::array<Instructions, kRankCount> instructions;
   for (uint32_t rank = 0; rank < kRankCount; ++rank) {
@@ -98,18 +98,18 @@ Scenario create_claiming_scenario() {
   return scenario;
 }
 
-TEST(Claims, MovePagesWithoutCopyingThem) {
-  Scenario scenario = create_claiming_scenario();
+TEST(FirstWrites, MoveTheirPagesAtTheNextBarrier) {
+  Scenario scenario = create_first_write_scenario();
   Coverage total = run_with_many_schedules(scenario, 50);
-  EXPECT_GT(total["ClaimRelease"], 0);
-  EXPECT_EQ(total["node: migrated pages"], 0);
+  EXPECT_GE(total["node: migrated pages"], 50 * kRankCount);
   EXPECT_GT(total["MigrationPrepare"], 0);
 }
 
-TEST(Claims, LoseNoWriteWhenTheirEpochEnds) {
+TEST(FirstWrites, LoseNoWriteWhenTheirEpochEnds) {
   for (const FaultKind kind :
        {FaultKind::machine_crash, FaultKind::worker_kill, FaultKind::spurious_epoch}) {
-    EXPECT_GT(run_with_fault_at_every_step(create_claiming_scenario(), kind)["ClaimRelease"], 0);
+    EXPECT_GT(run_with_fault_at_every_step(create_first_write_scenario(), kind)["MigrationPages"],
+              0);
   }
 }
 

@@ -40,13 +40,22 @@ EpochState::EpochState(NodeState& node)
 }
 
 bool EpochState::can_dispatch(const Envelope& envelope) const {
+  // The replicas of a node share one store. An entry from after a move would change a page that
+  // this node still serves for its previous home. Recovery needs the logs before the node runs.
+  if (std::holds_alternative<LogAppend>(envelope.message))
+    return !is_running_ || has_state_of_sender(envelope);
   const TrafficClass traffic_class = get_traffic_class(envelope.message);
   if (traffic_class == TrafficClass::replication || traffic_class == TrafficClass::recovery ||
       holds_one_of<TransferAck, CheckpointPart, CheckpointPartAck>(envelope.message)) {
     return true;
   }
-  return is_running_ && std::pair(envelope.barrier_count, envelope.follows_claims) <=
-                            std::pair(node_.barriers.barrier_count, node_.follows_claims());
+  return is_running_ && has_state_of_sender(envelope);
+}
+
+bool EpochState::has_state_of_sender(const Envelope& envelope) const {
+  return envelope.barrier_count <= node_.barriers.barrier_count &&
+         (envelope.end_block <= node_.home_map.get_end_block() ||
+          std::holds_alternative<RegionReply>(envelope.message));
 }
 
 void EpochState::receive_message(NodeId source, Envelope envelope) {
@@ -55,7 +64,7 @@ void EpochState::receive_message(NodeId source, Envelope envelope) {
     return;
   }
   dispatch_message(source, envelope.message);
-  if (!holds_one_of<RecoveryEnd, CombinedPagesRestore, BarrierRelease, ClaimRelease>(
+  if (!holds_one_of<RecoveryEnd, CombinedPagesRestore, BarrierRelease, RegionReply>(
           envelope.message))
     return;
   for (auto& [early_source, early] : std::exchange(early_messages_, {})) {

@@ -13,7 +13,8 @@ class EpochState {
   // Starts the recovery for node.configuration. `node` must outlive this object.
   explicit EpochState(NodeState& node);
 
-  // Takes a message of this epoch, and delays it if this node is not yet as far as its sender.
+  // Takes a message of this epoch, and delays it until this node has applied the barriers and the
+  // regions that its sender had applied.
   void receive_message(NodeId source, Envelope envelope);
   void process_requests(Rank rank);
   void flush_messages();
@@ -32,6 +33,7 @@ class EpochState {
   template <class LayerMessage>
   Endpoint<LayerMessage> create_endpoint();
   bool can_dispatch(const Envelope& envelope) const;
+  bool has_state_of_sender(const Envelope& envelope) const;
   void dispatch_message(NodeId source, Message& message);
   void handle_checkpoint_change(Rank rank);
 
@@ -64,17 +66,8 @@ class EpochState {
 
   const Endpoint<PlacementMessage> placement_endpoint_;
   RegionDirectory regions_{placement_endpoint_, node_.home_map, replicator_};
-  Migration migration_{placement_endpoint_,
-                       node_.home_map,
-                       node_.replicas,
-                       replicator_,
-                       transfers_,
-                       sequencer_,
-                       coherence_,
-                       policy_,
-                       [this](Rank rank) { return node_.sessions.has_arrived(rank); },
-                       node_.claim_release_barrier};
-  FirstWrites first_writes_{node_.environment, node_.sessions, committer_, migration_};
+  Migration migration_{placement_endpoint_, node_.home_map, node_.replicas, replicator_,
+                       transfers_,          sequencer_,     coherence_,     policy_};
 
   const Endpoint<ReplayMessage> replay_endpoint_;
   ReplayReplication replay_{replay_endpoint_, replicator_, sequencer_,
@@ -84,7 +77,7 @@ class EpochState {
   // It only stores the references to the three components that follow it.
   RequestHandler requests_{sync_endpoint_, replicator_,  node_.sessions, coherence_,
                            committer_,     locks_,       conditions_,    barrier_,
-                           regions_,       checkpoints_, replay_,        first_writes_};
+                           regions_,       checkpoints_, replay_};
   LockTokens locks_{sync_endpoint_, coherence_, races_, requests_};
   Conditions conditions_{sync_endpoint_, requests_};
   Barrier barrier_{sync_endpoint_, node_.replicas, node_.barriers, requests_};

@@ -12,8 +12,8 @@ TrafficClass get_traffic_class(const Message& message) {
   if (holds_one_of<CheckpointPart, CheckpointPartAck, StorageFailed>(message)) {
     return TrafficClass::checkpoint;
   }
-  if (holds_one_of<ClaimStart, FirstWritersQuery, FirstWritersReply, ClaimRelease, MigrationPrepare,
-                   MigrationPages, MigrationReady, TransferAck>(message)) {
+  if (holds_one_of<FirstWritersQuery, FirstWritersReply, MigrationPrepare, MigrationPages,
+                   MigrationReady, TransferAck>(message)) {
     return TrafficClass::migration;
   }
   if (holds_one_of<LogPull, LogsSynchronized, RecoveryStart, CopyStart, CheckpointCopyStart,

@@ -30,9 +30,9 @@ struct Envelope {
   // Barriers that had completed at the sender.
   uint64_t barrier_count = 0;
   Message message;
-  // Whether the sender has applied a ClaimRelease since the last of those barriers.
-  bool follows_claims = false;
-  TIDEMARK_FIELDS(epoch, lamport_time, barrier_count, follows_claims, message)
+  // HomeMap::get_end_block() at the sender, which is the version of its table of regions.
+  BlockId end_block{};
+  TIDEMARK_FIELDS(epoch, lamport_time, barrier_count, end_block, message)
 };
 
 enum class TrafficClass : uint8_t { replication, coherence, migration, recovery, checkpoint };

@@ -34,11 +34,10 @@ struct NodeState {
                       continuations.push_back(std::move(continuation));
                     }} {}
 
-  bool follows_claims() const { return claim_release_barrier == barriers.barrier_count; }
   // `destination` may be this node.
   void send_message(NodeId destination, Message message, size_t payload_size) {
     Envelope envelope{configuration->epoch, clock.get_time(), barriers.barrier_count,
-                      std::move(message), follows_claims()};
+                      std::move(message), home_map.get_end_block()};
     if (destination == environment.self) return local_messages.push_back(std::move(envelope));
     host.send_message(destination, std::move(envelope),
                       payload_size > options.max_control_payload_size);
@@ -57,8 +56,6 @@ struct NodeState {
   HomeMap home_map;
   PreparedDiffs prepared_diffs;
   BarrierState barriers;
-  // The barrier count at the last ClaimRelease of this epoch. Migration changes it.
-  std::optional<uint64_t> claim_release_barrier;
   bool is_snapshot_requested = false;
   // The combined pages at the end of the last epoch in which this node ran, one page each.
   std::vector<PageSet> previous_combined_pages;

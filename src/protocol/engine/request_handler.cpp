@@ -7,7 +7,6 @@ namespace {
 
 bool is_synchronization(const WorkerRequest& request) {
   return std::holds_alternative<AcquireRequest>(request) ||
-         std::holds_alternative<ClaimRequest>(request) ||
          std::holds_alternative<CommitRequest>(request) ||
          std::holds_alternative<WaitRequest>(request) ||
          std::holds_alternative<SignalRequest>(request) ||
@@ -61,7 +60,6 @@ void RequestHandler::resume_synchronization(Rank rank) {
   // Recovery has replicated and applied it.
   if (session.open_commit) finish_commit(rank);
   if (session.is_awaiting_condition) finish_wait(rank, TDM_OK);
-  if (session.is_awaiting_homes) first_writes_.finish_claim(rank);
 }
 
 bool RequestHandler::must_wait(Rank rank, const WorkerRequest& request) {
@@ -126,9 +124,7 @@ void RequestHandler::handle_request(Rank rank, const InitializeRequest& request)
 
 void RequestHandler::handle_request(Rank rank, const MapRegionRequest& request) {
   sessions_.get_session(rank).open_request = request;
-  regions_.map_region(request, [this, rank, size = request.size](RegionMapped mapped) {
-    if (mapped.status == TDM_OK && size != 0)
-      first_writes_.record_mapping(rank, mapped.first_block, size);
+  regions_.map_region(request, [this, rank](RegionMapped mapped) {
     sessions_.get_session(rank).open_request.reset();
     sessions_.send_reply(rank, std::move(mapped));
   });
@@ -143,11 +139,10 @@ void RequestHandler::handle_request(Rank rank, const FetchRequest& request) {
 }
 
 void RequestHandler::handle_request(Rank rank, StageRequest& request) {
-  first_writes_.stage_diff(rank, std::move(request));
+  committer_.stage_diff(rank, std::move(request));
 }
 
 void RequestHandler::handle_request(Rank rank, const DrainRequest& request) {
-  first_writes_.stage_deferred_diffs(rank);
   sessions_.get_session(rank).open_request = request;
   committer_.drain_stages(rank, [this, rank] {
     sessions_.get_session(rank).open_request.reset();
@@ -163,7 +158,6 @@ void RequestHandler::handle_request(Rank rank, const DropRequest& request) {
 void RequestHandler::handle_request(Rank rank, const AcquireRequest& request) {
   const ShardId shard = to_shard(rank);
   const LockId lock = request.lock;
-  first_writes_.stage_deferred_diffs(rank);
   sessions_.get_session(rank).awaited_lock = lock;
   if (sessions_.get_session(rank).unclaimed_locks.contains(lock)) return claim_reserved_lock(rank);
   acquires_[rank] = {};
@@ -287,7 +281,6 @@ void RequestHandler::handle_request(Rank rank, const CommitRequest& request) {
                        "so it had finalized before the end of its computation",
                        to_index(rank)));
   }
-  first_writes_.stage_deferred_diffs(rank);
   session.open_request = request;
   replay_.await_earlier_reads(request, [this, rank, request] { start_commit(rank, request); });
 }
@@ -332,7 +325,6 @@ void RequestHandler::finish_commit(Rank rank) {
   if (replay_.take_checkpoint_request(rank)) request_checkpoint(rank);
   sessions_.send_reply(rank, replay_.finish_commit(rank));
   const bool is_release = std::exchange(session.open_commit, std::nullopt) == CommitKind::release;
-  first_writes_.close_interval(rank);
   if (is_release) return;
   session.awaited_barrier = {replicas_.get_record(rank).barrier_count, false};
   finish_barrier_if_passed(rank);
@@ -374,15 +366,13 @@ void RequestHandler::handle_exit(Rank rank) {
   const WorkerSession& session = sessions_.get_session(rank);
   const CommitRecord& record = replicas_.get_record(rank);
   if (record.state != RankState::alive) return;
-  const bool is_waiting = session.awaited_barrier || session.awaited_lock || session.open_commit ||
-                          session.is_awaiting_homes;
+  const bool is_waiting = session.awaited_barrier || session.awaited_lock || session.open_commit;
   if (is_waiting || (session.is_initialized && !record.is_finalized)) {
     return node_.host.end_job(
         1, fmt::format("rank {} exited without completing tdm_finalize_worker", to_index(rank)));
   }
   log_.append_entry(to_shard(rank), ExitEntry{});
   checkpoints_.handle_exit(rank);
-  first_writes_.close_interval(rank);
   log_.await_replication({to_shard(rank)}, [this, rank] { barrier_.add_arrival(rank); });
 }
 

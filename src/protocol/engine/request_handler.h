@@ -1,6 +1,6 @@
 #pragma once
 
-#include "protocol/engine/first_writes.h"
+#include "protocol/engine/worker_sessions.h"
 #include "protocol/placement/region_directory.h"
 #include "protocol/replay/replay_replication.h"
 #include "protocol/restart/checkpoints.h"
@@ -16,7 +16,7 @@ class RequestHandler final : public SyncListener {
   RequestHandler(const Endpoint<SyncMessage>& node, ReplicatedLog& log, WorkerSessions& sessions,
                  Coherence& coherence, Committer& committer, LockTokens& locks,
                  Conditions& conditions, Barrier& barrier, RegionDirectory& regions,
-                 Checkpoints& checkpoints, ReplayReplication& replay, FirstWrites& first_writes)
+                 Checkpoints& checkpoints, ReplayReplication& replay)
       : node_(node),
         log_(log),
         replicas_(log.get_replicas()),
@@ -28,8 +28,7 @@ class RequestHandler final : public SyncListener {
         barrier_(barrier),
         regions_(regions),
         checkpoints_(checkpoints),
-        replay_(replay),
-        first_writes_(first_writes) {}
+        replay_(replay) {}
 
   // After recovery: completes or repeats whatever the previous epochs left open.
   void resume_workers();
@@ -62,7 +61,7 @@ class RequestHandler final : public SyncListener {
   void handle_request(Rank rank, const DropRequest& request);
   void handle_request(Rank rank, const AcquireRequest& request);
   void handle_request(Rank rank, const ClaimRequest& /*request*/) {
-    first_writes_.claim_homes(rank);
+    node_.host.send_reply(rank, Granted{.barrier_count = node_.barrier_count});
   }
   void handle_request(Rank rank, const CommitRequest& request);
   void handle_request(Rank rank, const WaitRequest& request);
@@ -104,7 +103,6 @@ class RequestHandler final : public SyncListener {
   RegionDirectory& regions_;
   Checkpoints& checkpoints_;
   ReplayReplication& replay_;
-  FirstWrites& first_writes_;
   std::map<Rank, OpenAcquire> acquires_;
 };
 

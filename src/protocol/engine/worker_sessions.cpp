@@ -14,7 +14,7 @@ RankActivity get_activity(const WorkerSession& session) {
       (session.open_request && std::holds_alternative<CommitRequest>(*session.open_request))) {
     return RankActivity::committing;
   }
-  if (session.awaited_barrier || session.is_awaiting_homes) return RankActivity::awaiting_barrier;
+  if (session.awaited_barrier) return RankActivity::awaiting_barrier;
   if (session.awaited_lock) return RankActivity::awaiting_lock;
   if (session.is_awaiting_condition) return RankActivity::awaiting_condition;
   return session.open_request ? RankActivity::fetching : RankActivity::computing;
@@ -105,17 +105,8 @@ void WorkerSessions::send_reply(Rank rank, WorkerReply reply) {
       session.checkpoint_demand = CheckpointDemand::announced;
     }
   };
-  if (session.checkpoint_demand == CheckpointDemand::due && !session.is_awaiting_homes)
-    std::visit(announce_demand, reply);
+  if (session.checkpoint_demand == CheckpointDemand::due) std::visit(announce_demand, reply);
   if (!session.has_failed && !session.has_exited) node_.host.send_reply(rank, std::move(reply));
-}
-
-bool WorkerSessions::has_arrived(Rank rank) const {
-  const CommitRecord& record = replicas_.get_record(rank);
-  if (record.state != RankState::alive) return true;
-  const auto session = sessions_.find(rank);
-  return record.barrier_count > node_.barrier_count &&
-         (session == sessions_.end() || !session->second.open_commit);
 }
 
 std::vector<LockId> WorkerSessions::list_held_locks() const {

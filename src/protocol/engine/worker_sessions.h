@@ -12,17 +12,6 @@ namespace tidemark {
 // Whether the worker's next reply asks for a checkpoint, or an earlier one has.
 enum class CheckpointDemand : uint8_t { none, due, announced };
 
-// FirstWrites owns this state of a worker.
-struct DeferredStages {
-  // The worker has mapped no region that starts here or later.
-  BlockId first_unmapped_block{};
-  bool is_deferring = false;
-  // Whether the Committer has diffs of the open interval.
-  bool has_staged = false;
-  std::vector<StageRequest> requests;
-  size_t page_count = 0;
-};
-
 // What a worker is waiting for. It outlives epochs, so that a new one can resume the waits.
 struct WorkerSession {
   struct BarrierWait {
@@ -55,8 +44,6 @@ struct WorkerSession {
   std::optional<LockId> awaited_lock;
   std::optional<CancelRequest> acquire_cancellation;
   bool is_awaiting_condition = false;
-  bool is_awaiting_homes = false;
-  DeferredStages deferred_stages;
   // The kind of the commit whose entry is in the log, and which awaits its reply.
   std::optional<CommitKind> open_commit;
   std::optional<BarrierWait> awaited_barrier;
@@ -75,8 +62,6 @@ class WorkerSessions {
 
   WorkerSession& get_session(Rank rank) { return sessions_.at(rank); }
   std::map<Rank, WorkerSession>& get_sessions() { return sessions_; }
-  // See WriterSurvey::ArrivalPredicate.
-  bool has_arrived(Rank rank) const;
   std::vector<LockId> list_held_locks() const;
   void request_checkpoint(Rank rank);
   void send_reply(Rank rank, WorkerReply reply);

@@ -9,33 +9,20 @@
 
 namespace tidemark {
 
-// Goes up the tree: a rank has made a claim after `barrier_count` barriers.
-struct ClaimStart {
-  uint64_t barrier_count = 0;
-  TIDEMARK_FIELDS(barrier_count)
-};
-
 // Goes down the tree. A node's arrival may precede the seals of other nodes, and this follows all.
 struct FirstWritersQuery {
-  // Instead, the query precedes the commits, and a node answers with the claims of its ranks.
-  bool asks_for_claims = false;
-  TIDEMARK_FIELDS(asks_for_claims)
+  TIDEMARK_FIELDS()
 };
 
-// In FirstWritersReply::writers: a page that has contents or several claims, and does not move.
+// In FirstWritersReply::writers: a page that has contents but no first writer, and does not move.
 inline constexpr ShardId kNoSoleWriter{UINT16_MAX};
 
 // Goes up the tree, with the first writers that the subtree knows of.
 struct FirstWritersReply {
   HomeTable writers;
-  // The first blocks of the regions of which the subtree stores or claims pages.
+  // The first blocks of the regions of which the subtree stores pages.
   std::set<BlockId> written_regions;
   TIDEMARK_FIELDS(writers, written_regions)
-};
-
-// Goes down the tree, and commits the moves of the MigrationPrepare that followed the claims.
-struct ClaimRelease {
-  TIDEMARK_FIELDS()
 };
 
 struct MigrationPrepare {
@@ -77,8 +64,7 @@ struct RegionReply {
   TIDEMARK_FIELDS(request, region, error_message)
 };
 
-using PlacementMessage =
-    std::variant<ClaimStart, FirstWritersQuery, FirstWritersReply, ClaimRelease, MigrationPrepare,
-                 MigrationPages, MigrationReady, RegionRequest, RegionReply>;
+using PlacementMessage = std::variant<FirstWritersQuery, FirstWritersReply, MigrationPrepare,
+                                      MigrationPages, MigrationReady, RegionRequest, RegionReply>;
 
 }  // namespace tidemark

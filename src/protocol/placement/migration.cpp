@@ -16,40 +16,9 @@ void Migration::prepare_release(BarrierArrive& total, BarrierRelease& release,
     on_prepared();
   };
   if (!total.has_first_writes) return start_migration({}, total, on_switched);
-  survey_.start_survey({}, [this, &total, on_switched](const FirstWritersReply& first_writes) {
+  survey_.start_survey([this, &total, on_switched](const FirstWritersReply& first_writes) {
     start_migration(first_writes, total, on_switched);
   });
-}
-
-bool Migration::accepts_claims() const {
-  return claim_release_barrier_ != node_.barrier_count && !node_.configuration->is_degraded &&
-         !node_.configuration->has_joining_replicas();
-}
-
-void Migration::claim_homes(Rank rank, const std::map<BlockId, PageMask>& pages,
-                            Continuation on_placed) {
-  claim_handlers_.push_back(std::move(on_placed));
-  survey_.add_claim(rank, pages);
-  handle_message(node_.self, ClaimStart{node_.barrier_count});
-}
-
-void Migration::handle_message(NodeId /*source*/, const ClaimStart& start) {
-  if (start.barrier_count != node_.barrier_count || claim_start_barrier_ == start.barrier_count)
-    return;
-  claim_start_barrier_ = start.barrier_count;
-  if (const auto parent = node_.tree.get_parent()) return node_.send_message(*parent, start);
-  survey_.start_survey({.asks_for_claims = true}, [this](const FirstWritersReply& claims) {
-    start_migration(claims, {}, [this](const std::vector<PageImage>&) {
-      node_.send_message(node_.self, ClaimRelease{});
-    });
-  });
-}
-
-void Migration::handle_message(NodeId /*source*/, const ClaimRelease& release) {
-  node_.send_to_children(release);
-  claim_release_barrier_ = node_.barrier_count;
-  apply_plan({});
-  for (const Continuation& on_placed : std::exchange(claim_handlers_, {})) on_placed();
 }
 
 void Migration::start_migration(const FirstWritersReply& first_writes, const BarrierArrive& total,
@@ -90,6 +59,8 @@ void Migration::handle_message(NodeId /*source*/, MigrationPrepare& prepare) {
   plan_ = std::move(prepare);
   // The release removes these copies anyway. Until then they would add to the old and new replicas.
   plan_.moves.for_each_block([&](BlockId block, const HomeTable::BlockHomes& moved) {
+    // Otherwise this node would report pages as sent whose home it cannot determine.
+    TIDEMARK_CHECK(home_map_.find_region(block) != nullptr);
     coherence_.discard_pages({block, moved.pages});
   });
   unready_count_ = table_tree_.get_children().size() + 1;
@@ -180,10 +151,6 @@ void Migration::free_region(const Region& region) {
 }
 
 void Migration::apply_release(const BarrierRelease& release, BarrierGate& /*gate*/) {
-  apply_plan(release.new_combined_pages);
-}
-
-void Migration::apply_plan(const std::vector<PageImage>& new_combined_pages) {
   if (plan_.is_empty()) return;
   const MigrationPrepare plan = std::exchange(plan_, {});
   for (const Region& region : plan.freed_regions) free_region(region);
@@ -198,17 +165,16 @@ void Migration::apply_plan(const std::vector<PageImage>& new_combined_pages) {
       if (pages != 0) old_copies.emplace_back(shard, PageSet{block, pages});
     }
   });
-  // The copies of a page that its home's rank has claimed stay valid.
+  // The copies of a page whose home does not change stay valid.
   std::vector<PageSet> moved_pages;
   plan.moves.for_each_block([&](BlockId block, const HomeTable::BlockHomes& moved) {
-    TIDEMARK_CHECK(home_map_.find_region(block) != nullptr);
     moved_pages.push_back({block, moved.pages & ~home_map_.get_pages_at_homes(block, moved)});
   });
   home_map_.move_homes(plan.moves);
   coherence_.unpin_moved_pages();
   for (const PageSet& pages : moved_pages) coherence_.handle_moved_pages(pages);
   for (const auto& [shard, pages] : old_copies) replicas_.remove_pages(shard, pages);
-  for (const PageImage& image : new_combined_pages) coherence_.combine_pages(image);
+  for (const PageImage& image : release.new_combined_pages) coherence_.combine_pages(image);
   coherence_.finish_placement();
 }
 

@@ -10,17 +10,11 @@ namespace tidemark {
 // homes, switches the map with one entry of the metadata shard, and then deletes the old copies.
 // Recovery deletes whichever copies the map does not name. The same pass over the tree
 // collects the contents of pages that become combined, and precedes the freeing of regions.
-//
-// Ranks may also *claim* the pages of their first writes before they commit them. Once every rank
-// has made a claim or has arrived, the claimed pages move while they are still empty. The ranks
-// then commit to their own shards, so their data crosses the network once instead of four times.
 class Migration final : public BarrierParticipant {
  public:
   Migration(const Endpoint<PlacementMessage>& node, HomeMap& home_map, ReplicaSet& replicas,
             ReplicatedLog& log, TransferQueue& transfers, Sequencer& sequencer,
-            Coherence& coherence, MigrationPolicy& policy,
-            WriterSurvey::ArrivalPredicate has_arrived,
-            std::optional<uint64_t>& claim_release_barrier)
+            Coherence& coherence, MigrationPolicy& policy)
       : node_(node),
         home_map_(home_map),
         replicas_(replicas),
@@ -32,18 +26,7 @@ class Migration final : public BarrierParticipant {
         table_tree_(*node.configuration, node.self,
                     std::min(kTableTreeFanout,
                              node.options.get_tree_fanout(node.configuration->members.size()))),
-        survey_(node, table_tree_, replicas, policy, std::move(has_arrived)),
-        claim_release_barrier_(claim_release_barrier) {
-    claim_release_barrier_.reset();
-  }
-
-  // Whether claim_homes() may be called before the next barrier.
-  bool accepts_claims() const;
-  // The local `rank` has staged nothing, and is about to write `pages` in its commit for the next
-  // barrier. It stages nothing until `on_placed` is called.
-  void claim_homes(Rank rank, const std::map<BlockId, PageMask>& pages, Continuation on_placed);
-  // Call when a local rank has arrived; see WriterSurvey::ArrivalPredicate.
-  void handle_arrival() { survey_.answer_if_ready(); }
+        survey_(node, table_tree_, replicas, policy) {}
 
   void merge_arrival(BarrierArrive& total, const BarrierArrive& part) override;
   void build_arrival(BarrierArrive& total) override { policy_.add_proposals(total); }
@@ -55,14 +38,12 @@ class Migration final : public BarrierParticipant {
   // During recovery: adopts the metadata shard's map, and frees the pages that it does not name.
   void restore_home_map(HomeMap update);
 
-  void handle_message(NodeId source, const ClaimStart& start);
   void handle_message(NodeId source, const FirstWritersQuery& query) {
     survey_.handle_message(source, query);
   }
   void handle_message(NodeId source, const FirstWritersReply& reply) {
     survey_.handle_message(source, reply);
   }
-  void handle_message(NodeId source, const ClaimRelease& release);
   void handle_message(NodeId source, MigrationPrepare& prepare);
   void handle_message(NodeId source, MigrationPages& pages);
   void handle_message(NodeId source, const MigrationReady& ready);
@@ -81,7 +62,6 @@ class Migration final : public BarrierParticipant {
   // The root calls this.
   void start_migration(const FirstWritersReply& first_writes, const BarrierArrive& total,
                        SwitchHandler on_switched);
-  void apply_plan(const std::vector<PageImage>& new_combined_pages);
   void send_pages();
   void add_transfer(NodeId destination, Batch batch);
   void free_region(const Region& region);
@@ -97,10 +77,6 @@ class Migration final : public BarrierParticipant {
   // Surveys go up this tree and plans down it. A table of column strips has 600 kB for each GB.
   const NodeTree table_tree_;
   WriterSurvey survey_;
-  // The barrier counts at which this node last forwarded a ClaimStart, and applied a ClaimRelease.
-  std::optional<uint64_t> claim_start_barrier_;
-  std::optional<uint64_t>& claim_release_barrier_;
-  std::vector<Continuation> claim_handlers_;
   MigrationPrepare plan_;
   MigrationReady subtree_;
   // How many of this node and its children are still transferring pages.

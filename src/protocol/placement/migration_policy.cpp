@@ -33,12 +33,6 @@ uint16_t compute_write_weight(const BlockDiff& diff, unsigned index, Rank writer
 
 }  // namespace
 
-uint64_t get_max_moved_page_count(const NodeEnvironment& node) {
-  return kMaxImbalance * node.home_map.get_total_page_count() /
-             node.configuration->get_worker_count() +
-         kFreeMovePageCount;
-}
-
 PageMask MigrationPolicy::get_own_writes(BlockId block) const {
   const auto own = own_writes_.find(block);
   return own == own_writes_.end() ? 0 : own->second.front() | own->second.back();
@@ -191,7 +185,9 @@ HomeTable MigrationPolicy::admit_moves(
   const JobShape job = node_.get_job_shape(node_.home_map.get_charged_page_count() * kPageSize);
   const uint64_t growth_limit =
       MemoryBudget(node_.options.memory_limit_bytes).get_max_shard_growth_bytes(job) / kPageSize;
-  const uint64_t imbalance_limit = get_max_moved_page_count(node_);
+  const uint64_t imbalance_limit = kMaxImbalance * node_.home_map.get_total_page_count() /
+                                       node_.configuration->get_worker_count() +
+                                   kFreeMovePageCount;
   std::vector<MovedPageCounts> counts = node_.home_map.count_moved_pages();
   // Admits pages while their home stays within `eighth_count` eighths of its limit.
   const auto admit_pages = [&](const HomeTable& table, uint64_t eighth_count) {

@@ -12,9 +12,6 @@
 
 namespace tidemark {
 
-// How many pages may move to one shard.
-uint64_t get_max_moved_page_count(const NodeEnvironment& node);
-
 // Watches who uses the pages homed on this node, and proposes better homes.
 //
 // A page whose home's rank does not write it moves to the rank that keeps writing most of it. A

@@ -68,7 +68,6 @@ void ReplicaSet::destroy_replica(ShardId shard) {
 }
 
 PageMask ReplicaSet::get_primary_pages(BlockId block) const {
-  // The home map is of no use here: it may lack the region.
   PageMask stored = 0;
   for (const ShardId shard : primary_shards_) stored |= get_replica(shard).get_stored_pages(block);
   return stored;
