@@ -30,13 +30,15 @@ EpochState::EpochState(NodeState& node)
     barrier_.add_participant(*participant);
   }
   barrier_.add_participant(snapshots_);
-  recovery_.start_recovery({node.sessions.list_held_locks(), node.previous_combined_pages}, [this] {
-    is_running_ = true;
-    replay_.start_epoch();
-    moves_.start_epoch();
-    checkpoints_.resume_transfers();
-    requests_.resume_workers();
-  });
+  recovery_.start_recovery({node.sessions.list_held_locks(), node.sessions.list_reported_orphans(),
+                            node.previous_combined_pages},
+                           [this] {
+                             is_running_ = true;
+                             replay_.start_epoch();
+                             moves_.start_epoch();
+                             checkpoints_.resume_transfers();
+                             requests_.resume_workers();
+                           });
 }
 
 bool EpochState::can_dispatch(const Envelope& envelope) const {

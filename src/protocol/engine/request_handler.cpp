@@ -56,7 +56,11 @@ void RequestHandler::resume_workers() {
 
 void RequestHandler::resume_synchronization(Rank rank) {
   const WorkerSession& session = sessions_.get_session(rank);
-  if (session.awaited_lock) handle_request(rank, AcquireRequest{*session.awaited_lock});
+  if (!session.dead_owners.empty()) {
+    report_dead_owners(rank);
+  } else if (session.awaited_lock) {
+    handle_request(rank, AcquireRequest{*session.awaited_lock});
+  }
   // Recovery has replicated and applied it.
   if (session.open_commit) finish_commit(rank);
   if (session.is_awaiting_condition) finish_wait(rank, TDM_OK);
@@ -185,8 +189,9 @@ void RequestHandler::handle_lock_granted(Rank rank, std::vector<Rank> dead_owner
 }
 
 void RequestHandler::finish_acquire_if_ready(Rank rank) {
-  const OpenAcquire& acquire = acquires_.at(rank);
   WorkerSession& session = sessions_.get_session(rank);
+  if (!session.dead_owners.empty()) return;
+  const OpenAcquire& acquire = acquires_.at(rank);
   if (!acquire.is_confirmed || !session.awaited_lock) return;
   const LockId lock = *session.awaited_lock;
   if (!acquire.dead_owners) {
@@ -194,22 +199,10 @@ void RequestHandler::finish_acquire_if_ready(Rank rank) {
     if (!session.acquire_cancellation->is_conditional) return cancel_acquire(rank, lock);
     return locks_.query_contention(rank, lock, [this, rank, lock] { cancel_acquire(rank, lock); });
   }
-  if (!acquire.dead_owners->empty()) report_dead_owners(rank, lock, *acquire.dead_owners);
-  grant_lock(rank, acquire.dead_owners->empty() ? TDM_OK : TDM_OWNER_DIED);
-}
-
-void RequestHandler::report_dead_owners(Rank rank, LockId lock,
-                                        const std::vector<Rank>& dead_owners) {
-  const auto send_reports = [this, lock, dead_owners] {
-    for (const Rank owner : dead_owners) {
-      node_.send_message(node_.get_primary(to_shard(owner)), OrphanReported{owner, lock});
-    }
-  };
-  const ShardId shard = to_shard(rank);
-  if (!replicas_.get_replica(shard).get_restart_state().takes_checkpoints) return send_reports();
-  // The dead owners' shards may forget the orphan only once this shard remembers it.
-  log_.append_entry(shard, InheritLockEntry{lock});
-  log_.await_replication({shard}, send_reports);
+  if (acquire.dead_owners->empty()) return grant_lock(rank, TDM_OK);
+  session.held_locks.insert(lock);
+  session.dead_owners = *acquire.dead_owners;
+  report_dead_owners(rank);
 }
 
 void RequestHandler::grant_lock(Rank rank, tdm_status status) {
@@ -266,11 +259,6 @@ void RequestHandler::handle_request(Rank rank, const CancelRequest& request) {
     conditions_.cancel_wait(rank);
     finish_wait(rank, TDM_TIMED_OUT);
   }
-}
-
-void RequestHandler::handle_message(NodeId /*source*/, const OrphanReported& report) {
-  log_.append_entry(to_shard(report.dead_owner), ClearOrphanEntry{report.lock});
-  log_.expedite_entries();
 }
 
 void RequestHandler::handle_request(Rank rank, const CommitRequest& request) {

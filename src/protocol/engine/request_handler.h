@@ -45,12 +45,14 @@ class RequestHandler final : public SyncListener {
   void handle_signal(Rank rank) override { finish_wait(rank, TDM_OK); }
   void handle_barrier_passed() override;
   void handle_message(NodeId source, const OrphanReported& report);
+  void handle_message(NodeId source, const OrphanCleared& cleared);
 
  private:
   // An acquire needs the lock, and the backups' confirmation that the epoch is current (P5).
   struct OpenAcquire {
     bool is_confirmed = false;
     std::optional<std::vector<Rank>> dead_owners;
+    size_t uncleared_orphan_count = 0;
   };
 
   void handle_request(Rank rank, const InitializeRequest& request);
@@ -82,7 +84,7 @@ class RequestHandler final : public SyncListener {
   void claim_reserved_lock(Rank rank);
   // Returns the reserved locks that the worker has not acquired again. Its commit frees them.
   std::set<LockId> cancel_unclaimed_locks(Rank rank);
-  void report_dead_owners(Rank rank, LockId lock, const std::vector<Rank>& dead_owners);
+  void report_dead_owners(Rank rank);
   void grant_lock(Rank rank, tdm_status status);
   void cancel_acquire(Rank rank, LockId lock);
   void finish_wait(Rank rank, tdm_status status);

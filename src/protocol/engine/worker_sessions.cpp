@@ -109,6 +109,14 @@ void WorkerSessions::send_reply(Rank rank, WorkerReply reply) {
   if (!session.has_failed && !session.has_exited) node_.host.send_reply(rank, std::move(reply));
 }
 
+std::vector<std::pair<LockId, Rank>> WorkerSessions::list_reported_orphans() const {
+  std::vector<std::pair<LockId, Rank>> orphans;
+  for (const auto& [rank, session] : sessions_) {
+    for (const Rank owner : session.dead_owners) orphans.emplace_back(*session.awaited_lock, owner);
+  }
+  return orphans;
+}
+
 std::vector<LockId> WorkerSessions::list_held_locks() const {
   std::vector<LockId> locks;
   for (const auto& [rank, session] : sessions_)

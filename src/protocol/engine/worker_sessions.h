@@ -42,6 +42,9 @@ struct WorkerSession {
   // The request that awaits an immediate reply, unless it is a commit that is in the log.
   std::optional<WorkerRequest> open_request;
   std::optional<LockId> awaited_lock;
+  // The ranks that died with `awaited_lock`, which is already in `held_locks`. The grant waits
+  // until their shards have forgotten that, so that no later epoch reports it again.
+  std::vector<Rank> dead_owners;
   std::optional<CancelRequest> acquire_cancellation;
   bool is_awaiting_condition = false;
   // The kind of the commit whose entry is in the log, and which awaits its reply.
@@ -63,6 +66,8 @@ class WorkerSessions {
   WorkerSession& get_session(Rank rank) { return sessions_.at(rank); }
   std::map<Rank, WorkerSession>& get_sessions() { return sessions_; }
   std::vector<LockId> list_held_locks() const;
+  // The awaited locks with their WorkerSession::dead_owners.
+  std::vector<std::pair<LockId, Rank>> list_reported_orphans() const;
   void request_checkpoint(Rank rank);
   void send_reply(Rank rank, WorkerReply reply);
   std::vector<RankStatus> get_rank_statuses() const;

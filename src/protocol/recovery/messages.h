@@ -41,7 +41,9 @@ struct ReplayEnd {
   uint32_t diff_count = 0;
   std::vector<LockId> held_locks;
   std::vector<std::pair<LockId, Rank>> orphaned_locks;
-  TIDEMARK_FIELDS(diff_count, held_locks, orphaned_locks)
+  // The orphans that the holders of their locks are about to be told of.
+  std::vector<std::pair<LockId, Rank>> reported_orphans;
+  TIDEMARK_FIELDS(diff_count, held_locks, orphaned_locks, reported_orphans)
 };
 
 // Up the tree, after the replay; then the root's total goes down in RecoveryEnd.

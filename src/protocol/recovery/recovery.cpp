@@ -151,6 +151,8 @@ void Recovery::replay_outboxes() {
     components_.locks.restore_lock(lock);
     ends[get_lock_manager(configuration, lock)].held_locks.push_back(lock);
   }
+  for (const auto& orphan : previous_.reported_orphans)
+    ends[get_lock_manager(configuration, orphan.first)].reported_orphans.push_back(orphan);
   for (const auto& entry : ends) {
     components_.transfers.add_transfer(
         entry.first, [this, entry] { node_.send_message(entry.first, entry.second); });
@@ -165,6 +167,7 @@ void Recovery::handle_message(NodeId source, ReplayDiff& replay) {
 
 void Recovery::handle_message(NodeId source, const ReplayEnd& end) {
   components_.lock_manager.restore_locks(source, end.held_locks, end.orphaned_locks);
+  components_.lock_manager.exclude_orphans(end.reported_orphans);
   count_replayed_diffs(source, end.diff_count);
 }
 

@@ -43,6 +43,7 @@ class Recovery {
   // What this node retains of earlier epochs, apart from its replicas.
   struct PreviousState {
     std::vector<LockId> held_locks;
+    std::vector<std::pair<LockId, Rank>> reported_orphans;
     std::vector<PageSet> combined_pages;
   };
 

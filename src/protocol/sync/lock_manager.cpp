@@ -22,6 +22,9 @@ void LockManager::handle_message(NodeId source, LockRequest& request) {
   LockForward forward{request.lock, std::nullopt, source, std::move(request.timestamp)};
   if (auto owners = dead_owners_.extract(request.lock)) {
     forward.dead_owners = std::move(owners.mapped());
+    std::erase_if(forward.dead_owners, [&](Rank owner) {
+      return reported_orphans_.contains({request.lock, owner});
+    });
   }
   NodeId predecessor = node_.self;
   std::vector<LockQueueEntry>& queue = queues_[request.lock];

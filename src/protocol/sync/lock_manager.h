@@ -23,6 +23,11 @@ class LockManager {
   // During recovery. A held lock's token has ticket 0.
   void restore_locks(NodeId source, const std::vector<LockId>& held_locks,
                      const std::vector<std::pair<LockId, Rank>>& orphaned_locks);
+  // During recovery, before or after restore_locks() names them: no acquirer is told of `orphans`.
+  void exclude_orphans(const std::vector<std::pair<LockId, Rank>>& orphans) {
+    reported_orphans_.insert(orphans.begin(), orphans.end());
+  }
+
   size_t get_lock_count() const { return queues_.size() + dead_owners_.size(); }
 
  private:
@@ -32,6 +37,7 @@ class LockManager {
   // its first nodes may have passed the token on.
   std::unordered_map<LockId, std::vector<LockQueueEntry>> queues_;
   std::map<LockId, std::vector<Rank>> dead_owners_;
+  std::set<std::pair<LockId, Rank>> reported_orphans_;
 };
 
 }  // namespace tidemark

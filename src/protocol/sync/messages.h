@@ -76,10 +76,18 @@ struct LockProbeReply {
   TIDEMARK_FIELDS(query, is_contended)
 };
 
+// To the dead owner's shard: `acquirer` has the lock, and is about to get TDM_OWNER_DIED.
 struct OrphanReported {
   Rank dead_owner{};
   LockId lock{};
-  TIDEMARK_FIELDS(dead_owner, lock)
+  Rank acquirer{};
+  TIDEMARK_FIELDS(dead_owner, lock, acquirer)
+};
+
+// Answers an OrphanReported, once no replica of that shard has the orphan.
+struct OrphanCleared {
+  Rank acquirer{};
+  TIDEMARK_FIELDS(acquirer)
 };
 
 // Joins or leaves the queue.
@@ -106,7 +114,7 @@ struct ConditionWake {
 
 using SyncMessage =
     std::variant<LockRequest, LockForward, LockGrant, LockReturn, LockQuery, LockProbe,
-                 LockProbeReply, OrphanReported, ConditionWait, ConditionQueued, ConditionSignal,
-                 ConditionWake, BarrierArrive, BarrierRelease>;
+                 LockProbeReply, OrphanReported, OrphanCleared, ConditionWait, ConditionQueued,
+                 ConditionSignal, ConditionWake, BarrierArrive, BarrierRelease>;
 
 }  // namespace tidemark
