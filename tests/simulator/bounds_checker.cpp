@@ -1,5 +1,7 @@
 #include "simulator/bounds_checker.h"
 
+#include "protocol/commit/uncollected_intervals.h"
+
 namespace tidemark::simulator {
 
 void BoundsChecker::record_fetch(Rank rank, const FetchRequest& request) {
@@ -20,6 +22,13 @@ void BoundsChecker::check_bounds(const ProtocolStatistics& statistics) {
   check_limit("cached_page_count", statistics.cached_page_count,
               std::max(options.max_cached_page_count, page_count_in_use));
   check_limit("live_notice_count", statistics.live_notice_count, options.max_notice_count);
+  // An interval counts in its writer's outbox, as prepared, and in the queue of its home. Each
+  // epoch begins with the intervals of the previous one.
+  const size_t interval_count =
+      options.max_uncollected_size / UncollectedIntervals::kIntervalOverheadSize +
+      UncollectedIntervals::kMaxBulkIntervalCount + 2;
+  check_limit("live_interval_count", statistics.live_interval_count,
+              3 * interval_count * scenario_.layout.worker_count * (scenario_.faults.size() + 1));
   check_limit("staged_record_count", statistics.staged_record_count,
               2 * statistics.staged_page_count);
 }

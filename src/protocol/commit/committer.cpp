@@ -158,6 +158,14 @@ void Committer::add_reads(Rank rank, const std::vector<uint64_t>& read_offsets) 
   }
 }
 
+void Committer::await_collection(Rank rank, Continuation on_collected) {
+  collection_waiters_[rank] = std::move(on_collected);
+  std::set<NodeId> nodes;
+  for (const ShardId home : get_uncollected(rank).list_homes())
+    nodes.insert(node_.get_primary(home));
+  for (const NodeId node : nodes) node_.send_message(node, CollectRequest{});
+}
+
 void Committer::commit_interval(Rank rank, CommitEntry entry, Continuation on_complete) {
   const ShardId shard = to_shard(rank);
   OpenInterval& interval = intervals_[rank];
@@ -166,8 +174,13 @@ void Committer::commit_interval(Rank rank, CommitEntry entry, Continuation on_co
   entry.lamport_time = node_.clock.advance_time();
   const ShardReplica& replica = replicas_.get_replica(shard);
   interval.result.diff_count = replica.get_staged_diffs().size() + prepared_[rank].size();
+  std::set<ShardId> foreign_homes;
+  size_t foreign_size = 0;
   const auto add_remote_diff = [&](ShardId home, BlockDiff diff) {
-    if (node_.is_primary(home) || diff.pages == 0) return;
+    if (home == shard || diff.pages == 0) return;
+    foreign_homes.insert(home);
+    foreign_size += diff.bytes.size();
+    if (node_.is_primary(home)) return;
     interval.result.remote_diffs.emplace_back(node_.get_primary(home), std::move(diff));
   };
   for (const auto& [block, staged] : replica.get_staged_diffs()) {
@@ -190,6 +203,7 @@ void Committer::commit_interval(Rank rank, CommitEntry entry, Continuation on_co
   log_.append_entry(shard, std::move(entry));
   ++node_.statistics.commit_count;
   const IntervalKey key{rank, replicas_.get_record(rank).interval};
+  get_uncollected(rank).add_interval(key.interval, std::move(foreign_homes), foreign_size);
   races_.merge_timestamp(rank, {{rank, key.interval}});
   log_.await_replication({shard}, [this, key] { handle_commit(key); });
 
@@ -242,8 +256,11 @@ void Committer::complete_if_acknowledged(Rank rank) {
 }
 
 void Committer::handle_message(NodeId /*source*/, IntervalApplied& applied) {
-  log_.append_entry(to_shard(applied.key.writer),
-                    CollectEntry{applied.key.interval, std::move(applied.homes)});
+  const auto [rank, interval] = applied.key;
+  get_uncollected(rank).remove_homes(interval, applied.homes);
+  log_.append_entry(to_shard(rank), CollectEntry{interval, std::move(applied.homes)});
+  if (has_commit_backlog(rank)) return;
+  if (const auto waiter = collection_waiters_.extract(rank)) waiter.mapped()();
 }
 
 }  // namespace tidemark

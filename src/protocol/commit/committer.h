@@ -4,6 +4,7 @@
 
 #include "protocol/commit/commit_observer.h"
 #include "protocol/commit/race_detector.h"
+#include "protocol/commit/uncollected_intervals.h"
 #include "protocol/replication/replicated_log.h"
 #include "protocol/types/endpoint.h"
 
@@ -47,6 +48,10 @@ class Committer {
   void drain_stages(Rank rank, Continuation on_drained);
   // Lets the homes check CommitRequest::read_offsets for races at the next commit.
   void add_reads(Rank rank, const std::vector<uint64_t>& read_offsets);
+  // Whether the rank's next commit must wait for the homes of its earlier ones (I6).
+  bool has_commit_backlog(Rank rank) { return get_uncollected(rank).is_full(); }
+  // Continues once that no longer holds.
+  void await_collection(Rank rank, Continuation on_collected);
   // Completes `entry` and appends it at once, so the commit survives the end of the epoch. Requires
   // that flush_stages() has returned true since the last stage.
   void commit_interval(Rank rank, CommitEntry entry, Continuation on_complete);
@@ -87,6 +92,9 @@ class Committer {
   IntervalKey get_open_key(Rank rank) const {
     return {rank, get_next(replicas_.get_record(rank).interval)};
   }
+  UncollectedIntervals& get_uncollected(Rank rank) {
+    return uncollected_.try_emplace(rank, node_.options).first->second;
+  }
   void send_to_home(Rank rank, StagedDiff staged, bool is_prepared);
   // Prepares the masked records of `pages`, and thus requires another drain before the commit.
   void resend_rejected_pages(Rank rank, PageSet pages);
@@ -104,6 +112,8 @@ class Committer {
   std::map<Rank, OpenInterval> intervals_;
   std::map<uint64_t, Drain> drains_;
   uint64_t drain_count_ = 0;
+  std::map<Rank, UncollectedIntervals> uncollected_;
+  std::map<Rank, Continuation> collection_waiters_;
 };
 
 }  // namespace tidemark

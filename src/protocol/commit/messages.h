@@ -103,7 +103,12 @@ struct IntervalApplied {
   TIDEMARK_FIELDS(key, homes)
 };
 
-using CommitMessage =
-    std::variant<StageDiff, StageProbe, StageProbeAck, Seal, SealCommit, SealAck, IntervalApplied>;
+// A writer waits for IntervalApplied messages, so the home's log entries must not wait for others.
+struct CollectRequest {
+  TIDEMARK_FIELDS()
+};
+
+using CommitMessage = std::variant<StageDiff, StageProbe, StageProbeAck, Seal, SealCommit, SealAck,
+                                   IntervalApplied, CollectRequest>;
 
 }  // namespace tidemark

@@ -87,6 +87,10 @@ void Sequencer::handle_message(NodeId /*source*/, const SealCommit& commit) {
   drain_queue();
 }
 
+void Sequencer::handle_message(NodeId /*source*/, const CollectRequest& /*request*/) {
+  await_seals([this] { log_.expedite_entries(); });
+}
+
 void Sequencer::collect_diffs(IntervalKey key, PendingInterval& interval) const {
   std::vector<HomeDiff>& diffs = interval.diffs;
   const auto merge_diffs = [&](const DiffSet& added) {

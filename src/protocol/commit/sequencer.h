@@ -29,6 +29,7 @@ class Sequencer {
   void handle_message(NodeId source, const StageProbe& probe);
   void handle_message(NodeId source, const Seal& seal);
   void handle_message(NodeId source, const SealCommit& commit);
+  void handle_message(NodeId source, const CollectRequest& request);
 
   // Calls `read` when the replica holds every seal of `pages` so far, and no later one of them.
   void read_pages(PageSet pages, Continuation read);

@@ -270,6 +270,9 @@ void RequestHandler::handle_request(Rank rank, const CommitRequest& request) {
                        to_index(rank)));
   }
   session.open_request = request;
+  if (committer_.has_commit_backlog(rank))
+    return committer_.await_collection(rank,
+                                       [this, rank, request] { handle_request(rank, request); });
   replay_.await_earlier_reads(request, [this, rank, request] { start_commit(rank, request); });
 }
 

@@ -51,6 +51,9 @@ struct ProtocolOptions {
   // Bytes of diffs for other homes that a rank puts in its own log between two synchronizations.
   // The homes prepare the rest, which costs a round trip and saves a transfer (see Committer).
   size_t max_outbox_size = size_t{256} << 10;
+  // Bytes of a rank's commits that their homes have not replicated, beyond which its next commit
+  // waits (see UncollectedIntervals).
+  size_t max_uncollected_size = size_t{4} << 20;
   // Restarts of a rank without a commit between them.
   unsigned max_restart_count = 8;
   // See RaceDetector. Requires max_combined_page_count = 0 and max_idle_lock_count = SIZE_MAX.
