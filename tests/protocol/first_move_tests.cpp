@@ -105,6 +105,33 @@ TEST(FirstWrites, MoveTheirPagesAtTheNextBarrier) {
   EXPECT_GT(total["MigrationPrepare"], 0);
 }
 
+// A third region is unwritten and so takes the homes of the second. Its last page moves from shard
+// 2 to shard 1, whose backup is on node 2. Rank 1 writes it after the barrier, and rank 2 within
+// it.
+TEST(FirstWrites, ALateReleaseDoesNotExposeTheNewHomeToTheOldOne) {
+  Scenario scenario = create_first_write_scenario();
+  Program& program = scenario.program;
+  program.is_restartable = false;
+  program.region_sizes.push_back(kRankCount * kPageSize);
+  const auto first_cell = static_cast<CellIndex>(program.cells.size());
+  program.cells.insert(program.cells.end(), {{2, 0}, {2, 2 * kPageSize}, {2, 2 * kPageSize + 8}});
+  Instructions& writer = program.ranks[1].instructions;
+  writer.insert(writer.begin() + 2,
+                {acquire_lock(1), write_cell(first_cell + 1, 5), release_lock(1)});
+  Instructions& other_writer = program.ranks[2].instructions;
+  other_writer.insert(other_writer.begin(), read_cell(first_cell));
+  other_writer.insert(other_writer.end() - 1, verify_cell(first_cell + 1, 5));
+  program.ranks[2].second_thread_cells = {first_cell + 2};
+  scenario.behavior = {.staging_percent = 100,
+                       .drop_percent = 0,
+                       .prefetch_percent = 0,
+                       .second_thread_percent = 0,
+                       .second_thread_wakeup_percent = 5};
+  scenario.timing.stall_rules["BarrierRelease"] = {50, 100'000};
+  scenario.timing.undamped_message_count = 100;
+  EXPECT_GT(run_with_many_schedules(scenario, 500)["network: stall"], 0);
+}
+
 TEST(FirstWrites, LoseNoWriteWhenTheirEpochEnds) {
   for (const FaultKind kind :
        {FaultKind::machine_crash, FaultKind::worker_kill, FaultKind::spurious_epoch}) {

@@ -24,6 +24,21 @@ TEST_P(RandomScenarios, KeepAllPromises) {
 INSTANTIATE_TEST_SUITE_P(FromSeed, RandomScenarios,
                          testing::Range<uint64_t>(1, 16 * kSeedsPerTest, kSeedsPerTest));
 
+class WideScenarios : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(WideScenarios, KeepAllPromises) {
+  SweepResult result = run_sweep({.first_seed = GetParam(),
+                                  .seed_count = kSeedsPerTest,
+                                  .has_checkpoints = GetParam() > 3 * kSeedsPerTest,
+                                  .extensions = {true, true, true, true}});
+  EXPECT_THAT(result.violations, IsEmpty());
+  for (const char* name : {"network: stall", "backup: compared", "snapshot: contents checked"})
+    EXPECT_GT(result.coverage[name], 0) << name;
+}
+
+INSTANTIATE_TEST_SUITE_P(FromSeed, WideScenarios,
+                         testing::Range<uint64_t>(1, 4 * kSeedsPerTest, kSeedsPerTest));
+
 TEST(Simulator, ReachesEveryMessageTypeAndRareBranch) {
   std::vector<std::string_view> names = get_alternative_names<Message>();
   names.insert(names.end(), {"zombie: late Committed",
