@@ -15,10 +15,12 @@ bool has_replica_on(const ShardPlacement& shard, NodeId node) {
                      [&](const Replica& replica) { return replica.node == node; });
 }
 
-bool has_single_copy(const ShardPlacement& shard) {
+size_t count_copies(const ShardPlacement& shard) {
   return std::count_if(shard.replicas.begin(), shard.replicas.end(),
-                       [](const Replica& replica) { return replica.is_in_sync; }) == 1;
+                       [](const Replica& replica) { return replica.is_in_sync; });
 }
+
+bool has_single_copy(const ShardPlacement& shard) { return count_copies(shard) == 1; }
 
 void set_in_sync_replicas(ShardPlacement& shard, const std::vector<NodeId>& nodes) {
   shard.replicas.clear();
@@ -153,6 +155,13 @@ std::optional<Configuration> plan_change(const JobLayout& layout, const Configur
                      std::any_of(next.shards.begin(), next.shards.end(), has_single_copy);
   if (!next.is_degraded) next.moving_ranks = list_moving_ranks(layout, next, target);
   return next;
+}
+
+bool has_missing_copies(const JobLayout& layout, const Configuration& configuration) {
+  const uint32_t copy_count = Topology(layout, configuration.members).get_copy_count();
+  return std::ranges::any_of(configuration.shards, [&](const ShardPlacement& shard) {
+    return count_copies(shard) < copy_count;
+  });
 }
 
 Configuration plan_withdrawal(const JobLayout& layout, const Configuration& current, NodeId node) {

@@ -41,6 +41,9 @@ Configuration plan_initial_configuration(const JobLayout& layout, std::vector<Me
 std::optional<Configuration> plan_change(const JobLayout& layout, const Configuration& current,
                                          const MembershipChange& change);
 
+// Whether some shard has fewer in-sync replicas than the members allow.
+bool has_missing_copies(const JobLayout& layout, const Configuration& configuration);
+
 // Adds the joining replicas that let the member `node` leave without a shard losing a copy.
 // Requires that ranks can move, and that the other members supply as many machines as there are
 // copies.

@@ -269,12 +269,14 @@ bool Proposer::is_change_due() const {
   const bool is_fully_replicated = view_.record->configuration.shards.front().replicas.size() >=
                                    view_.options.layout.replica_count;
   if (is_fully_replicated && view_.now - change_time_ < kMoveDelayAfterChange) return false;
-  // A join alone is no reason to restart the copies that are in progress.
+  // A join alone is no reason to restart the copies that are in progress. But an epoch with moving
+  // ranks lasts for as long as one of them does not commit.
+  const Configuration& current = view_.record->configuration;
   return std::any_of(joins_.begin(), joins_.end(),
                      [&](const auto& entry) {
                        return view_.now - entry.second.first_time >= kJoinBatchingDelay;
                      }) &&
-         !view_.record->configuration.is_transitional();
+         (!current.is_transitional() || !current.moving_ranks.empty());
 }
 
 // Of two nodes that suspect each other, only one is evicted. A failed link is resolved alone,
@@ -315,8 +317,9 @@ std::optional<JobRecord> Proposer::plan_requested_change(MembershipChange change
   if (!next) return std::nullopt;
   // A job that has resumed must survive the next failure, and so must its store.
   const bool is_store_restoring = view_.host.is_store_restoring(next->members);
-  // While the job waits, only the missing replicas are copied. plan_rebalancing() does the rest.
-  if (next->is_degraded || is_store_restoring) {
+  // Missing replicas must not wait for a move, which waits for a checkpoint of each moving rank.
+  // plan_rebalancing() does the rest.
+  if (next->is_degraded || has_missing_copies(view_.options.layout, *next) || is_store_restoring) {
     change.can_move_ranks = false;
     next = plan_change(view_.options.layout, view_.record->configuration, change);
     // An evicted node without shards may have been a voter.

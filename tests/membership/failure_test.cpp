@@ -384,6 +384,16 @@ TEST_P(Failure, ThirdCopyBlocksTheJobOnlyWhileTheStoreIsRestoring) {
   }
 }
 
+TEST_P(Failure, TheThirdCopyDoesNotWaitForTheCheckpointsOfMovingRanks) {
+  JobLayout layout = create_layout(6, 5, 3, 1);
+  layout.has_checkpoints = true;
+  Cluster& cluster = start_job({layout});
+  cluster.kill_node(1);
+  const auto has_moving_ranks = [&] { return !cluster.get_configuration().moving_ranks.empty(); };
+  ASSERT_TRUE(cluster.run_until(has_moving_ranks, 10s));
+  EXPECT_FALSE(has_missing_copies(layout, cluster.get_configuration()));
+}
+
 TEST_P(Failure, LostSpareBlocksTheJobWhileTheStoreIsRestoring) {
   Cluster& cluster = start_job({create_layout(5, 8, 2, 1)});
   cluster.set_store_state(StoreState::restoring);
