@@ -233,9 +233,15 @@ is the bug `other_rank_zeroes_or_truncates_file`: another rank's truncation look
 `NoWriteIsLostWithTheCacheOfTheFailedHost` replaces it. At every kill point of three scenarios it reverts each file to its
 contents at the last `fdatasync`, and requires the files of an undisturbed run.
 
+## Tests of deleted shortcuts
+
+| Change | Was the test wrong? | Is it as strict? |
+|---|---|---|
+| The simulator's allowances for releases without writes and for early arrivals, and the fault suite's for a repeated `TDM_OWNER_DIED`, are removed | Yes | Stricter |
+| Scenarios for partial copies, claims and early arrivals no longer require those branches | The code is gone | Their programs, faults and checked values are unchanged. First writes are now required to move with their contents |
+| Every sweep compares backups and checks snapshots, and one in seven seeds has a small `max_uncollected_size` | No | Stricter. The checks draw random numbers, so each seed has another schedule |
+
 ## Remaining gaps
 
 - Since e08491c, the simulated node repeats an acquire after any `TDM_TIMED_OUT`, even without a
   `CancelRequest`. The history checker used to reject that reply.
-- `OrphanReported` is not sent again, so any epoch change can repeat `TDM_OWNER_DIED`, including a join
-  or a move without a second failure. The simulator allows this.
