@@ -1,8 +1,10 @@
 #include "protocol/types/reductions.h"
 
+#include <algorithm>
 #include <bit>
 #include <cmath>
 
+#include "common/serialization.h"
 #include "support/property_check.h"
 
 namespace tidemark::test {
@@ -22,6 +24,22 @@ double reduce_values(ReductionOperation operation, const std::vector<double>& va
 double generate_finite_value(std::mt19937_64& random) {
   const auto value = std::bit_cast<double>(random());
   return std::isfinite(value) ? value : 0;
+}
+
+TEST(Reductions, EncodingDoesNotDependOnTheOrder) {
+  check_seeded_property([](std::mt19937_64& random) {
+    std::vector<double> values(20);
+    for (double& value : values) value = std::uniform_real_distribution(-1e6, 1e6)(random);
+    const auto encode_sum = [&] {
+      Reductions reductions;
+      for (const double value : values) reductions.add_value({0, sum}, value);
+      const Bytes bytes = encode_value(reductions);
+      return std::vector(bytes.data(), bytes.data() + bytes.size());
+    };
+    const std::vector<std::byte> expected = encode_sum();
+    std::ranges::shuffle(values, random);
+    EXPECT_EQ(encode_sum(), expected);
+  });
 }
 
 TEST(Reductions, SumEqualsRoundedIntegerSumAtEveryExponent) {

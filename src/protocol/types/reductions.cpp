@@ -16,7 +16,8 @@ constexpr int kFractionBits = 52;
 // A double spans 2,098 bits, and the rest absorbs carries.
 constexpr size_t kDigitCount = 72;
 
-// Keeps every digit's magnitude below the base, so that no number of additions overflows.
+// Keeps every digit in [-kDigitBase / 2, kDigitBase / 2) and stores no zero. So no number of
+// additions overflows, and equal sums have equal digits, whose hash a replay compares.
 void add_digit(SumDigits& digits, uint8_t position, int64_t value) {
   for (; value != 0; ++position) {
     auto entry = std::ranges::lower_bound(digits, position, {}, &SumDigits::value_type::first);
@@ -24,8 +25,9 @@ void add_digit(SumDigits& digits, uint8_t position, int64_t value) {
       entry = digits.insert(entry, {position, 0});
     int64_t& digit = entry->second;
     digit += value;
-    value = digit / kDigitBase;
-    digit %= kDigitBase;
+    value = (digit + kDigitBase / 2) >> kDigitBits;
+    digit -= value * kDigitBase;
+    if (digit == 0) digits.erase(entry);
   }
 }
 
@@ -44,12 +46,9 @@ void add_finite(SumDigits& digits, double value) {
 }
 
 double round_sum(const SumDigits& digits) {
-  // The highest digit that is not zero outweighs all below it.
-  int64_t sign = 0;
-  for (const auto& [position, digit] : digits) {
-    if (digit != 0) sign = digit < 0 ? -1 : 1;
-  }
-  if (sign == 0) return 0;
+  if (digits.empty()) return 0;
+  // The highest digit outweighs all below it.
+  const int64_t sign = digits.back().second < 0 ? -1 : 1;
   std::array<int64_t, kDigitCount> magnitude{};
   for (const auto& [position, digit] : digits) magnitude.at(position) = sign * digit;
   size_t top = 0;
