@@ -5,13 +5,12 @@
 #include "node/node_runtime.h"
 
 namespace tidemark {
+namespace {
 
-NodeResult run_node(const NodeOptions& options, const FileDescriptor& listener,
-                    const std::shared_ptr<MembershipStore>& store) {
-  std::signal(SIGPIPE, SIG_IGN);
-
+NodeResult run_incarnations(const NodeOptions& options, const FileDescriptor& listener,
+                            const std::shared_ptr<MembershipStore>& store,
+                            OutputForwarder& output) {
   ResumePoint resume_point(options.snapshots, options.base_address);
-  OutputForwarder output(options.is_interactive, options.send_stream_text);
   NodeMetrics metrics;
   Profiler profiler(options.diagnosis, options.addresses.size());
   NetworkFault network_fault = NetworkFault::none;
@@ -25,9 +24,28 @@ NodeResult run_node(const NodeOptions& options, const FileDescriptor& listener,
                         profiler, resume_point);
     signal_context.poll();
     if (stop_signal != 0) std::raise(stop_signal);
-    if (std::optional<NodeResult> result = runtime.run_event_loop()) return std::move(*result);
+    if (std::optional<NodeResult> result = runtime.run_event_loop()) {
+      result->is_job_result = runtime.has_job_result();
+      return std::move(*result);
+    }
     network_fault = runtime.get_network_fault();
   }
+}
+
+}  // namespace
+
+NodeResult run_node(const NodeOptions& options, const FileDescriptor& listener,
+                    const std::shared_ptr<MembershipStore>& store) {
+  std::signal(SIGPIPE, SIG_IGN);
+  OutputForwarder output(options.is_interactive, options.send_stream_text);
+  NodeResult result = run_incarnations(options, listener, store, output);
+  if (const int error = output.finish_output()) {
+    const std::string message =
+        "writing the job's output: " + std::generic_category().message(error);
+    result.reason = result.exit_status == 0 ? message : result.reason + "; " + message;
+    if (result.exit_status == 0) result.exit_status = 1;
+  }
+  return result;
 }
 
 }  // namespace tidemark

@@ -68,6 +68,8 @@ struct NodeResult {
   std::string reason;
   // Metrics. "counters" is an object of numbers that may be summed over nodes.
   nlohmann::json report;
+  // If false, only this node has ended, and the job may continue on the others.
+  bool is_job_result = false;
 };
 
 // Serves until the job ends, and rejoins it as an empty spare after each eviction. Workers inherit

@@ -27,6 +27,10 @@ class NodeRuntime final : private NodeHost {
 
   // Returns the job's result, or nothing after an eviction.
   std::optional<NodeResult> run_event_loop();
+  // After run_event_loop() has returned a result: see NodeResult::is_job_result.
+  bool has_job_result() const {
+    return configuration_ && !fencing_reason_ && !stop_signals_.is_ending_node_alone();
+  }
   // Returns the argument for the next incarnation after an eviction.
   NetworkFault get_network_fault() const { return network_fault_; }
 

@@ -30,6 +30,8 @@ class StopSignalHandler {
   // Ends the node with the status of its signal, if it has received one. Such a node must neither
   // rejoin after an eviction, nor report the loss of the other nodes that are stopping.
   void end_node_if_signalled() const;
+  // Returns whether the node has received a signal that does not end the job.
+  bool is_ending_node_alone() const { return signal_number_ != 0 && !is_ending_job(); }
 
  private:
   void handle_signal(int signal_number);

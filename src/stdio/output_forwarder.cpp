@@ -51,7 +51,10 @@ OutputForwarder::OutputForwarder(bool is_interactive, StreamHandler on_stream_te
       on_stream_text_(std::move(on_stream_text)),
       thread_([this] { io_context_.run(); }) {}
 
-OutputForwarder::~OutputForwarder() {
+OutputForwarder::~OutputForwarder() { finish_output(); }
+
+int OutputForwarder::finish_output() {
+  if (!thread_.joinable()) return write_error_;
   asio::post(io_context_, [this] { io_context_.stop(); });
   thread_.join();
   for (Source& source : sources_) {
@@ -59,7 +62,13 @@ OutputForwarder::~OutputForwarder() {
     }
     finish_line(source);
   }
-  for (auto& [target, merger] : mergers_) write_output(target, merger.close_streams());
+  for (auto& [target, merger] : mergers_) print_text(target, merger.close_streams());
+  return write_error_;
+}
+
+void OutputForwarder::print_text(int target, std::string_view text) {
+  const int error = write_output(target, text);
+  if (error != EPIPE && write_error_ == 0) write_error_ = error;
 }
 
 void OutputForwarder::add_pipe(std::shared_ptr<OutputPipe> pipe) {
@@ -88,19 +97,18 @@ ssize_t OutputForwarder::forward_text(Source& source) {
   StreamMerger& merger = mergers_.at(target);
   const auto now = std::chrono::steady_clock::now();
   if (!piece.is_in_stream) {
-    write_output(target,
-                 merger.append_text(source.pipe->get_descriptor(), piece.contents.text, now));
+    print_text(target, merger.append_text(source.pipe->get_descriptor(), piece.contents.text, now));
   } else if (on_stream_text_) {
     on_stream_text_(piece.contents);
   } else {
-    write_output(target, merger.append_stream_text(piece.contents, now));
+    print_text(target, merger.append_stream_text(piece.contents, now));
   }
   return piece.read_size;
 }
 
 void OutputForwarder::finish_line(Source& source) {
   const int target = source.pipe->get_target();
-  write_output(target, mergers_.at(target).close_source(source.pipe->get_descriptor()));
+  print_text(target, mergers_.at(target).close_source(source.pipe->get_descriptor()));
 }
 
 void OutputForwarder::schedule_flush() {
@@ -111,7 +119,7 @@ void OutputForwarder::schedule_flush() {
     // Time in which a write blocked this thread does not make a line due.
     const LineMerger::TimePoint due_time = flush_timer_.expiry();
     for (auto& [target, merger] : mergers_) {
-      write_output(target, merger.take_due_text(due_time));
+      print_text(target, merger.take_due_text(due_time));
       if (merger.has_pending_text()) schedule_flush();
     }
   });

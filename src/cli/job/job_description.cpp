@@ -22,7 +22,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobDescription, addresses, worker_count, rank
                                    etcd_endpoints, etcd_port, run_directory, has_launcher,
                                    is_verbose, is_interactive, stencil_policy, restart, snapshots,
                                    diagnosis, is_doctor, doctor_grid_size_bytes)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeResult, exit_status, reason, report)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeResult, exit_status, reason, report, is_job_result)
 // NOLINTEND
 
 namespace {
@@ -61,11 +61,16 @@ std::string find_node_network_address(const JobDescription& job, NodeId node) {
   return find_network_address(job.network);
 }
 
-std::string encode_job(const JobDescription& job) { return nlohmann::json(job).dump(); }
+// Unlike JSON text, MessagePack accepts paths that are not UTF-8.
+std::string encode_job(const JobDescription& job) {
+  std::string bytes;
+  nlohmann::json::to_msgpack(job, bytes);
+  return bytes;
+}
 
 JobDescription decode_job(const std::string& text) {
   // The parser's own message would quote the text, which contains the secret.
-  const auto json = nlohmann::json::parse(text, nullptr, /*allow_exceptions=*/false);
+  const auto json = nlohmann::json::from_msgpack(text, /*strict=*/true, /*allow_exceptions=*/false);
   if (json.is_discarded()) throw std::runtime_error("the launcher's job description is incomplete");
   return json.get<JobDescription>();
 }

@@ -62,7 +62,7 @@ std::string get_default_job_id(const JobDescription& job, const std::vector<std:
 // that option and for a node on loopback. Throws std::exception if the host has no such address.
 std::string find_node_network_address(const JobDescription& job, NodeId node);
 
-// The encodings are single lines. The decoders throw std::exception.
+// The decoders throw std::exception.
 std::string encode_job(const JobDescription& job);
 JobDescription decode_job(const std::string& text);
 std::string encode_result(const NodeResult& result);

@@ -27,6 +27,9 @@ void JobOutcome::record_event(const ControlMessage& event) {
   has_detached_node_ |= event.kind == ControlKind::detached;
   if (event.kind == ControlKind::result) record_result(event.node, decode_result(event.text));
   if (event.kind == ControlKind::exited && was_running && !has_succeeded_ && signal_number_ == 0) {
+    failed_nodes_.insert(event.node);
+    // After the job's end, the launcher itself kills the paused nodes.
+    if (!has_job_ended_) last_node_status_ = 0;
     output_.print_message(fmt::format("node {} on {} {}", to_index(event.node),
                                       job_.addresses.at(to_index(event.node)).host, event.text));
   }
@@ -36,29 +39,41 @@ void JobOutcome::record_result(NodeId node, const NodeResult& result) {
   has_succeeded_ |= result.exit_status == 0;
   const bool has_served = !result.report.is_null();
   if (has_served) node_reports_[node] = result.report;
+  if (result.exit_status != 0) failed_nodes_.insert(node);
   if (has_succeeded_ || signal_number_ != 0) return;
-  // A node that SIGTERM has stopped is a lost machine, and its status is not the job's.
-  if (result.exit_status == kTerminatedStatus) {
-    has_terminated_node_ = true;
-  } else {
+  if (result.is_job_result) {
     ++failure_counts_[result.exit_status];
+  } else {
+    last_node_status_ = result.exit_status;
+    // A node that a signal has stopped is a lost machine, and knows nothing about the job.
+    has_unchecked_failure_ = result.exit_status < kSignalStatusOffset;
   }
   if (!printed_reasons_.insert(result.reason).second) return;
   output_.print_message(has_served ? result.reason
                                    : fmt::format("node {}: {}", to_index(node), result.reason));
 }
 
-// A node can fail alone, for example when it is cut off, while the others finish the job. If all
-// are only paused, they may continue later.
-bool JobOutcome::has_job_ended(const NodeSet& nodes) const {
-  if (has_succeeded_ || running_nodes_.empty()) return true;
-  return (!failure_counts_.empty() || signal_number_ != 0) &&
-         std::none_of(running_nodes_.begin(), running_nodes_.end(),
-                      [&nodes](NodeId node) { return nodes.is_node_active(node); });
+// A node can fail alone, for example when it is cut off, while the others finish the job. Such a
+// failure ends the job only if no other node is active at that time. If all are only paused, or
+// unreachable from here, they may continue.
+bool JobOutcome::check_job_end(const NodeSet& nodes) {
+  const bool has_failure = std::exchange(has_unchecked_failure_, false) ||
+                           !failure_counts_.empty() || signal_number_ != 0;
+  const auto is_active = [&nodes](NodeId node) { return nodes.is_node_active(node); };
+  has_job_ended_ |= has_succeeded_ || running_nodes_.empty() ||
+                    (has_failure && std::ranges::none_of(running_nodes_, is_active));
+  return has_job_ended_;
 }
 
 int JobOutcome::conclude_job() {
-  if (has_succeeded_) return 0;
+  if (has_succeeded_) {
+    if (!job_.is_doctor || failed_nodes_.empty()) return 0;
+    for (const NodeId node : failed_nodes_) {
+      output_.print_message(fmt::format("error: node {} on {} did not complete the trial job",
+                                        to_index(node), job_.addresses.at(to_index(node)).host));
+    }
+    return 1;
+  }
   if (has_detached_node_) {
     output_.print_message(
         "all of the launcher's processes received SIGTERM, as in a shutdown; the job continues on "
@@ -70,8 +85,10 @@ int JobOutcome::conclude_job() {
     return kSignalStatusOffset + signal_number_;
   }
   if (failure_counts_.empty()) {
-    output_.print_message("all nodes were lost before the job finished");
-    return has_terminated_node_ ? kTerminatedStatus : 1;
+    if (last_node_status_ == 0 || last_node_status_ == kTerminatedStatus) {
+      output_.print_message("all nodes were lost before the job finished");
+    }
+    return last_node_status_ != 0 ? last_node_status_ : 1;
   }
   const auto is_rarer = [](const auto& left, const auto& right) {
     return std::pair(left.second, left.first) < std::pair(right.second, right.first);

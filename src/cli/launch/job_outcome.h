@@ -20,7 +20,8 @@ class JobOutcome {
   void record_signal(int signal_number) { signal_number_ = signal_number; }
 
   bool has_running_nodes() const { return !running_nodes_.empty(); }
-  bool has_job_ended(const NodeSet& nodes) const;
+  // Returns whether the job has ended. The owner calls it in each tick.
+  bool check_job_end(const NodeSet& nodes);
   // Prints the cause of a failure that no node has reported, and returns the exit status.
   int conclude_job();
   std::vector<nlohmann::json> take_node_reports();
@@ -32,12 +33,19 @@ class JobOutcome {
   JobOutput& output_;
   std::set<NodeId> running_nodes_;
   std::map<NodeId, nlohmann::json> node_reports_;
-  // The key is a non-zero exit status, and the value is the number of nodes that reported it.
+  // The key is a non-zero exit status, and the value is the number of nodes that reported it as the
+  // job's.
   std::map<int, unsigned> failure_counts_;
+  // The status of the last node that has ended, if that node has failed alone. Otherwise 0.
+  int last_node_status_ = 0;
+  // Whether that failure is the end of the job, unless the next check finds an active node.
+  bool has_unchecked_failure_ = false;
+  // `tidemark doctor` requires every node to succeed.
+  std::set<NodeId> failed_nodes_;
   std::set<std::string> printed_reasons_;
   bool has_succeeded_ = false;
   bool has_detached_node_ = false;
-  bool has_terminated_node_ = false;
+  bool has_job_ended_ = false;
   int signal_number_ = 0;
 };
 

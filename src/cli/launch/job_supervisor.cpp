@@ -99,7 +99,7 @@ class JobSupervisor {
     if (Clock::now() >= stop_time_ && !std::exchange(is_stopping_, true)) {
       send_command(create_signal_command(ControlKind::signal_node, SIGINT));
     }
-    if (!has_job_ended_ && outcome_.has_job_ended(*job_.nodes)) {
+    if (!has_job_ended_ && outcome_.check_job_end(*job_.nodes)) {
       has_job_ended_ = true;
       send_command({ControlKind::finish_job});
     }
