@@ -37,6 +37,13 @@ void prepare_process() {
   raise_open_file_limit();
 }
 
+void insert_node_index(ReportOptions& reports, NodeId node) {
+  for (std::string* path : {&reports.report_path, &reports.trace_path}) {
+    const size_t index = path->rfind("%n");
+    if (index != std::string::npos) path->replace(index, 2, std::to_string(to_index(node)));
+  }
+}
+
 int run_node_subcommand(CommandLine& command_line, const std::string& environment_secret) {
   LaunchOptions& launch = command_line.launch;
   JobDescription& job = launch.job;
@@ -53,11 +60,14 @@ int run_node_subcommand(CommandLine& command_line, const std::string& environmen
 
 int run_subcommand(CommandLine& command_line) {
   const std::string environment_secret = take_secret_from_environment();
+  ReportOptions& reports = command_line.launch.reports;
   switch (command_line.subcommand) {
     case Subcommand::run:
-      return launch_job(command_line.launch);
+      return run_with_failure_report(reports, [&] { return launch_job(command_line.launch); });
     case Subcommand::node:
-      return run_node_subcommand(command_line, environment_secret);
+      insert_node_index(reports, command_line.node);
+      return run_with_failure_report(
+          reports, [&] { return run_node_subcommand(command_line, environment_secret); });
     case Subcommand::restart:
       return restart_node(command_line.launch.job.run_directory, command_line.node);
     case Subcommand::status:

@@ -176,26 +176,16 @@ class OwnInput {
 }  // namespace
 
 int run_standalone_node(const JobDescription& job, NodeId node,
-                        const std::vector<std::string>& command, ReportOptions reports) {
+                        const std::vector<std::string>& command, const ReportOptions& reports) {
   reserve_snapshot_signal(job.snapshots);
   become_group_leader();
   const FileDescriptor listener = open_node_listener(job.addresses.at(to_index(node)));
-  for (std::string* path : {&reports.report_path, &reports.trace_path}) {
-    const size_t index = path->rfind("%n");
-    if (index != std::string::npos) path->replace(index, 2, std::to_string(to_index(node)));
-  }
   const Reporter reporter(reports);
   const ScratchDirectory scratch_directory(get_job_fingerprint(job));
   OwnInput input;
   if (!job.is_doctor) input.start_reading(node);
-  NodeResult result;
-  try {
-    result = serve_job(job, node, command, listener, scratch_directory, {input.get_cache()});
-  } catch (const std::exception&) {
-    // Only a lost node leaves its report empty.
-    reporter.write_reports({}, 1);
-    throw;
-  }
+  const NodeResult result =
+      serve_job(job, node, command, listener, scratch_directory, {input.get_cache()});
   if (result.exit_status != 0) spdlog::error("{}", result.reason);
   reporter.write_reports({result.report}, result.exit_status);
   return result.exit_status;

@@ -6,10 +6,9 @@
 
 namespace tidemark {
 
-// `tidemark node`: prints the reason of a failure, and writes its own reports. "%n" in their paths
-// stands for the node's index.
+// `tidemark node`: prints the reason of a failure, and writes its own reports.
 int run_standalone_node(const JobDescription& job, NodeId node,
-                        const std::vector<std::string>& command, ReportOptions reports);
+                        const std::vector<std::string>& command, const ReportOptions& reports);
 
 // Runs a child of LocalNodes. It gets its job through a SupervisorConnection, and kills its process
 // group when that closes.

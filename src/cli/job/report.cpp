@@ -1,7 +1,9 @@
 #include "cli/job/report.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 
 #include "cli/job/files.h"
 #include "diagnosis/summary.h"
@@ -24,6 +26,20 @@ void add_numbers(json& total, const json& value) {
   }
 }
 
+// Returns the standard output or error if that is the regular file at `path`.
+std::optional<int> find_standard_stream(const std::string& path) {
+  struct stat file {};
+  if (::stat(path.c_str(), &file) != 0 || !S_ISREG(file.st_mode)) return std::nullopt;
+  for (const int descriptor : {STDOUT_FILENO, STDERR_FILENO}) {
+    struct stat stream {};
+    if (::fstat(descriptor, &stream) == 0 && stream.st_dev == file.st_dev &&
+        stream.st_ino == file.st_ino) {
+      return descriptor;
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 json build_report(const std::vector<json>& node_reports, int exit_status) {
@@ -43,14 +59,18 @@ json build_report(const std::vector<json>& node_reports, int exit_status) {
 Reporter::OutputFile::OutputFile(const std::string& option_name, const std::string& path)
     : description_(option_name + " " + path) {
   if (path.empty()) return;
+  const std::optional<int> stream = find_standard_stream(path);
+  is_standard_stream_ = stream.has_value();
   file_ = FileDescriptor(check_system_call(
-      ::open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0666), description_));
+      stream ? ::fcntl(*stream, F_DUPFD_CLOEXEC, 0)
+             : ::open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0666),
+      description_));
 }
 
 void Reporter::OutputFile::replace_contents(const std::string& text) const {
   // Nodes with the same command line may share the file. Pipes refuse both calls.
   ::flock(file_.get(), LOCK_EX);
-  std::ignore = ::ftruncate(file_.get(), 0);
+  if (!is_standard_stream_) std::ignore = ::ftruncate(file_.get(), 0);
   write_text(file_.get(), text, description_);
   ::flock(file_.get(), LOCK_UN);
 }
@@ -72,6 +92,20 @@ void Reporter::write_reports(std::vector<json> node_reports, int exit_status) co
                                   "\n");
   }
   if (trace_file_.is_open()) trace_file_.replace_contents(trace);
+}
+
+int run_with_failure_report(const ReportOptions& options, const std::function<int()>& run_job) {
+  try {
+    return run_job();
+  } catch (const std::exception&) {
+    try {
+      Reporter({.report_path = options.report_path}).write_reports({}, 1);
+    } catch (const std::exception& error) {
+      // The first exception is the cause of the failure, and is usually this same error.
+      spdlog::debug("{}", error.what());
+    }
+    throw;
+  }
 }
 
 }  // namespace tidemark

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <nlohmann/json.hpp>
 #include <string>
 #include <vector>
@@ -38,11 +39,17 @@ class Reporter {
    private:
     std::string description_;
     FileDescriptor file_;
+    // The path, such as /dev/stdout, names the file that has the job's output.
+    bool is_standard_stream_ = false;
   };
 
   OutputFile report_file_;
   OutputFile trace_file_;
   bool is_printing_summary_;
 };
+
+// Returns the result of `run_job`, which writes the reports itself unless it throws. In that case
+// this function writes the report of a failed job, and rethrows.
+int run_with_failure_report(const ReportOptions& options, const std::function<int()>& run_job);
 
 }  // namespace tidemark
