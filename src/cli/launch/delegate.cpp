@@ -12,6 +12,9 @@
 namespace tidemark {
 namespace {
 
+// After a silence, the launcher counts as reachable once its input has spanned this period.
+constexpr std::chrono::seconds kReconnectionPeriod{2};
+
 void raise_stack_limit(rlim_t size_bytes) {
   rlimit limit{};
   check_system_call(::getrlimit(RLIMIT_STACK, &limit), "getrlimit");
@@ -61,9 +64,14 @@ class Delegate {
 
   void read_commands(std::string_view bytes) {
     if (bytes.empty()) {
-      has_launcher_died_ = !nodes_ || !is_launcher_lost();
+      // If ssh has given up during an outage, its host retransmits the last heartbeats together
+      // with the end of the connection when the network returns.
+      has_launcher_died_ =
+          !nodes_ || (!is_launcher_lost() && last_input_time_ >= reconnection_time_);
+      is_detached_ = true;
       return;
     }
+    if (is_launcher_lost()) reconnection_time_ = Clock::now() + kReconnectionPeriod;
     last_input_time_ = Clock::now();
     decoder_.append_bytes(bytes);
     while (const auto command = decoder_.take_message()) execute_command(*command);
@@ -174,6 +182,7 @@ class Delegate {
   // The offset is set while a request for standard input is unanswered.
   std::optional<uint64_t> requested_input_offset_;
   Clock::time_point last_input_time_ = Clock::now();
+  Clock::time_point reconnection_time_;
   Clock::time_point next_heartbeat_time_;
   bool has_launcher_died_ = false;
   bool is_detached_ = false;

@@ -59,6 +59,12 @@ void DelegatedNodes::check_processes() {
   for (auto entry = delegates_.begin(); entry != delegates_.end();) {
     Delegate& delegate = entry->second;
     if (const std::optional<int> wait_status = delegate.process->collect_exit()) {
+      if (!has_job_ended_ && is_unreachable(delegate)) {
+        on_event_({ControlKind::error_output, delegate.nodes.front(),
+                   fmt::format("tidemark: ssh has ended while node {} was unreachable, so that "
+                               "node may still be running\n",
+                               to_index(delegate.nodes.front()))});
+      }
       const std::vector<NodeId> nodes = std::move(delegate.nodes);
       entry = delegates_.erase(entry);
       inactive_nodes_.insert(nodes.begin(), nodes.end());
