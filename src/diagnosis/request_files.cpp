@@ -59,19 +59,6 @@ json read_message(const fs::path& path) {
   return json::parse(std::ifstream(path), nullptr, /*allow_exceptions=*/false);
 }
 
-void accept_requests(const fs::path& path, std::vector<RequestInbox::Message>& requests) {
-  const PrivateDirectory directory(path);
-  if (!directory.is_private()) return;
-  for (const fs::directory_entry& entry : fs::directory_iterator(directory.get_path())) {
-    if (requests.size() >= kMaxRequestsPerSearch) return;
-    if (entry.path().extension() != ".request") continue;
-    json contents = read_message(entry.path());
-    if (fs::remove(entry.path()) && contents.is_object()) {
-      requests.push_back({path / entry.path().stem(), std::move(contents)});
-    }
-  }
-}
-
 }  // namespace
 
 PendingRequest::PendingRequest(const fs::path& job_directory, const json& request) {
@@ -104,12 +91,40 @@ std::optional<json> PendingRequest::read_reply() const {
   return reply;
 }
 
-std::vector<RequestInbox::Message> RequestInbox::poll_requests() {
+std::vector<RequestInbox::Message> RequestInbox::accept_requests(Clock::duration min_age) {
+  const Clock::time_point now = Clock::now();
+  auto previous_times = std::exchange(discovery_times_, {});
+  std::vector<Message> requests;
+  for (const fs::path& job_directory : job_directories_) {
+    const fs::path path = get_request_directory(job_directory);
+    const PrivateDirectory directory(path);
+    if (!directory.is_private()) continue;
+    for (const fs::directory_entry& entry : fs::directory_iterator(directory.get_path())) {
+      if (requests.size() >= kMaxRequestsPerSearch) return requests;
+      if (entry.path().extension() != ".request") continue;
+      const fs::path request_path = path / entry.path().stem();
+      const auto discovery_time = previous_times.try_emplace(request_path, now).first->second;
+      if (now - discovery_time < min_age) {
+        discovery_times_[request_path] = discovery_time;
+        continue;
+      }
+      json contents = read_message(entry.path());
+      std::error_code ignored_error;
+      if (fs::remove(entry.path(), ignored_error) && contents.is_object()) {
+        requests.push_back({request_path, std::move(contents)});
+      }
+    }
+  }
+  return requests;
+}
+
+std::vector<RequestInbox::Message> RequestInbox::poll_requests(Clock::duration min_age) {
   const std::scoped_lock lock(mutex_);
   if (!thread_.joinable()) {
     thread_ = std::jthread([this](const std::stop_token& stop_token) { serve_files(stop_token); });
   }
   is_search_requested_ = true;
+  min_age_ = min_age;
   has_work_.notify_one();
   return std::exchange(requests_, {});
 }
@@ -129,15 +144,14 @@ void RequestInbox::serve_files(const std::stop_token& stop_token) {
                         [this] { return is_search_requested_ || !replies_.empty(); })) {
     const std::vector<Message> replies = std::exchange(replies_, {});
     const bool is_searching = std::exchange(is_search_requested_, false);
+    const Clock::duration min_age = min_age_;
     lock.unlock();
     std::vector<Message> requests;
     try {
       for (const Message& reply : replies) {
         write_message(set_extension(reply.path, "reply"), reply.contents);
       }
-      for (const fs::path& directory : job_directories_) {
-        if (is_searching) accept_requests(get_request_directory(directory), requests);
-      }
+      if (is_searching) requests = accept_requests(min_age);
     } catch (const std::exception& error) {
       spdlog::debug("serving requests: {}", error.what());
     }

@@ -7,6 +7,7 @@
 
 #include <condition_variable>
 #include <filesystem>
+#include <map>
 #include <nlohmann/json.hpp>
 #include <optional>
 #include <thread>
@@ -32,6 +33,8 @@ class PendingRequest {
 // Thread-safe.
 class RequestInbox {
  public:
+  using Clock = std::chrono::steady_clock;
+
   struct Message {
     // Identifies the request.
     std::filesystem::path path;
@@ -41,17 +44,22 @@ class RequestInbox {
   explicit RequestInbox(std::vector<std::filesystem::path> job_directories)
       : job_directories_(std::move(job_directories)) {}
 
-  // Returns the requests that have been accepted, and starts one search for more.
-  std::vector<Message> poll_requests();
+  // Returns the requests that have been accepted, and starts one search for more. That search
+  // accepts only requests that earlier ones have seen for `min_age`.
+  std::vector<Message> poll_requests(Clock::duration min_age = {});
   void send_reply(Message reply);
 
  private:
   void serve_files(const std::stop_token& stop_token);
+  std::vector<Message> accept_requests(Clock::duration min_age);
 
   const std::vector<std::filesystem::path> job_directories_;
   std::mutex mutex_;
   std::condition_variable_any has_work_;
   bool is_search_requested_ = false;
+  Clock::duration min_age_{};
+  // When each waiting request was first seen. Only the thread uses the map.
+  std::map<std::filesystem::path, Clock::time_point> discovery_times_;
   std::vector<Message> requests_;
   std::vector<Message> replies_;
   // Starts on first use.

@@ -13,6 +13,9 @@ using nlohmann::json;
 // More than one, so that a job with a paused node still answers.
 constexpr size_t kPollingNodeCount = 3;
 constexpr auto kQueryTimeout = 2s;
+// A node without a configuration may have been evicted or restarted, and knows less than the
+// members. It answers only requests that no member has accepted within this time.
+constexpr auto kNonMemberDelay = 1s;
 constexpr auto kProgressSampleInterval = 1s;
 constexpr auto kProgressWindow = 60s;
 
@@ -46,7 +49,6 @@ void StatusService::set_configuration(std::shared_ptr<const Configuration> confi
 }
 
 bool StatusService::is_polling() const {
-  // An evicted node knows less than the members.
   if (!configuration_) return to_index(self_) == 0;
   const std::vector<Member>& members = configuration_->members;
   return self_ <= members[std::min(members.size(), kPollingNodeCount) - 1].node;
@@ -57,7 +59,9 @@ void StatusService::handle_tick(Clock::time_point now, uint64_t barrier_count) {
   if (query_ && now > query_->deadline) finish_query();
   if (configuration_) watch_waits(now);
   if (!is_polling()) return;
-  for (const RequestInbox::Message& request : inbox_.poll_requests()) handle_request(request);
+  const Clock::duration min_age = configuration_ ? 0s : kNonMemberDelay;
+  for (const RequestInbox::Message& request : inbox_.poll_requests(min_age))
+    handle_request(request);
 }
 
 void StatusService::sample_progress(Clock::time_point now, uint64_t barrier_count) {
