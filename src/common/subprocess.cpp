@@ -179,7 +179,9 @@ void signal_process_trees(std::vector<pid_t> process_ids, int signal_number) {
 }
 
 std::filesystem::path get_own_executable() {
-  return std::filesystem::read_symlink("/proc/self/exe");
+  // Once an installation has replaced the file, the link ends with " (deleted)".
+  static const auto path = std::filesystem::read_symlink("/proc/self/exe");
+  return path;
 }
 
 std::string get_trial_program() {
