@@ -10,7 +10,7 @@ for signal in TERM HUP; do
   wait_until 30 grep -q starting job.log && sleep 1 && kill -$signal "$(cat run/node-1.pid)" &&
     wait_until 30 grep -q 'all shard copies are complete' job.log || { cat job.log; finish_test 2 "NOT REACHED: no recovery"; }
   sleep 1
-  kill_node 0 "-$(cat run/node-2.pid)"
+  kill -KILL -- "-$(cat run/node-0.pid)" "-$(cat run/node-2.pid)"
   wait_for_job
   echo "after SIG$signal to node 1: status $job_status; last message: $(tail -1 job.log)"
   ((job_status == 1)) || failure_count=$((failure_count + 1))
