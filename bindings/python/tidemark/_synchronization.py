@@ -102,6 +102,9 @@ class Lock:
         if exception is not None and exception is not self._exception_at_acquire:
             _has_incomplete_writes = True
             return
+        self._release_locks()
+
+    def _release_locks(self) -> None:
         check_can_synchronize("Lock.release")
         for lock_id in self._lock_ids:
             check_status(load_library().tdm_release_lock(lock_id))
@@ -118,7 +121,8 @@ class Lock:
     ) -> None:
         global _has_incomplete_writes
         if exception is None:
-            self.release()
+            # sys.exc_info() may have an exception that was suppressed inside the block.
+            self._release_locks()
         else:
             _has_incomplete_writes = True
 
