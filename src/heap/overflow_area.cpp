@@ -45,7 +45,12 @@ void OverflowArea::claim_part(size_t size_bytes) {
   // The block's header, its padding and the gap at the start of the area.
   const size_t min_size = round_up_to_overflow_unit(size_bytes + 2 * kBlockHeaderSize);
   read_claims();
-  while (new_parts_.empty() && min_size <= memory_.size() - claimed_size_) {
+  // A part that this rank's failed process has claimed may be too small.
+  const auto is_sufficient = [&](std::span<std::byte> part) {
+    return part.size() + kBlockHeaderSize >= min_size;
+  };
+  while (std::ranges::none_of(new_parts_, is_sufficient) &&
+         min_size <= memory_.size() - claimed_size_) {
     const size_t size = std::clamp(round_up_to_overflow_unit(arena_size_), min_size,
                                    memory_.size() - claimed_size_);
     try {
