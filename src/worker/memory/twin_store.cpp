@@ -78,6 +78,13 @@ void TwinStore::reset_block(BlockId block) {
   end_cleared_pins(block);
 }
 
+void TwinStore::free_twins(BlockId block, PageMask pages) {
+  TwinState& state = states_[block];
+  for_each_page(pages & state.slotted,
+                [&](unsigned index) { free_slots_.push_back(state.twin_slots[index]); });
+  state.slotted &= ~pages;
+}
+
 void TwinStore::trim_memory() {
   const size_t kept_count = std::exchange(needed_slot_count_, slot_count_);
   constexpr size_t kMinSpareSlotCount = 16;
@@ -93,7 +100,9 @@ void TwinStore::trim_memory() {
 std::byte* TwinStore::store_twin(TwinState& state, unsigned index, const std::byte* contents) {
   if ((state.slotted & get_page_bit(index)) == 0) {
     state.slotted |= get_page_bit(index);
-    state.twin_slots[index] = static_cast<uint32_t>(slot_count_++);
+    if (free_slots_.empty()) free_slots_.push_back(static_cast<uint32_t>(slot_count_++));
+    state.twin_slots[index] = free_slots_.back();
+    free_slots_.pop_back();
     needed_slot_count_ = std::max(needed_slot_count_, slot_count_);
     touched_slot_count_ = std::max(touched_slot_count_, slot_count_);
   }

@@ -11,8 +11,8 @@ alignas(kPageSize) inline constexpr std::array<std::byte, kPageSize> kZeroPage{}
 // Blocks until the node has applied the diffs of `block` that it runs in the background.
 void wait_for_pending_diffs(const NodeMemory& node_memory, BlockId block);
 
-// Private twins all end with their interval, so they are allocated like a stack. Guarded by the
-// worker's mutex.
+// Private twins end with their interval, unless their pages are evicted, so they are allocated like
+// a stack. Guarded by the worker's mutex.
 class TwinStore {
  public:
   TwinStore(const PageTable& table, const AddressSpace& space, const NodeMemory& node_memory);
@@ -39,8 +39,14 @@ class TwinStore {
 
   // Call after Committed for each block that had twins, once its pages are clean.
   void reset_block(BlockId block);
+  // Frees the private twins that clean `pages` still have, because they were opened but not
+  // changed.
+  void free_twins(BlockId block, PageMask pages);
   // Ends the interval.
-  void release_twins() { slot_count_ = 0; }
+  void release_twins() {
+    slot_count_ = 0;
+    free_slots_.clear();
+  }
   // Frees the memory that was not needed since the previous call.
   void trim_memory();
   // Frees the memory that is not in use now.
@@ -65,6 +71,8 @@ class TwinStore {
   size_t slot_count_ = 0;
   size_t needed_slot_count_ = 0;
   size_t touched_slot_count_ = 0;
+  // These are below `slot_count_`, and still resident.
+  std::vector<uint32_t> free_slots_;
 };
 
 }  // namespace tidemark

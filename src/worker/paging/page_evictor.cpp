@@ -8,13 +8,13 @@ namespace {
 // Memory that stays unused for this many barriers is freed.
 constexpr uint32_t kIdleBarrierCount = 8;
 
+}  // namespace
+
 MemoryLedger::AccountId get_account(const MemoryLedger& ledger, Rank rank) {
   if (const auto account = ledger.find_account(rank)) return *account;
   // The node closes an account only when it ends the worker.
   throw ChannelClosed();
 }
-
-}  // namespace
 
 PageEvictor::PageEvictor(WorkerContext& context)
     : context_(context),
@@ -57,7 +57,10 @@ void PageEvictor::drop_pages(std::vector<PageSet> page_sets) {
   if (page_sets.empty()) return;
   std::sort(page_sets.begin(), page_sets.end());
   context_.resident_pages.free_pages(page_sets);
-  for (const auto& [block, pages] : page_sets) context_.use.remove_pages(block, pages);
+  for (const auto& [block, pages] : page_sets) {
+    context_.use.remove_pages(block, pages);
+    context_.twins.free_twins(block, pages);
+  }
   context_.channel.queue_request(DropRequest{std::move(page_sets)});
   context_.channel.send_requests();
 }

@@ -9,6 +9,9 @@
 
 namespace tidemark {
 
+// Throws ChannelClosed if `rank` has no account.
+MemoryLedger::AccountId get_account(const MemoryLedger& ledger, Rank rank);
+
 // Guarded by the worker's mutex.
 class PageEvictor {
  public:

@@ -292,8 +292,12 @@ bool LiveEngine::handle_fault(const PageFault& fault) {
     context_.protection.repopulate_block(to_block(page));
     return true;
   }
-  // If another thread has just served a read fault here, this merely opens the page needlessly.
-  const bool is_write = fault.is_known_write || is_readable();
+  // Another thread may have just served a read fault here. If the processor has not reported a
+  // write, only a second fault at the readable page shows one.
+  [[gnu::tls_model("initial-exec")]] static constinit thread_local size_t retried_page = SIZE_MAX;
+  const bool is_retry = std::exchange(retried_page, SIZE_MAX) == page;
+  if (!fault.is_known_write && !is_retry) retried_page = page;
+  const bool is_write = fault.is_known_write || (is_retry && is_readable());
   if (is_write) tracking_time_ += measure_time([&] { stager_.wait_for_flush(lock); });
   if (!context_.failure) evictor_.enforce_limit();
   if (!is_readable()) fetcher_.handle_read_fault(page, region);
