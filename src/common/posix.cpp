@@ -70,6 +70,12 @@ std::byte* map_library_memory(size_t size) {
   return result == MAP_FAILED ? nullptr : static_cast<std::byte*>(result);
 }
 
+uint64_t measure_file(int descriptor) {
+  struct stat status {};
+  ::fstat(descriptor, &status);
+  return status.st_blocks * S_BLKSIZE;
+}
+
 void check_file_size_limit(size_t size) {
   if (rlimit limit{}; ::getrlimit(RLIMIT_FSIZE, &limit) == 0 && size > limit.rlim_cur) {
     throw std::system_error(
@@ -134,9 +140,12 @@ void Mapping::clear_part(size_t offset, size_t size) const {
   std::fill_n(data_ + offset, head_size, std::byte{});
   std::fill_n(data_ + offset + size - tail_size, tail_size, std::byte{});
   if (head_size + tail_size == size) return;
-  check_system_call(
-      ::madvise(data_ + offset + head_size, size - head_size - tail_size, MADV_DONTNEED),
-      "MADV_DONTNEED");
+  std::byte* const pages = data_ + offset + head_size;
+  const size_t pages_size = size - head_size - tail_size;
+  if (::madvise(pages, pages_size, MADV_DONTNEED) == 0) return;
+  // The program has called mlockall().
+  ::munlock(pages, pages_size);
+  check_system_call(::madvise(pages, pages_size, MADV_DONTNEED), "MADV_DONTNEED");
 }
 
 Mapping::Mapping(size_t size, int protection, int flags, int descriptor, size_t offset,

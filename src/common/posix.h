@@ -79,6 +79,9 @@ FileDescriptor create_memory_file(const char* name, size_t size);
 // would end the process with SIGXFSZ.
 void check_file_size_limit(size_t size);
 
+// The bytes of the allocated pages of a memory file.
+uint64_t measure_file(int descriptor);
+
 // Extends a memory file to at least `size` bytes. Several processes may do so at once.
 void extend_memory_file(int descriptor, size_t size);
 

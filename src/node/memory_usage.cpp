@@ -11,8 +11,6 @@
 namespace tidemark {
 namespace {
 
-constexpr uint64_t kStatBlockSize = 512;
-
 std::filesystem::path get_process_directory(pid_t process_id) {
   return std::filesystem::path("/proc") / std::to_string(process_id);
 }
@@ -58,12 +56,6 @@ uint64_t measure_anonymous_memory(pid_t process_id) {
   return (resident_pages - shared_pages) * kPageSize;
 }
 
-uint64_t measure_file(int descriptor) {
-  struct stat status {};
-  ::fstat(descriptor, &status);
-  return status.st_blocks * kStatBlockSize;
-}
-
 uint64_t measure_available_memory() {
   std::ifstream file("/proc/meminfo");
   for (std::string word; file >> word && word != "MemAvailable:";) continue;
@@ -85,7 +77,7 @@ uint64_t measure_memory(const std::vector<pid_t>& process_ids, int excluded_desc
       struct stat status {};
       if (target.starts_with("/memfd:") && ::stat(path.c_str(), &status) == 0 &&
           counted_files.insert(status.st_ino).second) {
-        size_bytes += status.st_blocks * kStatBlockSize;
+        size_bytes += status.st_blocks * S_BLKSIZE;
       }
     });
   }

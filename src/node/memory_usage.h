@@ -14,8 +14,6 @@ std::vector<pid_t> list_descendants(pid_t root_id);
 // The other functions return bytes, and 0 for a process that has exited.
 
 uint64_t measure_anonymous_memory(pid_t process_id);
-// The allocated pages of a memory file.
-uint64_t measure_file(int descriptor);
 // The anonymous memory of the processes, plus each memory file that one of them has open, except
 // the file of this process's `excluded_descriptor`.
 uint64_t measure_memory(const std::vector<pid_t>& process_ids, int excluded_descriptor = -1);

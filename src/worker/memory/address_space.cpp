@@ -84,7 +84,11 @@ bool AddressSpace::collapse_extent(PageRange extent) const {
 }
 
 bool AddressSpace::install_guards(PageRange range) const {
-  return ::madvise(get_address(range.begin), range.size() * kPageSize, kInstallGuardAdvice) == 0;
+  std::byte* const address = get_address(range.begin);
+  if (::madvise(address, range.size() * kPageSize, kInstallGuardAdvice) == 0) return true;
+  // The kernel has installed the markers that precede a locked part of `range`.
+  ::madvise(address, range.size() * kPageSize, kRemoveGuardAdvice);
+  return false;
 }
 
 void AddressSpace::remove_guards(PageRange range) const {
