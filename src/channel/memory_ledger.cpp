@@ -105,6 +105,10 @@ void MemoryLedger::publish_usage(AccountId account, const MemoryUsage& usage) {
     entry.peak_required_bytes = usage.required_bytes;
 }
 
+uint64_t MemoryLedger::get_used_bytes(AccountId account) const {
+  return get_table().accounts[to_index(account)].used_bytes;
+}
+
 MemoryUsage MemoryLedger::get_total_usage() const {
   MemoryUsage total;
   for (const Account& account : get_table().get_accounts()) {
@@ -137,8 +141,8 @@ uint64_t MemoryLedger::find_level(AccountId growing_account, uint64_t target_byt
 }
 
 uint64_t MemoryLedger::get_allowance(AccountId account) const {
-  const uint64_t other_bytes = subtract_saturating(
-      get_total_usage().used_bytes, get_table().accounts[to_index(account)].used_bytes);
+  const uint64_t other_bytes =
+      subtract_saturating(get_total_usage().used_bytes, get_used_bytes(account));
   const uint64_t target_bytes = get_target_bytes();
   const uint64_t free_bytes = subtract_saturating(target_bytes, other_bytes);
   if (other_bytes <= free_bytes) return free_bytes;

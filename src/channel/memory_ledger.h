@@ -48,6 +48,7 @@ class MemoryLedger {
   std::optional<AccountId> find_account(Rank rank) const;
   PoolLimits get_limits() const;
   void publish_usage(AccountId account, const MemoryUsage& usage);
+  uint64_t get_used_bytes(AccountId account) const;
   MemoryUsage get_total_usage() const;
   // The bytes that `account` may use. They do not depend on its own used_bytes, so they stay valid
   // while it grows.

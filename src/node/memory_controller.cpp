@@ -78,8 +78,8 @@ void MemoryController::handle_configuration(const Configuration& configuration) 
   publish_limits();
 }
 
-// A replay publishes no usage, and grows faster than the node samples it. Its account therefore
-// holds an estimate until the worker is live.
+// A replay grows faster than the other workers evict. Its account therefore holds at least an
+// estimate until the worker is live.
 void MemoryController::add_worker(Rank rank) {
   ledger_.open_account(rank);
   ledger_.publish_usage(ledger_.find_account(rank).value(),

@@ -178,6 +178,18 @@ TEST(MemoryLimit, JobThatCannotRecoverIsWarnedAtTheStartAndEndsWithinTheLimit) {
   EXPECT_LT(job.finish_measurement_mib(), 384);
 }
 
+TEST(MemoryLimit, ReplayBesideUncommittedDataEndsTheJobWithinTheLimit) {
+  MeasuredJob job(build_options("replay_beside_writers", 176, 384), /*is_paused=*/true);
+  for (const char* name : {"staged-0", "staged-2"}) {
+    wait_until([&] { return std::filesystem::exists(job.get_path() / name); }, name);
+  }
+  job.kill_node_at_pause(1);
+  const ProcessResult result = job.wait_for_exit();
+  EXPECT_EQ(result.exit_status, 1) << result;
+  EXPECT_THAT(result.error_output, HasSubstr("raise --memory-limit"));
+  EXPECT_LT(job.finish_measurement_mib(), 384);
+}
+
 // Strips of this region would fit after a failure.
 TEST(MemoryLimit, ForecastFollowsTheMeasuredUseOfRanksThatSharePages) {
   MeasuredJob job(build_options("columns", 36, 192));

@@ -13,6 +13,13 @@ void DeferredPages::add_pages(PageRange run, const std::byte* source) {
   }
 }
 
+void DeferredPages::add_zero_pages(PageSet pages) {
+  remove_pages(pages);
+  BlockSources& state = blocks_[pages.block];
+  state.absent_pages |= pages.pages;
+  state.zero_pages |= pages.pages;
+}
+
 bool DeferredPages::reattach_pages(PageSet pages) {
   BlockSources& state = blocks_[pages.block];
   state.absent_pages |= pages.pages;
@@ -29,6 +36,7 @@ void DeferredPages::remove_pages(PageSet pages) {
   copy_count_ -= count_pages(state.copied_pages & pages.pages);
   state.copied_pages &= ~pages.pages;
   state.absent_pages &= ~pages.pages;
+  state.zero_pages &= ~pages.pages;
 }
 
 void DeferredPages::load_pages(PageSet pages) {
@@ -37,7 +45,7 @@ void DeferredPages::load_pages(PageSet pages) {
   BlockSources& state = entry->second;
   const PageMask loaded_pages = state.absent_pages & pages.pages;
   if (loaded_pages == 0) return;
-  for_each_run(loaded_pages, [&](unsigned first, unsigned count) {
+  for_each_run(loaded_pages & ~state.zero_pages, [&](unsigned first, unsigned count) {
     // One call copies the pages whose sources are adjacent.
     for (unsigned begin = first, end = first + 1; begin < first + count; ++end) {
       if (end < first + count && state.sources[end] == state.sources[end - 1] + kPageSize) continue;
@@ -57,8 +65,8 @@ void DeferredPages::load_mutable_pages(PageSet pages) {
   remove_pages(pages);
 }
 
-void DeferredPages::evict_copies() {
-  while (copy_count_ > max_copy_count_) {
+void DeferredPages::evict_copies(size_t max_copy_count) {
+  while (copy_count_ > max_copy_count) {
     const BlockId block = eviction_queue_.front();
     eviction_queue_.pop_front();
     BlockSources& state = blocks_[block];

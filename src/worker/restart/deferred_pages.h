@@ -13,12 +13,14 @@ namespace tidemark {
 // unchanged copy can be evicted again. Not thread-safe.
 class DeferredPages {
  public:
-  // The first two arguments must outlive this object.
-  DeferredPages(const AddressSpace& space, PageProtection& protection, size_t max_copy_count)
-      : space_(space), protection_(protection), max_copy_count_(max_copy_count) {}
+  // The arguments must outlive this object.
+  DeferredPages(const AddressSpace& space, PageProtection& protection)
+      : space_(space), protection_(protection) {}
 
   // The contents of `run`, which lies within one block, are now at `source`. They must stay there.
   void add_pages(PageRange run, const std::byte* source);
+  // `pages` are holes. A read allocates them, so they are evicted like copies.
+  void add_zero_pages(PageSet pages);
   // The detached `pages` have the contents of their last add_pages() again. Returns false if one of
   // them has had none.
   [[nodiscard]] bool reattach_pages(PageSet pages);
@@ -28,21 +30,23 @@ class DeferredPages {
   void load_pages(PageSet pages);
   // Like load_pages(), for pages that are about to change. They are never evicted.
   void load_mutable_pages(PageSet pages);
-  // Evicts the oldest copies beyond the limit.
-  void evict_copies();
+  // Evicts the oldest copies beyond `max_copy_count` pages.
+  void evict_copies(size_t max_copy_count);
+  size_t get_copy_count() const { return copy_count_; }
 
  private:
   struct BlockSources {
     // These two masks are disjoint.
     PageMask absent_pages = 0;
     PageMask copied_pages = 0;
+    // A subset of the two, whose sources do not apply.
+    PageMask zero_pages = 0;
     bool is_queued = false;
     std::array<const std::byte*, kPagesPerBlock> sources{};
   };
 
   const AddressSpace& space_;
   PageProtection& protection_;
-  size_t max_copy_count_;
   size_t copy_count_ = 0;
   std::unordered_map<BlockId, BlockSources> blocks_;
   std::deque<BlockId> eviction_queue_;

@@ -33,16 +33,36 @@ bool has_valid_pages(const InputRecord& record) {
 
 }  // namespace
 
-ReplayView::ReplayView(uint64_t base_address, uint64_t memory_limit_bytes)
-    : space_(base_address),
-      window_page_count_(std::bit_floor(std::max<size_t>(
-          memory_limit_bytes / kPageSize / kReplayCopyDivisor / kMinWindowCount, kPagesPerBlock))),
-      deferred_pages_(space_, protection_, kMinWindowCount * window_page_count_) {}
+ReplayView::ReplayView(uint64_t base_address, uint64_t memory_limit_bytes, WorkerChannel* channel)
+    : space_(base_address), max_copy_count_(memory_limit_bytes / kPageSize / kReplayCopyDivisor) {
+  if (channel != nullptr) account_.emplace(*channel);
+}
+
+void ReplayView::enforce_memory_limit() {
+  size_t copy_count = max_copy_count_;
+  uint64_t changed_bytes = 0;
+  const auto get_copy_bytes = [this] { return deferred_pages_.get_copy_count() * kPageSize; };
+  if (account_) {
+    changed_bytes = subtract_saturating(measure_file(space_.get_descriptor()), get_copy_bytes());
+    copy_count = std::min<size_t>(
+        copy_count, subtract_saturating(account_->get_allowance(), changed_bytes) / kPageSize);
+  }
+  window_page_count_ =
+      std::bit_floor(std::max<size_t>(copy_count / kMinWindowCount, kPagesPerBlock));
+  deferred_pages_.evict_copies(kMinWindowCount * window_page_count_);
+  if (account_) account_->charge_bytes(changed_bytes + get_copy_bytes());
+}
+
+void ReplayView::begin_segment() {
+  protection_.apply_changes();
+  enforce_memory_limit();
+}
 
 void ReplayView::load_view(const SavedView& view, std::span<const std::byte> file) {
   view.locate_pages(file, deferred_pages_);
   for (const SavedView::Block& saved : view.get_blocks()) {
     rights_[saved.block].valid = saved.valid_pages;
+    deferred_pages_.add_zero_pages({saved.block, saved.valid_pages & ~saved.stored_pages});
   }
 }
 
@@ -81,6 +101,7 @@ void ReplayView::apply_record(const InputRecord& record) {
       break;
     case InputKind::zero_pages:
       remove_pages(record.pages);
+      deferred_pages_.add_zero_pages(record.pages);
       rights.dropped &= ~pages;
       break;
     case InputKind::masked_page:
@@ -131,7 +152,7 @@ bool ReplayView::handle_fault(const PageFault& fault) {
   const PageMask allowed_pages =
       faulting.valid & (fault.is_known_write ? faulting.opened : kAllPages);
   if ((allowed_pages & to_page_bit(fault.page)) == 0) return false;
-  deferred_pages_.evict_copies();
+  enforce_memory_limit();
   get_aligned_range(fault.page, std::min(window_page_count_, protection_.get_restored_page_count()))
       .intersect_with(fault.region)
       .for_each_block([&](BlockId block, PageMask) {
@@ -149,7 +170,7 @@ bool ReplayView::handle_fault(const PageFault& fault) {
 
 const std::byte* ReplayView::load_block(PageSet pages) {
   if (to_page(pages.block) >= space_.get_reserved_page_count()) throw_unmapped_block(pages.block);
-  deferred_pages_.evict_copies();
+  enforce_memory_limit();
   deferred_pages_.load_pages(pages);
   return space_.get_alias(to_page(pages.block));
 }

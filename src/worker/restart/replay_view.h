@@ -5,6 +5,7 @@
 
 #include "worker/memory/page_protection.h"
 #include "worker/restart/log_reader.h"
+#include "worker/restart/replay_account.h"
 #include "worker/restart/saved_view.h"
 
 namespace tidemark {
@@ -13,8 +14,9 @@ namespace tidemark {
 // the hashes of the opened pages cover all its writes. Not thread-safe.
 class ReplayView {
  public:
-  // The checkpoint's file and the records must outlive the view.
-  ReplayView(uint64_t base_address, uint64_t memory_limit_bytes);
+  // The checkpoint's file and the records must outlive the view. So must `channel`, which is null
+  // for a detached replay.
+  ReplayView(uint64_t base_address, uint64_t memory_limit_bytes, WorkerChannel* channel);
 
   void reserve_pages(size_t end_page) { space_.reserve_pages(end_page); }
   // `file` is the checkpoint's.
@@ -24,7 +26,7 @@ class ReplayView {
   void apply_record(const InputRecord& record);
   void remove_all_pages();
   // These follow the last record of a segment, and the segment's last access.
-  void begin_segment() { protection_.apply_changes(); }
+  void begin_segment();
   void end_segment();
   // These enclose an interval.
   void open_pages(const LoggedCommit& commit);
@@ -47,13 +49,18 @@ class ReplayView {
 
   void invalidate_pages(PageSet pages);
   void remove_pages(PageSet pages);
+  // Evicts copies, and sets `window_page_count_`. Throws std::runtime_error if the rest is too
+  // large.
+  void enforce_memory_limit();
 
   PageTable table_;
   AddressSpace space_;
   PageProtection protection_{table_, space_, PageProtection::get_default_budget()};
+  size_t max_copy_count_;
   // A fault makes this many pages accessible.
-  size_t window_page_count_;
-  DeferredPages deferred_pages_;
+  size_t window_page_count_ = 0;
+  std::optional<ReplayAccount> account_;
+  DeferredPages deferred_pages_{space_, protection_};
   std::unordered_map<BlockId, Rights> rights_;
   std::vector<BlockId> dropped_blocks_;
 };

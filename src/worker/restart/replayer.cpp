@@ -30,7 +30,7 @@ Replayer::Replayer(const Inputs& inputs, const ReplayOrigin& origin, const Regio
     : regions_(regions),
       failure_handler_(failure_handler),
       log_(inputs.log, inputs.commit_count),
-      view_(inputs.base_address, inputs.memory_limit_bytes),
+      view_(inputs.base_address, inputs.memory_limit_bytes, inputs.channel),
       next_commit_number_(origin.commit_count + 1),
       remaining_commit_count_(inputs.commit_count),
       awaited_grant_(origin.awaited_grant),

@@ -25,6 +25,8 @@ class Replayer final : public Engine {
     uint64_t commit_count = 0;
     uint64_t base_address = 0;
     uint64_t memory_limit_bytes = 0;
+    // Null for a detached replay, which has no account in the MemoryLedger.
+    WorkerChannel* channel = nullptr;
   };
 
   // `regions` and the bytes of `inputs` must outlive the replayer. Throws std::runtime_error.

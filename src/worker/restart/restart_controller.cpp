@@ -182,12 +182,14 @@ void RestartController::start_replay(const std::string& restore_message) {
         map_file(inputs.checkpoint,
                  check_system_call(::lseek(inputs.checkpoint.get(), 0, SEEK_END), "lseek"));
     log_ = map_file(inputs.log, replay.log_size);
-    engine_ = std::make_unique<Replayer>(Replayer::Inputs{{checkpoint_.data(), checkpoint_.size()},
-                                                          {log_.data(), log_.size()},
-                                                          replay.commit_count,
-                                                          settings_.base_address,
-                                                          settings_.memory_limit_bytes},
-                                         origin_, session_.regions, fail_replay);
+    engine_ =
+        std::make_unique<Replayer>(Replayer::Inputs{{checkpoint_.data(), checkpoint_.size()},
+                                                    {log_.data(), log_.size()},
+                                                    replay.commit_count,
+                                                    settings_.base_address,
+                                                    settings_.memory_limit_bytes,
+                                                    replay.is_detached ? nullptr : &get_channel()},
+                                   origin_, session_.regions, fail_replay);
     origin_.view = {};
     restart_count_ = recorded_restart_count_ = get_replayer().get_restart_count();
     if (const auto reason = replay.is_detached ? std::nullopt : restore_working_directory()) {

@@ -1,6 +1,7 @@
 // Usage: memory_test_worker SCENARIO SIZE_MIB. Prints "passed" if all values were as expected.
 #include <unistd.h>
 
+#include <fstream>
 #include <iostream>
 #include <map>
 #include <set>
@@ -79,6 +80,27 @@ void run_steps(const Worker& worker, size_t word_count) {
     progress.run_phase(2, [&] { check_words(words, step); });
     progress.run_barrier_phase(3);
   }
+}
+
+// Rank 1 has a whole strip to replay while the others keep 2/3 of theirs uncommitted.
+void run_replay_beside_writers(const Worker& worker, size_t word_count) {
+  const Words words = map_array<uint64_t>("words", word_count);
+  const Words strip = get_strip(words, worker.get_rank());
+  write_words(strip, 1);
+  wait_barrier();
+  check_words(words, 1);
+  if (worker.get_rank() == 1) check_status(tdm_acquire_lock(0), TDM_OK);
+  wait_barrier();
+  if (worker.get_rank() == 1) {
+    pause_for_fault();
+  } else {
+    write_words(strip.first(strip.size() * 2 / 3), 2);
+    // The attempt stages the diffs.
+    check_status(tdm_try_acquire_lock(0, 0), TDM_TIMED_OUT);
+    std::ofstream("staged-" + std::to_string(worker.get_rank())).close();
+    tdm_acquire_lock(0);
+  }
+  throw std::runtime_error("the replay of rank 1 has ended");
 }
 
 // In each step, a rank rewrites the next strip, so it needs twins and its diffs go to another home.
@@ -245,6 +267,7 @@ int main(int /*argc*/, char** argv) try {
       {"private_array", run_private_array},
       {"heap_halving", run_heap_halving},
       {"steps", run_steps},
+      {"replay_beside_writers", run_replay_beside_writers},
       {"single_reader", run_single_reader},
       {"columns", run_columns},
       {"single_writer", run_single_writer},
