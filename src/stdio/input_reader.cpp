@@ -6,8 +6,10 @@
 #include <asio/io_context.hpp>
 #include <asio/post.hpp>
 #include <csignal>
+#include <deque>
 #include <mutex>
 #include <thread>
+#include <utility>
 
 namespace tidemark {
 
@@ -34,29 +36,59 @@ ssize_t read_input(int descriptor, std::span<char> buffer) {
 }
 
 struct InputReader::State {
-  explicit State(int input_descriptor)
-      : descriptor(input_descriptor), start_position(::lseek(descriptor, 0, SEEK_CUR)) {}
+  State(int input_descriptor, size_t retained_size)
+      : descriptor(input_descriptor),
+        start_position(::lseek(descriptor, 0, SEEK_CUR)),
+        max_retained_size(retained_size) {}
+
+  bool is_seekable() const { return start_position >= 0 && ::isatty(descriptor) == 0; }
 
   InputChunk read_chunk(uint64_t offset, size_t max_size) {
-    const bool is_seekable = start_position >= 0 && ::isatty(descriptor) == 0;
-    if (offset != read_size && !is_seekable) {
-      return {offset, {}, "the rank has restarted, and a pipe cannot be read again; use a file"};
+    // Rank 0 has read the bytes before `offset` from another node's copy of the input.
+    while (read_size < offset) {
+      InputChunk skipped = read_next_chunk(std::min<uint64_t>(offset - read_size, max_size));
+      if (!skipped.bytes.empty()) continue;
+      return {offset,
+              {},
+              skipped.error.empty() ? "the rank has moved to a node whose standard input is shorter"
+                                    : skipped.error};
     }
+    if (offset == read_size) return read_next_chunk(max_size);
+    return repeat_chunk(offset, std::min<uint64_t>(read_size - offset, max_size));
+  }
+
+  InputChunk read_next_chunk(size_t max_size) {
     std::string bytes(max_size, '\0');
-    const ssize_t size = offset == read_size ? read_input(descriptor, bytes)
-                                             : ::pread(descriptor, bytes.data(), bytes.size(),
-                                                       start_position + static_cast<off_t>(offset));
+    const ssize_t size = read_input(descriptor, bytes);
     // A hangup, and the write-only descriptor that nohup provides, are the end of the input.
-    if (size < 0 && is_seekable && errno != EBADF) {
-      return {offset, {}, std::generic_category().message(errno)};
+    if (size < 0 && errno != EBADF && is_seekable()) {
+      return {read_size, {}, std::generic_category().message(errno)};
     }
     bytes.resize(std::max<ssize_t>(size, 0));
-    if (offset == read_size) {
-      read_size += bytes.size();
-    } else if (offset + bytes.size() > read_size) {
-      bytes.resize(read_size - offset);
-    }
     bytes.shrink_to_fit();
+    if (!is_seekable() && max_retained_size != 0) {
+      retained_bytes.insert(retained_bytes.end(), bytes.begin(), bytes.end());
+      const auto retained_size =
+          static_cast<ptrdiff_t>(std::min(retained_bytes.size(), max_retained_size));
+      retained_bytes.erase(retained_bytes.begin(), retained_bytes.end() - retained_size);
+    }
+    const uint64_t offset = std::exchange(read_size, read_size + bytes.size());
+    return {offset, std::move(bytes)};
+  }
+
+  InputChunk repeat_chunk(uint64_t offset, size_t size) const {
+    if (read_size - offset <= retained_bytes.size()) {
+      const auto first = retained_bytes.end() - static_cast<ptrdiff_t>(read_size - offset);
+      return {offset, std::string(first, first + static_cast<ptrdiff_t>(size))};
+    }
+    if (!is_seekable()) {
+      return {offset, {}, "the rank has restarted, and a pipe cannot be read again; use a file"};
+    }
+    std::string bytes(size, '\0');
+    const ssize_t result =
+        ::pread(descriptor, bytes.data(), size, start_position + static_cast<off_t>(offset));
+    if (result < 0) return {offset, {}, std::generic_category().message(errno)};
+    bytes.resize(result);
     return {offset, std::move(bytes)};
   }
 
@@ -83,14 +115,17 @@ struct InputReader::State {
   const int descriptor;
   // The position is negative for a pipe or a socket.
   const off_t start_position;
+  const size_t max_retained_size;
   uint64_t read_size = 0;
+  // The last bytes of a pipe before `read_size`.
+  std::deque<char> retained_bytes;
   // The mutex orders the calls of handlers with the destructor.
   std::mutex mutex;
   asio::io_context tasks{1};
 };
 
-InputReader::InputReader(int descriptor, Handler on_chunk)
-    : state_(std::make_shared<State>(descriptor)) {
+InputReader::InputReader(int descriptor, size_t retained_size, Handler on_chunk)
+    : state_(std::make_shared<State>(descriptor, retained_size)) {
   std::thread([state = state_, on_chunk = std::move(on_chunk)] {
     const auto work = asio::make_work_guard(state->tasks);
     state->read_replicated_part(on_chunk);

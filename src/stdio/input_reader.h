@@ -38,8 +38,9 @@ class InputReader {
  public:
   using Handler = std::function<void(InputChunk)>;
 
-  // Passes the replicated part of the input to `on_chunk` as it arrives.
-  InputReader(int descriptor, Handler on_chunk);
+  // Passes the replicated part of the input to `on_chunk` as it arrives. Keeps the last
+  // `retained_size` bytes of a pipe.
+  InputReader(int descriptor, size_t retained_size, Handler on_chunk);
   InputReader(const InputReader&) = delete;
   // No handler runs after the destructor, which does not wait for a blocked read.
   ~InputReader();
@@ -48,7 +49,7 @@ class InputReader {
   // stalls for all its readers if one of them does not read.
   void discard_remainder();
 
-  // Only a seekable input can repeat bytes. Any thread may call this.
+  // A pipe can repeat only its retained bytes. Any thread may call this.
   void request_chunk(uint64_t offset, Handler on_chunk);
 
  private:

@@ -1,8 +1,13 @@
 // The framing of control messages, and the merging of output.
+#include <fcntl.h>
 #include <gtest/gtest.h>
 
+#include <future>
+
 #include "cli/launch/control_message.h"
+#include "common/posix.h"
 #include "stdio/line_merger.h"
+#include "support/process.h"
 
 namespace tidemark {
 namespace {
@@ -54,6 +59,22 @@ TEST(LineMerger, TerminalShowsAPromptButNotTheEndOfAFullBuffer) {
   EXPECT_EQ(merger.append_text(2, line + "12345", kStart), line);
   EXPECT_EQ(merger.append_text(1, "Depth: ", kStart), "");
   EXPECT_EQ(merger.take_due_text(kStart + 1h), "Depth: ");
+}
+
+// Under `tidemark node`, rank 0 can move to a node that has read only the replicated part.
+TEST(InputReader, SkipsToTheOffsetAtWhichAnotherNodeHasStopped) {
+  const test::TemporaryDirectory directory;
+  const std::filesystem::path path = directory.get_path() / "input";
+  test::write_file(path, std::string(3 * kReplicatedInputSize, '.') + "remainder");
+  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  InputReader reader(file.get(), 0, [](const InputChunk&) {});
+  const auto read_chunk = [&](uint64_t offset) {
+    const auto chunk = std::make_shared<std::promise<InputChunk>>();
+    reader.request_chunk(offset, [chunk](InputChunk value) { chunk->set_value(std::move(value)); });
+    return chunk->get_future().get();
+  };
+  EXPECT_EQ(read_chunk(3 * kReplicatedInputSize).bytes, "remainder");
+  EXPECT_NE(read_chunk(4 * kReplicatedInputSize).error, "");
 }
 
 }  // namespace

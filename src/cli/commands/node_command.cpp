@@ -159,8 +159,9 @@ void start_receiving_commands(std::shared_ptr<SupervisorConnection> supervisor,
 // Supplies rank 0 from this process's standard input.
 class OwnInput {
  public:
-  void start_reading(NodeId node) {
-    reader_ = std::make_unique<InputReader>(STDIN_FILENO, create_handler());
+  void start_reading(const JobDescription& job, NodeId node) {
+    reader_ =
+        std::make_unique<InputReader>(STDIN_FILENO, get_retained_input_size(job), create_handler());
     // Rank 0 starts on node 0.
     if (node != NodeId{0} && is_slurm_task(std::getenv)) reader_->discard_remainder();
   }
@@ -183,7 +184,7 @@ int run_standalone_node(const JobDescription& job, NodeId node,
   const Reporter reporter(reports);
   const ScratchDirectory scratch_directory(get_job_fingerprint(job));
   OwnInput input;
-  if (!job.is_doctor) input.start_reading(node);
+  if (!job.is_doctor) input.start_reading(job, node);
   const NodeResult result =
       serve_job(job, node, command, listener, scratch_directory, {input.get_cache()});
   if (result.exit_status != 0) spdlog::error("{}", result.reason);

@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 
 #include "cli/job/hosts.h"
+#include "cli/job/resources.h"
 #include "transport/network_interface.h"
 
 namespace tidemark {
@@ -59,6 +60,17 @@ std::string get_default_job_id(const JobDescription& job, const std::vector<std:
 std::string find_node_network_address(const JobDescription& job, NodeId node) {
   if (job.network.empty() || is_loopback_host(job.addresses.at(to_index(node)).host)) return {};
   return find_network_address(job.network);
+}
+
+size_t get_retained_input_size(const JobDescription& job) {
+  constexpr uint64_t kMaxSize = uint64_t{64} << 20;
+  constexpr uint64_t kMemoryLimitDivisor = 64;
+  if (job.restart.mode != RestartMode::automatic) return 0;
+  if (job.has_launcher) return kMaxSize;
+  // The bytes count towards the memory of a standalone node.
+  return std::min(kMaxSize,
+                  (job.memory_limit_bytes != 0 ? job.memory_limit_bytes : get_host_memory_bytes()) /
+                      kMemoryLimitDivisor);
 }
 
 // Unlike JSON text, MessagePack accepts paths that are not UTF-8.

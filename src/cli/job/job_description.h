@@ -62,6 +62,10 @@ std::string get_default_job_id(const JobDescription& job, const std::vector<std:
 // that option and for a node on loopback. Throws std::exception if the host has no such address.
 std::string find_node_network_address(const JobDescription& job, NodeId node);
 
+// Returns how much of a piped standard input is kept for a replay of rank 0, which continues where
+// its input log ends.
+size_t get_retained_input_size(const JobDescription& job);
+
 // The decoders throw std::exception.
 std::string encode_job(const JobDescription& job);
 JobDescription decode_job(const std::string& text);

@@ -54,7 +54,8 @@ class JobSupervisor {
     job_ = start_all_nodes(loop_.get_io_context(), options_,
                            std::bind_front(&JobSupervisor::handle_event, this));
     if (!options_.job.is_doctor) {
-      input_ = std::make_unique<InputReader>(STDIN_FILENO, create_input_sender(kAllNodes));
+      input_ = std::make_unique<InputReader>(STDIN_FILENO, get_retained_input_size(options_.job),
+                                             create_input_sender(kAllNodes));
     }
     int exit_status = wait_for_nodes();
     wait_for_output();
