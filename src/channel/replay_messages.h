@@ -13,6 +13,9 @@ namespace tidemark {
 // Marks a process that restores a checkpoint. Its value lists two read-only descriptors at offset
 // 0: the file of the CheckpointRequest, and a file with the bytes of all later InputLogRequests.
 inline constexpr const char* kRestoreVariable = "TIDEMARK_RESTORE";
+// Accompanies kRestoreVariable if the job's command runs again, and has its first word. That may
+// be a wrapper, which also starts other programs that load the library.
+inline constexpr const char* kCommandVariable = "TIDEMARK_RESTORE_COMMAND";
 
 struct ReplaySettings {
   // The CommitRequests after the checkpoint that the replay repeats. The log may continue after

@@ -61,6 +61,12 @@ void WorkerChannel::send_replay_report(ReplayReport report) {
   send_requests();
 }
 
+bool WorkerChannel::is_claimed(const std::string& descriptor_list) {
+  int arena = -1;
+  std::sscanf(descriptor_list.c_str(), "%*d,%*d,%d", &arena);
+  return ::lseek(arena, 0, SEEK_CUR) > 0;
+}
+
 WorkerChannel::Descriptors WorkerChannel::claim_descriptors(const std::string& descriptor_list) {
   std::array<int, 4> numbers{};
   const auto set_close_on_exec = [](int number) {

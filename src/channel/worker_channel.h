@@ -28,6 +28,8 @@ class WorkerChannel {
   // Takes over the descriptors that `descriptor_list`, the value of kChannelVariable, names.
   // Throws std::invalid_argument if they are not open, or if another process has taken them over.
   explicit WorkerChannel(const std::string& descriptor_list);
+  // Returns whether a process has taken those descriptors over.
+  static bool is_claimed(const std::string& descriptor_list);
 
   // Replaces the destructor in a restored process, which lacks the descriptors and mappings.
   void free_buffers() {

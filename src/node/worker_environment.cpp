@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <fstream>
 
+#include "channel/replay_messages.h"
+
 namespace tidemark {
 namespace {
 
@@ -102,6 +104,7 @@ void add_worker_environment(SubprocessOptions& process, const NodeOptions& optio
   variables.push_back(fmt::format("TIDEMARK_RANK={}", to_index(rank)));
   variables.push_back(fmt::format("TIDEMARK_WORKER_COUNT={}", options.layout.worker_count));
   variables.push_back(fmt::format("TIDEMARK_LOCAL_RANK={}", slot_index));
+  if (is_replay) variables.push_back(fmt::format("{}={}", kCommandVariable, options.command.at(0)));
   if (std::getenv("OMP_NUM_THREADS") == nullptr) {
     variables.push_back(fmt::format("OMP_NUM_THREADS={}", std::max(share.cores_per_worker, 1U)));
   }

@@ -9,6 +9,8 @@ target_link_libraries(tidemark PRIVATE tidemark_worker tidemark_restart_system)
 if(TIDEMARK_HAS_RESTART)
   # The shared C++ library would allocate with the program's operator new.
   target_link_options(tidemark PRIVATE -static-libstdc++)
+  # A restore must precede the constructors of other libraries, which may truncate files.
+  target_link_options(tidemark PRIVATE LINKER:-z,initfirst)
 endif()
 set(export_map ${CMAKE_CURRENT_SOURCE_DIR}/api/exports.map)
 # Lazy binding would need kilobytes of stack inside the fault handler, and would bind the

@@ -1,8 +1,10 @@
 """Loads libtidemark, and converts its statuses to exceptions."""
 
+import contextlib
 import ctypes
 import functools
 import os
+import sys
 from pathlib import Path
 from typing import Any, Iterator
 
@@ -56,11 +58,24 @@ def _find_library() -> str:
     return _LIBRARY_NAME
 
 
+@contextlib.contextmanager
+def export_variable(name: str, value: str) -> Iterator[None]:
+    """Passes `value` to libtidemark in the environment, for the duration of the block."""
+    os.putenv(name, value)
+    try:
+        yield
+    finally:
+        os.unsetenv(name)
+
+
 @functools.cache
 def load_library() -> ctypes.CDLL:
     """Loads the library on first use, so that the package can be imported outside a job."""
+    # A restart restores only the script that took the checkpoint, and not others of its wrapper.
+    script_name = os.path.basename(sys.argv[0]) if sys.argv else ""
     try:
-        library = ctypes.CDLL(_find_library())
+        with export_variable("TIDEMARK_SCRIPT", script_name):
+            library = ctypes.CDLL(_find_library())
     except OSError as error:
         raise Error(
             f"{error}; start the program with `tidemark run [options] -- python3 PROGRAM`, "
@@ -89,6 +104,9 @@ def check_unsigned(description: str, value: int, bit_count: int = 64) -> int:
 
 
 # Loading the library replaces a restarted process with its checkpoint. The statements between the
-# import and the first call, which may truncate files, must not run again.
-if "TIDEMARK_RESTORE" in os.environ:
-    load_library()
+# import and the first call, which may truncate files, must not run again. The first process loads
+# it here too, so that the library sees the same working directory in both.
+if "TIDEMARK_CHANNEL" in os.environ:
+    # The first call reports the error.
+    with contextlib.suppress(Error):
+        load_library()

@@ -28,6 +28,8 @@ struct ImageHeader {
   uint64_t thread_pointer = 0;
   uint64_t stack_pointer = 0;
   uint64_t entry_address = 0;
+  // See set_image_label().
+  uint64_t label = 0;
   // The result of describe_processor(), terminated by a null character.
   std::array<char, 1024> processor{};
 };

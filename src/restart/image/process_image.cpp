@@ -34,6 +34,7 @@ struct ImageState {
 };
 
 ImageState* image_state = nullptr;
+uint64_t image_label = 0;
 
 std::optional<std::string> find_instrumentation() {
   const bool has_sanitizer = ::dlsym(RTLD_DEFAULT, "__sanitizer_install_malloc_and_free_hooks");
@@ -57,6 +58,7 @@ void save_process(ImageHeader& header) {
     state.result.message = "/proc/self/stat or /proc/self/timers is unreadable";
     return;
   }
+  header.label = image_label;
   state.processor.copy(header.processor.data(), header.processor.size() - 1);
   // The library's threads still run.
   lock_library_heap();
@@ -110,6 +112,15 @@ SaveResult save_image(int descriptor, AddressRange shared_range) {
 
 uint64_t measure_image(AddressRange shared_range) {
   return save_memory(kNoImageDescriptor, {}, shared_range).size_bytes;
+}
+
+void set_image_label(uint64_t label) { image_label = label; }
+
+std::optional<uint64_t> read_image_label(int descriptor) {
+  ImageHeader header;
+  const bool is_image = std::cmp_equal(::pread(descriptor, &header, sizeof header, 0), sizeof header) &&
+                        header.magic == kImageMagic;
+  return is_image ? std::optional(header.label) : std::nullopt;
 }
 
 void restore_image(int descriptor, uint64_t offset, std::string_view message) {

@@ -71,6 +71,11 @@ struct SaveResult {
 // for any thread.
 uint64_t measure_image(AddressRange shared_range);
 
+// All later images of this process, and of those that restore them, have `label`.
+void set_image_label(uint64_t label);
+// Returns the label of the image at offset 0 of `descriptor`, or nothing if there is no image.
+std::optional<uint64_t> read_image_label(int descriptor);
+
 // Replaces this process with the image at `offset` of the regular or memory file `descriptor`.
 // Other data may follow the image. All descriptors remain open, and all mappings disappear.
 // The process must have one thread (see count_threads()), no POSIX timer and no call filter.

@@ -88,7 +88,10 @@ void connect_worker() {
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
 }
 
-[[gnu::constructor]] void prepare_process(int /*argument_count*/, char** arguments) {
+[[gnu::constructor]] void prepare_process(int /*argument_count*/, char** arguments,
+                                          char** environment) {
+  // With -z initfirst, this precedes the constructor of the C library, which assigns the same.
+  if (environ == nullptr) environ = environment;
   restore_checkpoint_if_requested(arguments);
 }
 
@@ -103,6 +106,7 @@ tdm_status initialize_worker(unsigned flags) {
         flags));
   }
   if (worker != nullptr) throw std::invalid_argument("called again after it failed");
+  restore_deferred_checkpoint();
   connect_worker();
   worker.load()->initialize_rank((flags & TDM_RESTARTABLE) != 0, (flags & TDM_RESUMABLE) != 0);
   phase = Phase::running;

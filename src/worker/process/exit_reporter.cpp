@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <cstdio>
 #include <cstdlib>
 #include <thread>
 
@@ -21,6 +22,7 @@ constexpr std::array kReportedSignals{SIGABRT, SIGALRM, SIGFPE,  SIGILL, SIGPIPE
                                       SIGSYS,  SIGTRAP, SIGXCPU, SIGXFSZ};
 
 ExitCallback exit_callback = nullptr;
+bool has_successful_quick_exit = false;
 
 // The application's latest two handlers of SIGTERM. Each has its own kernel handler, by which
 // to_application_handler() finds the previous one after it was replaced.
@@ -56,9 +58,35 @@ void wrap_immediate_exit(int status) {
   ::_exit(status);
 }
 
+void report_failure_status(int status) {
+  if ((status & 0xff) != 0) report_exit_status(status);
+}
+
 void wrap_quick_exit(int status) {
-  report_exit_status(status);
+  report_failure_status(status);
+  has_successful_quick_exit = (status & 0xff) == 0;
   std::quick_exit(status);
+}
+
+// Success is reported last, so that a kill during an exit handler restarts the rank. Handlers run in
+// the reverse order of their registration.
+[[gnu::constructor]] void register_last_quick_exit_handler() {
+  std::at_quick_exit([] {
+    if (has_successful_quick_exit) report_exit_status(0);
+  });
+}
+
+// A handler that a destructor registers follows the destructors of all libraries.
+[[gnu::destructor]] void register_last_exit_handler() {
+  if (exit_callback == nullptr) return;
+  ::on_exit(
+      [](int status, void*) {
+        if ((status & 0xff) != 0) return;
+        // This is the final flush of exit(). Unlike fflush(), it waits for no stream's lock.
+        ::fcloseall();
+        report_exit_status(status);
+      },
+      nullptr);
 }
 
 }  // namespace
@@ -66,7 +94,7 @@ void wrap_quick_exit(int status) {
 void install_exit_reporter(ExitCallback callback) {
   exit_callback = callback;
   record_process_identity();
-  ::on_exit([](int status, void*) { report_exit_status(status); }, nullptr);
+  ::on_exit([](int status, void*) { report_failure_status(status); }, nullptr);
   for (const int signal : kReportedSignals) {
     struct sigaction action {};
     check_system_call(::sigaction(signal, nullptr, &action), "sigaction");

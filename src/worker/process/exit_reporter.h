@@ -10,7 +10,8 @@ namespace tidemark {
 using ExitCallback = void (*)(int wait_status);
 
 // From then on, `callback` precedes the end of the process by an exit function or by the default
-// action of a signal that the program itself causes. Call it once. Throws std::system_error.
+// action of a signal that the program itself causes. For status 0 it follows all exit handlers.
+// Call it once. Throws std::system_error.
 void install_exit_reporter(ExitCallback callback);
 
 // Runs the callback, unless this is a child process. It is async-signal-safe.

@@ -4,8 +4,10 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
+#include <gnu/lib-names.h>
 
 #include <cstdlib>
+#include <filesystem>
 
 #include "channel/worker_channel.h"
 #include "restart/image/process_image.h"
@@ -13,7 +15,13 @@
 namespace tidemark {
 namespace {
 
+namespace fs = std::filesystem;
+
 constexpr size_t kChannelDescriptorCount = 4;
+// The Python package sets it to the name of the main script while it loads this library.
+constexpr const char* kScriptVariable = "TIDEMARK_SCRIPT";
+// Marks the process that execute_with_library_preloaded() has started.
+constexpr const char* kPreloadVariable = "TIDEMARK_RESTORE_PRELOADED";
 
 struct RestoreMessage {
   std::string descriptors;
@@ -23,6 +31,7 @@ struct RestoreMessage {
 
 // That of the rank's first process, which images keep. Never destroyed.
 constinit const Invocation* first_invocation = nullptr;
+constinit char** program_arguments = nullptr;
 
 // Calls nothing that may allocate with malloc().
 std::vector<int> parse_descriptors(const std::string& list) {
@@ -48,31 +57,47 @@ std::string move_descriptors(const std::string& list) {
   return fmt::to_string(fmt::join(descriptors, ","));
 }
 
-// An interpreter may have started threads before it loaded this library.
-[[noreturn]] void execute_with_library_preloaded(char** arguments) {
-  Dl_info library{};
-  ::dladdr(reinterpret_cast<void*>(&restore_checkpoint_if_requested), &library);
-  const char* preloaded_path = std::getenv("LD_PRELOAD");
-  if (preloaded_path != nullptr && std::string_view(preloaded_path) == library.dli_fname) {
+// Tells the programs of one wrapper apart. It omits the arguments' values and the directories, which
+// the wrapper may choose anew, as with `$$` or mktemp.
+uint64_t hash_program_identity(const Invocation& invocation) {
+  std::error_code ignored_error;
+  const char* script_name = std::getenv(kScriptVariable);
+  return std::hash<std::string>{}(fmt::format(
+      "{}/{}/{}", fs::read_symlink("/proc/self/exe", ignored_error).filename().string(),
+      script_name == nullptr ? "" : script_name, invocation.size()));
+}
+
+bool is_restore_requested() {
+  return std::getenv(kChannelVariable) != nullptr && std::getenv(kRestoreVariable) != nullptr;
+}
+
+// True if another process of this rank has initialized, or has restored the checkpoint.
+bool is_channel_claimed() { return WorkerChannel::is_claimed(std::getenv(kChannelVariable)); }
+
+// The new process has one thread and no timer, and restores the checkpoint in its first constructor.
+[[noreturn]] void execute_with_library_preloaded() {
+  if (std::getenv(kPreloadVariable) != nullptr) {
     throw std::runtime_error("a library starts threads before libtidemark can restore the process");
   }
-  ::setenv("LD_PRELOAD", library.dli_fname, 1);
-  ::execv("/proc/self/exe", arguments);
+  Dl_info library{};
+  ::dladdr(reinterpret_cast<void*>(&restore_checkpoint_if_requested), &library);
+  // The new process must describe the same invocation. The library's path may be relative to it.
+  fs::current_path(first_invocation->front());
+  // LD_PRELOAD has no escape for the spaces and colons of a path.
+  const int descriptor = check_system_call(::open(library.dli_fname, O_PATH), library.dli_fname);
+  // Only the last library with -z initfirst is first, and before glibc 2.34 libpthread has it too.
+  ::setenv("LD_PRELOAD", fmt::format("{} /proc/self/fd/{}", LIBPTHREAD_SO, descriptor).c_str(), 1);
+  ::setenv(kPreloadVariable, "1", 1);
+  ::execv("/proc/self/exe", program_arguments);
   throw std::system_error(errno, std::generic_category(), "executing /proc/self/exe");
 }
 
-}  // namespace
-
-void restore_checkpoint_if_requested(char** arguments) {
-  const char* channel_variable = std::getenv(kChannelVariable);
-  const char* restore_variable = std::getenv(kRestoreVariable);
-  first_invocation = new Invocation(describe_invocation(arguments));
-  if (channel_variable == nullptr || restore_variable == nullptr) return;
-  std::string channel_descriptors = channel_variable;
+[[noreturn]] void restore_checkpoint(bool needs_new_process) {
+  std::string channel_descriptors = std::getenv(kChannelVariable);
   std::string reason;
   try {
-    if (count_threads() > 1) execute_with_library_preloaded(arguments);
-    const std::string files = move_descriptors(restore_variable);
+    if (needs_new_process) execute_with_library_preloaded();
+    const std::string files = move_descriptors(std::getenv(kRestoreVariable));
     channel_descriptors = move_descriptors(channel_descriptors);
     const RestoreMessage message{channel_descriptors + "," + files, *first_invocation};
     const Bytes bytes = encode_value(message);
@@ -89,6 +114,26 @@ void restore_checkpoint_if_requested(char** arguments) {
     fmt::print(stderr, "tidemark: {}; {}\n", reason, error.what());
   }
   std::_Exit(EXIT_FAILURE);
+}
+
+}  // namespace
+
+void restore_checkpoint_if_requested(char** arguments) {
+  program_arguments = arguments;
+  first_invocation = new Invocation(describe_invocation(arguments));
+  const uint64_t program_hash = hash_program_identity(*first_invocation);
+  set_image_label(program_hash);
+  if (!is_restore_requested()) return;
+  if (std::getenv(kCommandVariable) != nullptr && std::getenv(kPreloadVariable) == nullptr) {
+    const int checkpoint = parse_descriptors(std::getenv(kRestoreVariable)).at(0);
+    if (read_image_label(checkpoint) != program_hash || is_channel_claimed()) return;
+  }
+  // An interpreter may have started threads before it loaded this library.
+  restore_checkpoint(/*needs_new_process=*/count_threads() > 1);
+}
+
+void restore_deferred_checkpoint() {
+  if (is_restore_requested() && !is_channel_claimed()) restore_checkpoint(/*needs_new_process=*/true);
 }
 
 RestoreInputs decode_restore_inputs(const std::string& message) {

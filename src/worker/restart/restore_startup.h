@@ -18,8 +18,11 @@ struct RestoreInputs {
 };
 
 // For a constructor of the library, which passes the arguments of main(). If kRestoreVariable is
-// set, it does not return: it replaces the process with the image, or reports why it cannot.
+// set and this is the program that took the checkpoint, it does not return: it replaces the process
+// with the image, or reports why it cannot.
 void restore_checkpoint_if_requested(char** arguments);
+// For tdm_init_worker. It does the same for a program that the constructor has not recognized.
+void restore_deferred_checkpoint();
 
 // Decodes the message with which save_image() returns in the restored process.
 RestoreInputs decode_restore_inputs(const std::string& message);
