@@ -73,7 +73,7 @@ script runs again with another process ID.
 | Start in `main` if the arguments differ | Only for restartable programs, and it exposes the mistakes in phases again |
 | Checkpoint the script too | Pipes and a whole process tree |
 | Link whatever was modified under the old names | Walks directories, and takes other ranks' files |
-| **At the exit, link the files that the program wrote to their new names** | Misses names from the environment, and files of subprocesses |
+| **At the exit, link the files that the program wrote to their new names** | Misses the files of subprocesses |
 
 Links remove nothing, so a rank that still uses the old name is unaffected.
 

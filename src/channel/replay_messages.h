@@ -16,6 +16,11 @@ inline constexpr const char* kRestoreVariable = "TIDEMARK_RESTORE";
 // Accompanies kRestoreVariable if the job's command runs again, and has its first word. That may
 // be a wrapper, which also starts other programs that load the library.
 inline constexpr const char* kCommandVariable = "TIDEMARK_RESTORE_COMMAND";
+// The same, with the time of the command's start in nanoseconds of CLOCK_REALTIME_COARSE, which is
+// the clock of file timestamps.
+inline constexpr const char* kStartTimeVariable = "TIDEMARK_RESTORE_TIME";
+// The same, with the names of the node's environment variables, each between two equals signs.
+inline constexpr const char* kInheritedNamesVariable = "TIDEMARK_RESTORE_INHERITED";
 
 struct ReplaySettings {
   // The CommitRequests after the checkpoint that the replay repeats. The log may continue after

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <strings.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <fstream>
@@ -64,6 +65,18 @@ bool is_thread_binding_requested() {
   return std::getenv("OMP_PLACES") != nullptr;
 }
 
+void add_restore_variables(std::vector<std::string>& variables, const NodeOptions& options) {
+  variables.push_back(fmt::format("{}={}", kCommandVariable, options.command.at(0)));
+  timespec now{};
+  ::clock_gettime(CLOCK_REALTIME_COARSE, &now);
+  variables.push_back(fmt::format("{}={}{:09}", kStartTimeVariable, now.tv_sec, now.tv_nsec));
+  std::string names = "=";
+  for (char** entry = environ; *entry != nullptr; ++entry) {
+    names += std::string_view(*entry).substr(0, std::string_view(*entry).find('=') + 1);
+  }
+  variables.push_back(fmt::format("{}={}", kInheritedNamesVariable, names));
+}
+
 }  // namespace
 
 uint32_t count_usable_cores() {
@@ -104,7 +117,7 @@ void add_worker_environment(SubprocessOptions& process, const NodeOptions& optio
   variables.push_back(fmt::format("TIDEMARK_RANK={}", to_index(rank)));
   variables.push_back(fmt::format("TIDEMARK_WORKER_COUNT={}", options.layout.worker_count));
   variables.push_back(fmt::format("TIDEMARK_LOCAL_RANK={}", slot_index));
-  if (is_replay) variables.push_back(fmt::format("{}={}", kCommandVariable, options.command.at(0)));
+  if (is_replay) add_restore_variables(variables, options);
   if (std::getenv("OMP_NUM_THREADS") == nullptr) {
     variables.push_back(fmt::format("OMP_NUM_THREADS={}", std::max(share.cores_per_worker, 1U)));
   }

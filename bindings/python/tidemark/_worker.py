@@ -2,17 +2,33 @@
 
 import faulthandler
 import io
+import os
 import sys
-from types import TracebackType
+from types import ModuleType, TracebackType
 from typing import Optional
 
-from ._library import check_status, load_library
+from ._library import check_status, export_variable, load_library
 from ._synchronization import check_can_synchronize
 
 _RESTARTABLE = 1
 _RETURN_ERRORS = 2
 _RESUMABLE = 4
 _STDERR_DESCRIPTOR = 2
+
+
+def _list_modules() -> list[str]:
+    """Returns the files of the imported modules. Extension modules count as libraries instead."""
+    # Any other access to an attribute would execute a lazily loaded module.
+    paths = (
+        object.__getattribute__(module, "__dict__").get("__file__")
+        for module in list(sys.modules.values())
+        if issubclass(type(module), ModuleType)
+    )
+    return [
+        path
+        for path in paths
+        if isinstance(path, str) and not path.endswith(".so") and os.path.isfile(path)
+    ]
 
 
 class Worker:
@@ -29,7 +45,9 @@ class Worker:
             faulthandler.enable(_STDERR_DESCRIPTOR)
         flags = _RETURN_ERRORS | (_RESTARTABLE if restartable else 0)
         flags |= _RESUMABLE if resumable else 0
-        check_status(library.tdm_init_worker(flags))
+        # A rank that starts again in main is refused if one of these files has changed.
+        with export_variable("TIDEMARK_MODULES", "\n".join(_list_modules()) if restartable else ""):
+            check_status(library.tdm_init_worker(flags))
         # Output goes to a pipe, where a failure would lose buffered lines.
         if isinstance(sys.stdout, io.TextIOWrapper):
             sys.stdout.reconfigure(line_buffering=True)

@@ -76,10 +76,6 @@ void add_device_translation(int descriptor, const FileLocation& expected) {
   ++device_count;
 }
 
-bool is_on_other_host(const FileLocation& location) {
-  return location.host_id != 0 && location.host_id != get_host_id();
-}
-
 bool is_same_file(const FileLocation& expected, const FileLocation& present) {
   if (expected.inode == 0) return true;
   if (is_on_other_host(expected) || expected.is_on_read_only_mount) {
@@ -124,6 +120,10 @@ FileLocation locate_file(int descriptor) {
         extended_status.stx_btime.tv_sec * 1'000'000'000 + extended_status.stx_btime.tv_nsec;
   }
   return location;
+}
+
+bool is_on_other_host(const FileLocation& location) {
+  return location.host_id != 0 && location.host_id != get_host_id();
 }
 
 void prepare_file_search(std::vector<PathChange> changes) {

@@ -38,6 +38,7 @@ struct PathChange {
 // The target of /proc/self/fd/N, with /proc/self for the process's own directory.
 std::string read_descriptor_path(int descriptor);
 FileLocation locate_file(int descriptor);
+bool is_on_other_host(const FileLocation& location);
 
 // Call in a restored process, before the functions below.
 void prepare_file_search(std::vector<PathChange> changes);

@@ -9,6 +9,7 @@
 #include "restart/calls/file_locks.h"
 #include "restart/calls/file_repair.h"
 #include "restart/calls/live_calls.h"
+#include "restart/calls/output_sizes.h"
 #include "restart/calls/path_changes.h"
 #include "restart/calls/saved_descriptors.h"
 #include "restart/calls/write_run.h"
@@ -172,6 +173,7 @@ long replay_call(const Call& call) {
   const CallRecord& record =
       expect_record(CallRecordKind::call, call.number, call.compute_checksum(), call.name);
   mark_descriptor_used(call.get_descriptor());
+  if (!log_state.is_detached) update_output_sizes(call, record);
   if (record.kind == CallRecordKind::intent) {
     if (log_state.is_detached) fail_replay(FixedMessage("the log has no result of {}", call.name));
     check_descriptor_restored(call.get_descriptor());

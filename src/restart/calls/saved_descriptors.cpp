@@ -8,6 +8,7 @@
 
 #include "restart/calls/file_locks.h"
 #include "restart/calls/file_repair.h"
+#include "restart/calls/output_sizes.h"
 #include "restart/calls/path_changes.h"
 #include "restart/calls/written_paths.h"
 #include "restart/image/process_image.h"
@@ -273,6 +274,7 @@ std::optional<std::string> save_descriptors() {
     if (!S_ISREG(status.st_mode)) continue;
     if (auto reason = save_file(saved, status, contents_size)) return reason;
   }
+  measure_output_sizes(*checkpoint_descriptors);
   return std::nullopt;
 }
 
@@ -360,6 +362,7 @@ void check_descriptor_restored(int descriptor) {
 }
 
 void check_outputs_restored() {
+  check_output_sizes();
   if (!std::exchange(has_missing_output, false)) return;
   for (const int descriptor : list_application_descriptors()) {
     if (get_descriptor_state(descriptor).is_missing_output) check_descriptor_restored(descriptor);

@@ -13,9 +13,15 @@ namespace {
 
 constexpr size_t kMaxPathCount = size_t{1} << 16;
 
+struct Paths {
+  std::set<std::string> written;
+  // See take_changed_paths().
+  std::set<std::string> changed;
+};
+
 constinit std::mutex paths_mutex;
 // Never destroyed: exit handlers write files too.
-constinit std::set<std::string>* written_paths = nullptr;
+constinit Paths* written_paths = nullptr;
 
 // With signals blocked, no handler waits for its own thread, and no image has the mutex locked.
 template <class Function>
@@ -26,11 +32,17 @@ void access_paths(Function&& function) {
   {
     const LibraryScope scope;
     const std::scoped_lock lock(paths_mutex);
-    if (written_paths == nullptr) written_paths = new std::set<std::string>;
+    if (written_paths == nullptr) written_paths = new Paths;
     function(*written_paths);
   }
   call_kernel(SYS_rt_sigprocmask, SIG_SETMASK, &old_signals, nullptr, sizeof old_signals);
 }
+
+void insert_path(std::set<std::string>& paths, const std::string& path) {
+  if (!path.empty() && paths.size() < kMaxPathCount) paths.insert(path);
+}
+
+}  // namespace
 
 std::string to_absolute_path(int directory, const char* path) {
   if (path[0] == '/') return path;
@@ -41,32 +53,67 @@ std::string to_absolute_path(int directory, const char* path) {
   return fmt::format("{}/{}", working_directory.c_str(), path);
 }
 
-}  // namespace
-
 void add_written_path(int directory, const char* path) {
   // A child may have inherited the mutex locked.
   if (get_real_process_id() != log_state.process_id) return;
-  access_paths([&](std::set<std::string>& paths) {
-    if (paths.size() < kMaxPathCount) paths.insert(to_absolute_path(directory, path));
-  });
+  access_paths(
+      [&](Paths& paths) { insert_path(paths.written, to_absolute_path(directory, path)); });
+}
+
+ChangedPaths find_changed_paths(const Call& call) {
+  const auto get_path = [&](size_t index) {
+    return to_absolute_path(AT_FDCWD, reinterpret_cast<const char*>(call.arguments[index]));
+  };
+  const auto get_relative_path = [&](size_t index) {
+    return to_absolute_path(static_cast<int>(call.arguments[index]),
+                            reinterpret_cast<const char*>(call.arguments[index + 1]));
+  };
+  if ((call.get_open_flags() & O_ACCMODE) != O_RDONLY) {
+    return {.target = to_absolute_path(call.get_directory(), call.get_path())};
+  }
+  switch (call.number) {
+    case SYS_rename:
+      return {get_path(0), get_path(1)};
+    case SYS_renameat:
+    case SYS_renameat2:
+      return {get_relative_path(0), get_relative_path(2)};
+    case SYS_link:
+      return {.target = get_path(1)};
+    case SYS_linkat:
+      return {.target = get_relative_path(2)};
+    case SYS_unlink:
+    case SYS_truncate:
+      return {.source = get_path(0)};
+    case SYS_unlinkat:
+      return {.source = get_relative_path(0)};
+    default:
+      return {};
+  }
 }
 
 void track_written_path(const Call& call) {
-  if ((call.get_open_flags() & O_ACCMODE) != O_RDONLY) {
-    add_written_path(call.get_directory(), call.get_path());
-  } else if (call.number == SYS_rename || call.number == SYS_link) {
-    add_written_path(AT_FDCWD, reinterpret_cast<const char*>(call.arguments[1]));
-  } else if (call.number == SYS_renameat || call.number == SYS_renameat2 ||
-             call.number == SYS_linkat) {
-    add_written_path(static_cast<int>(call.arguments[2]),
-                     reinterpret_cast<const char*>(call.arguments[3]));
-  }
+  const bool may_change_path = (call.get_open_flags() & O_ACCMODE) != O_RDONLY ||
+                               call.number == SYS_truncate || call.effect == Effect::create_path ||
+                               call.effect == Effect::remove_path;
+  if (!may_change_path || get_real_process_id() != log_state.process_id) return;
+  access_paths([&](Paths& paths) {
+    const auto [source, target] = find_changed_paths(call);
+    insert_path(paths.written, target);
+    insert_path(paths.changed, source);
+    insert_path(paths.changed, target);
+  });
+}
+
+std::set<std::string> take_changed_paths() {
+  std::set<std::string> result;
+  access_paths([&](Paths& paths) { result.swap(paths.changed); });
+  return result;
 }
 
 std::vector<std::string> get_written_paths() {
   std::vector<std::string> result;
   access_paths(
-      [&](const std::set<std::string>& paths) { result.assign(paths.begin(), paths.end()); });
+      [&](const Paths& paths) { result.assign(paths.written.begin(), paths.written.end()); });
   return result;
 }
 

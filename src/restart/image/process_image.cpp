@@ -118,8 +118,9 @@ void set_image_label(uint64_t label) { image_label = label; }
 
 std::optional<uint64_t> read_image_label(int descriptor) {
   ImageHeader header;
-  const bool is_image = std::cmp_equal(::pread(descriptor, &header, sizeof header, 0), sizeof header) &&
-                        header.magic == kImageMagic;
+  const bool is_image =
+      std::cmp_equal(::pread(descriptor, &header, sizeof header, 0), sizeof header) &&
+      header.magic == kImageMagic;
   return is_image ? std::optional(header.label) : std::nullopt;
 }
 

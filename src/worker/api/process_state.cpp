@@ -90,9 +90,7 @@ void connect_worker() {
 
 [[gnu::constructor]] void prepare_process(int /*argument_count*/, char** arguments,
                                           char** environment) {
-  // With -z initfirst, this precedes the constructor of the C library, which assigns the same.
-  if (environ == nullptr) environ = environment;
-  restore_checkpoint_if_requested(arguments);
+  restore_checkpoint_if_requested(arguments, environment);
 }
 
 }  // namespace

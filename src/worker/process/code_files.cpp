@@ -3,15 +3,20 @@
 #include <link.h>
 #include <sys/auxv.h>
 
+#include <cstdlib>
 #include <cstring>
 #include <fstream>
 #include <span>
+#include <sstream>
 
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
 namespace tidemark {
 namespace {
+
+// During tdm_init_worker, the Python package lists the imported modules in it, one path per line.
+constexpr const char* kModulesVariable = "TIDEMARK_MODULES";
 
 using CodeHashes = std::map<std::string, uint64_t>;
 
@@ -69,6 +74,10 @@ CodeHashes hash_code_files() {
   for (std::string argument; std::getline(arguments, argument, '\0');) {
     if (argument.ends_with(".py")) hashes[argument] = hash_text(read_contents(argument));
   }
+  const char* module_paths = std::getenv(kModulesVariable);
+  std::istringstream modules(module_paths == nullptr ? "" : module_paths);
+  for (std::string path; std::getline(modules, path);)
+    hashes[path] = hash_text(read_contents(path));
   return hashes;
 }
 

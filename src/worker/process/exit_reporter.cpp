@@ -68,8 +68,8 @@ void wrap_quick_exit(int status) {
   std::quick_exit(status);
 }
 
-// Success is reported last, so that a kill during an exit handler restarts the rank. Handlers run in
-// the reverse order of their registration.
+// Success is reported last, so that a kill during an exit handler restarts the rank. Handlers run
+// in the reverse order of their registration.
 [[gnu::constructor]] void register_last_quick_exit_handler() {
   std::at_quick_exit([] {
     if (has_successful_quick_exit) report_exit_status(0);

@@ -2,8 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <cctype>
 #include <filesystem>
+#include <fstream>
 #include <optional>
 
 namespace tidemark {
@@ -34,11 +36,19 @@ std::optional<size_t> find_name(const std::string& path, const Invocation& invoc
   return result;
 }
 
-void link_output(const fs::path& path, const fs::path& target, bool replaces_empty_file) {
+bool is_prefix_of(const fs::path& prefix_path, const fs::path& path) {
+  using Iterator = std::istreambuf_iterator<char>;
+  std::ifstream prefix(prefix_path, std::ios::binary);
+  std::ifstream file(path, std::ios::binary);
+  return prefix && std::mismatch(Iterator(prefix), Iterator(), Iterator(file), Iterator()).first ==
+                       Iterator();
+}
+
+void link_output(const fs::path& path, const fs::path& target, bool replaces_prefix) {
   if (!fs::is_regular_file(path)) return;
   if (fs::exists(target)) {
     if (fs::equivalent(path, target)) return;
-    if (replaces_empty_file && fs::is_regular_file(target) && fs::is_empty(target))
+    if (replaces_prefix && fs::is_regular_file(target) && is_prefix_of(target, path))
       fs::remove(target);
   }
   fs::create_directories(target.parent_path());
@@ -63,6 +73,22 @@ Invocation describe_invocation(char** arguments) {
   return invocation;
 }
 
+PathVariables describe_path_variables(char** environment) {
+  std::error_code ignored_error;
+  const fs::path directory = fs::current_path(ignored_error);
+  PathVariables variables;
+  for (; environment != nullptr && *environment != nullptr; ++environment) {
+    const std::string_view entry = *environment;
+    const size_t name_size = entry.find('=');
+    const std::string_view value = entry.substr(name_size + 1);
+    if (!entry.starts_with("TIDEMARK_") &&
+        value.find_first_not_of("0123456789") != std::string_view::npos) {
+      variables.emplace(entry.substr(0, name_size), directory / value);
+    }
+  }
+  return variables;
+}
+
 std::vector<std::string> link_outputs(const std::vector<std::string>& written_paths,
                                       Invocation first, Invocation current) {
   if (first.size() != current.size() || first == current) return {};
@@ -76,7 +102,7 @@ std::vector<std::string> link_outputs(const std::vector<std::string>& written_pa
     const std::string suffix = path.substr(first[*index].size());
     const std::string target = current[*index] + suffix;
     try {
-      link_output(path, target, /*replaces_empty_file=*/suffix.empty());
+      link_output(path, target, /*replaces_prefix=*/suffix.empty());
     } catch (const fs::filesystem_error& error) {
       errors.push_back(fmt::format(
           "the restarted program has written {}, and its wrapper script now expects it as {}, but "

@@ -6,10 +6,13 @@
 #include <fmt/ranges.h>
 #include <gnu/lib-names.h>
 
+#include <charconv>
 #include <cstdlib>
+#include <cstring>
 #include <filesystem>
 
 #include "channel/worker_channel.h"
+#include "restart/calls/output_sizes.h"
 #include "restart/image/process_image.h"
 
 namespace tidemark {
@@ -26,12 +29,18 @@ constexpr const char* kPreloadVariable = "TIDEMARK_RESTORE_PRELOADED";
 struct RestoreMessage {
   std::string descriptors;
   Invocation invocation;
-  TIDEMARK_FIELDS(descriptors, invocation)
+  // Those that the wrapper has added to the node's environment.
+  PathVariables variables;
+  int64_t rerun_start_time_ns = 0;
+  TIDEMARK_FIELDS(descriptors, invocation, variables, rerun_start_time_ns)
 };
 
 // That of the rank's first process, which images keep. Never destroyed.
 constinit const Invocation* first_invocation = nullptr;
 constinit char** program_arguments = nullptr;
+constinit const PathVariables* first_variables = nullptr;
+// This process is the job's command itself, and none of its code has preceded the restore.
+constinit bool is_first_code = false;
 
 // Calls nothing that may allocate with malloc().
 std::vector<int> parse_descriptors(const std::string& list) {
@@ -57,14 +66,14 @@ std::string move_descriptors(const std::string& list) {
   return fmt::to_string(fmt::join(descriptors, ","));
 }
 
-// Tells the programs of one wrapper apart. It omits the arguments' values and the directories, which
-// the wrapper may choose anew, as with `$$` or mktemp.
+// Tells the programs of one wrapper apart. It omits the arguments' values and the directories,
+// which the wrapper may choose anew, as with `$$` or mktemp.
 uint64_t hash_program_identity(const Invocation& invocation) {
   std::error_code ignored_error;
   const char* script_name = std::getenv(kScriptVariable);
-  return std::hash<std::string>{}(fmt::format(
-      "{}/{}/{}", fs::read_symlink("/proc/self/exe", ignored_error).filename().string(),
-      script_name == nullptr ? "" : script_name, invocation.size()));
+  return std::hash<std::string>{}(
+      fmt::format("{}/{}/{}", fs::read_symlink("/proc/self/exe", ignored_error).filename().string(),
+                  script_name == nullptr ? "" : script_name, invocation.size()));
 }
 
 bool is_restore_requested() {
@@ -74,7 +83,8 @@ bool is_restore_requested() {
 // True if another process of this rank has initialized, or has restored the checkpoint.
 bool is_channel_claimed() { return WorkerChannel::is_claimed(std::getenv(kChannelVariable)); }
 
-// The new process has one thread and no timer, and restores the checkpoint in its first constructor.
+// The new process has one thread and no timer, and restores the checkpoint in its first
+// constructor.
 [[noreturn]] void execute_with_library_preloaded() {
   if (std::getenv(kPreloadVariable) != nullptr) {
     throw std::runtime_error("a library starts threads before libtidemark can restore the process");
@@ -92,6 +102,20 @@ bool is_channel_claimed() { return WorkerChannel::is_claimed(std::getenv(kChanne
   throw std::system_error(errno, std::generic_category(), "executing /proc/self/exe");
 }
 
+RestoreMessage build_restore_message(const std::string& descriptors) {
+  RestoreMessage message{descriptors, *first_invocation};
+  const char* start_time = std::getenv(kStartTimeVariable);
+  const char* inherited_names = std::getenv(kInheritedNamesVariable);
+  if (is_first_code || start_time == nullptr || inherited_names == nullptr) return message;
+  std::from_chars(start_time, start_time + std::strlen(start_time), message.rerun_start_time_ns);
+  for (const auto& [name, path] : *first_variables) {
+    if (std::strstr(inherited_names, fmt::format("={}=", name).c_str()) == nullptr) {
+      message.variables[name] = path;
+    }
+  }
+  return message;
+}
+
 [[noreturn]] void restore_checkpoint(bool needs_new_process) {
   std::string channel_descriptors = std::getenv(kChannelVariable);
   std::string reason;
@@ -99,8 +123,7 @@ bool is_channel_claimed() { return WorkerChannel::is_claimed(std::getenv(kChanne
     if (needs_new_process) execute_with_library_preloaded();
     const std::string files = move_descriptors(std::getenv(kRestoreVariable));
     channel_descriptors = move_descriptors(channel_descriptors);
-    const RestoreMessage message{channel_descriptors + "," + files, *first_invocation};
-    const Bytes bytes = encode_value(message);
+    const Bytes bytes = encode_value(build_restore_message(channel_descriptors + "," + files));
     restore_image(parse_descriptors(files).at(0), 0,
                   {reinterpret_cast<const char*>(bytes.data()), bytes.size()});
   } catch (const std::exception& error) {
@@ -118,13 +141,19 @@ bool is_channel_claimed() { return WorkerChannel::is_claimed(std::getenv(kChanne
 
 }  // namespace
 
-void restore_checkpoint_if_requested(char** arguments) {
+void restore_checkpoint_if_requested(char** arguments, char** environment) {
+  // With -z initfirst, this precedes the constructor of the C library, which assigns the same.
+  const bool is_first_constructor = environ == nullptr;
+  if (is_first_constructor) environ = environment;
   program_arguments = arguments;
+  first_variables = new PathVariables(describe_path_variables(environ));
   first_invocation = new Invocation(describe_invocation(arguments));
   const uint64_t program_hash = hash_program_identity(*first_invocation);
   set_image_label(program_hash);
   if (!is_restore_requested()) return;
-  if (std::getenv(kCommandVariable) != nullptr && std::getenv(kPreloadVariable) == nullptr) {
+  const char* command = std::getenv(kCommandVariable);
+  if (command != nullptr && std::getenv(kPreloadVariable) == nullptr) {
+    is_first_code = is_first_constructor && std::string_view(command) == arguments[0];
     const int checkpoint = parse_descriptors(std::getenv(kRestoreVariable)).at(0);
     if (read_image_label(checkpoint) != program_hash || is_channel_claimed()) return;
   }
@@ -133,12 +162,19 @@ void restore_checkpoint_if_requested(char** arguments) {
 }
 
 void restore_deferred_checkpoint() {
-  if (is_restore_requested() && !is_channel_claimed()) restore_checkpoint(/*needs_new_process=*/true);
+  if (is_restore_requested() && !is_channel_claimed())
+    restore_checkpoint(/*needs_new_process=*/true);
 }
 
 RestoreInputs decode_restore_inputs(const std::string& message) {
   auto decoded =
       decode_value<RestoreMessage>(Bytes(nullptr, std::as_bytes(std::span(message)))).value();
+  rerun_start_time_ns = decoded.rerun_start_time_ns;
+  for (const auto& [name, first_path] : *first_variables) {
+    const auto variable = decoded.variables.find(name);
+    decoded.invocation.push_back(variable == decoded.variables.end() ? first_path
+                                                                     : variable->second);
+  }
   const std::vector<int> descriptors = parse_descriptors(decoded.descriptors);
   return {fmt::to_string(fmt::join(std::span(descriptors).first(kChannelDescriptorCount), ",")),
           FileDescriptor(descriptors.at(kChannelDescriptorCount)),
@@ -146,6 +182,10 @@ RestoreInputs decode_restore_inputs(const std::string& message) {
           std::move(decoded.invocation)};
 }
 
-const Invocation& get_first_invocation() { return *first_invocation; }
+Invocation get_first_invocation() {
+  Invocation invocation = *first_invocation;
+  for (const auto& [name, path] : *first_variables) invocation.push_back(path);
+  return invocation;
+}
 
 }  // namespace tidemark

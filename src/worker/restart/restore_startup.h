@@ -20,14 +20,15 @@ struct RestoreInputs {
 // For a constructor of the library, which passes the arguments of main(). If kRestoreVariable is
 // set and this is the program that took the checkpoint, it does not return: it replaces the process
 // with the image, or reports why it cannot.
-void restore_checkpoint_if_requested(char** arguments);
+void restore_checkpoint_if_requested(char** arguments, char** environment);
 // For tdm_init_worker. It does the same for a program that the constructor has not recognized.
 void restore_deferred_checkpoint();
 
 // Decodes the message with which save_image() returns in the restored process.
 RestoreInputs decode_restore_inputs(const std::string& message);
 
-// The invocation of the process that first ran this program, before any restore.
-const Invocation& get_first_invocation();
+// The invocation of the process that first ran this program, before any restore. Like that of
+// RestoreInputs, it ends with the values of that process's PathVariables.
+Invocation get_first_invocation();
 
 }  // namespace tidemark

@@ -19,6 +19,7 @@ endforeach()
 add_restart_program(calls call_scenarios.cpp tidemark tidemark_common OpenMP::OpenMP_CXX)
 add_restart_program(event_scenarios event_scenarios.cpp tidemark tidemark_common)
 add_restart_program(delayed_step delayed_step.cpp tidemark tidemark_common)
+add_restart_program(appended_rows appended_rows.cpp tidemark tidemark_common)
 add_restart_program(private_values private_values.cpp tidemark tidemark_common OpenMP::OpenMP_CXX)
 add_library(restart_slow_disk MODULE programs/slow_disk.cpp)
 set_target_properties(restart_slow_disk PROPERTIES PREFIX "" LIBRARY_OUTPUT_DIRECTORY
@@ -31,4 +32,4 @@ if(TARGET tidemark_fortran)
   add_restart_program(solver_fortran solver.f90 Tidemark::fortran OpenMP::OpenMP_Fortran)
 endif()
 
-tidemark_add_python_tests(restart_jobs call event protection scenario solver strict)
+tidemark_add_python_tests(restart_jobs call event protection scenario solver strict wrapper)

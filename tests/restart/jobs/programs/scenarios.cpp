@@ -233,10 +233,7 @@ void emulate_cpuid(int, siginfo_t*, void* context) {
   registers[REG_RIP] += 2;
 }
 
-// Runs before libtidemark's constructor. The new process lacks SSE 4.2, or has the obsolete XOP.
-void imitate_other_processor(int, char** arguments, char**) {
-  is_processor_older = ::access("older-processor", F_OK) == 0;
-  if (!is_processor_older && std::string_view(arguments[0]) != "with-xop") return;
+void trap_cpuid() {
   struct sigaction action {};
   action.sa_sigaction = emulate_cpuid;
   action.sa_flags = SA_SIGINFO;
@@ -244,13 +241,22 @@ void imitate_other_processor(int, char** arguments, char**) {
   ::syscall(SYS_arch_prctl, ARCH_SET_CPUID, 0);
 }
 
-[[gnu::section(".preinit_array"),
-  gnu::used]] void (*const kEarlyFunction)(int, char**, char**) = imitate_other_processor;
-
 }  // namespace
+
+// The dynamic loader calls this resolver before libtidemark's constructor, which precedes all
+// others. The new process lacks SSE 4.2.
+extern "C" auto imitate_older_processor() -> void (*)() {
+  is_processor_older = ::access("older-processor", F_OK) == 0;
+  if (is_processor_older) trap_cpuid();
+  return [] {};
+}
+[[gnu::ifunc("imitate_older_processor")]] void require_resolver();
 
 int main(int argument_count, char** arguments) try {
   TIDEMARK_CHECK(argument_count == 2);
+  require_resolver();
+  // The process has the obsolete XOP.
+  if (std::string_view(arguments[0]) == "with-xop") trap_cpuid();
   const std::map<std::string, void (*)()> scenarios{
       {"count_steps", [] { run_steps([](long) {}); }},
       {"use_threads", use_threads},

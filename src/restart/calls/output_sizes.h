@@ -1,0 +1,26 @@
+// Detects output files that a wrapper, or other code that has run again before a restore, has
+// truncated or removed with their directory. A replay repeats no finished write, so their contents
+// would be missing. Only the initial thread calls these functions.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+namespace tidemark {
+
+class Call;
+struct CallRecord;
+struct SavedDescriptor;
+
+// A restored process sets it to the CLOCK_REALTIME at which its command started, if any code of the
+// command has run before the restore. The check resets it to 0.
+inline constinit int64_t rerun_start_time_ns = 0;
+
+// For a checkpoint with the open files `descriptors`, while the other threads are suspended.
+void measure_output_sizes(const std::vector<SavedDescriptor>& descriptors);
+// Precedes the repetition of each call in an attached replay.
+void update_output_sizes(const Call& call, const CallRecord& record);
+// Follows the last repetition, and may fail the replay.
+void check_output_sizes();
+
+}  // namespace tidemark

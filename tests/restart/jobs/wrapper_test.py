@@ -1,0 +1,53 @@
+"""Wrapper scripts, which run again when their rank restarts."""
+
+import unittest
+
+from jobs import get_program
+from restart_jobs import RestartJob
+
+
+class WrapperTest(unittest.TestCase):
+    def start_job(self, script: str) -> RestartJob:
+        command = ["sh", "-c", script, get_program("restart_appended_rows")]
+        return self.enterContext(RestartJob(command))
+
+    def kill_after_checkpoints(self, job: RestartJob) -> None:
+        # One checkpoint that precedes the steps may still be in transit.
+        minimum_count = job.wait_for_protection()[1]["checkpoint_count"] + 2
+        job.wait_until(lambda: job.wait_for_protection()[1]["checkpoint_count"] >= minimum_count,
+                       "a checkpoint within a step")
+        job.kill_rank(1)
+
+    def check_restart_continues(self, script: str) -> None:
+        job = self.start_job(script)
+        self.kill_after_checkpoints(job)
+        job.finish_steps()
+        self.assertIn("rank 1 has restart_count=1\n", job.read_messages())
+        self.assertEqual((job.path / "results/rows-1").read_text(),
+                         "".join(f"{step}\n" for step in range(job.get_step())))
+
+    def check_restart_fails(self, script: str, file_name: str) -> None:
+        job = self.start_job(script)
+        self.kill_after_checkpoints(job)
+        self.assertNotEqual(job.wait_for_exit(), {0})
+        self.assertRegex(job.read_messages(), f"has truncated or removed .*/{file_name}, which had")
+
+    def test_file_closed_before_the_checkpoint_is_truncated(self) -> None:
+        self.check_restart_fails(
+            'mkdir -p results; : >results/first-$TIDEMARK_RANK; exec "$0" results', "first-1")
+
+    def test_output_directory_is_created_again(self) -> None:
+        self.check_restart_fails(
+            'rm -rf results$TIDEMARK_RANK; mkdir results$TIDEMARK_RANK; "$0" results$TIDEMARK_RANK',
+            "first-1")
+
+    def test_file_that_another_program_has_removed_is_no_failure(self) -> None:
+        self.check_restart_continues(
+            'mkdir -p results; rm -f results/first-$TIDEMARK_RANK; "$0" results')
+
+    def test_other_runs_of_the_executable_are_not_restored(self) -> None:
+        self.check_restart_continues('mkdir -p results && "$0" && "$0" results && "$0"')
+
+    def test_program_with_another_argument_count_is_restored_at_its_initialization(self) -> None:
+        self.check_restart_continues(
+            'mkdir -p results; "$0" results $(ls results/rows-$TIDEMARK_RANK)')
