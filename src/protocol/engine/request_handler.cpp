@@ -344,13 +344,16 @@ void RequestHandler::finish_barrier_if_passed(Rank rank) {
   }
   if (!wait.is_restart) return send_grant(rank, true, std::move(granted));
   const bool is_finalized = replicas_.get_record(rank).is_finalized;
+  const bool repeats_finalize = is_finalized && !session.is_restored;
   sessions_.send_reply(
-      rank, Initialized{.restart_count = session.incarnation,
-                        .barrier_count = wait.barrier_count,
-                        .barrier_results = is_finalized ? state.previous_results : state.results,
-                        .is_finalized = is_finalized,
-                        .barrier_status = granted.status,
-                        .error_message = granted.error_message});
+      rank,
+      Initialized{.restart_count = session.incarnation,
+                  .barrier_count = wait.barrier_count,
+                  .barrier_results = repeats_finalize ? state.previous_results : state.results,
+                  .is_finalized = is_finalized,
+                  .repeats_finalize = repeats_finalize,
+                  .barrier_status = granted.status,
+                  .error_message = granted.error_message});
 }
 
 void RequestHandler::handle_exit(Rank rank) {

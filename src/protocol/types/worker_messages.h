@@ -234,16 +234,18 @@ struct Initialized {
   BarrierResults barrier_results;
   // Whether barrier `barrier_count` was the final one.
   bool is_finalized = false;
+  // A rank that starts in main after finalizing resumes before the final barrier, and finalizes
+  // again. A replay instead continues inside its own call.
+  bool repeats_finalize = false;
   // The worker takes one checkpoint as soon as it can. It takes none without being asked.
   bool is_checkpoint_due = false;
   // What Granted would report for that barrier.
   tdm_status barrier_status = TDM_OK;
   std::string error_message;
 
-  // A rank that restarts after finalizing resumes before the final barrier, and finalizes again.
-  uint64_t get_resumed_barrier_count() const { return barrier_count - (is_finalized ? 1 : 0); }
-  TIDEMARK_FIELDS(restart_count, barrier_count, barrier_results, is_finalized, is_checkpoint_due,
-                  barrier_status, error_message)
+  uint64_t get_resumed_barrier_count() const { return barrier_count - (repeats_finalize ? 1 : 0); }
+  TIDEMARK_FIELDS(restart_count, barrier_count, barrier_results, is_finalized, repeats_finalize,
+                  is_checkpoint_due, barrier_status, error_message)
 };
 
 struct RegionMapped {
