@@ -152,7 +152,9 @@ int tdm_get_restart_count(void) {
 }
 
 uint64_t tdm_get_barrier_count(void) {
-  return check_initialized(__func__) ? get_worker().get_barrier_count() : 0;
+  if (!check_initialized(__func__)) return 0;
+  get_worker().get_positions().record_barrier_count_read();
+  return get_worker().get_barrier_count();
 }
 
 tdm_status tdm_map_region(const char* name, size_t size, void** address) {
@@ -233,13 +235,15 @@ tdm_status tdm_wait_barrier(void) {
 tdm_status tdm_arrive_at_barrier(void) {
   return call_exclusively(__func__, [] {
     get_running_worker().arrive_at_barrier(CommitKind::barrier);
+    get_worker().get_positions().begin_split_barrier();
     return TDM_OK;
   });
 }
 
 tdm_status tdm_complete_barrier(void) {
   return call_exclusively(__func__, [] {
-    get_running_worker().complete_barrier();
+    get_running_worker().get_positions().end_split_barrier();
+    get_worker().complete_barrier();
     return TDM_OK;
   });
 }
@@ -255,6 +259,7 @@ tdm_status tdm_get_reduction(uint32_t slot, tdm_reduction operation, double* res
   return call_checked(__func__, [&] {
     Worker& initialized_worker = is_finalized() ? get_worker() : get_running_worker();
     if (result == nullptr) throw std::invalid_argument("result is NULL");
+    initialized_worker.get_positions().check_reduction_read();
     *result = initialized_worker.get_reduction(build_reduction_key(slot, operation));
     return TDM_OK;
   });
