@@ -18,23 +18,26 @@ snapshot_directory=$state_directory/snapshots
 workers_per_node=${WORKERS_PER_NODE:-${SLURM_CPUS_PER_TASK:-1}}
 snapshot_interval_seconds=${SNAPSHOT_INTERVAL_SECONDS:-1800}
 max_requeue_count=${MAX_REQUEUE_COUNT:-20}
+# One task of an array has the ID of the array, with which squeue and scontrol select all tasks.
+job_selector=$SLURM_JOB_ID
+[[ -z ${SLURM_ARRAY_JOB_ID:-} ]] || job_selector=${SLURM_ARRAY_JOB_ID}_$SLURM_ARRAY_TASK_ID
 
 requeue_job() {
   # scancel may end the nodes before it ends this script.
-  [[ $(squeue --noheader --jobs="$SLURM_JOB_ID" --format=%T) == RUNNING ]] || exit 1
+  [[ $(squeue --noheader --jobs="$job_selector" --format=%T) == RUNNING ]] || exit 1
   if ((${SLURM_RESTART_COUNT:-0} >= max_requeue_count)); then
     echo "$1, and the job has been requeued $max_requeue_count times (MAX_REQUEUE_COUNT)" >&2
     exit 1
   fi
   echo "$1: requeueing" >&2
-  scontrol requeue "$SLURM_JOB_ID"
+  scontrol requeue "$job_selector"
   exit 1
 }
 
 # Prints the seconds until the time limit, which an administrator may change.
 get_remaining_seconds() {
   local end_time
-  end_time=$(SLURM_TIME_FORMAT=%s squeue --noheader --jobs="$SLURM_JOB_ID" --format=%e)
+  end_time=$(SLURM_TIME_FORMAT=%s squeue --noheader --jobs="$job_selector" --format=%e)
   [[ $end_time =~ ^[0-9]+$ ]] && echo $((end_time - $(date +%s)))
 }
 
@@ -45,6 +48,21 @@ watch_time_limit() {
     sleep $((${remaining_seconds:-0} > $1 && remaining_seconds < $1 + 60 ? remaining_seconds - $1 : 60))
   done
   kill -USR1 $$
+}
+
+# Runs on other machines, and reads a heartbeat. With --no-kill, Slurm neither ends nor requeues a
+# job that has lost its batch script. Short timeouts are counted, since the job may be suspended.
+watch_batch_script() {
+  local missed_count=0
+  trap '' USR1 PIPE
+  while ((missed_count++ < 6)); do
+    if read -r -t 5; then
+      missed_count=0
+    elif (($? <= 128)); then
+      sleep 5
+    fi
+  done
+  requeue_job "the machine of the batch script has failed" 2>>"$run_directory/watchdog.log"
 }
 
 mapfile -t hosts < <(scontrol show hostnames "$SLURM_JOB_NODELIST")
@@ -58,6 +76,13 @@ if [[ -n $(find "$snapshot_directory" -name '*.manifest' 2>/dev/null) ]]; then
   options+=(--resume "$snapshot_directory")
 fi
 mkdir -p "$run_directory"
+if [[ -n ${SLURM_ARRAY_JOB_ID:-} ]]; then
+  ln -s "$SLURM_ARRAY_TASK_ID" "$state_directory/array-task" 2>/dev/null
+  if owner_task=$(readlink "$state_directory/array-task") && ((owner_task != SLURM_ARRAY_TASK_ID)); then
+    echo "STATE_DIRECTORY $state_directory belongs to array task $owner_task; give each task its own" >&2
+    exit 1
+  fi
+fi
 rm -f "$run_directory"/report-*.json
 
 # Each node opens this copy, so rank 0 can continue to read it on any machine.
@@ -80,6 +105,13 @@ for index in "${!hosts[@]}"; do
     sh -c 'exec "$@" <"$0"' "$input_path" \
     tidemark node --node-index "$index" "${options[@]}" -- "$@" &
   step_process_ids+=($!)
+done
+watchdog_script="$(declare -p job_selector max_requeue_count run_directory)
+  $(declare -f requeue_job watch_batch_script); watch_batch_script"
+for host in $(printf '%s\n' "${hosts[@]}" | grep -vxF "$SLURMD_NODENAME" | head -2); do
+  while echo; do sleep 2; done |
+    srun --overlap --mem=0 --nodes=1 --ntasks=1 --nodelist="$host" --job-name=watchdog \
+      bash -c "$watchdog_script" &>/dev/null &
 done
 $is_expiring || wait "${step_process_ids[@]}"
 
