@@ -19,6 +19,8 @@ constexpr auto kWatchInterval = 2s;
 constexpr auto kSnapshotPollInterval = 250ms;
 // The timeout covers the node's own wait for members that do not answer.
 constexpr auto kReplyTimeout = 5s;
+// As many as the nodes that accept requests.
+constexpr unsigned kMaxAttemptCount = 3;
 
 std::vector<fs::path> find_job_directories(const RequestOptions& options) {
   if (options.run_directory.empty()) return find_scratch_directories();
@@ -26,10 +28,12 @@ std::vector<fs::path> find_job_directories(const RequestOptions& options) {
   throw std::invalid_argument("--run-directory " + options.run_directory + " is not a directory");
 }
 
-// Returns the statuses of those directories that have a running job.
+// Returns the statuses of those directories that have a running job. A request is repeated if the
+// node that has accepted it does not reply, because that node may have failed.
 std::map<fs::path, json> query_jobs(const std::vector<fs::path>& directories,
                                     const RequestOptions& options,
-                                    const json& request_body = json::object()) {
+                                    const json& request_body = json::object(),
+                                    unsigned attempt_count = kMaxAttemptCount) {
   std::map<fs::path, PendingRequest> requests;
   for (const fs::path& directory : directories) {
     try {
@@ -40,6 +44,7 @@ std::map<fs::path, json> query_jobs(const std::vector<fs::path>& directories,
     }
   }
   std::map<fs::path, json> statuses;
+  std::vector<fs::path> unanswered_directories;
   const auto deadline = Clock::now() + std::chrono::milliseconds(options.timeout_ms);
   while (!requests.empty()) {
     std::this_thread::sleep_for(kPollInterval);
@@ -49,9 +54,15 @@ std::map<fs::path, json> query_jobs(const std::vector<fs::path>& directories,
         statuses[directory] = std::move(*reply);
         return true;
       }
-      return !fs::exists(directory) ||
-             Clock::now() > deadline + (request.is_accepted() ? kReplyTimeout : 0s);
+      if (!fs::exists(directory)) return true;
+      const bool is_accepted = request.is_accepted();
+      if (Clock::now() <= deadline + (is_accepted ? kReplyTimeout : 0s)) return false;
+      if (is_accepted) unanswered_directories.push_back(directory);
+      return true;
     });
+  }
+  if (attempt_count > 1 && !unanswered_directories.empty()) {
+    statuses.merge(query_jobs(unanswered_directories, options, request_body, attempt_count - 1));
   }
   return statuses;
 }
@@ -123,17 +134,20 @@ int print_status(const RequestOptions& options) {
 }
 
 int request_snapshot(const RequestOptions& options) {
-  const std::vector<fs::path> directories = list_directories(find_running_jobs(options));
+  const std::map<fs::path, json> first_statuses = find_running_jobs(options);
+  const std::vector<fs::path> directories = list_directories(first_statuses);
   if (directories.size() > 1) {
     throw std::runtime_error(
         fmt::format("{} jobs run on this host; select one with the --run-directory that "
                     "`tidemark status` prints",
                     directories.size()));
   }
+  // The reply to the request may already count the barrier of its snapshot.
+  const json first_status = get_only_status(first_statuses);
+  if (!first_status.contains("epoch")) throw std::runtime_error("the job has not formed yet");
+  const json& first_barrier_count = first_status.at("barrier_count");
   json status = send_snapshot_request(directories, options);
-  if (!status.contains("epoch")) throw std::runtime_error("the job has not formed yet");
-  const json first_barrier_count = status.at("barrier_count");
-  for (json epoch = status["epoch"];;) {
+  for (json previous_status = first_status;;) {
     const json snapshot = status.at("last_snapshot");
     if (!snapshot.is_null() && snapshot.at("barrier_count") > first_barrier_count) {
       if (snapshot.at("manifest_path") == "") throw std::runtime_error(format_snapshot(snapshot));
@@ -141,10 +155,14 @@ int request_snapshot(const RequestOptions& options) {
       return 0;
     }
     std::this_thread::sleep_for(kSnapshotPollInterval);
-    // The node that held the request may have failed.
-    if (std::exchange(epoch, status["epoch"]) != status["epoch"]) {
-      send_snapshot_request(directories, options);
-    }
+    // The node that held the request may have failed. If it was a barrier behind the others, it has
+    // taken a snapshot of `first_barrier_count` for the requested one.
+    const bool is_request_lost =
+        previous_status["epoch"] != status["epoch"] ||
+        (previous_status["last_snapshot"] != snapshot && !snapshot.is_null() &&
+         snapshot.at("barrier_count") == first_barrier_count);
+    if (is_request_lost) send_snapshot_request(directories, options);
+    previous_status = status;
     status = get_only_status(query_jobs(directories, options));
   }
 }
