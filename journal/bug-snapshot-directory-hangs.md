@@ -12,7 +12,9 @@ The snapshot service joined its disk thread without a timeout, at the end of the
 
 ## Fix
 
-Disk tasks own all that they access, so `DiskThread` can detach its thread after 10 s, with a warning.
+Disk tasks own all that they access, so `DiskThread` can detach its thread after 10 s, with a warning. A thread
+inside a FUSE request even outlasts `SIGKILL`, so the launcher also stops waiting for such a node. The process of
+`tidemark node` then still ends only when the kernel lets it.
 
 ## Cost
 

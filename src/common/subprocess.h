@@ -3,6 +3,7 @@
 #include <sched.h>
 #include <sys/types.h>
 
+#include <csignal>
 #include <filesystem>
 #include <map>
 #include <optional>
@@ -67,6 +68,8 @@ class Subprocess {
   // The status from waitpid(), or nothing while the child runs. Does not block.
   std::optional<int> poll_status();
   int wait_for_status();
+  // Gives up a child that the kernel does not end: from now on its status is that of SIGKILL.
+  void abandon_process() { status_ = SIGKILL; }
 
  private:
   pid_t process_id_;

@@ -7,6 +7,7 @@ namespace tidemark {
 namespace {
 
 constexpr uint64_t kMaxManifestSize = uint64_t{64} << 20;
+constexpr size_t kMaxOpenPartCount = 1000;
 
 }  // namespace
 
@@ -41,11 +42,22 @@ Generation::Generation(const std::filesystem::path& directory,
   for (const PartDescription& part : manifest_.parts) parts_.emplace_back(directory, part);
 }
 
+void Generation::keep_parts_open() {
+  for (size_t index = 0; index < std::min(parts_.size(), kMaxOpenPartCount); ++index) {
+    parts_[index].keep_open();
+  }
+}
+
 PageMask Generation::read_pages(PageSet pages, std::byte* block) const try {
   PageMask stored_pages = 0;
   for (const Part& part : parts_) stored_pages |= part.read_pages(pages, block);
   return stored_pages;
 } catch (const DamagedSnapshot& error) {
+  if (!std::filesystem::exists(manifest_path_)) {
+    throw DamagedSnapshot(fmt::format(
+        "{} was removed while it was being read; repeat the command to read the newest snapshot",
+        manifest_path_.string()));
+  }
   throw DamagedSnapshot(describe_page_error(error.what(), manifest_path_));
 }
 

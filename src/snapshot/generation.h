@@ -20,6 +20,10 @@ class Generation {
   // Verifies the manifest and the size and index of every part. Pages are verified when read.
   Generation(const std::filesystem::path& directory, const SnapshotFileName& manifest_name);
 
+  // Protects the reads from a running job's removal of this generation, for as many parts as the
+  // usual limit on open files allows.
+  void keep_parts_open();
+
   const Manifest& get_manifest() const { return manifest_; }
   const std::filesystem::path& get_manifest_path() const { return manifest_path_; }
 

@@ -35,6 +35,10 @@ Part::Part(const std::filesystem::path& directory, const PartDescription& descri
   }
 }
 
+void Part::keep_open() {
+  if (!extents_.empty()) open_file_.emplace(path_, O_RDONLY);
+}
+
 BlockRanges Part::list_blocks() const {
   BlockRanges ranges;
   for (const auto& [block, extent] : extents_) {
@@ -51,7 +55,11 @@ PageMask Part::read_pages(PageSet pages, std::byte* block) const {
   const PageMask stored_pages = entry.pages;
   if ((stored_pages & pages.pages) == 0) return 0;
   std::vector<std::byte> contents(count_pages(stored_pages) * kPageSize);
-  File(path_, O_RDONLY).read_bytes(offset, contents);
+  if (open_file_) {
+    open_file_->read_bytes(offset, contents);
+  } else {
+    File(path_, O_RDONLY).read_bytes(offset, contents);
+  }
   if (compute_snapshot_checksum(contents) != entry.checksum) {
     throw DamagedSnapshot(
         fmt::format("{} does not match its checksum at offset {}", path_, offset));

@@ -19,6 +19,8 @@ class Part {
   // Verifies the size and the index. Pages are verified when read.
   Part(const std::filesystem::path& directory, const PartDescription& description);
 
+  // Reads then use one descriptor, and so survive the removal of the file.
+  void keep_open();
   BlockRanges list_blocks() const;
   // Copies those of `pages` that are stored to their offsets in `block`, and returns them.
   PageMask read_pages(PageSet pages, std::byte* block) const;
@@ -30,6 +32,7 @@ class Part {
   };
 
   std::string path_;
+  std::optional<File> open_file_;
   std::map<uint64_t, Extent> extents_;
 };
 

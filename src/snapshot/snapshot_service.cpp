@@ -72,16 +72,17 @@ SnapshotService::SnapshotService(asio::io_context& io_context, PageStore& store,
       disk_thread_(io_context, "--snapshot-directory " + settings_.options.directory) {
   const SnapshotOptions& options = settings_.options;
   if (options.directory.empty()) return;
-  const std::string description = "--snapshot-directory " + options.directory;
   try {
     create_durable_directories(options.directory);
+    check_system_call(::access(options.directory.c_str(), W_OK | X_OK), "access");
+    initial_files_ = list_files(options.directory);
   } catch (const std::system_error& error) {
-    throw std::system_error(error.code(), description);
+    directory_error_ = fmt::format("node {}: --snapshot-directory {}: {}", to_index(settings_.node),
+                                   options.directory, error.code().message());
   }
-  check_system_call(::access(options.directory.c_str(), W_OK | X_OK), description);
-  initial_files_ = list_files(options.directory);
   std::error_code ignored_error;
   is_directory_inherited_ =
+      options.directory == options.resume_directory ||
       std::filesystem::equivalent(options.directory, options.resume_directory, ignored_error);
 
   sigset_t signals;
@@ -168,6 +169,7 @@ OwnedDirectory SnapshotService::get_directory() const {
 }
 
 void SnapshotService::check_directory_is_unused() const {
+  if (!directory_error_.empty()) throw ResumeError(directory_error_);
   const SnapshotOptions& options = settings_.options;
   if (options.directory.empty() || is_directory_inherited_ ||
       list_manifests(options.directory).empty()) {
@@ -207,7 +209,8 @@ void SnapshotService::handle_configuration(const Configuration& configuration) {
   calls_.value().handle_configuration(configuration);
   create_planner(configuration);
   loader_.emplace(calls_.value(), resume_point_, settings_.node, coordinator);
-  // A node that joins later may find the snapshots of this job.
+  // A node that joins later may find the snapshots of this job, and is needed even if it cannot
+  // write any.
   if (epoch_ == Epoch{1}) check_directory_is_unused();
   cancel_part();
   for (auto& [barrier, publication] : std::exchange(publications_, {})) {

@@ -40,7 +40,6 @@ class SnapshotService final : public SnapshotHost {
     std::function<void(const std::string& reason)> on_error;
   };
 
-  // Throws std::exception if the snapshot directory cannot be created.
   SnapshotService(asio::io_context& io_context, PageStore& store, ResumePoint& resume_point,
                   Settings settings, Handlers handlers);
   // Abandons this node's part, but finishes a manifest unless the disk hangs.
@@ -50,8 +49,8 @@ class SnapshotService final : public SnapshotHost {
   void connect_peers(Transport& transport, ResumeHandlers handlers);
   // The store through which the protocol must make every change.
   PageStore& get_store() { return store_; }
-  // Abandons the snapshot in progress, and asks for another. Throws ResumeError if a new job would
-  // replace the snapshots of an earlier one.
+  // Abandons the snapshot in progress, and asks for another. Throws ResumeError if a new job
+  // cannot write to the directory, or would replace the snapshots of an earlier one.
   void handle_configuration(const Configuration& configuration);
   // The node calls this after the job has succeeded.
   void remove_incomplete_snapshots();
@@ -93,6 +92,8 @@ class SnapshotService final : public SnapshotHost {
   const uint64_t job_id_ = compute_snapshot_checksum(std::as_bytes(std::span(settings_.job_key)));
   // Whether the directory may hold the snapshots of an earlier job.
   bool is_directory_inherited_ = false;
+  // Why the directory was unusable when this object was created, or empty.
+  std::string directory_error_;
   // In the snapshot directory when this object was created.
   std::set<SnapshotFileName> initial_files_;
   asio::steady_timer::time_point join_deadline_ =

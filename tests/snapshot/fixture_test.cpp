@@ -87,6 +87,25 @@ TEST_F(Export, SymbolicLinkKeepsItsTargetAfterAnError) {
   EXPECT_TRUE(read_file(link) == get_expected_words(0, kWordCount));
 }
 
+TEST_F(Export, OpenGenerationSurvivesItsRemoval) {
+  const std::filesystem::path copy = directory_.get_path() / "snapshots";
+  std::filesystem::copy(kFixture, copy);
+  Generation generation = open_newest_generation(copy);
+  const BlockId first_block = generation.get_manifest().header.regions.at(1).first_block;
+  const Generation closed_generation = open_newest_generation(copy);
+  generation.keep_parts_open();
+  std::filesystem::remove_all(copy);
+  std::string block(kBlockSize, '\0');
+  auto* bytes = reinterpret_cast<std::byte*>(block.data());
+  EXPECT_EQ(generation.read_pages({first_block, kAllPages}, bytes), 1);
+  EXPECT_TRUE(block == get_expected_words(0, kPagesPerBlock * kWordsPerPage));
+  EXPECT_THAT(
+      [&] {
+        closed_generation.read_pages({first_block, kAllPages}, bytes);
+      },
+      testing::ThrowsMessage<DamagedSnapshot>(HasSubstr("repeat the command")));
+}
+
 TEST_F(Export, WritesToStandardOutput) {
   EXPECT_EQ(run_export({"--region=grid", "--output=/dev/stdout", "--shape=64"}).output,
             get_expected_words(0, 8));

@@ -174,11 +174,12 @@ void add_export_options(CLI::App& app, ExportOptions& options) {
 }
 
 int export_region(const ExportOptions& options) {
-  const Generation generation = open_newest_generation(options.snapshot_directory);
+  Generation generation = open_newest_generation(options.snapshot_directory);
   if (options.output_path.empty()) {
     fmt::print("{}\n", describe_regions(generation));
     return 0;
   }
+  generation.keep_parts_open();
   const Region& region = find_region(generation, options.region_name);
   const ArrayType type = select_array_type(options, region);
   const uint64_t size = compute_array_size(type).value_or(UINT64_MAX);

@@ -45,6 +45,8 @@ class ChildProcess {
   // If the leader has exited, passes on its last events and returns the status from waitpid(). No
   // other call may follow one that returns a value.
   std::optional<int> collect_exit();
+  // For a leader that outlasts SIGKILL: the destructor then does not wait for it.
+  void abandon_process() { leader_->abandon_process(); }
 
  private:
   void decode_events(ControlDecoder& decoder, std::string_view bytes);

@@ -104,6 +104,11 @@ void LocalNodes::check_processes() {
     } else if (const std::optional<int> wait_status = process->collect_exit()) {
       process.reset();
       on_event_({ControlKind::exited, node, describe_wait_status(*wait_status)});
+    } else if (has_job_ended_ && Clock::now() > last_activity_time_ + 2 * kExitTimeout) {
+      // A thread that waits for a hung file system may be uninterruptible.
+      process->abandon_process();
+      process.reset();
+      on_event_({ControlKind::exited, node, "did not exit after SIGKILL"});
     } else if (has_job_ended_ &&
                (process->is_stopped() || Clock::now() > last_activity_time_ + kExitTimeout)) {
       process->signal_group(SIGKILL);
