@@ -167,25 +167,22 @@ std::optional<JobResult> Admission::get_loss_result() const {
                                describe_shard(configuration, *shard), to_index(view_.get_node()))};
 }
 
+bool Admission::is_job_lost() const {
+  return !has_contact() && start_time_ && view_.now - *start_time_ >= kMinContactTimeout &&
+         find_confined_shard(view_.record->configuration, view_.get_gone_nodes());
+}
+
 std::optional<JobResult> Admission::get_start_result() const {
   if (has_contact()) return get_loss_result();
-  if (!start_time_ || view_.now - *start_time_ < kMinContactTimeout) return std::nullopt;
-  const Configuration& configuration = view_.record->configuration;
-  std::string cause;
-  if (const auto shard = find_confined_shard(configuration, view_.get_gone_nodes())) {
-    cause = fmt::format("every copy of {} was lost when its nodes were restarted",
-                        describe_shard(configuration, *shard));
-  } else if (view_.now - *start_time_ >= view_.options.start_timeout) {
-    cause = fmt::format("none of its nodes has answered within {:.1f} s",
-                        to_seconds(view_.options.start_timeout));
-  } else {
+  const Duration timeout = view_.options.start_timeout;
+  if (!start_time_ || view_.now - *start_time_ < std::max(timeout, kMinContactTimeout)) {
     return std::nullopt;
   }
-  return JobResult{1,
-                   fmt::format("the membership store holds an unfinished job (epoch {}), but {}. "
-                               "To start from the beginning, use another job name or an empty "
-                               "store",
-                               to_index(configuration.epoch), cause)};
+  return JobResult{
+      1, fmt::format("the membership store holds an unfinished job (epoch {}), but none of its "
+                     "nodes has answered within {:.1f} s. If it has stopped, use another --job-id "
+                     "or an empty store",
+                     to_index(view_.record->configuration.epoch), to_seconds(timeout))};
 }
 
 }  // namespace tidemark::membership

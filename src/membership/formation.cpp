@@ -18,8 +18,13 @@ constexpr Duration kMinGatheringTime = 3s;
 constexpr Duration kStoreGracePeriod = 5s;
 // Spares that were started with the other nodes should not cost another epoch.
 constexpr Duration kSpareTimeout = 2s;
+constexpr std::string_view kLostJobRemedy =
+    ". Run the command again to start from the beginning, or add --resume to continue from a "
+    "snapshot";
 
 }  // namespace
+
+bool is_lost_job_reason(const std::string& reason) { return reason.ends_with(kLostJobRemedy); }
 
 Formation::Formation(const NodeView& view, const StoreClient& store)
     : view_(view),
@@ -28,6 +33,7 @@ Formation::Formation(const NodeView& view, const StoreClient& store)
       parent_{(std::max(to_index(view.get_node()), 1U) - 1) / kTreeFanOut},
       upstream_(parent_) {
   if (view.options.is_restarted) restarted_nodes_.insert(view.get_node());
+  if (view.options.has_finished_job) finished_nodes_.insert(view.get_node());
 }
 
 bool Formation::has_upstream() const { return view_.now - reply_time_ < kUpstreamTimeout; }
@@ -98,9 +104,9 @@ void Formation::delegate_proposal() {
 }
 
 void Formation::send_announcement(NodeId destination) const {
-  view_.send_datagram(
-      destination, Announcement{get_present_members(),
-                                to_milliseconds(view_.now - first_start_time_), restarted_nodes_});
+  view_.send_datagram(destination, Announcement{get_present_members(),
+                                                to_milliseconds(view_.now - first_start_time_),
+                                                restarted_nodes_, finished_nodes_});
 }
 
 void Formation::handle_announcement(NodeId source, const Announcement& announcement) {
@@ -108,6 +114,7 @@ void Formation::handle_announcement(NodeId source, const Announcement& announcem
     if (member.node == view_.get_node() || to_index(member.node) >= view_.get_node_count())
       continue;
     if (announcement.restarted_nodes.contains(member.node)) restarted_nodes_.insert(member.node);
+    if (announcement.finished_nodes.contains(member.node)) finished_nodes_.insert(member.node);
     if (!present_.insert_or_assign(member.node, member.incarnation).second) continue;
     has_news_ = true;
     arrival_time_ = view_.now;
@@ -130,6 +137,16 @@ void Formation::handle_ended_record(std::shared_ptr<const JobRecord> record) {
   if (!ended_record_ || record->version > ended_record_->version) ended_record_ = std::move(record);
 }
 
+void Formation::handle_lost_record(const JobRecord& record) {
+  lost_version_ = record.version;
+  const auto shard = find_confined_shard(record.configuration, view_.get_gone_nodes());
+  loss_description_ = fmt::format("every copy of {} was lost when its nodes were restarted",
+                                  shard ? describe_shard(record.configuration, *shard) : "a shard");
+  // An ended record that preceded the lost job says nothing about the next one.
+  ended_record_.reset();
+  if (!view_.options.is_resuming) restarted_nodes_.insert(view_.get_node());
+}
+
 bool Formation::has_timed_out(Duration grace_period) const {
   const Duration timeout = view_.options.start_timeout;
   const bool is_coordinator = scanned_count_ >= to_index(view_.get_node()) &&
@@ -143,17 +160,17 @@ std::optional<JobRecord> Formation::plan_record() const {
       is_complete() || (has_majority() && (has_timed_out(0s) || are_missing_nodes_lost()));
   if (!store_.has_read() || !is_due) return std::nullopt;
   JobRecord record{
-      .version = ended_record_ ? ended_record_->version + 1 : 1,
+      .version = (ended_record_ ? ended_record_->version : lost_version_) + 1,
       .job_id = view_.options.self.incarnation,
       .proposer_incarnation = view_.options.self.incarnation,
       .shape = get_job_shape(view_.options.layout),
       .configuration = plan_initial_configuration(view_.options.layout, get_present_members())};
-  if (!ended_record_ && has_restarted()) {
+  if ((!ended_record_ || lost_version_ != 0) && has_restarted()) {
     // The read may have been stale, but this swap fails if the store holds the job.
     record.configuration.members.clear();
     record.configuration.state = JobState::ended;
     record.configuration.exit_status = 1;
-    record.configuration.reason = kLostJobReason;
+    record.configuration.reason = fmt::format("{}{}", loss_description_, kLostJobRemedy);
   } else if (present_.size() < view_.get_node_count()) {
     record.configuration.reason =
         fmt::format("starting without {}, absent after {:.1f} s",
@@ -182,7 +199,7 @@ bool Formation::is_late() const {
 }
 
 std::optional<JobResult> Formation::get_start_result() const {
-  if (has_restarted() && ended_record_ && ended_record_->configuration.reason == kLostJobReason) {
+  if (has_restarted() && ended_record_ && is_lost_job_reason(ended_record_->configuration.reason)) {
     return JobResult{1, ended_record_->configuration.reason};
   }
   const bool can_start = has_majority() || is_complete();

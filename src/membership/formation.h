@@ -4,10 +4,8 @@
 
 namespace tidemark::membership {
 
-// The result of a job whose nodes have all restarted with an empty store.
-inline constexpr std::string_view kLostJobReason =
-    "the job's memory and its membership store were lost when all of its nodes stopped. Run the "
-    "command again to start from the beginning, or add --resume to continue from a snapshot";
+// Whether `reason` is that of a run which refuses to begin a job again whose nodes have restarted.
+bool is_lost_job_reason(const std::string& reason);
 
 // Gathers the incarnations for epoch 1. Each node announces those that it knows to its parent in a
 // fixed tree or, if that is absent, to any node with a lower index. They therefore all reach the
@@ -21,6 +19,9 @@ class Formation {
   void handle_reply(NodeId source);
   // The store holds an ended job that this incarnation is not known to have been part of.
   void handle_ended_record(std::shared_ptr<const JobRecord> record);
+  // The store holds an unfinished job whose data no longer exists. The next record replaces it.
+  void handle_lost_record(const JobRecord& record);
+  uint64_t get_lost_version() const { return lost_version_; }
 
   // Whether this node reads the store. Most nodes of a large job rely on their parent instead.
   bool needs_store() const;
@@ -42,9 +43,12 @@ class Formation {
   bool are_missing_nodes_lost() const;
   std::vector<Member> get_present_members() const;
   std::vector<NodeId> get_missing_nodes() const;
-  // Whether the present nodes come from an unfinished job. A smaller share of restarted nodes is
-  // what a job leaves that has finished without them.
-  bool has_restarted() const { return 2 * restarted_nodes_.size() >= present_.size(); }
+  // Whether the present nodes come from an unfinished job. A job that has finished without some
+  // nodes leaves more finished nodes than restarted ones. A node with neither marker may have lost
+  // its disk, and proves nothing.
+  bool has_restarted() const {
+    return !restarted_nodes_.empty() && restarted_nodes_.size() >= finished_nodes_.size();
+  }
   bool has_majority() const { return 2 * present_.size() > view_.get_node_count(); }
   // Whether this node is the coordinator and has waited `grace_period` beyond start_timeout.
   bool has_timed_out(Duration grace_period) const;
@@ -53,7 +57,12 @@ class Formation {
   const StoreClient& store_;
   std::map<NodeId, uint64_t> present_;
   std::set<NodeId> restarted_nodes_;
+  std::set<NodeId> finished_nodes_;
   std::shared_ptr<const JobRecord> ended_record_;
+  // The version of the record that handle_lost_record() has received, or 0.
+  uint64_t lost_version_ = 0;
+  std::string loss_description_ =
+      "the job's memory and its membership store were lost when all of its nodes stopped";
   // When the first known node started. It can be negative.
   Duration first_start_time_{};
   NodeId parent_;

@@ -11,13 +11,19 @@ namespace tidemark {
 
 // Adds a marker file to a store that ends with the job's nodes. The file exists from the node's
 // first configuration until it learns the job's result. Nothing else distinguishes a restart of all
-// nodes from their first start.
+// nodes from their first start. A job that ends without some nodes leaves their markers behind, so
+// its other nodes keep a second file until their next job.
 class MarkedStore final : public MembershipStore {
  public:
-  // A marker at `marker_path` that holds another `job_name` counts as absent. If the marker cannot
-  // be written, a warning is logged.
-  MarkedStore(std::shared_ptr<MembershipStore> store, std::filesystem::path marker_path,
-              std::string job_name);
+  struct Paths {
+    std::filesystem::path unfinished;
+    std::filesystem::path finished;
+  };
+
+  // A marker that holds another `job_name` counts as absent. If a marker cannot be written, a
+  // warning is logged.
+  MarkedStore(std::shared_ptr<MembershipStore> store, Paths paths, std::string job_name,
+              size_t node_count);
 
   std::optional<StoredValue> read_value() override { return store_->read_value(); }
   [[nodiscard]] bool compare_and_swap(uint64_t version, const std::string& value) override {
@@ -28,18 +34,24 @@ class MarkedStore final : public MembershipStore {
   bool is_restoring_redundancy(const std::vector<Member>& members) override {
     return store_->is_restoring_redundancy(members);
   }
-  bool has_unfinished_job() const override { return had_marker_; }
+  bool has_unfinished_job() const override { return had_unfinished_marker_; }
+  bool has_finished_job() const override { return had_finished_marker_; }
+  void announce_exit() override { store_->announce_exit(); }
   void finish_job() override;
 
  private:
-  void write_marker() const;
+  bool has_marker(const std::filesystem::path& path) const;
+  void write_marker(const std::filesystem::path& path) const;
 
   const std::shared_ptr<MembershipStore> store_;
-  const std::filesystem::path marker_path_;
+  const Paths paths_;
   const std::string job_name_;
-  bool had_marker_ = false;
-  // Protects `marker_write_`.
+  const size_t node_count_;
+  const bool had_unfinished_marker_ = has_marker(paths_.unfinished);
+  const bool had_finished_marker_ = !had_unfinished_marker_ && has_marker(paths_.finished);
+  // Protects the members that follow it.
   std::mutex mutex_;
+  bool has_absent_nodes_ = false;
   std::future<void> marker_write_;
 };
 

@@ -247,9 +247,12 @@ void MembershipMachine::handle_store_result(const StoreResult& result) {
 
 void MembershipMachine::process_record(const std::shared_ptr<const JobRecord>& record,
                                        std::optional<NodeId> source) {
-  if (record->version <= view_.get_version()) return;
+  if (record->version <= std::max(view_.get_version(), formation_.get_lost_version())) return;
   if (view_.record && record->job_id != view_.record->job_id) {
-    return finish_locally({1, "the job has ended, and the membership store holds a later one"});
+    if (view_.is_member || admission_.has_contact()) {
+      return finish_locally({1, "the job has ended, and the membership store holds a later one"});
+    }
+    discard_lost_record();
   }
   const Configuration& configuration = record->configuration;
   if (configuration.state == JobState::ended) return process_ended_record(record);
@@ -280,6 +283,13 @@ void MembershipMachine::process_ended_record(const std::shared_ptr<const JobReco
   }
   termination_.emplace(view_,
                        JobEnd{{configuration.exit_status, configuration.reason}, record->version});
+}
+
+void MembershipMachine::discard_lost_record() {
+  formation_.handle_lost_record(*view_.record);
+  view_.record.reset();
+  view_.gone_nodes.clear();
+  prober_.clear_targets();
 }
 
 void MembershipMachine::adopt_record(const std::shared_ptr<const JobRecord>& record,
@@ -378,6 +388,7 @@ void MembershipMachine::advance_member() {
 
 void MembershipMachine::advance_non_member() {
   store_.poll_store(kIdlePollInterval);
+  if (view_.record && admission_.is_job_lost()) discard_lost_record();
   std::optional<JobResult> start_result;
   if (view_.record) {
     start_result = admission_.get_start_result();

@@ -42,6 +42,8 @@ class MembershipMachine {
   Duration get_remaining_lease() const { return lease_.get_remaining_time(); }
   // Whether the eviction or the result has been delivered. Further events have no effect.
   bool is_finished() const { return is_finished_; }
+  // Whether the result is known, and is being passed on.
+  bool is_terminating() const { return termination_.has_value(); }
   bool has_initialized_workers() const { return view_.modes != WorkerModes{}; }
   std::optional<std::string> get_outage_reason() const;
 
@@ -58,6 +60,8 @@ class MembershipMachine {
 
   void process_record(const std::shared_ptr<const JobRecord>& record, std::optional<NodeId> source);
   void process_ended_record(const std::shared_ptr<const JobRecord>& record);
+  // Returns to the formation, from the admission to a job that no longer exists.
+  void discard_lost_record();
   void adopt_record(const std::shared_ptr<const JobRecord>& record, std::optional<NodeId> source);
   // Sends the delta if it applies to the destination's `version`, and otherwise the whole record.
   void send_record(NodeId destination, uint64_t version);

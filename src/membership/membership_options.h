@@ -34,6 +34,10 @@ struct MembershipOptions {
   bool is_restarted = false;
   // If set, it tells from any thread whether a node cannot start, so that no node waits for it.
   std::function<bool(NodeId)> has_launch_failed;
+  // MembershipService sets this to MembershipStore::has_finished_job().
+  bool has_finished_job = false;
+  // The job starts from a snapshot, so it may replace one whose nodes have all stopped.
+  bool is_resuming = false;
 };
 
 }  // namespace tidemark

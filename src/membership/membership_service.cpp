@@ -35,6 +35,7 @@ struct MembershipService::Implementation final : membership::MachineHost {
     transport.set_handler(Service::membership, [this](Peer source, Bytes bytes) {
       if (const auto message = decode_value<Message>(std::move(bytes))) {
         machine.handle_message({source.node, source.incarnation}, *message);
+        if (machine.is_terminating()) this->store->announce_exit();
         publish_lease();
       }
     });
@@ -61,6 +62,7 @@ struct MembershipService::Implementation final : membership::MachineHost {
     const BootClock::time_point now = BootClock::now();
     machine.handle_tick(now - std::exchange(tick_time, now), std::move(stalls));
     for (const auto length : pause_monitor.take_pauses()) machine.handle_pause(length);
+    if (machine.is_terminating()) store->announce_exit();
     if (machine.is_finished()) return;
     publish_lease();
     start_due_store_check();
@@ -126,8 +128,9 @@ struct MembershipService::Implementation final : membership::MachineHost {
   void deliver_result(const JobResult& result) override {
     // The last tick may have extended the lease for the workers' handlers of SIGTERM.
     protocol.set_lease_deadline(tick_time + machine.get_remaining_lease());
+    store->announce_exit();
     // A node that could not start knows nothing about the job of its previous process.
-    if (record_version != 0 || result.reason == membership::kLostJobReason) store->finish_job();
+    if (record_version != 0 || membership::is_lost_job_reason(result.reason)) store->finish_job();
     asio::post(io_context,
                [this, result] { handlers.on_job_ended(result.exit_status, result.reason); });
   }
@@ -154,6 +157,7 @@ MembershipService::MembershipService(asio::io_context& io_context, Transport& tr
                                      MembershipOptions options, MembershipHandlers handlers,
                                      ProtocolHost& protocol) {
   options.is_restarted = store->has_unfinished_job();
+  options.has_finished_job = store->has_finished_job();
   implementation_ = std::make_unique<Implementation>(
       io_context, transport, std::move(store), std::move(options), std::move(handlers), protocol);
 }

@@ -48,6 +48,10 @@ class MembershipStore {
   // Whether an earlier process of this node served the job without learning its result, and the
   // store may have ended with that process.
   virtual bool has_unfinished_job() const { return false; }
+  // Whether the previous process of this node learned the result of a job that had absent nodes.
+  virtual bool has_finished_job() const { return false; }
+  // This node is about to exit. A store that ends with it must not be offered to the next run.
+  virtual void announce_exit() {}
 };
 
 }  // namespace tidemark

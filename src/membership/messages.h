@@ -33,7 +33,9 @@ struct Announcement {
   uint64_t waited_ms = 0;
   // Those of them with MembershipOptions::is_restarted.
   std::set<NodeId> restarted_nodes;
-  TIDEMARK_FIELDS(members, waited_ms, restarted_nodes)
+  // Those of them with MembershipOptions::has_finished_job.
+  std::set<NodeId> finished_nodes;
+  TIDEMARK_FIELDS(members, waited_ms, restarted_nodes, finished_nodes)
 };
 struct AnnouncementReply {};
 

@@ -342,7 +342,13 @@ StoreResult Cluster::execute_store_call(const std::shared_ptr<const JobRecord>& 
       verify_successor(get_configuration(), proposal->configuration,
                        proposal->configuration.reason.ends_with("stops pausing"));
     } else if (!records_.empty()) {
-      EXPECT_EQ(get_configuration().state, JobState::ended);
+      std::set<NodeId> exited_nodes;
+      for (const Member& member : get_configuration().members) {
+        const std::shared_ptr<Node>& node = nodes_.at(to_index(member.node));
+        if (!node || node->get_member() != member) exited_nodes.insert(member.node);
+      }
+      EXPECT_TRUE(get_configuration().state == JobState::ended ||
+                  find_confined_shard(get_configuration(), exited_nodes));
     }
     records_.push_back({now_, proposal});
     result.record = proposal;
@@ -362,7 +368,8 @@ void Cluster::start_incarnation(uint32_t index, unsigned eviction_count,
                                                       .failure_timeout = options_.failure_timeout,
                                                       .start_timeout = options_.start_timeout,
                                                       .eviction_count = eviction_count,
-                                                      .network_fault = network_fault});
+                                                      .network_fault = network_fault,
+                                                      .is_resuming = options_.is_resuming});
   nodes_[index]->schedule_action(draw_duration(0s, 5ms), &Node::run_tick);
 }
 

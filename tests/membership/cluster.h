@@ -20,6 +20,7 @@ struct ClusterOptions {
   // The first message between two nodes that have been out of contact for 30 s takes up to this
   // long.
   Duration max_contact_delay{};
+  bool is_resuming = false;
 };
 
 enum class StoreState { available, failing, hung, delaying_swaps, restoring };

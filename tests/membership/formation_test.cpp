@@ -141,9 +141,33 @@ TEST(Formation, UnfinishedJobWithoutNodesIsAnErrorAndNoColdStart) {
     cluster.run_for(3s);
     for (uint32_t index = 0; index < node_count; ++index) {
       EXPECT_EQ(cluster.get_history(index).result.value().exit_status, 1);
-      EXPECT_THAT(cluster.get_history(index).result->reason, HasSubstr("unfinished job"));
+      EXPECT_THAT(cluster.get_history(index).result->reason,
+                  HasSubstr("was lost when its nodes were restarted"));
     }
-    EXPECT_EQ(cluster.get_records().size(), 1);
+    ASSERT_EQ(cluster.get_records().size(), 2);
+    EXPECT_EQ(cluster.get_configuration().state, JobState::ended);
+    cluster.start_job();
+    EXPECT_EQ(cluster.get_records().size(), 3);
+  }
+}
+
+TEST(Formation, ResumedJobReplacesAnUnfinishedJobWithoutNodes) {
+  for (const uint32_t node_count : {1, 2, 3, 12, 40}) {
+    for (const Duration start_delay : {0ms, 100ms}) {
+      Cluster cluster(
+          {.layout = create_layout(node_count, 40, node_count == 1 ? 1 : 2), .is_resuming = true});
+      cluster.start_job();
+      for (size_t run_count = 2; run_count <= 3; ++run_count) {
+        for (uint32_t index = 0; index < node_count; ++index) cluster.destroy_node(index);
+        for (uint32_t index = node_count; index-- > 0; cluster.run_for(start_delay))
+          cluster.start_node(index);
+        ASSERT_TRUE(cluster.run_until(
+            [&] { return cluster.get_records().size() == run_count && cluster.is_settled(); }, 5s))
+            << node_count;
+        EXPECT_EQ(cluster.get_configuration().epoch, Epoch{1});
+        EXPECT_EQ(cluster.get_configuration().members.size(), node_count);
+      }
+    }
   }
 }
 

@@ -113,6 +113,29 @@ TEST_F(StandaloneNodes, KilledNodesLeaveNoProcessAndOnlyTheNextRunReportsTheLost
   expect_no_leftovers(directory);
 }
 
+TEST_F(StandaloneNodes, OneMarkerRefusesARunUnlessItsJobHasFinished) {
+  const auto get_marker_path = [&](unsigned index) {
+    return directory.get_path() / fmt::format("run/node-{}.unfinished", index);
+  };
+  start_nodes({"run_until_stopped", "1"});
+  nodes.front().wait_for_output("is running");
+  wait_until([&] { return std::filesystem::exists(get_marker_path(0)); }, "the marker");
+  const std::string marker = read_file(get_marker_path(0));
+  ASSERT_EQ(::kill(-nodes.front().get_process_id(), SIGKILL), 0);
+  nodes.front().wait_for_exit();
+  nodes.pop_front();
+  write_file(directory.get_path() / "stop", "");
+  expect_success(wait_for_nodes(0));
+  ASSERT_TRUE(std::filesystem::exists(get_marker_path(0)));
+  start_nodes({"run_until_stopped", "1"});
+  expect_success(wait_for_nodes(0));
+
+  // The state after a crash of all nodes, of which two have lost their files.
+  write_file(get_marker_path(0), marker);
+  start_nodes({"run_until_stopped", "1"});
+  EXPECT_THAT(wait_for_nodes(1).error_output, HasSubstr("were lost when all of its nodes stopped"));
+}
+
 TEST_F(StandaloneNodes, ShutdownOfAHostWithItsEtcdMemberEndsOnlyItsNode) {
   hosts = fmt::format("{},{},{}", get_private_host(0), get_private_host(1), get_private_host(2));
   start_nodes({"run_until_stopped", "1"});

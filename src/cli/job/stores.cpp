@@ -46,13 +46,17 @@ std::shared_ptr<MembershipStore> open_default_store(
                              .network_address = find_node_network_address(job, node)});
 }
 
-// Returns an empty path if the node needs no marker. TMPDIR would not survive a reboot.
-std::filesystem::path get_marker_path(const JobDescription& job, NodeId node) {
-  if (!job.run_directory.empty()) return get_node_file_path(job.run_directory, node, "unfinished");
+// Returns nothing if the node needs no marker. TMPDIR would not survive a reboot.
+std::optional<MarkedStore::Paths> get_marker_paths(const JobDescription& job, NodeId node) {
+  if (!job.run_directory.empty()) {
+    return {{get_node_file_path(job.run_directory, node, "unfinished"),
+             get_node_file_path(job.run_directory, node, "finished")}};
+  }
   // `tidemark restart` requires a run directory.
-  if (job.has_launcher) return {};
-  return get_node_file_path(get_home_directory() / ".local/state/tidemark", node,
-                            get_job_fingerprint(job));
+  if (job.has_launcher) return std::nullopt;
+  const std::string path = get_node_file_path(get_home_directory() / ".local/state/tidemark", node,
+                                              get_job_fingerprint(job));
+  return {{path, path + ".finished"}};
 }
 
 // Returns the value of the first swap on `store`, which is a random one unless it had a value.
@@ -101,12 +105,13 @@ std::shared_ptr<MembershipStore> open_membership_store(
     const JobDescription& job, NodeId node, const std::filesystem::path& scratch_directory) {
   if (has_external_store(job)) return open_external_store(job);
   std::shared_ptr<MembershipStore> store = open_default_store(job, node, scratch_directory);
-  const std::filesystem::path marker_path = get_marker_path(job, node);
-  if (marker_path.empty()) return store;
+  const std::optional<MarkedStore::Paths> paths = get_marker_paths(job, node);
+  if (!paths) return store;
   const bool is_resuming = !job.snapshots.resume_directory.empty();
   // A job that resumes from a snapshot does not begin at step 0.
-  if (is_resuming) std::filesystem::remove(marker_path);
-  return std::make_shared<MarkedStore>(std::move(store), marker_path, get_job_fingerprint(job));
+  if (is_resuming) std::filesystem::remove(paths->unfinished);
+  return std::make_shared<MarkedStore>(std::move(store), *paths, get_job_fingerprint(job),
+                                       job.addresses.size());
 }
 
 }  // namespace tidemark

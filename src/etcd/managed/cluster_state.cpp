@@ -61,6 +61,11 @@ void ClusterState::set_job_members(uint64_t version, std::vector<NodeId> members
   for (auto& [node, contact] : contacts_) contact.is_outside_job = false;
 }
 
+void ClusterState::announce_exit() {
+  const std::scoped_lock lock(mutex_);
+  status_.is_exiting = true;
+}
+
 void ClusterState::record_probe(NodeId node, const Probe& probe) {
   const std::scoped_lock lock(mutex_);
   if (probes_[node].start_time <= probe.start_time) probes_[node] = probe;

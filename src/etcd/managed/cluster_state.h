@@ -55,6 +55,9 @@ struct NodeStatus {
   // The members whose nodes are outside the configuration of `job_version`, and have answered
   // since.
   std::set<MemberIdentity> live_evicted_members;
+  // The node is about to exit, and the cluster with it. A node without a view may belong to the
+  // next run of the same command, and must not adopt this one.
+  bool is_exiting = false;
 
   // The node has seen no sign of a cluster.
   bool is_fresh() const { return proposal.empty() && !view.is_known() && job_version == 0; }
@@ -77,6 +80,8 @@ class ClusterState {
   std::optional<std::vector<NodeId>> get_job_members() const;
   // Has no effect unless `version` is higher than that of the previous call.
   void set_job_members(uint64_t version, std::vector<NodeId> members);
+
+  void announce_exit();
 
   // Keeps the probe of `node` that started last.
   void record_probe(NodeId node, const Probe& probe);

@@ -19,7 +19,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterMember, identity, id, is_learner)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterView, cluster_id, raft_index, members)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeStatus, identity, proposal, view, job_version,
                                    has_complete_log, announced_learner_id, pending_removals,
-                                   live_evicted_members)
+                                   live_evicted_members, is_exiting)
 
 namespace {
 
@@ -90,7 +90,7 @@ struct Discovery::Implementation {
     }
     connector.set_network_address(layout.get_host(status.identity.node), network_address);
     state.record_contact(status);
-    state.merge_view(status.view);
+    if (!status.is_exiting || state.get_status().view.is_known()) state.merge_view(status.view);
     state.merge_announced_learner(status.announced_learner_id);
     state.merge_proposal(status.proposal);
     if (state.get_status().view.raft_index != gossiped_raft_index) accelerate_gossip();

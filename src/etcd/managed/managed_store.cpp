@@ -91,6 +91,7 @@ class ManagedStore final : public MembershipStore {
   void set_members(uint64_t version, const std::vector<NodeId>& members) override {
     state_.set_job_members(version, members);
   }
+  void announce_exit() override { state_.announce_exit(); }
 
   bool is_restoring_redundancy(const std::vector<Member>& members) override {
     std::vector<NodeId> nodes;
