@@ -13,7 +13,8 @@ With `--no-kill`, which the other machines need, Slurm only removes the machine 
 ## Fix
 
 Watchdog steps on two other machines read a heartbeat from the batch script, and requeue the job after 30 s
-without one.
+without one. They do not
+survive an `srun` that cancels them, as it may in an orderly shutdown of that machine.
 
 ## Cost
 

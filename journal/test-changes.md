@@ -241,6 +241,15 @@ contents at the last `fdatasync`, and requires the files of an undisturbed run.
 | Scenarios for partial copies, claims and early arrivals no longer require those branches | The code is gone | Their programs, faults and checked values are unchanged. First writes are now required to move with their contents |
 | Every sweep compares backups and checks snapshots, and one in seven seeds has a small `max_uncollected_size` | No | Stricter. The checks draw random numbers, so each seed has another schedule |
 
+## Snapshots, and lost jobs in a store
+
+| Change | Was the test wrong? | Is it as strict? |
+|---|---|---|
+| `SnapshotStorage` calls `OwnedDirectory` and `Publication` instead of the deleted cleanup functions | The code is gone | Yes. The expectations are unchanged |
+| `LocalDisks::take_snapshot` also waits for the log line | A manifest now precedes its confirmation | Yes |
+| `UnfinishedJobWithoutNodesIsAnErrorAndNoColdStart` expects an ended record, and that the next run starts | Yes: it required the record that blocked all later runs | Yes. All nodes still exit with 1 within 3 s, and no job starts |
+| The simulated store lets epoch 1 follow an unfinished job | Yes, for the same reason | Only if every in-sync replica of a shard has really exited |
+
 ## Remaining gaps
 
 - Since e08491c, the simulated node repeats an acquire after any `TDM_TIMED_OUT`, even without a

@@ -63,5 +63,23 @@ TEST_F(WorkerCount, StoredSnapshotOfVersionOneResumes) {
   }
 }
 
+class StoredRelease : public WorkerCount, public testing::WithParamInterface<std::string> {};
+
+// Each commit wrote two generations with 3 workers. Never change them.
+TEST_P(StoredRelease, ResumesAndContinuesInItsDirectory) {
+  const std::string fixture = FIXTURE_DIRECTORY "/release-" + GetParam() + "/heap";
+  const uint64_t barrier = list_manifests(fixture).at(0).barrier_count;
+  for (const unsigned worker_count : {3, 5}) {
+    const ProcessResult result = resume_job(fixture, worker_count);
+    EXPECT_EQ(result.exit_status, 0) << result;
+    EXPECT_THAT(result.error_output, HasSubstr(fmt::format("started at barrier {}\n", barrier)));
+  }
+  std::filesystem::copy(fixture, directory_);
+  for (const unsigned worker_count : {3, 4}) ASSERT_NO_FATAL_FAILURE(extend_job(worker_count));
+  EXPECT_GT(list_manifests(directory_).back().barrier_count, barrier);
+}
+
+INSTANTIATE_TEST_SUITE_P(, StoredRelease, testing::Values("77f5cb6", "a05858c", "b9f3803"));
+
 }  // namespace
 }  // namespace tidemark::test

@@ -82,7 +82,7 @@ class Worker {
         grid_(allocate_grid(model.terrain->get_extent(), map_region)),
         progress_(map_rank_array<Progress>("progress", worker_count_)[rank_]),
         counters_(map_rank_array<Counter>("counters", worker_count_, 1)),
-        summaries_(map_rank_array<Summary>("summaries", worker_count_)),
+        summaries_(map_rank_array<Summary>("part_summaries", worker_count_)),
         step_records_(map_array<StepRecord>("steps", schedule.step_count + 1)),
         state_(*map_array<RunState>("state", 1)),
         start_time_ns_(*map_array<int64_t>("start_time", 1)) {}
@@ -199,11 +199,25 @@ class Worker {
     }
   }
 
+  Summary merge_summaries() const {
+    const int64_t worker_count = step_records_[schedule_.step_count].worker_count;
+    Summary total;
+    for (const Summary& summary : map_rank_array<Summary>("part_summaries", worker_count)) {
+      total.merge(summary);
+    }
+    if (total.cell_count != 0) return total;
+    // Stored snapshots of the last barrier have a region "summaries" instead, in one of two
+    // layouts.
+    total = summarize_part(grid_, grid_.extent, schedule_.step_count, model_.time_scheme);
+    for (const Progress& progress : map_rank_array<Progress>("progress", worker_count)) {
+      total.compute_seconds = std::max(total.compute_seconds, progress.compute_seconds);
+    }
+    return total;
+  }
+
   RunResult collect_result() const {
     RunResult result{schedule_, worker_count_, model_.time_scheme, start_time_ns_};
-    const StepRecord& end = step_records_[schedule_.step_count];
-    const std::span summaries = map_rank_array<Summary>("summaries", end.worker_count);
-    for (const Summary& summary : summaries) result.summary.merge(summary);
+    result.summary = merge_summaries();
     for (const StepRecord& record : std::span(step_records_, schedule_.step_count + 1)) {
       result.timestamps_ns.push_back(record.timestamp_ns);
     }
