@@ -20,6 +20,8 @@ for path in $(grep -lsxzF "SLURMD_NODENAME=$host" /proc/[0-9]*/environ); do
   host_process_ids+=("$process_id")
   grep -qsx slurmstepd "/proc/$parent_id/comm" && host_process_ids+=("$parent_id")
 done
+# Children first: the death of the batch script would wake a stopped srun with SIGHUP, and let it cancel its step.
+mapfile -t host_process_ids < <(printf '%s\n' "${host_process_ids[@]}" | sort -rn)
 { kill -STOP "${host_process_ids[@]}"; kill -KILL "${host_process_ids[@]}"; } 2>/dev/null
 scontrol update NodeName="$host" State=DOWN Reason=crash
 sleep 5
