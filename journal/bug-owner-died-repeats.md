@@ -10,4 +10,5 @@ Finding: `k34_owner_died_repeats`, by the tester of known limits (a model).
 - **Tests.** The script, and the simulator, whose checker no longer forgets reports at each epoch. Without the fix, 2 of
   1,000 seeds failed. The fault suite's allowance for repetitions is removed.
 - **Wrong guess.** The checker first credited a grant with all failures so far. An acquire that spans an epoch may
-  report an older failure while a newer one goes to the next acquirer, so such a grant counts as one.
+  report an older failure while a newer one goes to the next acquirer, so such a grant counts for the first epoch of its wait that had a failure. Counting it
+  as one failure was too weak, as the tester of the fixes (a model) showed.

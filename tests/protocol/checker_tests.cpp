@@ -106,6 +106,23 @@ TEST_F(History, RejectsOwnerDiedWithoutAFailure) {
   EXPECT_THAT(loop_.get_violation(), StartsWith("P4"));
 }
 
+TEST_F(History, RejectsASecondReportOfAHolderAndAWaiterThatFailedTogether) {
+  const ProcessIndex waiter = checker_.add_process(Rank{0});
+  acquire_lock(0);
+  checker_.record_request(waiter, AcquireRequest{kLock});
+  checker_.record_request(1, AcquireRequest{kLock});
+  checker_.fence_process(0);
+  checker_.fence_process(waiter);
+  checker_.record_new_epoch();
+  checker_.check_reply(1, Granted{TDM_OWNER_DIED});
+  checker_.finish_acquire(1);
+  release_lock(1);
+  EXPECT_EQ(loop_.get_violation(), "");
+  checker_.record_new_epoch();
+  acquire_lock(1, TDM_OWNER_DIED);
+  EXPECT_THAT(loop_.get_violation(), StartsWith("P4"));
+}
+
 TEST_F(History, RejectsABarrierThatCompletesEarly) {
   checker_.record_request(0, CommitRequest{CommitKind::barrier});
   checker_.check_reply(0, Committed{});
