@@ -9,6 +9,7 @@
 #   make test-findings  runs the scripts in tests/findings, or those in FINDINGS; it needs root
 #   make test-recorded  checks the records of jobs under random faults; it needs root
 #   make test-tarball  checks the tarball on glibc 2.28 and the system calls of Linux 4.18
+#   make test-glibc    runs the tests of automatic restart on glibc 2.41
 #   make lint       checks format and style; `make format` corrects the format
 #   make sanitize   runs the tests that can run under sanitizers
 #   make fuzz       runs libFuzzer on each decoder for FUZZ_SECONDS
@@ -64,8 +65,8 @@ PYTHON_FILES = $(call list_files,'*.py')
 PYTHON_SOURCES = $(filter-out tests/%,$(PYTHON_FILES))
 
 .PHONY: all demo package tarball flood-tarball install-check-packages configure-tests build-tests \
-  test test-findings test-recorded test-tarball lint format sanitize build-asan build-tsan \
-  sanitize-address sanitize-simulator sanitize-thread fuzz clean
+  test test-findings test-recorded test-tarball test-glibc lint format sanitize build-asan \
+  build-tsan sanitize-address sanitize-simulator sanitize-thread fuzz clean
 .NOTPARALLEL:
 
 all:
@@ -124,6 +125,11 @@ test-tarball: build-tests tarball
 	tests/system/tarball/check_tarball.sh \
 	  "$$(ls -t $(OUTPUT_DIRECTORY)/tidemark-[0-9]*.tar.gz | head -n 1)" \
 	  $(BUILD_DIRECTORY)-tarball/environments/toolchain $(BUILD_DIRECTORY) -j $(TEST_JOBS)
+
+test-glibc: build-tests
+	directory=$$(tests/support/provide_glibc.sh $(BUILD_DIRECTORY)/glibc) && \
+	  tests/support/run_with_glibc.sh "$$directory" $(CTEST) --test-dir $(BUILD_DIRECTORY) \
+	  -L '^(restart.*|interpose)$$'
 
 lint: configure-tests
 	@$(INSTALL_PACKAGES) $(LINT_PACKAGES)
