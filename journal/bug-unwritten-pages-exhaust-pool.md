@@ -9,4 +9,4 @@ Findings: `threads_read_same_page_under_memory_limit` and `sparse_update_after_b
 - **Fix.** Unless the processor reports a write, only a thread's second consecutive fault at a readable page is one. Evicting a clean page
   frees its twin for reuse.
 - **Cost.** Where a signal does not report writes, a write to a readable page can take one more fault.
-- **Tests.** The findings' scripts.
+- **Tests.** `Coherence.ReadFaultThatAnotherThreadHasServedOpensNoPage`, and the script of the second finding. That of the first is slow.

@@ -1,5 +1,6 @@
 // What the worker reads and commits, with and without pins and refreshes.
 #include <random>
+#include <thread>
 
 #include "worker/worker_fixture.h"
 
@@ -42,6 +43,18 @@ TEST_P(Coherence, StoreOfAnUnchangedValueIsNotStaged) {
   get_byte(0) = 0;
   wait_barrier();
   EXPECT_EQ(node_.get_state().stage_count, 0);
+}
+
+TEST_P(Coherence, ReadFaultThatAnotherThreadHasServedOpensNoPage) {
+  commit_remote_byte(0, 0, 1);
+  wait_barrier();
+  ASSERT_EQ(read_byte(0), 1);
+  std::thread([&] {
+    EXPECT_TRUE(worker_.handle_fault(const_cast<uint8_t*>(bytes_), /*is_known_write=*/false));
+  }).join();
+  const size_t fault_count = fault_count_;
+  get_byte(0) = 2;
+  EXPECT_GT(fault_count_, fault_count);
 }
 
 TEST_P(Coherence, I4DirtyPageMergesRemoteBytesAndDoesNotCommitThem) {
