@@ -15,7 +15,7 @@ TEST_P(OpenFileTest, IsRestoredExactly) {
 INSTANTIATE_TEST_SUITE_P(CallLog, OpenFileTest,
                          testing::Values("rename_open_files", "link_open_files",
                                          "unlink_open_files", "rename_working_directory",
-                                         "lock_file_ranges"),
+                                         "checkpoint_in_temporary_directory", "lock_file_ranges"),
                          [](const auto& info) { return info.param; });
 
 class SharedFileSystemTest : public CallLogTest {
@@ -58,6 +58,12 @@ TEST_F(SharedFileSystemTest, AReplayDoesNotCrossAFailedSync) {
   write_file(directory_.get_path() / "sync_error", "");
   ASSERT_EQ(record_scenario("grow_one_file").exit_status, 0);
   expect_failure(restore_process(), kReplayFailedStatus, "log.txt failed");
+}
+
+TEST_F(CallLogTest, AnAbsentWorkingDirectoryIsNamed) {
+  ASSERT_EQ(record_scenario("checkpoint_in_temporary_directory", 0).exit_status, kKilledStatus);
+  fs::rename(files_ / "step.tmp", files_ / "moved");
+  expect_failure(restore_process(), kReplayFailedStatus, "/step.tmp' is not accessible");
 }
 
 TEST_F(CallLogTest, ARestoredMappingBelongsToItsFile) {

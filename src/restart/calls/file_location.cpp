@@ -10,6 +10,7 @@
 #include <climits>
 
 #include "restart/calls/descriptor_table.h"
+#include "restart/calls/translated_calls.h"
 #include "restart/system/proc_files.h"
 
 namespace tidemark {
@@ -142,7 +143,9 @@ long open_located_file(const FileLocation& location, const char* program_path, i
   std::vector<std::string> paths = list_later_paths(location.path);
   // Such a path may be a link that depends on the process or the host, as /dev/stdout does.
   if (program_path[0] == '/') {
-    paths.insert(paths.front() == location.path ? paths.begin() : paths.end(), program_path);
+    PathBuffer buffer;
+    paths.insert(paths.front() == location.path ? paths.begin() : paths.end(),
+                 translate_proc_path(program_path, buffer));
   }
   bool is_replaced = false;
   long result = -ENOENT;

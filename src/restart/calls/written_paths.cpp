@@ -7,6 +7,7 @@
 #include <set>
 
 #include "restart/calls/descriptor_table.h"
+#include "restart/system/library_heap.h"
 
 namespace tidemark {
 namespace {
@@ -26,6 +27,8 @@ constinit Paths* written_paths = nullptr;
 // With signals blocked, no handler waits for its own thread, and no image has the mutex locked.
 template <class Function>
 void access_paths(Function&& function) {
+  // A signal handler has interrupted an allocation for a record, and would wait for it.
+  if (is_inside_library_heap()) return;
   const unsigned long signals = ~to_signal_bit(SIGSYS);
   unsigned long old_signals = 0;
   call_kernel(SYS_rt_sigprocmask, SIG_BLOCK, &signals, &old_signals, sizeof signals);

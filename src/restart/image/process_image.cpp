@@ -140,10 +140,4 @@ const char* get_saved_working_directory() {
   return image_state->kernel_state.get_working_directory();
 }
 
-std::optional<std::string> restore_working_directory() {
-  const char* const path = image_state->kernel_state.get_working_directory();
-  if (call_kernel(SYS_chdir, path) == 0) return std::nullopt;
-  return fmt::format("the working directory '{}' is not accessible on this machine", path);
-}
-
 }  // namespace tidemark

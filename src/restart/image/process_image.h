@@ -89,8 +89,6 @@ void check_image_processor(std::span<const std::byte> first_bytes);
 
 // Of the saved process. A restore does not enter it, because it may not exist on this machine.
 const char* get_saved_working_directory();
-// For a restored process that uses the program's files. Returns the reason of a failure.
-[[nodiscard]] std::optional<std::string> restore_working_directory();
 
 size_t count_threads();
 

@@ -21,7 +21,6 @@ uint64_t measure_image(AddressRange) { return 0; }
 void set_image_label(uint64_t) {}
 std::optional<uint64_t> read_image_label(int) { return std::nullopt; }
 void restore_image(int, uint64_t, std::string_view) { throw std::runtime_error(kReason); }
-std::optional<std::string> restore_working_directory() { return kReason; }
 #ifndef __x86_64__
 void check_image_processor(std::span<const std::byte>) {}
 #endif

@@ -192,9 +192,6 @@ void RestartController::start_replay(const std::string& restore_message) {
                                    origin_, session_.regions, fail_replay);
     origin_.view = {};
     restart_count_ = recorded_restart_count_ = get_replayer().get_restart_count();
-    if (const auto reason = replay.is_detached ? std::nullopt : restore_working_directory()) {
-      fail_replay(*reason);
-    }
     const LogReader::SystemCalls calls = get_replayer().get_log().collect_system_calls();
     logged_input_offset_ = std::max(calls.input_offset, get_stream_offsets()[0]);
     restore_call_state(calls.committed_records, calls.tail_records,

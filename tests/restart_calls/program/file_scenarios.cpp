@@ -215,6 +215,14 @@ void rename_working_directory() {
   });
 }
 
+void checkpoint_in_temporary_directory() {
+  REQUIRE(::mkdir("step.tmp", 0700) == 0 && ::chdir("step.tmp") == 0);
+  take_checkpoint();
+  commit_interval();
+  REQUIRE(::rename("../step.tmp", "../step.0") == 0);
+  run_steps([](int step) { std::ofstream("output.txt", std::ios::app) << step; });
+}
+
 // Each step writes the locks that another open file description sees.
 void lock_file_ranges() {
   const int file = ::open("locked.txt", O_WRONLY | O_CREAT, 0600);
@@ -294,6 +302,7 @@ Scenarios get_file_scenarios() {
           {"link_open_files", link_open_files},
           {"unlink_open_files", unlink_open_files},
           {"rename_working_directory", rename_working_directory},
+          {"checkpoint_in_temporary_directory", checkpoint_in_temporary_directory},
           {"lock_file_ranges", lock_file_ranges},
           {"map_input_files", map_input_files},
           {"print_steps", print_steps}};

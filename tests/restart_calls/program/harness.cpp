@@ -69,7 +69,6 @@ void start_replay(const std::string& message) {
     committed_size = records.size();
     logged_hashes.insert(logged_hashes.begin(), header.state_hash);
   }
-  if (!is_audit) TIDEMARK_CHECK(!restore_working_directory());
   const std::span<const std::byte> all_records(records);
   restore_call_state(all_records.first(committed_size), all_records.subspan(committed_size),
                      is_audit ? ReplayMode::detached : ReplayMode::attached);

@@ -101,9 +101,7 @@ void enter_renamed_directory() {
   TIDEMARK_CHECK(::link("image", "results/image") == 0 && ::chdir("results") == 0);
   continue_in_new_process();
   TIDEMARK_CHECK(::access("results", F_OK) == 0);
-  TIDEMARK_CHECK(!restore_working_directory() && ::access("../results", F_OK) == 0);
-  TIDEMARK_CHECK(::rename("../results", "../moved") == 0);
-  TIDEMARK_CHECK(restore_working_directory().value().find("/results") != std::string::npos);
+  TIDEMARK_CHECK(::chdir(get_saved_working_directory()) == 0 && ::access("../results", F_OK) == 0);
 }
 
 // The library's thread allocates during each save.
