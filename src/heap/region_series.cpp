@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <functional>
 #include <stdexcept>
 
 #include "common/pages.h"
@@ -61,6 +62,30 @@ void check_positions_are_equal(std::span<const Position> positions, const std::s
   }
 }
 
+// Maps the series `name`, whose last region then has `worker_count` positions. tdm_free_region
+// frees only the first region. Later ones that stem from before that have lower addresses than the
+// new first region, because addresses ascend, and are omitted.
+std::vector<std::span<Position>> map_position_series(RegionHost& host, const std::string& name,
+                                                     uint32_t worker_count) {
+  const std::vector<size_t> sizes = find_series_sizes(host, name);
+  if (!sizes.empty() && sizes.front() % sizeof(Position) != 0) {
+    throw std::invalid_argument(fmt::format(
+        "region \"{}\" exists with size {}, and holds no positions", name, sizes.front()));
+  }
+  std::vector<std::span<Position>> series;
+  const auto add_region = [&](size_t index, size_t size) {
+    auto* first = static_cast<Position*>(host.map_region(format_series_name(name, index), size));
+    if (series.empty() || std::greater()(first, series.front().data())) {
+      series.emplace_back(first, size / sizeof(Position));
+    }
+  };
+  for (size_t index = 0; index < sizes.size(); ++index) add_region(index, sizes[index]);
+  if (series.empty() || series.back().size() != worker_count) {
+    add_region(sizes.size(), worker_count * sizeof(Position));
+  }
+  return series;
+}
+
 }  // namespace
 
 std::vector<std::span<std::byte>> map_arenas(RegionHost& host, size_t arena_size,
@@ -81,24 +106,14 @@ std::vector<std::span<std::byte>> map_arenas(RegionHost& host, size_t arena_size
 
 uint64_t* map_position(RegionHost& host, const std::string& name, Rank rank,
                        uint32_t worker_count) {
-  std::vector<size_t> sizes = find_series_sizes(host, name);
-  if (!sizes.empty() && sizes.front() % sizeof(Position) != 0) {
-    throw std::invalid_argument(fmt::format(
-        "region \"{}\" exists with size {}, and holds no positions", name, sizes.front()));
-  }
-  const size_t size = worker_count * sizeof(Position);
-  if (sizes.empty() || sizes.back() != size) sizes.push_back(size);
-  const auto map_positions = [&](size_t index) {
-    void* address = host.map_region(format_series_name(name, index), sizes[index]);
-    return std::span(static_cast<Position*>(address), sizes[index] / sizeof(Position));
-  };
-  size_t index = sizes.size() - 1;
-  Position& position = map_positions(index)[to_index(rank)];
+  const std::vector<std::span<Position>> series = map_position_series(host, name, worker_count);
+  size_t index = series.size() - 1;
+  Position& position = series[index][to_index(rank)];
   if (index == 0 || position.is_inherited != 0) return &position.step;
 
   // A snapshot may have a region to which no rank had committed yet.
-  std::span<const Position> earlier = map_positions(--index);
-  while (index != 0 && earlier.front().is_inherited == 0) earlier = map_positions(--index);
+  std::span<const Position> earlier = series[--index];
+  while (index != 0 && earlier.front().is_inherited == 0) earlier = series[--index];
   check_positions_are_equal(earlier, name, rank, worker_count);
   position.step = earlier.front().step;
   position.next_phase = earlier.front().next_phase;
