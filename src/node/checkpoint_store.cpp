@@ -181,7 +181,7 @@ void CheckpointStore::open_checkpoint(ShardId shard, CheckpointId checkpoint,
   shards_[shard].checkpoints[checkpoint] = {
       .files = std::make_shared<Files>(),
       .log_size = earlier_inputs.size_bytes,
-      .last_input_time = Clock::now() - std::chrono::nanoseconds(earlier_inputs.current_gap_ns),
+      .last_commit_time = Clock::now() - std::chrono::nanoseconds(earlier_inputs.current_gap_ns),
       .longest_input_gap = std::chrono::nanoseconds(earlier_inputs.longest_gap_ns)};
   run_task(shard, checkpoint, [this](Files& files) {
     files.checkpoint = {create_unnamed_file(options_.directory)};
@@ -195,7 +195,7 @@ InputLogSummary CheckpointStore::summarize_input_log(ShardId shard, CheckpointId
     return static_cast<uint64_t>(duration.count());
   };
   return {stored.log_size, to_nanoseconds(stored.longest_input_gap),
-          to_nanoseconds(Clock::now() - stored.last_input_time)};
+          to_nanoseconds(Clock::now() - stored.last_commit_time)};
 }
 
 void CheckpointStore::adopt_checkpoint(ShardId shard, CheckpointId checkpoint, FileDescriptor file,
@@ -284,13 +284,19 @@ void CheckpointStore::store_inputs(ShardId shard, const Bytes& bytes) {
   const Clock::time_point now = Clock::now();
   for (auto& [checkpoint, stored] : entry->second.checkpoints) {
     stored.log_size += bytes.size();
-    stored.longest_input_gap =
-        std::max(stored.longest_input_gap, now - std::exchange(stored.last_input_time, now));
+    stored.longest_input_gap = std::max(stored.longest_input_gap, now - stored.last_commit_time);
   }
   if (bytes.size() >= kInputBufferSize) return write_inputs(shard, bytes);
   std::vector<std::byte>& buffer = entry->second.buffered_inputs;
   buffer.insert(buffer.end(), bytes.data(), bytes.data() + bytes.size());
   if (buffer.size() >= kInputBufferSize) write_inputs(shard, {});
+}
+
+void CheckpointStore::record_commit(ShardId shard) {
+  const auto entry = shards_.find(shard);
+  if (entry == shards_.end()) return;
+  const Clock::time_point now = Clock::now();
+  for (auto& [checkpoint, stored] : entry->second.checkpoints) stored.last_commit_time = now;
 }
 
 void CheckpointStore::drop_inputs(ShardId shard) {

@@ -16,7 +16,7 @@ struct ReplayFiles {
   FileDescriptor log;
   // The log may grow beyond this while the replay runs.
   uint64_t log_size = 0;
-  // The longest time without an input in this log, which bounds the time between its commits.
+  // The longest time from a commit of this log to an input of the next interval.
   std::chrono::steady_clock::duration longest_input_gap{};
   // If it is not empty, the other members are unset.
   std::string error;
@@ -53,6 +53,7 @@ class CheckpointStore {
   void read_part(const PartAddress& address, size_t size, std::function<void(Bytes)> on_read);
   void store_part(const PartAddress& address, Bytes bytes, std::function<void()> on_stored);
   void store_inputs(ShardId shard, const Bytes& bytes);
+  void record_commit(ShardId shard);
   // An event of `io_context` follows when the disk has reduced the backlog, but none at its
   // timeout.
   bool has_input_backlog() const;
@@ -74,7 +75,7 @@ class CheckpointStore {
     std::shared_ptr<Files> files;
     uint64_t size = 0;
     uint64_t log_size = 0;
-    Clock::time_point last_input_time;
+    Clock::time_point last_commit_time;
     Clock::duration longest_input_gap{};
     // The shard's error has dropped a part of it, or an input.
     bool is_incomplete = false;

@@ -40,6 +40,7 @@ class ReplayService final : public ReplayHost {
   void store_checkpoint_part(const PartAddress& address, Bytes bytes,
                              std::function<void()> on_stored) override;
   void store_inputs(ShardId shard, Bytes bytes) override;
+  void record_commit(ShardId shard) override { store_.record_commit(shard); }
   bool has_input_backlog() const override { return store_.has_input_backlog(); }
   void retain_checkpoints(ShardId shard, std::vector<CheckpointId> checkpoints) override;
   std::string get_storage_error(ShardId shard) const override { return store_.get_error(shard); }

@@ -159,6 +159,17 @@ TEST_F(CheckpointStoreTest, CopiedInputsPrecedeThoseThatArriveDuringTheCopy) {
   EXPECT_EQ(files.longest_input_gap, std::chrono::seconds(7000));
 }
 
+TEST_F(CheckpointStoreTest, OnlyACommitEndsTheTimeThatBoundsAReplay) {
+  constexpr uint64_t kHourNs = 3'600'000'000'000;
+  store_.open_checkpoint(kShard, kOlder, {.current_gap_ns = kHourNs});
+  store_.store_inputs(kShard, to_bytes("output"));
+  EXPECT_GE(store_.summarize_input_log(kShard, kOlder).current_gap_ns, kHourNs);
+  store_.record_commit(kShard);
+  const InputLogSummary summary = store_.summarize_input_log(kShard, kOlder);
+  EXPECT_LT(summary.current_gap_ns, kHourNs);
+  EXPECT_GE(summary.longest_gap_ns, kHourNs);
+}
+
 TEST_F(CheckpointStoreTest, FailedWriteIsReportedOnceAndPreventsReplays) {
   rlimit original{};
   ASSERT_EQ(::getrlimit(RLIMIT_FSIZE, &original), 0);

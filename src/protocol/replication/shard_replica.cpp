@@ -177,6 +177,7 @@ void ShardReplica::execute(const CommitEntry& entry) {
   if (!record.is_finalized) record.restarts_since_commit = 0;
   if (entry.released_lock) record.locks.erase(*entry.released_lock);
   record_committed_locks();
+  if (header_.restart.takes_checkpoints) replay_host_->record_commit(shard_);
   if (header_.restart.has_pending_commit_checkpoint()) execute(SelectCheckpointEntry{});
   if (!entry.contributions.is_empty()) {
     record.contributions[record.barrier_count + 1].merge_values(entry.contributions);

@@ -30,8 +30,8 @@ struct PartAddress {
 // What a replica knows about a checkpoint's input log, apart from its bytes.
 struct InputLogSummary {
   uint64_t size_bytes = 0;
-  // The longest time between two inputs, and the time since the last. They bound the time between
-  // two commits of a replay.
+  // The longest time from a commit to an input of the next interval, and the time since the last
+  // commit. They bound the time between two commits of a replay.
   uint64_t longest_gap_ns = 0;
   uint64_t current_gap_ns = 0;
   TIDEMARK_FIELDS(size_bytes, longest_gap_ns, current_gap_ns)
@@ -87,6 +87,8 @@ class ReplayHost {
                                      std::function<void()> on_stored) = 0;
   // Does nothing if the shard has no checkpoint here.
   virtual void store_inputs(ShardId shard, Bytes bytes) = 0;
+  // The stored inputs end an interval.
+  virtual void record_commit(ShardId /*shard*/) {}
   // Whether too many inputs wait for the disk (I6). NodeProtocol::flush_messages() follows the end
   // of that state.
   virtual bool has_input_backlog() const = 0;
