@@ -11,6 +11,7 @@ namespace {
 
 // A ticket is a rank above a sequence number.
 constexpr unsigned kSequenceBitCount = 44;
+constexpr uint64_t kNoTicket = 0;
 
 // A bijection whose values are far from the lock IDs that programs choose.
 LockId to_lock_id(uint64_t ticket) {
@@ -28,13 +29,15 @@ std::span<std::byte> find_arena(const std::vector<std::span<std::byte>>& regions
 }  // namespace
 
 SharedHeap::SharedHeap(HeapHost& host, std::vector<std::span<std::byte>> regions, size_t arena_size,
-                       Rank rank, std::optional<OverflowArea> overflow)
+                       Rank rank, std::optional<OverflowArea> overflow,
+                       std::function<uint64_t(uint64_t)> log_value)
     : host_(host),
       regions_(std::move(regions)),
       rank_(rank),
       own_memory_(find_arena(regions_, arena_size, rank)),
       arena_(own_memory_.subspan(kBlockHeaderSize)),
-      overflow_(std::move(overflow)) {
+      overflow_(std::move(overflow)),
+      log_value_(std::move(log_value)) {
   if (overflow_) extend_arena();
 }
 
@@ -109,18 +112,31 @@ void SharedHeap::collect_blocks_before_barrier() {
 }
 
 void SharedHeap::collect_released_blocks() {
-  std::vector<BlockHeader*> blocks;
-  std::map<uint64_t, uint64_t> last_ticket_by_rank;
+  // These reads are not synchronized, so a restarted rank may see later tickets.
+  std::map<uint64_t, uint64_t> visible_ticket_by_rank;
   for (BlockHeader* header : arena_.get_allocated_blocks()) {
     const auto ticket = header->release_ticket.load_value();
     if (!ticket) continue;
-    blocks.push_back(header);
-    uint64_t& last_ticket = last_ticket_by_rank[*ticket >> kSequenceBitCount];
+    uint64_t& last_ticket = visible_ticket_by_rank[*ticket >> kSequenceBitCount];
     last_ticket = std::max(last_ticket, *ticket);
   }
   // A mark can be visible before the last writes to its block are.
-  for (const auto& [rank, ticket] : last_ticket_by_rank) {
+  std::map<uint64_t, uint64_t> acquired_ticket_by_rank;
+  for (auto visible = visible_ticket_by_rank.begin();;) {
+    const uint64_t ticket =
+        log_value_(visible != visible_ticket_by_rank.end() ? (visible++)->second : kNoTicket);
+    if (ticket == kNoTicket) break;
     host_.acquire_internal_lock(to_lock_id(ticket));
+    acquired_ticket_by_rank[ticket >> kSequenceBitCount] = ticket;
+  }
+  if (acquired_ticket_by_rank.empty()) return;
+  // All marks up to an acquired ticket are visible now.
+  std::vector<BlockHeader*> blocks;
+  for (BlockHeader* header : arena_.get_allocated_blocks()) {
+    const auto ticket = header->release_ticket.load_value();
+    if (ticket && *ticket <= acquired_ticket_by_rank[*ticket >> kSequenceBitCount]) {
+      blocks.push_back(header);
+    }
   }
   for (BlockHeader* header : blocks) arena_.free_block(header);
 }

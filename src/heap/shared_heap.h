@@ -1,6 +1,7 @@
 // One worker's access to the shared heap. See journal/heap.md.
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "common/identifiers.h"
@@ -30,9 +31,11 @@ class HeapHost {
 class SharedHeap {
  public:
   // `regions` consist of page-aligned arenas, in the order of their ranks. Blocks of ranks that the
-  // job no longer has can be freed, and are reused once a job has these ranks again.
+  // job no longer has can be freed, and are reused once a job has these ranks again. `log_value`
+  // returns its argument, or in a replay the recorded one.
   SharedHeap(HeapHost& host, std::vector<std::span<std::byte>> regions, size_t arena_size,
-             Rank rank, std::optional<OverflowArea> overflow = std::nullopt);
+             Rank rank, std::optional<OverflowArea> overflow = std::nullopt,
+             std::function<uint64_t(uint64_t)> log_value = std::identity());
 
   // Returns a distinct address also if `size_bytes` is 0, or null if the heap has no space.
   void* allocate_memory(size_t size_bytes);
@@ -58,6 +61,7 @@ class SharedHeap {
   std::span<std::byte> own_memory_;
   Arena arena_;
   std::optional<OverflowArea> overflow_;
+  std::function<uint64_t(uint64_t)> log_value_;
   // Blocks freed since the last release, by their owners, and the barrier that they name.
   std::map<Rank, std::vector<BlockHeader*>> marked_blocks_;
   uint32_t marked_barrier_number_ = 0;

@@ -10,6 +10,12 @@ namespace {
 
 constexpr size_t kMaxReadSampleCount = size_t{1} << 16;
 
+// The call log, unlike the log of pages, is also replayed after the last commit.
+uint64_t log_heap_value(uint64_t value) {
+  const ApplicationScope scope;
+  return log_library_value(static_cast<long>(value));
+}
+
 }  // namespace
 
 void Worker::initialize_rank(bool is_restartable, bool is_resumable) {
@@ -123,7 +129,8 @@ void Worker::map_heap(size_t arena_size) {
   if (heap_) return;
   HeapHost& host = *this;
   heap_.emplace(host, regions, arena_size, settings.rank,
-                OverflowArea(*this, arena_size, settings.rank, settings.worker_count));
+                OverflowArea(*this, arena_size, settings.rank, settings.worker_count),
+                log_heap_value);
 }
 
 SharedHeap& Worker::get_heap() {
