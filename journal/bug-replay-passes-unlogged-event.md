@@ -10,7 +10,9 @@ known issues, contracts, clients, restart and leads (models).
 - **Fix.** Every mode logs those calls, and notes the rest as events. The commit after an event takes a commit checkpoint, so no
   replay passes it on its way to a commit. Only the traps of `RDTSC` and of inline system calls remain special to replication by replay.
 - **After the last commit** a replay repeats the event, up to the last output. That is a valid execution if the outputs are equal, unless the
-  event reads what such an output has changed. So a file output after an *unlogged input* ends the protection until the commit. A timeout
+  event reads what such an output has changed. So the log gets the inode, size and change time of each such file before the output, and a
+  replay fails if they differ. If the file is younger than 3 s, or the input is an unknown call, the output ends the protection until the commit.
+  Deferring the standard streams until the commit was not needed for that, and would have delayed progress lines. A timeout
   that the program adds to a replayed clock reading keeps its length.
 - **Two signals need no checkpoint.** A replay repeats `raise()`. A checkpoint after `SIGTERM` would keep the flag at which the program exits.
 - **Cost.** A commit checkpoint for each interval with an event, and a system call for each clock reading.

@@ -7,6 +7,7 @@
 
 #include "restart/calls/call_filter.h"
 #include "restart/calls/clocks.h"
+#include "restart/calls/code_scan.h"
 #include "restart/calls/descriptor_table.h"
 #include "restart/calls/emulated_calls.h"
 #include "restart/calls/hints.h"
@@ -17,6 +18,7 @@
 #include "restart/calls/saved_mappings.h"
 #include "restart/calls/strict_mode.h"
 #include "restart/calls/thread_checks.h"
+#include "restart/calls/unlogged_inputs.h"
 #include "restart/calls/write_run.h"
 #include "restart/image/process_image.h"
 
@@ -131,6 +133,7 @@ std::optional<std::string> prepare_call_checkpoint() {
   if (has_child_process()) return "the program has a child process";
   finish_replay();
   sync_open_files();
+  if (log_state.options.is_strict) scan_loaded_code();
   if (log_state.has_started) detect_thread_activity();
   inspect_threads_before_checkpoint();
   is_checkpoint_in_progress = true;
@@ -148,13 +151,20 @@ std::optional<std::string> save_call_state() {
   // Another thread's first call after its release already belongs to the new log.
   activate_log();
   log_state.unreproducible_reason.clear_reason();
+  forget_logged_statuses();
   note_saved_mappings();
+  note_untrappable_code();
   return std::nullopt;
 }
 
 void start_call_log() {
   discard_saved_descriptors();
   start_event_detection();
+}
+
+void clear_replay_events() {
+  log_state.is_commit_checkpoint_required = false;
+  clear_unlogged_inputs();
 }
 
 void start_event_detection() {

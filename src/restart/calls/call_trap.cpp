@@ -12,6 +12,7 @@
 #include "restart/calls/replayed_calls.h"
 #include "restart/calls/thread_checks.h"
 #include "restart/calls/translated_calls.h"
+#include "restart/calls/unlogged_inputs.h"
 #include "restart/calls/written_paths.h"
 #include "restart/image/clone_stubs.h"
 
@@ -54,25 +55,11 @@ void redirect_clone(const Call& call, greg_t* registers) {
       static_cast<greg_t>(get_clone_stub(call.number, is_thread, registers[REG_RIP]));
 }
 
-// See note_unlogged_input().
-void check_output_after_unlogged_input(const Call& call) {
-  if (!log_state.unlogged_input.is_set() || call.treatment != Treatment::output || is_replaying()) {
-    return;
-  }
-  const DescriptorKind kind = get_descriptor_status(call.get_descriptor()).kind;
-  if (kind == DescriptorKind::stream || kind == DescriptorKind::device) return;
-  note_unreplayable_operation(FixedMessage("{}, and then called {} before its next commit",
-                                           log_state.unlogged_input.get_text(), call.name));
-}
-
 long run_logged_call(const Call& call) {
-  if (is_recorded_thread) {
-    check_output_after_unlogged_input(call);
-  } else if (call.treatment == Treatment::input) {
-    note_unlogged_input(FixedMessage("a second thread or a signal handler called {}", call.name));
-  }
+  if (!is_recorded_thread && call.treatment == Treatment::input) note_unrecorded_input(call);
   if (!is_recorded_thread || !is_log_active()) return execute_unrecorded_call(call);
   const RecordingScope scope;
+  if (call.treatment == Treatment::output) check_unlogged_inputs(call);
   skip_optional_hints();
   return is_replaying() ? replay_call(call) : record_call(call);
 }

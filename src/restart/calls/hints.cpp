@@ -6,6 +6,7 @@
 #include "restart/calls/descriptor_table.h"
 #include "restart/calls/replayed_calls.h"
 #include "restart/calls/strict_mode.h"
+#include "restart/calls/unlogged_inputs.h"
 #include "restart/calls/write_run.h"
 
 namespace tidemark {
@@ -49,7 +50,7 @@ void check_mapping(const Call& call) {
   const FixedMessage reason("the program mapped {}", name.get_text());
   // The dynamic loader sets MAP_DENYWRITE.
   const bool is_constant = (flags & MAP_DENYWRITE) != 0 || is_system_data(name.get_text());
-  is_constant ? note_unreproducible_event(reason) : note_unlogged_input(reason);
+  is_constant ? note_unreproducible_event(reason) : note_unlogged_input(reason, name.get_text());
 }
 
 }  // namespace

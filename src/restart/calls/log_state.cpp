@@ -70,17 +70,7 @@ void note_unreproducible_event(const FixedMessage& reason) {
   log_state.is_commit_checkpoint_required = true;
 }
 
-void note_unlogged_input(const FixedMessage& reason) {
-  note_unreproducible_event(reason);
-  log_state.unlogged_input.set_reason(reason);
-}
-
 bool is_commit_checkpoint_required() { return log_state.is_commit_checkpoint_required; }
-
-void clear_replay_events() {
-  log_state.is_commit_checkpoint_required = false;
-  log_state.unlogged_input.clear_reason();
-}
 
 FixedMessage describe_overflow() {
   return FixedMessage("the results of the program's system calls in one interval exceed {} bytes",

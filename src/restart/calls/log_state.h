@@ -59,9 +59,8 @@ struct LogState {
   FirstReason unreplayable_reason;
   std::atomic<bool> has_taken_unreplayable_record = false;
   FirstReason unreproducible_reason;
-  // These two last until clear_replay_events().
+  // It lasts until clear_replay_events().
   std::atomic<bool> is_commit_checkpoint_required = false;
-  FirstReason unlogged_input;
   // Since the last commit.
   size_t hint_count = 0;
   std::array<std::atomic<uint64_t>, 3> stream_offsets{};
@@ -107,9 +106,6 @@ void note_unrebuildable_event(const FixedMessage& reason);
 // Likewise, for a value that no replay may get. The next commit takes a commit checkpoint, so that
 // no replay passes the event on its way to a commit.
 void note_unreproducible_event(const FixedMessage& reason);
-// Likewise, for a value from outside the process. The program's own output can change it, and a
-// replay skips that output. So a file output before the commit is an unreplayable operation.
-void note_unlogged_input(const FixedMessage& reason);
 // The reason for a record that does not fit into the buffer.
 FixedMessage describe_overflow();
 // Appends a record unless recording has stopped. If the buffer is full, it stops the recording.

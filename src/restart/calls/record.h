@@ -34,6 +34,7 @@ enum class Effect : uint8_t {
 // The library's own hints have numbers that no system call has.
 constexpr uint16_t kQueryNumber = 0xfff0;
 constexpr uint16_t kAcquireNumber = 0xfff1;
+constexpr uint16_t kInputFileNumber = 0xfff2;
 
 struct CallRecord {
   uint16_t number = 0;

@@ -9,6 +9,7 @@
 #include "restart/calls/file_location.h"
 #include "restart/calls/file_repair.h"
 #include "restart/calls/strict_mode.h"
+#include "restart/calls/unlogged_inputs.h"
 #include "restart/image/image_format.h"
 #include "restart/system/proc_files.h"
 
@@ -153,8 +154,10 @@ std::optional<std::string> save_mappings() {
 }
 
 void note_saved_mappings() {
-  if (saved_mappings->empty()) return;
-  note_unlogged_input(FixedMessage("the program has mapped {}", saved_mappings->front().name));
+  for (const SavedMapping& mapping : *saved_mappings) {
+    note_unlogged_input(FixedMessage("the program has mapped {}", mapping.name),
+                        mapping.name.c_str());
+  }
 }
 
 void restore_mappings() {

@@ -2,10 +2,14 @@
 
 import os
 import signal
+import time
 import unittest
 
 from jobs import get_program
 from restart_jobs import RestartJob
+
+# The timestamp of a younger file proves nothing.
+OLD_INPUT_AGE_SECONDS = 3.1
 
 
 class EventTest(unittest.TestCase):
@@ -17,10 +21,12 @@ class EventTest(unittest.TestCase):
         job.finish_steps()
         self.assertIn(f"rank 1 has restart_count={restart_count}\n", job.read_messages())
 
-    def begin_operation(self, job: RestartJob, expected_output: str) -> int:
+    def begin_operation(self, job: RestartJob, expected_output: str,
+                        input_age_seconds: float = 0) -> int:
         """Returns the process ID of rank 1."""
         process_id = job.wait_for_protection()[1]["process_id"]
         (job.path / "input").write_text("3")
+        time.sleep(input_age_seconds)
         (job.path / "begin").touch()
         job.wait_until(lambda: expected_output in job.read_messages(), expected_output)
         return process_id
@@ -44,7 +50,25 @@ class EventTest(unittest.TestCase):
         (job.path / "continue").touch()
         job.request_stop()
         self.assertEqual(job.wait_for_exit(), {1}, job.read_messages())
-        self.assertRegex(job.read_messages(), "rank 1 is lost.*mapped .*input, and then called")
+        self.assertRegex(job.read_messages(), "rank 1 is lost.*/input .*through a mapping")
+
+    def test_output_after_an_unlogged_read_is_replayed_if_the_file_is_unchanged(self) -> None:
+        job = self.start_job("print_after_unlogged_read")
+        os.kill(self.begin_operation(job, "input is read", OLD_INPUT_AGE_SECONDS), signal.SIGKILL)
+        (job.path / "continue").touch()
+        self.finish_job(job, 1)
+        self.assertIn("input was 3\n", job.read_messages())
+        self.assertNotIn("not protected", job.read_messages())
+
+    def test_output_after_an_unlogged_read_is_not_replayed_if_the_file_has_changed(self) -> None:
+        job = self.start_job("print_after_unlogged_read")
+        process_id = self.begin_operation(job, "input is read", OLD_INPUT_AGE_SECONDS)
+        (job.path / "input").write_text("7")
+        os.kill(process_id, signal.SIGKILL)
+        (job.path / "continue").touch()
+        job.request_stop()
+        self.assertEqual(job.wait_for_exit(), {1}, job.read_messages())
+        self.assertRegex(job.read_messages(), "rank 1 is lost.*/input has changed")
 
     def test_next_commit_ends_the_window_of_an_unlogged_input(self) -> None:
         job = self.start_job("overwrite_mapped_input")

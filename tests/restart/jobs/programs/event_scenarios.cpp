@@ -4,6 +4,7 @@
 #include <sys/mman.h>
 
 #include <atomic>
+#include <fstream>
 #include <future>
 #include <map>
 #include <vector>
@@ -74,6 +75,18 @@ void overwrite_mapped_input() {
   });
 }
 
+// Another program may take the output as a sign that it can replace the input.
+void print_after_unlogged_read() {
+  run_once_after_request([] {
+    char value = 0;
+    std::thread([&] { std::ifstream("input") >> value; }).join();
+    std::ofstream("progress") << "input is read";
+    fmt::print("input is read\n");
+    wait_for_file("continue");
+    fmt::print("input was {}\n", value);
+  });
+}
+
 // The replay of the output repeats the wait, with a deadline from the logged clock reading.
 void wait_with_deadline() {
   run_once_after_request([] {
@@ -98,6 +111,7 @@ int main(int argument_count, char** arguments) try {
       {"store_during_barriers", store_during_barriers},
       {"store_in_joined_thread", store_in_joined_thread},
       {"overwrite_mapped_input", overwrite_mapped_input},
+      {"print_after_unlogged_read", print_after_unlogged_read},
       {"wait_with_deadline", wait_with_deadline}};
   const Worker worker;
   scenarios.at(arguments[1])();

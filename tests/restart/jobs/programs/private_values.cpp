@@ -1,13 +1,14 @@
 // Usage: private_values SOURCE...  Each rank stores values in pages that no other rank reads, and
 // their checksum in a page that all ranks read. Once the file "begin" exists, the values come from
 // the nondeterministic SOURCEs. At the end each surviving rank verifies every rank's values.
-#include <immintrin.h>
 #include <sched.h>
+#include <sys/mman.h>
 #include <sys/random.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 #include <sys/time.h>
 
+#include <algorithm>
 #include <atomic>
 #include <bit>
 #include <csignal>
@@ -102,10 +103,14 @@ uint64_t sleep_in_two_ways() {
 
 uint64_t read_timestamp() { return __builtin_ia32_rdtsc(); }
 
-[[gnu::target("rdrnd")]] uint64_t read_hardware_random_value() {
-  unsigned long long value = 0;
-  while (_rdrand64_step(&value) == 0) continue;
-  return value;
+// Tidemark does not scan generated code.
+uint64_t read_hardware_random_value() {
+  // 1: rdrand %rax; jnc 1b; ret
+  static const volatile unsigned char kCode[] = {0x48, 0x0f, 0xc7, 0xf0, 0x73, 0xfa, 0xc3};
+  static void* const page = ::mmap(nullptr, sizeof kCode, PROT_READ | PROT_WRITE | PROT_EXEC,
+                                   MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  std::copy(std::begin(kCode), std::end(kCode), static_cast<unsigned char*>(page));
+  return reinterpret_cast<uint64_t (*)()>(page)();
 }
 
 // Libraries such as OpenBLAS keep a pool of blocked threads.
