@@ -1,23 +1,27 @@
 # `tidemark restart` failed and exited with 0
 
-Findings: `restart_after_reinstallation`. Found by the tester of the operator's tools, a model.
+Findings: `restart_after_reinstallation`, `k31_restart_address_in_use`. Found by the testers of the operator's
+tools and of the known bugs, both models.
 
 ## Symptom
 
-After `tidemark` had been installed again, the launcher could not execute `tidemark (deleted)`.
+The command exited with 0 although the launcher could not start the node: a child of the killed node still held
+its port, or `tidemark` had been installed again and the launcher executed `tidemark (deleted)`.
 
 ## Cause
 
-The launcher read `/proc/self/exe` at each start of a node.
+The launcher removed the request after any attempt, which the command takes for success. It also read
+`/proc/self/exe` at each start of a node.
 
 ## Fix
 
-It reads the link once.
+The launcher keeps the request and tries again. After 10 s the command withdraws it and prints the launcher's
+error. The link is read once.
 
 ## Cost
 
-None.
+A permanent error is reported only after 10 s.
 
 ## Test
 
-The script.
+The script of `restart_after_reinstallation`, and `NodeRestart.OccupiedPortIsAnErrorUntilItIsFree`.

@@ -37,9 +37,12 @@ NodeResult run_incarnations(const NodeOptions& options, const FileDescriptor& li
 NodeResult run_node(const NodeOptions& options, const FileDescriptor& listener,
                     const std::shared_ptr<MembershipStore>& store) {
   std::signal(SIGPIPE, SIG_IGN);
-  OutputForwarder output(options.is_interactive, options.send_stream_text);
+  DeliveryTracker own_deliveries;
+  OutputForwarder output(options.is_interactive,
+                         options.send_stream_text ? *options.launcher_deliveries : own_deliveries,
+                         options.send_stream_text);
   NodeResult result = run_incarnations(options, listener, store, output);
-  if (const int error = output.finish_output()) {
+  if (const int error = output.finish_output(result.exit_status == 0)) {
     const std::string message =
         "writing the job's output: " + std::generic_category().message(error);
     result.reason = result.exit_status == 0 ? message : result.reason + "; " + message;

@@ -19,6 +19,7 @@
 
 namespace tidemark {
 
+class DeliveryTracker;
 class InputCache;
 struct StreamText;
 
@@ -39,6 +40,8 @@ struct NodeOptions {
   bool is_interactive = false;
   // If set, a launcher merges the ranks' streams. See OutputForwarder::StreamHandler.
   std::function<void(const StreamText&)> send_stream_text;
+  // With `send_stream_text`: the launcher's acknowledgements of those streams.
+  DeliveryTracker* launcher_deliveries = nullptr;
   // See MembershipOptions.
   std::optional<std::chrono::milliseconds> failure_timeout;
   std::chrono::milliseconds start_timeout{60'000};

@@ -1,13 +1,18 @@
 #include "node/worker_streams.h"
 
 #include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <array>
 
 namespace tidemark {
 
 WorkerStreams::WorkerStreams(asio::io_context& io_context, const NodeOptions& options,
                              OutputForwarder& output, Rank rank, const WorkerStart& start,
                              std::function<void(const std::string&)> on_input_error)
-    : start_(start), has_launcher_(options.send_stream_text != nullptr) {
+    : forwarder_(output), start_(start), has_launcher_(options.send_stream_text != nullptr) {
   using enum OutputPipe::Kind;
   OutputPipe::Kind kind = start.replay ? replayed : original;
   if (options.restart.mode == RestartMode::phases) kind = unnumbered;
@@ -32,13 +37,80 @@ WorkerStreams::WorkerStreams(asio::io_context& io_context, const NodeOptions& op
 
 void WorkerStreams::start_repetition() {
   const StreamOffsets printed = has_launcher_ ? StreamOffsets{} : start_.logged_streams;
-  output_->start_repetition(start_.checkpoint_streams.output, printed.output);
-  error_->start_repetition(start_.checkpoint_streams.error, printed.error);
+  const auto start_output = [this](OutputPipe& pipe, uint64_t offset,
+                                   const std::string& unwritten_text, uint64_t printed_offset) {
+    const uint64_t end_offset = offset + unwritten_text.size();
+    const uint64_t first_offset = std::max(offset, printed_offset);
+    pipe.start_repetition(end_offset, first_offset);
+    if (first_offset >= end_offset) return;
+    forwarder_.add_stream_text(
+        {pipe.get_stream(), first_offset, unwritten_text.substr(first_offset - offset)});
+  };
+  const StreamOffsets& checkpoint = start_.checkpoint_streams;
+  start_output(*output_, checkpoint.output, checkpoint.unwritten_output, printed.output);
+  start_output(*error_, checkpoint.error, checkpoint.unwritten_error, printed.error);
+}
+
+bool WorkerStreams::has_filter(pid_t process_id) const {
+  return std::ranges::any_of(std::array{STDOUT_FILENO, STDERR_FILENO}, [&](int descriptor) {
+    struct stat target {};
+    const auto is_target = [&target](const auto& pipe) {
+      struct stat status {};
+      return ::fstat(pipe->get_descriptor(), &status) == 0 && status.st_ino == target.st_ino;
+    };
+    return ::stat(fmt::format("/proc/{}/fd/{}", process_id, descriptor).c_str(), &target) == 0 &&
+           S_ISFIFO(target.st_mode) && !is_target(output_) && !is_target(error_);
+  });
 }
 
 StreamOffsets WorkerStreams::get_offsets() const {
   return {input_ ? input_->get_offset() - count_unread_bytes(input_read_end_.get()) : 0,
           output_->get_end_offset(), error_->get_end_offset()};
+}
+
+bool WorkerStreams::is_delivered(const StreamOffsets& offsets) const {
+  const auto is_pipe_delivered = [this](OutputPipe& pipe, uint64_t offset) {
+    return offset <= pipe.get_min_offset() ||
+           offset <= forwarder_.get_deliveries().get_progress(pipe.get_stream()).end_offset;
+  };
+  return is_pipe_delivered(*output_, offsets.output) && is_pipe_delivered(*error_, offsets.error);
+}
+
+StreamOffsets WorkerStreams::get_delivered_offsets() const {
+  const auto limit_offset = [this](OutputPipe& pipe, uint64_t& offset) {
+    const uint64_t written_offset =
+        forwarder_.get_deliveries().get_progress(pipe.get_stream()).written_offset;
+    offset = std::min(offset, std::max(pipe.get_min_offset(), written_offset));
+  };
+  StreamOffsets offsets = get_offsets();
+  limit_offset(*output_, offsets.output);
+  limit_offset(*error_, offsets.error);
+  return offsets;
+}
+
+StreamOffsets WorkerStreams::get_checkpoint_offsets() const {
+  const auto take_line = [this](OutputPipe& pipe, uint64_t& offset) {
+    std::string line = forwarder_.get_deliveries().get_incomplete_line(
+        pipe.get_stream(), pipe.get_min_offset(), offset);
+    offset -= line.size();
+    return line;
+  };
+  StreamOffsets offsets = get_offsets();
+  offsets.unwritten_output = take_line(*output_, offsets.output);
+  offsets.unwritten_error = take_line(*error_, offsets.error);
+  return offsets;
+}
+
+void WorkerStreams::finish_output() {
+  for (const auto& pipe : {output_, error_}) forwarder_.finish_stream(pipe->get_stream());
+}
+
+bool WorkerStreams::has_incomplete_line() const {
+  return std::ranges::any_of(std::array{output_, error_}, [this](const auto& pipe) {
+    const DeliveryTracker::Progress progress =
+        forwarder_.get_deliveries().get_progress(pipe->get_stream());
+    return progress.written_offset != progress.end_offset;
+  });
 }
 
 }  // namespace tidemark

@@ -20,10 +20,22 @@ class WorkerStreams {
   std::map<int, FileDescriptor> take_worker_ends() { return std::move(worker_ends_); }
   // Answers ReplayStarted.
   void start_repetition();
+  // Returns whether the process's standard output or error is a pipe to another process.
+  bool has_filter(pid_t process_id) const;
   // The positions of the worker's next read and writes.
   StreamOffsets get_offsets() const;
+  // Returns whether the output before `offsets` is delivered, apart from incomplete lines.
+  bool is_delivered(const StreamOffsets& offsets) const;
+  // Like get_offsets(), but an output offset is that of the first byte which is not delivered.
+  StreamOffsets get_delivered_offsets() const;
+  // Like get_offsets(), but with the incomplete lines as bytes, which a replay writes first.
+  StreamOffsets get_checkpoint_offsets() const;
+  // For a rank that has finished: has its incomplete lines written.
+  void finish_output();
+  bool has_incomplete_line() const;
 
  private:
+  OutputForwarder& forwarder_;
   const WorkerStart start_;
   // Without a launcher, nobody knows what another node has printed.
   const bool has_launcher_;

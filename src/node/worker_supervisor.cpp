@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <asio/post.hpp>
 #include <csignal>
 #include <set>
 #include <thread>
@@ -62,7 +63,7 @@ void WorkerSupervisor::start_worker(Rank rank, bool is_restart, const WorkerStar
     Worker worker{.start_time = std::chrono::steady_clock::now(), .is_restart = is_restart};
     worker.channel = std::make_unique<NodeChannel>(
         io_context_, settings, node_memory_descriptor_,
-        [this, rank](WorkerRequest request) { handle_request(rank, std::move(request)); },
+        [this, rank](WorkerRequest request) { receive_request(rank, std::move(request)); },
         std::bind_front(&WorkerSupervisor::handle_replay_report, this, rank));
     worker.streams = std::make_unique<WorkerStreams>(io_context_, options_, output_, rank, start,
                                                      std::bind_front(handlers_.on_error, 1));
@@ -97,6 +98,65 @@ uint32_t WorkerSupervisor::find_free_slot() const {
   return index;
 }
 
+void WorkerSupervisor::receive_request(Rank rank, WorkerRequest request) {
+  Worker& worker = workers_.at(rank);
+  if (worker.is_exit_deferred) return;
+  if (worker.deferred_requests.empty() && (!requires_delivery(request) || check_delivery(worker))) {
+    return handle_request(rank, std::move(request));
+  }
+  worker.deferred_requests.push_back(std::move(request));
+  worker.channel->pause_requests();
+}
+
+// A launcher removes the repetitions of a replay. Without one, a replay omits what the log has.
+bool WorkerSupervisor::requires_delivery(const WorkerRequest& request) const {
+  return std::holds_alternative<CheckpointRequest>(request) ||
+         (!options_.send_stream_text && std::holds_alternative<InputLogRequest>(request));
+}
+
+bool WorkerSupervisor::check_delivery(Worker& worker) {
+  if (!worker.awaited_offsets) worker.awaited_offsets = worker.streams->get_offsets();
+  // The workers' handlers of SIGTERM must not wait for a blocked output.
+  const auto is_delivered = [&] {
+    return grace_deadline_ || (worker.streams->is_delivered(*worker.awaited_offsets) &&
+                               !(worker.is_exit_deferred && worker.streams->has_incomplete_line()));
+  };
+  if (!is_delivered()) {
+    output_.get_deliveries().set_listener(
+        [this] { asio::post(io_context_, [this] { handle_deliveries(); }); });
+    // A delivery may have preceded the listener.
+    if (!is_delivered()) return false;
+  }
+  worker.awaited_offsets.reset();
+  return true;
+}
+
+void WorkerSupervisor::handle_deliveries() {
+  std::vector<Rank> ranks;
+  for (const auto& [rank, worker] : workers_) {
+    if (worker.awaited_offsets) ranks.push_back(rank);
+  }
+  for (const Rank rank : ranks) handle_deferred_events(rank);
+}
+
+void WorkerSupervisor::handle_deferred_events(Rank rank) {
+  // A handler may remove any worker.
+  while (workers_.contains(rank)) {
+    Worker& worker = workers_.at(rank);
+    if (worker.is_exit_deferred) {
+      if (!check_delivery(worker)) return;
+      workers_.erase(rank);
+      return handlers_.on_exit(rank);
+    }
+    auto& requests = worker.deferred_requests;
+    if (requests.empty() || (requires_delivery(requests.front()) && !check_delivery(worker)))
+      return;
+    WorkerRequest request = std::move(requests.front());
+    requests.pop_front();
+    handle_request(rank, std::move(request));
+  }
+}
+
 void WorkerSupervisor::handle_request(Rank rank, WorkerRequest request) {
   if (std::holds_alternative<InitializeRequest>(request)) {
     Worker& worker = workers_.at(rank);
@@ -111,7 +171,7 @@ void WorkerSupervisor::handle_request(Rank rank, WorkerRequest request) {
   }
   if (const auto* commit = std::get_if<CommitRequest>(&request)) {
     Worker& worker = workers_.at(rank);
-    if (commit_refusal_) return worker.channel->refuse_requests(*commit_refusal_);
+    if (commit_refusal_) return worker.refuse_requests(*commit_refusal_);
     worker.is_finalized |= commit->kind == CommitKind::finalize;
   }
   if (std::holds_alternative<InputLogRequest>(request) && handlers_.has_input_backlog(rank)) {
@@ -120,14 +180,14 @@ void WorkerSupervisor::handle_request(Rank rank, WorkerRequest request) {
   // A launcher knows itself what has been printed.
   if (auto* input = std::get_if<InputLogRequest>(&request);
       input != nullptr && !options_.send_stream_text) {
-    const StreamOffsets offsets = workers_.at(rank).streams->get_offsets();
+    const StreamOffsets offsets = workers_.at(rank).streams->get_delivered_offsets();
     input->streams = {input->streams.input, offsets.output, offsets.error};
   }
   if (auto* checkpoint = std::get_if<CheckpointRequest>(&request)) {
     Worker& worker = workers_.at(rank);
     worker.has_checkpoint = true;
     worker.unprotect_time.reset();
-    checkpoint->streams = worker.streams->get_offsets();
+    checkpoint->streams = worker.streams->get_checkpoint_offsets();
     handlers_.on_checkpoint(rank, *checkpoint, worker.channel->take_checkpoint_file());
   }
   if (std::holds_alternative<UnprotectRequest>(request) && !workers_.at(rank).unprotect_time) {
@@ -151,6 +211,12 @@ void WorkerSupervisor::handle_replay_report(Rank rank, const ReplayReport& repor
     warn_of_local_file(rank, output->path);
   if (worker.watchdog) worker.watchdog->record_progress();
   if (!std::holds_alternative<ReplayStarted>(report)) return;
+  if (worker.streams->has_filter(worker.channel->get_connected_process().process_id)) {
+    spdlog::warn(
+        "rank {} prints through a filter in its wrapper; if that buffers, as grep does without "
+        "--line-buffered, lines from before this restart may be missing or repeated",
+        to_index(rank));
+  }
   worker.streams->start_repetition();
   worker.channel->send_reply(Acknowledged{});
 }
@@ -217,8 +283,15 @@ void WorkerSupervisor::report_exit(Rank rank, const WorkerExit& exit) {
       worker.watchdog && exit.kind != WorkerExit::Kind::killed) {
     return fail_replay(rank, "its process " + describe_wait_status(worker.wait_status));
   }
+  if (has_succeeded) {
+    Worker& worker = workers_.at(rank);
+    worker.deferred_requests.clear();
+    worker.awaited_offsets.reset();
+    worker.is_exit_deferred = true;
+    worker.streams->finish_output();
+    return handle_deferred_events(rank);
+  }
   workers_.erase(rank);
-  if (has_succeeded) return handlers_.on_exit(rank);
   if (exit.kind == WorkerExit::Kind::killed) return handlers_.on_failure(rank);
   handlers_.on_error(exit.exit_status, exit.reason);
 }
@@ -231,6 +304,7 @@ void WorkerSupervisor::terminate_workers() {
     if (!worker.process->has_exited()) process_ids.push_back(worker.process->get_process_id());
   }
   signal_process_trees(std::move(process_ids), SIGTERM);
+  asio::post(io_context_, [this] { handle_deliveries(); });
 }
 
 void WorkerSupervisor::terminate_workers_and_wait(const Refused& refusal) {
@@ -262,21 +336,24 @@ void WorkerSupervisor::send_reply(Rank rank, const WorkerReply& reply) {
 
 void WorkerSupervisor::resume_requests() {
   for (const auto& [rank, worker] : workers_) {
-    if (worker.channel->is_paused() && !handlers_.has_input_backlog(rank)) {
+    if (worker.channel->is_paused() && worker.deferred_requests.empty() &&
+        !handlers_.has_input_backlog(rank)) {
       worker.channel->resume_requests();
     }
   }
 }
 
 void WorkerSupervisor::refuse_requests(const Refused& refusal) {
-  for (const auto& [rank, worker] : workers_) worker.channel->refuse_requests(refusal);
+  for (auto& [rank, worker] : workers_) worker.refuse_requests(refusal);
 }
 
 std::optional<Rank> WorkerSupervisor::find_uninitialized_worker(
     std::chrono::milliseconds timeout) const {
   const auto deadline = std::chrono::steady_clock::now() - timeout;
   for (const auto& [rank, worker] : workers_) {
-    if (!worker.is_initialized && !worker.has_replayed && worker.start_time < deadline) return rank;
+    if (!worker.is_initialized && !worker.has_replayed && !worker.is_exit_deferred &&
+        worker.start_time < deadline)
+      return rank;
   }
   return std::nullopt;
 }

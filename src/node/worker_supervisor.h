@@ -2,6 +2,7 @@
 
 #include <asio/steady_timer.hpp>
 #include <chrono>
+#include <deque>
 #include <map>
 
 #include "node/checkpoint_store.h"
@@ -39,6 +40,8 @@ class WorkerSupervisor {
   WorkerSupervisor(asio::io_context& io_context, const NodeOptions& options,
                    int node_memory_descriptor, OutputForwarder& output, NodeMetrics& metrics,
                    Handlers handlers);
+  WorkerSupervisor(const WorkerSupervisor&) = delete;
+  ~WorkerSupervisor() { output_.get_deliveries().set_listener({}); }
 
   // `files` are those of `start.replay`.
   void start_worker(Rank rank, bool is_restart, const WorkerStart& start = {},
@@ -77,6 +80,11 @@ class WorkerSupervisor {
 
  private:
   struct Worker {
+    void refuse_requests(const Refused& refusal) {
+      deferred_requests.clear();
+      channel->refuse_requests(refusal);
+    }
+
     std::unique_ptr<NodeChannel> channel;
     // The input closes after the process is killed, which therefore reads no truncated input.
     std::unique_ptr<WorkerStreams> streams;
@@ -96,12 +104,24 @@ class WorkerSupervisor {
     int wait_status = 0;
     // The timer delays the report of an exit. Its wait has a weak reference.
     std::shared_ptr<asio::steady_timer> exit_timer;
+    // The first request waits until the output before `awaited_offsets` is delivered. So does a
+    // successful exit. No replay would repeat that output afterwards.
+    std::deque<WorkerRequest> deferred_requests;
+    std::optional<StreamOffsets> awaited_offsets;
+    bool is_exit_deferred = false;
   };
 
   uint32_t find_free_slot() const;
   void handle_replay_report(Rank rank, const ReplayReport& report);
   void warn_of_local_file(Rank rank, const std::string& path);
   void fail_replay(Rank rank, const std::string& reason);
+  void receive_request(Rank rank, WorkerRequest request);
+  bool requires_delivery(const WorkerRequest& request) const;
+  // Returns whether the output that the worker had written at the first such call is delivered.
+  // Otherwise handle_deliveries() runs after the next delivery.
+  bool check_delivery(Worker& worker);
+  void handle_deliveries();
+  void handle_deferred_events(Rank rank);
   void handle_request(Rank rank, WorkerRequest request);
   void handle_exit(Rank rank, int wait_status);
   void report_exit(Rank rank, const WorkerExit& exit);

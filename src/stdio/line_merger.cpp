@@ -55,6 +55,15 @@ bool LineMerger::has_pending_text() const {
                      [](const auto& entry) { return !entry.second.pending_text.empty(); });
 }
 
+std::string_view LineMerger::get_pending_text(SourceId source_id) const {
+  const auto source = sources_.find(source_id);
+  return source != sources_.end() ? source->second.pending_text : std::string_view();
+}
+
+void LineMerger::discard_pending_text(SourceId source_id) {
+  if (sources_.contains(source_id)) sources_.at(source_id).pending_text.clear();
+}
+
 std::string LineMerger::take_text(SourceId source_id, size_t size) {
   std::string& pending_text = sources_.at(source_id).pending_text;
   std::string text = line_owner_ && line_owner_ != source_id ? "\n" : "";

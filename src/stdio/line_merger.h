@@ -28,6 +28,11 @@ class LineMerger {
   [[nodiscard]] std::string take_due_text(TimePoint now);
   bool has_pending_text() const;
 
+ protected:
+  // The source's incomplete line, as far as no function has returned it.
+  std::string_view get_pending_text(SourceId source_id) const;
+  void discard_pending_text(SourceId source_id);
+
  private:
   struct Source {
     std::string pending_text;

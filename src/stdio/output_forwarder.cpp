@@ -44,23 +44,27 @@ struct OutputForwarder::Source {
   asio::posix::stream_descriptor waiter;
 };
 
-OutputForwarder::OutputForwarder(bool is_interactive, StreamHandler on_stream_text)
+OutputForwarder::OutputForwarder(bool is_interactive, DeliveryTracker& deliveries,
+                                 StreamHandler on_stream_text)
     : work_(io_context_.get_executor()),
       mergers_{{STDOUT_FILENO, StreamMerger(is_interactive)},
                {STDERR_FILENO, StreamMerger(is_interactive)}},
+      deliveries_(deliveries),
       on_stream_text_(std::move(on_stream_text)),
       thread_([this] { io_context_.run(); }) {}
 
-OutputForwarder::~OutputForwarder() { finish_output(); }
+OutputForwarder::~OutputForwarder() { finish_output(/*has_job_succeeded=*/false); }
 
-int OutputForwarder::finish_output() {
+int OutputForwarder::finish_output(bool has_job_succeeded) {
   if (!thread_.joinable()) return write_error_;
   asio::post(io_context_, [this] { io_context_.stop(); });
   thread_.join();
   for (Source& source : sources_) {
-    for (unsigned count = 0; count < kMaxFinalReadCount && forward_text(source) > 0; ++count) {
-    }
+    forward_remaining_text(source);
     finish_line(source);
+  }
+  for (const StreamId& stream : open_streams_) {
+    if (has_job_succeeded) mergers_.at(stream.target).discard_incomplete_line(stream);
   }
   for (auto& [target, merger] : mergers_) print_text(target, merger.close_streams());
   return write_error_;
@@ -75,6 +79,25 @@ void OutputForwarder::add_pipe(std::shared_ptr<OutputPipe> pipe) {
   asio::post(io_context_, [this, pipe = std::move(pipe)] {
     sources_.emplace_front(io_context_, pipe);
     await_output(sources_.begin());
+  });
+}
+
+void OutputForwarder::add_stream_text(StreamText piece) {
+  asio::post(io_context_, [this, piece = std::move(piece)] {
+    forward_stream_text(piece);
+    schedule_flush();
+  });
+}
+
+void OutputForwarder::finish_stream(const StreamId& stream) {
+  if (on_stream_text_) return;
+  asio::post(io_context_, [this, stream] {
+    for (Source& source : sources_) {
+      if (source.pipe->get_stream() == stream) forward_remaining_text(source);
+    }
+    print_text(stream.target, mergers_.at(stream.target).close_stream(stream));
+    open_streams_.erase(stream);
+    record_delivery(stream);
   });
 }
 
@@ -94,16 +117,37 @@ ssize_t OutputForwarder::forward_text(Source& source) {
   const OutputPipe::Piece piece = source.pipe->read_piece();
   if (piece.contents.text.empty()) return piece.read_size;
   const int target = source.pipe->get_target();
-  StreamMerger& merger = mergers_.at(target);
-  const auto now = std::chrono::steady_clock::now();
-  if (!piece.is_in_stream) {
-    print_text(target, merger.append_text(source.pipe->get_descriptor(), piece.contents.text, now));
-  } else if (on_stream_text_) {
-    on_stream_text_(piece.contents);
+  if (piece.is_in_stream) {
+    forward_stream_text(piece.contents);
   } else {
-    print_text(target, merger.append_stream_text(piece.contents, now));
+    print_text(target,
+               mergers_.at(target).append_text(source.pipe->get_descriptor(), piece.contents.text,
+                                               std::chrono::steady_clock::now()));
   }
   return piece.read_size;
+}
+
+void OutputForwarder::forward_remaining_text(Source& source) {
+  for (unsigned count = 0; count < kMaxFinalReadCount && forward_text(source) > 0; ++count) {
+  }
+}
+
+void OutputForwarder::forward_stream_text(const StreamText& piece) {
+  if (on_stream_text_) return on_stream_text_(piece);
+  StreamMerger& merger = mergers_.at(piece.stream.target);
+  // The rank has run on another node meanwhile, which has written that line.
+  if (piece.offset > deliveries_.get_progress(piece.stream).end_offset) {
+    merger.discard_incomplete_line(piece.stream);
+  }
+  print_text(piece.stream.target,
+             merger.append_stream_text(piece, std::chrono::steady_clock::now()));
+  open_streams_.insert(piece.stream);
+  record_delivery(piece.stream, piece.get_end_offset());
+}
+
+void OutputForwarder::record_delivery(const StreamId& stream, uint64_t end_offset) {
+  deliveries_.record_delivery(stream, end_offset,
+                              mergers_.at(stream.target).get_incomplete_line(stream));
 }
 
 void OutputForwarder::finish_line(Source& source) {
@@ -122,6 +166,7 @@ void OutputForwarder::schedule_flush() {
       print_text(target, merger.take_due_text(due_time));
       if (merger.has_pending_text()) schedule_flush();
     }
+    for (const StreamId& stream : open_streams_) record_delivery(stream);
   });
 }
 

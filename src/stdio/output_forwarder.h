@@ -3,8 +3,10 @@
 #include <asio/io_context.hpp>
 #include <asio/steady_timer.hpp>
 #include <list>
+#include <set>
 #include <thread>
 
+#include "stdio/delivery_tracker.h"
 #include "stdio/output_pipe.h"
 
 namespace tidemark {
@@ -22,15 +24,23 @@ class OutputForwarder {
   // block.
   using StreamHandler = std::function<void(const StreamText&)>;
 
-  explicit OutputForwarder(bool is_interactive, StreamHandler on_stream_text = {});
+  // With `on_stream_text`, its receiver records the deliveries. Otherwise the forwarder does.
+  OutputForwarder(bool is_interactive, DeliveryTracker& deliveries,
+                  StreamHandler on_stream_text = {});
   ~OutputForwarder();
 
   // Copies what the pipes still hold, and stops. Returns errno of the first failed write other than
-  // to a closed pipe, or 0.
-  int finish_output();
+  // to a closed pipe, or 0. If the job has succeeded, other nodes have written the incomplete lines
+  // of the streams that have not finished here.
+  int finish_output(bool has_job_succeeded);
 
   // Copies the pipe until its writers have closed it.
   void add_pipe(std::shared_ptr<OutputPipe> pipe);
+  // Copies `piece` before the bytes that are written to any pipe from now on.
+  void add_stream_text(StreamText piece);
+  // Copies what the stream's pipe holds, and completes its last line.
+  void finish_stream(const StreamId& stream);
+  DeliveryTracker& get_deliveries() const { return deliveries_; }
 
  private:
   struct Source;
@@ -38,6 +48,9 @@ class OutputForwarder {
   void await_output(std::list<Source>::iterator source);
   // Returns the result of one read().
   ssize_t forward_text(Source& source);
+  void forward_remaining_text(Source& source);
+  void forward_stream_text(const StreamText& piece);
+  void record_delivery(const StreamId& stream, uint64_t end_offset = 0);
   void finish_line(Source& source);
   void print_text(int target, std::string_view text);
   void schedule_flush();
@@ -46,7 +59,10 @@ class OutputForwarder {
   asio::executor_work_guard<asio::io_context::executor_type> work_;
   // The key is the target descriptor.
   std::map<int, StreamMerger> mergers_;
+  DeliveryTracker& deliveries_;
   const StreamHandler on_stream_text_;
+  // The streams that this node has printed, and that have not finished.
+  std::set<StreamId> open_streams_;
   std::list<Source> sources_;
   asio::steady_timer flush_timer_{io_context_};
   bool is_flush_scheduled_ = false;

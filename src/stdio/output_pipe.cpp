@@ -38,6 +38,11 @@ uint64_t OutputPipe::get_end_offset() {
   return start_offset_ + position - std::min(position, start_position_);
 }
 
+uint64_t OutputPipe::get_min_offset() {
+  const std::scoped_lock lock(mutex_);
+  return start_position_ == UINT64_MAX ? UINT64_MAX : min_offset_;
+}
+
 OutputPipe::Piece OutputPipe::read_piece() {
   std::array<char, 65536> buffer;
   const std::scoped_lock lock(mutex_);

@@ -37,6 +37,9 @@ class OutputPipe {
   };
   // Does not block.
   Piece read_piece();
+  const StreamId& get_stream() const { return stream_; }
+  // Returns the `min_offset` of start_repetition(), or UINT64_MAX before the stream has begun.
+  uint64_t get_min_offset();
   int get_target() const { return stream_.target; }
   int get_descriptor() const { return read_end_.get(); }
 

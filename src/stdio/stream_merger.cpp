@@ -25,7 +25,10 @@ std::string StreamMerger::append_stream_text(const StreamText& piece, TimePoint 
   }
   Stream& stream = streams_[source_id];
   const uint64_t tail_offset = stream.end_offset - stream.tail.size();
-  if (piece.offset > stream.end_offset) stream = {piece.offset};
+  if (piece.offset > stream.end_offset) {
+    output += close_source(source_id);
+    stream = {piece.offset};
+  }
   if (piece.offset + piece.text.size() <= tail_offset) return output;
 
   std::string_view text = piece.text;
@@ -51,6 +54,18 @@ std::string StreamMerger::append_stream_text(const StreamText& piece, TimePoint 
   stream.tail += text;
   if (stream.tail.size() > 2 * kTailSize) stream.tail.erase(0, stream.tail.size() - kTailSize);
   return output + append_text(source_id, line_start.append(text), now);
+}
+
+std::string_view StreamMerger::get_incomplete_line(const StreamId& stream) const {
+  return get_pending_text(get_source_id(stream.rank, stream.first_incarnation));
+}
+
+void StreamMerger::discard_incomplete_line(const StreamId& stream) {
+  discard_pending_text(get_source_id(stream.rank, stream.first_incarnation));
+}
+
+std::string StreamMerger::close_stream(const StreamId& stream) {
+  return close_source(get_source_id(stream.rank, stream.first_incarnation));
 }
 
 std::string StreamMerger::close_streams() {

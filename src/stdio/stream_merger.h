@@ -14,6 +14,8 @@ struct StreamId {
   // STDOUT_FILENO or STDERR_FILENO.
   int32_t target = 0;
   TIDEMARK_FIELDS(rank, first_incarnation, target)
+
+  auto operator<=>(const StreamId&) const = default;
 };
 
 struct StreamText {
@@ -21,6 +23,8 @@ struct StreamText {
   uint64_t offset = 0;
   std::string text;
   TIDEMARK_FIELDS(stream, offset, text)
+
+  uint64_t get_end_offset() const { return offset + text.size(); }
 };
 
 // A LineMerger for one target that also takes the streams of ranks. A replay repeats a rank's
@@ -31,7 +35,10 @@ class StreamMerger : public LineMerger {
   using LineMerger::LineMerger;
 
   [[nodiscard]] std::string append_stream_text(const StreamText& piece, TimePoint now);
-  // Completes the last lines of all streams.
+  std::string_view get_incomplete_line(const StreamId& stream) const;
+  void discard_incomplete_line(const StreamId& stream);
+  // Completes the last line of one stream, or of all.
+  [[nodiscard]] std::string close_stream(const StreamId& stream);
   [[nodiscard]] std::string close_streams();
 
  private:

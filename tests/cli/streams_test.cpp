@@ -5,6 +5,7 @@
 #include <future>
 
 #include "cli/launch/control_message.h"
+#include "cli/launch/job_output.h"
 #include "common/posix.h"
 #include "stdio/line_merger.h"
 #include "support/process.h"
@@ -59,6 +60,17 @@ TEST(LineMerger, TerminalShowsAPromptButNotTheEndOfAFullBuffer) {
   EXPECT_EQ(merger.append_text(2, line + "12345", kStart), line);
   EXPECT_EQ(merger.append_text(1, "Depth: ", kStart), "");
   EXPECT_EQ(merger.take_due_text(kStart + 1h), "Depth: ");
+}
+
+TEST(JobOutput, OnlyAGapInAStreamIsMissingOutput) {
+  JobOutput output(/*is_interactive=*/false);
+  const StreamId stream{Rank{0}, 0, STDOUT_FILENO};
+  output.append_stream_text({stream, 0, "one\ntwo\n"});
+  output.append_stream_text({stream, 0, "one\n"});
+  output.append_stream_text({stream, 8, "three\n"});
+  EXPECT_FALSE(output.has_missing_output());
+  output.append_stream_text({stream, 19, "five\n"});
+  EXPECT_TRUE(output.has_missing_output());
 }
 
 // Under `tidemark node`, rank 0 can move to a node that has read only the replicated part.

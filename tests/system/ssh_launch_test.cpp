@@ -214,6 +214,15 @@ TEST_F(RunningSshJob, I7JobOutlivesAShutdownOfTheLaunchersMachine) {
   EXPECT_THAT(read_logs(), HasSubstr("passed\n"));
 }
 
+TEST_F(RunningSshJob, LogHasTheOutputFromBeforeTheSilenceTimeout) {
+  if (!TIDEMARK_TEST_HAS_RESTART) GTEST_SKIP() << "this build has no automatic restart";
+  for (pid_t client : find_ssh_clients(*job)) ::kill(client, SIGSTOP);
+  write_file(job->get_path() / "stop", "");
+  wait_until([&] { return count_occurrences(read_logs(), "tidemark: result") == 3; },
+             "the results in the logs");
+  EXPECT_EQ(count_occurrences(read_logs(), "passed\n"), 1);
+}
+
 // The connections fall silent, and much later they break, as when TCP gives up.
 TEST_F(RunningSshJob, I7JobOutlivesTheLaunchersMachine) {
   const std::vector<pid_t> clients = find_ssh_clients(*job);

@@ -86,6 +86,7 @@ void warn_about_core_binding(const NodeOptions& options) {
 struct NodeInputs {
   InputCache& standard_input;
   std::function<bool(NodeId)> has_launch_failed;
+  DeliveryTracker* deliveries = nullptr;
 };
 
 NodeResult run_program(const JobDescription& job, NodeId node,
@@ -96,6 +97,7 @@ NodeResult run_program(const JobDescription& job, NodeId node,
   options.input = &inputs.standard_input;
   options.has_launch_failed = inputs.has_launch_failed;
   if (job.has_launcher) {
+    options.launcher_deliveries = inputs.deliveries;
     options.send_stream_text = [node](const StreamText& piece) {
       write_output(STDOUT_FILENO, encode_control_message(create_stream_event(node, piece)));
     };
@@ -130,16 +132,17 @@ NodeResult serve_job(const JobDescription& job, NodeId node,
 
 using NodeFlags = std::array<std::atomic<bool>, kMaxNodeCount>;
 
-// Starts a thread that receives rank 0's input and the failed launches, and kills the node's
-// process group when the supervisor closes the connection.
+// Starts a thread that receives rank 0's input, the failed launches and the acknowledgements of
+// output, and kills the node's process group when the supervisor closes the connection.
 void start_receiving_commands(std::shared_ptr<SupervisorConnection> supervisor,
                               std::shared_ptr<InputCache> input,
                               std::shared_ptr<NodeFlags> failed_launches,
+                              std::shared_ptr<DeliveryTracker> deliveries,
                               std::weak_ptr<ScratchDirectory> scratch_directory) {
   // The signal wakes a stopped node, so that it sees the closed socket.
   ::prctl(PR_SET_PDEATHSIG, SIGCONT);
   std::thread([supervisor = std::move(supervisor), input = std::move(input),
-               failed_launches = std::move(failed_launches),
+               failed_launches = std::move(failed_launches), deliveries = std::move(deliveries),
                scratch_directory = std::move(scratch_directory)] {
     sigset_t signals;
     ::sigfillset(&signals);
@@ -147,6 +150,9 @@ void start_receiving_commands(std::shared_ptr<SupervisorConnection> supervisor,
     while (const std::optional<ControlMessage> command = supervisor->receive_command()) {
       if (command->kind == ControlKind::skip_node) {
         failed_launches->at(std::stoul(command->text)) = true;
+      } else if (command->kind == ControlKind::acknowledge_stream) {
+        const StreamText position = decode_stream_event(*command);
+        deliveries->record_delivery(position.stream, position.offset);
       } else {
         input->add_chunk(decode_input_command(*command));
       }
@@ -205,12 +211,13 @@ int run_supervised_node(NodeId node, const std::vector<std::string>& command) {
       supervisor->send_event(ControlKind::input_requested, std::to_string(offset));
     });
     const auto failed_launches = std::make_shared<NodeFlags>();
-    start_receiving_commands(supervisor, input, failed_launches, scratch_directory);
+    const auto deliveries = std::make_shared<DeliveryTracker>();
+    start_receiving_commands(supervisor, input, failed_launches, deliveries, scratch_directory);
     const auto has_launch_failed = [failed_launches](NodeId other) {
       return failed_launches->at(to_index(other)).load();
     };
-    result =
-        serve_job(job, node, command, listener, *scratch_directory, {*input, has_launch_failed});
+    result = serve_job(job, node, command, listener, *scratch_directory,
+                       {*input, has_launch_failed, deliveries.get()});
   } catch (const std::exception& error) {
     result = {1, error.what(), nullptr};
   }

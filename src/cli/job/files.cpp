@@ -20,6 +20,10 @@ std::filesystem::path get_home_directory() {
   throw std::runtime_error("HOME is not set; set it, or pass --secret-file and --run-directory");
 }
 
+std::filesystem::path get_state_directory() {
+  return get_home_directory() / ".local/state/tidemark";
+}
+
 std::filesystem::path get_node_file_path(const std::filesystem::path& run_directory, NodeId node,
                                          std::string_view extension) {
   return run_directory / fmt::format("node-{}.{}", to_index(node), extension);

@@ -10,6 +10,8 @@
 namespace tidemark {
 
 std::filesystem::path get_home_directory();
+// For files that must outlast a job without a run directory, and a reboot. It may not exist yet.
+std::filesystem::path get_state_directory();
 
 // Returns RUN_DIRECTORY/node-I.EXTENSION.
 std::filesystem::path get_node_file_path(const std::filesystem::path& run_directory, NodeId node,

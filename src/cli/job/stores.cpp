@@ -54,8 +54,8 @@ std::optional<MarkedStore::Paths> get_marker_paths(const JobDescription& job, No
   }
   // `tidemark restart` requires a run directory.
   if (job.has_launcher) return std::nullopt;
-  const std::string path = get_node_file_path(get_home_directory() / ".local/state/tidemark", node,
-                                              get_job_fingerprint(job));
+  const std::string path =
+      get_node_file_path(get_state_directory(), node, get_job_fingerprint(job));
   return {{path, path + ".finished"}};
 }
 

@@ -77,6 +77,11 @@ ControlMessage create_stream_event(NodeId node, const StreamText& piece) {
   return {ControlKind::stream_text, node, encode_string(piece)};
 }
 
+ControlMessage create_stream_acknowledgement(NodeId node, const StreamText& piece) {
+  return {ControlKind::acknowledge_stream, node,
+          encode_string(StreamText{piece.stream, piece.get_end_offset()})};
+}
+
 StreamText decode_stream_event(const ControlMessage& event) {
   if (auto piece = decode_string<StreamText>(event.text)) return std::move(*piece);
   throw std::runtime_error("a node sent a malformed piece of a rank's output");

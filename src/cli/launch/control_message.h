@@ -29,6 +29,8 @@ enum class ControlKind : char {
   signal_group = 'G',
   // The text is an encoded InputChunk.
   add_input = 'I',
+  // The text is an encoded StreamText without bytes. Those before its offset have been received.
+  acknowledge_stream = 'A',
   // The text is the index of a node whose ssh has exited, so that no node waits for its start.
   skip_node = 'S',
   // The job has ended. From now on, nodes that are stopped or do not exit in time are killed.
@@ -89,7 +91,9 @@ ControlMessage create_input_command(NodeId node, const InputChunk& chunk);
 InputChunk decode_input_command(const ControlMessage& command);
 
 ControlMessage create_stream_event(NodeId node, const StreamText& piece);
-// Throws std::exception if the event is malformed.
+// `node` has sent `piece`.
+ControlMessage create_stream_acknowledgement(NodeId node, const StreamText& piece);
+// Decodes either of these two. Throws std::exception if the message is malformed.
 StreamText decode_stream_event(const ControlMessage& event);
 
 }  // namespace tidemark

@@ -4,16 +4,20 @@
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
-#include "cli/job/files.h"
+#include <deque>
+
+#include "cli/launch/node_log.h"
 #include "cli/launch/node_startup.h"
 #include "cli/launch/terminal.h"
-#include "stdio/output_forwarder.h"
+#include "common/files.h"
 
 namespace tidemark {
 namespace {
 
 // After a silence, the launcher counts as reachable once its input has spanned this period.
 constexpr std::chrono::seconds kReconnectionPeriod{2};
+// An agent pauses its node's output at this size, because a checkpoint waits for all of it.
+constexpr size_t kMaxUnacknowledgedSize = size_t{1} << 20;
 
 void raise_stack_limit(rlim_t size_bytes) {
   rlimit limit{};
@@ -40,6 +44,7 @@ class Delegate {
 
   void supervise_nodes() {
     loop_.run_until([this] { return is_done(); });
+    if (nodes_ && !has_launcher_died_ && is_launcher_lost()) log_unacknowledged_events();
   }
 
  private:
@@ -68,7 +73,7 @@ class Delegate {
       // with the end of the connection when the network returns.
       has_launcher_died_ =
           !nodes_ || (!is_launcher_lost() && last_input_time_ >= reconnection_time_);
-      is_detached_ = true;
+      is_detached_ = !has_launcher_died_;
       return;
     }
     if (is_launcher_lost()) reconnection_time_ = Clock::now() + kReconnectionPeriod;
@@ -88,6 +93,7 @@ class Delegate {
       is_detached_ = true;
       return send_event({ControlKind::detached, node_ids_.front()});
     }
+    if (command.kind == ControlKind::acknowledge_stream) remove_acknowledged_event(command);
     if (command.kind == ControlKind::add_input) requested_input_offset_.reset();
     is_finishing_ |= command.kind == ControlKind::finish_job;
     if (nodes_ && command.kind != ControlKind::heartbeat) nodes_->send_command(command);
@@ -106,7 +112,7 @@ class Delegate {
     nodes_->check_processes();
     for (const NodeId node : node_ids_) report_activity(node, nodes_->is_node_active(node));
     if (is_launcher_lost()) {
-      open_log();
+      log_unacknowledged_events();
       if (const std::optional<uint64_t> offset = std::exchange(requested_input_offset_, {})) {
         nodes_->send_command(
             create_input_command(node_ids_.front(), {*offset, {}, "the launcher is unreachable"}));
@@ -128,35 +134,55 @@ class Delegate {
   bool is_queue_full() const { return events_.get_queued_size() >= kMaxQueuedOutputSize; }
 
   // The job must not wait for a launcher that may never return.
-  void apply_back_pressure() { nodes_->set_output_paused(is_queue_full() && !is_launcher_lost()); }
+  void apply_back_pressure() {
+    nodes_->set_output_paused((is_queue_full() || unacknowledged_size_ >= kMaxUnacknowledgedSize) &&
+                              !is_launcher_lost());
+  }
 
-  void open_log() {
-    if (log_.get() >= 0 || options_.job.run_directory.empty()) return;
-    const auto path = get_node_file_path(options_.job.run_directory, node_ids_.front(), "log");
-    // The output was meant for the user's terminal, so a new log is private.
-    log_ = FileDescriptor(::open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
-    write_output(log_.get(),
-                 "tidemark: the launcher is silent; this node's output continues here\n");
+  static ControlMessage create_acknowledgement(const ControlMessage& event) {
+    return create_stream_acknowledgement(event.node, decode_stream_event(event));
+  }
+
+  // The launcher acknowledges each event in order, also those that are in the log already.
+  void remove_acknowledged_event(const ControlMessage& command) {
+    if (unacknowledged_events_.empty() ||
+        create_acknowledgement(unacknowledged_events_.front()).text != command.text)
+      return;
+    unacknowledged_size_ -= unacknowledged_events_.front().text.size();
+    unacknowledged_events_.pop_front();
+    apply_back_pressure();
+  }
+
+  void log_unacknowledged_events() {
+    if (!log_) {
+      log_.emplace(options_.job, node_ids_.front(), [this](const std::string& message) {
+        send_event({ControlKind::error_output, node_ids_.front(), "tidemark: " + message + "\n"});
+      });
+    }
+    for (const ControlMessage& event : std::exchange(unacknowledged_events_, {})) {
+      log_->append_event(event);
+      nodes_->send_command(create_acknowledgement(event));
+    }
+    unacknowledged_size_ = 0;
+    if (const auto event = std::exchange(result_event_, {})) log_->append_event(*event);
   }
 
   void forward_event(const ControlMessage& event) {
     if (event.kind == ControlKind::input_requested)
       requested_input_offset_ = std::stoull(event.text);
     if (event.kind == ControlKind::restarted) report_activity(event.node, true);
+    if (event.kind == ControlKind::result) result_event_ = event;
     const bool is_output =
         event.kind == ControlKind::output || event.kind == ControlKind::error_output;
+    const bool is_stream = event.kind == ControlKind::stream_text;
+    if (is_stream && is_agent_) {
+      unacknowledged_events_.push_back(event);
+      unacknowledged_size_ += event.text.size();
+    }
     if (is_launcher_lost()) {
-      open_log();
-      if (is_output) write_output(log_.get(), event.text);
-      const bool is_stream = event.kind == ControlKind::stream_text;
-      if (is_stream) {
-        write_output(log_.get(),
-                     log_merger_.append_stream_text(decode_stream_event(event), Clock::now()));
-      }
+      log_unacknowledged_events();
+      if (is_output) log_->append_event(event);
       if ((is_output || is_stream) && is_queue_full()) return;
-      if (event.kind == ControlKind::result) {
-        write_output(log_.get(), "tidemark: result " + event.text + "\n");
-      }
     }
     send_event(event);
     apply_back_pressure();
@@ -176,8 +202,11 @@ class Delegate {
   AsyncStream commands_{loop_.get_io_context(), duplicate_descriptor(STDIN_FILENO),
                         std::bind_front(&Delegate::read_commands, this)};
   AsyncStream events_{loop_.get_io_context(), duplicate_descriptor(STDOUT_FILENO)};
-  FileDescriptor log_;
-  StreamMerger log_merger_{false};
+  std::optional<NodeLog> log_;
+  // An agent's events that belong in the log if the launcher is lost.
+  std::deque<ControlMessage> unacknowledged_events_;
+  size_t unacknowledged_size_ = 0;
+  std::optional<ControlMessage> result_event_;
   std::set<NodeId> inactive_nodes_;
   // The offset is set while a request for standard input is unanswered.
   std::optional<uint64_t> requested_input_offset_;

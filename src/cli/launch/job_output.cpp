@@ -1,5 +1,7 @@
 #include "cli/launch/job_output.h"
 
+#include <fmt/format.h>
+
 #include <asio/post.hpp>
 #include <atomic>
 
@@ -29,6 +31,16 @@ void JobOutput::append_text(int descriptor, NodeId node, std::string_view text) 
 
 void JobOutput::append_stream_text(const StreamText& piece) {
   const int descriptor = piece.stream.target;
+  uint64_t& end_offset = end_offsets_[piece.stream];
+  if (piece.offset > end_offset) {
+    has_missing_output_ = true;
+    print_message(
+        fmt::format("{} bytes of the standard {} of rank {} have not reached the launcher; a node "
+                    "that could not reach it has them in its node-I.log",
+                    piece.offset - end_offset, descriptor == STDOUT_FILENO ? "output" : "error",
+                    to_index(piece.stream.rank)));
+  }
+  end_offset = std::max(end_offset, piece.get_end_offset());
   queue_text(descriptor,
              mergers_.at(descriptor).append_stream_text(piece, std::chrono::steady_clock::now()));
 }

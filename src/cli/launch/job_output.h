@@ -18,7 +18,9 @@ class JobOutput {
 
   // `descriptor` is STDOUT_FILENO or STDERR_FILENO.
   void append_text(int descriptor, NodeId node, std::string_view text);
+  // Prints a message if bytes before `piece` have not arrived.
   void append_stream_text(const StreamText& piece);
+  bool has_missing_output() const { return has_missing_output_; }
   // Completes the last lines of the ranks when the job has ended.
   void finish_streams();
   // Completes the last lines of a node that has exited.
@@ -39,6 +41,9 @@ class JobOutput {
 
   // The key is the descriptor.
   std::map<int, StreamMerger> mergers_;
+  // The highest offset that has arrived of each stream.
+  std::map<StreamId, uint64_t> end_offsets_;
+  bool has_missing_output_ = false;
   // The writer and its thread are created for the first output.
   std::shared_ptr<Writer> writer_;
 };

@@ -63,6 +63,7 @@ class JobSupervisor {
       spdlog::error("writing the job's output: {}", std::generic_category().message(error));
       if (exit_status == 0) exit_status = 1;
     }
+    if (output_.has_missing_output() && exit_status == 0) exit_status = 1;
     reporter_.write_reports(outcome_.take_node_reports(), exit_status);
     return exit_status;
   }
@@ -119,7 +120,9 @@ class JobSupervisor {
                           event.node, event.text);
       apply_back_pressure();
     } else if (event.kind == ControlKind::stream_text) {
-      output_.append_stream_text(decode_stream_event(event));
+      const StreamText piece = decode_stream_event(event);
+      output_.append_stream_text(piece);
+      send_command(create_stream_acknowledgement(event.node, piece));
       apply_back_pressure();
     } else if (event.kind == ControlKind::input_requested) {
       input_->request_chunk(std::stoull(event.text), create_input_sender(event.node));

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <fstream>
 #include <thread>
 
 #include "cli/job/ports.h"
@@ -14,6 +15,8 @@ namespace {
 // A file in the run directory with this extension requests a node's restart. It is removed once the
 // node runs again.
 constexpr std::string_view kRestartRequestExtension = "restart";
+// This file has the error of the last attempt, if that has failed.
+constexpr std::string_view kRestartErrorExtension = "restart-error";
 
 }  // namespace
 
@@ -63,14 +66,18 @@ void LocalNodes::restart_node_on_request(NodeId node) {
   std::error_code ignored_error;
   revalidate_directory(job_.run_directory);
   if (!std::filesystem::exists(request_path, ignored_error)) return;
+  const auto error_path = get_node_file_path(job_.run_directory, node, kRestartErrorExtension);
   try {
     start_node(node, open_node_listener(job_.addresses.at(to_index(node))));
     on_event_({ControlKind::restarted, node});
+    std::filesystem::remove(error_path, ignored_error);
+    std::filesystem::remove(request_path, ignored_error);
   } catch (const std::exception& error) {
-    on_event_({ControlKind::error_output, node,
-               fmt::format("tidemark: restarting node {}: {}\n", to_index(node), error.what())});
+    // The attempts continue until the command withdraws its request. For example, a child of the
+    // killed node holds the port until it has exited too.
+    if (std::filesystem::exists(error_path, ignored_error)) return;
+    std::ofstream(error_path) << error.what();
   }
-  std::filesystem::remove(request_path, ignored_error);
 }
 
 void LocalNodes::send_command(const ControlMessage& command) {
@@ -83,7 +90,10 @@ void LocalNodes::send_command(const ControlMessage& command) {
   if (is_input && command.node == kAllNodes) initial_commands_ += encoded_command;
   for (auto& [node, process] : processes_) {
     if (!process || (command.node != kAllNodes && command.node != node)) continue;
-    if (is_input || command.kind == ControlKind::skip_node) process->send_commands(encoded_command);
+    if (is_input || command.kind == ControlKind::skip_node ||
+        command.kind == ControlKind::acknowledge_stream) {
+      process->send_commands(encoded_command);
+    }
     if (command.kind == ControlKind::signal_node) process->signal_leader(std::stoi(command.text));
     if (command.kind == ControlKind::signal_group) process->signal_group(std::stoi(command.text));
   }
@@ -133,14 +143,18 @@ int restart_node(const std::filesystem::path& run_directory, NodeId node) {
         fmt::format("--node-index {}: {} does not exist", to_index(node), pid_path.string()));
   }
   const auto request_path = get_node_file_path(run_directory, node, kRestartRequestExtension);
+  const auto error_path = get_node_file_path(run_directory, node, kRestartErrorExtension);
+  std::filesystem::remove(error_path);
   publish_file(request_path, "");
   const Clock::time_point deadline = Clock::now() + kExitTimeout;
   while (std::filesystem::exists(request_path)) {
     if (Clock::now() > deadline && std::filesystem::remove(request_path)) {
-      throw std::runtime_error(fmt::format(
-          "node {} was not restarted within {} s: it is still running, or no `tidemark run` uses "
-          "--run-directory {}",
-          to_index(node), kExitTimeout.count(), run_directory.string()));
+      std::string reason = "it is still running, or no `tidemark run` uses --run-directory " +
+                           run_directory.string();
+      if (std::ifstream error_file{error_path}) std::getline(error_file, reason);
+      std::filesystem::remove(error_path);
+      throw std::runtime_error(fmt::format("node {} was not restarted within {} s: {}",
+                                           to_index(node), kExitTimeout.count(), reason));
     }
     std::this_thread::sleep_for(std::chrono::milliseconds(10));
     revalidate_directory(run_directory);

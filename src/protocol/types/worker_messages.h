@@ -162,7 +162,11 @@ struct StreamOffsets {
   uint64_t input = 0;
   uint64_t output = 0;
   uint64_t error = 0;
-  TIDEMARK_FIELDS(input, output, error)
+  // For a checkpoint: the bytes from `output` and `error` to the worker's positions. They are an
+  // incomplete line that a node without a launcher has not written yet.
+  std::string unwritten_output;
+  std::string unwritten_error;
+  TIDEMARK_FIELDS(input, output, error, unwritten_output, unwritten_error)
 };
 
 // Appends to the input log, which the node does not interpret. No reply. A request is stored

@@ -161,6 +161,23 @@ void print_lines(const Arguments& arguments) {
   }
 }
 
+// It is too long for the node to print it before the end of its line.
+void print_line_part(const Arguments&) {
+  fmt::print("{}", std::string(5000, 'x'));
+  std::fflush(stdout);
+}
+
+// Follows print_line_part(), so each rank's only line spans its first checkpoint. The line ends
+// once the file "stop" exists, and rank 0 creates "ready" before.
+void complete_line_when_stopped(const Arguments& arguments) {
+  print_line_part(arguments);
+  tdm_wait_barrier();
+  if (get_rank() == 0) std::filesystem::create_directory("ready");
+  while (!std::filesystem::exists("stop")) ::usleep(10'000);
+  fmt::print(" of rank {}\n", get_rank());
+  std::fflush(stdout);
+}
+
 }  // namespace
 
 Scenarios get_lifecycle_scenarios() {
@@ -174,6 +191,7 @@ Scenarios get_lifecycle_scenarios() {
           {"map_with_other_size", {map_with_other_size}},
           {"print_arguments", {print_arguments}},
           {"print_environment", {print_environment}},
+          {"print_across_checkpoint", {complete_line_when_stopped, 0, print_line_part}},
           {"print_lines", {print_lines}}};
 }
 
