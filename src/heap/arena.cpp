@@ -28,6 +28,7 @@ void Arena::add_memory(std::span<std::byte> memory) {
     }
     if (is_allocated(*header)) {
       allocated_blocks_.insert(header);
+      allocated_size_ += size_bytes;
     } else {
       coalesce_free_block(memory.data(), size_bytes);
     }
@@ -46,11 +47,13 @@ BlockHeader* Arena::allocate_block(size_t size_bytes) {
   }
   auto* header = new (address) BlockHeader{block_size, compute_tag(address)};
   allocated_blocks_.insert(header);
+  allocated_size_ += block_size;
   return header;
 }
 
 void Arena::free_block(BlockHeader* header) {
   allocated_blocks_.erase(header);
+  allocated_size_ -= header->size_bytes;
   header->allocation_tag = 0;
   const std::span<std::byte> block =
       coalesce_free_block(reinterpret_cast<std::byte*>(header), header->size_bytes);

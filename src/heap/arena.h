@@ -27,6 +27,8 @@ class Arena {
   BlockHeader* allocate_block(size_t size_bytes);
   void free_block(BlockHeader* header);
   const std::set<BlockHeader*>& get_allocated_blocks() const { return allocated_blocks_; }
+  // The size of those blocks, with their headers.
+  size_t get_allocated_size() const { return allocated_size_; }
   size_t get_largest_free_size() const;
 
  private:
@@ -37,6 +39,7 @@ class Arena {
   size_t remove_free_block(std::byte* address);
 
   std::set<BlockHeader*> allocated_blocks_;
+  size_t allocated_size_ = 0;
   std::map<std::byte*, size_t> free_blocks_by_address_;
   std::set<std::pair<size_t, std::byte*>> free_blocks_by_size_;
 };

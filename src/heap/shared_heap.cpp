@@ -11,6 +11,7 @@ namespace {
 
 // A ticket is a rank above a sequence number.
 constexpr unsigned kSequenceBitCount = 44;
+constexpr size_t kMinScanThresholdBytes = size_t{4} << 20;
 constexpr uint64_t kNoTicket = 0;
 
 // A bijection whose values are far from the lock IDs that programs choose.
@@ -47,8 +48,16 @@ void SharedHeap::extend_arena() {
 
 void* SharedHeap::allocate_memory(size_t size_bytes) {
   size_bytes = std::max<size_t>(size_bytes, 1);
-  if (size_bytes > get_largest_free_size()) collect_blocks_before_barrier();
-  if (size_bytes > get_largest_free_size() && !host_.is_in_barrier()) collect_released_blocks();
+  // Written pages stay charged, so freed blocks are reused before the arena is exhausted.
+  const size_t threshold = std::max(scan_threshold_bytes_, kMinScanThresholdBytes);
+  const auto needs_scan = [&](size_t max_allocated_size) {
+    return size_bytes > get_largest_free_size() || arena_.get_allocated_size() > max_allocated_size;
+  };
+  if (needs_scan(threshold)) {
+    collect_blocks_before_barrier();
+    if (needs_scan(threshold / 2) && !host_.is_in_barrier()) collect_released_blocks();
+    scan_threshold_bytes_ = 2 * arena_.get_allocated_size();
+  }
   if (size_bytes > get_largest_free_size() && overflow_) {
     overflow_->claim_part(size_bytes);
     extend_arena();

@@ -65,6 +65,8 @@ class SharedHeap {
   // Blocks freed since the last release, by their owners, and the barrier that they name.
   std::map<Rank, std::vector<BlockHeader*>> marked_blocks_;
   uint32_t marked_barrier_number_ = 0;
+  // The allocated size beyond which the arena is scanned for blocks that other ranks have freed.
+  size_t scan_threshold_bytes_ = 0;
 };
 
 }  // namespace tidemark
