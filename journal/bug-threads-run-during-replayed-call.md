@@ -10,6 +10,8 @@ Findings: `thread_writes_during_last_replayed_commit`, `thread_writes_during_pag
 - **Fix.** Before each commit and grant, a rank waits up to 100 ms for its other threads to block without a timeout. Otherwise the commit takes a
   commit checkpoint. A replay waits for the same state. If the image has at most 32 MiB, any thread that has run causes that checkpoint.
   Faults of other threads wait from a commit checkpoint to its commit, and during a replayed commit, whose pages are write-protected first.
+- **Restartable ranks.** A reader thread that runs through a step's locks made each release wait for a checkpoint, and a step of
+  `faults_replay.cached_pages` took 7 s on a busy machine. Such a rank can start in `main`, so it gives up its protection after three such releases in a row.
 - **Open.** A larger rank still trusts the order of threads that it has joined. A difference loses the rank, with a divergence error.
 - **Cost.** See `docs/restart.md`.
 - **Test.** `restart_jobs.event`, and the findings' scripts.
