@@ -155,6 +155,9 @@ std::string encode_manifest(const Manifest& manifest) {
                                   {"operation", kOperationNames.at(to_index(key.operation))},
                                   {"result_bits", format_word(std::bit_cast<uint64_t>(result))}});
   }
+  for (const LockId lock : manifest.header.orphaned_locks) {
+    json["orphaned_locks"].push_back(format_word(to_index(lock)));
+  }
   return json.dump(2) + "\n";
 }
 
@@ -178,6 +181,9 @@ Manifest decode_manifest(std::string_view text) {
         get_enumerator<ReductionOperation>(reduction, "operation", kOperationNames)};
     manifest.header.reduction_results[key] =
         std::bit_cast<double>(parse_word(reduction.at("result_bits")));
+  }
+  for (const std::string& lock : json.value("orphaned_locks", std::vector<std::string>())) {
+    manifest.header.orphaned_locks.insert(LockId{parse_word(lock)});
   }
   return manifest;
 }

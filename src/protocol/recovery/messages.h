@@ -11,7 +11,9 @@ namespace tidemark {
 // Up the tree: what the SnapshotHosts of a subtree say about their parts.
 struct SnapshotParts {
   std::vector<std::string> descriptions;
-  TIDEMARK_FIELDS(descriptions)
+  // As in SnapshotHeader.
+  std::set<LockId> orphaned_locks;
+  TIDEMARK_FIELDS(descriptions, orphaned_locks)
 };
 
 // Up the tree: all in-sync replicas of the subtree's primaries have identical logs.

@@ -2,6 +2,15 @@
 
 namespace tidemark {
 
+void Snapshots::build_arrival(BarrierArrive& total) {
+  total.is_snapshot_requested |= is_requested_;
+  orphaned_locks_.clear();
+  for (const Rank rank : replicas_.get_local_ranks()) {
+    const std::set<LockId>& locks = replicas_.get_record(rank).orphaned_locks;
+    orphaned_locks_.insert(locks.begin(), locks.end());
+  }
+}
+
 void Snapshots::build_release(BarrierArrive& total, BarrierRelease& release) {
   release.starts_snapshot =
       total.is_snapshot_requested && !total.prevents_snapshot && missing_part_count_ == 0;
@@ -11,6 +20,7 @@ void Snapshots::apply_release(const BarrierRelease& release, BarrierGate& /*gate
   if (!release.starts_snapshot) return;
   is_requested_ = false;
   header_ = {node_.barrier_count, node_.home_map.get_regions(), release.results.reductions};
+  subtree_.orphaned_locks = orphaned_locks_;
   missing_part_count_ = node_.tree.get_children().size() + 1;
   sequencer_.await_seals([this] { write_part(); });
 }
@@ -31,10 +41,12 @@ void Snapshots::write_part() {
 void Snapshots::handle_message(NodeId /*source*/, const SnapshotParts& parts) {
   subtree_.descriptions.insert(subtree_.descriptions.end(), parts.descriptions.begin(),
                                parts.descriptions.end());
+  subtree_.orphaned_locks.insert(parts.orphaned_locks.begin(), parts.orphaned_locks.end());
   if (--missing_part_count_ != 0) return;
   SnapshotParts total = std::exchange(subtree_, {});
   if (const auto parent = node_.tree.get_parent())
     return node_.send_message(*parent, std::move(total));
+  header_.orphaned_locks = std::move(total.orphaned_locks);
   host_->complete_snapshot(std::move(header_), std::move(total.descriptions));
 }
 
@@ -88,6 +100,7 @@ void Snapshots::append_restore_entry(ShardId shard) {
   for (const auto& [key, result] : header.reduction_results) {
     if (shard == ShardId{0}) entry.contributions.reductions.add_value(key, result);
   }
+  if (shard == ShardId{0}) entry.orphaned_locks = header.orphaned_locks;
   log_.append_entry(shard, std::move(entry));
 }
 

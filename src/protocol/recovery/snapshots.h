@@ -22,9 +22,7 @@ class Snapshots final : public BarrierParticipant {
   void merge_arrival(BarrierArrive& total, const BarrierArrive& part) override {
     total.is_snapshot_requested |= part.is_snapshot_requested;
   }
-  void build_arrival(BarrierArrive& total) override {
-    total.is_snapshot_requested |= is_requested_;
-  }
+  void build_arrival(BarrierArrive& total) override;
   void build_release(BarrierArrive& total, BarrierRelease& release) override;
   void apply_release(const BarrierRelease& release, BarrierGate& gate) override;
   void handle_message(NodeId source, const SnapshotParts& parts);
@@ -51,6 +49,8 @@ class Snapshots final : public BarrierParticipant {
   SnapshotHost* host_;
   bool& is_requested_;
   SnapshotHeader header_;
+  // Of this node's ranks at its arrival. By its release, a faster node may have acquired them.
+  std::set<LockId> orphaned_locks_;
   SnapshotParts subtree_;
   // How many of this node and its children have not reported their parts.
   size_t missing_part_count_ = 0;

@@ -218,7 +218,8 @@ struct ResendEntry {
 struct RestoreEntry {
   uint64_t barrier_count = 0;
   Contributions contributions;
-  TIDEMARK_FIELDS(barrier_count, contributions)
+  std::set<LockId> orphaned_locks;
+  TIDEMARK_FIELDS(barrier_count, contributions, orphaned_locks)
 };
 
 // An outbox diff, or a staged one if `interval` is 0.

@@ -277,6 +277,7 @@ void ShardReplica::execute(const RestoreEntry& entry) {
   header_.is_restored = true;
   header_.record.barrier_count = entry.barrier_count;
   header_.record.contributions[entry.barrier_count] = entry.contributions;
+  header_.record.orphaned_locks = entry.orphaned_locks;
 }
 
 std::vector<RetainedDiff> ShardReplica::take_outbox_diffs(IntervalId interval,

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -16,6 +17,8 @@ struct SnapshotHeader {
   uint64_t barrier_count = 0;
   std::vector<Region> regions;
   ReductionResults reduction_results;
+  // The locks whose next acquire returns TDM_OWNER_DIED.
+  std::set<LockId> orphaned_locks;
 };
 
 // The storage behind Snapshots. The end of an epoch abandons the snapshot in progress.
