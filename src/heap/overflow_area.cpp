@@ -9,13 +9,25 @@
 namespace tidemark {
 
 OverflowArea::OverflowArea(RegionHost& host, size_t arena_size, Rank rank, uint32_t worker_count)
-    : host_(host), arena_size_(arena_size), rank_(rank) {
-  const std::string name(kHeapOverflowRegionName);
-  size_t size = host.find_region_size(name);
-  if (size == 0) size = get_overflow_size(arena_size * worker_count, worker_count);
-  if (size == 0) return;
-  memory_ = {static_cast<std::byte*>(host.map_region(name, size)), size};
-  read_claims();
+    : host_(host),
+      arena_size_(arena_size),
+      rank_(rank),
+      regions_(map_series(host, std::string(kHeapOverflowRegionName),
+                          get_overflow_size(arena_size * worker_count, worker_count))) {
+  if (!regions_.empty()) read_claims();
+}
+
+OverflowArea::FreeSpace OverflowArea::find_free_space(size_t min_size) const {
+  size_t region_offset = 0;
+  for (const std::span<std::byte> region : regions_) {
+    const size_t used_size =
+        std::clamp(claimed_size_, region_offset, region_offset + region.size()) - region_offset;
+    if (region.size() - used_size >= min_size) {
+      return {region_offset + used_size, region.subspan(used_size), used_size == 0};
+    }
+    region_offset += region.size();
+  }
+  return {};
 }
 
 std::string OverflowArea::get_next_claim_name() const {
@@ -26,22 +38,25 @@ bool OverflowArea::read_claims() {
   const size_t previous_count = owners_.size();
   while (const size_t size = host_.find_region_size(get_next_claim_name())) {
     const auto owner = static_cast<Rank>(size % kOverflowUnitSize);
+    const size_t part_size = size - to_index(owner);
+    const FreeSpace space = find_free_space(part_size);
     // The gap at the start keeps blocks from coalescing with those of a preceding region.
-    std::byte* begin = memory_.data() + std::max<size_t>(claimed_size_, kBlockHeaderSize);
-    claimed_size_ += size - to_index(owner);
+    std::byte* begin = space.memory.data() + (space.starts_region ? kBlockHeaderSize : 0);
+    claimed_size_ = space.offset + part_size;
     owners_[claimed_size_] = owner;
     if (owner != rank_) continue;
     if (!new_parts_.empty() && std::to_address(new_parts_.back().end()) == begin) {
       begin = new_parts_.back().data();
       new_parts_.pop_back();
     }
-    new_parts_.emplace_back(begin, memory_.data() + claimed_size_);
+    new_parts_.emplace_back(begin, space.memory.data() + part_size);
   }
   return owners_.size() != previous_count;
 }
 
 void OverflowArea::claim_part(size_t size_bytes) {
-  if (size_bytes > memory_.size()) return;
+  if (std::ranges::all_of(regions_, [&](auto region) { return size_bytes > region.size(); }))
+    return;
   // The block's header, its padding and the gap at the start of the area.
   const size_t min_size = round_up_to_overflow_unit(size_bytes + 2 * kBlockHeaderSize);
   read_claims();
@@ -49,10 +64,10 @@ void OverflowArea::claim_part(size_t size_bytes) {
   const auto is_sufficient = [&](std::span<std::byte> part) {
     return part.size() + kBlockHeaderSize >= min_size;
   };
-  while (std::ranges::none_of(new_parts_, is_sufficient) &&
-         min_size <= memory_.size() - claimed_size_) {
-    const size_t size = std::clamp(round_up_to_overflow_unit(arena_size_), min_size,
-                                   memory_.size() - claimed_size_);
+  while (std::ranges::none_of(new_parts_, is_sufficient)) {
+    const size_t max_size = find_free_space(min_size).memory.size();
+    if (max_size == 0) return;
+    const size_t size = std::clamp(round_up_to_overflow_unit(arena_size_), min_size, max_size);
     try {
       host_.map_region(get_next_claim_name(), size + to_index(rank_));
       read_claims();
@@ -63,11 +78,18 @@ void OverflowArea::claim_part(size_t size_bytes) {
   }
 }
 
-Rank OverflowArea::find_owner(const void* address) {
-  const size_t offset = static_cast<const std::byte*>(address) - memory_.data();
-  if (offset >= claimed_size_) read_claims();
-  if (offset < claimed_size_) return owners_.upper_bound(offset)->second;
-  return static_cast<Rank>(kOverflowUnitSize + offset / kOverflowUnitSize);
+std::optional<Rank> OverflowArea::find_owner(const void* address) {
+  size_t offset = 0;
+  for (const std::span<std::byte> region : regions_) {
+    const uintptr_t distance =
+        reinterpret_cast<uintptr_t>(address) - reinterpret_cast<uintptr_t>(region.data());
+    offset += std::min(distance, region.size());
+    if (distance >= region.size()) continue;
+    if (offset >= claimed_size_) read_claims();
+    if (offset < claimed_size_) return owners_.upper_bound(offset)->second;
+    return static_cast<Rank>(kOverflowUnitSize + offset / kOverflowUnitSize);
+  }
+  return std::nullopt;
 }
 
 }  // namespace tidemark

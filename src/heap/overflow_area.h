@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <utility>
 
 #include "heap/region_series.h"
@@ -16,20 +17,28 @@ namespace tidemark {
 // these regions. Not thread-safe.
 class OverflowArea {
  public:
-  // The area has the size of all arenas, unless an earlier job has created it.
+  // The area is a series of regions with the size of all arenas. A part lies within one region.
   OverflowArea(RegionHost& host, size_t arena_size, Rank rank, uint32_t worker_count);
 
-  std::span<std::byte> get_memory() const { return memory_; }
   // Claims a part for an allocation of `size_bytes`, unless too little of the area is left. Passes
   // on the exception of RegionHost::map_region() if the part exceeds the memory limit.
   void claim_part(size_t size_bytes);
   // This rank's parts that no earlier call has returned. Adjacent ones are joined.
   std::vector<std::span<std::byte>> take_new_parts() { return std::exchange(new_parts_, {}); }
   // The rank that has claimed `address`. Until this node learns of that claim, it returns a value
-  // that is no rank, and that it returns for no other claim.
-  Rank find_owner(const void* address);
+  // that is no rank, and that it returns for no other claim. It is empty outside the area.
+  std::optional<Rank> find_owner(const void* address);
 
  private:
+  // Offsets count through all regions. The space ends with its region.
+  struct FreeSpace {
+    size_t offset = 0;
+    std::span<std::byte> memory;
+    bool starts_region = false;
+  };
+
+  // The first unclaimed space of at least `min_size`, or an empty one.
+  FreeSpace find_free_space(size_t min_size) const;
   std::string get_next_claim_name() const;
   // Returns whether there were new ones.
   bool read_claims();
@@ -37,7 +46,7 @@ class OverflowArea {
   RegionHost& host_;
   size_t arena_size_;
   Rank rank_;
-  std::span<std::byte> memory_;
+  std::vector<std::span<std::byte>> regions_;
   // By the offset of the part's end.
   std::map<size_t, Rank> owners_;
   size_t claimed_size_ = 0;

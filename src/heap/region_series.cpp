@@ -88,13 +88,11 @@ std::vector<std::span<Position>> map_position_series(RegionHost& host, const std
 
 }  // namespace
 
-std::vector<std::span<std::byte>> map_arenas(RegionHost& host, size_t arena_size,
-                                             uint32_t worker_count) {
-  check_arena_size(host, arena_size, worker_count);
-  const std::string name(kHeapRegionName);
+std::vector<std::span<std::byte>> map_series(RegionHost& host, const std::string& name,
+                                             size_t min_total_size) {
   const std::vector<size_t> sizes = find_series_sizes(host, name);
   std::vector<std::span<std::byte>> regions;
-  size_t missing_size = arena_size * worker_count;
+  size_t missing_size = min_total_size;
   for (size_t index = 0; index < sizes.size() || missing_size != 0; ++index) {
     const size_t size = index < sizes.size() ? sizes[index] : missing_size;
     void* address = host.map_region(format_series_name(name, index), size);
@@ -102,6 +100,12 @@ std::vector<std::span<std::byte>> map_arenas(RegionHost& host, size_t arena_size
     missing_size -= std::min(missing_size, size);
   }
   return regions;
+}
+
+std::vector<std::span<std::byte>> map_arenas(RegionHost& host, size_t arena_size,
+                                             uint32_t worker_count) {
+  check_arena_size(host, arena_size, worker_count);
+  return map_series(host, std::string(kHeapRegionName), arena_size * worker_count);
 }
 
 uint64_t* map_position(RegionHost& host, const std::string& name, Rank rank,

@@ -23,7 +23,11 @@ class RegionHost {
   ~RegionHost() = default;
 };
 
-// Both throw std::invalid_argument.
+// Maps all regions of the series `name`, and appends one if they have less than `min_total_size`.
+std::vector<std::span<std::byte>> map_series(RegionHost& host, const std::string& name,
+                                             size_t min_total_size);
+
+// The next two throw std::invalid_argument.
 
 // Maps the arenas of all ranks that this job or an earlier one has had, in the order of the ranks.
 // `arena_size` is a positive multiple of kPageSize.

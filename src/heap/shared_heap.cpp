@@ -77,10 +77,10 @@ std::pair<BlockHeader*, Rank> SharedHeap::find_header(uintptr_t address) {
     }
     preceding_size += region.size();
   }
-  const std::span<std::byte> area = overflow_ ? overflow_->get_memory() : std::span<std::byte>();
-  const uintptr_t offset = address - reinterpret_cast<uintptr_t>(area.data());
-  if (offset >= area.size()) return {};
-  return {reinterpret_cast<BlockHeader*>(&area[offset]), overflow_->find_owner(&area[offset])};
+  auto* const header = reinterpret_cast<BlockHeader*>(address);
+  const std::optional<Rank> owner = overflow_ ? overflow_->find_owner(header) : std::nullopt;
+  if (!owner) return {};
+  return {header, *owner};
 }
 
 void SharedHeap::free_memory(void* address) {
