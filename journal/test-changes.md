@@ -250,6 +250,13 @@ contents at the last `fdatasync`, and requires the files of an undisturbed run.
 | `UnfinishedJobWithoutNodesIsAnErrorAndNoColdStart` expects an ended record, and that the next run starts | Yes: it required the record that blocked all later runs | Yes. All nodes still exit with 1 within 3 s, and no job starts |
 | The simulated store lets epoch 1 follow an unfinished job | Yes, for the same reason | Only if every in-sync replica of a shard has really exited |
 
+## Code that runs again
+
+| Change | Was the test wrong? | Is it as strict? |
+|---|---|---|
+| The scenarios of another processor trap `CPUID` from an indirect function's resolver and from `main` | It relied on `.preinit_array` preceding libtidemark's constructor | The assertions are unchanged |
+| The invalid `element_kind` of the misuse scenario is 7 | 6 is now `TDM_QUADRUPLE_REAL` | It is still the first invalid value |
+
 ## Remaining gaps
 
 - Since e08491c, the simulated node repeats an acquire after any `TDM_TIMED_OUT`, even without a

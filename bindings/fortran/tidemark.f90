@@ -20,6 +20,7 @@ module tidemark_core
   public :: c_associated, c_f_pointer, c_int, c_ptr
   public :: int8, int16, int32, int64, real32, real64, real128
   public :: map_elements, max_rank, integer_kind, real_kind, complex_kind, logical_kind
+  public :: quadruple_kind
 
   integer, parameter, public :: TDM_OK = 0, TDM_OWNER_DIED = 1, TDM_TIMED_OUT = 2
   integer, parameter, public :: TDM_ERROR_INVALID_ARGUMENT = -1, TDM_ERROR_OUT_OF_MEMORY = -2
@@ -29,6 +30,7 @@ module tidemark_core
   integer, parameter :: return_errors_flag = 2, max_rank = 7, max_message_length = 128
   ! These are values of tdm_element_kind.
   integer(c_int), parameter :: integer_kind = 0, real_kind = 2, complex_kind = 3, logical_kind = 4
+  integer(c_int), parameter :: quadruple_kind = 6
 
   type, bind(c) :: tdm_array_type
     integer(c_int) :: element_kind
@@ -413,7 +415,7 @@ end module
 module tidemark_real128
   use tidemark_core
   implicit real(real128) (a, e)
-  integer(c_int), parameter :: element_kind = real_kind
+  integer(c_int), parameter :: element_kind = quadruple_kind
   include 'array_procedures.inc'
 end module
 
@@ -463,4 +465,5 @@ module tidemark
   private :: c_associated, c_f_pointer, c_int, c_ptr
   private :: int8, int16, int32, int64, real32, real64, real128
   private :: map_elements, max_rank, integer_kind, real_kind, complex_kind, logical_kind
+  private :: quadruple_kind
 end module

@@ -70,7 +70,9 @@ template <class Element>
 constexpr tdm_element_kind get_element_kind() {
   if constexpr (std::is_enum_v<Element>) return get_element_kind<std::underlying_type_t<Element>>();
   if (std::is_same_v<Element, bool>) return TDM_BOOLEAN;
-  if (std::is_floating_point_v<Element>) return TDM_REAL;
+  if (std::is_same_v<Element, long double>) return TDM_REAL;
+  if (std::is_floating_point_v<Element>)
+    return sizeof(Element) == 16 ? TDM_QUADRUPLE_REAL : TDM_REAL;
   // The signedness of char depends on the platform, and a snapshot must not.
   if (std::is_signed_v<Element> || std::is_same_v<Element, char>) return TDM_SIGNED_INTEGER;
   if (std::is_unsigned_v<Element>) return TDM_UNSIGNED_INTEGER;

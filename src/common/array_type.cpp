@@ -4,10 +4,32 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <limits>
 
 #include "common/identifiers.h"
 
 namespace tidemark {
+namespace {
+
+constexpr ElementType kUnspecifiedWideReal{ElementKind::real, 16};
+
+bool is_wide_real(ElementType type) {
+  return type.size_bytes == kUnspecifiedWideReal.size_bytes &&
+         (type.kind == ElementKind::quadruple_real || type.kind == ElementKind::extended_real);
+}
+
+bool are_compatible(ElementType first, ElementType second) {
+  return first == second || (first == kUnspecifiedWideReal && is_wide_real(second)) ||
+         (second == kUnspecifiedWideReal && is_wide_real(first));
+}
+
+}  // namespace
+
+ElementType resolve_long_double(ElementType type) {
+  if (type != kUnspecifiedWideReal) return type;
+  const bool is_quadruple = std::numeric_limits<long double>::digits == 113;
+  return {is_quadruple ? ElementKind::quadruple_real : ElementKind::extended_real, type.size_bytes};
+}
 
 std::optional<uint64_t> compute_array_size(const ArrayType& type) {
   uint64_t size_bytes = type.element.size_bytes;
@@ -18,7 +40,7 @@ std::optional<uint64_t> compute_array_size(const ArrayType& type) {
 }
 
 bool are_compatible(const ArrayType& first, const ArrayType& second) {
-  if (first.element != second.element) return false;
+  if (!are_compatible(first.element, second.element)) return false;
   if (first.shape.size() <= 1 || second.shape.size() <= 1) return true;
   if (first.is_fortran_order == second.is_fortran_order) return first.shape == second.shape;
   return std::equal(first.shape.begin(), first.shape.end(), second.shape.rbegin(),

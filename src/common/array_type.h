@@ -21,12 +21,16 @@ enum class ElementKind : uint8_t {
   real,
   complex,
   boolean,
-  record
+  record,
+  // The two formats of 16 bytes: IEEE binary128, and the 80 bits of x87. Only the snapshots of
+  // earlier releases have a `real` of that size, which may be either.
+  quadruple_real,
+  extended_real
 };
 
 // Indexed by ElementKind. Snapshots store these names.
-inline constexpr std::array<std::string_view, 6> kElementKindNames{"int",     "uint", "float",
-                                                                   "complex", "bool", "record"};
+inline constexpr std::array<std::string_view, 8> kElementKindNames{
+    "int", "uint", "float", "complex", "bool", "record", "quadruple", "extended"};
 
 struct ElementType {
   ElementKind kind = ElementKind::unsigned_integer;
@@ -47,6 +51,9 @@ struct ArrayType {
 
 // Returns the size in bytes, or nothing if that overflows 64 bits.
 std::optional<uint64_t> compute_array_size(const ArrayType& type);
+
+// Replaces a `real` of 16 bytes by the format of this platform's long double.
+ElementType resolve_long_double(ElementType type);
 
 // Returns whether both types give the same meaning to memory of their size. The element types must
 // be equal. So must the extents in the order of their strides, unless one array is flat.

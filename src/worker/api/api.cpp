@@ -47,9 +47,9 @@ ArrayType copy_array_type(const tdm_array_type* type) {
   static_assert(TDM_SIGNED_INTEGER == to_index(signed_integer) &&
                 TDM_UNSIGNED_INTEGER == to_index(unsigned_integer) && TDM_REAL == to_index(real) &&
                 TDM_COMPLEX == to_index(complex) && TDM_BOOLEAN == to_index(boolean) &&
-                TDM_RECORD == to_index(record));
+                TDM_RECORD == to_index(record) && TDM_QUADRUPLE_REAL == to_index(quadruple_real));
   if (type == nullptr) throw std::invalid_argument("type is NULL");
-  if (type->element_kind < TDM_SIGNED_INTEGER || type->element_kind > TDM_RECORD) {
+  if (type->element_kind < TDM_SIGNED_INTEGER || type->element_kind > TDM_QUADRUPLE_REAL) {
     throw std::invalid_argument(
         fmt::format("element_kind {} is not a tdm_element_kind", type->element_kind));
   }
@@ -61,7 +61,7 @@ ArrayType copy_array_type(const tdm_array_type* type) {
     throw std::invalid_argument(
         fmt::format("extents is NULL, but dimension_count is {}", type->dimension_count));
   }
-  return {{static_cast<ElementKind>(type->element_kind), type->element_size},
+  return {resolve_long_double({static_cast<ElementKind>(type->element_kind), type->element_size}),
           {type->extents, type->extents + type->dimension_count},
           type->is_fortran_order != 0};
 }

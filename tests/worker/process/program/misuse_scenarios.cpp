@@ -32,7 +32,7 @@ void misuse_array_types() {
     return tdm_map_array("array", &type, &address);
   };
   check_misuse(tdm_map_array("array", nullptr, &address), "type is NULL");
-  check_misuse(map_with_type({6, 8}), "element_kind 6 is not");
+  check_misuse(map_with_type({7, 8}), "element_kind 7 is not");
   check_misuse(map_with_type({TDM_REAL, 0}), "size is 0");
   check_misuse(map_with_type({TDM_REAL, 8, 33}), "dimension_count 33 exceeds 32");
   check_misuse(map_with_type({TDM_REAL, 8, 2}), "extents is NULL");
