@@ -391,6 +391,11 @@ void NodeRuntime::start_worker(Rank rank, const WorkerStart& start) {
   if (fencing_reason_ || is_ending_) return;
   memory_.add_worker(rank);
   const bool is_restart = configuration_->get_placement(to_shard(rank)).incarnation != 0;
+  if (is_restart && !start.replay && options_.restart.mode == RestartMode::automatic) {
+    spdlog::warn(
+        "rank {} starts again without a checkpoint, so it may repeat output and writes to files",
+        to_index(rank));
+  }
   if (!start.replay) return workers_.start_worker(rank, is_restart, start);
   replays_.prepare_replay(*start.replay, [=, this](const ReplayFiles& files) {
     if (!fencing_reason_ && !is_ending_) workers_.start_worker(rank, is_restart, start, files);
