@@ -11,6 +11,7 @@
 //   v  a reduction                 h  an allocation and a free         x  a write in a kernel
 //   c  two condition waits with k between them, and then a write
 //   o  a write in step 2 only      e  a write before step 2 only       a  no barrier ends the step
+//   u  a subprocess, which unprotects the rank
 #include "bindings/programs.h"
 
 namespace tidemark::test {
@@ -88,6 +89,12 @@ TEST(Restart, AutomaticRestartRepeatsNoWriteOutsideTheAssignmentsOfAPosition) {
   expect_writes_per_step(run_steps("c", {"w(l]K"}, "auto"), 2);
   expect_writes_per_step(run_steps("c", {"(l]w(l]K"}, "auto"), 3);
   expect_writes_per_step(run_steps("c", {"(lKw](l]"}, "auto"), 3);
+}
+
+TEST(Restart, FallbackToMainDetectsSkippedWritesAfterTheLastCommit) {
+  expect_failure(run_steps("cpp", {"(luKw]"}, "auto"), "skipped those writes in step 2");
+  expect_writes_per_step(run_steps("cpp", {"(luK]w"}, "auto"), 2);
+  expect_writes_per_step(run_steps("cpp", {"(luK]"}, "auto"), 1);
 }
 
 TEST(Restart, DoesNotRepeatABarrierAfterTheLastStep) {

@@ -62,7 +62,9 @@ bool PositionTracker::begin_phase(tdm_position* position, int64_t phase) {
                     phase, state.minimum_phase, position->step));
   }
   state.minimum_phase = number + 1;
-  if (number < position->next_phase) {
+  state.is_phase_skipped = number < position->next_phase;
+  state.is_phase_open = !state.is_phase_skipped;
+  if (state.is_phase_skipped) {
     // The commit of this phase has included the writes that precede it.
     if (has_writes_ && boundary_ != Boundary::phase_begin) {
       refuse_commits(
@@ -92,7 +94,7 @@ PositionTracker::Phase PositionTracker::suspend_phase() {
 }
 
 void PositionTracker::end_phase(tdm_position* position) {
-  get_state(position);
+  get_state(position).is_phase_open = false;
   if (boundary_ == Boundary::phase_begin) {
     has_earlier_writes_ |= has_writes_.exchange(false);
     boundary_ = Boundary::phase_end;
@@ -102,8 +104,27 @@ void PositionTracker::end_phase(tdm_position* position) {
   }
 }
 
+// Writes between the commit of a step's last phase and the step's end are correct unless they are
+// in the phase's block. Only a skipped phase tells, by their absence.
+void PositionTracker::check_skipped_writes(const tdm_position& position, PositionState& state) {
+  const bool was_skipped = std::exchange(state.is_phase_skipped, false);
+  const bool was_open = std::exchange(state.is_phase_open, false);
+  if (!should_check_skips_()) return;
+  if (was_skipped && !has_writes_) state.skipped_end = position;
+  if (was_open && boundary_ == Boundary::commit && has_writes_ && state.skipped_end &&
+      state.skipped_end->next_phase == position.next_phase) {
+    refuse_commits(
+        fmt::format("phase {} writes after its commit and does not call tdm_end_phase, and this "
+                    "rank has skipped "
+                    "those writes in step {} after a restart",
+                    position.next_phase - 1, state.skipped_end->step));
+  }
+}
+
 void PositionTracker::advance_step(tdm_position* position) {
-  get_state(position).minimum_phase = 0;
+  PositionState& state = get_state(position);
+  check_skipped_writes(*position, state);
+  state.minimum_phase = 0;
   phase_after_unphased_writes_.reset();
   store_position(position, {position->step + 1, 0}, Boundary::step_end);
   if (are_checks_enabled_ && has_earlier_writes_) protect_pages_();

@@ -25,8 +25,12 @@ class PositionTracker {
   };
 
   // After protect_pages(), an acquire or a commit, the next write to shared memory must fault.
-  explicit PositionTracker(std::function<void()> protect_pages)
-      : protect_pages_(std::move(protect_pages)) {}
+  // While should_check_skips() holds, a rank that has skipped writes after a restart is refused.
+  explicit PositionTracker(
+      std::function<void()> protect_pages,
+      std::function<bool()> should_check_skips = [] { return false; })
+      : protect_pages_(std::move(protect_pages)),
+        should_check_skips_(std::move(should_check_skips)) {}
 
   // Only the commits of a restartable rank need a description.
   void enable_checks() { are_checks_enabled_ = true; }
@@ -79,6 +83,11 @@ class PositionTracker {
     tdm_position committed_value{};
     // A lower phase is misnumbered, and would be skipped as complete.
     uint64_t minimum_phase = 0;
+    // The current step's latest phase has not called end_phase(), or was skipped.
+    bool is_phase_open = false;
+    bool is_phase_skipped = false;
+    // The position at which a step has ended without a write after a skipped phase.
+    std::optional<tdm_position> skipped_end;
   };
 
   PositionState& get_state(tdm_position* position);
@@ -86,10 +95,12 @@ class PositionTracker {
   void store_position(tdm_position* position, tdm_position value, Boundary boundary);
   // Returns whether a position has changed since the last call.
   bool update_committed_values();
+  void check_skipped_writes(const tdm_position& position, PositionState& state);
   std::string describe_missing_phase() const;
   void refuse_commits(const std::string& reason);
 
   std::function<void()> protect_pages_;
+  std::function<bool()> should_check_skips_;
   bool are_checks_enabled_ = false;
   std::map<tdm_position*, PositionState, std::less<>> positions_;
   // Error messages refer to this position. It is null only if positions_ is empty.

@@ -93,7 +93,13 @@ class Worker final : private HeapHost, private RegionHost {
   std::vector<uint64_t> read_offsets_;
   std::atomic<uint64_t> barrier_count_ = 0;
   RestartController controller_;
-  PositionTracker positions_{[this] { protect_written_pages(); }};
+  // With automatic restart, a program's tests with kills do not reach the start in main. A replay
+  // records no writes.
+  PositionTracker positions_{[this] { protect_written_pages(); },
+                             [this] {
+                               return get_settings().restart.mode == RestartMode::automatic &&
+                                      controller_.get_live_engine() != nullptr;
+                             }};
   bool is_in_barrier_ = false;
   std::unordered_set<LockId> held_locks_;
   std::unordered_set<LockId> internal_locks_;

@@ -1,6 +1,7 @@
 // Usage: PROGRAM STEP [EPILOGUE]. See ../phases_test.cpp. The operations of EPILOGUE follow the
 // loop. The phases "(w)", "(l)" and "(b)" use Progress, and the others the C functions.
 #include <csignal>
+#include <cstdlib>
 #include <iostream>
 #include <string_view>
 #include <tidemark/progress.hpp>
@@ -68,6 +69,7 @@ class Interpreter {
     if (operation == 'x') run_kernel([count = &count_] { ++*count; });
     if (operation == 'o' && progress_.get_step() == 2) ++count_;
     if (operation == 'e' && progress_.get_step() < 2) ++count_;
+    if (operation == 'u') std::ignore = std::system("true");  // NOLINT(cert-env33-c)
     if (operation == 'K' && progress_.get_step() == 2) run_operation('k');
     if (operation == 'k' && worker_.get_rank() == 1 && worker_.get_restart_count() == 0) {
       std::raise(SIGKILL);
