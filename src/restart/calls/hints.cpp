@@ -1,5 +1,6 @@
 #include "restart/calls/hints.h"
 
+#include <fcntl.h>
 #include <sys/mman.h>
 
 #include "restart/calls/call_log.h"
@@ -50,7 +51,10 @@ void check_mapping(const Call& call) {
   const FixedMessage reason("the program mapped {}", name.get_text());
   // The dynamic loader sets MAP_DENYWRITE.
   const bool is_constant = (flags & MAP_DENYWRITE) != 0 || is_system_data(name.get_text());
-  is_constant ? note_unreproducible_event(reason) : note_unlogged_input(reason, name.get_text());
+  if (is_constant) return note_unreproducible_event(reason);
+  // A replay does not open a writable file that the log closes, so it cannot map it.
+  const bool is_read_only = (call_kernel(SYS_fcntl, descriptor, F_GETFL) & O_ACCMODE) == O_RDONLY;
+  note_unlogged_input(reason, is_read_only ? name.get_text() : nullptr);
 }
 
 }  // namespace
@@ -119,11 +123,12 @@ long run_memory_call(const Call& call) {
     const long result =
         is_remap ? remap_at_address(call, record->result) : map_at_address(call, record->result);
     if (result >= 0) return result;
-    if (requires_hints()) {
+    const long other_result = requires_hints() ? result : call.execute_call();
+    if (other_result < 0) {
       fail_replay(FixedMessage("the replay cannot map {} bytes at {:#x}: {}", size, record->result,
-                               std::strerror(static_cast<int>(-result))));
+                               std::strerror(static_cast<int>(-other_result))));
     }
-    return call.execute_call();
+    return other_result;
   }
   const long result = call.execute_call();
   append_hint(call.number, size, result, {});

@@ -15,6 +15,8 @@ namespace {
 constexpr size_t kMaxFileCount = 256;
 // File systems round timestamps, so a file that is younger can change and keep its status.
 constexpr int64_t kTimestampResolutionSeconds = 2;
+// Timestamps with a fraction advance with the kernel's tick, which is at most half of this.
+constexpr timespec kFineTimestampResolution{0, 20'000'000};
 
 struct InputFile {
   std::atomic<bool> has_path = false;
@@ -72,11 +74,20 @@ FileStatus read_file_status(const char* path) {
   return {status.st_ino, status.st_size, status.st_ctim.tv_sec, status.st_ctim.tv_nsec};
 }
 
+// Returns whether every later change of the file will change `status`.
+bool wait_for_next_timestamp(const char* path, const FileStatus& status) {
+  timespec time{};
+  call_kernel(SYS_clock_gettime, CLOCK_REALTIME, &time);
+  if (time.tv_sec - status.change_seconds > kTimestampResolutionSeconds) return true;
+  if (status.change_nanoseconds == 0) return false;
+  time = kFineTimestampResolution;
+  while (call_kernel(SYS_nanosleep, &time, &time) == -EINTR) continue;
+  return read_file_status(path) == status;
+}
+
 void log_file_status(InputFile& file) {
   LoggedFile logged{read_file_status(file.path.get_text()), file.path};
-  timespec now{};
-  call_kernel(SYS_clock_gettime, CLOCK_REALTIME, &now);
-  if (now.tv_sec - logged.status.change_seconds <= kTimestampResolutionSeconds) {
+  if (!wait_for_next_timestamp(file.path.get_text(), logged.status)) {
     unverifiable_input.set_reason(
         FixedMessage("the program read the new file {} through a mapping or on a second thread",
                      file.path.get_text()));

@@ -8,7 +8,7 @@ import unittest
 from jobs import get_program
 from restart_jobs import RestartJob
 
-# The timestamp of a younger file proves nothing.
+# On a file system with whole seconds, the timestamp of a younger file proves nothing.
 OLD_INPUT_AGE_SECONDS = 3.1
 
 
@@ -50,7 +50,7 @@ class EventTest(unittest.TestCase):
         (job.path / "continue").touch()
         job.request_stop()
         self.assertEqual(job.wait_for_exit(), {1}, job.read_messages())
-        self.assertRegex(job.read_messages(), "rank 1 is lost.*/input .*through a mapping")
+        self.assertRegex(job.read_messages(), "rank 1 is lost.*mapped .*input, and then called")
 
     def test_output_after_an_unlogged_read_is_replayed_if_the_file_is_unchanged(self) -> None:
         job = self.start_job("print_after_unlogged_read")
