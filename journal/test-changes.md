@@ -257,6 +257,11 @@ contents at the last `fdatasync`, and requires the files of an undisturbed run.
 | The scenarios of another processor trap `CPUID` from an indirect function's resolver and from `main` | It relied on `.preinit_array` preceding libtidemark's constructor | The assertions are unchanged |
 | The invalid `element_kind` of the misuse scenario is 7 | 6 is now `TDM_QUADRUPLE_REAL` | It is still the first invalid value |
 
+## An untrappable instruction
+
+6804d7d: `private_values` executes `RDRAND` from generated code. The instruction in its executable would now make every test of
+`restart_jobs.strict` send diffs. `untrappable_instruction_ends_the_job` keeps its assertions.
+
 ## Remaining gaps
 
 - Since e08491c, the simulated node repeats an acquire after any `TDM_TIMED_OUT`, even without a
