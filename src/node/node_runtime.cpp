@@ -203,7 +203,8 @@ std::optional<NodeResult> NodeRuntime::run_event_loop() {
   if (result_) {
     // The ranks of a fenced node may run elsewhere, so their handlers must not write files.
     if (!fencing_reason_) {
-      workers_.terminate_workers_and_wait({TDM_ERROR_UNAVAILABLE, "the job has ended"});
+      workers_.terminate_workers_and_wait(
+          {TDM_ERROR_UNAVAILABLE, has_job_result() ? "the job has ended" : result_->reason});
     }
     if (result_->exit_status == 0) snapshots_.remove_incomplete_snapshots();
     result_->report = metrics_.build_report(protocol_.get_statistics());
