@@ -64,7 +64,6 @@ class FakeNode {
   void handle_request(const DrainRequest& request);
   void handle_request(const DropRequest& request);
   void handle_request(const AcquireRequest& request);
-  void handle_request(const ClaimRequest& /*request*/) { channel_.send_reply(Granted{}); }
   void handle_request(const CommitRequest& request);
   // The system tests cover condition variables and timeouts.
   template <class Request>

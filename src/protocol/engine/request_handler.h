@@ -62,9 +62,6 @@ class RequestHandler final : public SyncListener {
   void handle_request(Rank rank, const DrainRequest& request);
   void handle_request(Rank rank, const DropRequest& request);
   void handle_request(Rank rank, const AcquireRequest& request);
-  void handle_request(Rank rank, const ClaimRequest& /*request*/) {
-    node_.host.send_reply(rank, Granted{.barrier_count = node_.barrier_count});
-  }
   void handle_request(Rank rank, const CommitRequest& request);
   void handle_request(Rank rank, const WaitRequest& request);
   void handle_request(Rank rank, const SignalRequest& request);

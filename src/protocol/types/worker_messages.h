@@ -128,13 +128,6 @@ struct CancelRequest {
   TIDEMARK_FIELDS(is_conditional)
 };
 
-// May precede the CommitRequest of a barrier, and lets the pages that the worker has staged since
-// it mapped a region move to its shard first. Reply: Granted, without pages. It may wait until
-// every rank has sent this request or has arrived.
-struct ClaimRequest {
-  TIDEMARK_FIELDS()
-};
-
 enum class CommitKind : uint8_t { release, barrier, finalize };
 
 // Commits the staged diffs. Reply: Committed and, except for a release, later Granted.
@@ -210,11 +203,10 @@ struct UnprotectRequest {
   TIDEMARK_FIELDS(reason)
 };
 
-using WorkerRequest =
-    std::variant<InitializeRequest, MapRegionRequest, FetchRequest, StageRequest, DrainRequest,
-                 DropRequest, AcquireRequest, CommitRequest, WaitRequest, SignalRequest,
-                 CancelRequest, InputLogRequest, OutputRequest, CheckpointRequest, UnprotectRequest,
-                 ClaimRequest>;
+using WorkerRequest = std::variant<InitializeRequest, MapRegionRequest, FetchRequest, StageRequest,
+                                   DrainRequest, DropRequest, AcquireRequest, CommitRequest,
+                                   WaitRequest, SignalRequest, CancelRequest, InputLogRequest,
+                                   OutputRequest, CheckpointRequest, UnprotectRequest>;
 
 // Where the current contents of some pages are. The first three masks are disjoint. A copy from
 // the node's areas is valid only if the block's discard count still equals `discard_count` after

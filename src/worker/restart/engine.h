@@ -71,8 +71,6 @@ class Engine {
                                Deadline deadline) = 0;
   virtual void start_wait(ConditionId condition_id) = 0;
   virtual void signal_condition(const SignalRequest& request) = 0;
-  // May precede the commit of a barrier, and wait until every rank has reached that barrier.
-  virtual void claim_homes(const SignalBlocker& /*signal_blocker*/) {}
   virtual void commit_interval(CommitRequest request) = 0;
   // Completes a condition wait or a barrier.
   virtual Granted wait_for_grant(const SignalBlocker& signal_blocker, Deadline deadline) = 0;

@@ -101,7 +101,6 @@ std::string LiveEngine::find_growth_error(size_t size) {
 RegionMapped LiveEngine::map_region(const MapRegionRequest& request) {
   return run_locked([&](WorkerLock&) {
     auto mapped = context_.call_node<RegionMapped>(request);
-    has_mapped_region_ = true;
     try {
       if (mapped.status == TDM_OK) context_.space.reserve_pages(get_pages(request, mapped).end);
     } catch (const WorkerError& error) {
@@ -175,21 +174,6 @@ LoggedCommit LiveEngine::describe_commit(const CommitRequest& request) const {
   return commit;
 }
 
-void LiveEngine::claim_homes(const SignalBlocker& signal_blocker) {
-  const bool has_claimed = run_locked([&](WorkerLock& lock) {
-    // A claim does not list omitted pages, so another rank could take them.
-    if (!has_mapped_region_ || tracker_.get_opened_blocks().empty() || stager_.may_omit_diffs())
-      return false;
-    tracking_time_ += measure_time([&] { stager_.flush_pages(lock); });
-    send_request(ClaimRequest{});
-    return true;
-  });
-  if (!has_claimed) return;
-  context_.channel.wait_for_grant(signal_blocker.get_previous_signals());
-  WorkerReply reply = context_.channel.receive_grant();
-  run_locked([&](WorkerLock&) { unwrap_reply<Granted>(std::move(reply)); });
-}
-
 bool LiveEngine::begin_commit() {
   return run_locked([&](WorkerLock& lock) {
     if (!checkpointer_.begin_commit()) return false;
@@ -202,7 +186,6 @@ bool LiveEngine::begin_commit() {
 
 void LiveEngine::commit_interval(CommitRequest request) {
   run_locked([&](WorkerLock& lock) {
-    has_mapped_region_ = false;
     tracking_time_ += measure_time([&] { request.omitted_pages = stager_.finish_interval(lock); });
     if (request.kind == CommitKind::finalize) stager_.stop_streaming();
     fetcher_.expect_grant();

@@ -64,7 +64,6 @@ class LiveEngine final : public Engine {
                        Deadline deadline) override;
   void start_wait(ConditionId condition_id) override;
   void signal_condition(const SignalRequest& request) override;
-  void claim_homes(const SignalBlocker& signal_blocker) override;
   void commit_interval(CommitRequest request) override;
   Granted wait_for_grant(const SignalBlocker& signal_blocker, Deadline deadline) override;
   void finish_barrier() override;
@@ -98,8 +97,6 @@ class LiveEngine final : public Engine {
   std::optional<Granted> resumed_grant_;
   // It is set from start_wait() to the end of that wait.
   bool is_awaiting_condition_ = false;
-  // Whether a region was mapped since the last commit. The mutex guards it.
-  bool has_mapped_region_ = false;
   // The time in write faults and diffs since the last commit. The mutex guards it.
   std::chrono::nanoseconds tracking_time_{};
 };

@@ -228,17 +228,16 @@ void Worker::signal_condition(const SignalRequest& request) {
 void Worker::wait_barrier(CommitKind kind) {
   // A worker that waits for one of these locks could never arrive at the final barrier.
   while (kind == CommitKind::finalize && !held_locks_.empty()) release_lock(*held_locks_.begin());
-  arrive_at_barrier(kind, /*may_wait=*/kind == CommitKind::barrier);
+  arrive_at_barrier(kind);
   complete_barrier();
   if (kind == CommitKind::barrier) release_internal_locks();
 }
 
-void Worker::arrive_at_barrier(CommitKind kind, bool may_wait) {
+void Worker::arrive_at_barrier(CommitKind kind) {
   const SignalBlocker signal_blocker;
   check_outside_barrier();
   positions_.check_commit(kind == CommitKind::finalize ? CommitCause::finalization
                                                        : CommitCause::barrier);
-  if (may_wait) get_engine().claim_homes(signal_blocker);
   commit_interval({kind});
   is_in_barrier_ = true;
 }

@@ -36,8 +36,7 @@ class Worker final : private HeapHost, private RegionHost {
   void release_lock(LockId lock_id);
   // `kind` is barrier or finalize.
   void wait_barrier(CommitKind kind);
-  // With `may_wait`, the call may last until every rank has reached the barrier.
-  void arrive_at_barrier(CommitKind kind, bool may_wait = false);
+  void arrive_at_barrier(CommitKind kind);
   void complete_barrier();
   // Throws between arrive_at_barrier() and complete_barrier().
   void check_outside_barrier();
