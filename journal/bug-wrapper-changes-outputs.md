@@ -24,6 +24,6 @@ wrapper's start takes.
 inputs to its disk.
 
 **Cost.** A checkpoint makes a few system calls per changed file. A rank under a wrapper is lost if another rank shortens
-one of its files during the replay.
+one of its files in place during the replay; see [the bug of the status file](bug-status-file-replaced-during-restart.md).
 
 **Tests.** The finding's script, and `tests/restart/jobs/wrapper_test.py`.

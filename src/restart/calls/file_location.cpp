@@ -77,6 +77,8 @@ void add_device_translation(int descriptor, const FileLocation& expected) {
   ++device_count;
 }
 
+}  // namespace
+
 bool is_same_file(const FileLocation& expected, const FileLocation& present) {
   if (expected.inode == 0) return true;
   if (is_on_other_host(expected) || expected.is_on_read_only_mount) {
@@ -87,8 +89,6 @@ bool is_same_file(const FileLocation& expected, const FileLocation& present) {
          (expected.birth_time_ns == present.birth_time_ns || expected.birth_time_ns == 0 ||
           present.birth_time_ns == 0);
 }
-
-}  // namespace
 
 std::string read_descriptor_path(int descriptor) {
   std::array<char, PATH_MAX> buffer;

@@ -39,6 +39,7 @@ struct PathChange {
 std::string read_descriptor_path(int descriptor);
 FileLocation locate_file(int descriptor);
 bool is_on_other_host(const FileLocation& location);
+bool is_same_file(const FileLocation& expected, const FileLocation& present);
 
 // Call in a restored process, before the functions below.
 void prepare_file_search(std::vector<PathChange> changes);

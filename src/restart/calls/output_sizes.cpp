@@ -15,9 +15,15 @@ namespace {
 
 constexpr size_t kMaxFileCount = size_t{1} << 16;
 
+struct OutputFile {
+  FileLocation location;
+  // The program has renamed the file to its path, and has not opened it for writing since.
+  bool is_rename_target = false;
+};
+
 struct OutputSizes {
   // By absolute path, as the program has spelled it.
-  std::map<std::string, FileLocation> files;
+  std::map<std::string, OutputFile> files;
   // The keys of `files` for the descriptors that are open for writing.
   std::map<int, std::string> open_paths;
 };
@@ -40,23 +46,26 @@ FileLocation locate_path(const std::string& path) {
   return location;
 }
 
-void store_file(const std::string& path, const FileLocation& location) {
+void store_file(const std::string& path, const FileLocation& location,
+                bool is_rename_target = false) {
   auto& files = output_sizes->files;
   files.erase(path);
-  if (location.inode != 0 && files.size() < kMaxFileCount) files[path] = location;
+  if (location.inode != 0 && files.size() < kMaxFileCount)
+    files[path] = {location, is_rename_target};
 }
 
 FileLocation* find_open_file(int descriptor) {
   const auto path = output_sizes->open_paths.find(descriptor);
   if (path == output_sizes->open_paths.end()) return nullptr;
   const auto file = output_sizes->files.find(path->second);
-  return file == output_sizes->files.end() ? nullptr : &file->second;
+  return file == output_sizes->files.end() ? nullptr : &file->second.location;
 }
 
 void apply_path_call(const Call& call) {
-  const auto [source, target] = find_changed_paths(call);
-  auto file = output_sizes->files.extract(source);
-  if (!target.empty()) store_file(target, file ? file.mapped() : FileLocation{});
+  const ChangedPaths change = find_changed_paths(call);
+  auto file = output_sizes->files.extract(change.source);
+  if (change.target.empty()) return;
+  store_file(change.target, file ? file.mapped().location : FileLocation{}, change.is_rename());
 }
 
 // A finished call that has succeeded.
@@ -90,13 +99,23 @@ bool is_in_recreated_directory(std::string path, int64_t start_time_ns) {
   return (status.stx_mask & STATX_BTIME) != 0 && to_nanoseconds(status.stx_btime) >= start_time_ns;
 }
 
-bool is_damaged(const std::string& path, const FileLocation& expected, int64_t start_time_ns) {
+// Other ranks keep running during a restart, and may rename their own version to the same path.
+// That gives another file with contents, whereas a truncation keeps the inode.
+bool is_superseded(const std::string& path, const OutputFile& file) {
+  if (!file.is_rename_target) return false;
+  const FileLocation present = locate_path(path);
+  return present.size != 0 && !is_same_file(file.location, present);
+}
+
+bool is_damaged(const std::string& path, const OutputFile& file, int64_t start_time_ns) {
+  const FileLocation& expected = file.location;
   if (expected.size == 0 || is_on_other_host(expected)) return false;
   struct statx status {};
   const long result = call_kernel(SYS_statx, AT_FDCWD, path.c_str(), 0, STATX_BASIC_STATS, &status);
   if (result != 0) return result == -ENOENT && is_in_recreated_directory(path, start_time_ns);
   return std::cmp_less(status.stx_size, expected.size) &&
-         to_nanoseconds(status.stx_ctime) >= start_time_ns;
+         to_nanoseconds(status.stx_ctime) >= start_time_ns &&
+         (!is_superseded(path, file) || is_in_recreated_directory(path, start_time_ns));
 }
 
 }  // namespace
@@ -104,11 +123,13 @@ bool is_damaged(const std::string& path, const FileLocation& expected, int64_t s
 void measure_output_sizes(const std::vector<SavedDescriptor>& descriptors) {
   if (output_sizes == nullptr) output_sizes = new OutputSizes;
   check_output_sizes();
-  std::set<std::string> paths = take_changed_paths();
+  std::map<std::string, bool> paths = take_changed_paths();
   for (const auto& [descriptor, path] : std::exchange(output_sizes->open_paths, {})) {
-    paths.insert(path);
+    paths.emplace(path, false);
   }
-  for (const std::string& path : paths) store_file(path, locate_path(path));
+  for (const auto& [path, is_rename_target] : paths) {
+    store_file(path, locate_path(path), is_rename_target);
+  }
   for (const SavedDescriptor& saved : descriptors) {
     // A restore writes saved contents itself.
     if (!is_writable(saved.flags) || saved.location.inode == 0 || saved.contents) continue;
@@ -132,11 +153,12 @@ void update_output_sizes(const Call& call, const CallRecord& record) {
 void check_output_sizes() {
   const int64_t start_time_ns = std::exchange(rerun_start_time_ns, 0);
   if (start_time_ns == 0) return;
-  for (const auto& [path, expected] : output_sizes->files) {
-    if (!is_damaged(path, expected, start_time_ns)) continue;
+  for (const auto& [path, file] : output_sizes->files) {
+    if (!is_damaged(path, file, start_time_ns)) continue;
     fail_replay(FixedMessage(
-        "a wrapper or other code that ran again has truncated or removed {}, which had {} bytes",
-        path, expected.size));
+        "a wrapper, other code that ran again, or a concurrent writer has truncated or removed {}, "
+        "which had {} bytes",
+        path, file.location.size));
   }
 }
 

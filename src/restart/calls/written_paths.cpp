@@ -17,7 +17,7 @@ constexpr size_t kMaxPathCount = size_t{1} << 16;
 struct Paths {
   std::set<std::string> written;
   // See take_changed_paths().
-  std::set<std::string> changed;
+  std::map<std::string, bool> changed;
 };
 
 constinit std::mutex paths_mutex;
@@ -43,6 +43,12 @@ void access_paths(Function&& function) {
 
 void insert_path(std::set<std::string>& paths, const std::string& path) {
   if (!path.empty() && paths.size() < kMaxPathCount) paths.insert(path);
+}
+
+void insert_change(Paths& paths, const std::string& path, bool is_rename_target) {
+  if (path.empty() || (paths.changed.size() >= kMaxPathCount && !paths.changed.contains(path)))
+    return;
+  paths.changed[path] = is_rename_target;
 }
 
 }  // namespace
@@ -100,15 +106,15 @@ void track_written_path(const Call& call) {
                                call.effect == Effect::remove_path;
   if (!may_change_path || get_real_process_id() != log_state.process_id) return;
   access_paths([&](Paths& paths) {
-    const auto [source, target] = find_changed_paths(call);
-    insert_path(paths.written, target);
-    insert_path(paths.changed, source);
-    insert_path(paths.changed, target);
+    const ChangedPaths change = find_changed_paths(call);
+    insert_path(paths.written, change.target);
+    insert_change(paths, change.source, /*is_rename_target=*/false);
+    insert_change(paths, change.target, change.is_rename());
   });
 }
 
-std::set<std::string> take_changed_paths() {
-  std::set<std::string> result;
+std::map<std::string, bool> take_changed_paths() {
+  std::map<std::string, bool> result;
   access_paths([&](Paths& paths) { result.swap(paths.changed); });
   return result;
 }

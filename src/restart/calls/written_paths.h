@@ -1,7 +1,7 @@
 // Collects the results of get_written_paths(). Any thread may call these, also in a signal handler.
 #pragma once
 
-#include <set>
+#include <map>
 #include <string>
 
 #include "restart/calls/call.h"
@@ -13,7 +13,8 @@ void add_written_path(int directory, const char* path);
 // Follows each successful call of the application, live or replayed.
 void track_written_path(const Call& call);
 // Returns the results of find_changed_paths() for the tracked calls since its last call.
-std::set<std::string> take_changed_paths();
+// A value is true if the last change was a rename to that path.
+std::map<std::string, bool> take_changed_paths();
 
 // The next two functions allocate, so they need a LibraryScope.
 std::string to_absolute_path(int directory, const char* path);
@@ -24,6 +25,8 @@ struct ChangedPaths {
   std::string source;
   // The call opens it for writing, or gives this name to a file.
   std::string target;
+
+  bool is_rename() const { return !source.empty() && !target.empty(); }
 };
 ChangedPaths find_changed_paths(const Call& call);
 

@@ -36,6 +36,28 @@ class WrapperTest(unittest.TestCase):
         self.check_restart_fails(
             'mkdir -p results; : >results/first-$TIDEMARK_RANK; exec "$0" results', "first-1")
 
+    def test_renamed_file_is_shortened_in_place(self) -> None:
+        self.check_restart_fails(
+            'mkdir -p results; echo >results/status-$TIDEMARK_RANK; exec "$0" results', "status-1")
+
+    def test_appended_file_is_replaced_by_a_header(self) -> None:
+        self.check_restart_fails(
+            'mkdir -p results; printf x >header-$TIDEMARK_RANK;'
+            ' mv header-$TIDEMARK_RANK results/first-$TIDEMARK_RANK; exec "$0" results', "first-1")
+
+    def test_renamed_file_is_superseded_by_a_concurrent_writer(self) -> None:
+        job = self.start_job(
+            'mkdir -p results; while [ -e results/status-$TIDEMARK_RANK ] && [ ! -e replaced ];'
+            ' do : >restarting; sleep 0.01; done; exec "$0" results')
+        self.kill_after_checkpoints(job)
+        job.wait_until((job.path / "restarting").exists, "the wrapper's second run")
+        (job.path / "new-status").write_text("1\n")
+        (job.path / "new-status").replace(job.path / "results/status-1")
+        (job.path / "replaced").touch()
+        job.finish_steps()
+        self.assertIn("rank 1 has restart_count=1\n", job.read_messages())
+        self.assertEqual((job.path / "results/status-1").read_text(), "1\n")
+
     def test_output_directory_is_created_again(self) -> None:
         self.check_restart_fails(
             'rm -rf results$TIDEMARK_RANK; mkdir results$TIDEMARK_RANK; "$0" results$TIDEMARK_RANK',
