@@ -262,6 +262,13 @@ contents at the last `fdatasync`, and requires the files of an undisturbed run.
 6804d7d: `private_values` executes `RDRAND` from generated code. The instruction in its executable would now make every test of
 `restart_jobs.strict` send diffs. `untrappable_instruction_ends_the_job` keeps its assertions.
 
+## The findings
+
+| Change | Was the test wrong? | Is it as strict? |
+|---|---|---|
+| `slurm_batch_host_fails` kills the machine's processes in descending order | Yes. In 2 of 4 runs an `srun` outlived its script and cancelled the other machines' steps, which it cannot do after a crash | Yes. The same processes are killed, and the verdict is unchanged |
+| The import into `tests/findings` moved the namespaces, the cleanup and shared code out of the scripts | No | Yes. Their limits, timing and workloads are unchanged, and each showed its bug afterwards. The outer timeout is 300 s instead of 600 s |
+
 ## Remaining gaps
 
 - Since e08491c, the simulated node repeats an acquire after any `TDM_TIMED_OUT`, even without a
