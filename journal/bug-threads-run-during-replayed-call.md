@@ -10,8 +10,10 @@ Findings: `thread_writes_during_last_replayed_commit`, `thread_writes_during_pag
 - **Fix.** Before each commit and grant, a rank waits up to 100 ms for its other threads to block without a timeout. Otherwise the commit takes a
   commit checkpoint. A replay waits for the same state. If the image has at most 32 MiB, any thread that has run causes that checkpoint.
   Faults of other threads wait from a commit checkpoint to its commit, and during a replayed commit, whose pages are write-protected first.
-- **Restartable ranks.** A reader thread that runs through a step's locks made each release wait for a checkpoint, and a step of
-  `faults_replay.cached_pages` took 7 s on a busy machine. Such a rank can start in `main`, so it gives up its protection after three such releases in a row.
+- **Undone.** A reader thread that runs through a step's locks makes each release wait for a checkpoint. 2a7e326 therefore ended the
+  protection of a restartable rank after three such releases. The tester of the restart fixes (a model) got a wrong sum with status 0 from
+  that (`sleeping_thread_ends_replay_of_restartable_rank`), so it is reverted. `faults_auto.cached_pages` takes 105 to 131 s instead of 31
+  to 38 s, in one run each on a busy machine.
 - **Open.** A larger rank still trusts the order of threads that it has joined. A difference loses the rank, with a divergence error.
 - **Cost.** See `docs/restart.md`.
 - **Test.** `restart_jobs.event`, and the findings' scripts.

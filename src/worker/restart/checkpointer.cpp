@@ -17,9 +17,6 @@ constexpr std::chrono::seconds kTerminationTimeout{10};
 constexpr uint64_t kMaxLogSizeBytes = uint64_t{16} << 30;
 // A rank with a larger image takes no commit checkpoint merely because another thread has run.
 constexpr uint64_t kMaxCheapImageSizeBytes = uint64_t{32} << 20;
-// The checkpoint of a release also delays the lock's waiters. After this many in a row, a
-// restartable rank relies on its start in main instead.
-constexpr unsigned kMaxEventfulReleaseCount = 3;
 
 bool is_initial_thread() { return get_real_thread_id() == get_real_process_id(); }
 
@@ -41,7 +38,6 @@ AddressRange Checkpointer::get_shared_range() const {
 void Checkpointer::record_initialization(const InitializeRequest& request,
                                          const Initialized& reply) {
   takes_checkpoints_ = request.takes_checkpoints;
-  is_restartable_ = request.is_restartable;
   if (reply.is_checkpoint_due) trigger_.record_request(/*is_urgent=*/true, Clock::now());
 }
 
@@ -91,14 +87,9 @@ bool Checkpointer::begin_commit() {
   context_.recorder.begin_commit();
   has_committed_on_other_thread_ |= takes_checkpoints_ && !is_initial_thread();
   if (has_committed_on_other_thread_) context_.recorder.get_policy().set_checkpoint_cost(0);
-  has_event_ = context_.log.is_recording()
-                   ? is_commit_checkpoint_required() || context_.recorder.has_racy_refetch()
-                   : should_retry_at_commit_;
-  if (has_event_ && is_restartable_ && eventful_release_count_ >= kMaxEventfulReleaseCount) {
-    should_retry_at_commit_ = false;
-    end_protection(fmt::format("{} consecutive releases have needed a commit checkpoint",
-                               kMaxEventfulReleaseCount));
-  } else if (has_event_) {
+  if (context_.log.is_recording()
+          ? is_commit_checkpoint_required() || context_.recorder.has_racy_refetch()
+          : should_retry_at_commit_) {
     context_.recorder.require_commit_checkpoint();
   }
   return context_.recorder.is_interval_unlogged();
@@ -114,14 +105,6 @@ void Checkpointer::prepare_commit(CommitRequest& request) {
   }
   context_.recorder.get_policy().record_commit(omittable_page_count);
   trigger_.prepare_commit(request);
-  const bool is_release = request.kind == CommitKind::release;
-  const bool follows_release = std::exchange(was_last_commit_release_, is_release);
-  // An unprotected rank keeps its count for its next attempt, until it has a step without locks.
-  if (context_.log.is_recording()) {
-    eventful_release_count_ = has_event_ && is_release ? eventful_release_count_ + 1 : 0;
-  } else if (!is_release && !follows_release) {
-    eventful_release_count_ = 0;
-  }
   is_in_barrier_ = request.kind != CommitKind::release;
 }
 

@@ -77,11 +77,6 @@ class Checkpointer {
   CheckpointTrigger::Clock::time_point termination_deadline_;
   bool has_awaited_shutdown_ = false;
   bool takes_checkpoints_ = false;
-  bool is_restartable_ = false;
-  // Whether the open commit follows an event, and how many consecutive releases before it did.
-  bool has_event_ = false;
-  unsigned eventful_release_count_ = 0;
-  bool was_last_commit_release_ = false;
   bool is_in_barrier_ = false;
   // This attempt has answered the checkpoint flag among the results of this barrier.
   bool has_attempted_in_barrier_ = false;
