@@ -237,7 +237,8 @@ contents at the last `fdatasync`, and requires the files of an undisturbed run.
 
 | Change | Was the test wrong? | Is it as strict? |
 |---|---|---|
-| The simulator's allowances for releases without writes and for early arrivals, and the fault suite's for a repeated `TDM_OWNER_DIED`, are removed | Yes | Stricter |
+| The simulator's allowances for releases without writes and for early arrivals, and the fault suite's for a repeated `TDM_OWNER_DIED`, are removed | Yes | Stricter: a new epoch no longer permits a repeated report. A grant that spans several epochs with failures counts only for those of the first, because the next acquirer may be told of the others |
+| `RanksInitializeAndReadTheirStrips...` required that no page is copied or prepared | Claims are gone | **No,** for the transfers, which are a cost: each written page must now move exactly once. The values and the bound on fetches are unchanged |
 | Scenarios for partial copies, claims and early arrivals no longer require those branches | The code is gone | Their programs, faults and checked values are unchanged. First writes are now required to move with their contents |
 | Every sweep compares backups and checks snapshots, and one in seven seeds has a small `max_uncollected_size` | No | Stricter. The checks draw random numbers, so each seed has another schedule |
 
