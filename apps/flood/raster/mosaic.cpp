@@ -69,6 +69,24 @@ std::vector<Rectangle> subtract_rectangle(const std::vector<Rectangle>& rectangl
   return remainders;
 }
 
+void make_complex_source(CPLXMLNode* source) {
+  CPLFree(std::exchange(source->pszValue, CPLStrdup("ComplexSource")));
+}
+
+// GDAL's averaged source leaves rows unwritten unless each covers a whole number of source rows. A
+// complex source averages in another way. Returns whether `source` has changed.
+bool convert_averaged_source(CPLXMLNode* source) {
+  const bool is_averaged = EQUAL(source->pszValue, "AveragedSource") ||
+                           (EQUAL(source->pszValue, "SimpleSource") &&
+                            STARTS_WITH_CI(CPLGetXMLValue(source, "resampling", ""), "aver"));
+  const double ratio = find_number(source, "SrcRect.ySize").value_or(1) /
+                       find_number(source, "DstRect.ySize").value_or(1);
+  if (!is_averaged || ratio == std::round(ratio)) return false;
+  make_complex_source(source);
+  CPLSetXMLValue(source, "#resampling", "average");
+  return true;
+}
+
 // The XML of one band's VRT.
 class MosaicEditor {
  public:
@@ -101,11 +119,18 @@ class MosaicEditor {
     }
     const std::vector<CPLXMLNode*> sources = list_children(band_node_, "Source");
     bool has_replacement = false;
-    for (CPLXMLNode* source : sources) has_replacement |= edit_source(source, sources.size() > 1);
+    for (CPLXMLNode* source : sources) {
+      has_replacement |= convert_averaged_source(source);
+      has_replacement |= edit_source(source, sources.size() > 1);
+    }
     if (sources.empty() || (!has_replacement && !has_gap(sources))) return {};
     // A pixel function may combine sources that cover different cells.
     remove_child(band_node_, "subClass");
-    CPLSetXMLValue(band_node_, "NoDataValue", "nan");
+    // A hidden no-data value is a declared elevation of the cells without a source.
+    if (!has_child(band_node_, "NoDataValue") ||
+        find_number(band_node_, "HideNoDataValue").value_or(0) == 0) {
+      CPLSetXMLValue(band_node_, "NoDataValue", "nan");
+    }
     return {open_tree(), has_replacement && subclass != "VRTDerivedRasterBand"};
   }
 
@@ -168,7 +193,7 @@ class MosaicEditor {
     if (source.no_data_value || !has_other_sources) return true;
     // The missing cells of this source must not cover the values of another.
     if (EQUAL(node->pszValue, "SimpleSource")) {
-      CPLFree(std::exchange(node->pszValue, CPLStrdup("ComplexSource")));
+      make_complex_source(node);
     }
     CPLSetXMLValue(node, "NODATA", "nan");
     return true;
@@ -206,7 +231,11 @@ class MosaicEditor {
     if (has_child(options, "DstAlphaBand") || has_child(mapping, "DstNoDataReal")) {
       return is_replaced;
     }
-    remove_node(options, find_child(options, "Option", "name", "INIT_DEST"));
+    // Only 0 is the default of gdalwarp. Any other number is a declared elevation.
+    CPLXMLNode* fill_option = find_child(options, "Option", "name", "INIT_DEST");
+    if (fill_option != nullptr && CPLAtofM(CPLGetXMLValue(fill_option, "", "0")) != 0)
+      return is_replaced;
+    remove_node(options, fill_option);
     CPLAddXMLAttributeAndValue(CPLCreateXMLElementAndValue(options, "Option", "nan"), "name",
                                "INIT_DEST");
     return true;
