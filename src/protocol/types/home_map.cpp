@@ -9,6 +9,8 @@ namespace {
 
 constexpr uint64_t kBlocksPerHugePage = kHugePageSize / kBlockSize;
 
+constexpr uint64_t kHeapStripePageCount = (uint64_t{4} << 20) / kPageSize;
+
 uint64_t get_first_page(BlockId block) { return uint64_t{to_index(block)} * kPagesPerBlock; }
 
 // The pages of `block` whose numbers are in [first_page, end_page).
@@ -105,8 +107,17 @@ HomeMap::Run HomeMap::find_initial_run(const Region& region, uint64_t page) cons
       page_count < worker_count_ ? to_index(region.first_block) / kBlocksPerHugePage : 0;
   const uint64_t part = (page - region_start) * worker_count_ / page_count;
   const uint64_t part_end = ((part + 1) * page_count + worker_count_ - 1) / worker_count_;
-  return {region_start + part_end,
-          ShardId{static_cast<uint32_t>((part + rotation) % worker_count_)}};
+  Run run{region_start + part_end};
+  // One rank may allocate the data of all ranks from its arena, which need not fit on one node.
+  uint64_t stripe = 0;
+  if (is_charged_by_use(region.name)) {
+    const uint64_t part_start =
+        region_start + (part * page_count + worker_count_ - 1) / worker_count_;
+    stripe = (page - part_start) / kHeapStripePageCount;
+    run.end_page = std::min(run.end_page, part_start + (stripe + 1) * kHeapStripePageCount);
+  }
+  run.home = ShardId{static_cast<uint32_t>((part + rotation + stripe) % worker_count_)};
+  return run;
 }
 
 void HomeMap::split_diff(const BlockDiff& diff, std::vector<HomeDiff>& parts) const {

@@ -35,7 +35,8 @@ struct MovedPageCounts {
 };
 
 // The region table, and the home of every page. A region starts out divided into equal contiguous
-// parts, one per rank. The metadata shard holds the authoritative map, and each node has a copy.
+// parts, one per rank. A part of the heap begins at its rank, and continues in stripes over all
+// ranks. The metadata shard holds the authoritative map, and each node has a copy.
 class HomeMap {
  public:
   HomeMap() = default;
