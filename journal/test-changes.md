@@ -268,6 +268,7 @@ contents at the last `fdatasync`, and requires the files of an undisturbed run.
 | Change | Was the test wrong? | Is it as strict? |
 |---|---|---|
 | `slurm_batch_host_fails` kills the machine's processes in descending order | Yes. In 2 of 4 runs an `srun` outlived its script and cancelled the other machines' steps, which it cannot do after a crash | Yes. The same processes are killed, and the verdict is unchanged |
+| `heap_claim_of_failed_process` requires that both tasks finish, not that the ranks swap them | Yes. A claim now reserves the lock, so the restarted rank repeats its own task | Yes. The workload and the kill are unchanged, and it still fails at b9f3803 |
 | The import into `tests/findings` moved the namespaces, the cleanup and shared code out of the scripts | No | Yes. Their limits, timing and workloads are unchanged, and each showed its bug afterwards. The outer timeout is 300 s instead of 600 s |
 
 ## Remaining gaps

@@ -66,6 +66,9 @@ void announce_fork();
 // Logs and returns `value`, which is not negative. A replay gets the logged value instead, on the
 // initial thread. Call it outside any LibraryScope.
 long log_library_value(long value);
+// Precedes an operation of the library that a failure does not undo if `has_effect`. It then counts
+// as an output. Call it outside any LibraryScope, on any thread.
+void announce_library_effect(bool has_effect);
 
 // These enclose an acquire with a timeout. The input log has its result only up to the last commit,
 // but a later output may depend on it too. The first returns the recorded status, if the process

@@ -8,6 +8,7 @@
 #include "restart/calls/attachment.h"
 #include "restart/calls/descriptor_table.h"
 #include "restart/calls/file_locks.h"
+#include "restart/calls/hints.h"
 #include "restart/calls/path_changes.h"
 #include "restart/calls/saved_descriptors.h"
 #include "restart/calls/translated_calls.h"
@@ -277,6 +278,13 @@ long execute_unrecorded_call(const Call& call) {
   const long result = execute_with_translation(call);
   count_stream_bytes(descriptor.stream, result);
   return result;
+}
+
+void announce_library_effect(bool has_effect) {
+  if (is_recorded_thread) {
+    run_hint(kEffectNumber, 0, "the mapping of a region", {}, [&] { return long{has_effect}; });
+  }
+  if (has_effect && !is_replaying()) replicate_synced_records();
 }
 
 bool is_unrecorded_effect_in_progress() { return unrecorded_effect_count != 0; }

@@ -18,6 +18,7 @@ constexpr int kMaxSkippedHintCount = 64;
 bool is_binding(const CallRecord& record) {
   if (record.kind == CallRecordKind::intent || record.kind == CallRecordKind::unreplayable)
     return true;
+  if (record.kind == CallRecordKind::hint) return record.number == kEffectNumber && record.result;
   return record.kind == CallRecordKind::call && record.effect == Effect::read && record.stream >= 0;
 }
 

@@ -15,6 +15,7 @@ std::vector<std::byte> take_records() { return {}; }
 void announce_fork() {}
 void note_timer_interruption(const void*) {}
 long log_library_value(long value) { return value; }
+void announce_library_effect(bool) {}
 std::optional<int> take_acquire_status(uint64_t) { return std::nullopt; }
 void append_acquire_status(uint64_t, int) {}
 void enlarge_signal_stack(void*) {}

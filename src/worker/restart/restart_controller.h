@@ -55,6 +55,7 @@ class RestartController {
   WorkerChannel& get_channel() { return link_->get_channel(); }
   const WorkerSettings& get_settings() const { return settings_; }
   uint32_t get_restart_count() const;
+  bool has_call_log() const { return has_call_log_; }
 
  private:
   // The callbacks of the call log and of the Replayer.

@@ -42,10 +42,20 @@ void Worker::check_address_space(const std::string& name, size_t size) {
     throw WorkerError(TDM_ERROR_OUT_OF_MEMORY, error);
 }
 
+// A region outlives its creator's failure, so a successor must ask for the same name and size. That
+// needs the locks and the inputs from which the program has computed them.
+void Worker::announce_region_creation(const std::string& name) {
+  if (!controller_.has_call_log()) return;
+  const bool is_new = find_region_size(name) == 0;
+  const ApplicationScope scope;
+  announce_library_effect(is_new);
+}
+
 void* Worker::map_array(const std::string& name, size_t size,
                         const std::optional<ArrayType>& type) {
   const SignalBlocker signal_blocker;
   check_address_space(name, size);
+  announce_region_creation(name);
   const MapRegionRequest request{name, size, type};
   const WorkerLock lock(mutex_);
   const RegionMapped reply = get_engine().map_region(request);

@@ -64,6 +64,7 @@ class Worker final : private HeapHost, private RegionHost {
   Engine& get_engine() { return controller_.get_engine(); }
   void* get_address(size_t page) const;
   void check_address_space(const std::string& name, size_t size);
+  void announce_region_creation(const std::string& name);
   size_t find_region_size(const std::string& name) override;
   bool is_in_barrier() const override { return is_in_barrier_; }
   void acquire_internal_lock(LockId lock_id) override;

@@ -1,8 +1,9 @@
 /* Each rank appends one segment to a shared list. Under a lock it takes the next index, and creates
- * the region of that name with its own size. The program is race-free and deterministic.
+ * the region of that name with its own size. The program is race-free.
  * Usage: named_segments DIRECTORY. The files only select the schedule, and carry no data. */
 #include <fcntl.h>
 #include <stdio.h>
+#include <sys/random.h>
 #include <tidemark/tidemark.h>
 #include <unistd.h>
 
@@ -30,6 +31,11 @@ int main(int argc, char** argv) {
   tdm_map_region("list", sizeof *list, (void**)&list);
   tdm_wait_barrier();
   if (rank != 1) wait_for_file("start_others");
+
+  // A restarted rank must also ask for this region with the same size.
+  unsigned short random_count = 0;
+  if (getrandom(&random_count, sizeof random_count, 0) != sizeof random_count) return 2;
+  map_segment(-1 - rank, 1L + random_count);
 
   const long element_count = 1000 * (rank + 1);
   tdm_acquire_lock(7);
