@@ -18,14 +18,18 @@ In a restartable rank with a position, `tdm_get_reduction` fails between the hal
 
 ## Cost
 
-Such a program must copy the value to shared memory before the arrival, even if it never restarts.
+Such a program must copy the value to shared memory before the arrival, even if it never restarts. The wrong
+answer is gone, but the bug stays open as a lost job.
 
 ## Test
 
-The script, and `SplitBarrierPhases.ValuesOfThePreviousBarrierAreRefusedBetweenTheHalves`.
+The script, which expects the uninterrupted result, and `SplitBarrierPhases.ValuesOfThePreviousBarrierAreRefusedBetweenTheHalves`.
 
 ## Rejected
 
 Serving the previous results after a restart is impossible: a restarted rank does not call
 `tdm_complete_barrier`, so the library cannot tell where the halves end. Existing snapshots also lack those
 results.
+
+Refusing only a restarted rank needs a record that the program reads inside split barriers. The first such read follows the
+arrival's commit, so a failure there would leave no record, and the wrong answer would be back.
