@@ -72,6 +72,7 @@ void MembershipMachine::handle_tick(Duration elapsed, std::vector<LinkStall> sta
   const bool was_paused = elapsed - observed >= view_.get_suspicion_timeout();
   if (was_paused) prober_.handle_pause();
   if (view_.is_member) {
+    update_protection();
     detector_.handle_tick(stalls, observed);
     detector_.update_targets(requester_.has_result());
     withdrawal_.handle_tick();
@@ -232,10 +233,16 @@ void MembershipMachine::process_lease_message(NodeId source, const MessageBody& 
 void MembershipMachine::merge_modes(WorkerModes modes) {
   modes.has_restartable |= view_.modes.has_restartable;
   modes.has_non_restartable |= view_.modes.has_non_restartable;
+  modes.protection_version = std::max(modes.protection_version, view_.modes.protection_version);
   if (modes == view_.modes) return;
   view_.modes = modes;
   if (!view_.is_member) return;
   for (const NodeId node : view_.get_tree_neighbours()) view_.send_message(node, Heartbeat{});
+}
+
+void MembershipMachine::update_protection() {
+  merge_modes({.protection_version = protection_.update_version()});
+  view_.has_unprotected_rank = protection_.has_unprotected_rank();
 }
 
 void MembershipMachine::handle_store_result(const StoreResult& result) {
@@ -307,6 +314,7 @@ void MembershipMachine::adopt_record(const std::shared_ptr<const JobRecord>& rec
     view_.gone_nodes.erase(member.node);
     prober_.remove_target(member.node);
     detector_.remove_peer(member.node);
+    protection_.handle_eviction();
     if (member.node == view_.get_node()) continue;
     view_.host.retire_peer(member);
     if (!source && view_.is_member) view_.send_datagram(member.node, Heartbeat{});
@@ -423,6 +431,11 @@ NetworkFault MembershipMachine::infer_network_fault() const {
 
 void MembershipMachine::report_worker_mode(bool is_restartable) {
   if (is_active()) merge_modes({is_restartable, !is_restartable});
+}
+
+void MembershipMachine::report_protection(bool is_protected) {
+  protection_.set_local_state(!is_protected);
+  if (is_active()) update_protection();
 }
 
 void MembershipMachine::report_worker_failure(Rank rank, uint32_t incarnation) {

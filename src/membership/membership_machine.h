@@ -3,6 +3,7 @@
 #include "membership/admission.h"
 #include "membership/formation.h"
 #include "membership/lease.h"
+#include "membership/protection_monitor.h"
 #include "membership/requester.h"
 #include "membership/termination.h"
 #include "membership/withdrawal.h"
@@ -31,6 +32,7 @@ class MembershipMachine {
   void handle_store_result(const StoreResult& result);
 
   void report_worker_mode(bool is_restartable);
+  void report_protection(bool is_protected);
   void report_worker_failure(Rank rank, uint32_t incarnation);
   void report_copies_complete(Epoch epoch, bool can_move_ranks);
   void end_job(JobResult result);
@@ -57,6 +59,7 @@ class MembershipMachine {
   void process_body(Member source, const Message& message);
   void process_lease_message(NodeId source, const MessageBody& body, bool is_current);
   void merge_modes(WorkerModes modes);
+  void update_protection();
 
   void process_record(const std::shared_ptr<const JobRecord>& record, std::optional<NodeId> source);
   void process_ended_record(const std::shared_ptr<const JobRecord>& record);
@@ -83,6 +86,7 @@ class MembershipMachine {
   FailureDetector detector_{view_, prober_};
   Lease lease_{view_};
   LeaseGrantor grantor_{view_, prober_};
+  ProtectionMonitor protection_{view_, prober_};
   Withdrawal withdrawal_{view_};
   Proposer proposer_{view_, grantor_};
   Requester requester_{view_, detector_, prober_, proposer_};

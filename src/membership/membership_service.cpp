@@ -168,6 +168,10 @@ void MembershipService::report_worker_mode(bool is_restartable) {
   implementation_->machine.report_worker_mode(is_restartable);
 }
 
+void MembershipService::report_protection(bool is_protected) {
+  implementation_->machine.report_protection(is_protected);
+}
+
 bool MembershipService::has_initialized_workers() const {
   return implementation_->machine.has_initialized_workers();
 }

@@ -57,6 +57,9 @@ class MembershipService {
   // A local worker has initialized. The job is restartable if some did with `is_restartable` and
   // none without; nodes tell each other.
   void report_worker_mode(bool is_restartable);
+  // Whether each local rank that needs a checkpoint to continue has one. While that is false on
+  // some node, the job is not restartable.
+  void report_protection(bool is_protected);
   // Whether some worker of the job, on any node, is known to have initialized.
   bool has_initialized_workers() const;
   // Retries until a configuration has a higher incarnation for `rank`.

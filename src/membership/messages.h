@@ -7,13 +7,14 @@
 
 namespace tidemark::membership {
 
-// What is known about the job's workers. Both flags only ever become true.
+// What is known about the job's workers. Each field only ever increases.
 struct WorkerModes {
   bool has_restartable = false;
   bool has_non_restartable = false;
-  bool is_job_restartable() const { return has_restartable && !has_non_restartable; }
+  // It is odd while a rank that needs a checkpoint to continue has none; see ProtectionMonitor.
+  uint64_t protection_version = 0;
   bool operator==(const WorkerModes&) const = default;
-  TIDEMARK_FIELDS(has_restartable, has_non_restartable)
+  TIDEMARK_FIELDS(has_restartable, has_non_restartable, protection_version)
 };
 
 struct JobResult {

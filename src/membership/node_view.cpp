@@ -71,7 +71,7 @@ std::set<NodeId> NodeView::get_gone_nodes() const {
 
 Duration NodeView::get_failure_timeout() const {
   if (options.failure_timeout) return *options.failure_timeout;
-  return modes.is_job_restartable() ? kRestartableFailureTimeout : kDefaultFailureTimeout;
+  return is_job_restartable() ? kRestartableFailureTimeout : kDefaultFailureTimeout;
 }
 
 Duration NodeView::get_restartable_failure_timeout() const {

@@ -28,6 +28,8 @@ struct NodeView {
   std::shared_ptr<const JobRecord> record;
   bool is_member = false;
   WorkerModes modes;
+  // See ProtectionMonitor.
+  bool has_unprotected_rank = false;
   // Members whose incarnation no longer exists, and when that became known.
   std::map<NodeId, Duration> gone_nodes;
   // The last time at which a firewall was seen to refuse connections.
@@ -44,6 +46,10 @@ struct NodeView {
   // If so, gone nodes may be running, and their copies must not be taken for lost.
   bool is_behind_firewall() const;
 
+  // Whether every rank could continue on another node now.
+  bool is_job_restartable() const {
+    return modes.has_restartable && !modes.has_non_restartable && !has_unprotected_rank;
+  }
   Duration get_failure_timeout() const;
   // The failure timeout that applies once the job is known to be restartable.
   Duration get_restartable_failure_timeout() const;

@@ -124,7 +124,7 @@ std::optional<JobRecord> Proposer::plan_record() {
     if (!withdrawing || !request.value.can_move_ranks || try_fence_node(withdrawing->node))
       return plan_completion(request.value.can_move_ranks);
   }
-  MembershipChange change{.can_move_ranks = view_.modes.is_job_restartable()};
+  MembershipChange change{.can_move_ranks = view_.is_job_restartable()};
   std::vector<std::string> reasons;
   add_evictions(change, reasons);
   if (const std::vector<NodeId>& suspects = change.evicted_nodes; !suspects.empty()) {
@@ -336,7 +336,7 @@ std::optional<JobRecord> Proposer::plan_requested_change(MembershipChange change
 // known to be restartable.
 std::optional<JobRecord> Proposer::plan_rebalancing() {
   const Configuration& current = view_.record->configuration;
-  if (is_balance_verified_ || view_.record->could_move_ranks || !view_.modes.is_job_restartable() ||
+  if (is_balance_verified_ || view_.record->could_move_ranks || !view_.is_job_restartable() ||
       current.members.front() != view_.options.self || current.state != JobState::active ||
       current.is_transitional() || view_.now - change_time_ < kMoveDelayAfterChange) {
     return std::nullopt;

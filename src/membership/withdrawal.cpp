@@ -26,7 +26,7 @@ bool has_spare(const NodeView& view) {
 
 bool can_withdraw_node(const NodeView& view, NodeId node) {
   const Configuration& configuration = view.record->configuration;
-  if (!view.modes.is_job_restartable() || configuration.members.size() == 1 ||
+  if (!view.is_job_restartable() || configuration.members.size() == 1 ||
       configuration.is_transitional()) {
     return false;
   }

@@ -250,11 +250,6 @@ void NodeRuntime::handle_request(Rank rank, WorkerRequest request) {
   if (const auto* initialize = std::get_if<InitializeRequest>(&request)) {
     membership_.report_worker_mode(initialize->is_restartable || initialize->takes_checkpoints);
     if (initialize->takes_checkpoints) replays_.add_worker(rank, workers_.has_replayed(rank));
-  } else if (std::holds_alternative<UnprotectRequest>(request)) {
-    // The short failure timeout would lose a rank that may never have a checkpoint again.
-    const RankMode mode = protocol_.get_replica(to_shard(rank)).get_record().mode;
-    if (mode == RankMode::plain && workers_.is_persistently_unprotected(rank))
-      membership_.report_worker_mode(false);
   } else if (const auto* stage = std::get_if<StageRequest>(&request)) {
     staged_bytes_ += stage->diff.bytes.size();
   } else if (std::holds_alternative<AcquireRequest>(request) ||
@@ -323,6 +318,7 @@ void NodeRuntime::schedule_tick() {
     if (memory_.is_sample_due()) sample_memory();
     if (!membership_.get_outage_reason()) workers_.advance_time(kTickInterval);
     replays_.handle_tick(kTickInterval);
+    membership_.report_protection(!protocol_.has_unprotected_rank());
     status_.handle_tick(Clock::now(), barrier_count_);
     schedule_tick();
   });
@@ -420,6 +416,8 @@ void NodeRuntime::report_worker_failure(Rank rank, uint32_t incarnation) {
 }
 
 void NodeRuntime::report_unprotected_rank(Rank rank, const std::string& reason) {
+  if (protocol_.get_replica(to_shard(rank)).get_record().mode == RankMode::plain)
+    membership_.report_protection(false);
   replays_.handle_lost_protection(rank, reason);
 }
 

@@ -22,8 +22,6 @@ constexpr auto kGracePeriod = 5s;
 // A machine that shuts down signals its processes in any order, and a worker's handler may exit
 // with any status. The node waits this long for its own signal before such an exit ends the job.
 constexpr auto kShutdownSignalDelay = 500ms;
-// A subprocess or a full disk that ends sooner does not change the job's failure timeout.
-constexpr auto kPersistentLossDuration = 30s;
 
 }  // namespace
 
@@ -77,7 +75,7 @@ void WorkerSupervisor::start_worker(Rank rank, bool is_restart, const WorkerStar
     if (is_restart) process.environment.emplace_back("HDF5_USE_FILE_LOCKING=FALSE");
     if (start.replay) {
       add_replay_files(process, files);
-      worker.has_replayed = worker.has_checkpoint = true;
+      worker.has_replayed = true;
       worker.watchdog.emplace(options_.start_timeout, files.longest_input_gap);
     }
     worker.process = std::make_unique<WorkerProcess>(
@@ -185,22 +183,10 @@ void WorkerSupervisor::handle_request(Rank rank, WorkerRequest request) {
   }
   if (auto* checkpoint = std::get_if<CheckpointRequest>(&request)) {
     Worker& worker = workers_.at(rank);
-    worker.has_checkpoint = true;
-    worker.unprotect_time.reset();
     checkpoint->streams = worker.streams->get_checkpoint_offsets();
     handlers_.on_checkpoint(rank, *checkpoint, worker.channel->take_checkpoint_file());
   }
-  if (std::holds_alternative<UnprotectRequest>(request) && !workers_.at(rank).unprotect_time) {
-    workers_.at(rank).unprotect_time = std::chrono::steady_clock::now();
-  }
   handlers_.on_request(rank, std::move(request));
-}
-
-bool WorkerSupervisor::is_persistently_unprotected(Rank rank) const {
-  const Worker& worker = workers_.at(rank);
-  return !worker.has_checkpoint ||
-         std::chrono::steady_clock::now() - worker.unprotect_time.value() >=
-             kPersistentLossDuration;
 }
 
 void WorkerSupervisor::handle_replay_report(Rank rank, const ReplayReport& report) {

@@ -49,9 +49,6 @@ class WorkerSupervisor {
   // Fails the replays that have made no progress; see ReplayWatchdog.
   void advance_time(ReplayWatchdog::Duration tick);
   bool has_replayed(Rank rank) const { return workers_.at(rank).has_replayed; }
-  // During an UnprotectRequest: whether the worker has never taken a checkpoint, or has been unable
-  // to for a long time.
-  bool is_persistently_unprotected(Rank rank) const;
   void kill_worker(Rank rank) { workers_.erase(rank); }
   void send_reply(Rank rank, const WorkerReply& reply);
   // Reads requests again from the workers whose input backlog has ended.
@@ -94,9 +91,6 @@ class WorkerSupervisor {
     // See add_worker_environment().
     uint32_t slot_index = 0;
     bool has_replayed = false;
-    bool has_checkpoint = false;
-    // The time of the first UnprotectRequest since the last checkpoint.
-    std::optional<std::chrono::steady_clock::time_point> unprotect_time;
     // It is set while the worker replays.
     std::optional<ReplayWatchdog> watchdog;
     bool is_initialized = false;

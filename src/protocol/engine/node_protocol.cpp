@@ -160,6 +160,16 @@ bool NodeProtocol::has_input_backlog(Rank rank) const {
   return !is_running() || components_->epoch->get_checkpoints().has_input_backlog(rank);
 }
 
+bool NodeProtocol::has_unprotected_rank() const {
+  return std::ranges::any_of(components_->sessions.get_sessions(), [this](const auto& session) {
+    const ShardReplica& replica = get_replica(to_shard(session.first));
+    const CommitRecord& record = replica.get_record();
+    const RestartState& restart = replica.get_restart_state();
+    return record.state == RankState::alive && record.mode == RankMode::plain &&
+           restart.takes_checkpoints && restart.has_effects && !restart.selected;
+  });
+}
+
 uint64_t NodeProtocol::get_barrier_count() const { return components_->barriers.barrier_count; }
 
 std::vector<RankStatus> NodeProtocol::get_rank_statuses() const {

@@ -53,6 +53,8 @@ class NodeProtocol {
   bool is_running() const;
   // While this holds, the host reads no requests of the worker after an InputLogRequest (I6).
   bool has_input_backlog(Rank rank) const;
+  // Whether a failure would lose the rank of a local worker, for lack of a checkpoint.
+  bool has_unprotected_rank() const;
   uint64_t get_barrier_count() const;
   std::vector<RankStatus> get_rank_statuses() const;
   // Requires a replica of `shard` on this node.

@@ -1,6 +1,7 @@
 """A protected rank stays protected while its backups change or are slow."""
 
 import os
+import signal
 import time
 import unittest
 from unittest import mock
@@ -63,3 +64,17 @@ class ProtectionTest(unittest.TestCase):
             job.wait_for_steps(10)
         job.crash_node(primary)
         self.finish_job(job)
+
+    def test_pause_keeps_a_rank_whose_backup_cannot_store_its_checkpoint(self) -> None:
+        with mock.patch.dict(os.environ, LD_PRELOAD=get_program("restart_slow_disk.so")):
+            job = self.enterContext(RestartJob([get_program("restart_delayed_step")]))
+        primary = job.wait_for_protection()[1]["node"]
+        for node in set(range(JOB_SIZE)) - {primary}:
+            (job.path / f"full-{job.get_node_process_id(node)}").touch()
+        job.wait_for_output("rank 1 is not protected: node . cannot store")
+        job.wait_for_steps(5)
+        job.signal_node(primary, signal.SIGSTOP)
+        time.sleep(5)
+        job.signal_node(primary, signal.SIGCONT)
+        job.finish_steps()
+        self.assertNotIn("evicted", job.read_messages())
