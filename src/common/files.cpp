@@ -77,15 +77,18 @@ void create_durable_directories(const fs::path& path) {
   sync_directory(parent);
 }
 
-void create_private_directory(const fs::path& path) {
+void create_private_directory(const fs::path& path) { open_private_directory(path); }
+
+FileDescriptor open_private_directory(const fs::path& path) {
   const std::string description = "creating directory " + path.string();
-  if (::mkdir(path.c_str(), S_IRWXU) == 0) return;
-  if (errno != EEXIST) check_system_call(-1, description);
+  if (::mkdir(path.c_str(), S_IRWXU) != 0 && errno != EEXIST) check_system_call(-1, description);
+  FileDescriptor directory(
+      check_system_call(::open(path.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC), description));
   struct stat status {};
-  check_system_call(::lstat(path.c_str(), &status), description);
+  check_system_call(::fstat(directory.get(), &status), description);
   if (S_ISDIR(status.st_mode) && status.st_uid == ::geteuid() &&
       (status.st_mode & (S_IWGRP | S_IWOTH)) == 0) {
-    return;
+    return directory;
   }
   throw std::system_error(
       EEXIST, std::generic_category(),

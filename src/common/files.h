@@ -10,6 +10,8 @@
 #include <string>
 #include <string_view>
 
+#include "common/posix.h"
+
 namespace tidemark {
 
 // Write all bytes to a blocking descriptor. `description` names it in errors.
@@ -44,6 +46,8 @@ void create_durable_directories(const std::filesystem::path& path);
 // Creates a directory with mode 0700 unless it exists. An existing one must belong to this user,
 // and no other user may have write access.
 void create_private_directory(const std::filesystem::path& path);
+// Does the same, and returns a descriptor of the directory that it has checked.
+FileDescriptor open_private_directory(const std::filesystem::path& path);
 
 // Lets the next lookups in a directory see what other NFS clients have created or removed there.
 // Otherwise a cached result, also a negative one, stays in use for 30 to 60 s; see nfs(5). Never

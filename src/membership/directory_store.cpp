@@ -51,10 +51,7 @@ void write_file(const fs::path& path, std::string_view content) {
 std::optional<Record> read_record(const fs::path& directory) {
   const fs::path register_path = directory / "register";
   revalidate_directory(directory);
-  if (!fs::exists(register_path)) {
-    if (fs::is_directory(directory)) return std::nullopt;
-    throw StoreUnavailable(fmt::format("{} is not a directory", directory.string()));
-  }
+  if (!fs::exists(register_path)) return std::nullopt;
   for (int attempt = 0; attempt < kMaxReadAttemptCount; ++attempt) {
     for (const fs::directory_entry& entry : fs::directory_iterator(register_path)) {
       const std::string name = entry.path().filename();
@@ -134,39 +131,52 @@ bool install_next_record(const fs::path& directory, const Record& current, const
 
 }  // namespace
 
-DirectoryStore::DirectoryStore(fs::path directory) : directory_(fs::absolute(directory)) {
-  if (!directory_.has_filename()) directory_ = directory_.parent_path();
-  fs::create_directories(directory_.parent_path());
-  create_private_directory(directory_);
+DirectoryStore::DirectoryStore(const fs::path& directory) : path_(fs::absolute(directory)) {
+  if (!path_.has_filename()) path_ = path_.parent_path();
+  fs::create_directories(path_.parent_path());
+  descriptor_ = open_private_directory(path_);
+  directory_ = fmt::format("/proc/self/fd/{}", descriptor_.get());
 }
 
-std::optional<StoredValue> DirectoryStore::read_value() try {
-  std::optional<Record> record = read_record(directory_);
+template <class Function>
+auto DirectoryStore::access_directory(const Function& function) const try {
+  if (fs::hard_link_count(directory_) == 0 && !fs::is_directory(path_)) {
+    throw StoreUnavailable(fmt::format("{} is not a directory", directory_.string()));
+  }
+  return function();
+} catch (const std::runtime_error& error) {
+  std::string message = error.what();
+  if (const size_t offset = message.find(directory_.native()); offset != std::string::npos) {
+    message.replace(offset, directory_.native().size(), path_.native());
+  }
+  throw StoreUnavailable(message);
+}
+
+std::optional<StoredValue> DirectoryStore::read_value() {
+  std::optional<Record> record = access_directory([&] { return read_record(directory_); });
   if (!record) return std::nullopt;
   return StoredValue{record->version, std::move(record->value)};
-} catch (const std::system_error& error) {
-  throw StoreUnavailable(error.what());
 }
 
-bool DirectoryStore::compare_and_swap(uint64_t expected_version, const std::string& value) try {
-  const Record current = read_record(directory_).value_or(Record{});
-  if (current.version != expected_version) return false;
-  Record record{expected_version + 1, current.swap_ids, value};
-  if (record.swap_ids.size() >= kHistoryLength) record.swap_ids.erase(record.swap_ids.begin());
-  std::random_device random;
-  record.swap_ids.push_back(std::uniform_int_distribution<uint64_t>()(random));
-  return expected_version == 0 ? install_first_record(directory_, record)
-                               : install_next_record(directory_, current, record);
-} catch (const std::system_error& error) {
-  throw StoreUnavailable(error.what());
+bool DirectoryStore::compare_and_swap(uint64_t expected_version, const std::string& value) {
+  return access_directory([&] {
+    const Record current = read_record(directory_).value_or(Record{});
+    if (current.version != expected_version) return false;
+    Record record{expected_version + 1, current.swap_ids, value};
+    if (record.swap_ids.size() >= kHistoryLength) record.swap_ids.erase(record.swap_ids.begin());
+    std::random_device random;
+    record.swap_ids.push_back(std::uniform_int_distribution<uint64_t>()(random));
+    return expected_version == 0 ? install_first_record(directory_, record)
+                                 : install_next_record(directory_, current, record);
+  });
 }
 
-void DirectoryStore::verify_storage() try {
-  const fs::path path = directory_ / fmt::format("check.{}.{}", get_host_name(), ::getpid());
-  publish_file(path, "check");
-  fs::remove(path);
-} catch (const std::system_error& error) {
-  throw StoreUnavailable(error.what());
+void DirectoryStore::verify_storage() {
+  access_directory([&] {
+    const fs::path path = directory_ / fmt::format("check.{}.{}", get_host_name(), ::getpid());
+    publish_file(path, "check");
+    fs::remove(path);
+  });
 }
 
 }  // namespace tidemark

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 
+#include "common/posix.h"
 #include "membership/membership_store.h"
 
 namespace tidemark {
@@ -13,13 +14,21 @@ class DirectoryStore final : public MembershipStore {
  public:
   // `directory` belongs to this job alone. If it does not exist, it is created with mode 0700.
   // Throws std::system_error, also if another user owns it or can write to it.
-  explicit DirectoryStore(std::filesystem::path directory);
+  explicit DirectoryStore(const std::filesystem::path& directory);
 
   std::optional<StoredValue> read_value() override;
   [[nodiscard]] bool compare_and_swap(uint64_t expected_version, const std::string& value) override;
   void verify_storage() override;
 
  private:
+  // Calls `function`, and converts its errors to StoreUnavailable with `path_` in the message.
+  template <class Function>
+  auto access_directory(const Function& function) const;
+
+  std::filesystem::path path_;
+  // Whoever can write to a parent of `path_` can replace the directory, so all accesses use
+  // `directory_`, the path of this descriptor.
+  FileDescriptor descriptor_;
   std::filesystem::path directory_;
 };
 

@@ -150,6 +150,27 @@ TEST_F(SiteStoreTest, AuthenticatesUserAndRenewsToken) {
               ThrowsMessage<StoreUnavailable>(HasSubstr("invalid user ID or password")));
 }
 
+TEST_F(SiteStoreTest, CheckChangesNothingAndFindsAMissingWritePermission) {
+  for (const std::vector<std::string>& arguments : std::vector<std::vector<std::string>>{
+           {"user", "add", "root:secret"},
+           {"user", "add", "reader:secret"},
+           {"role", "add", "reader"},
+           {"role", "grant-permission", "reader", "read", "/tidemark/job"},
+           {"user", "grant-role", "reader", "reader"},
+           {"auth", "enable"}}) {
+    run_etcdctl(arguments);
+  }
+  const auto store = open_store("job", {.user = "root", .password = "secret"});
+  ASSERT_TRUE(store->compare_and_swap(0, "first"));
+  store->verify_storage();
+  EXPECT_TRUE(store->compare_and_swap(1, "second"));
+
+  const auto read_only_store =
+      open_etcd_store({{get_url(0)}, "job", {.user = "reader", .password = "secret"}});
+  EXPECT_THAT([&] { read_only_store->verify_storage(); },
+              ThrowsMessage<StoreUnavailable>(HasSubstr("permission denied")));
+}
+
 TEST_F(SiteStoreTest, SlowAuthenticationIsNotRepeated) {
   using asio::ip::tcp;
   asio::io_context io_context;

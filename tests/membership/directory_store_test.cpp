@@ -136,5 +136,14 @@ TEST_F(DirectoryStoreTest, DamagedOrMissingStoreIsUnavailableAndNotEmpty) {
   EXPECT_THROW((void)store_.compare_and_swap(0, ""), StoreUnavailable);
 }
 
+TEST_F(DirectoryStoreTest, RenamedAndReplacedDirectoryStaysInUse) {
+  swap_elsewhere(1);
+  const fs::path moved_path = get_store_directory().replace_filename("moved");
+  fs::rename(get_store_directory(), moved_path);
+  swap_elsewhere(3);
+  EXPECT_TRUE(store_.compare_and_swap(1, "second"));
+  EXPECT_EQ(DirectoryStore(moved_path).read_value().value().value, "second");
+}
+
 }  // namespace
 }  // namespace tidemark

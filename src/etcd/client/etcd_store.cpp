@@ -56,4 +56,10 @@ bool EtcdStore::compare_and_swap(uint64_t expected_version, const std::string& v
   return latest_.history.substr((version - expected_version - 1) * kNonceSize, kNonceSize) == nonce;
 }
 
+// etcd checks the quota and the permissions of a transaction whether or not its comparison holds.
+void EtcdStore::verify_storage() {
+  constexpr uint64_t kUnreachableVersion = INT64_MAX;
+  write_key_if_unchanged(client_, key_, kUnreachableVersion, "");
+}
+
 }  // namespace tidemark::etcd

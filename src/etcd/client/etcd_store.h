@@ -20,6 +20,8 @@ class EtcdStore final : public MembershipStore {
 
   std::optional<StoredValue> read_value() override;
   [[nodiscard]] bool compare_and_swap(uint64_t expected_version, const std::string& value) override;
+  // Throws if etcd would refuse a swap, for example for its quota or for a missing permission.
+  void verify_storage() override;
 
  private:
   struct Record {

@@ -4,6 +4,8 @@
 // from end to end. Used on the thread of its io_context only.
 #pragma once
 
+#include <list>
+
 #include "etcd/managed/cluster_layout.h"
 #include "etcd/managed/host_connector.h"
 
@@ -18,7 +20,8 @@ class ConnectProxy {
   // and `io_context` does not run after the destructor.
   ConnectProxy(asio::io_context& io_context, const ClusterLayout& layout, Connector connector);
 
-  // Thread-safe.
+  // The URL contains a random user name and password, which the proxy requires. It must not appear
+  // on a command line. Thread-safe.
   const std::string& get_url() const { return url_; }
 
  private:
@@ -27,6 +30,11 @@ class ConnectProxy {
   const ClusterLayout& layout_;
   Connector connector_;
   std::string url_;
+  // The value of the Proxy-Authorization header, without its scheme.
+  std::string credentials_;
+  // The connections whose request has not arrived, oldest first.
+  std::list<Tunnel*> pending_tunnels_;
+  // The authenticated ones.
   std::vector<std::weak_ptr<Tunnel>> tunnels_;
 };
 
