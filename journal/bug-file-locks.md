@@ -11,11 +11,16 @@ description, with its blocking mode. `HDF5_USE_FILE_LOCKING=FALSE` did not reach
 environment.
 
 **Fix.** A checkpoint, and the record of each call that can change a lock, has all locks as `/proc/self/fdinfo` lists them. The
-successor takes the last set without blocking, and repeats that while `/proc/locks` shows a holder other than the
-predecessor. After 2 s without such a holder it continues, and a non-blocking `flock` on that file succeeds until the
-process really gets the lock. A write is synced and logged before a lock call that follows it.
+successor waits for the last set. A write is synced and logged before a lock call that follows it.
 
-**Cost.** A lock call reads the process's descriptors, and after a write it waits for one round trip. A holder on another
-host cannot be told from the predecessor.
+The first fix continued without a lock after 2 s, so the lock was free once the predecessor had gone
+(`successor_lacks_file_lock`, from a model's review of that fix). Now a process that locks a file opens a memory file with a name
+from its image. A successor kills the processes of its host that have this file, which frees their locks. It waits up to
+300 s for any other holder, and then fails with the path. Only HDF5's `flock` is still skipped, if another host holds it and the
+file has HDF5's signature. That equals `HDF5_USE_FILE_LOCKING=FALSE`, which restarted ranks are documented to have.
 
-**Tests.** `OpenFileTest` with `lock_file_ranges`, and the findings' scripts.
+**Cost.** A lock call reads the process's descriptors, and after a write it waits for one round trip. A restored process
+that locks a file reads the descriptors of its host's processes once. The job waits while a failed host keeps a lock, 90 s on NFS.
+
+**Tests.** `OpenFileTest` with `lock_file_ranges`, `ARestoreDoesNotContinueWithoutARecordLock`,
+`OnlyAnHdf5FileContinuesWithoutALockOfAnotherHost`, and the findings' scripts.

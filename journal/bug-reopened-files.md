@@ -18,7 +18,6 @@ linked file, and is refused if it finds none. A missing file gets a placeholder,
 it is open for writing, and otherwise at its first use. If the mode forbids the access, the owner's permission is added for
 the duration of the `open`.
 
-**Cost.** Five more system calls and about 100 bytes of log per `open`. A shared file system whose hosts report different
-inode numbers for one file now loses a rank that moves with such a file open.
+**Cost.** Five more system calls and about 100 bytes of log per `open`.
 
 **Tests.** `OpenFileTest`, `AReplacedFileIsNamed` and the findings' scripts.

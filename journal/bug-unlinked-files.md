@@ -12,10 +12,24 @@ restored a separate copy for each open file description.
 of all its descriptors. It uses the checkpoint's code, which now restores one file for all of them. A file that another
 process of the host has open, with a writer among them, is not saved: the rank is reported as unprotected.
 
-**Cost.** The contents, up to 16 MiB, are in the log twice. Saving an unlinked file reads the descriptors of the host's
-processes, unless the same interval has created it.
+On a shared file system, the same holds in a job on several hosts if the rank can write to the file and another rank could
+have opened it, that is, unless the rank has created and removed it within one interval.
 
-**Still open.** A rank that shares an unlinked file is lost with its node, and sharing across hosts is not detected. The
-file would need a name until its last user closes it.
+The first fix put the contents into one record, so removing a file of over 16 MiB ended the protection. They now precede the
+call in records of 16 MiB, up to 1 GiB.
 
-**Tests.** `OpenFileTest` and the findings' scripts.
+**Cost.** The contents are in the log, even if the program closes the file next. Saving an unlinked file reads the descriptors
+of the host's processes, unless the same interval has created it. A private file that fits the rule above unprotects its rank.
+
+**Still open.** A rank that shares an unlinked file is lost with its node. A reader is not protected from a writer on another
+host: after a checkpoint it gets a private copy. Refusing readers too would unprotect every rank whose input file is replaced.
+
+| Option | Why it is no fix |
+|---|---|
+| Open `/proc/PID/fd/N` of a surviving rank | It exists only on one host, and the kernel frees the file when the last sharer dies, as with one node's ranks |
+| `open_by_handle_at` | It needs `CAP_DAC_READ_SEARCH`, and fails for a freed inode |
+| Rebuild the file from the ranks' logs | They have checksums of writes, and no order among ranks. The survivors would keep the old file |
+| Keep a hidden name, as NFS does | Jobs without a failure would change: `rmdir` fails, listings show it, and a killed job leaves it behind |
+
+**Tests.** `OpenFileTest`, `ALargeFileIsRestoredAfterItsRemoval`, `AnUnlinkedFileThatAnotherHostMayHaveOpenIsNotCopied` and
+the findings' scripts.

@@ -1,5 +1,9 @@
+#include <fcntl.h>
+#include <sys/file.h>
+
 #include <thread>
 
+#include "common/posix.h"
 #include "restart_calls/call_log_fixture.h"
 
 namespace tidemark::test {
@@ -92,6 +96,42 @@ TEST_F(CallLogTest, AnAppendIsNotConfusedWithEqualOnesOfOtherProcesses) {
   }
   // Only the two between the intent and the result.
   EXPECT_EQ(ambiguous_point_count, 2);
+}
+
+TEST_F(CallLogTest, ARestoreDoesNotContinueWithoutARecordLock) {
+  ASSERT_EQ(record_scenario("lock_file_ranges", 0).exit_status, kKilledStatus);
+  // /proc/locks names no process for such a lock, as for one of another host.
+  const FileDescriptor file(::open((files_ / "locked.txt").c_str(), O_WRONLY | O_CLOEXEC));
+  const struct flock range { .l_type = F_WRLCK, .l_whence = SEEK_SET };
+  ASSERT_EQ(::fcntl(file.get(), F_OFD_SETLK, &range), 0);
+  expect_failure(restore_process(), kReplayFailedStatus, "locked.txt for 3 s");
+}
+
+TEST_F(CallLogTest, OnlyAnHdf5FileContinuesWithoutALockOfAnotherHost) {
+  const Command other_host{"unshare", "--map-root-user", "--pid", "--fork", "--mount-proc"};
+  if (!can_run_under(other_host)) GTEST_SKIP() << "it needs namespaces";
+  ASSERT_EQ(record_scenario("lock_whole_file", 0).exit_status, kKilledStatus);
+  const FileDescriptor file(::open((files_ / "locked.bin").c_str(), O_WRONLY | O_CLOEXEC));
+  ASSERT_EQ(::flock(file.get(), LOCK_EX), 0);
+  prefix_ = other_host;
+  expect_failure(restore_process(), kReplayFailedStatus, "locked.bin for 3 s");
+  write_file(files_ / "locked.bin", std::string(1024, 'u') + "\x89HDF\r\n\x1a\n");
+  const ProcessResult result = restore_process();
+  EXPECT_EQ(result.exit_status, 0) << result;
+}
+
+TEST_F(CallLogTest, ALargeFileIsRestoredAfterItsRemoval) {
+  expect_identical_files("unlink_large_file");
+}
+
+TEST_F(SharedFileSystemTest, AnUnlinkedFileThatAnotherHostMayHaveOpenIsNotCopied) {
+  expect_failure(record_scenario("unlink_after_commit"), kRefusedStatus,
+                 "another host may have open");
+}
+
+TEST_F(SharedFileSystemTest, AScratchFileThatNoOtherRankCanKnowIsRestored) {
+  point_stride_ = 1;
+  expect_identical_files("use_scratch_file");
 }
 
 TEST_F(SharedFileSystemTest, AReplacedFileIsNamed) {

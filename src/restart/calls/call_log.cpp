@@ -12,6 +12,7 @@
 #include "restart/calls/emulated_calls.h"
 #include "restart/calls/hints.h"
 #include "restart/calls/live_calls.h"
+#include "restart/calls/path_changes.h"
 #include "restart/calls/processor_usage.h"
 #include "restart/calls/replayed_calls.h"
 #include "restart/calls/saved_descriptors.h"
@@ -97,6 +98,7 @@ void mark_commit() {
   if (!is_log_active()) return;
   skip_optional_hints();
   if (is_replaying()) {
+    finish_interval_paths();
     expect_record(CallRecordKind::commit, 0, 0, "a commit");
     log_state.reader.consume_record();
     return;

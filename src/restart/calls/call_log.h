@@ -11,6 +11,7 @@
 #pragma once
 
 #include <array>
+#include <chrono>
 #include <csignal>
 #include <cstddef>
 #include <cstdint>
@@ -33,10 +34,16 @@ struct CallLogOptions {
   void (*report_divergence)(const char* difference) = nullptr;
   // The replay fails for another reason, such as a missing file. It must not return.
   void (*report_replay_failure)(const char* reason) = nullptr;
+  // The replay waits for something outside the job, and is not stuck.
+  void (*report_progress)() = [] {};
   // Also traps RDTSC, and the calls of other libraries than the C library and the dynamic loader.
   bool is_strict = false;
+  // The job has workers whose descriptors this process cannot see.
+  bool has_other_hosts = true;
   // More records than this between two calls of take_records() make the log unreplayable.
   size_t max_pending_size_bytes = size_t{256} << 20;
+  // How long a restore waits for a file lock. NFS frees those of a failed host after 90 s.
+  std::chrono::seconds file_lock_timeout{300};
 };
 
 // Call once, before the library starts threads, with handle_call_trap() installed. Returns why

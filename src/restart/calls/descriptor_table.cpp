@@ -82,6 +82,25 @@ bool is_on_host_local_file_system(int descriptor) {
   return std::ranges::count(kHostLocalFileSystems, status.f_type) != 0;
 }
 
+bool is_unlinked_nfs_path(std::string_view path) {
+  const std::string_view name = path.substr(path.rfind('/') + 1);
+  return name.size() > 4 && name.starts_with(".nfs") &&
+         name.find_first_not_of("0123456789abcdef", 4) == std::string_view::npos;
+}
+
+void for_each_open_link(const char* target,
+                        const std::function<void(int, const FixedMessage&)>& visit) {
+  for_each_numeric_entry("/proc", [&](int process_id) {
+    if (process_id <= 0 || process_id == get_real_process_id()) return;
+    for_each_numeric_entry(FixedMessage("/proc/{}/fd", process_id).get_text(), [&](int descriptor) {
+      const FixedMessage link("/proc/{}/fd/{}", process_id, descriptor);
+      std::array<char, sizeof(FixedMessage)> text{};
+      call_kernel(SYS_readlink, link.get_text(), text.data(), text.size() - 1);
+      if (std::strcmp(text.data(), target) == 0) visit(process_id, link);
+    });
+  });
+}
+
 DescriptorState& get_descriptor_state(int descriptor) { return descriptor_states[descriptor]; }
 
 DescriptorState& track_descriptor(int descriptor) {
@@ -92,6 +111,12 @@ DescriptorState& track_descriptor(int descriptor) {
   state.identity = get_identity(status);
   if (state.identity == previous_state.identity) state.sync_error = previous_state.sync_error;
   state.is_host_local = is_on_host_local_file_system(descriptor);
+  state.was_reachable =
+      state.identity == previous_state.identity
+          ? previous_state.was_reachable
+          : status.st_nlink != 0 &&
+                (state.is_host_local ||
+                 !is_unlinked_nfs_path(get_descriptor_path(descriptor).get_text()));
   return state;
 }
 

@@ -5,6 +5,7 @@
 
 #include <array>
 #include <cstdint>
+#include <functional>
 #include <vector>
 
 #include "common/posix.h"
@@ -34,6 +35,8 @@ struct DescriptorState {
   bool is_dirty = false;
   // The number of the interval in which this descriptor has created the file, or 0.
   uint64_t creation_interval = 0;
+  // The file has had a name, by which another rank may have opened it.
+  bool was_reachable = false;
   // The descriptor is a placeholder for a file that a restore could not open, for this reason.
   const FixedMessage* open_failure = nullptr;
   // For such a placeholder: the file was open for writing.
@@ -71,6 +74,11 @@ DescriptorStatus get_descriptor_status(int descriptor);
 // The target of /proc/self/fd/N.
 FixedMessage get_descriptor_path(int descriptor);
 bool is_on_host_local_file_system(int descriptor);
+// NFS renames a file that is unlinked while it is open.
+bool is_unlinked_nfs_path(std::string_view path);
+// Calls `visit` for each link /proc/PID/fd/N of another process whose target is `target`.
+void for_each_open_link(const char* target,
+                        const std::function<void(int process_id, const FixedMessage& link)>& visit);
 
 // Requires is_application_descriptor().
 DescriptorState& get_descriptor_state(int descriptor);

@@ -20,6 +20,10 @@ namespace {
 constexpr long kGeneratedFileSystems[] = {PROC_SUPER_MAGIC, SYSFS_MAGIC, CGROUP_SUPER_MAGIC,
                                           CGROUP2_SUPER_MAGIC, DEBUGFS_MAGIC};
 
+constexpr long kFuseMagic = 0x65735546;
+// With the option noserverino, which the kernel may set by itself.
+constexpr long kSmbFileSystems[] = {0xff534d42, 0xfe534d42};
+
 constexpr size_t kMaxDeviceCount = 256;
 // Linux's device numbers have only 12 bits for the major number.
 constexpr unsigned kUnusedMajorBit = 1 << 12;
@@ -42,6 +46,22 @@ uint64_t get_host_id() {
     cached_host_id |= std::hash<std::string_view>()(line);
   });
   return cached_host_id;
+}
+
+// By default, libfuse reports its node IDs as inode numbers, and assigns them in the order of the
+// lookups. A FUSE file handle begins with the two halves of the node ID.
+bool has_inode_numbers_per_mount(int descriptor, long file_system_type, uint64_t inode) {
+  if (file_system_type != kFuseMagic)
+    return std::ranges::count(kSmbFileSystems, file_system_type) != 0;
+  struct {
+    uint32_t size = sizeof words;
+    int type = 0;
+    std::array<uint32_t, 8> words{};
+  } handle;
+  int mount_id = 0;
+  return call_kernel(SYS_name_to_handle_at, descriptor, "", &handle, &mount_id, AT_EMPTY_PATH) !=
+             0 ||
+         (uint64_t{handle.words[0]} << 32 | handle.words[1]) == inode;
 }
 
 // The paths that the remaining records give to the file at `path`, with the latest one first.
@@ -85,9 +105,14 @@ bool is_same_file(const FileLocation& expected, const FileLocation& present) {
     if (expected.size == present.size) return true;
     if (is_on_other_host(expected)) return false;
   }
-  return expected.inode == present.inode &&
-         (expected.birth_time_ns == present.birth_time_ns || expected.birth_time_ns == 0 ||
-          present.birth_time_ns == 0);
+  const bool has_birth_times = expected.birth_time_ns != 0 && present.birth_time_ns != 0;
+  if (has_birth_times && expected.birth_time_ns != present.birth_time_ns) return false;
+  if (expected.inode == present.inode) return true;
+  if (expected.mount_id == 0 || expected.mount_id == present.mount_id) return false;
+  // Such a file system identifies a file only by its path. An input must be unchanged.
+  return has_birth_times || expected.is_open_for_writing ||
+         (expected.size == present.size &&
+          expected.modification_time_ns == present.modification_time_ns);
 }
 
 std::string read_descriptor_path(int descriptor) {
@@ -114,6 +139,12 @@ FileLocation locate_file(int descriptor) {
   location.device = translate_device_number(status.st_dev);
   location.size = status.st_size;
   location.is_on_read_only_mount = (file_system.f_flags & ST_RDONLY) != 0;
+  if (has_inode_numbers_per_mount(descriptor, file_system.f_type, status.st_ino)) {
+    location.mount_id = get_host_id() + 2 * status.st_dev;
+  }
+  location.modification_time_ns = status.st_mtim.tv_sec * 1'000'000'000 + status.st_mtim.tv_nsec;
+  location.is_open_for_writing =
+      (call_kernel(SYS_fcntl, descriptor, F_GETFL) & O_ACCMODE) != O_RDONLY;
   struct statx extended_status {};
   call_kernel(SYS_statx, descriptor, "", AT_EMPTY_PATH, STATX_BTIME, &extended_status);
   if ((extended_status.stx_mask & STATX_BTIME) != 0) {

@@ -24,8 +24,13 @@ struct FileLocation {
   int64_t size = 0;
   // Other hosts have a copy of the file, with another inode number.
   bool is_on_read_only_mount = false;
+  // Zero unless each mount of the file system may number the inodes itself.
+  uint64_t mount_id = 0;
+  int64_t modification_time_ns = 0;
+  bool is_open_for_writing = false;
 
-  TIDEMARK_FIELDS(path, host_id, inode, device, birth_time_ns, size, is_on_read_only_mount)
+  TIDEMARK_FIELDS(path, host_id, inode, device, birth_time_ns, size, is_on_read_only_mount,
+                  mount_id, modification_time_ns, is_open_for_writing)
 };
 
 // A rename() or link() of the log. Both paths are like FileLocation::path.

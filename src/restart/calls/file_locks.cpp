@@ -6,19 +6,23 @@
 #include <algorithm>
 
 #include "restart/calls/descriptor_table.h"
+#include "restart/calls/file_repair.h"
+#include "restart/calls/predecessors.h"
 #include "restart/system/proc_files.h"
 
 namespace tidemark {
 namespace {
 
-// For 2 s, if the holder of a lock is the predecessor or is on another host.
-constexpr int kMaxRetryCount = 200;
-constexpr timespec kRetryInterval{0, 10'000'000};
+constexpr std::chrono::milliseconds kRetryInterval{10};
+constexpr std::chrono::seconds kHdf5LockTimeout{2};
+constexpr std::string_view kHdf5Signature = "\x89HDF\r\n\x1a\n";
+// The signature is at offset 0, or after a user block of this size times a power of two.
+constexpr int64_t kMinHdf5UserBlockSize = 512;
 
 struct LockState {
   std::vector<FileLock> held_locks;
-  // Those that restore_file_locks() did not get.
-  std::vector<FileLock> predecessor_locks;
+  // Those of HDF5 files that restore_file_locks() did not get.
+  std::vector<FileLock> skipped_locks;
 };
 
 // Never destroyed: exit handlers make system calls too.
@@ -60,16 +64,15 @@ bool is_locked(long descriptor) {
   return !locks.empty() && std::ranges::count(locks, get_inode(descriptor), &FileLock::inode) != 0;
 }
 
-// Whether a process of this host other than `lock.process_id` holds a conflicting lock.
+// Whether another process of this host holds a conflicting lock.
 bool has_other_holder(const FileLock& lock) {
   bool has_holder = false;
   for_each_line("/proc/locks", [&](std::string_view line) {
     const std::optional<FileLock> other = parse_lock(line);
     has_holder |=
         other && other->inode == lock.inode && other->process_id > 0 &&
-        other->process_id != lock.process_id && other->process_id != get_real_process_id() &&
-        (other->is_exclusive || lock.is_exclusive) && other->first_offset <= lock.last_offset &&
-        lock.first_offset <= other->last_offset;
+        other->process_id != get_real_process_id() && (other->is_exclusive || lock.is_exclusive) &&
+        other->first_offset <= lock.last_offset && lock.first_offset <= other->last_offset;
   });
   return has_holder;
 }
@@ -95,6 +98,38 @@ bool try_lock(const FileLock& lock) {
                              std::strerror(static_cast<int>(-result))));
   }
   return true;
+}
+
+// HDF5 takes such a lock for each file that it opens. Restarted ranks run without those locks, but
+// a restored process has read HDF5_USE_FILE_LOCKING already.
+bool is_hdf5_lock(const FileLock& lock) {
+  // Reading could release the process's record locks.
+  if (lock.kind != FileLock::Kind::whole_file || has_process_lock(lock.descriptor)) return false;
+  std::vector<std::byte> bytes;
+  for (int64_t offset = 0;
+       read_bytes(lock.descriptor, offset, kHdf5Signature.size(), bytes) == 0 && !bytes.empty();
+       offset = std::max(2 * offset, kMinHdf5UserBlockSize)) {
+    if (std::ranges::equal(bytes, std::as_bytes(std::span(kHdf5Signature)))) return true;
+  }
+  return false;
+}
+
+void wait_for_lock(const FileLock& lock) {
+  const CallLogOptions& options = log_state.options;
+  const timespec interval{0, std::chrono::nanoseconds(kRetryInterval).count()};
+  for (std::chrono::milliseconds time{}; !try_lock(lock); time += kRetryInterval) {
+    if (time == kHdf5LockTimeout && !has_other_holder(lock) && is_hdf5_lock(lock)) {
+      return get_lock_state().skipped_locks.push_back(lock);
+    }
+    if (time >= options.file_lock_timeout) {
+      fail_replay(FixedMessage("another process has held its lock of {} for {} s",
+                               get_descriptor_path(lock.descriptor).get_text(),
+                               options.file_lock_timeout.count()));
+    }
+    const LibraryScope scope;
+    options.report_progress();
+    call_kernel(SYS_nanosleep, &interval, nullptr);
+  }
 }
 
 }  // namespace
@@ -123,6 +158,7 @@ const std::vector<FileLock>& read_file_locks(int descriptor) {
                     }
                   });
   }
+  if (!locks.empty()) mark_lock_holder();
   state.held_locks = std::move(locks);
   return state.held_locks;
 }
@@ -130,24 +166,19 @@ const std::vector<FileLock>& read_file_locks(int descriptor) {
 std::vector<FileLock> get_file_locks() { return get_lock_state().held_locks; }
 
 void restore_file_locks(const std::vector<FileLock>& locks) {
-  int retry_count = 0;
   for (FileLock lock : locks) {
+    mark_lock_holder();
     // A restore creates an unlinked file anew.
     lock.inode = get_inode(lock.descriptor);
-    while (!try_lock(lock)) {
-      if (!has_other_holder(lock) && ++retry_count > kMaxRetryCount) {
-        get_lock_state().predecessor_locks.push_back(lock);
-        break;
-      }
-      call_kernel(SYS_nanosleep, &kRetryInterval, nullptr);
-    }
+    wait_for_lock(lock);
   }
   read_file_locks(-1);
 }
 
 long execute_lock_call(const Call& call) {
+  mark_lock_holder();
   const long result = call.execute_call();
-  std::vector<FileLock>& locks = get_lock_state().predecessor_locks;
+  std::vector<FileLock>& locks = get_lock_state().skipped_locks;
   if (locks.empty() || call.number != SYS_flock || (call.arguments[1] & LOCK_UN) != 0) {
     return result;
   }

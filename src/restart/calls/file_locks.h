@@ -32,10 +32,10 @@ const std::vector<FileLock>& read_file_locks(int descriptor);
 // The last result of read_file_locks().
 std::vector<FileLock> get_file_locks();
 
-// Waits while a process of this host holds a conflicting lock, unless that is the predecessor.
+// Waits for each lock, up to CallLogOptions::file_lock_timeout. It skips only the flock() of an
+// HDF5 file that another host holds.
 void restore_file_locks(const std::vector<FileLock>& locks);
-// Executes a call with Effect::lock. A non-blocking flock() succeeds if only a paused predecessor
-// holds the lock.
+// Executes a call with Effect::lock. A non-blocking flock() succeeds in place of a skipped one.
 long execute_lock_call(const Call& call);
 
 // Whether the process holds a lock that closing any descriptor of this file releases.

@@ -54,12 +54,6 @@ void sync_last_write() {
       FixedMessage("fdatasync of {} failed", get_descriptor_path(descriptor).get_text()));
 }
 
-void replicate_synced_records() {
-  if (!is_log_active()) return;
-  sync_last_write();
-  replicate_records();
-}
-
 void mark_descriptor_dirty(int descriptor) {
   get_descriptor_state(descriptor).is_dirty = true;
   last_written_descriptor = descriptor;
@@ -116,7 +110,7 @@ Bytes track_effect(const Call& call, CallRecord& record, const DescriptorStatus&
   switch (call.effect) {
     case Effect::open: {
       track_descriptor(result);
-      if (has_path_precondition(call)) note_created_file(result);
+      note_opened_file(call, record);
       if (call.number == SYS_openat) return encode_value(locate_file(result));
       break;
     }
@@ -223,6 +217,12 @@ long finish_record(const Call& call, CallRecord& record, const DescriptorStatus&
 
 }  // namespace
 
+void replicate_synced_records() {
+  if (!is_log_active()) return;
+  sync_last_write();
+  replicate_records();
+}
+
 std::optional<struct stat> find_path_status(const Call& call) {
   struct stat status {};
   if (call_kernel(SYS_newfstatat, call.get_directory(), call.get_path(), &status,
@@ -245,7 +245,9 @@ long record_call(const Call& call) {
   if (record.has_lock_state && last_written_descriptor >= 0) replicate_synced_records();
   Bytes attachment;
   if (has_external_effect(call, descriptor) && !add_write_precondition(call, record, descriptor)) {
-    record.did_path_exist = has_path_precondition(call) && find_path_status(call).has_value();
+    record.did_path_exist =
+        (has_path_precondition(call) || (call.get_open_flags() & O_CREAT) != 0) &&
+        find_path_status(call).has_value();
     attachment = describe_path_call(call);
     record.kind = CallRecordKind::intent;
     append_record_with_attachment(record, attachment);

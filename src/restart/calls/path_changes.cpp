@@ -3,12 +3,14 @@
 #include <fcntl.h>
 
 #include "restart/calls/attachment.h"
+#include "restart/calls/file_repair.h"
+#include "restart/calls/live_calls.h"
 #include "restart/calls/saved_descriptors.h"
 
 namespace tidemark {
 namespace {
 
-// A record has the contents of an unlinked file up to this fraction of the buffer for records.
+// One record of an unlinked file's contents takes up to this fraction of the buffer for records.
 constexpr size_t kContentsSizeDivisor = 16;
 
 constinit uint64_t interval_number = 1;
@@ -20,8 +22,10 @@ struct PathAttachment {
   std::string target;
   // Those of the one file that loses its last name or gets its first, in their state afterwards.
   std::vector<SavedDescriptor> descriptors;
+  // Of the records with kFileContentsNumber, which directly precede this one.
+  uint64_t contents_record_size = 0;
 
-  TIDEMARK_FIELDS(source, target, descriptors)
+  TIDEMARK_FIELDS(source, target, descriptors, contents_record_size)
 };
 
 struct RelativePath {
@@ -79,8 +83,11 @@ std::vector<SavedDescriptor> describe_removed_file(const struct stat& status) {
     pointers.push_back(&saved);
     may_be_shared &= get_descriptor_state(saved.descriptor).creation_interval != interval_number;
   }
-  const size_t max_size = log_state.options.max_pending_size_bytes / kContentsSizeDivisor;
-  if (status.st_nlink == 1 && std::cmp_less_equal(status.st_size, max_size) &&
+  for (const int descriptor : descriptors) {
+    if (!may_be_shared && status.st_nlink == 1)
+      get_descriptor_state(descriptor).was_reachable = false;
+  }
+  if (status.st_nlink == 1 && status.st_size <= kMaxSavedContentsSize &&
       !save_unlinked_file(pointers, may_be_shared)) {
     return saved_descriptors;
   }
@@ -89,13 +96,51 @@ std::vector<SavedDescriptor> describe_removed_file(const struct stat& status) {
   return {};
 }
 
+// Moves the contents of `saved` into records. Returns their size.
+uint64_t log_file_contents(SavedDescriptor& saved) {
+  const Bytes contents = *std::exchange(saved.contents, Bytes());
+  const size_t max_size = log_state.options.max_pending_size_bytes / kContentsSizeDivisor;
+  uint64_t record_size = 0;
+  for (size_t offset = 0; offset < contents.size() && is_log_active(); offset += max_size) {
+    if (offset != 0) replicate_synced_records();
+    const CallRecord record{.number = kFileContentsNumber,
+                            .kind = CallRecordKind::hint,
+                            .data_size = std::min(contents.size() - offset, max_size),
+                            .offset = static_cast<int64_t>(offset)};
+    const iovec segment{const_cast<std::byte*>(contents.data()) + offset, record.data_size};
+    append_record(record, {&segment, 1});
+    record_size += record.get_total_size();
+  }
+  return record_size;
+}
+
+void restore_file_contents(int descriptor, const CallRecord& call_record, size_t record_size) {
+  // `descriptor` may be read-only.
+  const auto writer = static_cast<int>(open_new_description(descriptor, O_WRONLY | O_CLOEXEC));
+  for (const CallRecord* record :
+       log_state.reader.list_preceding_records(call_record, record_size)) {
+    const iovec segment{const_cast<std::byte*>(record->get_data()), record->data_size};
+    const long result =
+        writer < 0 ? writer
+                   : write_segments(writer, {&segment, 1}, segment.iov_len, record->offset);
+    if (result >= 0) continue;
+    fail_replay(FixedMessage("the unlinked file {} cannot be restored on this host: {}",
+                             get_descriptor_path(descriptor).get_text(),
+                             std::strerror(static_cast<int>(-result))));
+  }
+  call_kernel(SYS_close, writer);
+}
+
 // For a file of O_TMPFILE.
 std::vector<SavedDescriptor> describe_linked_file(const Call& call, const std::string& target) {
   if (call.number != SYS_linkat) return {};
   const struct stat status = read_path_status(get_path_argument(call, 0), AT_EMPTY_PATH);
   if (status.st_nlink != 0) return {};
   std::vector<SavedDescriptor> descriptors = describe_descriptors(list_descriptors_of_file(status));
-  for (SavedDescriptor& saved : descriptors) saved.location.path = target;
+  for (SavedDescriptor& saved : descriptors) {
+    saved.location.path = target;
+    get_descriptor_state(saved.descriptor).was_reachable = true;
+  }
   return descriptors;
 }
 
@@ -109,8 +154,9 @@ std::string resolve_directory(int directory, const char* path) {
   return result;
 }
 
-void note_created_file(int descriptor) {
-  get_descriptor_state(descriptor).creation_interval = interval_number;
+void note_opened_file(const Call& call, const CallRecord& record) {
+  if ((call.get_open_flags() & O_CREAT) == 0 || record.did_path_exist) return;
+  get_descriptor_state(static_cast<int>(record.result)).creation_interval = interval_number;
 }
 
 Bytes describe_path_call(const Call& call) {
@@ -132,6 +178,9 @@ Bytes describe_path_call(const Call& call) {
   } else if (call.effect == Effect::remove_path) {
     attachment.descriptors =
         describe_removed_file(read_path_status({call.get_directory(), call.get_path()}));
+  }
+  if (!attachment.descriptors.empty() && attachment.descriptors.front().contents) {
+    attachment.contents_record_size = log_file_contents(attachment.descriptors.front());
   }
   return attachment.target.empty() && attachment.descriptors.empty() ? Bytes()
                                                                      : encode_value(attachment);
@@ -168,6 +217,9 @@ Bytes repeat_path_call(const CallRecord& record) {
     const bool is_new_link = is_intent && !saved.is_unlinked;
     if (is_new_link) saved.location.inode = 0;
     restore_descriptor(saved, /*is_needed=*/true);
+    if (saved.contents) {
+      restore_file_contents(saved.descriptor, record, attachment.contents_record_size);
+    }
     if (!is_new_link) continue;
     saved.location = locate_file(saved.descriptor);
     get_descriptor_state(saved.descriptor).is_dirty = true;

@@ -13,13 +13,13 @@ namespace tidemark {
 // The absolute path of a directory, without symbolic links. `path` is relative to `directory`.
 std::string resolve_directory(int directory, const char* path);
 
-// Follows a live open() with O_CREAT and O_EXCL.
-void note_created_file(int descriptor);
+// Follows a successful open(), live or replayed.
+void note_opened_file(const Call& call, const CallRecord& record);
 // Precedes a live output. Returns the attachment of its records, which is empty unless it is such
-// a call. It has the contents of an open file that loses its last name.
+// a call. It logs the contents of an open file that loses its last name.
 Bytes describe_path_call(const Call& call);
-// Precedes the record of a live commit. Ends the recording if an open file has lost its path, and
-// the log does not have its contents.
+// Precedes the record of a commit, also in replay. Ends the recording if an open file has lost its
+// path, and the log does not have its contents.
 void finish_interval_paths();
 
 // The renames and links among the loaded records.

@@ -152,6 +152,17 @@ std::vector<const CallRecord*> CallRecordReader::list_path_records() const {
   return records;
 }
 
+std::vector<const CallRecord*> CallRecordReader::list_preceding_records(const CallRecord& record,
+                                                                        size_t size) const {
+  const size_t end = reinterpret_cast<const std::byte*>(&record) - records_;
+  std::vector<const CallRecord*> records;
+  for (size_t position = end - std::min(size, end); position < end;
+       position += get_record(position).get_total_size()) {
+    records.push_back(&get_record(position));
+  }
+  return records;
+}
+
 void CallRecordReader::skip_hints() {
   while (!is_at_end() && peek_record()->kind == CallRecordKind::hint) consume_record();
 }

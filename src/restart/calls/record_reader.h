@@ -32,6 +32,10 @@ class CallRecordReader {
   // null.
   const CallRecord* seek_hint(int number, uint64_t checksum);
 
+  // The loaded records among the `size` bytes that precede `record`.
+  std::vector<const CallRecord*> list_preceding_records(const CallRecord& record,
+                                                        size_t size) const;
+
   // The first record of the kind `unreplayable`, or null.
   const CallRecord* get_unreplayable_record() const { return unreplayable_record_; }
 

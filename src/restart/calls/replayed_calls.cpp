@@ -72,6 +72,7 @@ void repeat_open(const Call& call, const CallRecord& record) {
     return recreate_unlinked_file(location.path, flags, descriptor);
   }
   reopen_file(location, call.get_path(), flags, record.is_needed, descriptor);
+  note_opened_file(call, record);
 }
 
 void repeat_attribute_change(const Call& call, const CallRecord& record) {
@@ -170,6 +171,11 @@ const CallRecord& expect_record(CallRecordKind kind, int number, uint64_t checks
 }
 
 long replay_call(const Call& call) {
+  // A strict detached replay skips no other hint.
+  while (!log_state.reader.is_at_end() &&
+         log_state.reader.peek_record()->number == kFileContentsNumber) {
+    log_state.reader.consume_record();
+  }
   const CallRecord& record =
       expect_record(CallRecordKind::call, call.number, call.compute_checksum(), call.name);
   mark_descriptor_used(call.get_descriptor());

@@ -10,6 +10,7 @@
 #include "restart/calls/file_repair.h"
 #include "restart/calls/output_sizes.h"
 #include "restart/calls/path_changes.h"
+#include "restart/calls/predecessors.h"
 #include "restart/calls/written_paths.h"
 #include "restart/image/process_image.h"
 #include "restart/system/proc_files.h"
@@ -17,9 +18,7 @@
 namespace tidemark {
 namespace {
 
-// The image has the contents of files that have no name, up to this size in all.
-constexpr int64_t kMaxSavedContentsSize = int64_t{1} << 30;
-// The same for each redirected standard stream, which a wrapper script truncates when it restarts.
+// For each redirected standard stream, which a wrapper script truncates when it restarts.
 constexpr int64_t kMaxSavedStreamSize = int64_t{64} << 20;
 constexpr std::string_view kDeletedSuffix = " (deleted)";
 
@@ -28,13 +27,6 @@ constinit std::vector<SavedDescriptor>* checkpoint_descriptors = nullptr;
 constinit std::array<FileIdentity, kFirstLibraryDescriptor> inherited_identities;
 constinit std::array<int, 3> stream_copies{-1, -1, -1};
 constinit bool has_missing_output = false;
-
-// NFS renames a file that is unlinked while it is open.
-bool is_unlinked_nfs_path(std::string_view path) {
-  const std::string_view name = path.substr(path.rfind('/') + 1);
-  return name.size() > 4 && name.starts_with(".nfs") &&
-         name.find_first_not_of("0123456789abcdef", 4) == std::string_view::npos;
-}
 
 bool is_writable(long flags) { return (flags & O_ACCMODE) != O_RDONLY; }
 
@@ -58,25 +50,19 @@ bool is_same_description(const SavedDescriptor& first, const SavedDescriptor& se
 // Returns another process of this host that has the file open, if it or this process can write to
 // the file. Otherwise returns 0.
 int find_sharing_process(int descriptor, bool is_written) {
-  const FixedMessage path = get_descriptor_path(descriptor);
   int sharing_process_id = 0;
-  for_each_numeric_entry("/proc", [&](int process_id) {
-    if (process_id <= 0 || process_id == get_real_process_id()) return;
-    for_each_numeric_entry(FixedMessage("/proc/{}/fd", process_id).get_text(), [&](int other) {
-      const FixedMessage link("/proc/{}/fd/{}", process_id, other);
-      std::array<char, sizeof(FixedMessage)> target{};
-      call_kernel(SYS_readlink, link.get_text(), target.data(), target.size() - 1);
-      // stat() of an unrelated file could wait for a failed server. The link has the access mode.
-      struct stat status {};
-      if (std::strcmp(target.data(), path.get_text()) == 0 &&
-          call_kernel(SYS_lstat, link.get_text(), &status) == 0 &&
-          (is_written || (status.st_mode & S_IWUSR) != 0) &&
-          call_kernel(SYS_stat, link.get_text(), &status) == 0 &&
-          get_identity(status) == read_identity(descriptor)) {
-        sharing_process_id = process_id;
-      }
-    });
-  });
+  // stat() of an unrelated file could wait for a failed server.
+  for_each_open_link(get_descriptor_path(descriptor).get_text(),
+                     [&](int process_id, const FixedMessage& link) {
+                       // The link has the access mode.
+                       struct stat status {};
+                       if (call_kernel(SYS_lstat, link.get_text(), &status) == 0 &&
+                           (is_written || (status.st_mode & S_IWUSR) != 0) &&
+                           call_kernel(SYS_stat, link.get_text(), &status) == 0 &&
+                           get_identity(status) == read_identity(descriptor)) {
+                         sharing_process_id = process_id;
+                       }
+                     });
   return sharing_process_id;
 }
 
@@ -150,7 +136,9 @@ void check_opened(const std::string& path, long result) {
 void adopt_rebuilt_file(const std::string& path, long opened, int descriptor) {
   check_opened(path, opened);
   move_descriptor(opened, descriptor, 0);
-  track_descriptor(descriptor).is_rebuilt = true;
+  DescriptorState& state = track_descriptor(descriptor);
+  state.is_rebuilt = true;
+  state.was_reachable = false;
 }
 
 void restore_contents(const SavedDescriptor& saved) {
@@ -226,6 +214,12 @@ std::optional<std::string> save_unlinked_file(const std::vector<SavedDescriptor*
     return fmt::format("descriptor {} ({}) is an unlinked file that process {} has open too",
                        first.descriptor, first.location.path, process_id);
   }
+  const DescriptorState& state = get_descriptor_state(first.descriptor);
+  if (may_be_shared && is_written && state.was_reachable && !state.is_host_local &&
+      log_state.options.has_other_hosts) {
+    return fmt::format("descriptor {} ({}) is an unlinked file that another host may have open too",
+                       first.descriptor, first.location.path);
+  }
   return save_contents(first, reader);
 }
 
@@ -284,6 +278,7 @@ void discard_saved_descriptors() {
 
 void restore_descriptors() {
   const CallRecordReader& reader = log_state.reader;
+  forget_lock_holder_mark();
   prepare_file_search(list_path_changes());
   enter_working_directory(get_saved_working_directory(), !reader.changes_directory());
   identify_standard_streams();

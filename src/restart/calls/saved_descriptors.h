@@ -12,6 +12,9 @@
 
 namespace tidemark {
 
+// The image has the contents of files that have no name, up to this size in all.
+constexpr int64_t kMaxSavedContentsSize = int64_t{1} << 30;
+
 struct SavedDescriptor {
   int descriptor = -1;
   // An earlier descriptor with the same open file description.

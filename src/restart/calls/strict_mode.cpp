@@ -11,15 +11,24 @@
 namespace tidemark {
 namespace {
 
+// The C library maps these.
+constexpr std::string_view kSystemFileNames[] = {
+    "ld.so.cache", "locale-archive",  "gconv-modules.cache", "LC_ADDRESS",
+    "LC_COLLATE",  "LC_CTYPE",        "LC_IDENTIFICATION",   "LC_MEASUREMENT",
+    "LC_MESSAGES", "SYS_LC_MESSAGES", "LC_MONETARY",         "LC_NAME",
+    "LC_NUMERIC",  "LC_PAPER",        "LC_TELEPHONE",        "LC_TIME"};
+
 constinit thread_local bool has_timestamp_trap [[gnu::tls_model("initial-exec")]] = false;
 
 }  // namespace
 
 bool is_system_data(std::string_view path) {
   const std::string_view name = path.substr(path.rfind('/') + 1);
-  return name.ends_with(".so") || name.find(".so.") != std::string_view::npos ||
-         name == "locale-archive" || name == "gconv-modules.cache" ||
-         path.find("/LC_") != std::string_view::npos;
+  const std::string_view directory = path.substr(0, path.size() - name.size());
+  const std::string_view base_name = name.substr(0, name.find_last_not_of(".0123456789") + 1);
+  return (base_name.starts_with("lib") && base_name.ends_with(".so")) ||
+         (directory.ends_with("/LC_MESSAGES/") && name.ends_with(".mo")) ||
+         std::ranges::count(kSystemFileNames, name) != 0;
 }
 
 bool is_timestamp_trapped() { return has_timestamp_trap; }

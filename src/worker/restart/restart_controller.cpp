@@ -54,6 +54,7 @@ void RestartController::install_call_log() {
       install_call_filter({.replicate_records = replicate_log,
                            .report_divergence = report_call_divergence,
                            .report_replay_failure = [](const char* reason) { fail_replay(reason); },
+                           .report_progress = [] { recording_controller->report_progress(); },
                            .is_strict = settings_.restart.replication == ReplicationMode::replay});
   has_call_log_ = !options_.unsupported_reason;
   // Prepare handlers run in the reverse order of their registration.
@@ -208,7 +209,7 @@ void RestartController::start_replay(const std::string& restore_message) {
 
 void RestartController::report_progress() {
   const auto now = std::chrono::steady_clock::now();
-  if (now - progress_time_ < kProgressInterval) return;
+  if (live_engine_ != nullptr || now - progress_time_ < kProgressInterval) return;
   progress_time_ = now;
   get_channel().send_replay_report(ReplayProgress{});
 }

@@ -5,9 +5,9 @@ source "$(dirname "$0")/../support/common.sh"
 source "$support_directory/scenarios.sh"
 compile_program cc -w -O1 "$source_directory/program.c" -o program
 
-accepts_lost_rank=yes
-
 run_scenario '1 2 3' program several_ranks
+# run_scenario kills no node while a rank is unprotected.
+[ "$mode" != control ] && grep -m1 'is not protected' job-1/messages && failure_count=$((failure_count + 1))
 run_scenario '[record]' program writer_and_reader
 
-finish_scenarios "each restored descriptor has a private copy of the unlinked file"
+finish_scenarios "an unlinked file is not restored, or each descriptor gets a private copy"

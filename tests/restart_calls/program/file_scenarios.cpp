@@ -202,6 +202,35 @@ void unlink_open_files() {
   std::ofstream("result.txt") << text;
 }
 
+// The file exceeds the harness's buffer for records.
+void unlink_large_file() {
+  constexpr size_t kPartCount = 11;
+  constexpr size_t kPartSize = 100'000;
+  take_checkpoint();
+  const int file = ::open("large.bin", O_RDWR | O_CREAT, 0600);
+  for (size_t index = 0; index < kPartCount; ++index) {
+    write_text(file, std::string(kPartSize, static_cast<char>('a' + index)));
+  }
+  commit_interval();
+  REQUIRE(::unlink("large.bin") == 0);
+  commit_interval();
+  std::string text(kPartCount, '?');
+  for (size_t index = 0; index < kPartCount; ++index) {
+    REQUIRE(::pread(file, &text[index], 1, (index + 1) * kPartSize - 1) == 1);
+  }
+  std::ofstream("result.txt") << text;
+}
+
+void unlink_after_commit() {
+  take_checkpoint();
+  const int file = ::open("scratch", O_RDWR | O_CREAT, 0600);
+  commit_interval();
+  REQUIRE(::unlink("scratch") == 0);
+  write_text(file, "data");
+  commit_interval();
+  take_checkpoint();
+}
+
 void rename_working_directory() {
   take_checkpoint();
   run_steps([](int step) {
@@ -251,6 +280,14 @@ void lock_file_ranges() {
     write_text(file, line);
     write_text(file, "\n");
   });
+}
+
+void lock_whole_file() {
+  const int file = ::open("locked.bin", O_WRONLY | O_CREAT, 0600);
+  REQUIRE(::flock(file, LOCK_EX | LOCK_NB) == 0);
+  take_checkpoint();
+  commit_interval();
+  REQUIRE(::flock(file, LOCK_EX | LOCK_NB) == 0);
 }
 
 // The test changes shared.bin before the restore.
@@ -304,6 +341,9 @@ Scenarios get_file_scenarios() {
           {"rename_working_directory", rename_working_directory},
           {"checkpoint_in_temporary_directory", checkpoint_in_temporary_directory},
           {"lock_file_ranges", lock_file_ranges},
+          {"lock_whole_file", lock_whole_file},
+          {"unlink_large_file", unlink_large_file},
+          {"unlink_after_commit", unlink_after_commit},
           {"map_input_files", map_input_files},
           {"print_steps", print_steps}};
 }

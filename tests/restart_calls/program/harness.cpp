@@ -93,6 +93,7 @@ long imitate_fdatasync(int descriptor) {
     return 0;
   if (call_kernel(SYS_unlinkat, kDirectoryDescriptor, "sync_error", 0) == 0) return -EIO;
   const long source = call_kernel(SYS_open, path.c_str(), O_RDONLY);
+  if (source == -ENOENT) return 0;
   const long target = call_kernel(SYS_openat, kDirectoryDescriptor,
                                   ("synced" + path.substr(path.rfind('/'))).c_str(),
                                   O_WRONLY | O_CREAT | O_TRUNC, 0600);
@@ -151,7 +152,8 @@ void start_harness(const char* mode, const char* kill_point) {
        .report_replay_failure =
            [](const char* message) { exit_with_message(kReplayFailedStatus, message); },
        .is_strict = is_strict,
-       .max_pending_size_bytes = 1 << 20});
+       .max_pending_size_bytes = 1 << 20,
+       .file_lock_timeout = 3s});
   if (reason) exit_with_message(kRefusedStatus, *reason);
 }
 
