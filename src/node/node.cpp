@@ -3,6 +3,7 @@
 #include <csignal>
 
 #include "node/node_runtime.h"
+#include "transport/address_prefetcher.h"
 
 namespace tidemark {
 namespace {
@@ -11,6 +12,7 @@ NodeResult run_incarnations(const NodeOptions& options, const FileDescriptor& li
                             const std::shared_ptr<MembershipStore>& store,
                             OutputForwarder& output) {
   ResumePoint resume_point(options.snapshots, options.base_address);
+  const AddressPrefetcher prefetcher(build_transport_options(options, /*incarnation=*/0));
   NodeMetrics metrics;
   Profiler profiler(options.diagnosis, options.addresses.size());
   NetworkFault network_fault = NetworkFault::none;

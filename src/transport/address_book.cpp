@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "transport/address_cache.h"
+
 namespace tidemark::transport {
 namespace {
 
@@ -20,10 +22,24 @@ void order_endpoints(Route& route) {
                         [&](const Endpoint& other) { return other == route.confirmed_endpoint; });
 }
 
+void fill_from_cache(Route& route, const NodeAddress& address) {
+  const HostAddresses cached = get_address_cache().get_addresses(address.host);
+  if (route.endpoints.empty()) {
+    for (const auto& resolved : cached.resolved_addresses) {
+      route.endpoints.emplace_back(resolved, address.port);
+    }
+  }
+  if (cached.network_address) route.redirection.emplace(*cached.network_address, address.port);
+  order_endpoints(route);
+}
+
 }  // namespace
 
 const Route& AddressBook::get_route(NodeId node, bool may_be_stale) {
   Route& route = routes_[node];
+  if (!route.confirmed_endpoint && !route.redirection) {
+    fill_from_cache(route, addresses_.at(to_index(node)));
+  }
   if ((may_be_stale || route.endpoints.empty()) && !route.is_resolving &&
       Clock::now() >= route.next_resolution_time) {
     resolve_route(node, route);
@@ -60,7 +76,7 @@ void AddressBook::resolve_route(NodeId node, Route& route) {
   if (!parse_error) {
     route.endpoints = {{literal, address.port}};
     route.next_resolution_time = TimePoint::max();
-    return;
+    return order_endpoints(route);
   }
   route.is_resolving = true;
   resolver_.async_resolve(

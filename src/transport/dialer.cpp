@@ -131,19 +131,20 @@ class Dialer::Attempt : public std::enable_shared_from_this<Attempt> {
   }
 
   void complete_handshake(const HelloReply& reply) {
+    context_.address_book.confirm_endpoint(dialer_.target_.node, endpoint_);
     // The confirmation makes the peer drop the connection that this one replaces, which may have
     // resumed.
     if (!dialer_.callbacks_.needs_connection()) return dialer_.stop_attempts();
     tls_socket_->send_message(kConfirmation);
-    dialer_.handle_success(*this, {.socket = FileDescriptor(tls_socket_->get_socket().release()),
-                                   .peer = {reply.node, reply.incarnation},
-                                   .lane = dialer_.target_.lane,
-                                   .stream_index = dialer_.target_.stream_index,
-                                   .is_outgoing = true,
-                                   .tls = tls_socket_->release_session(),
-                                   .is_encrypted = context_.options.is_encrypted,
-                                   .resume_sequence = reply.resume_sequence,
-                                   .slot = std::move(slot_)});
+    dialer_.handle_success({.socket = FileDescriptor(tls_socket_->get_socket().release()),
+                            .peer = {reply.node, reply.incarnation},
+                            .lane = dialer_.target_.lane,
+                            .stream_index = dialer_.target_.stream_index,
+                            .is_outgoing = true,
+                            .tls = tls_socket_->release_session(),
+                            .is_encrypted = context_.options.is_encrypted,
+                            .resume_sequence = reply.resume_sequence,
+                            .slot = std::move(slot_)});
   }
 
   Dialer& dialer_;
@@ -227,9 +228,8 @@ void Dialer::start_attempt() {
   attempts_.back()->start_handshake();
 }
 
-void Dialer::handle_success(Attempt& attempt, Session session) {
+void Dialer::handle_success(Session session) {
   const auto self = shared_from_this();
-  context_.address_book.confirm_endpoint(target_.node, attempt.get_endpoint());
   stop_attempts();
   callbacks_.on_session(std::move(session));
 }

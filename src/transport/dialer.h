@@ -43,7 +43,7 @@ class Dialer : public std::enable_shared_from_this<Dialer> {
   void stop_attempts();
   void schedule_attempt(Clock::duration delay);
   void start_attempt();
-  void handle_success(Attempt& attempt, Session session);
+  void handle_success(Session session);
   void handle_failure(Attempt& attempt, DialFailure failure);
   void handle_redirection(Attempt& attempt, const asio::ip::address& address);
   void schedule_retry();

@@ -33,6 +33,11 @@ TEST(HostList, AcceptsPortsAddressesSpacesAndLetterCase) {
   EXPECT_EQ(format_addresses(parse_host_list("LocalHost,::1").addresses), "127.0.0.1/0 ::1/0 ");
 }
 
+TEST(HostList, GivesAnIpv6AddressItsCanonicalForm) {
+  EXPECT_EQ(format_addresses(parse_host_list("[2001:0DB8::01]:80,2001:db8:0:0:0:0:0:1").addresses),
+            "2001:db8::1/80 2001:db8::1/0 ");
+}
+
 TEST(HostList, RefusesMalformedEntries) {
   const std::vector<std::pair<std::string, std::string>> cases = {
       {"a:0", "port '0'"},      {"a:65536", "port '65536'"},        {"a:", "port ''"},

@@ -4,9 +4,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <asio/ip/address.hpp>
 #include <charconv>
 #include <fstream>
 #include <map>
+#include <optional>
 #include <set>
 #include <sstream>
 
@@ -37,6 +39,15 @@ bool is_valid_host(const std::string& host) {
 // patterns of ssh are case-sensitive. The key is the name in lower case.
 using HostSpellings = std::map<std::string, std::string>;
 
+// libcurl and etcd rewrite an IP address to its canonical form, and nodes compare hosts as text.
+std::optional<std::string> find_canonical_address(const std::string& host) {
+  std::error_code error;
+  const asio::ip::address address = asio::ip::make_address(host, error);
+  // The interface of a scoped address need not exist on this machine.
+  if (error || host.find('%') != std::string::npos) return std::nullopt;
+  return address.to_string();
+}
+
 NodeAddress parse_address(const std::string& entry, const std::string& source,
                           HostSpellings& spellings) {
   NodeAddress address{entry, 0};
@@ -53,6 +64,7 @@ NodeAddress parse_address(const std::string& entry, const std::string& source,
   }
   if (lower_case_host == "localhost") host = "127.0.0.1";
   host = spellings.try_emplace(lower_case_host, host).first->second;
+  host = find_canonical_address(host).value_or(host);
   return address;
 }
 

@@ -38,6 +38,13 @@ std::shared_ptr<MembershipStore> open_default_store(
   if (!has_several_hosts(job.addresses)) {
     return std::make_shared<DirectoryStore>(scratch_directory / "membership");
   }
+  for (const NodeAddress& address : job.addresses) {
+    if (address.host.find('%') == std::string::npos) continue;
+    throw std::invalid_argument(fmt::format(
+        "etcd does not accept the scoped IPv6 address {}; list another address or a name, or pass "
+        "--membership-directory",
+        address.host));
+  }
   return start_managed_etcd({.node = node,
                              .addresses = job.addresses,
                              .key = get_job_key(job),

@@ -5,8 +5,7 @@
 #include <openssl/x509v3.h>
 #include <sys/stat.h>
 
-#include <asio/ip/address.hpp>
-
+#include "etcd/managed/cluster_layout.h"
 #include "transport/crypto.h"
 
 namespace tidemark::etcd {
@@ -89,17 +88,16 @@ std::string get_path(const FileDescriptor& file) {
 JobCertificates::JobCertificates(const JobKey& key, const std::string& host) {
   const PrivateKey authority_key = derive_private_key(key, "etcd authority");
   const PrivateKey host_key = derive_private_key(key, "etcd host");
-  asio::error_code is_name;
-  asio::ip::make_address(host, is_name);
+  const std::string peer_address = get_peer_address(host);
+  const std::string names = "IP:" + peer_address + (peer_address != host ? ",DNS:" + host : "");
   authority_file_ = write_pem_file(issue_certificate(kAuthorityName, authority_key, authority_key,
                                                      {{NID_basic_constraints, "critical,CA:TRUE"},
                                                       {NID_key_usage, "critical,keyCertSign"}}),
                                    nullptr);
-  host_file_ =
-      write_pem_file(issue_certificate("Tidemark node", host_key, authority_key,
-                                       {{NID_subject_alt_name, (is_name ? "DNS:" : "IP:") + host},
-                                        {NID_ext_key_usage, "serverAuth,clientAuth"}}),
-                     host_key.get());
+  host_file_ = write_pem_file(issue_certificate("Tidemark node", host_key, authority_key,
+                                                {{NID_subject_alt_name, names},
+                                                 {NID_ext_key_usage, "serverAuth,clientAuth"}}),
+                              host_key.get());
 }
 
 EtcdCredentials JobCertificates::get_credentials() const {

@@ -5,8 +5,11 @@
 
 #include <algorithm>
 #include <asio/ip/tcp.hpp>
+#include <cstring>
 #include <map>
 #include <regex>
+
+#include "common/checksum.h"
 
 namespace tidemark::etcd {
 namespace {
@@ -98,9 +101,9 @@ std::string ClusterLayout::get_client_url(NodeId node) const {
 }
 
 std::string ClusterLayout::get_peer_url(const MemberIdentity& identity) const {
-  return fmt::format(
-      "https://{}@{}", get_member_name(identity),
-      format_authority(get_host(identity.node), get_port(identity.node, Port::peer)));
+  return fmt::format("https://{}@{}", get_member_name(identity),
+                     format_authority(get_peer_address(get_host(identity.node)),
+                                      get_port(identity.node, Port::peer)));
 }
 
 MemberIdentity ClusterLayout::parse_peer_url(const std::string& url) const {
@@ -115,13 +118,25 @@ MemberIdentity ClusterLayout::parse_peer_url(const std::string& url) const {
 std::optional<std::pair<NodeId, uint16_t>> ClusterLayout::find_member_port(
     const std::string& authority) const {
   for (const NodeId node : nodes_) {
-    for (const uint16_t port : {get_port(node, Port::client), get_port(node, Port::peer)}) {
-      if (::strcasecmp(format_authority(get_host(node), port).c_str(), authority.c_str()) == 0) {
+    for (const auto& [host, port] :
+         {std::pair(get_host(node), get_port(node, Port::client)),
+          std::pair(get_peer_address(get_host(node)), get_port(node, Port::peer))}) {
+      if (::strcasecmp(format_authority(host, port).c_str(), authority.c_str()) == 0) {
         return std::pair(node, port);
       }
     }
   }
   return std::nullopt;
+}
+
+std::string get_peer_address(const std::string& host) {
+  asio::error_code is_name;
+  asio::ip::make_address(host, is_name);
+  if (!is_name) return host;
+  const uint64_t hash = compute_checksum(host.data(), host.size(), 0);
+  asio::ip::address_v6::bytes_type bytes{1};
+  std::memcpy(&bytes[bytes.size() - sizeof hash], &hash, sizeof hash);
+  return asio::ip::address_v6(bytes).to_string();
 }
 
 std::string get_member_name(const MemberIdentity& identity) {

@@ -75,6 +75,11 @@ class ClusterLayout {
   std::string listen_address_;
 };
 
+// Returns the IP address that stands for `host` in peer URLs. A member that joins resolves those
+// URLs, and would fail without a name server. A name therefore gets an address in the discard-only
+// prefix 100::/64, which the ConnectProxy maps back to it.
+std::string get_peer_address(const std::string& host);
+
 // "<node>-<nonce>", the member's name in etcd.
 std::string get_member_name(const MemberIdentity& identity);
 

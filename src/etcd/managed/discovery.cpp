@@ -113,8 +113,14 @@ struct Discovery::Implementation {
   // Calls `on_status` exactly once.
   void start_exchange(NodeId node, const StatusHandler& on_status) {
     const auto start_time = steady_clock::now();
+    const auto peer_address = std::make_shared<asio::ip::address>();
     const auto on_response = [=, this](const std::optional<std::string>& response) {
       std::optional<NodeStatus> status = response ? merge_status(*response) : std::nullopt;
+      // A name may also have an address that every host has, such as that of docker0.
+      if (status && layout.get_host(status->identity.node) != layout.get_host(node) &&
+          connector.reject_address(layout.get_host(node), *peer_address)) {
+        return start_exchange(node, on_status);
+      }
       if (status && status->identity.node != node) status.reset();
       state.record_probe(node,
                          {start_time, status ? std::optional(status->identity) : std::nullopt});
@@ -122,6 +128,8 @@ struct Discovery::Implementation {
     };
     const auto on_connect = [=, this](std::optional<Socket> connection) {
       if (!connection) return on_response(std::nullopt);
+      asio::error_code ignored_error;
+      *peer_address = connection->remote_endpoint(ignored_error).address();
       const auto socket =
           std::make_shared<TlsSocket>(std::move(*connection), tls_context, TlsRole::client);
       socket->send_message(encode_status());

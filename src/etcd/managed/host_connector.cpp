@@ -6,6 +6,8 @@
 #include <deque>
 #include <list>
 
+#include "transport/address_cache.h"
+
 namespace tidemark::etcd {
 namespace {
 
@@ -49,11 +51,10 @@ struct AcceptLoop : std::enable_shared_from_this<AcceptLoop> {
 // One call of connect_to_host(). Its pending handlers keep it alive.
 class HostConnector::Operation : public std::enable_shared_from_this<Operation> {
  public:
-  Operation(asio::io_context& io_context, NodeAddress target, asio::ip::address& preferred_address,
-            Handler handler)
+  Operation(asio::io_context& io_context, NodeAddress target, HostHistory& history, Handler handler)
       : io_context_(io_context),
         target_(std::move(target)),
-        preferred_address_(preferred_address),
+        history_(history),
         handler_(std::move(handler)) {}
 
   void start_operation(std::chrono::milliseconds timeout) {
@@ -61,19 +62,29 @@ class HostConnector::Operation : public std::enable_shared_from_this<Operation> 
     timeout_timer_.expires_after(timeout);
     timeout_timer_.async_wait(
         [self = shared_from_this()](std::error_code) { self->finish_operation(std::nullopt); });
-    if (!preferred_address_.is_unspecified()) untried_endpoints_.push_back(first_endpoint_);
+    if (!history_.preferred_address.is_unspecified()) add_address(history_.preferred_address);
+    for (const auto& address :
+         transport::get_address_cache().get_addresses(target_.host).resolved_addresses) {
+      add_address(address);
+    }
     start_attempt();
   }
 
  private:
+  void add_address(const asio::ip::address& address) {
+    if (!history_.rejected_addresses.contains(address) && added_addresses_.insert(address).second) {
+      untried_endpoints_.emplace_back(address, target_.port);
+    }
+  }
+
   void resolve_target() {
     resolution_ = Resolution::running;
     resolver_.async_resolve(
         target_.host, std::to_string(target_.port), Resolver::numeric_service,
         [this, self = shared_from_this()](std::error_code, const Resolver::results_type& results) {
           resolution_ = Resolution::finished;
-          untried_endpoints_.assign(results.begin(), results.end());
-          std::erase(untried_endpoints_, first_endpoint_);
+          for (const auto& entry : results) add_address(entry.endpoint().address());
+          if (added_addresses_.empty()) untried_endpoints_.assign(results.begin(), results.end());
           start_attempt();
         });
   }
@@ -106,7 +117,7 @@ class HostConnector::Operation : public std::enable_shared_from_this<Operation> 
       sockets_.erase(socket);
       return start_attempt();
     }
-    preferred_address_ = endpoint.address();
+    history_.preferred_address = endpoint.address();
     finish_operation(std::move(*socket));
   }
 
@@ -121,8 +132,8 @@ class HostConnector::Operation : public std::enable_shared_from_this<Operation> 
 
   asio::io_context& io_context_;
   NodeAddress target_;
-  asio::ip::address& preferred_address_;
-  const Endpoint first_endpoint_{preferred_address_, target_.port};
+  HostHistory& history_;
+  std::set<asio::ip::address> added_addresses_;
   enum class Resolution : uint8_t { not_started, running, finished } resolution_{};
   // Null once it has been called.
   Handler handler_;
@@ -135,12 +146,21 @@ class HostConnector::Operation : public std::enable_shared_from_this<Operation> 
 
 void HostConnector::connect_to_host(const NodeAddress& target, std::chrono::milliseconds timeout,
                                     Handler handler) {
-  const auto entry = network_addresses_.find(target.host);
-  const bool has_network_address = entry != network_addresses_.end() && !entry->second.empty();
-  const NodeAddress address{has_network_address ? entry->second : target.host, target.port};
-  std::make_shared<Operation>(io_context_, address, preferred_addresses_[address.host],
-                              std::move(handler))
+  const std::string network_address = find_network_address(target.host).value_or("");
+  const NodeAddress address{network_address.empty() ? target.host : network_address, target.port};
+  std::make_shared<Operation>(io_context_, address, histories_[address.host], std::move(handler))
       ->start_operation(timeout);
+}
+
+std::optional<std::string> HostConnector::find_network_address(const std::string& host) const {
+  const auto entry = network_addresses_.find(host);
+  if (entry != network_addresses_.end()) return entry->second;
+  const auto address = transport::get_address_cache().get_addresses(host).network_address;
+  return address ? std::optional(address->to_string()) : std::nullopt;
+}
+
+bool HostConnector::reject_address(const std::string& host, const asio::ip::address& address) {
+  return histories_[host].rejected_addresses.insert(address).second;
 }
 
 void accept_connections(asio::io_context& io_context, FileDescriptor listener,

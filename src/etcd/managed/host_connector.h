@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "transport/socket.h"
@@ -13,7 +14,8 @@
 namespace tidemark::etcd {
 
 // It tries the addresses of a host with overlapping attempts, as in RFC 8305. It begins with the
-// address that succeeded last, and resolves the name only if that address fails or is slow.
+// address that succeeded last and those in the AddressCache, and resolves the name only if they
+// fail or are slow.
 class HostConnector {
  public:
   // The argument is empty if no address has accepted the connection in time.
@@ -32,15 +34,25 @@ class HostConnector {
     network_addresses_[host] = address;
   }
   bool is_network_address_known(const std::string& host) const {
-    return network_addresses_.contains(host);
+    return find_network_address(host).has_value();
   }
+  // Records that another host has answered at `address`, which is then tried only if `host` has no
+  // other. Returns false if that was already known.
+  bool reject_address(const std::string& host, const asio::ip::address& address);
 
  private:
   class Operation;
 
+  struct HostHistory {
+    asio::ip::address preferred_address;
+    std::set<asio::ip::address> rejected_addresses;
+  };
+
+  std::optional<std::string> find_network_address(const std::string& host) const;
+
   asio::io_context& io_context_;
   std::map<std::string, std::string> network_addresses_;
-  std::map<std::string, asio::ip::address> preferred_addresses_;
+  std::map<std::string, HostHistory> histories_;
 };
 
 // Passes each connection of `listener` to `handler`, for as long as `io_context` runs.
