@@ -16,7 +16,8 @@ The launcher removed the request after any attempt, which the command takes for 
 ## Fix
 
 The launcher keeps the request and tries again. After 10 s the command withdraws it and prints the launcher's
-error. The link is read once.
+error. That timeout begins only when the killed processes of the node have exited, or after 120 s: on an overloaded
+machine, a child needed over 10 s to release the port. The link is read once.
 
 ## Cost
 
@@ -24,4 +25,4 @@ A permanent error is reported only after 10 s.
 
 ## Test
 
-The script of `restart_after_reinstallation`, and `NodeRestart.OccupiedPortIsAnErrorUntilItIsFree`.
+The two scripts, and `NodeRestart.OccupiedPortIsAnErrorUntilItIsFree`.

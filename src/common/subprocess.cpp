@@ -108,18 +108,25 @@ bool is_executable(const std::filesystem::path& path) {
 }
 
 // Returns the IDs of all visible processes, indexed by the IDs of their parents.
-std::multimap<pid_t, pid_t> read_process_tree() {
-  std::multimap<pid_t, pid_t> children;
+struct ProcessStatus {
+  pid_t process_id = 0;
+  char state = 0;
+  pid_t parent_id = 0;
+  pid_t group_id = 0;
+};
+
+std::vector<ProcessStatus> list_processes() {
+  std::vector<ProcessStatus> processes;
   for (const auto& entry : std::filesystem::directory_iterator("/proc")) {
     const pid_t process_id = parse_entry_name(entry.path().filename().native());
     std::string text;
     if (process_id < 0 || !std::getline(std::ifstream(entry.path() / "stat"), text, '\0')) continue;
     // The command's name, in parentheses, may contain any character.
     std::istringstream fields(text.substr(text.rfind(')') + 1));
-    char state = 0;
-    if (pid_t parent_id = 0; fields >> state >> parent_id) children.emplace(parent_id, process_id);
+    ProcessStatus status{process_id};
+    if (fields >> status.state >> status.parent_id >> status.group_id) processes.push_back(status);
   }
-  return children;
+  return processes;
 }
 
 }  // namespace
@@ -169,9 +176,18 @@ std::optional<int> Subprocess::poll_status() {
   return status_;
 }
 
+bool has_running_process(pid_t group_id) {
+  return std::ranges::any_of(list_processes(), [&](const ProcessStatus& process) {
+    return process.group_id == group_id && process.state != 'Z';
+  });
+}
+
 void signal_process_trees(std::vector<pid_t> process_ids, int signal_number) {
   if (process_ids.empty()) return;
-  std::multimap<pid_t, pid_t> children = read_process_tree();
+  std::multimap<pid_t, pid_t> children;
+  for (const ProcessStatus& process : list_processes()) {
+    children.emplace(process.parent_id, process.process_id);
+  }
   for (size_t index = 0; index < process_ids.size(); ++index) {
     ::kill(process_ids[index], signal_number);
     while (auto child = children.extract(process_ids[index])) process_ids.push_back(child.mapped());

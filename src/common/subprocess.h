@@ -76,6 +76,9 @@ class Subprocess {
   std::optional<int> status_;
 };
 
+// Returns whether the process group has a member other than a zombie.
+bool has_running_process(pid_t group_id);
+
 // Sends a signal to the given processes and to all their descendants.
 void signal_process_trees(std::vector<pid_t> process_ids, int signal_number);
 

@@ -172,6 +172,16 @@ TEST_F(RunningSshJob, KilledLauncherLeavesNothing) {
   expect_no_remote_leftovers(*job);
 }
 
+TEST_F(RunningSshJob, LauncherKilledDirectlyAfterAnOutageLeavesNothing) {
+  const std::vector<pid_t> clients = find_ssh_clients(*job);
+  for (pid_t client : clients) ::kill(client, SIGSTOP);
+  wait_until([&] { return count_occurrences(read_logs(), "the launcher is silent") == 3; },
+             "the agents' detection of the silence");
+  job->send_signal(SIGKILL);
+  for (pid_t client : clients) ::kill(client, SIGCONT);
+  expect_no_remote_leftovers(*job);
+}
+
 TEST_F(RunningSshJob, PausedNodeIsKilledAtTheEnd) {
   ASSERT_TRUE(job->signal_node(1, SIGSTOP));
   write_file(job->get_path() / "stop", "");

@@ -96,6 +96,8 @@ void AsyncStream::write_bytes(std::string_view bytes) {
 
 size_t AsyncStream::get_queued_size() const { return state_->queued_size; }
 
-void AsyncStream::shut_down_output() { ::shutdown(state_->stream.native_handle(), SHUT_WR); }
+int AsyncStream::get_descriptor() const { return state_->stream.native_handle(); }
+
+void AsyncStream::shut_down_output() { ::shutdown(get_descriptor(), SHUT_WR); }
 
 }  // namespace tidemark

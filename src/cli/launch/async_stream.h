@@ -25,6 +25,7 @@ class AsyncStream {
   // Queues the bytes that cannot be written at once. An error discards the queue.
   void write_bytes(std::string_view bytes);
   size_t get_queued_size() const;
+  int get_descriptor() const;
   // Lets the peer of a socket read the end of the stream.
   void shut_down_output();
 

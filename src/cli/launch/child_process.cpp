@@ -43,6 +43,9 @@ ChildProcess::ChildProcess(asio::io_context& io_context, const ChildOptions& opt
         std::make_unique<AsyncStream>(io_context, std::move(pipe.read_end), on_data);
     leader.descriptors[number] = child_ends.emplace_back(std::move(pipe.write_end)).get();
   }
+  if (options.shares_command_socket) {
+    leader.descriptors[kCommandSocketDescriptor] = streams_[STDIN_FILENO]->get_descriptor();
+  }
   leader_ = std::make_unique<Subprocess>(leader);
 }
 
@@ -80,6 +83,8 @@ void ChildProcess::signal_group(int signal_number) const {
 
 bool ChildProcess::is_stopped() const { return has_child_state(*leader_, WSTOPPED | WNOHANG); }
 
+bool ChildProcess::has_exited() const { return has_child_state(*leader_, WEXITED | WNOHANG); }
+
 void ChildProcess::close_input_and_wait() {
   streams_[STDIN_FILENO]->shut_down_output();
   signal_leader(SIGCONT);
@@ -87,7 +92,7 @@ void ChildProcess::close_input_and_wait() {
 }
 
 std::optional<int> ChildProcess::collect_exit() {
-  if (!has_child_state(*leader_, WEXITED | WNOHANG)) return std::nullopt;
+  if (!has_exited()) return std::nullopt;
   signal_group(SIGKILL);
   const int wait_status = std::exchange(leader_, nullptr)->wait_for_status();
   for (const int number : {STDOUT_FILENO, STDERR_FILENO, STDIN_FILENO}) {

@@ -10,6 +10,10 @@
 
 namespace tidemark {
 
+// With ChildOptions::shares_command_socket, the child has the parent's end of its standard input
+// at this descriptor, and can write commands to itself.
+inline constexpr int kCommandSocketDescriptor = 3;
+
 struct ChildOptions {
   std::vector<std::string> command;
   // See SubprocessOptions::descriptors. The standard streams are added.
@@ -17,6 +21,7 @@ struct ChildOptions {
   // The child reads commands from its standard input, which is a socket, and writes events to these
   // descriptors: STDIN_FILENO, STDOUT_FILENO or both.
   std::set<int> event_descriptors{STDOUT_FILENO};
+  bool shares_command_socket = false;
   // Output on the other standard streams, and foreign lines, become events of this node.
   NodeId node{};
   // The handler must not destroy the ChildProcess.
@@ -37,9 +42,11 @@ class ChildProcess {
   // Pauses the reading of the child's standard output and standard error.
   void set_output_paused(bool is_paused);
 
+  pid_t get_process_id() const { return leader_->get_process_id(); }
   void signal_leader(int signal_number) const;
   void signal_group(int signal_number) const;
   bool is_stopped() const;
+  bool has_exited() const;
   // Closes the child's standard input, and blocks until the child has exited.
   void close_input_and_wait();
   // If the leader has exited, passes on its last events and returns the status from waitpid(). No

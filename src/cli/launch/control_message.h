@@ -37,6 +37,8 @@ enum class ControlKind : char {
   finish_job = 'F',
   // The launcher's machine is shutting down, and the job is to continue without it.
   detach_job = 'D',
+  // The launcher has been killed, and its nodes must end unless they are detached.
+  abort_job = 'K',
 
   // The text of these two events is a piece of the node's standard output or standard error.
   output = 'o',

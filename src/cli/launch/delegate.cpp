@@ -68,6 +68,7 @@ class Delegate {
   }
 
   void read_commands(std::string_view bytes) {
+    if (has_launcher_died_) return;
     if (bytes.empty()) {
       // If ssh has given up during an outage, its host retransmits the last heartbeats together
       // with the end of the connection when the network returns.
@@ -92,6 +93,10 @@ class Delegate {
     if (command.kind == ControlKind::detach_job && is_agent_) {
       is_detached_ = true;
       return send_event({ControlKind::detached, node_ids_.front()});
+    }
+    if (command.kind == ControlKind::abort_job) {
+      has_launcher_died_ = !is_detached_;
+      return;
     }
     if (command.kind == ControlKind::acknowledge_stream) remove_acknowledged_event(command);
     if (command.kind == ControlKind::add_input) requested_input_offset_.reset();

@@ -3,12 +3,45 @@
 #include <fmt/format.h>
 #include <sys/wait.h>
 
+#include <thread>
+
 namespace tidemark {
+namespace {
+
+constexpr int kLivenessDescriptor = kCommandSocketDescriptor + 1;
+// The ssh clients have this long to deliver ControlKind::abort_job before they are killed.
+constexpr std::chrono::seconds kAbortTimeout{1};
+
+}  // namespace
 
 DelegatedNodes::~DelegatedNodes() {
-  if (kind_ != DelegateKind::relay) return;
-  // A relay kills its own children, which are in other process groups.
-  for (auto& [last_node, delegate] : delegates_) delegate.process->close_input_and_wait();
+  liveness_pipe_.write_end = {};
+  const Clock::time_point deadline = Clock::now() + kAbortTimeout;
+  for (auto& [last_node, delegate] : delegates_) {
+    // A relay kills its own children, which are in other process groups.
+    if (kind_ == DelegateKind::relay) delegate.process->close_input_and_wait();
+    while (!delegate.process->has_exited() && Clock::now() < deadline) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(2));
+    }
+  }
+}
+
+// After a silence, an agent cannot tell from the end of its input whether the launcher has been
+// killed or its machine is lost. So a subshell sends abort_job when the liveness pipe closes. Both
+// processes ignore the signals of a shutdown, so they can still deliver ControlKind::detach_job.
+void DelegatedNodes::start_agent(NodeId node, const std::string& client_command,
+                                 const std::vector<std::string>& arguments) {
+  // The first line break ends a command that has been written only in part.
+  const std::string script = fmt::format(
+      "trap '' TERM HUP; {{ read line; printf '\\n{2}' >&{0}; }} <&{1} >/dev/null 2>&1 & "
+      "exec {0}>&- {1}<&-; exec {3} \"$@\"",
+      kCommandSocketDescriptor, kLivenessDescriptor,
+      encode_control_message({ControlKind::abort_job}), client_command);
+  ChildOptions options{.command = {"/bin/sh", "-c", script, "--ssh-command"},
+                       .descriptors = {{kLivenessDescriptor, liveness_pipe_.read_end.get()}},
+                       .shares_command_socket = true};
+  options.command.insert(options.command.end(), arguments.begin(), arguments.end());
+  start_delegate({node}, std::move(options));
 }
 
 void DelegatedNodes::start_delegate(const std::vector<NodeId>& nodes, ChildOptions options) {

@@ -29,6 +29,10 @@ class DelegatedNodes final : public NodeSet {
   // The delegate starts `nodes`, which are consecutive, when it receives ControlKind::start_job.
   void start_delegate(const std::vector<NodeId>& nodes, ChildOptions options);
 
+  // Starts an ssh client with the shell command `client_command`, which gets `arguments` as "$@".
+  void start_agent(NodeId node, const std::string& client_command,
+                   const std::vector<std::string>& arguments);
+
   void send_command(const ControlMessage& command) override;
   void set_output_paused(bool is_paused) override;
   // Throws std::runtime_error if a relay could not start or supervise its nodes.
@@ -50,6 +54,9 @@ class DelegatedNodes final : public NodeSet {
   asio::io_context& io_context_;
   DelegateKind kind_;
   NodeEventHandler on_event_;
+  // Nothing is written to it. Its write end closes with this object, or when this process is
+  // killed.
+  Pipe liveness_pipe_ = create_pipe();
   // The map has the running delegates. The key is the last of a delegate's nodes.
   std::map<NodeId, Delegate> delegates_;
   std::set<NodeId> inactive_nodes_;

@@ -17,6 +17,8 @@ namespace {
 constexpr std::string_view kRestartRequestExtension = "restart";
 // This file has the error of the last attempt, if that has failed.
 constexpr std::string_view kRestartErrorExtension = "restart-error";
+// A restart waits at most this long for the killed processes of a node to exit.
+constexpr std::chrono::seconds kGroupExitTimeout{120};
 
 }  // namespace
 
@@ -60,6 +62,13 @@ void LocalNodes::start_node(NodeId node, const FileDescriptor& listener) {
   processes_[node]->send_commands(initial_commands_);
 }
 
+// On an overloaded machine, a child that a node has just forked holds the node's port long after
+// SIGKILL.
+bool LocalNodes::has_exiting_processes(NodeId node) const {
+  const auto [group_id, kill_time] = killed_groups_.at(node);
+  return Clock::now() < kill_time + kGroupExitTimeout && has_running_process(group_id);
+}
+
 void LocalNodes::restart_node_on_request(NodeId node) {
   if (job_.run_directory.empty()) return;
   const auto request_path = get_node_file_path(job_.run_directory, node, kRestartRequestExtension);
@@ -73,8 +82,12 @@ void LocalNodes::restart_node_on_request(NodeId node) {
     std::filesystem::remove(error_path, ignored_error);
     std::filesystem::remove(request_path, ignored_error);
   } catch (const std::exception& error) {
-    // The attempts continue until the command withdraws its request. For example, a child of the
-    // killed node holds the port until it has exited too.
+    // The attempts continue until the command withdraws its request. A new modification time of the
+    // request restarts the command's timeout.
+    if (has_exiting_processes(node)) {
+      std::filesystem::last_write_time(request_path, std::filesystem::file_time_type::clock::now(),
+                                       ignored_error);
+    }
     if (std::filesystem::exists(error_path, ignored_error)) return;
     std::ofstream(error_path) << error.what();
   }
@@ -111,9 +124,11 @@ void LocalNodes::check_processes() {
   for (auto& [node, process] : processes_) {
     if (!process) {
       if (!has_job_ended_) restart_node_on_request(node);
-    } else if (const std::optional<int> wait_status = process->collect_exit()) {
+    } else if (process->has_exited()) {
+      killed_groups_[node] = {process->get_process_id(), Clock::now()};
+      const int wait_status = process->collect_exit().value();
       process.reset();
-      on_event_({ControlKind::exited, node, describe_wait_status(*wait_status)});
+      on_event_({ControlKind::exited, node, describe_wait_status(wait_status)});
     } else if (has_job_ended_ && Clock::now() > last_activity_time_ + 2 * kExitTimeout) {
       // A thread that waits for a hung file system may be uninterruptible.
       process->abandon_process();
@@ -146,8 +161,12 @@ int restart_node(const std::filesystem::path& run_directory, NodeId node) {
   const auto error_path = get_node_file_path(run_directory, node, kRestartErrorExtension);
   std::filesystem::remove(error_path);
   publish_file(request_path, "");
-  const Clock::time_point deadline = Clock::now() + kExitTimeout;
+  Clock::time_point deadline;
+  std::filesystem::file_time_type last_time;
   while (std::filesystem::exists(request_path)) {
+    std::error_code ignored_error;
+    const auto time = std::filesystem::last_write_time(request_path, ignored_error);
+    if (std::exchange(last_time, time) != time) deadline = Clock::now() + kExitTimeout;
     if (Clock::now() > deadline && std::filesystem::remove(request_path)) {
       std::string reason = "it is still running, or no `tidemark run` uses --run-directory " +
                            run_directory.string();

@@ -30,6 +30,7 @@ class LocalNodes final : public NodeSet {
  private:
   void start_node(NodeId node, const FileDescriptor& listener);
   void restart_node_on_request(NodeId node);
+  bool has_exiting_processes(NodeId node) const;
 
   asio::io_context& io_context_;
   JobDescription job_;
@@ -41,6 +42,8 @@ class LocalNodes final : public NodeSet {
   ScratchDirectory scratch_directory_;
   // A pointer is null while its node is not running.
   std::map<NodeId, std::unique_ptr<ChildProcess>> processes_;
+  // The process groups of the nodes that have exited, and the times of those exits.
+  std::map<NodeId, std::pair<pid_t, Clock::time_point>> killed_groups_;
   bool has_job_ended_ = false;
   bool is_output_paused_ = false;
   // Nodes that are still delivering output are not killed.

@@ -43,8 +43,8 @@ std::string build_remote_setup(const std::string& program) {
   return setup;
 }
 
-std::vector<std::string> build_ssh_command(const LaunchOptions& options, const SshOptions& ssh,
-                                           NodeId node) {
+std::vector<std::string> build_ssh_arguments(const LaunchOptions& options, const SshOptions& ssh,
+                                             NodeId node) {
   const std::string executable =
       ssh.remote_executable.empty() ? get_own_executable().string() : ssh.remote_executable;
   std::string remote_command = fmt::format("{} && exec {} agent --node-index {} --",
@@ -53,13 +53,8 @@ std::vector<std::string> build_ssh_command(const LaunchOptions& options, const S
   for (const std::string& argument : options.command) {
     remote_command.append(" ").append(quote_for_shell(argument));
   }
-  // ssh runs in the background, where it cannot prompt, and a terminal would echo the secret. It
-  // keeps ignoring the signals of a shutdown, so it can still deliver ControlKind::detach_job.
-  return {"/bin/sh",
-          "-c",
-          "trap '' TERM HUP; exec " + ssh.command + " -T -o BatchMode=yes -- \"$@\"",
-          "--ssh-command",
-          options.job.addresses.at(to_index(node)).host,
+  // ssh runs in the background, where it cannot prompt, and a terminal would echo the secret.
+  return {"-T",          "-o", "BatchMode=yes", "--", options.job.addresses.at(to_index(node)).host,
           remote_command};
 }
 
@@ -112,7 +107,8 @@ std::unique_ptr<NodeSet> start_node_group(asio::io_context& io_context,
   auto agents =
       std::make_unique<DelegatedNodes>(io_context, DelegateKind::agent, std::move(on_event));
   for (const NodeId node : nodes) {
-    agents->start_delegate({node}, {.command = build_ssh_command(options, *options.ssh, node)});
+    agents->start_agent(node, options.ssh->command,
+                        build_ssh_arguments(options, *options.ssh, node));
   }
   send_job(*agents, options);
   return agents;
