@@ -1,6 +1,6 @@
 # Nothing requeued a job whose batch script had failed with its machine
 
-Findings: `slurm_batch_host_fails`. Found by the tester of the open leads, a model.
+Findings: `slurm_batch_host_fails`, `slurm_batch_host_shuts_down`. Found by the tester of the open leads, a model.
 
 ## Symptom
 
@@ -13,8 +13,8 @@ With `--no-kill`, which the other machines need, Slurm only removes the machine 
 ## Fix
 
 Watchdog steps on two other machines read a heartbeat from the batch script, and requeue the job after 30 s
-without one. They do not
-survive an `srun` that cancels them, as it may in an orderly shutdown of that machine.
+without one. In an orderly shutdown of that machine each `srun` cancels its step, so the script itself requeues the
+job when it gets `SIGTERM` or `SIGHUP` while the job is running.
 
 ## Cost
 
@@ -22,4 +22,4 @@ Two more steps per job. The job resumes from its last snapshot, since the output
 
 ## Test
 
-The script, with Slurm 22.05.
+The two scripts, with Slurm 22.05.

@@ -89,6 +89,9 @@ rm -f "$run_directory"/report-*.json
 input_path=$state_directory/input
 (umask 077 && cat >"$input_path") || exit 1
 
+# In a shutdown of this machine, each srun cancels its step, also those of the watchdogs. The commands
+# of the requeue must outlast the shutdown's further signals.
+trap 'trap "" TERM HUP; requeue_job "the machine of the batch script is shutting down"' TERM HUP
 trap 'is_expiring=true' USR1
 is_expiring=false
 # The last snapshot gets a quarter of the job's time, and at most 10 minutes.

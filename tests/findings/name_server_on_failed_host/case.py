@@ -1,5 +1,6 @@
 """Four hosts are listed by name. Host 0, the head node, also runs their DNS server, and loses
-power. In the control, the DNS server runs on host 2.
+power. After the recovery, host 1 does too, which needs a replaced etcd member. In the
+control, the DNS server runs on host 2.
 """
 import os
 import subprocess
@@ -32,7 +33,14 @@ if not cluster.wait_for_steps(100, 40):
     exit_with_verdict(2, "the job did not start")
 cluster.power_off_host(0)
 time.sleep(1)
-has_progress = cluster.wait_for_steps(20, float(os.environ.get("RECOVERY_TIMEOUT", 40)))
+recovery_timeout = float(os.environ.get("RECOVERY_TIMEOUT", 40))
+has_progress = cluster.wait_for_steps(20, recovery_timeout)
+has_second_recovery = False
+if has_progress:
+    time.sleep(30)
+    cluster.power_off_host(1)
+    time.sleep(1)
+    has_second_recovery = cluster.wait_for_steps(20, recovery_timeout)
 print(
     "\n".join(
         f"node {node}: {line[:200]}" for node, line in cluster.lines if line.startswith("tidemark")
@@ -40,4 +48,6 @@ print(
 )
 if not has_progress:
     exit_with_verdict(1, "the job did not recover from the crash of one of four hosts")
+if not has_second_recovery:
+    exit_with_verdict(1, "the job did not recover from a second crash")
 exit_with_verdict(0, "the job continued")
