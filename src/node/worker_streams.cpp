@@ -35,6 +35,10 @@ WorkerStreams::WorkerStreams(asio::io_context& io_context, const NodeOptions& op
   worker_ends_[STDIN_FILENO] = std::move(pipe.read_end);
 }
 
+WorkerStreams::~WorkerStreams() {
+  for (const auto& pipe : {output_, error_}) forwarder_.suspend_stream(pipe->get_stream());
+}
+
 void WorkerStreams::start_repetition() {
   const StreamOffsets printed = has_launcher_ ? StreamOffsets{} : start_.logged_streams;
   const auto start_output = [this](OutputPipe& pipe, uint64_t offset,

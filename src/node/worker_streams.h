@@ -15,6 +15,8 @@ class WorkerStreams {
   WorkerStreams(asio::io_context& io_context, const NodeOptions& options, OutputForwarder& output,
                 Rank rank, const WorkerStart& start,
                 std::function<void(const std::string&)> on_input_error);
+  WorkerStreams(const WorkerStreams&) = delete;
+  ~WorkerStreams();
 
   // Returns the process's ends of the pipes, by their numbers in the process.
   std::map<int, FileDescriptor> take_worker_ends() { return std::move(worker_ends_); }

@@ -54,7 +54,7 @@ struct InputReader::State {
                                     : skipped.error};
     }
     if (offset == read_size) return read_next_chunk(max_size);
-    return repeat_chunk(offset, std::min<uint64_t>(read_size - offset, max_size));
+    return repeat_chunk(offset, max_size);
   }
 
   InputChunk read_next_chunk(size_t max_size) {
@@ -66,6 +66,7 @@ struct InputReader::State {
     }
     bytes.resize(std::max<ssize_t>(size, 0));
     bytes.shrink_to_fit();
+    const std::scoped_lock lock(position_mutex);
     if (!is_seekable() && max_retained_size != 0) {
       retained_bytes.insert(retained_bytes.end(), bytes.begin(), bytes.end());
       const auto retained_size =
@@ -76,11 +77,15 @@ struct InputReader::State {
     return {offset, std::move(bytes)};
   }
 
-  InputChunk repeat_chunk(uint64_t offset, size_t size) const {
+  // `offset` is below `read_size`.
+  InputChunk repeat_chunk(uint64_t offset, size_t max_size) {
+    std::unique_lock lock(position_mutex);
+    const size_t size = std::min<uint64_t>(read_size - offset, max_size);
     if (read_size - offset <= retained_bytes.size()) {
       const auto first = retained_bytes.end() - static_cast<ptrdiff_t>(read_size - offset);
       return {offset, std::string(first, first + static_cast<ptrdiff_t>(size))};
     }
+    lock.unlock();
     if (!is_seekable()) {
       return {offset, {}, "the rank has restarted, and a pipe cannot be read again; use a file"};
     }
@@ -116,12 +121,15 @@ struct InputReader::State {
   // The position is negative for a pipe or a socket.
   const off_t start_position;
   const size_t max_retained_size;
+  // Only the thread of `tasks` changes the next two members, with this mutex.
+  std::mutex position_mutex;
   uint64_t read_size = 0;
   // The last bytes of a pipe before `read_size`.
   std::deque<char> retained_bytes;
   // The mutex orders the calls of handlers with the destructor.
   std::mutex mutex;
   asio::io_context tasks{1};
+  asio::io_context repetitions{1};
 };
 
 InputReader::InputReader(int descriptor, size_t retained_size, Handler on_chunk)
@@ -131,11 +139,16 @@ InputReader::InputReader(int descriptor, size_t retained_size, Handler on_chunk)
     state->read_replicated_part(on_chunk);
     state->tasks.run();
   }).detach();
+  std::thread([state = state_] {
+    const auto work = asio::make_work_guard(state->repetitions);
+    state->repetitions.run();
+  }).detach();
 }
 
 InputReader::~InputReader() {
   const std::scoped_lock lock(state_->mutex);
   state_->tasks.stop();
+  state_->repetitions.stop();
 }
 
 void InputReader::discard_remainder() {
@@ -144,9 +157,14 @@ void InputReader::discard_remainder() {
 }
 
 void InputReader::request_chunk(uint64_t offset, Handler on_chunk) {
-  asio::post(state_->tasks, [state = state_.get(), offset, on_chunk = std::move(on_chunk)] {
-    state->deliver_chunk(on_chunk, state->read_chunk(offset, kReplicatedInputSize));
-  });
+  const std::scoped_lock lock(state_->position_mutex);
+  const bool is_repetition = offset < state_->read_size;
+  asio::post(is_repetition ? state_->repetitions : state_->tasks,
+             [state = state_.get(), offset, is_repetition, on_chunk = std::move(on_chunk)] {
+               state->deliver_chunk(
+                   on_chunk, is_repetition ? state->repeat_chunk(offset, kReplicatedInputSize)
+                                           : state->read_chunk(offset, kReplicatedInputSize));
+             });
 }
 
 }  // namespace tidemark

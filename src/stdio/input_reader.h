@@ -33,7 +33,8 @@ struct InputChunk {
 ssize_t read_input(int descriptor, std::span<char> buffer);
 
 // Reads a descriptor on a thread of its own, because neither a regular file nor a descriptor that
-// other processes share allows asynchronous reads. Handlers run on that thread.
+// other processes share allows asynchronous reads. A second thread repeats earlier bytes, also
+// while a read blocks. Handlers run on those threads, one at a time.
 class InputReader {
  public:
   using Handler = std::function<void(InputChunk)>;

@@ -38,11 +38,13 @@ std::string LineMerger::close_source(SourceId source_id) {
 
 std::string LineMerger::take_due_text(TimePoint now) {
   std::string text;
+  const auto active_count =
+      std::ranges::count_if(sources_, [](const auto& entry) { return !entry.second.is_suspended; });
   for (const auto& [source_id, source] : sources_) {
     const auto age = now - source.pending_since;
-    if (source.pending_text.empty() || age < kInteractiveDelay) continue;
+    if (source.is_suspended || source.pending_text.empty() || age < kInteractiveDelay) continue;
     const bool is_flushed = !source.is_end_of_block && source.pending_text.size() < kMinBlockSize;
-    const bool is_sole_source = sources_.size() == 1 && age >= kSoleSourceDelay;
+    const bool is_sole_source = active_count == 1 && age >= kSoleSourceDelay;
     if (source.is_redrawing || (is_flushed && (is_interactive_ || is_sole_source))) {
       text += take_text(source_id, source.pending_text.size());
     }
@@ -51,8 +53,9 @@ std::string LineMerger::take_due_text(TimePoint now) {
 }
 
 bool LineMerger::has_pending_text() const {
-  return std::any_of(sources_.begin(), sources_.end(),
-                     [](const auto& entry) { return !entry.second.pending_text.empty(); });
+  return std::any_of(sources_.begin(), sources_.end(), [](const auto& entry) {
+    return !entry.second.is_suspended && !entry.second.pending_text.empty();
+  });
 }
 
 std::string_view LineMerger::get_pending_text(SourceId source_id) const {
@@ -62,6 +65,10 @@ std::string_view LineMerger::get_pending_text(SourceId source_id) const {
 
 void LineMerger::discard_pending_text(SourceId source_id) {
   if (sources_.contains(source_id)) sources_.at(source_id).pending_text.clear();
+}
+
+void LineMerger::set_source_suspended(SourceId source_id, bool is_suspended) {
+  if (is_suspended || sources_.contains(source_id)) sources_[source_id].is_suspended = is_suspended;
 }
 
 std::string LineMerger::take_text(SourceId source_id, size_t size) {

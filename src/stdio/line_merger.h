@@ -32,6 +32,8 @@ class LineMerger {
   // The source's incomplete line, as far as no function has returned it.
   std::string_view get_pending_text(SourceId source_id) const;
   void discard_pending_text(SourceId source_id);
+  // The incomplete line of a suspended source is never due.
+  void set_source_suspended(SourceId source_id, bool is_suspended);
 
  private:
   struct Source {
@@ -40,6 +42,7 @@ class LineMerger {
     bool is_redrawing = false;
     // If true, the line was probably cut by a full buffer of the writer.
     bool is_end_of_block = false;
+    bool is_suspended = false;
   };
 
   std::string take_text(SourceId source_id, size_t size);

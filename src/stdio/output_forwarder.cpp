@@ -77,6 +77,7 @@ void OutputForwarder::print_text(int target, std::string_view text) {
 
 void OutputForwarder::add_pipe(std::shared_ptr<OutputPipe> pipe) {
   asio::post(io_context_, [this, pipe = std::move(pipe)] {
+    mergers_.at(pipe->get_target()).set_stream_suspended(pipe->get_stream(), false);
     sources_.emplace_front(io_context_, pipe);
     await_output(sources_.begin());
   });
@@ -99,6 +100,11 @@ void OutputForwarder::finish_stream(const StreamId& stream) {
     open_streams_.erase(stream);
     record_delivery(stream);
   });
+}
+
+void OutputForwarder::suspend_stream(const StreamId& stream) {
+  asio::post(io_context_,
+             [this, stream] { mergers_.at(stream.target).set_stream_suspended(stream, true); });
 }
 
 void OutputForwarder::await_output(std::list<Source>::iterator source) {

@@ -40,6 +40,9 @@ class OutputForwarder {
   void add_stream_text(StreamText piece);
   // Copies what the stream's pipe holds, and completes its last line.
   void finish_stream(const StreamId& stream);
+  // The stream's process has ended. Its incomplete line waits for the next pipe of that stream, or
+  // for the failure of the job.
+  void suspend_stream(const StreamId& stream);
   DeliveryTracker& get_deliveries() const { return deliveries_; }
 
  private:

@@ -64,6 +64,10 @@ void StreamMerger::discard_incomplete_line(const StreamId& stream) {
   discard_pending_text(get_source_id(stream.rank, stream.first_incarnation));
 }
 
+void StreamMerger::set_stream_suspended(const StreamId& stream, bool is_suspended) {
+  set_source_suspended(get_source_id(stream.rank, stream.first_incarnation), is_suspended);
+}
+
 std::string StreamMerger::close_stream(const StreamId& stream) {
   return close_source(get_source_id(stream.rank, stream.first_incarnation));
 }

@@ -37,6 +37,8 @@ class StreamMerger : public LineMerger {
   [[nodiscard]] std::string append_stream_text(const StreamText& piece, TimePoint now);
   std::string_view get_incomplete_line(const StreamId& stream) const;
   void discard_incomplete_line(const StreamId& stream);
+  // While the rank has no process here, its incomplete line is not due: another node may write it.
+  void set_stream_suspended(const StreamId& stream, bool is_suspended);
   // Completes the last line of one stream, or of all.
   [[nodiscard]] std::string close_stream(const StreamId& stream);
   [[nodiscard]] std::string close_streams();
