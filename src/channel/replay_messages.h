@@ -13,6 +13,9 @@ namespace tidemark {
 // Marks a process that restores a checkpoint. Its value lists two read-only descriptors at offset
 // 0: the file of the CheckpointRequest, and a file with the bytes of all later InputLogRequests.
 inline constexpr const char* kRestoreVariable = "TIDEMARK_RESTORE";
+// Accompanies kRestoreVariable, and has the size of the checkpoint. Its file may continue with
+// later ones.
+inline constexpr const char* kCheckpointSizeVariable = "TIDEMARK_RESTORE_SIZE";
 // Accompanies kRestoreVariable if the job's command runs again, and has its first word. That may
 // be a wrapper, which also starts other programs that load the library.
 inline constexpr const char* kCommandVariable = "TIDEMARK_RESTORE_COMMAND";

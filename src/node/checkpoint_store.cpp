@@ -1,8 +1,7 @@
 #include "node/checkpoint_store.h"
 
 #include <fmt/format.h>
-#include <linux/magic.h>
-#include <sys/vfs.h>
+#include <sys/stat.h>
 
 #include <asio/post.hpp>
 
@@ -19,11 +18,6 @@ namespace {
 constexpr size_t kInputBufferSize = size_t{64} << 10;
 // Only a failure reads these files, so they should not displace the program's in the page cache.
 constexpr uint64_t kMaxCachedBytes = uint64_t{32} << 20;
-
-bool is_memory_file_system(const std::string& directory) {
-  struct statfs status {};
-  return ::statfs(directory.c_str(), &status) == 0 && status.f_type == TMPFS_MAGIC;
-}
 
 struct StoredFile {
   void write_at(uint64_t offset, const Bytes& bytes, const std::string& directory) {
@@ -57,10 +51,10 @@ struct StoredFile {
     ::posix_fadvise(descriptor.get(), 0, 0, POSIX_FADV_DONTNEED);
   }
 
-  FileDescriptor open_again() const {
+  FileDescriptor open_again(int access_mode = O_RDONLY) const {
     const std::string path = fmt::format("/proc/self/fd/{}", descriptor.get());
     return FileDescriptor(
-        check_system_call(::open(path.c_str(), O_RDONLY | O_CLOEXEC), "opening the checkpoint"));
+        check_system_call(::open(path.c_str(), access_mode | O_CLOEXEC), "opening the checkpoint"));
   }
 
   FileDescriptor descriptor;
@@ -77,6 +71,11 @@ struct CheckpointStore::Files {
 
   BaseReader get_base_reader() const {
     return std::bind_front(&StoredFile::read_cached, &checkpoint);
+  }
+
+  void share_file(const Files& base) {
+    if (!base.error.empty()) throw std::runtime_error(base.error);
+    if (!std::exchange(has_file_of_base, true)) checkpoint = {base.checkpoint.open_again(O_RDWR)};
   }
 
   // Keeps `bytes` in memory if this or an earlier call fails to write them. Returns the first
@@ -107,6 +106,7 @@ struct CheckpointStore::Files {
   }
 
   StoredFile checkpoint;
+  bool has_file_of_base = false;
   // It exists once a newer checkpoint has used this one as its base.
   std::optional<FileDeltaEncoder> encoder;
   StoredFile log;
@@ -180,6 +180,7 @@ void CheckpointStore::open_checkpoint(ShardId shard, CheckpointId checkpoint,
   if (shards_.contains(shard)) write_inputs(shard, {});
   shards_[shard].checkpoints[checkpoint] = {
       .files = std::make_shared<Files>(),
+      .file_id = checkpoint,
       .log_size = earlier_inputs.size_bytes,
       .last_commit_time = Clock::now() - std::chrono::nanoseconds(earlier_inputs.current_gap_ns),
       .longest_input_gap = std::chrono::nanoseconds(earlier_inputs.longest_gap_ns)};
@@ -200,10 +201,17 @@ InputLogSummary CheckpointStore::summarize_input_log(ShardId shard, CheckpointId
 
 void CheckpointStore::adopt_checkpoint(ShardId shard, CheckpointId checkpoint, FileDescriptor file,
                                        uint64_t size) {
-  StoredCheckpoint& stored = shards_.at(shard).checkpoints.at(checkpoint);
+  auto& checkpoints = shards_.at(shard).checkpoints;
+  StoredCheckpoint& stored = checkpoints.at(checkpoint);
   stored.size = size;
   stored.is_incomplete |= !check_size(shard);
   if (stored.is_incomplete) return release_file(std::move(file));
+  if (struct stat status{}; ::fstat(file.get(), &status) == 0) {
+    for (const auto& [id, other] : checkpoints) {
+      if (other.inode == status.st_ino) stored.file_id = other.file_id;
+    }
+    stored.inode = status.st_ino;
+  }
   run_task(shard, checkpoint,
            [file = std::make_shared<FileDescriptor>(std::move(file))](Files& files) {
              if (file->get() < 0) throw std::runtime_error("it has no free descriptor (ulimit -n)");
@@ -219,12 +227,20 @@ void CheckpointStore::read_part(const PartAddress& address, size_t size,
   const StoredCheckpoint base = address.base ? checkpoints.at(*address.base) : StoredCheckpoint{};
   // The shared pages at the end of a regular checkpoint are of no use.
   const uint64_t base_size = std::min(base.size, 2 * checkpoints.at(address.checkpoint).size);
+  const bool extends_base =
+      base.files && base.file_id == checkpoints.at(address.checkpoint).file_id;
   const auto part = std::make_shared<Bytes>();
   run_task(
       address.shard, address.checkpoint,
       [=](Files& files) {
-        *part = files.get_file(address.file).read_at(address.offset, size);
-        if (!base.files) return;
+        const auto shared_size = static_cast<uint32_t>(
+            extends_base
+                ? std::clamp(base.size, address.offset, address.offset + size) - address.offset
+                : 0);
+        *part =
+            files.get_file(address.file).read_at(address.offset + shared_size, size - shared_size);
+        if (extends_base) *part = encode_value(FileDelta{{{*part}}, shared_size});
+        if (extends_base || !base.files) return;
         std::optional<FileDeltaEncoder>& encoder = base.files->encoder;
         if (!encoder) encoder.emplace(base.files->get_base_reader(), base_size);
         *part = encode_value(encoder->encode_bytes(*part));
@@ -245,17 +261,20 @@ void CheckpointStore::store_part(const PartAddress& address, Bytes bytes,
     return fail_shard(address.shard, "a part of the checkpoint is malformed or lacks its base");
   }
   const std::shared_ptr<Files> base = address.base ? checkpoints.at(*address.base).files : nullptr;
-  if (is_image) stored.size = std::max(stored.size, address.offset + delta->get_decoded_size());
+  const uint64_t offset = address.offset + delta->shared_size.value_or(0);
+  if (delta->shared_size) stored.file_id = checkpoints.at(*address.base).file_id;
+  if (is_image) stored.size = std::max(stored.size, offset + delta->get_decoded_size());
   stored.is_incomplete |= !check_size(address.shard);
   if (stored.is_incomplete) return;
   run_task(
       address.shard, address.checkpoint,
-      [this, address, is_image, base, delta = *delta,
+      [this, address, offset, is_image, base, delta = *delta,
        bytes = std::move(bytes)](Files& files) mutable {
+        if (delta.shared_size) files.share_file(*base);
         if (base) bytes = delta.decode_bytes(base->get_base_reader());
         // A backup that could not restore the checkpoint says so while the rank is healthy.
-        if (is_image && address.offset == 0) check_image_processor(bytes.get_view());
-        files.get_file(address.file).write_at(address.offset, bytes, options_.directory);
+        if (is_image && offset == 0) check_image_processor(bytes.get_view());
+        files.get_file(address.file).write_at(offset, bytes, options_.directory);
       },
       std::move(on_stored));
 }
@@ -358,8 +377,8 @@ void CheckpointStore::open_replay_files(ShardId shard, CheckpointId checkpoint,
     ReplayFiles files{.error = stored.is_incomplete ? shard_error : stored.files->error};
     try {
       if (files.error.empty()) {
-        files = {stored.files->checkpoint.open_again(), stored.files->open_log(), stored.log_size,
-                 stored.longest_input_gap};
+        files = {stored.files->checkpoint.open_again(), stored.files->open_log(), stored.size,
+                 stored.log_size, stored.longest_input_gap};
       }
     } catch (const std::exception& error) {
       files.error = error.what();
@@ -377,8 +396,12 @@ void CheckpointStore::release_file(FileDescriptor file) {
 uint64_t CheckpointStore::count_bytes() const {
   uint64_t size = 0;
   for (const auto& [shard, entry] : shards_) {
-    for (const auto& [checkpoint, stored] : entry.checkpoints)
-      size += stored.size + stored.log_size;
+    std::map<CheckpointId, uint64_t> file_sizes;
+    for (const auto& [checkpoint, stored] : entry.checkpoints) {
+      file_sizes[stored.file_id] = std::max(file_sizes[stored.file_id], stored.size);
+      size += stored.log_size;
+    }
+    for (const auto& [file_id, file_size] : file_sizes) size += file_size;
   }
   return size;
 }

@@ -14,6 +14,8 @@ namespace tidemark {
 struct ReplayFiles {
   FileDescriptor checkpoint;
   FileDescriptor log;
+  // The file may continue with later checkpoints.
+  uint64_t checkpoint_size = 0;
   // The log may grow beyond this while the replay runs.
   uint64_t log_size = 0;
   // The longest time from a commit of this log to an input of the next interval.
@@ -48,7 +50,8 @@ class CheckpointStore {
   void open_checkpoint(ShardId shard, CheckpointId checkpoint,
                        const InputLogSummary& earlier_inputs = {});
   InputLogSummary summarize_input_log(ShardId shard, CheckpointId checkpoint) const;
-  // `file` replaces the contents of an open checkpoint.
+  // The first `size` bytes of `file` replace the contents of an open checkpoint. If an older one
+  // has the same file, the destinations of its parts extend their files too.
   void adopt_checkpoint(ShardId shard, CheckpointId checkpoint, FileDescriptor file, uint64_t size);
   void read_part(const PartAddress& address, size_t size, std::function<void(Bytes)> on_read);
   void store_part(const PartAddress& address, Bytes bytes, std::function<void()> on_stored);
@@ -73,6 +76,10 @@ class CheckpointStore {
   struct Files;
   struct StoredCheckpoint {
     std::shared_ptr<Files> files;
+    // Equal for the checkpoints of a shard that share one file.
+    CheckpointId file_id{};
+    // That of an adopted file, or 0.
+    ino_t inode = 0;
     uint64_t size = 0;
     uint64_t log_size = 0;
     Clock::time_point last_commit_time;

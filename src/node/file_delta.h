@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <unordered_map>
 #include <vector>
 
@@ -23,10 +24,13 @@ struct FileDelta {
     TIDEMARK_FIELDS(new_bytes, base_offset, base_size)
   };
   std::vector<Piece> pieces;
+  // It is set if the file begins with the whole base, and has the number of the part's first bytes
+  // that are in the base. The pieces omit them.
+  std::optional<uint32_t> shared_size;
 
   uint64_t get_decoded_size() const;
   Bytes decode_bytes(const BaseReader& read_base) const;
-  TIDEMARK_FIELDS(pieces)
+  TIDEMARK_FIELDS(pieces, shared_size)
 };
 
 // Finds ranges that have moved by multiples of 8 bytes, and compares them byte by byte.

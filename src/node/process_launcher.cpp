@@ -32,6 +32,8 @@ void add_replay_files(SubprocessOptions& options, const ReplayFiles& files) {
   const int log = files.log.get();
   options.descriptors.insert({{checkpoint, checkpoint}, {log, log}});
   options.environment.push_back(fmt::format("{}={},{}", kRestoreVariable, checkpoint, log));
+  options.environment.push_back(
+      fmt::format("{}={}", kCheckpointSizeVariable, files.checkpoint_size));
 }
 
 }  // namespace tidemark

@@ -80,6 +80,38 @@ TEST_F(CheckpointStoreTest, PartWithABaseHasLittleMoreThanTheChangedPages) {
   EXPECT_EQ(store_.count_bytes(), older.size() + 2 * newer.size());
 }
 
+TEST_F(CheckpointStoreTest, ExtendedFileTravelsAndIsStoredWithoutItsBase) {
+  constexpr ShardId kPrimaryShard{4};
+  constexpr size_t kPartSize = 256 << 10;
+  const std::string older(600'000, 'a');
+  const std::string newer = older + std::string(200'000, 'b');
+  const FileDescriptor file = create_unnamed_file(directory_);
+  write_text(file.get(), newer, "the checkpoint");
+  for (const auto& [checkpoint, text] : {std::pair{kOlder, older}, {kNewer, newer}}) {
+    store_.open_checkpoint(kShard, checkpoint);
+    store_.open_checkpoint(kPrimaryShard, checkpoint);
+    store_.adopt_checkpoint(kPrimaryShard, checkpoint, FileDescriptor(::dup(file.get())),
+                            text.size());
+  }
+  store_.store_part({kShard, kOlder}, to_bytes(older), [] {});
+  size_t sent_size = 0;
+  for (const size_t offset : {3 * kPartSize, 0 * kPartSize, 2 * kPartSize, kPartSize}) {
+    store_.read_part(
+        {kPrimaryShard, kNewer, CheckpointFile::image, offset, kOlder},
+        std::min(kPartSize, newer.size() - offset), [&, offset](const Bytes& bytes) {
+          sent_size += bytes.size();
+          store_.store_part({kShard, kNewer, CheckpointFile::image, offset, kOlder}, bytes, [] {});
+        });
+  }
+  EXPECT_EQ(open_files(kOlder).checkpoint_size, older.size());
+  EXPECT_LT(sent_size, newer.size() - older.size() + 1000);
+  EXPECT_EQ(store_.count_bytes(), 2 * newer.size());
+  store_.retain_checkpoints(kShard, {kNewer});
+  const ReplayFiles files = open_files(kNewer);
+  EXPECT_EQ(files.checkpoint_size, newer.size());
+  EXPECT_TRUE(read_text(files.checkpoint) == newer);
+}
+
 TEST_F(CheckpointStoreTest, EachCheckpointHasTheInputsAfterIt) {
   store_.store_inputs(kShard, to_bytes("without a checkpoint"));
   store_.open_checkpoint(kShard, kOlder);

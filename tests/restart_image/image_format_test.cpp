@@ -3,7 +3,9 @@
 #include <fcntl.h>
 #include <gmock/gmock.h>
 
+#include <map>
 #include <memory>
+#include <random>
 
 #include "restart/image/process_image.h"
 #include "restart/image/processor_features.h"
@@ -48,6 +50,37 @@ TEST_F(ImageFormatTest, StoresOnlyPagesThatAreNotZero) {
   ASSERT_EQ(index.regions[0].extents.size(), 2);
   EXPECT_EQ(index.regions[0].extents[1].range.begin, kAddress + 2 * kImagePageSize);
   EXPECT_EQ(index.regions[0].extents[1].range.size(), kImagePageSize);
+}
+
+TEST_F(ImageFormatTest, IncrementsStoreOnlyChangedPagesAndRestoreEachVersion) {
+  constexpr size_t kPageCount = 200;
+  std::mt19937 random(1);  // NOLINT(*-msc51-cpp,*-random-generator-seed)
+  std::vector<std::byte> pages(kPageCount * kImagePageSize, std::byte{1});
+  // The last pages have no hash.
+  PageHashes hashes(kPageCount - 5);
+  std::map<uint64_t, std::vector<std::byte>> versions;
+  for (uint64_t end_offset = 0; versions.size() < 30; versions[end_offset] = pages) {
+    for (int count = 0; count < 10; ++count) {
+      std::fill_n(&pages[random() % kPageCount * kImagePageSize], kImagePageSize,
+                  static_cast<std::byte>(random() % 3));
+    }
+    const auto writer = std::make_unique<ImageWriter>(file_.get(), ImageHeader{},
+                                                      ImageOptions{&hashes, !versions.empty()});
+    writer->write_region({kAddress, kAddress + pages.size()}, PROT_READ, false);
+    writer->write_pages(kAddress, pages);
+    const long size = writer->finish_image();
+    EXPECT_LT(size, (versions.empty() ? kPageCount : 20) * kImagePageSize);
+    end_offset += size;
+  }
+  for (const auto& [end_offset, expected_pages] : versions) {
+    const ImageIndex index = read_image_index(file_.get(), 0, end_offset);
+    std::ranges::fill(pages, std::byte{});
+    for (const auto& [range, offset] : index.regions.at(0).extents) {
+      ASSERT_EQ(::pread(file_.get(), &pages[range.begin - kAddress], range.size(), offset),
+                range.size());
+    }
+    EXPECT_TRUE(pages == expected_pages) << end_offset;
+  }
 }
 
 TEST_F(ImageFormatTest, DetectsAChangeOfAnyByte) {

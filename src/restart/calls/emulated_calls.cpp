@@ -9,6 +9,7 @@
 #include "restart/calls/hints.h"
 #include "restart/calls/signal_stacks.h"
 #include "restart/calls/strict_mode.h"
+#include "restart/calls/thread_checks.h"
 #include "restart/calls/translated_calls.h"
 #include "restart/image/process_image.h"
 
@@ -25,6 +26,9 @@ constexpr unsigned long kUnwrappedSignals =
 // For pthread_cancel() and setuid().
 constexpr unsigned long kThreadingSignals = to_signal_bit(kCancelSignal) | to_signal_bit(33);
 
+// The extension of a wait whose wakeup is deferred.
+constexpr timespec kDeferralInterval{0, 1'000'000};
+
 using SignalHandler = void (*)(int, siginfo_t*, void*);
 
 constinit int original_process_id = 0;
@@ -39,7 +43,7 @@ constinit thread_local std::atomic<SleepState> sleep_state [[gnu::tls_model("ini
 
 // Repeats `execute()` while the library's signals end it, so that the program sees none of them.
 template <class Function>
-long execute_sleep(Function&& execute) {
+long execute_uninterrupted(Function&& execute) {
   while (true) {
     const unsigned interruption_count = get_interruption_count();
     sleep_state = SleepState::asleep;
@@ -52,6 +56,37 @@ long execute_sleep(Function&& execute) {
 }
 
 bool is_child_process() { return get_real_process_id() != log_state.process_id; }
+
+bool is_second_thread() {
+  return !is_recorded_thread && get_real_thread_id() != get_real_process_id() &&
+         !is_child_process();
+}
+
+// For a wait that can end by itself.
+template <class Function>
+long execute_sleep(Function&& execute) {
+  if (!is_second_thread()) return execute_uninterrupted(execute);
+  const MonitoredWait wait;
+  const long result = execute_uninterrupted(execute);
+  while (!MonitoredWait::try_wakeup()) call_kernel(SYS_nanosleep, &kDeferralInterval, nullptr);
+  return result;
+}
+
+// For FUTEX_WAIT_BITSET with a deadline.
+long wait_for_futex(SystemCallArguments arguments) {
+  const timespec deadline = *reinterpret_cast<timespec*>(arguments[3]);
+  const clockid_t clock =
+      (arguments[1] & FUTEX_CLOCK_REALTIME) != 0 ? CLOCK_REALTIME : CLOCK_MONOTONIC;
+  timespec kernel_deadline{};
+  arguments[3] = reinterpret_cast<long>(&kernel_deadline);
+  const auto wait_until_deadline = [&] {
+    kernel_deadline = to_kernel_deadline(clock, deadline);
+    return invoke_system_call(SYS_futex, arguments);
+  };
+  if (is_second_thread()) return execute_sleep(wait_until_deadline);
+  note_unreproducible_event(FixedMessage("a thread of the program waited with a deadline"));
+  return wait_until_deadline();
+}
 
 // The identifier that the C library has kept since the thread's creation.
 int get_original_thread_id() {
@@ -144,8 +179,10 @@ long wait_with_mask(Call& call) {
     mask = remove_library_signals(*reinterpret_cast<unsigned long*>(*mask_address));
     *mask_address = reinterpret_cast<long>(&mask);
   }
-  const bool is_sleep = (call.number == SYS_pselect6 && call.arguments[0] == 0) ||
-                        (call.number == SYS_ppoll && call.arguments[1] == 0);
+  const bool is_sleep =
+      (call.number == SYS_pselect6 && call.arguments[0] == 0) ||
+      (call.number == SYS_ppoll && call.arguments[1] == 0) ||
+      (call.number == SYS_rt_sigtimedwait && call.arguments[2] == 0 && is_second_thread());
   if (!is_application_code()) return call.execute_call();
   // The kernel leaves the remaining time in the argument.
   if (is_sleep) return execute_sleep([&] { return call.execute_call(); });
@@ -289,14 +326,8 @@ long emulate_futex(SystemCallArguments arguments) {
   if (is_priority_inheritance_operation(arguments[1])) {
     return emulate_priority_inheritance(arguments, get_original_thread_id());
   }
-  timespec deadline = *reinterpret_cast<timespec*>(arguments[3]);
-  if (is_application_code()) {
-    note_unreproducible_event(FixedMessage("a thread of the program waited with a deadline"));
-    const bool is_real_time = (arguments[1] & FUTEX_CLOCK_REALTIME) != 0;
-    deadline = to_kernel_deadline(is_real_time ? CLOCK_REALTIME : CLOCK_MONOTONIC, deadline);
-  }
-  arguments[3] = reinterpret_cast<long>(&deadline);
-  return invoke_system_call(SYS_futex, arguments);
+  return is_application_code() ? wait_for_futex(arguments)
+                               : invoke_system_call(SYS_futex, arguments);
 }
 
 }  // namespace tidemark

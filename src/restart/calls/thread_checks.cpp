@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "restart/calls/log_state.h"
+#include "restart/calls/wakeup_deferral.h"
 #include "restart/system/proc_files.h"
 
 namespace tidemark {
@@ -29,6 +30,9 @@ struct IdleThread {
 // The other threads at the last inspection. Never destroyed.
 constinit std::vector<IdleThread>* idle_threads = nullptr;
 constinit std::atomic<bool> were_threads_idle = false;
+constinit std::atomic<long> monitored_wait_count = 0;
+// Whether a MonitoredWait has ended since inspect_threads_before_checkpoint().
+constinit std::atomic<bool> has_wakeup = false;
 
 // Returns -1 if the thread has ended.
 int64_t read_run_time(int thread_id) {
@@ -47,11 +51,18 @@ std::string read_blocking_call(int thread_id) {
 }
 
 // A library thread can end a wait on the library's own futexes, as in the fault handler.
-bool is_idle_call(std::string_view call) {
+bool is_untimed_futex_call(std::string_view call) {
   if (parse_integer<int>(take_word(call)) != SYS_futex) return false;
   std::array<uintptr_t, 4> arguments{};
   for (uintptr_t& argument : arguments) argument = parse_integer(take_word(call).substr(2), 16);
   return !kLibraryHeapRange.contains(arguments[0]) && arguments[3] == 0;
+}
+
+// A thread inside a MonitoredWait makes no untimed futex call, except in a signal handler, which is
+// an event. So equal counts imply that each other call belongs to one.
+bool are_calls_idle() {
+  return std::ssize(*idle_threads) - monitored_wait_count ==
+         std::ranges::count_if(*idle_threads, is_untimed_futex_call, &IdleThread::blocking_call);
 }
 
 // Just after a wake-up, /proc/PID/task/TID/syscall still shows the wait, unlike this state.
@@ -94,8 +105,7 @@ bool inspect_threads() {
   }
   // A thread may have started another one before it blocked.
   return were_threads_idle =
-             std::ranges::all_of(*idle_threads, is_idle_call, &IdleThread::blocking_call) &&
-             are_threads_unchanged() && list_other_threads() == thread_ids;
+             are_calls_idle() && are_threads_unchanged() && list_other_threads() == thread_ids;
 }
 
 bool wait_for_idle_threads(Clock::time_point deadline) {
@@ -118,11 +128,31 @@ void note_thread_activity() {
   note_unrebuildable_event(FixedMessage("a second thread of the program has run"));
 }
 
+void note_wakeup() {
+  note_unreproducible_event(FixedMessage("a second thread has finished a sleep or a wait"));
+}
+
 }  // namespace
 
-void inspect_threads_before_checkpoint() { inspect_threads(); }
+MonitoredWait::MonitoredWait() { ++monitored_wait_count; }
+MonitoredWait::~MonitoredWait() { --monitored_wait_count; }
+
+bool MonitoredWait::try_wakeup() {
+  if (log_state.is_detached) return false;
+  has_wakeup = true;
+  // Either a concurrent commit sees this event, or this thread sees that commit's deferral.
+  note_wakeup();
+  return !are_wakeups_deferred;
+}
+
+void inspect_threads_before_checkpoint() {
+  has_wakeup = false;
+  inspect_threads();
+}
 
 void start_thread_checks() {
+  // The checkpoint may have cleared the event before the thread ran.
+  if (has_wakeup) note_wakeup();
   if (!were_threads_idle) return note_thread_activity();
   if (idle_threads->empty()) return;
   // The suspension has made the threads run. Only a signal handler can have run any other code.

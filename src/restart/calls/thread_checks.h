@@ -1,8 +1,23 @@
 // Detects whether the application's other threads have run, and whether they are blocked. A thread
-// is *idle* in a futex wait without a timeout, which only another thread or a signal ends.
+// is *idle* in a futex wait without a timeout, which only another thread or a signal ends, and
+// inside a MonitoredWait.
 #pragma once
 
 namespace tidemark {
+
+// Covers a wait that can end by itself, on another application thread than the initial one; see
+// wakeup_deferral.h. Cancellation unwinds it.
+class MonitoredWait {
+ public:
+  MonitoredWait();
+  MonitoredWait(const MonitoredWait&) = delete;
+  MonitoredWait& operator=(const MonitoredWait&) = delete;
+  ~MonitoredWait();
+
+  // Call when the wait has ended. Returns false if the thread must wait a little longer,
+  // and then call again.
+  static bool try_wakeup();
+};
 
 // Precedes the suspension for a checkpoint.
 void inspect_threads_before_checkpoint();

@@ -5,7 +5,9 @@
 #include <algorithm>
 #include <csignal>
 #include <cstring>
+#include <optional>
 #include <stdexcept>
+#include <utility>
 
 #include "restart/system/raw_system_call.h"
 
@@ -28,11 +30,22 @@ void discard_file_size_signal() {
 
 class ImageReader {
  public:
-  ImageReader(int descriptor, uint64_t offset) : descriptor_(descriptor), offset_(offset) {
-    XXH3_64bits_reset(&checksum_);
+  ImageReader(int descriptor, uint64_t offset) : descriptor_(descriptor), offset_(offset) {}
+
+  ImageIndex read_index(uint64_t end_offset) {
+    do {
+      previous_extents_.clear();
+      for (const ImageRegion& region : std::exchange(index_.regions, {})) {
+        std::ranges::copy(region.extents, std::back_inserter(previous_extents_));
+      }
+      read_image();
+    } while (index_.header.has_increments != 0 && offset_ < end_offset);
+    return std::move(index_);
   }
 
-  ImageIndex read_index() {
+ private:
+  void read_image() {
+    XXH3_64bits_reset(&checksum_);
     read_bytes(&index_.header, sizeof index_.header);
     require_condition(index_.header.magic == kImageMagic && index_.header.processor.back() == 0,
                       "the header is invalid");
@@ -43,7 +56,7 @@ class ImageReader {
       if (record.kind == Kind::end) {
         require_condition(record.address == checksum && record.size == 0 && record.protection == 0,
                           "the checksum differs");
-        return std::move(index_);
+        return;
       }
       require_condition((record.address | record.size) % kImagePageSize == 0 && record.size != 0 &&
                             record.address < kUserAddressEnd &&
@@ -52,13 +65,14 @@ class ImageReader {
       const AddressRange range{record.address, record.address + record.size};
       if (record.kind == Kind::data) {
         read_extent(range);
+      } else if (record.kind == Kind::unchanged_data) {
+        copy_previous_extents(range);
       } else {
         add_region(record, range);
       }
     }
   }
 
- private:
   void require_condition(bool condition, const char* problem) const {
     if (condition) return;
     throw std::runtime_error(
@@ -85,13 +99,31 @@ class ImageReader {
         {range, static_cast<int>(record.protection), record.kind == Kind::stack_region});
   }
 
-  void read_extent(AddressRange range) {
+  void add_extent(const ImageExtent& extent) {
+    const AddressRange range = extent.range;
     require_condition(!index_.regions.empty() && range.size() <= buffer_.size() &&
                           index_.regions.back().range.contains(range.begin) &&
                           index_.regions.back().range.contains(range.end - 1),
                       "data lies outside its region");
-    index_.regions.back().extents.push_back({range, offset_});
+    index_.regions.back().extents.push_back(extent);
+  }
+
+  void read_extent(AddressRange range) {
+    add_extent({range, offset_});
     read_bytes(buffer_.data(), range.size());
+  }
+
+  void copy_previous_extents(AddressRange range) {
+    auto extent = std::ranges::partition_point(previous_extents_, [&](const ImageExtent& previous) {
+      return previous.range.end <= range.begin;
+    });
+    for (; range.begin < range.end; ++extent) {
+      require_condition(extent != previous_extents_.end() && extent->range.contains(range.begin),
+                        "the previous image lacks an unchanged page");
+      const uintptr_t end = std::min(range.end, extent->range.end);
+      add_extent({{range.begin, end}, extent->file_offset + (range.begin - extent->range.begin)});
+      range.begin = end;
+    }
   }
 
   XXH3_state_t checksum_;
@@ -99,11 +131,15 @@ class ImageReader {
   uint64_t offset_;
   std::vector<std::byte> buffer_{kMaxDataRecordSize};
   ImageIndex index_;
+  std::vector<ImageExtent> previous_extents_;
 };
 
 }  // namespace
 
-ImageWriter::ImageWriter(int descriptor, const ImageHeader& header) : descriptor_(descriptor) {
+ImageWriter::ImageWriter(int descriptor, ImageHeader header, const ImageOptions& options)
+    : descriptor_(descriptor), options_(options) {
+  header.has_increments = options.hashes != nullptr ? 1 : 0;
+  if (options.hashes != nullptr) options.hashes->begin_image();
   XXH3_64bits_reset(&checksum_);
   append_bytes(std::as_bytes(std::span(&header, 1)));
 }
@@ -114,15 +150,36 @@ void ImageWriter::write_region(AddressRange range, int protection, bool is_stack
 }
 
 void ImageWriter::write_pages(uintptr_t address, std::span<const std::byte> pages) {
-  for (size_t begin = 0; begin < pages.size() && result_ >= 0;) {
-    const size_t limit = std::min(pages.size(), begin + kMaxDataRecordSize);
-    size_t end = begin;
-    while (end < limit && !is_zero_page(&pages[end])) end += kImagePageSize;
-    if (end > begin) {
-      append_record({.kind = Kind::data, .address = address + begin, .size = end - begin});
-      append_bytes(pages.subspan(begin, end - begin));
+  for (size_t begin = 0; begin < pages.size() && result_ >= 0; begin += kMaxDataRecordSize) {
+    auto chunk = pages.subspan(begin, std::min(pages.size() - begin, kMaxDataRecordSize));
+    if (options_.hashes != nullptr) {
+      std::memcpy(chunk_.data(), chunk.data(), chunk.size());
+      chunk = std::span(chunk_).first(chunk.size());
     }
-    begin = std::max(end, begin + kImagePageSize);
+    write_chunk(address + begin, chunk);
+  }
+}
+
+void ImageWriter::write_chunk(uintptr_t address, std::span<const std::byte> pages) {
+  // A zero page has no record.
+  const auto select_kind = [&](size_t offset) -> std::optional<Kind> {
+    if (offset == pages.size() || is_zero_page(&pages[offset])) return std::nullopt;
+    const bool is_unchanged =
+        options_.hashes != nullptr &&
+        options_.hashes->add_page(address + offset, pages.subspan(offset, kImagePageSize));
+    return is_unchanged && options_.is_increment ? Kind::unchanged_data : Kind::data;
+  };
+  std::optional<Kind> run_kind;
+  for (size_t begin = 0, end = 0; end <= pages.size(); end += kImagePageSize) {
+    const std::optional<Kind> kind = select_kind(end);
+    if (kind == run_kind) continue;
+    const auto run = pages.subspan(begin, end - begin);
+    if (run_kind)
+      append_record({.kind = *run_kind, .address = address + begin, .size = run.size()});
+    if (run_kind == Kind::data) append_bytes(run);
+    if (run_kind == Kind::unchanged_data) unchanged_size_ += run.size();
+    run_kind = kind;
+    begin = end;
   }
 }
 
@@ -159,8 +216,8 @@ void ImageWriter::flush_buffer() {
   buffer_size_ = 0;
 }
 
-ImageIndex read_image_index(int descriptor, uint64_t offset) {
-  return ImageReader(descriptor, offset).read_index();
+ImageIndex read_image_index(int descriptor, uint64_t offset, uint64_t end_offset) {
+  return ImageReader(descriptor, offset).read_index(end_offset);
 }
 
 }  // namespace tidemark

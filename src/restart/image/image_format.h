@@ -1,6 +1,8 @@
 // The encoding of a process image: an ImageHeader, then records in the order of their addresses.
 // Each region's record precedes those of its data. The last record has the checksum of all
-// preceding bytes. Images never leave their job, so the format has no versions.
+// preceding bytes. An *increment* is an image that directly follows another one in its file, and
+// refers to the unchanged pages of that one. Images never leave their job, so the format has no
+// versions.
 #pragma once
 
 #include <array>
@@ -13,6 +15,7 @@
 #include <xxhash.h>
 
 #include "common/posix.h"
+#include "restart/image/page_hashes.h"
 
 namespace tidemark {
 
@@ -30,42 +33,59 @@ struct ImageHeader {
   uint64_t entry_address = 0;
   // See set_image_label().
   uint64_t label = 0;
+  // 1 if the rest of the checkpoint consists of increments, and otherwise 0.
+  uint64_t has_increments = 0;
   // The result of describe_processor(), terminated by a null character.
   std::array<char, 1024> processor{};
 };
 
 struct ImageRecord {
-  enum class Kind : uint32_t { region = 1, stack_region, data, end };
+  enum class Kind : uint32_t { region = 1, stack_region, data, end, unchanged_data };
   Kind kind{};
   uint32_t protection = 0;
   // For Kind::end, the checksum.
   uint64_t address = 0;
-  // For Kind::data, this many bytes follow.
+  // For Kind::data, this many bytes follow. The previous image has those of Kind::unchanged_data.
   uint64_t size = 0;
+};
+
+struct ImageOptions {
+  // If it is set, it gets this image's pages, and only increments may follow the image.
+  PageHashes* hashes = nullptr;
+  // Requires that `hashes` has the pages of the image that ends at the descriptor's offset.
+  bool is_increment = false;
 };
 
 // Allocates nothing. After an error it discards all input.
 class ImageWriter {
  public:
-  ImageWriter(int descriptor, const ImageHeader& header);
+  ImageWriter(int descriptor, ImageHeader header, const ImageOptions& options = {});
 
   void write_region(AddressRange range, int protection, bool is_stack);
   // Omits the pages that are zero. Other threads may change `pages` meanwhile.
   void write_pages(uintptr_t address, std::span<const std::byte> pages);
-  // Returns the size of the image, or the negated error number of write().
+  // Returns the number of bytes written, or the negated error number of write().
   long finish_image();
+  // The size of the pages that an increment has not written.
+  uint64_t get_unchanged_size() const { return unchanged_size_; }
 
  private:
+  // `pages` has at most kMaxDataRecordSize bytes.
+  void write_chunk(uintptr_t address, std::span<const std::byte> pages);
   void append_bytes(std::span<const std::byte> bytes);
   void append_record(const ImageRecord& record);
   void flush_buffer();
 
   int descriptor_;
+  ImageOptions options_;
   long result_ = 0;
+  uint64_t unchanged_size_ = 0;
   XXH3_state_t checksum_;
   size_t buffer_size_ = 0;
   // The checksum is computed from this copy, and therefore matches what is written.
   std::array<std::byte, kMaxDataRecordSize> buffer_;
+  // Likewise for the hashes of the pages.
+  std::array<std::byte, kMaxDataRecordSize> chunk_;
 };
 
 struct ImageExtent {
@@ -86,7 +106,8 @@ struct ImageIndex {
 };
 
 // Reads and verifies the whole image at `offset`. The regions of the result are aligned, ascending,
-// disjoint and outside kLibraryMappingRange, and contain their extents. Throws std::runtime_error.
-ImageIndex read_image_index(int descriptor, uint64_t offset);
+// disjoint and outside kLibraryMappingRange, and contain their extents. If increments that begin
+// before `end_offset` follow it, the result is the last one's. Throws std::runtime_error.
+ImageIndex read_image_index(int descriptor, uint64_t offset, uint64_t end_offset = 0);
 
 }  // namespace tidemark

@@ -39,8 +39,9 @@ PageAccess get_page_access(const Region& region, uint64_t pagemap_entry) {
 // Lives in a mapping of its own, which the image omits.
 class MemorySaver {
  public:
-  MemorySaver(int descriptor, const ImageHeader& header, AddressRange shared_range)
-      : writer_(descriptor, header),
+  MemorySaver(int descriptor, const ImageHeader& header, AddressRange shared_range,
+              const ImageOptions& options)
+      : writer_(descriptor, header, options),
         shared_range_(shared_range),
         is_counting_(descriptor == kNoImageDescriptor) {}
 
@@ -63,6 +64,7 @@ class MemorySaver {
       set_error("writing the process image failed with errno {}", -size);
     } else {
       result_.size_bytes = size;
+      result_.unchanged_size_bytes = writer_.get_unchanged_size();
     }
     return result_;
   }
@@ -168,10 +170,11 @@ class MemorySaver {
 
 }  // namespace
 
-MemorySaveResult save_memory(int descriptor, const ImageHeader& header, AddressRange shared_range) {
+MemorySaveResult save_memory(int descriptor, const ImageHeader& header, AddressRange shared_range,
+                             const ImageOptions& options) {
   std::byte* const storage = map_library_memory(sizeof(MemorySaver));
   if (storage == nullptr) return {.error = {"no memory is available for the image's buffers"}};
-  auto* const saver = new (storage) MemorySaver(descriptor, header, shared_range);
+  auto* const saver = new (storage) MemorySaver(descriptor, header, shared_range, options);
   const MemorySaveResult result = saver->save_regions();
   saver->~MemorySaver();
   call_kernel(SYS_munmap, storage, sizeof(MemorySaver));

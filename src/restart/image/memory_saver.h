@@ -9,7 +9,9 @@
 namespace tidemark {
 
 struct MemorySaveResult {
+  // See SaveResult.
   uint64_t size_bytes = 0;
+  uint64_t unchanged_size_bytes = 0;
   // The reason of a failure, or empty.
   std::array<char, 512> error{};
 };
@@ -18,6 +20,7 @@ struct MemorySaveResult {
 constexpr int kNoImageDescriptor = -1;
 
 // Allocates nothing from a heap. No thread may change a mapping that the image contains meanwhile.
-MemorySaveResult save_memory(int descriptor, const ImageHeader& header, AddressRange shared_range);
+MemorySaveResult save_memory(int descriptor, const ImageHeader& header, AddressRange shared_range,
+                             const ImageOptions& options = {});
 
 }  // namespace tidemark

@@ -30,6 +30,7 @@ struct ImageState {
   KernelState kernel_state;
   int descriptor = -1;
   AddressRange shared_range;
+  ImageOptions options;
   SaveResult result;
 };
 
@@ -62,10 +63,11 @@ void save_process(ImageHeader& header) {
   state.processor.copy(header.processor.data(), header.processor.size() - 1);
   // The library's threads still run.
   lock_library_heap();
-  const MemorySaveResult result = save_memory(state.descriptor, header, state.shared_range);
+  const MemorySaveResult result =
+      save_memory(state.descriptor, header, state.shared_range, state.options);
   unlock_library_heap();
   state.result = {result.size_bytes != 0 ? SaveResult::Kind::saved : SaveResult::Kind::failed,
-                  result.size_bytes, result.error.data()};
+                  result.size_bytes, result.unchanged_size_bytes, result.error.data()};
 }
 
 void restore_process(std::string_view message) {
@@ -96,13 +98,14 @@ std::optional<std::string> prepare_images() {
   return std::nullopt;
 }
 
-SaveResult save_image(int descriptor, AddressRange shared_range) {
+SaveResult save_image(int descriptor, AddressRange shared_range, const ImageOptions& options) {
   if (shared_range.overlaps({kLibraryHeapRange.begin, kLibraryMappingRange.end})) {
     return {.message = fmt::format("--base-address {:#x} is inside the library's address range",
                                    shared_range.begin)};
   }
   image_state->descriptor = descriptor;
   image_state->shared_range = shared_range;
+  image_state->options = options;
   image_state->result = {};
   if (!call_with_saved_registers(save_process, restore_process)) {
     return {.message = fmt::format("signal {} was not delivered (see ulimit -i)", kSuspendSignal)};
@@ -124,12 +127,12 @@ std::optional<uint64_t> read_image_label(int descriptor) {
   return is_image ? std::optional(header.label) : std::nullopt;
 }
 
-void restore_image(int descriptor, uint64_t offset, std::string_view message) {
+void restore_image(int descriptor, uint64_t offset, std::string_view message, uint64_t end_offset) {
   if (const size_t thread_count = count_threads(); thread_count != 1) {
     throw std::runtime_error(
         fmt::format("a process with {} threads cannot restore an image", thread_count));
   }
-  const ImageIndex index = read_image_index(descriptor, offset);
+  const ImageIndex index = read_image_index(descriptor, offset, end_offset);
   check_image_processor(std::as_bytes(std::span(&index.header, 1)));
   locate_restartable_sequences();
   raise_soft_limits();

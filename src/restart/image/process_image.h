@@ -19,6 +19,7 @@
 #include <string_view>
 
 #include "common/posix.h"
+#include "restart/image/image_format.h"
 
 namespace tidemark {
 
@@ -56,8 +57,9 @@ unsigned get_interruption_count();
 struct SaveResult {
   enum class Kind { saved, restored, failed };
   Kind kind = Kind::failed;
-  // If saved: the number of bytes written.
+  // If saved: the number of bytes written, and the size of the pages that an increment omits.
   uint64_t size_bytes = 0;
+  uint64_t unchanged_size_bytes = 0;
   // If restored: the argument of restore_image(). If failed: the reason.
   std::string message;
 };
@@ -65,7 +67,8 @@ struct SaveResult {
 // Writes an image to `descriptor` (a file, pipe or blocking socket) with write(), without the
 // addresses in `shared_range`. Requires suspended threads. Returns a second time in each process
 // that restores the image, where the threads are suspended too.
-[[nodiscard]] SaveResult save_image(int descriptor, AddressRange shared_range);
+[[nodiscard]] SaveResult save_image(int descriptor, AddressRange shared_range,
+                                    const ImageOptions& options = {});
 
 // Returns about the size that an image would have now, or 0 if that is unknown. Async-signal-safe,
 // for any thread.
@@ -76,12 +79,14 @@ void set_image_label(uint64_t label);
 // Returns the label of the image at offset 0 of `descriptor`, or nothing if there is no image.
 std::optional<uint64_t> read_image_label(int descriptor);
 
-// Replaces this process with the image at `offset` of the regular or memory file `descriptor`.
-// Other data may follow the image. All descriptors remain open, and all mappings disappear.
+// Replaces this process with the image at `offset` of the regular or memory file `descriptor`, or
+// with its last increment before `end_offset`. Other data may follow. All descriptors remain open,
+// and all mappings disappear.
 // The process must have one thread (see count_threads()), no POSIX timer and no call filter.
 // Throws std::runtime_error, with the process unchanged, if the image is corrupt or this processor
 // is incompatible.
-[[noreturn]] void restore_image(int descriptor, uint64_t offset, std::string_view message);
+[[noreturn]] void restore_image(int descriptor, uint64_t offset, std::string_view message,
+                                uint64_t end_offset = 0);
 
 // Throws std::runtime_error if `first_bytes` begin with an image that this processor cannot run.
 // Any process may call it.

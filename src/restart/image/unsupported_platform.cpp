@@ -16,11 +16,11 @@ std::optional<std::string> suspend_threads(std::chrono::milliseconds) { return k
 void resume_threads() {}
 size_t get_suspended_thread_count() { return 0; }
 unsigned get_interruption_count() { return 0; }
-SaveResult save_image(int, AddressRange) { return {.message = kReason}; }
+SaveResult save_image(int, AddressRange, const ImageOptions&) { return {.message = kReason}; }
 uint64_t measure_image(AddressRange) { return 0; }
 void set_image_label(uint64_t) {}
 std::optional<uint64_t> read_image_label(int) { return std::nullopt; }
-void restore_image(int, uint64_t, std::string_view) { throw std::runtime_error(kReason); }
+void restore_image(int, uint64_t, std::string_view, uint64_t) { throw std::runtime_error(kReason); }
 #ifndef __x86_64__
 void check_image_processor(std::span<const std::byte>) {}
 #endif

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "restart/calls/wakeup_deferral.h"
 #include "restart/system/raw_system_call.h"
 #include "worker/process/exit_reporter.h"
 
@@ -28,6 +29,7 @@ Checkpointer::Checkpointer(WorkerContext& context, const WriteTracker& tracker)
       trigger_(
           std::chrono::milliseconds(context.channel.get_settings().restart.max_replay_time_ms)) {
   context_.recorder.set_image_measurer([this] { return measure_image(get_shared_range()); });
+  are_wakeups_deferred = false;
 }
 
 AddressRange Checkpointer::get_shared_range() const {
@@ -74,6 +76,10 @@ std::string Checkpointer::take_unreproducible_event() {
 
 ThreadRule Checkpointer::get_thread_rule() {
   const WorkerLock lock(context_.mutex);
+  return select_thread_rule();
+}
+
+ThreadRule Checkpointer::select_thread_rule() {
   const uint64_t size_bytes = context_.recorder.get_policy().get_checkpoint_cost();
   const bool is_cheap = size_bytes != 0 && size_bytes <= kMaxCheapImageSizeBytes;
   // See must_skip_checkpoint().
@@ -85,6 +91,7 @@ ThreadRule Checkpointer::get_thread_rule() {
 
 bool Checkpointer::begin_commit() {
   context_.recorder.begin_commit();
+  are_wakeups_deferred = true;
   has_committed_on_other_thread_ |= takes_checkpoints_ && !is_initial_thread();
   if (has_committed_on_other_thread_) context_.recorder.get_policy().set_checkpoint_cost(0);
   if (context_.log.is_recording()
@@ -92,10 +99,12 @@ bool Checkpointer::begin_commit() {
           : should_retry_at_commit_) {
     context_.recorder.require_commit_checkpoint();
   }
+  are_wakeups_deferred = context_.recorder.is_logging_pages();
   return context_.recorder.is_interval_unlogged();
 }
 
 void Checkpointer::prepare_commit(CommitRequest& request) {
+  are_wakeups_deferred = false;
   size_t omittable_page_count = 0;
   if (context_.channel.get_settings().restart.replication == ReplicationMode::replay) {
     for (const BlockId block : tracker_.get_opened_blocks()) {
@@ -111,6 +120,10 @@ void Checkpointer::prepare_commit(CommitRequest& request) {
 void Checkpointer::record_commit(const Committed& reply) {
   has_acquired_since_commit_ = has_attempted_in_barrier_ = false;
   record_reply(reply);
+  // No replay would read the page records of an interval that needs a commit checkpoint.
+  if (!std::exchange(has_commit_checkpoint_, false) || !context_.log.is_recording()) return;
+  if (select_thread_rule() == ThreadRule::strict) check_other_threads(ThreadRule::strict);
+  if (is_commit_checkpoint_required()) context_.recorder.require_commit_checkpoint();
 }
 
 void Checkpointer::record_reply(const Committed& reply) {
@@ -149,6 +162,7 @@ void Checkpointer::send_replay_report(ReplayReport report) {
 
 void Checkpointer::end_protection(const std::string& reason) {
   context_.log.stop_recording();
+  file_.close_file();
   context_.call_node<Acknowledged>(UnprotectRequest{reason});
   context_.recorder.resume_page_records();
 }
@@ -200,10 +214,11 @@ std::optional<std::string> Checkpointer::take_checkpoint(CheckpointKind kind,
   const Clock::time_point start_time = Clock::now();
   std::optional<std::string> obstacle = find_temporary_obstacle(kind);
   if (obstacle) return postpone_checkpoint(kind, *obstacle), std::nullopt;
-  FileDescriptor file;
   std::optional<std::string> refusal = prepare_call_checkpoint();
   try {
-    if (!refusal) file = context_.channel.create_checkpoint_file();
+    if (!refusal)
+      file_.open_file(context_.channel, get_shared_range(),
+                      /*is_extensible=*/kind == CheckpointKind::commit);
   } catch (const std::system_error& error) {
     refusal = error.what();
   }
@@ -219,17 +234,17 @@ std::optional<std::string> Checkpointer::take_checkpoint(CheckpointKind kind,
   WorkerLock lock(context_.mutex);
   SaveResult result;
   try {
-    result = write_checkpoint(kind, file.get(), regions, origin);
+    result = write_checkpoint(kind, regions, origin);
     if (result.kind == SaveResult::Kind::restored) {
-      // The descriptor's number may belong to another file of this process.
-      file.release();
+      are_wakeups_deferred = true;
       lock.release();
       return std::move(result.message);
     }
     origin.view = {};
     if (result.kind == SaveResult::Kind::saved) {
       const auto pause = std::chrono::nanoseconds(Clock::now() - start_time);
-      context_.channel.send_checkpoint_file(file.get());
+      context_.channel.send_checkpoint_file(file_.get_descriptor());
+      file_.finish_checkpoint();
       context_.call_node<Acknowledged>(CheckpointRequest{result.size_bytes,
                                                          static_cast<uint64_t>(pause.count()),
                                                          {},
@@ -246,7 +261,8 @@ std::optional<std::string> Checkpointer::take_checkpoint(CheckpointKind kind,
   should_retry_at_commit_ = false;
   if (result.kind == SaveResult::Kind::failed) return end_protection(result.message), std::nullopt;
   start_call_log();
-  if (kind == CheckpointKind::commit) context_.recorder.resume_page_records();
+  has_commit_checkpoint_ = kind == CheckpointKind::commit;
+  if (has_commit_checkpoint_) context_.recorder.resume_page_records();
   context_.log.start_recording(get_stream_offsets()[0]);
   return std::nullopt;
 }
@@ -258,8 +274,8 @@ void Checkpointer::exclude_view(const RegionMap& regions) {
   context_.recorder.get_policy().record_commit_checkpoint(context_.resident_pages.get_page_count());
 }
 
-SaveResult Checkpointer::write_checkpoint(CheckpointKind kind, int descriptor,
-                                          const RegionMap& regions, ReplayOrigin& origin) {
+SaveResult Checkpointer::write_checkpoint(CheckpointKind kind, const RegionMap& regions,
+                                          ReplayOrigin& origin) {
   // The previous checkpoint and its log remain in use until the backups have this one.
   log_system_calls();
   context_.log.flush_records();
@@ -280,13 +296,16 @@ SaveResult Checkpointer::write_checkpoint(CheckpointKind kind, int descriptor,
   }
   context_.recorder.record_checkpoint();
   origin.page_log_policy = policy;
-  SaveResult result = save_image(descriptor, get_shared_range());
+  SaveResult result =
+      save_image(file_.get_descriptor(), get_shared_range(), file_.get_image_options());
   if (result.kind != SaveResult::Kind::saved) return result;
-  if (!has_committed_on_other_thread_) policy.set_checkpoint_cost(result.size_bytes);
-  if (const int error = origin.view.write_pages(descriptor, context_.space); error != 0) {
+  if (!has_committed_on_other_thread_)
+    policy.set_checkpoint_cost(result.size_bytes + result.unchanged_size_bytes);
+  if (const int error = origin.view.write_pages(file_.get_descriptor(), context_.space);
+      error != 0) {
     return {.message = "writing its checkpoint failed: " + std::generic_category().message(error)};
   }
-  result.size_bytes += origin.view.get_size_bytes();
+  result.size_bytes = file_.add_image(result.size_bytes) + origin.view.get_size_bytes();
   return result;
 }
 

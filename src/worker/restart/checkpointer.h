@@ -6,6 +6,7 @@
 #include "restart/image/process_image.h"
 #include "worker/paging/write_tracker.h"
 #include "worker/restart/checkpoint_trigger.h"
+#include "worker/restart/image_file.h"
 #include "worker/restart/saved_view.h"
 
 namespace tidemark {
@@ -63,21 +64,23 @@ class Checkpointer {
   // Refuses the checkpoint if it is overdue, or if a commit needs it.
   void postpone_checkpoint(CheckpointKind kind, const std::string& obstacle);
   AddressRange get_shared_range() const;
+  ThreadRule select_thread_rule();
   // These require the mutex, and the first two suspended threads.
-  SaveResult write_checkpoint(CheckpointKind kind, int descriptor, const RegionMap& regions,
-
-                              ReplayOrigin& origin);
+  SaveResult write_checkpoint(CheckpointKind kind, const RegionMap& regions, ReplayOrigin& origin);
   void exclude_view(const RegionMap& regions);
   void end_protection(const std::string& reason);
 
   WorkerContext& context_;
   const WriteTracker& tracker_;
   CheckpointTrigger trigger_;
+  ImageFile file_;
   unsigned termination_count_ = 0;
   CheckpointTrigger::Clock::time_point termination_deadline_;
   bool has_awaited_shutdown_ = false;
   bool takes_checkpoints_ = false;
   bool is_in_barrier_ = false;
+  // Whether the commit in progress has one.
+  bool has_commit_checkpoint_ = false;
   // This attempt has answered the checkpoint flag among the results of this barrier.
   bool has_attempted_in_barrier_ = false;
   // The node reserves only the locks that the rank held at a commit or an output.

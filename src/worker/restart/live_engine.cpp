@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "restart/calls/wakeup_deferral.h"
+
 namespace tidemark {
 namespace {
 
@@ -26,6 +28,7 @@ auto LiveEngine::run_locked(Operation&& operation) {
     return operation(lock);
   } catch (const std::exception&) {
     context_.record_failure();
+    are_wakeups_deferred = false;
     throw;
   }
 }

@@ -124,8 +124,12 @@ RestoreMessage build_restore_message(const std::string& descriptors) {
     const std::string files = move_descriptors(std::getenv(kRestoreVariable));
     channel_descriptors = move_descriptors(channel_descriptors);
     const Bytes bytes = encode_value(build_restore_message(channel_descriptors + "," + files));
+    const char* size = std::getenv(kCheckpointSizeVariable);
+    if (size == nullptr)
+      throw std::runtime_error(fmt::format("{} is unset", kCheckpointSizeVariable));
     restore_image(parse_descriptors(files).at(0), 0,
-                  {reinterpret_cast<const char*>(bytes.data()), bytes.size()});
+                  {reinterpret_cast<const char*>(bytes.data()), bytes.size()},
+                  std::strtoull(size, nullptr, 10));
   } catch (const std::exception& error) {
     reason = fmt::format("its checkpoint cannot be restored: {}", error.what());
   }

@@ -10,6 +10,8 @@ from restart_jobs import RestartJob
 
 # On a file system with whole seconds, the timestamp of a younger file proves nothing.
 OLD_INPUT_AGE_SECONDS = 3.1
+# That of wait_during_steps.
+TIMER_SECONDS = 4
 
 
 class EventTest(unittest.TestCase):
@@ -42,6 +44,17 @@ class EventTest(unittest.TestCase):
         job.wait_for_steps(100)
         self.assertLess(job.wait_for_protection()[1]["checkpoint_count"], 50)
         job.kill_rank(1)
+        self.finish_job(job, 1)
+
+    def test_waiting_threads_need_no_checkpoints_and_do_not_wake_in_a_replay(self) -> None:
+        job = self.start_job("wait_during_steps")
+        job.wait_for_steps(100)
+        self.assertLess(job.wait_for_protection()[1]["checkpoint_count"], 50)
+        process_id = self.begin_operation(job, "timer has started")
+        job.wait_for_steps(100)
+        os.kill(process_id, signal.SIGSTOP)
+        time.sleep(TIMER_SECONDS)
+        os.kill(process_id, signal.SIGKILL)
         self.finish_job(job, 1)
 
     def test_replay_never_maps_a_file_that_its_own_output_has_changed(self) -> None:

@@ -62,6 +62,25 @@ void store_in_joined_thread() {
   });
 }
 
+// Each commit depends on whether the second thread's deadline has passed.
+void wait_during_steps() {
+  const std::span<long> counts = map_array<long>("counts", tdm_get_worker_count());
+  std::thread([] { std::this_thread::sleep_for(1h); }).detach();
+  std::atomic<bool> has_expired = false;
+  std::jthread thread;
+  run_steps([&](long) {
+    counts[tdm_get_rank()] += has_expired ? 2 : 1;
+    if (tdm_get_rank() != 1 || thread.joinable() || ::access("begin", F_OK) != 0) return;
+    thread = std::jthread([&] {
+      std::promise<void> promise;
+      has_expired = promise.get_future().wait_for(4s) == std::future_status::timeout;
+    });
+    fmt::print("timer has started\n");
+  });
+  if (thread.joinable()) thread.join();
+  TIDEMARK_CHECK(has_expired == (tdm_get_rank() == 1));
+}
+
 void overwrite_mapped_input() {
   run_once_after_request([] {
     const int file = ::open("input", O_RDWR);
@@ -110,6 +129,7 @@ int main(int argument_count, char** arguments) try {
   const std::map<std::string, void (*)()> scenarios{
       {"store_during_barriers", store_during_barriers},
       {"store_in_joined_thread", store_in_joined_thread},
+      {"wait_during_steps", wait_during_steps},
       {"overwrite_mapped_input", overwrite_mapped_input},
       {"print_after_unlogged_read", print_after_unlogged_read},
       {"wait_with_deadline", wait_with_deadline}};
