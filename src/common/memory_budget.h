@@ -25,6 +25,19 @@ struct ShardLoad {
   uint64_t shard_count = 0;
 };
 
+// The memory that shards and ranks take on one node.
+struct LoadCost {
+  // What the node has for them.
+  uint64_t available_bytes = 0;
+  uint64_t shard_bytes = 0;
+  uint64_t rank_bytes = 0;
+
+  uint64_t get_missing_bytes(const ShardLoad& load) const {
+    const uint64_t required_bytes = load.shard_count * shard_bytes + load.rank_count * rank_bytes;
+    return std::max(required_bytes, available_bytes) - available_bytes;
+  }
+};
+
 struct JobShape {
   uint64_t mapped_bytes = 0;
   uint64_t worker_count = 1;

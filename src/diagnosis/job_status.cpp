@@ -35,7 +35,7 @@ json describe_replication(const Configuration& configuration, uint32_t replica_c
   const auto get_state = [&] {
     if (configuration.state != JobState::active) return "under_replicated";
     if (has_unreachable_copy) return "unreachable";
-    if (joining_count != 0) return "copying";
+    if (joining_count != 0) return configuration.moving_ranks.empty() ? "copying" : "moving";
     if (configuration.is_degraded) return "suspended";
     if (has_store_fault) return "store_unavailable";
     if (min_copy_count < replica_count) return "reduced";

@@ -57,10 +57,14 @@ struct JobRecord {
   bool has_failed_link = false;
   // The number of epochs whose joining replicas have become in-sync.
   uint64_t completed_copy_count = 0;
+  // The attempts whose ranks could not move, since the last other change. They delay the next one.
+  uint32_t cancelled_rebalancing_count = 0;
+  uint32_t cancelled_withdrawal_count = 0;
 
   bool has_evicted(const Member& member) const;
   TIDEMARK_FIELDS(version, job_id, proposer_incarnation, shape, configuration, evictions,
-                  could_move_ranks, withdrawing, has_failed_link, completed_copy_count)
+                  could_move_ranks, withdrawing, has_failed_link, completed_copy_count,
+                  cancelled_rebalancing_count, cancelled_withdrawal_count)
 };
 
 JobShape get_job_shape(const JobLayout& layout);

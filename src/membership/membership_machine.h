@@ -33,6 +33,7 @@ class MembershipMachine {
 
   void report_worker_mode(bool is_restartable);
   void report_protection(bool is_protected);
+  void report_load_cost(const LoadCost& cost) { withdrawal_.set_load_cost(cost); }
   void report_worker_failure(Rank rank, uint32_t incarnation);
   void report_copies_complete(Epoch epoch, bool can_move_ranks);
   void end_job(JobResult result);

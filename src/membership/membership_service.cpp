@@ -172,6 +172,10 @@ void MembershipService::report_protection(bool is_protected) {
   implementation_->machine.report_protection(is_protected);
 }
 
+void MembershipService::report_load_cost(const LoadCost& cost) {
+  implementation_->machine.report_load_cost(cost);
+}
+
 bool MembershipService::has_initialized_workers() const {
   return implementation_->machine.has_initialized_workers();
 }

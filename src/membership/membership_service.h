@@ -60,6 +60,8 @@ class MembershipService {
   // Whether each local rank that needs a checkpoint to continue has one. While that is false on
   // some node, the job is not restartable.
   void report_protection(bool is_protected);
+  // This node does not withdraw if the other members would lack the memory.
+  void report_load_cost(const LoadCost& cost);
   // Whether some worker of the job, on any node, is known to have initialized.
   bool has_initialized_workers() const;
   // Retries until a configuration has a higher incarnation for `rank`.

@@ -58,21 +58,22 @@ void add_joining_replicas(std::vector<ShardPlacement>& shards, const ShardNodes&
   }
 }
 
-// Lists the ranks that `target` moves, if they need checkpoints for that.
-std::vector<Rank> list_moving_ranks(const JobLayout& layout, const Configuration& configuration,
-                                    const ShardNodes& target) {
-  std::vector<Rank> ranks;
-  for (uint32_t index = 0; layout.has_checkpoints && index < layout.worker_count; ++index) {
+std::map<Rank, NodeId> list_moving_ranks(const JobLayout& layout,
+                                         const Configuration& configuration,
+                                         const ShardNodes& target) {
+  std::map<Rank, NodeId> ranks;
+  for (uint32_t index = 0; layout.prepares_moves && index < layout.worker_count; ++index) {
     if (target[index].front() != configuration.get_primary(ShardId{index}))
-      ranks.push_back(Rank{index});
+      ranks[Rank{index}] = target[index].front();
   }
   return ranks;
 }
 
-bool may_change_primary(const JobLayout& layout, const Configuration& configuration,
-                        uint32_t index) {
-  return !layout.has_checkpoints || ShardId{index} == configuration.get_metadata_shard() ||
-         std::ranges::binary_search(configuration.moving_ranks, Rank{index});
+bool may_become_primary(const JobLayout& layout, const Configuration& configuration, uint32_t index,
+                        NodeId node) {
+  if (!layout.prepares_moves || ShardId{index} == configuration.get_metadata_shard()) return true;
+  const auto move = configuration.moving_ranks.find(Rank{index});
+  return move != configuration.moving_ranks.end() && move->second == node;
 }
 
 // Removes the joining replicas and those on `is_lost` nodes, and promotes the least loaded backups.
@@ -95,6 +96,7 @@ bool remove_lost_replicas(std::vector<ShardPlacement>& shards, const std::vector
     });
     ++rank_counts[to_index(replicas.front().node)];
     ++shard.incarnation;
+    shard.has_moved = false;
   }
   return true;
 }
@@ -144,6 +146,7 @@ std::optional<Configuration> plan_change(const JobLayout& layout, const Configur
   for (const Rank rank : change.failed_ranks) {
     next.shards.at(to_index(rank)).incarnation =
         current.get_placement(to_shard(rank)).incarnation + 1;
+    next.shards.at(to_index(rank)).has_moved = false;
   }
 
   const Topology topology(layout, next.members);
@@ -164,11 +167,33 @@ bool has_missing_copies(const JobLayout& layout, const Configuration& configurat
   });
 }
 
+std::vector<ShardLoad> count_loads(const JobLayout& layout, const Configuration& configuration) {
+  std::vector<ShardLoad> loads(layout.host_indices.size());
+  for (ShardId shard{0}; shard != configuration.get_metadata_shard(); shard = get_next(shard)) {
+    ++loads.at(to_index(configuration.get_primary(shard))).rank_count;
+    for (const Replica& replica : configuration.get_placement(shard).replicas)
+      ++loads.at(to_index(replica.node)).shard_count;
+  }
+  return loads;
+}
+
+std::vector<ShardLoad> count_loads_after_moves(const JobLayout& layout,
+                                               const Configuration& configuration) {
+  std::vector<ShardLoad> loads = count_loads(layout, configuration);
+  for (const auto& [rank, target] : configuration.moving_ranks) {
+    --loads[to_index(configuration.get_primary(to_shard(rank)))].rank_count;
+    ++loads[to_index(target)].rank_count;
+  }
+  return loads;
+}
+
 Configuration plan_withdrawal(const JobLayout& layout, const Configuration& current, NodeId node) {
   Configuration next{.epoch = get_next(current.epoch),
                      .state = current.state,
                      .members = current.members,
                      .shards = current.shards};
+  for (ShardPlacement& shard : next.shards)
+    std::erase_if(shard.replicas, [](const Replica& replica) { return !replica.is_in_sync; });
   const Topology topology(layout, current.members, node);
   const ShardNodes target = plan_target(topology, current.shards, true, node);
   add_joining_replicas(next.shards, target);
@@ -191,14 +216,16 @@ Configuration plan_completed_copies(const JobLayout& layout, const Configuration
     ShardPlacement& shard = next.shards[index];
     const NodeId old_primary = shard.replicas.front().node;
     // The target differs from the copied one if plan_change() had another `can_move_ranks`.
-    const bool is_copied =
-        std::all_of(target[index].begin(), target[index].end(),
-                    [&](NodeId node) { return has_replica_on(shard, node); }) &&
-        (target[index].front() == old_primary || may_change_primary(layout, current, index));
+    const bool is_copied = std::all_of(target[index].begin(), target[index].end(),
+                                       [&](NodeId node) { return has_replica_on(shard, node); }) &&
+                           (target[index].front() == old_primary ||
+                            may_become_primary(layout, current, index, target[index].front()));
     TIDEMARK_CHECK(is_copied || !withdrawing_node);
     set_in_sync_replicas(shard,
                          is_copied ? target[index] : select_existing_replicas(topology, shard));
-    if (shard.replicas.front().node != old_primary) ++shard.incarnation;
+    if (shard.replicas.front().node == old_primary) continue;
+    ++shard.incarnation;
+    shard.has_moved = true;
   }
   return next;
 }

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "common/memory_budget.h"
 #include "protocol/types/configuration.h"
 
 namespace tidemark {
@@ -20,7 +21,7 @@ struct JobLayout {
   // The number of ranks, at least 1, of each node that is not a spare. If empty, they are equal.
   std::vector<uint32_t> rank_counts;
   // If true, ranks move only in the successor of an epoch that has them in `moving_ranks`.
-  bool has_checkpoints = false;
+  bool prepares_moves = false;
 };
 
 struct MembershipChange {
@@ -44,7 +45,13 @@ std::optional<Configuration> plan_change(const JobLayout& layout, const Configur
 // Whether some shard has fewer in-sync replicas than the members allow.
 bool has_missing_copies(const JobLayout& layout, const Configuration& configuration);
 
-// Adds the joining replicas that let the member `node` leave without a shard losing a copy.
+// Both are indexed by NodeId, and include joining replicas. The second counts the moving ranks at
+// their targets.
+std::vector<ShardLoad> count_loads(const JobLayout& layout, const Configuration& configuration);
+std::vector<ShardLoad> count_loads_after_moves(const JobLayout& layout,
+                                               const Configuration& configuration);
+
+// Replaces the joining replicas by those that let the member `node` leave with every copy kept.
 // Requires that ranks can move, and that the other members supply as many machines as there are
 // copies.
 Configuration plan_withdrawal(const JobLayout& layout, const Configuration& current, NodeId node);

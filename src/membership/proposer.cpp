@@ -15,6 +15,9 @@ constexpr Duration kTimeoutBatchingDelay = 100ms;
 constexpr Duration kJoinBatchingDelay = 250ms;
 // Keeps the restart of moved ranks out of the step that a recovery has already delayed.
 constexpr Duration kMoveDelayAfterChange = 2s;
+// Each attempt copies shards and holds ranks, so this delay doubles up to about an hour.
+constexpr Duration kFirstMoveRetryDelay = 15s;
+constexpr uint32_t kMaxMoveRetryDoublingCount = 8;
 constexpr Duration kStoreRestorationTimeout = 30s;
 // Fallback proposers wait longer, so that during a store outage only the coordinator decides.
 constexpr Duration kResultRecordingTimeout = 2s;
@@ -225,11 +228,30 @@ JobRecord Proposer::plan_completion(bool can_move_ranks) const {
         fmt::format("; node {} stays out until it stops pausing", to_index(*node));
     record_eviction(record, *node, withdrawing->quarantine_ms);
   }
+  if (!can_move_ranks && !view_.record->configuration.moving_ranks.empty()) {
+    record.configuration.reason += "; the move of ranks is cancelled";
+    keep_cancelled_counts(record);
+    ++(withdrawing ? record.cancelled_withdrawal_count : record.cancelled_rebalancing_count);
+    record.could_move_ranks = false;
+  }
   return record;
+}
+
+bool Proposer::is_retry_due(uint32_t cancelled_count) const {
+  return cancelled_count == 0 ||
+         view_.now - change_time_ >=
+             kFirstMoveRetryDelay *
+                 (1 << std::min(cancelled_count - 1, kMaxMoveRetryDoublingCount));
+}
+
+void Proposer::keep_cancelled_counts(JobRecord& record) const {
+  record.cancelled_rebalancing_count = view_.record->cancelled_rebalancing_count;
+  record.cancelled_withdrawal_count = view_.record->cancelled_withdrawal_count;
 }
 
 // One node at a time, and none while a node is about to be evicted.
 std::optional<JobRecord> Proposer::plan_requested_withdrawal() const {
+  if (!is_retry_due(view_.record->cancelled_withdrawal_count)) return std::nullopt;
   for (const auto& [origin, request] : requests_) {
     if (!request.value.evictions.empty()) return std::nullopt;
   }
@@ -246,11 +268,14 @@ std::optional<JobRecord> Proposer::plan_requested_withdrawal() const {
     if (record.configuration.is_transitional()) {
       record.configuration.reason = "moving the shards of " + cause;
       record.withdrawing = {origin, withdrawal->quarantine_ms};
+      keep_cancelled_counts(record);
     } else {
       record.configuration = plan_completed_copies(layout, current, true, origin);
       record.configuration.reason = "evicted " + cause;
       record_eviction(record, origin, withdrawal->quarantine_ms);
     }
+    // The withdrawal may replace other moves.
+    record.could_move_ranks &= current.moving_ranks.empty();
     return record;
   }
   return std::nullopt;
@@ -338,7 +363,8 @@ std::optional<JobRecord> Proposer::plan_rebalancing() {
   const Configuration& current = view_.record->configuration;
   if (is_balance_verified_ || view_.record->could_move_ranks || !view_.is_job_restartable() ||
       current.members.front() != view_.options.self || current.state != JobState::active ||
-      current.is_transitional() || view_.now - change_time_ < kMoveDelayAfterChange) {
+      current.is_transitional() || view_.now - change_time_ < kMoveDelayAfterChange ||
+      !is_retry_due(view_.record->cancelled_rebalancing_count)) {
     return std::nullopt;
   }
   const MembershipChange change{.can_move_ranks = true};
@@ -349,7 +375,9 @@ std::optional<JobRecord> Proposer::plan_rebalancing() {
   is_balance_verified_ = next->shards == current.shards && next->moving_ranks.empty();
   if (is_balance_verified_) return std::nullopt;
   next->reason = "moving ranks to balance the nodes";
-  return create_record(std::move(*next), change);
+  JobRecord record = create_record(std::move(*next), change);
+  keep_cancelled_counts(record);
+  return record;
 }
 
 JobRecord Proposer::create_record(Configuration configuration,

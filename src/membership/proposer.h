@@ -59,6 +59,8 @@ class Proposer {
   JobRecord plan_completion(bool can_move_ranks) const;
   std::optional<JobRecord> plan_requested_withdrawal() const;
   std::optional<JobRecord> plan_rebalancing();
+  bool is_retry_due(uint32_t cancelled_count) const;
+  void keep_cancelled_counts(JobRecord& record) const;
   void record_eviction(JobRecord& record, NodeId node, uint64_t quarantine_ms) const;
   JobRecord create_record(Configuration configuration, const MembershipChange& change) const;
 

@@ -26,8 +26,10 @@ bool has_spare(const NodeView& view) {
 
 bool can_withdraw_node(const NodeView& view, NodeId node) {
   const Configuration& configuration = view.record->configuration;
+  // A move for balance lasts for as long as one of its ranks does not commit.
+  const bool is_rebalancing = !configuration.moving_ranks.empty() && !view.record->withdrawing;
   if (!view.is_job_restartable() || configuration.members.size() == 1 ||
-      configuration.is_transitional()) {
+      (configuration.is_transitional() && !is_rebalancing)) {
     return false;
   }
   const JobLayout& layout = view.options.layout;
@@ -43,6 +45,24 @@ bool can_withdraw_node(const NodeView& view, NodeId node) {
          withdrawn_count < std::max(1U, view.get_node_count() / kNodesPerUnreplacedWithdrawal);
 }
 
+// It assumes this node's limit everywhere. The targets of ranks check their own; see RankMoves.
+bool Withdrawal::has_memory_for_withdrawal() const {
+  const JobLayout& layout = view_.options.layout;
+  const Configuration& current = view_.record->configuration;
+  const std::vector<ShardLoad> loads = count_loads(layout, current);
+  const std::vector<ShardLoad> later_loads =
+      count_loads_after_moves(layout, plan_withdrawal(layout, current, view_.get_node()));
+  const uint64_t local_missing_bytes =
+      load_cost_.get_missing_bytes(loads[to_index(view_.get_node())]);
+  for (size_t index = 0; index < loads.size(); ++index) {
+    if (load_cost_.get_missing_bytes(later_loads[index]) >
+        std::max(local_missing_bytes, load_cost_.get_missing_bytes(loads[index]))) {
+      return false;
+    }
+  }
+  return true;
+}
+
 void Withdrawal::handle_tick() {
   request_.reset();
   const std::optional<PausePattern> pattern = view_.pauses.find_pattern(
@@ -56,7 +76,7 @@ void Withdrawal::handle_tick() {
     return reports_.contains(node) &&
            kMinPausedTimeRatio * reports_.at(node) <= pattern->paused_time;
   });
-  if (2 * healthy_count > sample.size()) {
+  if (has_memory_ && 2 * healthy_count > sample.size()) {
     request_ = {.paused_ms = to_milliseconds(pattern->paused_time),
                 .window_ms = to_milliseconds(pattern->window),
                 .quarantine_ms = to_milliseconds(
@@ -64,6 +84,7 @@ void Withdrawal::handle_tick() {
   }
   if (view_.now - query_time_ < kQueryInterval) return;
   query_time_ = view_.now;
+  has_memory_ = has_memory_for_withdrawal();
   reports_.clear();
   for (const NodeId node : sample) {
     view_.send_datagram(node, PauseQuery{to_milliseconds(pattern->window)});

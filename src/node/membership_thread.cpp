@@ -162,6 +162,10 @@ void MembershipThread::report_protection(bool is_protected) {
   asio::post(io_context_, [=, this] { service_.report_protection(is_protected); });
 }
 
+void MembershipThread::report_load_cost(const LoadCost& cost) {
+  asio::post(io_context_, [=, this] { service_.report_load_cost(cost); });
+}
+
 void MembershipThread::report_worker_failure(Rank rank, uint32_t incarnation) {
   asio::post(io_context_, [=, this] { service_.report_worker_failure(rank, incarnation); });
 }

@@ -41,6 +41,7 @@ class MembershipThread final : private ProtocolHost {
   // See MembershipService. Results are those of its latest tick.
   void report_worker_mode(bool is_restartable);
   void report_protection(bool is_protected);
+  void report_load_cost(const LoadCost& cost);
   bool has_initialized_workers() const;
   void report_worker_failure(Rank rank, uint32_t incarnation);
   void report_copies_complete(Epoch epoch, bool can_move_ranks);

@@ -65,12 +65,7 @@ MemoryController::MemoryController(const NodeOptions& options, int memory_descri
 }
 
 void MemoryController::handle_configuration(const Configuration& configuration) {
-  state_.load = {};
-  for (ShardId shard{0}; shard != configuration.get_metadata_shard(); shard = get_next(shard)) {
-    state_.load.rank_count += configuration.get_primary(shard) == options_.node ? 1 : 0;
-    state_.load.shard_count += std::ranges::count(configuration.get_placement(shard).replicas,
-                                                  options_.node, &Replica::node);
-  }
+  state_.load = count_loads(options_.layout, configuration)[to_index(options_.node)];
   state_.shape.node_count = std::min(configuration.members.size(),
                                      options_.addresses.size() - options_.layout.spare_count);
   is_root_ = configuration.get_primary(configuration.get_metadata_shard()) == options_.node;
@@ -145,6 +140,15 @@ MemoryDecision MemoryController::publish_limits() {
     next_trim_time_ = start + kTrimCostFactor * measure_processor_time(trim_process_heap);
   }
   return decision;
+}
+
+LoadCost MemoryController::get_load_cost() const {
+  const JobShape& shape = state_.shape;
+  const uint64_t private_bytes =
+      subtract_saturating(state_.untracked_child_bytes, budget_.get_etcd_bytes(shape));
+  return {
+      budget_.get_pool_bytes(shape, state_.load.rank_count + 1, 0), shape.get_shard_bytes(),
+      shape.get_rewrite_bytes() + private_bytes / std::max<uint64_t>(state_.load.rank_count, 1)};
 }
 
 bool MemoryController::is_diff_backlog_excessive() const {

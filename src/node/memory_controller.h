@@ -42,6 +42,10 @@ class MemoryController {
   // node's heap and the workers' arenas, and no account covers them.
   bool is_diff_backlog_excessive() const;
 
+  // What this node's shards and ranks take, with the programs' private memory.
+  LoadCost get_load_cost() const;
+  const ShardLoad& get_load() const { return state_.load; }
+
   bool is_sample_due() const { return Clock::now() >= next_sample_time_; }
   // Measures the node with all its descendant processes, and returns their bytes.
   uint64_t sample_memory();

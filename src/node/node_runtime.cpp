@@ -8,6 +8,7 @@
 
 #include "common/progress.h"
 #include "common/serialization.h"
+#include "node/move_requirements.h"
 #include "node/process_heap.h"
 
 namespace tidemark {
@@ -319,6 +320,7 @@ void NodeRuntime::schedule_tick() {
     if (!membership_.get_outage_reason()) workers_.advance_time(kTickInterval);
     replays_.handle_tick(kTickInterval);
     membership_.report_protection(!protocol_.has_unprotected_rank());
+    membership_.report_load_cost(memory_.get_load_cost());
     status_.handle_tick(Clock::now(), barrier_count_);
     schedule_tick();
   });
@@ -426,6 +428,22 @@ void NodeRuntime::report_diff_fallback(Rank rank, const std::string& reason) {
 }
 
 void NodeRuntime::report_missed_replay(Rank /*rank*/, const std::string& description) {
+  spdlog::warn("{}", description);
+}
+
+MoveRequirements NodeRuntime::get_move_requirements(Rank rank) {
+  const LoadCost cost = memory_.get_load_cost();
+  return {workers_.list_required_paths(rank), cost.shard_bytes, cost.rank_bytes,
+          cost.get_missing_bytes(memory_.get_load())};
+}
+
+std::string NodeRuntime::check_move_requirements(const MoveRequirements& requirements) {
+  return find_unmet_requirement(
+      requirements, options_.command.front(), memory_.get_load_cost().available_bytes,
+      count_loads_after_moves(options_.layout, *configuration_)[to_index(self_.node)]);
+}
+
+void NodeRuntime::report_cancelled_move(const std::string& description) {
   spdlog::warn("{}", description);
 }
 

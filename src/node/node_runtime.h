@@ -49,6 +49,9 @@ class NodeRuntime final : private NodeHost {
   void report_unprotected_rank(Rank rank, const std::string& reason) override;
   void report_diff_fallback(Rank rank, const std::string& reason) override;
   void report_missed_replay(Rank rank, const std::string& description) override;
+  MoveRequirements get_move_requirements(Rank rank) override;
+  std::string check_move_requirements(const MoveRequirements& requirements) override;
+  void report_cancelled_move(const std::string& description) override;
   void report_copies_complete(Epoch epoch, bool can_move_ranks) override;
   void report_race(const std::string& description) override;
   void end_job(int exit_status, const std::string& reason) override;

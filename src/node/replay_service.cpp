@@ -93,6 +93,8 @@ void ReplayService::handle_tick(Clock::duration interval) {
   for (const std::weak_ptr<DetachedReplay>& weak_replay : detached_replays_) {
     if (const auto replay = weak_replay.lock()) replay->advance_time(interval);
   }
+  for (const auto& on_tick : std::exchange(tick_callbacks_, {}))
+    protocol_.run_continuation(on_tick);
   record_disk_use();
 }
 
@@ -144,8 +146,18 @@ std::shared_ptr<void> ReplayService::start_detached_replay(
     const ReplayPlan& plan, std::vector<PageSet> pages,
     std::function<void(ReplayOutcome)> on_finished) {
   ++statistics_.detached_replay_count;
+  return start_process(plan, {plan.commit_count, true, std::move(pages)}, std::move(on_finished));
+}
+
+std::shared_ptr<void> ReplayService::start_trial_restore(
+    const ReplayPlan& plan, std::function<void(ReplayOutcome)> on_finished) {
+  return start_process(plan, {.is_detached = true}, std::move(on_finished));
+}
+
+std::shared_ptr<void> ReplayService::start_process(const ReplayPlan& plan, ReplaySettings settings,
+                                                   std::function<void(ReplayOutcome)> on_finished) {
   const auto replay = std::make_shared<DetachedReplay>(
-      context_, to_rank(plan.shard), ReplaySettings{plan.commit_count, true, std::move(pages)},
+      context_, to_rank(plan.shard), std::move(settings),
       [this, on_finished = std::move(on_finished)](ReplayOutcome outcome) {
         protocol_.run_continuation([&] { on_finished(std::move(outcome)); });
       });

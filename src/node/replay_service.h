@@ -47,6 +47,11 @@ class ReplayService final : public ReplayHost {
   std::shared_ptr<void> start_detached_replay(
       const ReplayPlan& plan, std::vector<PageSet> pages,
       std::function<void(ReplayOutcome)> on_finished) override;
+  std::shared_ptr<void> start_trial_restore(
+      const ReplayPlan& plan, std::function<void(ReplayOutcome)> on_finished) override;
+  void schedule_tick(std::function<void()> on_tick) override {
+    tick_callbacks_.push_back(std::move(on_tick));
+  }
 
  private:
   using Clock = std::chrono::steady_clock;
@@ -56,6 +61,8 @@ class ReplayService final : public ReplayHost {
   };
 
   void record_disk_use();
+  std::shared_ptr<void> start_process(const ReplayPlan& plan, ReplaySettings settings,
+                                      std::function<void(ReplayOutcome)> on_finished);
 
   const DetachedReplay::Context context_;
   NodeProtocol& protocol_;
@@ -68,6 +75,7 @@ class ReplayService final : public ReplayHost {
   // The callbacks of prepare_replay(), to which the store has weak references.
   std::map<Rank, std::shared_ptr<std::function<void(ReplayFiles)>>> preparations_;
   std::list<std::weak_ptr<DetachedReplay>> detached_replays_;
+  std::vector<std::function<void()>> tick_callbacks_;
   std::map<Rank, std::set<std::string>> logged_reasons_;
   std::set<Rank> unprotected_ranks_;
 };

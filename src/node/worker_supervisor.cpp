@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "common/memory_budget.h"
+#include "node/move_requirements.h"
 #include "node/process_launcher.h"
 
 namespace tidemark {
@@ -193,8 +194,10 @@ void WorkerSupervisor::handle_replay_report(Rank rank, const ReplayReport& repor
   Worker& worker = workers_.at(rank);
   if (const auto* failed = std::get_if<ReplayFailed>(&report))
     return fail_replay(rank, failed->reason);
-  if (const auto* output = std::get_if<HostLocalOutput>(&report))
+  if (const auto* output = std::get_if<HostLocalOutput>(&report)) {
+    worker.local_output_path = output->path;
     warn_of_local_file(rank, output->path);
+  }
   if (worker.watchdog) worker.watchdog->record_progress();
   if (!std::holds_alternative<ReplayStarted>(report)) return;
   if (worker.streams->has_filter(worker.channel->get_connected_process().process_id)) {
@@ -342,6 +345,16 @@ std::optional<Rank> WorkerSupervisor::find_uninitialized_worker(
       return rank;
   }
   return std::nullopt;
+}
+
+std::vector<std::string> WorkerSupervisor::list_required_paths(Rank rank) const {
+  std::vector<std::string> paths = options_.command;
+  if (const auto worker = workers_.find(rank); worker != workers_.end()) {
+    paths.push_back(worker->second.local_output_path);
+    std::ranges::copy(list_code_paths(worker->second.channel->get_connected_process().process_id),
+                      std::back_inserter(paths));
+  }
+  return select_regular_files(std::move(paths));
 }
 
 std::map<Rank, pid_t> WorkerSupervisor::get_process_ids() const {

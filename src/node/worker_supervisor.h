@@ -74,6 +74,8 @@ class WorkerSupervisor {
   // A worker that has run for `timeout` without calling tdm_init_worker, and does not replay.
   std::optional<Rank> find_uninitialized_worker(std::chrono::milliseconds timeout) const;
   std::map<Rank, pid_t> get_process_ids() const;
+  // See MoveRequirements::paths.
+  std::vector<std::string> list_required_paths(Rank rank) const;
 
  private:
   struct Worker {
@@ -91,6 +93,8 @@ class WorkerSupervisor {
     // See add_worker_environment().
     uint32_t slot_index = 0;
     bool has_replayed = false;
+    // From its HostLocalOutput.
+    std::string local_output_path;
     // It is set while the worker replays.
     std::optional<ReplayWatchdog> watchdog;
     bool is_initialized = false;

@@ -285,6 +285,8 @@ class Cluster::Node final : public MachineHost, public std::enable_shared_from_t
     schedule_action(kCopyTime, [epoch](Node& node) {
       const Configuration& configuration = *node.configuration_;
       if (configuration.epoch != epoch) return;
+      if (!configuration.moving_ranks.empty() && !node.cluster_.options_.are_moves_completed)
+        return;
       for (const Member& member : configuration.members) {
         const Node* peer = node.find_node(member);
         if (peer == nullptr || !peer->configuration_ || peer->configuration_->epoch != epoch) {

@@ -21,6 +21,8 @@ struct ClusterOptions {
   // long.
   Duration max_contact_delay{};
   bool is_resuming = false;
+  // Whether moving ranks take their checkpoints.
+  bool are_moves_completed = true;
 };
 
 enum class StoreState { available, failing, hung, delaying_swaps, restoring };

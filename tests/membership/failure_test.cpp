@@ -386,7 +386,7 @@ TEST_P(Failure, ThirdCopyBlocksTheJobOnlyWhileTheStoreIsRestoring) {
 
 TEST_P(Failure, TheThirdCopyDoesNotWaitForTheCheckpointsOfMovingRanks) {
   JobLayout layout = create_layout(6, 5, 3, 1);
-  layout.has_checkpoints = true;
+  layout.prepares_moves = true;
   Cluster& cluster = start_job({layout});
   cluster.kill_node(1);
   const auto has_moving_ranks = [&] { return !cluster.get_configuration().moving_ranks.empty(); };

@@ -143,5 +143,55 @@ TEST(Withdrawal, BackOffDecaysWhileANodeIsHealthy) {
   }
 }
 
+JobLayout create_layout_with_prepared_moves(uint32_t node_count, uint32_t spare_count) {
+  JobLayout layout = create_layout(node_count, node_count - spare_count, 2, spare_count);
+  layout.prepares_moves = true;
+  return layout;
+}
+
+TEST(Withdrawal, NodeStaysIfTheOthersLackTheMemoryForItsShare) {
+  for (const uint32_t spare_count : {0, 1}) {
+    for (const uint64_t available_bytes : {4, 5, 100}) {
+      Cluster cluster({create_layout_with_prepared_moves(4, spare_count)});
+      cluster.start_job();
+      // One rank and two shards need 5 bytes.
+      cluster.get_machine(1).report_load_cost({available_bytes, 1, 3});
+      repeat_pauses(cluster, {1}, 500ms, 1s, 20);
+      EXPECT_EQ(cluster.get_absent_nodes().size(), spare_count == 1 || available_bytes == 100);
+    }
+  }
+}
+
+TEST(Withdrawal, ReplacesAMoveThatWaitsForACheckpoint) {
+  Cluster cluster(
+      {.layout = create_layout_with_prepared_moves(6, 1), .are_moves_completed = false});
+  cluster.start_job();
+  cluster.kill_node(1);
+  ASSERT_TRUE(
+      cluster.run_until([&] { return !cluster.get_configuration().moving_ranks.empty(); }, 10s));
+  repeat_pauses(cluster, {3}, 500ms, 1s, 20);
+  EXPECT_THAT(cluster.get_configuration().reason, HasSubstr("moving the shards of node 3"));
+}
+
+// The cluster reports that no rank can move.
+TEST(Withdrawal, CancelledAttemptsAreRepeatedWithGrowingDelays) {
+  Cluster cluster({.layout = create_layout_with_prepared_moves(4, 1), .is_restartable = false});
+  cluster.start_job();
+  cluster.get_machine(0).report_worker_mode(true);
+  repeat_pauses(cluster, {1}, 500ms, 1s, 100);
+  EXPECT_THAT(cluster.get_absent_nodes(), IsEmpty());
+  EXPECT_EQ(cluster.get_records().back().record->cancelled_withdrawal_count, 3);
+}
+
+TEST(Withdrawal, MoveIsNoFailureOfTheRank) {
+  Cluster cluster({create_layout_with_prepared_moves(4, 1)});
+  cluster.start_job();
+  repeat_pauses(cluster, {1}, 500ms, 1s, 10);
+  EXPECT_TRUE(cluster.get_configuration().shards[1].has_moved);
+  cluster.kill_node(3);
+  cluster.run_for(500ms);
+  EXPECT_FALSE(cluster.get_configuration().shards[1].has_moved);
+}
+
 }  // namespace
 }  // namespace tidemark::membership

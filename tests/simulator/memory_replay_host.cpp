@@ -120,6 +120,27 @@ std::shared_ptr<void> MemoryReplayHost::start_detached_replay(
     loop_.count_branch("unsent: failed audit");
     outcome.error = "its replay diverged";
   }
+  return schedule_outcome(std::move(outcome), std::move(on_finished));
+}
+
+std::shared_ptr<void> MemoryReplayHost::start_trial_restore(
+    const ReplayPlan& plan, std::function<void(ReplayOutcome)> on_finished) {
+  ReplayOutcome outcome{get_storage_error(plan.shard)};
+  // A commit checkpoint is taken before its commit.
+  if (plan.commit_count > 1) loop_.report_violation("moves", "a held rank has committed");
+  replay_rank(plan);
+  if (loop_.get_random().draw_chance(scenario_.checkpoints->divergence_percent))
+    outcome.error = "its checkpoint cannot be restored";
+  return schedule_outcome(std::move(outcome), std::move(on_finished));
+}
+
+void MemoryReplayHost::schedule_tick(std::function<void()> on_tick) {
+  handlers_.schedule_continuation(loop_.draw_delay(scenario_.timing.bulk_delay),
+                                  std::move(on_tick));
+}
+
+std::shared_ptr<void> MemoryReplayHost::schedule_outcome(
+    ReplayOutcome outcome, std::function<void(ReplayOutcome)> on_finished) {
   const auto handle = std::make_shared<bool>();
   handlers_.schedule_continuation(loop_.draw_delay(scenario_.timing.bulk_delay),
                                   [on_finished, outcome, weak_handle = std::weak_ptr(handle)] {

@@ -40,6 +40,9 @@ class MemoryReplayHost final : public ReplayHost {
   std::shared_ptr<void> start_detached_replay(
       const ReplayPlan& plan, std::vector<PageSet> pages,
       std::function<void(ReplayOutcome)> on_finished) override;
+  std::shared_ptr<void> start_trial_restore(
+      const ReplayPlan& plan, std::function<void(ReplayOutcome)> on_finished) override;
+  void schedule_tick(std::function<void()> on_tick) override;
 
  private:
   struct StoredCheckpoint {
@@ -52,6 +55,8 @@ class MemoryReplayHost final : public ReplayHost {
   };
 
   Ticks draw_disk_delay() { return loop_.draw_delay(scenario_.timing.channel_delay); }
+  std::shared_ptr<void> schedule_outcome(ReplayOutcome outcome,
+                                         std::function<void(ReplayOutcome)> on_finished);
   // Returns false if the shard has a storage error, which this call may cause.
   bool begin_write(ShardId shard);
 

@@ -44,7 +44,7 @@ NodeOptions make_node_options(const JobDescription& job, NodeId node,
   options.layout.rank_counts = job.rank_counts;
   options.layout.replica_count = job.replica_count;
   options.layout.spare_count = job.spare_count;
-  options.layout.has_checkpoints = job.restart.mode == RestartMode::automatic;
+  options.layout.prepares_moves = true;
   options.layout.host_indices = get_host_indices(job.addresses);
   options.key = get_job_key(job);
   options.is_encrypted = job.is_encrypted;

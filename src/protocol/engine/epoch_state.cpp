@@ -35,7 +35,6 @@ EpochState::EpochState(NodeState& node)
                            [this] {
                              is_running_ = true;
                              replay_.start_epoch();
-                             moves_.start_epoch();
                              checkpoints_.resume_transfers();
                              requests_.resume_workers();
                            });

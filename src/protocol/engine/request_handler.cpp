@@ -13,6 +13,13 @@ bool is_synchronization(const WorkerRequest& request) {
          std::holds_alternative<CancelRequest>(request);
 }
 
+bool is_allowed_during_hold(const WorkerRequest& request) {
+  return std::holds_alternative<FetchRequest>(request) ||
+         std::holds_alternative<StageRequest>(request) ||
+         std::holds_alternative<DrainRequest>(request) ||
+         std::holds_alternative<DropRequest>(request);
+}
+
 // Returns a file whose code differs from that of the rank's first process. Hosts may differ from
 // the start, so the first processes of the other ranks on this node count too.
 std::optional<std::string> find_changed_code(const ReplicaSet& replicas, Rank rank,
@@ -68,6 +75,7 @@ void RequestHandler::resume_synchronization(Rank rank) {
 
 bool RequestHandler::must_wait(Rank rank, const WorkerRequest& request) {
   if (is_degraded() && is_synchronization(request)) return true;
+  if (!is_allowed_during_hold(request) && checkpoints_.is_held(rank)) return true;
   if (std::holds_alternative<UnprotectRequest>(request))
     return checkpoints_.is_protection_pinned(rank);
   if (const auto* checkpoint = std::get_if<CheckpointRequest>(&request))

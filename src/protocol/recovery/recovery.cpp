@@ -115,7 +115,8 @@ void Recovery::record_failures() {
               replica.get_record().mode == RankMode::plain ? "is lost" : "starts again in main",
               restart.explain_missing_protection()));
     }
-    components_.replicator.append_entry(shard, FailureEntry{placement.incarnation});
+    components_.replicator.append_entry(shard,
+                                        FailureEntry{placement.incarnation, placement.has_moved});
   }
 }
 

@@ -111,7 +111,9 @@ struct CollectCombinedEntry {
 // its reserved locks and the others are free. Otherwise all its locks become orphans.
 struct FailureEntry {
   uint32_t incarnation = 0;
-  TIDEMARK_FIELDS(incarnation)
+  // See ShardPlacement::has_moved.
+  bool is_move = false;
+  TIDEMARK_FIELDS(incarnation, is_move)
 };
 
 struct ClearOrphanEntry {

@@ -58,7 +58,7 @@ void ShardReplica::execute(const FailureEntry& entry) {
   RestartState& restart = header_.restart;
   staged_ = {};
   record.incarnation = entry.incarnation;
-  ++record.restarts_since_commit;
+  if (!entry.is_move) ++record.restarts_since_commit;
   // A replay may leave the path on which the dead worker took this checkpoint.
   restart.pending.reset();
   const bool can_replay = record.state == RankState::alive && restart.selected;

@@ -39,7 +39,7 @@ void Checkpoints::add_inputs(Rank rank, InputLogRequest request) {
 
 bool Checkpoints::has_input_backlog(Rank rank) const {
   const auto size = unacknowledged_input_sizes_.find(rank);
-  return node_.replay_host->has_input_backlog() ||
+  return node_.replay_host->has_input_backlog() || is_held(rank) ||
          (size != unacknowledged_input_sizes_.end() &&
           size->second > node_.options.max_unacknowledged_input_bytes);
 }
@@ -51,6 +51,14 @@ void Checkpoints::add_checkpoint(Rank rank, const CheckpointRequest& request) {
       shard, CheckpointEntry{request.size_bytes, request.streams, request.is_part_of_commit});
   node_.replay_host->adopt_checkpoint(shard, get_state(shard).pending->id);
   transfers_.send_pending(shard);
+  if (!holds_.contains(rank)) return;
+  holds_[rank] = get_state(shard).pending->id;
+  node_.defer_continuation([this, rank] { on_change_(rank); });
+}
+
+void Checkpoints::release_hold(Rank rank) {
+  if (has_hold(rank)) node_.defer_continuation([this, rank] { on_change_(rank); });
+  holds_.erase(rank);
 }
 
 void Checkpoints::remove_protection(Rank rank, const std::string& reason, Continuation on_removed) {

@@ -11,7 +11,8 @@ namespace tidemark {
 // CheckpointTransfers), after the CheckpointEntry that starts its input log.
 class Checkpoints {
  public:
-  // `on_change` runs after the event in which a rank's checkpoint was discarded.
+  // `on_change` runs after the event in which a rank's checkpoint was discarded, or its hold began
+  // or ended.
   Checkpoints(const Endpoint<RestartMessage>& node, ReplicatedLog& log,
               CheckpointTransfers& transfers, std::function<void(Rank)> on_change)
       : node_(node),
@@ -41,7 +42,18 @@ class Checkpoints {
   // Until the epoch ends, only a failed replay removes the rank's protection. Its UnprotectRequest
   // must wait.
   void pin_protection(Rank rank) { pinned_ranks_.insert(rank); }
+  void unpin_protection(Rank rank) { pinned_ranks_.erase(rank); }
   bool is_protection_pinned(Rank rank) const { return pinned_ranks_.contains(rank); }
+
+  // Holds the rank at its next checkpoint: every request that a replay would have to repeat then
+  // waits, until release_hold() or the end of the epoch. Returns that checkpoint once it exists.
+  std::optional<CheckpointId> request_hold(Rank rank) { return holds_[rank]; }
+  void release_hold(Rank rank);
+  bool has_hold(Rank rank) const { return holds_.contains(rank) && holds_.at(rank); }
+  // A hold at a commit checkpoint begins after its commit.
+  bool is_held(Rank rank) const {
+    return has_hold(rank) && !get_state(to_shard(rank)).has_pending_commit_checkpoint();
+  }
 
   // Whether the pending checkpoint is on its way to the backups. A newer one would only delay it.
   bool is_transferring(Rank rank) const { return get_state(to_shard(rank)).pending.has_value(); }
@@ -71,6 +83,7 @@ class Checkpoints {
   const std::function<void(Rank)> on_change_;
   std::map<Rank, uint64_t> unacknowledged_input_sizes_;
   std::set<Rank> pinned_ranks_;
+  std::map<Rank, std::optional<CheckpointId>> holds_;
   // The ranks whose UnprotectEntry waits for a commit.
   std::multiset<Rank> removals_;
 };

@@ -5,6 +5,7 @@
 #include <variant>
 
 #include "protocol/replication/log_entry.h"
+#include "protocol/types/move_requirements.h"
 
 namespace tidemark {
 
@@ -41,12 +42,37 @@ struct MoveQuery {
   TIDEMARK_FIELDS(is_final)
 };
 
+enum class MoveReadiness : uint8_t { ready, preparing, immovable };
+
 struct MoveAnswer {
-  bool can_move_ranks = false;
-  TIDEMARK_FIELDS(can_move_ranks)
+  MoveReadiness readiness = MoveReadiness::immovable;
+  TIDEMARK_FIELDS(readiness)
 };
 
-using RestartMessage = std::variant<CheckpointCopyStart, CheckpointPart, CheckpointPartAck,
-                                    StorageFailed, MoveQuery, MoveAnswer>;
+struct MoveTrialSubject {
+  Rank rank{};
+  // Nothing for a rank that moves by starting again in main.
+  std::optional<CheckpointId> checkpoint;
+  bool operator==(const MoveTrialSubject&) const = default;
+  TIDEMARK_FIELDS(rank, checkpoint)
+};
+
+// From the primary of a moving rank to its target.
+struct MoveTrial {
+  MoveTrialSubject subject;
+  MoveRequirements requirements;
+  TIDEMARK_FIELDS(subject, requirements)
+};
+
+struct MoveTrialResult {
+  MoveTrialSubject subject;
+  // Why the rank could not continue on the sender. It is empty after a success.
+  std::string error;
+  TIDEMARK_FIELDS(subject, error)
+};
+
+using RestartMessage =
+    std::variant<CheckpointCopyStart, CheckpointPart, CheckpointPartAck, StorageFailed, MoveQuery,
+                 MoveAnswer, MoveTrial, MoveTrialResult>;
 
 }  // namespace tidemark

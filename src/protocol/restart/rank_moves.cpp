@@ -1,14 +1,18 @@
 #include "protocol/restart/rank_moves.h"
 
-namespace tidemark {
+#include <fmt/format.h>
 
-void RankMoves::start_epoch() {
-  for (const Rank rank : node_.configuration->moving_ranks) {
-    if (!node_.is_primary(to_shard(rank))) continue;
-    start_indices_[rank] = log_.get_replicas().get_replica(to_shard(rank)).get_log_index();
-    if (get_readiness(rank) == Readiness::awaiting_checkpoint) request_checkpoint_(rank);
-  }
-}
+namespace tidemark {
+namespace {
+
+// These count the ticks of ReplayHost::schedule_tick(). The first timeout doubles with each expiry.
+constexpr unsigned kFirstHoldTickCount = 10;
+constexpr unsigned kMaxExpiryCount = 4;
+// A healthy job must not wait longer for a membership store that is down. If the store moves the
+// ranks later, they replay like failed ones.
+constexpr unsigned kConfirmedHoldTickCount = 300;
+
+}  // namespace
 
 void RankMoves::handle_copies_complete(bool can_move_ranks) {
   if (can_move_ranks && !node_.configuration->moving_ranks.empty()) return send_queries(false);
@@ -17,66 +21,171 @@ void RankMoves::handle_copies_complete(bool can_move_ranks) {
 
 void RankMoves::send_queries(bool is_final) {
   std::set<NodeId> nodes;
-  for (const Rank rank : node_.configuration->moving_ranks) {
+  for (const auto& [rank, target] : node_.configuration->moving_ranks) {
     nodes.insert(node_.get_primary(to_shard(rank)));
   }
   is_final_round_ = is_final;
+  readiness_ = MoveReadiness::ready;
   missing_answer_count_ = nodes.size();
   for (const NodeId node : nodes) node_.send_message(node, MoveQuery{is_final});
 }
 
 void RankMoves::handle_message(NodeId /*source*/, const MoveAnswer& answer) {
-  can_move_ranks_ &= answer.can_move_ranks;
-  if (--missing_answer_count_ != 0) return;
-  if (can_move_ranks_ && !is_final_round_) return send_queries(true);
-  node_.host.report_copies_complete(node_.configuration->epoch, can_move_ranks_);
-}
-
-RankMoves::Readiness RankMoves::get_readiness(Rank rank) const {
-  const ShardReplica& replica = log_.get_replicas().get_replica(to_shard(rank));
-  const RestartState& restart = replica.get_restart_state();
-  if (replica.get_record().state != RankState::alive || !restart.takes_checkpoints) {
-    return Readiness::ready;
+  if (readiness_ == MoveReadiness::immovable) return;
+  readiness_ = std::max(readiness_, answer.readiness);
+  if (readiness_ != MoveReadiness::immovable) {
+    if (--missing_answer_count_ != 0) return;
+    if (readiness_ == MoveReadiness::preparing) return send_queries(false);
+    if (!is_final_round_) return send_queries(true);
   }
-  if (checkpoints_.is_removing_protection(rank)) return Readiness::immovable;
-  if (!restart.selected) {
-    if (restart.pending || restart.unprotected_reason.empty())
-      return Readiness::awaiting_checkpoint;
-    // A restartable program that allows no checkpoint at all moves as with --restart phases.
-    const bool uses_phases =
-        replica.get_record().mode == RankMode::restartable && restart.selected_count == 0;
-    return uses_phases ? Readiness::ready : Readiness::immovable;
-  }
-  const bool is_fresh = to_index(restart.selected->id) > start_indices_.at(rank);
-  return is_fresh ? Readiness::ready : Readiness::awaiting_checkpoint;
-}
-
-void RankMoves::handle_rank_change() {
-  if (!waiting_root_) return;
-  Readiness readiness = Readiness::ready;
-  for (const auto& [rank, index] : start_indices_) {
-    if (get_readiness(rank) == Readiness::awaiting_checkpoint) request_checkpoint_(rank);
-    readiness = std::max(readiness, get_readiness(rank));
-  }
-  if (readiness == Readiness::awaiting_checkpoint) return;
-  node_.send_message(*std::exchange(waiting_root_, std::nullopt),
-                     MoveAnswer{readiness == Readiness::ready});
+  node_.host.report_copies_complete(node_.configuration->epoch, readiness_ == MoveReadiness::ready);
 }
 
 void RankMoves::handle_message(NodeId source, const MoveQuery& query) {
-  if (!query.is_final) {
-    waiting_root_ = source;
-    return handle_rank_change();
-  }
-  MoveAnswer answer{true};
+  waiting_root_ = source;
   std::vector<ShardId> shards;
-  for (const auto& [rank, index] : start_indices_) {
-    answer.can_move_ranks &= get_readiness(rank) == Readiness::ready;
-    checkpoints_.pin_protection(rank);
+  for (const auto& [rank, target] : node_.configuration->moving_ranks) {
+    if (!node_.is_primary(to_shard(rank))) continue;
+    moves_.try_emplace(rank, Move{target});
+    checkpoints_.unpin_protection(rank);
     shards.push_back(to_shard(rank));
   }
+  if (phase_ != Phase::cancelled) phase_ = Phase::preparing;
+  if (!query.is_final) return handle_rank_change();
+  if (const MoveReadiness readiness = advance_moves(); readiness != MoveReadiness::ready)
+    return send_answer(readiness);
+  phase_ = Phase::confirmed;
+  idle_tick_count_ = 0;
+  waiting_root_.reset();
+  for (const auto& [rank, move] : moves_) checkpoints_.pin_protection(rank);
   // The next epoch may lack this node's copy of the SelectCheckpointEntry.
-  log_.await_replication(shards, [this, source, answer] { node_.send_message(source, answer); });
+  log_.await_replication(
+      shards, [this, source] { node_.send_message(source, MoveAnswer{MoveReadiness::ready}); });
+}
+
+void RankMoves::send_answer(MoveReadiness readiness) {
+  if (const auto root = std::exchange(waiting_root_, std::nullopt))
+    node_.send_message(*root, MoveAnswer{readiness});
+}
+
+void RankMoves::handle_rank_change() {
+  if (phase_ == Phase::idle || phase_ == Phase::confirmed) return;
+  const MoveReadiness readiness = advance_moves();
+  if (readiness != MoveReadiness::preparing) send_answer(readiness);
+}
+
+MoveReadiness RankMoves::advance_moves() {
+  MoveReadiness readiness = MoveReadiness::ready;
+  for (auto& [rank, move] : moves_) {
+    if (phase_ == Phase::cancelled) return MoveReadiness::immovable;
+    readiness = std::max(readiness, advance_move(rank, move));
+  }
+  return readiness;
+}
+
+MoveReadiness RankMoves::advance_move(Rank rank, Move& move) {
+  const CommitRecord& record = get_replica(rank).get_record();
+  const RestartState& restart = get_replica(rank).get_restart_state();
+  if (record.state != RankState::alive) return MoveReadiness::ready;
+  const bool is_unprotected = !restart.get_newest() && !restart.unprotected_reason.empty();
+  // A restartable program that allows no checkpoint at all moves as with --restart phases.
+  if (!restart.takes_checkpoints ||
+      (is_unprotected && record.mode == RankMode::restartable && restart.selected_count == 0)) {
+    checkpoints_.release_hold(rank);
+    return advance_trial(move, {rank});
+  }
+  if (is_unprotected || checkpoints_.is_removing_protection(rank)) {
+    cancel_moves(rank, "it is not protected");
+    return MoveReadiness::immovable;
+  }
+  const std::optional<CheckpointId> checkpoint = checkpoints_.request_hold(rank);
+  if (!checkpoint) {
+    request_checkpoint_(rank);
+    return MoveReadiness::preparing;
+  }
+  schedule_tick();
+  if (!restart.selected || restart.selected->id != checkpoint) return MoveReadiness::preparing;
+  return advance_trial(move, {rank, checkpoint});
+}
+
+MoveReadiness RankMoves::advance_trial(Move& move, const MoveTrialSubject& subject) {
+  if (move.trial != subject) {
+    move = {move.target, subject};
+    log_.await_replication({to_shard(subject.rank)}, [this, subject, target = move.target] {
+      node_.send_message(target,
+                         MoveTrial{subject, node_.host.get_move_requirements(subject.rank)});
+    });
+  }
+  return move.has_passed_trial ? MoveReadiness::ready : MoveReadiness::preparing;
+}
+
+void RankMoves::handle_message(NodeId source, const MoveTrial& trial) {
+  const auto send_result = [this, source, subject = trial.subject](std::string error) {
+    node_.send_message(source, MoveTrialResult{subject, std::move(error)});
+  };
+  const auto& [rank, checkpoint] = trial.subject;
+  std::string error = node_.host.check_move_requirements(trial.requirements);
+  if (!error.empty() || !checkpoint) return send_result(std::move(error));
+  const RestartState& restart = get_replica(rank).get_restart_state();
+  if (!restart.selected || restart.selected->id != checkpoint)
+    return send_result("its checkpoint has been discarded");
+  running_trials_[rank] = node_.replay_host->start_trial_restore(
+      restart.plan_replay(to_shard(rank), get_replica(rank).get_record().interval),
+      [send_result](ReplayOutcome outcome) { send_result(std::move(outcome.error)); });
+}
+
+void RankMoves::handle_message(NodeId /*source*/, const MoveTrialResult& result) {
+  Move& move = moves_.at(result.subject.rank);
+  if (phase_ != Phase::preparing || move.trial != result.subject) return;
+  move.has_passed_trial = result.error.empty();
+  if (!move.has_passed_trial) cancel_moves(result.subject.rank, result.error);
+  handle_rank_change();
+}
+
+void RankMoves::cancel_moves(Rank rank, const std::string& reason) {
+  phase_ = Phase::cancelled;
+  release_holds();
+  node_.host.report_cancelled_move(
+      fmt::format("rank {} stays on node {} and does not move to "
+                  "node {}: {}",
+                  to_index(rank), to_index(node_.self), to_index(moves_.at(rank).target), reason));
+}
+
+void RankMoves::release_holds() {
+  for (const auto& [rank, move] : moves_) checkpoints_.release_hold(rank);
+  busy_tick_count_ = idle_tick_count_ = 0;
+}
+
+void RankMoves::schedule_tick() {
+  if (std::exchange(is_tick_scheduled_, true)) return;
+  node_.replay_host->schedule_tick([this, lifetime = std::weak_ptr(lifetime_)] {
+    if (!lifetime.expired()) handle_tick();
+  });
+}
+
+void RankMoves::handle_tick() {
+  is_tick_scheduled_ = false;
+  std::optional<Rank> held_rank;
+  bool is_busy = false;
+  for (const auto& [rank, move] : moves_) {
+    if (!checkpoints_.has_hold(rank)) continue;
+    held_rank = rank;
+    is_busy |= checkpoints_.is_transferring(rank) || !move.has_passed_trial;
+  }
+  if (!held_rank) return;
+  ++(is_busy ? busy_tick_count_ : idle_tick_count_);
+  // The transfers and the trials of the other nodes take about as long as the local ones.
+  const unsigned max_tick_count = phase_ == Phase::confirmed
+                                      ? kConfirmedHoldTickCount
+                                      : (kFirstHoldTickCount << expiry_count_) + busy_tick_count_;
+  if (idle_tick_count_ < max_tick_count) return schedule_tick();
+  if (phase_ == Phase::preparing && ++expiry_count_ == kMaxExpiryCount) {
+    cancel_moves(*held_rank,
+                 "the other moving ranks took no checkpoint while it waited at its own");
+  } else {
+    release_holds();
+  }
+  handle_rank_change();
 }
 
 }  // namespace tidemark

@@ -6,11 +6,14 @@ namespace tidemark {
 
 // Prepares the Configuration::moving_ranks of one epoch, once its shard copies are complete.
 //
-// A move is a failure that the job causes itself, so it must never lose a rank. The root therefore
-// asks the nodes of those ranks twice. They first answer when each rank has a fresh checkpoint on
-// all its replicas. With their second answer they promise to keep that protection until the epoch
-// ends. The promise may block a rank, and so cannot be part of the first answer: another rank may
-// need this one's progress to reach its own checkpoint.
+// A move is a failure that the job causes itself, so it must never lose a rank. Each rank is
+// therefore held at its next checkpoint, which leaves no commit or output to replay, and its target
+// tries to restore that checkpoint while the old process still exists.
+//
+// The root asks the ranks' nodes twice. They first answer when all their trials have succeeded. A
+// rank may need the progress of a held one to reach its own checkpoint, so holds expire and begin
+// again. With its second answer, a node confirms its holds, and promises to keep the ranks
+// protected until the epoch ends.
 class RankMoves {
  public:
   RankMoves(const Endpoint<RestartMessage>& node, ReplicatedLog& log, Checkpoints& checkpoints,
@@ -20,8 +23,6 @@ class RankMoves {
         checkpoints_(checkpoints),
         request_checkpoint_(std::move(request_checkpoint)) {}
 
-  // After recovery: a checkpoint is fresh if it is taken after this call, which asks for those.
-  void start_epoch();
   // At the root. Leads to JobHost::report_copies_complete().
   void handle_copies_complete(bool can_move_ranks);
   // The checkpoint or the state of a local rank has changed.
@@ -29,25 +30,57 @@ class RankMoves {
 
   void handle_message(NodeId source, const MoveQuery& query);
   void handle_message(NodeId source, const MoveAnswer& answer);
+  void handle_message(NodeId source, const MoveTrial& trial);
+  void handle_message(NodeId source, const MoveTrialResult& result);
 
  private:
-  enum class Readiness : uint8_t { ready, awaiting_checkpoint, immovable };
+  enum class Phase : uint8_t { idle, preparing, confirmed, cancelled };
+  struct Move {
+    NodeId target{};
+    // The latest trial, and whether it has succeeded.
+    std::optional<MoveTrialSubject> trial;
+    bool has_passed_trial = false;
+  };
 
-  Readiness get_readiness(Rank rank) const;
+  const ShardReplica& get_replica(Rank rank) const {
+    return log_.get_replicas().get_replica(to_shard(rank));
+  }
   void send_queries(bool is_final);
+  void send_answer(MoveReadiness readiness);
+
+  // Takes the next step for each local move, and returns the state of the least ready one.
+  MoveReadiness advance_moves();
+  MoveReadiness advance_move(Rank rank, Move& move);
+  MoveReadiness advance_trial(Move& move, const MoveTrialSubject& subject);
+  void cancel_moves(Rank rank, const std::string& reason);
+  void release_holds();
+  void schedule_tick();
+  void handle_tick();
 
   const Endpoint<RestartMessage>& node_;
   ReplicatedLog& log_;
   Checkpoints& checkpoints_;
   const std::function<void(Rank)> request_checkpoint_;
-  // For each local moving rank, the index of its log at the start of the epoch.
-  std::map<Rank, uint64_t> start_indices_;
-  // The root, while it waits for this node's first answer.
+  // The host's callbacks have weak references to this, because they may outlive the epoch.
+  const std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
+
+  // These are the state of the node that runs moving ranks.
+  std::map<Rank, Move> moves_;
+  Phase phase_ = Phase::idle;
+  // The root, while it waits for this node's answer.
   std::optional<NodeId> waiting_root_;
+  bool is_tick_scheduled_ = false;
+  // The ticks since the holds began in which a local transfer or trial ran, and the other ones.
+  unsigned busy_tick_count_ = 0;
+  unsigned idle_tick_count_ = 0;
+  unsigned expiry_count_ = 0;
+
+  // The state of a target.
+  std::map<Rank, std::shared_ptr<void>> running_trials_;
 
   // These are the state of the root.
   bool is_final_round_ = false;
-  bool can_move_ranks_ = true;
+  MoveReadiness readiness_ = MoveReadiness::ready;
   size_t missing_answer_count_ = 0;
 };
 

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <compare>
 #include <cstdint>
+#include <map>
 #include <span>
 #include <string>
 #include <vector>
@@ -36,8 +37,10 @@ struct ShardPlacement {
   std::vector<Replica> replicas;
   // Increases when the rank's worker dies or its primary changes.
   uint32_t incarnation = 0;
+  // Whether its last increase was a planned move instead of a failure.
+  bool has_moved = false;
   bool operator==(const ShardPlacement&) const = default;
-  TIDEMARK_FIELDS(replicas, incarnation)
+  TIDEMARK_FIELDS(replicas, incarnation, has_moved)
 };
 
 enum class JobState : uint8_t {
@@ -61,8 +64,8 @@ struct Configuration {
   // A shard or the membership store would not survive another failure. Workers start, fetch and
   // stage, but acquires, releases and barriers wait for the successor epoch (P1, P5).
   bool is_degraded = false;
-  // In a job with checkpoints: the only ranks that the successor may move to another primary.
-  std::vector<Rank> moving_ranks;
+  // The only ranks that the successor may move to another primary, with those primaries.
+  std::map<Rank, NodeId> moving_ranks;
 
   uint32_t get_worker_count() const { return static_cast<uint32_t>(shards.size() - 1); }
   ShardId get_metadata_shard() const { return ShardId{get_worker_count()}; }

@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "protocol/types/move_requirements.h"
 #include "protocol/types/replay_host.h"
 
 namespace tidemark {
@@ -27,6 +28,14 @@ class JobHost {
   virtual void report_diff_fallback(Rank /*rank*/, const std::string& /*reason*/) {}
   // A failed rank that takes checkpoints is lost or starts again in main, as `description` says.
   virtual void report_missed_replay(Rank /*rank*/, const std::string& /*description*/) {}
+
+  // For a local rank that is to move.
+  virtual MoveRequirements get_move_requirements(Rank /*rank*/) { return {}; }
+  // Returns why this node cannot take the ranks that the epoch moves to it, or an empty string.
+  virtual std::string check_move_requirements(const MoveRequirements& /*requirements*/) {
+    return {};
+  }
+  virtual void report_cancelled_move(const std::string& /*description*/) {}
 
   // All joining replicas of `epoch` are complete, and may be in-sync in its successor.
   // `can_move_ranks` says that the ranks may be restarted on other replicas.

@@ -103,6 +103,12 @@ class ReplayHost {
   [[nodiscard]] virtual std::shared_ptr<void> start_detached_replay(
       const ReplayPlan& plan, std::vector<PageSet> pages,
       std::function<void(ReplayOutcome)> on_finished) = 0;
+  // The same, but it only restores the plan's checkpoint, and checks that its files can be opened.
+  // The process sees it as a detached replay without commits and pages.
+  [[nodiscard]] virtual std::shared_ptr<void> start_trial_restore(
+      const ReplayPlan& plan, std::function<void(ReplayOutcome)> on_finished) = 0;
+  // Calls `on_tick` after about 100 ms.
+  virtual void schedule_tick(std::function<void()> on_tick) = 0;
 };
 
 }  // namespace tidemark

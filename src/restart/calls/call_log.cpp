@@ -185,7 +185,7 @@ void restore_call_state(std::span<const std::byte> committed_records,
                         std::span<const std::byte> tail_records, ReplayMode mode) {
   log_state.process_id = get_real_process_id();
   log_state.is_restored = true;
-  log_state.is_detached = mode == ReplayMode::detached;
+  log_state.is_detached = mode != ReplayMode::attached;
   set_timestamp_trap(false);
   redirect_vdso();
   log_state.writer.map_buffer(log_state.options.max_pending_size_bytes);
@@ -196,6 +196,10 @@ void restore_call_state(std::span<const std::byte> committed_records,
     // The default action of an alarm would end a replay that is slower than the original.
     const itimerval never{};
     call_kernel(SYS_setitimer, ITIMER_REAL, &never, nullptr);
+    if (mode == ReplayMode::trial) {
+      check_saved_descriptors();
+      restore_mappings();
+    }
   } else {
     if (const CallRecord* record = log_state.reader.get_unreplayable_record()) {
       fail_replay(FixedMessage("after the last checkpoint, {}",

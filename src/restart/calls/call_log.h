@@ -150,6 +150,8 @@ enum class ReplayMode {
   // Every result comes from the log, and no effect leaves the process. A call without a record is
   // a failure, and so is a clock reading in strict mode.
   detached,
+  // The program does not run. It fails if an attached replay would not find the checkpoint's files.
+  trial,
 };
 
 // Call in the restored process before the application's threads run. It reinstalls the filter,

@@ -276,6 +276,18 @@ void discard_saved_descriptors() {
   if (checkpoint_descriptors != nullptr) checkpoint_descriptors->clear();
 }
 
+void check_saved_descriptors() {
+  prepare_file_search({});
+  enter_working_directory(get_saved_working_directory(), /*is_needed=*/true);
+  for (const SavedDescriptor& saved : *checkpoint_descriptors) {
+    if (saved.stream >= 0 || saved.is_unlinked || saved.contents || saved.is_unused) continue;
+    std::string failure;
+    const long opened = open_located_file(saved.location, "", saved.flags, failure);
+    if (opened < 0) fail_replay(FixedMessage("{}", failure));
+    call_kernel(SYS_close, opened);
+  }
+}
+
 void restore_descriptors() {
   const CallRecordReader& reader = log_state.reader;
   forget_lock_holder_mark();

@@ -48,6 +48,8 @@ void restore_descriptor(const SavedDescriptor& saved, bool is_needed);
 void sync_open_files();
 // Returns why the descriptors cannot be saved.
 std::optional<std::string> save_descriptors();
+// Fails the replay unless the saved working directory and files can be opened. It changes no file.
+void check_saved_descriptors();
 // Frees the saved contents of files, once the image has them.
 void discard_saved_descriptors();
 // Requires the loaded records, which tell the files that must not be touched.

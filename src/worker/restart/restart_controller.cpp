@@ -195,6 +195,11 @@ void RestartController::start_replay(const std::string& restore_message) {
     restart_count_ = recorded_restart_count_ = get_replayer().get_restart_count();
     const LogReader::SystemCalls calls = get_replayer().get_log().collect_system_calls();
     logged_input_offset_ = std::max(calls.input_offset, get_stream_offsets()[0]);
+    // See ReplayHost::start_trial_restore().
+    if (replay.is_detached && replay.commit_count == 0 && replay.pages.empty()) {
+      restore_call_state({}, {}, ReplayMode::trial);
+      send_final_report(ReplayFinished{});
+    }
     restore_call_state(calls.committed_records, calls.tail_records,
                        replay.is_detached ? ReplayMode::detached : ReplayMode::attached);
     get_channel().send_replay_report(ReplayStarted{});

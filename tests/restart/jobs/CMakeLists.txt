@@ -24,6 +24,7 @@ add_restart_program(private_values private_values.cpp tidemark tidemark_common O
 add_library(restart_slow_disk MODULE programs/slow_disk.cpp)
 set_target_properties(restart_slow_disk PROPERTIES PREFIX "" LIBRARY_OUTPUT_DIRECTORY
                                                              ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+add_restart_program(moved_rank moved_rank.cpp tidemark tidemark_common)
 add_restart_program(large_inputs large_inputs.cpp tidemark tidemark_common)
 add_dependencies(restart_jobs_tests restart_slow_disk)
 if(TARGET tidemark_fortran)
@@ -32,4 +33,4 @@ if(TARGET tidemark_fortran)
   add_restart_program(solver_fortran solver.f90 Tidemark::fortran OpenMP::OpenMP_Fortran)
 endif()
 
-tidemark_add_python_tests(restart_jobs call event protection scenario solver strict wrapper)
+tidemark_add_python_tests(restart_jobs call event move protection scenario solver strict wrapper)
