@@ -8,6 +8,7 @@
 #include <regex>
 
 #include "flood/raster/gdal_scope.h"
+#include "flood/raster/number_separators.h"
 
 namespace tidemark::flood {
 namespace {
@@ -115,6 +116,7 @@ class AsciiGridReader {
     require(value && (std::isfinite(*value) || name == "NODATA_value"),
             "'{}', line {}: the header's {} is '{:.40}', which is not a number", path_,
             line_number_, tokens_[key_index], tokens_[1 - key_index]);
+    separators_.add_header_number(tokens_[1 - key_index]);
     require(header_.emplace(name, HeaderEntry{*value, key->is_cell_centre}).second,
             "'{}', line {}: the header gives {} twice", path_, line_number_, name);
   }
@@ -160,9 +162,11 @@ class AsciiGridReader {
                 "'{}', line {}: '{:.40}' is not a number; separate values with spaces, and mark "
                 "missing cells with the header's NODATA_value",
                 path_, line_number_, tokens_[index]);
+        separators_.add_value(tokens_[index]);
         values.push_back(static_cast<float>(*value) == no_data ? NAN : *value);
       }
     }
+    separators_.check_separators(path_);
     require(std::ssize(values) == column_count * row_count,
             "'{}' has {} values, but ncols x nrows is {}", path_, values.size(),
             column_count * row_count);
@@ -176,6 +180,7 @@ class AsciiGridReader {
   std::unique_ptr<VSILFILE, decltype(&VSIFCloseL)> file_;
   int64_t line_number_ = 0;
   CPLStringList tokens_;
+  NumberSeparators separators_;
   std::map<std::string, HeaderEntry> header_;
 };
 

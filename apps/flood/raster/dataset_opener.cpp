@@ -1,5 +1,6 @@
 #include "flood/raster/dataset_opener.h"
 
+#include "flood/raster/array_variable.h"
 #include "flood/raster/ascii_grid.h"
 #include "flood/raster/gdal_scope.h"
 #include "flood/raster/source_files.h"
@@ -8,7 +9,7 @@
 namespace tidemark::flood {
 namespace {
 
-// Copies what GDAL has read from an ASCII grid's .prj and .aux.xml files.
+// Copies what GDAL has read from an ASCII grid's .prj, .aux.xml and .msk files.
 void copy_declarations(GDALDataset& source, GDALDataset& destination) {
   destination.SetSpatialRef(source.GetSpatialRef());
   GDALRasterBand& source_band = *source.GetRasterBand(1);
@@ -17,6 +18,12 @@ void copy_declarations(GDALDataset& source, GDALDataset& destination) {
   band.SetUnitType(source_band.GetUnitType());
   band.SetScale(source_band.GetScale());
   band.SetOffset(source_band.GetOffset());
+  if (const int flags = source_band.GetMaskFlags(); flags == GMF_ALL_VALID || flags == GMF_NODATA)
+    return;
+  require(band.CreateMaskBand(GMF_PER_DATASET) == CE_None &&
+              GDALRasterBandCopyWholeRaster(source_band.GetMaskBand(), band.GetMaskBand(), nullptr,
+                                            nullptr, nullptr) == CE_None,
+          "cannot read the mask of '{}': {}", source.GetDescription(), CPLGetLastErrorMsg());
 }
 
 GDALDatasetUniquePtr open_with_gdal(const std::string& name, CSLConstList open_options) {
@@ -47,9 +54,18 @@ GDALDatasetUniquePtr open_mosaic_source(const std::string& name, CSLConstList op
     if (!format.empty()) copy_declarations(*open_with_gdal(name, open_options), *grid);
     return grid;
   }
-  check_text_values(name, format);
+  const TextValues text = check_text_values(name, format);
   GDALDatasetUniquePtr dataset = open_with_gdal(name, open_options);
   check_file_lengths(*dataset);
+  const int64_t cell_count = int64_t{dataset->GetRasterXSize()} * dataset->GetRasterYSize();
+  require(text.value_count.value_or(cell_count) == cell_count,
+          "'{}' has {} values, but its header declares {} cells", name,
+          text.value_count.value_or(0), cell_count);
+  // The function of the base class writes no .aux.xml file.
+  if (!text.column_name.empty()) {
+    dataset->GetRasterBand(1)->GDALMajorObject::SetDescription(text.column_name.c_str());
+  }
+  if (format == "Zarr") copy_zarr_attributes(*dataset);
   return dataset;
 }
 

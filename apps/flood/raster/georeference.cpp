@@ -173,7 +173,6 @@ OGRSpatialReference read_coordinate_system(const RasterSource& source, const GDA
         "--crs '{:.80}' is not a coordinate system; expected a code such as EPSG:32616, WKT "
         "or a .prj file",
         source.coordinate_system);
-    reference.SetAxisMappingStrategy(OAMS_TRADITIONAL_GIS_ORDER);
   } else if (dataset.GetSpatialRef() != nullptr) {
     reference = *dataset.GetSpatialRef();
   } else {
@@ -182,6 +181,8 @@ OGRSpatialReference read_coordinate_system(const RasterSource& source, const GDA
             "GDAL reads no coordinate system for '{}' from '{}'; pass --crs, or remove that file",
             source.path, projection_path);
   }
+  // A geotransform has x first, whatever mapping the driver reports.
+  reference.SetAxisMappingStrategy(OAMS_TRADITIONAL_GIS_ORDER);
   for (int index = 0; index < reference.GetAxesCount(); ++index) {
     OGRAxisOrientation orientation = OAO_Other;
     reference.GetAxis(nullptr, index, &orientation);

@@ -127,8 +127,17 @@ Raster read_raster(const RasterSource& source) {
   require(cells.count_cells() <= kMaxWindowCellCount,
           "{} cells of '{}' are selected and the limit is {}; pass a smaller --window",
           cells.count_cells(), source.path, kMaxWindowCellCount);
-  const ElevationDecoder decoder(source, band, reference);
-  SourceDriver driver(std::bind_front(&ElevationDecoder::check_mosaic_source, &decoder));
+  // A horizontal system in --crs leaves the file's vertical one in force.
+  const OGRSpatialReference* declared_reference = dataset->GetSpatialRef();
+  const bool keeps_vertical_system = reference.GetAxesCount() < 3 &&
+                                     declared_reference != nullptr &&
+                                     declared_reference->IsVertical() != 0;
+  const ElevationDecoder decoder(source, band,
+                                 keeps_vertical_system ? *declared_reference : reference);
+  SourceDriver driver([&](const std::string& source_name, GDALRasterBand& source_band) {
+    decoder.check_mosaic_source(source_name, source_band);
+    check_source_axes(source, reference, source_name, *source_band.GetDataset());
+  });
   Raster raster{geometry};
   driver.run_action([&, &cells = cells] {
     const BandReader reader(source.path, band, std::bind_front(open_raster, name),

@@ -6,6 +6,7 @@
 #include <cmath>
 #include <regex>
 
+#include "flood/raster/array_variable.h"
 #include "flood/raster/gdal_scope.h"
 #include "flood/raster/length_units.h"
 
@@ -69,29 +70,26 @@ Axis read_regular_axis(const std::string& path, const GDALMDArray& coordinates) 
           centres.back() + spacing / 2};
 }
 
-// GDAL's geotransform of a netCDF variable takes the last dimension as x, ignores the units of the
-// coordinates and checks their spacing at three indices only. Its multidimensional interface gives
-// the coordinate variables themselves.
-RasterAxes read_netcdf_axes(const RasterSource& source, GDALDataset& dataset) {
-  const CPLStringList files(dataset.GetFileList());
-  const GDALDatasetUniquePtr container(
-      files.empty() ? nullptr : GDALDataset::Open(files[0], GDAL_OF_MULTIDIM_RASTER));
-  const std::string description = dataset.GetDescription();
-  const char* band_name = dataset.GetRasterBand(1)->GetMetadataItem("NETCDF_VARNAME");
-  // The name of a subdataset includes the variable's group.
-  const std::string name = STARTS_WITH_CI(description.c_str(), "NETCDF:") || band_name == nullptr
-                               ? description.substr(description.rfind(':') + 1)
-                               : band_name;
-  const auto variable = container ? container->GetRootGroup()->ResolveMDArray(name, "/") : nullptr;
-  require(variable && variable->GetDimensionCount() >= 2,
-          "cannot read the dimensions of variable '{}' of '{}'", name, source.path);
+// Returns null if that dimension has no one-dimensional coordinate variable.
+std::shared_ptr<GDALMDArray> find_coordinates(const ArrayVariable& variable,
+                                              size_t index_from_end) {
+  if (!variable.array || variable.array->GetDimensionCount() < 2) return nullptr;
+  auto coordinates =
+      variable.array->GetDimensions().rbegin()[index_from_end]->GetIndexingVariable();
+  return coordinates && coordinates->GetDimensionCount() == 1 ? coordinates : nullptr;
+}
+
+// GDAL's geotransform of a variable takes the last dimension as x, ignores the units of the
+// coordinates and checks their spacing at three indices only.
+RasterAxes read_variable_axes(const RasterSource& source, const ArrayVariable& variable) {
+  require(variable.array && variable.array->GetDimensionCount() >= 2,
+          "cannot read the dimensions of the variable of '{}'", source.path);
   const auto get_coordinates = [&](size_t index_from_end) {
-    const GDALDimension& dimension = *variable->GetDimensions().rbegin()[index_from_end];
-    auto coordinates = dimension.GetIndexingVariable();
-    require(coordinates && coordinates->GetDimensionCount() == 1,
+    auto coordinates = find_coordinates(variable, index_from_end);
+    require(coordinates != nullptr,
             "dimension '{}' of '{}' has no coordinate variable; resample a curvilinear grid with "
             "gdalwarp, or set the extent with gdal_translate -a_ullr",
-            dimension.GetName(), source.path);
+            variable.array->GetDimensions().rbegin()[index_from_end]->GetName(), source.path);
     return coordinates;
   };
   auto x = get_coordinates(0);
@@ -116,8 +114,31 @@ RasterAxes read_netcdf_axes(const RasterSource& source, GDALDataset& dataset) {
 
 }  // namespace
 
+void check_source_axes(const RasterSource& source, const OGRSpatialReference& reference,
+                       const std::string& name, GDALDataset& dataset) {
+  const ArrayVariable variable = open_array_variable(dataset);
+  const auto coordinates = find_coordinates(variable, 0);
+  if (!coordinates) return;
+  require(identify_direction(*coordinates) != Direction::kY,
+          "the source '{}' of '{}' has y as its last dimension, which a VRT takes as x; pass that "
+          "file itself, or transpose it",
+          name, source.path);
+  const std::optional<double> metres = parse_length_unit(coordinates->GetUnit());
+  const OGRSpatialReference* own_reference = dataset.GetSpatialRef();
+  const double assumed_metres = (own_reference ? *own_reference : reference).GetLinearUnits();
+  require(
+      !source.coordinate_unit.empty() || !metres || std::abs(*metres / assumed_metres - 1) < 1e-5,
+      "the source '{}' of '{}' has coordinates in '{}', which the VRT does not declare; pass "
+      "--units",
+      name, source.path, coordinates->GetUnit());
+}
+
 RasterAxes read_axes(const RasterSource& source, GDALDataset& dataset) {
-  if (EQUAL(dataset.GetDriverName(), "netCDF")) return read_netcdf_axes(source, dataset);
+  const ArrayVariable variable = open_array_variable(dataset);
+  if (EQUAL(dataset.GetDriverName(), "netCDF") ||
+      (find_coordinates(variable, 0) && find_coordinates(variable, 1))) {
+    return read_variable_axes(source, variable);
+  }
   std::array<double, 6> transform{};
   require(dataset.GetGeoTransform(transform.data()) == CE_None,
           "'{}' has no cell size; set its extent with gdal_translate -a_ullr", source.path);

@@ -19,12 +19,17 @@ struct RasterAxes {
   Axis y;
   // The file's lines run along y instead of x.
   bool is_transposed = false;
-  // The unit that netCDF coordinate variables declare: kDegrees, another name, or empty.
+  // The unit that the coordinate variables declare: kDegrees, another name, or empty.
   std::string unit;
 };
 
 // Requires a netCDF `dataset` to be opened with GDAL_NETCDF_BOTTOMUP=NO, which keeps its lines in
 // the order of the file. Throws std::runtime_error unless the grid is regular and axis-aligned.
 RasterAxes read_axes(const RasterSource& source, GDALDataset& dataset);
+
+// Throws std::runtime_error if a mosaic in the system `reference` misplaces the cells of its source
+// `dataset`, because GDAL has ignored the order or the unit of that source's coordinate variables.
+void check_source_axes(const RasterSource& source, const OGRSpatialReference& reference,
+                       const std::string& name, GDALDataset& dataset);
 
 }  // namespace tidemark::flood

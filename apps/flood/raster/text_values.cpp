@@ -2,12 +2,14 @@
 
 #include <cpl_string.h>
 
+#include <array>
 #include <map>
 #include <memory>
 #include <regex>
 #include <utility>
 
 #include "flood/raster/gdal_scope.h"
+#include "flood/raster/number_separators.h"
 
 namespace tidemark::flood {
 namespace {
@@ -36,6 +38,7 @@ class LineReader {
     return false;
   }
 
+  const std::string& get_path() const { return path_; }
   const std::string& get_line() const { return line_; }
   CPLStringList split_line(const char* separators, int flags = 0) const {
     return CPLStringList(CSLTokenizeString2(line_.c_str(), separators, flags));
@@ -48,11 +51,18 @@ class LineReader {
             path_, line_number_, token);
   }
 
+  void require_value(const char* token) {
+    require_number(token);
+    separators_.add_value(token);
+  }
+  void check_separators() const { separators_.check_separators(path_); }
+
  private:
   std::string path_;
   std::unique_ptr<VSILFILE, decltype(&VSIFCloseL)> file_;
   int64_t line_number_ = 0;
   std::string line_;
+  NumberSeparators separators_;
 };
 
 // GDAL merges adjacent separators, so an empty field would take the value of the next column.
@@ -68,62 +78,135 @@ CPLStringList split_point(const LineReader& reader) {
   return reader.split_line(",", kFieldFlags);
 }
 
+// GDAL selects the columns by name only if it knows the names of all three, and otherwise takes the
+// first three. Returns the indices of x, y and the elevation.
+std::array<int, 3> select_columns(const LineReader& reader, const CPLStringList& names) {
+  const auto find_column = [&](const std::string& pattern) {
+    const std::regex name("\"?(" + pattern + ")\"?", std::regex::icase);
+    int index = names.size() - 1;
+    while (index >= 0 && !std::regex_match(names[index], name)) --index;
+    return index;
+  };
+  std::array columns{find_column("x|(lon|east).*"), find_column("y|(lat|north).*"),
+                     find_column("z|alt.*|height")};
+  const bool has_all_names = std::ranges::min(columns) >= 0;
+  // GDAL does not count a column without a name.
+  const int unnamed_column = find_column("");
+  const bool are_names_shifted = unnamed_column >= 0 && unnamed_column < std::ranges::max(columns);
+  if (has_all_names && !are_names_shifted) return columns;
+  if (columns[0] < 0) columns[0] = find_column(R"(x[\W_].*|.*[\W_](x|lon.*|east.*))");
+  if (columns[1] < 0) columns[1] = find_column(R"(y[\W_].*|.*[\W_](y|lat.*|north.*))");
+  const int elevation_column = find_column(R"(z([\W_].*)?|.*(alt|height|elev|depth|bathy|topo).*)");
+  const bool is_in_order = (columns[0] < 0 || columns[0] == 0) &&
+                           (columns[1] < 0 || columns[1] == 1) &&
+                           (elevation_column == 2 || names.size() <= 3);
+  require(is_in_order && !are_names_shifted,
+          "'{}' has the columns '{:.80}'; name those of the coordinates and the elevation x, y and "
+          "z, and give every column a name",
+          reader.get_path(), reader.get_line());
+  return {0, 1, 2};
+}
+
 // Other columns than the coordinates and the elevation may have any text.
-void check_points(LineReader& reader) {
-  std::vector<int> columns{0, 1, 2};
-  const std::regex column_name("\"?(x|y|z|(lon|east|lat|north|alt).*|height)\"?",
-                               std::regex::icase);
+TextValues check_points(LineReader& reader) {
+  TextValues values;
+  std::array columns{0, 1, 2};
   for (bool is_first_line = true; reader.read_line();) {
     if (reader.get_line()[0] == '#') continue;
     const CPLStringList fields = split_point(reader);
+    const auto get_field = [&](int index) { return index < fields.size() ? fields[index] : ""; };
     if (std::exchange(is_first_line, false) && !is_number(fields[0])) {
-      std::vector<int> named_columns;
-      for (int index = 0; index < fields.size(); ++index) {
-        if (std::regex_match(fields[index], column_name)) named_columns.push_back(index);
-      }
-      if (named_columns.size() >= columns.size()) columns = named_columns;
+      columns = select_columns(reader, fields);
+      values.column_name = get_field(columns[2]);
       continue;
     }
-    for (const int column : columns) {
-      reader.require_number(column < fields.size() ? fields[column] : "");
-    }
+    reader.require_number(get_field(columns[0]));
+    reader.require_number(get_field(columns[1]));
+    reader.require_value(get_field(columns[2]));
   }
+  return values;
 }
 
 // The values follow the first line that matches `last_header_line`, except for `other_lines`.
 struct GridSyntax {
   const char* last_header_line;
   const char* other_lines;
+  bool has_decimal_commas = false;
+  // The numbers among the values that are no cells.
+  int header_number_count = 0;
 };
 
-void check_grid(LineReader& reader, const GridSyntax& syntax) {
+// GDAL ignores a multiplier, and the minutes of a bound.
+void check_grass_header_line(const LineReader& reader) {
+  const CPLStringList tokens = reader.split_line(" \t:");
+  if (tokens.size() < 2) return;
+  const bool is_bound =
+      std::regex_match(tokens[0], std::regex("north|south|east|west", std::regex::icase));
+  require(!is_bound || (tokens.size() == 2 && is_number(tokens[1])),
+          "'{}' has the bound '{:.40}'; write it as one decimal number", reader.get_path(),
+          reader.get_line());
+  require(!EQUAL(tokens[0], "multiplier") || CPLAtofM(tokens[1]) == 1,
+          "'{}' has '{:.40}', which GDAL ignores; remove that line, and multiply the values or "
+          "pass --elevation-units",
+          reader.get_path(), reader.get_line());
+}
+
+TextValues check_grid(LineReader& reader, const std::string& format, const GridSyntax& syntax) {
   const std::regex last_header_line(syntax.last_header_line, std::regex::icase);
   const std::regex other_lines(syntax.other_lines, std::regex::icase);
   const auto starts_with = [&](const std::regex& pattern) {
     return std::regex_search(reader.get_line().substr(0, 40), pattern,
                              std::regex_constants::match_continuous);
   };
-  while (reader.read_line() && !starts_with(last_header_line)) continue;
-  while (reader.read_line()) {
-    if (starts_with(other_lines)) continue;
-    const CPLStringList tokens = reader.split_line(" \t\x1a");
-    for (int index = 0; index < tokens.size(); ++index) reader.require_number(tokens[index]);
+  std::string missing_token;
+  const auto check_header_line = [&] {
+    if (format == "GRASSASCIIGrid") check_grass_header_line(reader);
+  };
+  for (std::string key; reader.read_line(); key = reader.get_line()) {
+    check_header_line();
+    if (starts_with(last_header_line)) break;
+    if (format != "GXF") continue;
+    // The values of a compressed grid are no numbers.
+    if (STARTS_WITH_CI(key.c_str(), "#GTYPE") && std::atoi(reader.get_line().c_str()) != 0)
+      return {};
+    if (STARTS_WITH_CI(key.c_str(), "#DUMMY")) missing_token = CPLString(reader.get_line()).Trim();
   }
+  int64_t value_count = -syntax.header_number_count;
+  while (reader.read_line()) {
+    if (starts_with(other_lines)) {
+      check_header_line();
+      continue;
+    }
+    require(syntax.has_decimal_commas || reader.get_line().find(',') == std::string::npos,
+            "'{}' has a comma among its values, which GDAL misreads in the format {}; save it with "
+            "decimal points, and without thousands separators",
+            reader.get_path(), format);
+    const CPLStringList tokens = reader.split_line(" \t\x1a");
+    value_count += tokens.size();
+    for (int index = 0; index < tokens.size(); ++index) {
+      if (tokens[index] != missing_token) reader.require_value(tokens[index]);
+    }
+  }
+  return {value_count};
 }
 
 }  // namespace
 
-void check_text_values(const std::string& path, const std::string& format) {
+TextValues check_text_values(const std::string& path, const std::string& format) {
   static const std::map<std::string, GridSyntax> grid_syntaxes{
-      {"GRASSASCIIGrid", {"", R"(\s*[a-z]+\s*:)"}},
-      {"GSAG", {"DSAA", "$"}},
-      {"ISG", {"end_of_head", "$"}},
-      {"ZMap", {R"(@\s*$)", "[!+]"}}};
-  if (format != "XYZ" && !grid_syntaxes.contains(format)) return;
+      {"GRASSASCIIGrid", {"", R"(\s*[a-z]+\s*:)", true}},
+      {"GSAG", {"DSAA", "$", false, 8}},
+      {"GXF", {"#GRID\\b", "$"}},
+      {"ISG", {"end_of_head", "$", true}},
+      {"ZMap", {R"(@\s*$)", "[!+]", true}}};
+  if (format != "XYZ" && !grid_syntaxes.contains(format)) return {};
   // GDAL decompresses a file with this extension.
   const bool is_compressed = path.ends_with(".xyz.gz") && !path.starts_with("/vsigzip/");
   LineReader reader(is_compressed ? "/vsigzip/" + path : path);
-  format == "XYZ" ? check_points(reader) : check_grid(reader, grid_syntaxes.at(format));
+  TextValues values =
+      format == "XYZ" ? check_points(reader) : check_grid(reader, format, grid_syntaxes.at(format));
+  reader.check_separators();
+  return values;
 }
 
 }  // namespace tidemark::flood

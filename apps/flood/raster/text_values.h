@@ -1,12 +1,21 @@
 // The values of text formats, among which GDAL reads any word as 0.
 #pragma once
 
+#include <cstdint>
+#include <optional>
 #include <string>
 
 namespace tidemark::flood {
 
-// Throws std::runtime_error with the line if a value is not a number. `format` is the short name of
-// GDAL's driver; the function does nothing for a binary format.
-void check_text_values(const std::string& path, const std::string& format);
+struct TextValues {
+  // Of a grid.
+  std::optional<int64_t> value_count;
+  // The name of the elevations' column in a list of points.
+  std::string column_name;
+};
+
+// Throws std::runtime_error with the line if GDAL would misread a value or the header. `format` is
+// the short name of GDAL's driver; the function does nothing for a binary format.
+TextValues check_text_values(const std::string& path, const std::string& format);
 
 }  // namespace tidemark::flood

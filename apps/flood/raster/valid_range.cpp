@@ -1,26 +1,17 @@
 #include "flood/raster/valid_range.h"
 
+#include <cfloat>
+
+#include "flood/raster/array_variable.h"
 #include "flood/raster/gdal_scope.h"
 
 namespace tidemark::flood {
 namespace {
 
-std::shared_ptr<GDALMDArray> find_variable(const GDALGroup& group, const std::string& name) {
-  if (auto variable = group.OpenMDArray(name)) return variable;
-  for (const std::string& group_name : group.GetGroupNames()) {
-    if (auto variable = find_variable(*group.OpenGroup(group_name), name)) return variable;
-  }
-  return nullptr;
-}
-
 // Only GDAL's multidimensional interface has the types of attributes.
 GDALDataType read_netcdf_limit_type(GDALRasterBand& band) {
   const CPLErrorHandlerPusher handler(CPLQuietErrorHandler);
-  const CPLStringList paths(band.GetDataset()->GetFileList());
-  const char* name = band.GetMetadataItem("NETCDF_VARNAME");
-  if (paths.empty() || name == nullptr) return GDT_Unknown;
-  const GDALDatasetUniquePtr container(GDALDataset::Open(paths[0], GDAL_OF_MULTIDIM_RASTER));
-  const auto variable = container ? find_variable(*container->GetRootGroup(), name) : nullptr;
+  const auto [container, variable] = open_array_variable(*band.GetDataset());
   if (!variable) return GDT_Unknown;
   for (const char* attribute_name : {"valid_range", "valid_min", "valid_max"}) {
     if (const auto attribute = variable->GetAttribute(attribute_name)) {
@@ -57,7 +48,10 @@ ValidRange::ValidRange(std::string path, GDALRasterBand& band)
   const GDALDataType type = band.GetRasterDataType();
   if (!is_declared() || GDALDataTypeIsInteger(type) == 0) return;
   const GDALDataType limit_type = is_netcdf ? read_netcdf_limit_type(band) : GDT_Unknown;
-  if (GDALDataTypeIsFloating(limit_type) != 0) {
+  // The maximum of a 16-bit or wider type is no elevation in any unit.
+  const bool has_stored_maximum =
+      type != GDT_Byte && max_value_ == GDALAdjustValueToDataType(type, DBL_MAX, nullptr, nullptr);
+  if (GDALDataTypeIsFloating(limit_type) != 0 && !has_stored_maximum) {
     limit_kind_ = LimitKind::unpacked;
     is_misread_by_gdal_ = scale_ != 1 || offset_ != 0;
     return;

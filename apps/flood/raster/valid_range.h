@@ -8,8 +8,8 @@
 
 namespace tidemark::flood {
 
-// The limits of packed integers are stored values if they have an integer type, and otherwise
-// unpacked ones. Only a netCDF file records that type.
+// The limits of packed integers are stored values if they have an integer type or end at the
+// maximum of the stored type, and otherwise unpacked ones. Only a netCDF file records that type.
 class ValidRange {
  public:
   ValidRange(std::string path, GDALRasterBand& band);

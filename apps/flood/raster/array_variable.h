@@ -1,0 +1,20 @@
+// The variable of a netCDF or Zarr data set behind a raster. Only GDAL's multidimensional interface
+// has its coordinate variables, and the attributes of a Zarr variable.
+#pragma once
+
+#include <gdal_priv.h>
+
+namespace tidemark::flood {
+
+struct ArrayVariable {
+  GDALDatasetUniquePtr container;
+  // Null for another format, or if the variable cannot be opened.
+  std::shared_ptr<GDALMDArray> array;
+};
+
+ArrayVariable open_array_variable(GDALDataset& dataset);
+
+// Gives the bands of a Zarr raster the metadata that GDAL gives those of a netCDF raster.
+void copy_zarr_attributes(GDALDataset& dataset);
+
+}  // namespace tidemark::flood
