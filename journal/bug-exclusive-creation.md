@@ -9,12 +9,12 @@ succeeded.
 result stayed in the process until its next output or commit. A successor that had only the intent took the existing path
 for its predecessor's work.
 
-**Fix.** A call that creates or removes a path returns only when the backup has its result.
+**Fix.** A call that creates or removes a path holds the [job-wide file lock](bug-identical-append.md) of that path, until the
+backup has its result. Waiting for the result alone left the window between the two round trips. Creating the path under a private
+name and publishing it with `RENAME_NOREPLACE` was rejected: NFS refuses that flag, and a directory has no hard links.
 
-**Cost.** A second round trip for each such call.
+**Cost.** The lock's token and a second round trip for each such call.
 
-**Still open.** If the process fails inside the call, between the two round trips, and another process creates or removes
-the same path, the successor still reports success. The path does not show its creator. Creating it under a private name
-and publishing it with `RENAME_NOREPLACE` would, but NFS refuses that flag, and a directory has no hard links.
+**Still open.** Processes outside the job, children and second threads take no token.
 
 **Test.** The finding's script.

@@ -7,14 +7,21 @@ were missing, and the status was 0.
 
 **Cause.** A successor that has only the intent of an append searches the file for its bytes, and took any match for its own.
 
-**Change.** An append returns only when the backup has its result, so the search happens only after a failure inside the
-call. More than one match proves that others append the same bytes, and the rank is then lost with a message. The rest of a
-partial append is appended, because `pwrite` appends too on some FUSE file systems.
+**First attempt.** An append returned only when the backup had its result, and several matches lost the rank with a message.
+A single match still counted as the rank's own write. An exact answer needs a lock on the file's end that outlives its holder.
+The kernel's locks do not, a lock file would appear in the program's directories, and the program's Tidemark locks commit.
 
-**Cost.** A second round trip per append. The finding's job, whose ranks are nearly always inside `write`, is now lost.
+**Fix.** `FileLockRequest` takes a token of the lock protocol without a commit, from before the intent until the backup has the
+result. The shard's log records it, so it stays with a rank that replays. The successor takes its `flock` and `fcntl` locks only
+after that output, because their present holder may be waiting for the token.
 
-**Still open.** A single match still counts as the rank's own write. An exact answer needs a lock on the file's end that
-outlives its holder. The kernel's locks do not, a lock file would appear in the program's directories, and NFS before version
-4.2 has no extended attributes. Tidemark's locks commit, which is impossible inside a trapped call. None of these was built.
+A successor inside a split barrier continues only when that barrier completes, which a waiter for the token would prevent. It
+therefore loses a contended token, and is lost with a message if the file may have its bytes.
 
-**Test.** `AnAppendIsNotConfusedWithEqualOnesOfOtherProcesses`.
+**Cost.** An append waits for the token and for two round trips, and the ranks' appends to one file no longer overlap.
+The finding's job without failures (12,000 appends, 4 nodes) took 0.9, 1.0, 1.1 s before and 5.9, 7.2, 6.9 s after, run alternately on a shared machine.
+
+**Still open.** Processes outside the job, children and second threads take no token.
+
+**Tests.** The finding's script, `FileLocks`, `FileLocksExcludeAndStayWithAFailedRank`,
+`AnAppendThatHasLostItsLockIsRepeatedOrNamed` and `AnAppendIsNotConfusedWithEqualOnesOfOtherProcesses`.

@@ -59,7 +59,8 @@ void Profiler::record_request(Rank rank, const WorkerRequest& request, Clock::ti
         std::chrono::duration_cast<Clock::duration>(std::chrono::nanoseconds(commit->tracking_ns)));
     compute -= tracking;
     timeline.durations[to_index(Phase::tracking)] += tracking;
-  } else if (std::holds_alternative<OutputRequest>(request)) {
+  } else if (std::holds_alternative<OutputRequest>(request) ||
+             std::holds_alternative<FileLockRequest>(request)) {
     enter_phase(rank, timeline, Phase::replication, now);
   } else if (const auto* acquire = std::get_if<AcquireRequest>(&request)) {
     enter_phase(rank, timeline, timeline.base_phase = Phase::lock, now);

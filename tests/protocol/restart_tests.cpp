@@ -45,6 +45,14 @@ TEST_P(AutomaticRestart, AReleaseWithoutWritesIsSaved) {
   EXPECT_EQ(total["lock: TDM_OWNER_DIED"], 0);
 }
 
+TEST_P(AutomaticRestart, FileLocksExcludeAndStayWithAFailedRank) {
+  Coverage total = run_with_fault_at_every_step(
+      create_nested_lock_scenario({.output_percent = 10, .file_lock_percent = 70}), GetParam());
+  EXPECT_EQ(total["replay: missed"], 0);
+  EXPECT_EQ(total["file lock: lost"], 0);
+  EXPECT_GT(total["file lock: inherited"], 0);
+}
+
 INSTANTIATE_TEST_SUITE_P(Fault, AutomaticRestart,
                          testing::Values(FaultKind::machine_crash, FaultKind::worker_kill,
                                          FaultKind::false_eviction),

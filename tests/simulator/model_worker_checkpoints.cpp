@@ -78,7 +78,13 @@ bool ModelWorker::run_checkpoint_actions() {
     send_request(CheckpointRequest{checkpoint_.size()});
   } else if (random.draw_chance(checkpoints_->output_percent)) {
     send_request(log_->record_input());
-    if (random.draw_chance(70)) send_request(OutputRequest{});
+    if (checkpoints_->file_lock_percent != 0 &&
+        random.draw_chance(checkpoints_->file_lock_percent)) {
+      file_requests_ = {FileLockRequest{LockId{UINT64_MAX - random.draw_below(2)}}, OutputRequest{},
+                        FileLockRequest{}};
+    } else if (random.draw_chance(70)) {
+      send_request(OutputRequest{});
+    }
   } else {
     return false;
   }

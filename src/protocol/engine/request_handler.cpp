@@ -124,6 +124,7 @@ void RequestHandler::handle_request(Rank rank, const InitializeRequest& request)
   sessions_.get_session(rank).open_request = request;
   log_.append_entry(to_shard(rank), InitializeEntry{request.is_restartable, request.code_hashes,
                                                     request.takes_checkpoints});
+  if (!request.needs_file_lock) release_file_lock(rank);
   request_needed_checkpoint(rank);
   log_.await_replication({to_shard(rank)}, [this, rank] {
     WorkerSession& session = sessions_.get_session(rank);
@@ -131,6 +132,7 @@ void RequestHandler::handle_request(Rank rank, const InitializeRequest& request)
     session.is_initialized = true;
     session.awaited_barrier = {replicas_.get_record(rank).barrier_count, true};
     finish_barrier_if_passed(rank);
+    release_blocking_file_lock(rank);
   });
 }
 
@@ -191,7 +193,8 @@ void RequestHandler::handle_request(Rank rank, const AcquireRequest& request) {
   locks_.acquire_lock(rank, lock);
 }
 
-void RequestHandler::handle_lock_granted(Rank rank, std::vector<Rank> dead_owners) {
+void RequestHandler::handle_lock_granted(Rank rank, LockId lock, std::vector<Rank> dead_owners) {
+  if (grant_file_lock(rank, lock)) return;
   acquires_.at(rank).dead_owners = std::move(dead_owners);
   finish_acquire_if_ready(rank);
 }
@@ -361,7 +364,8 @@ void RequestHandler::finish_barrier_if_passed(Rank rank) {
                   .is_finalized = is_finalized,
                   .repeats_finalize = repeats_finalize,
                   .barrier_status = granted.status,
-                  .error_message = granted.error_message});
+                  .error_message = granted.error_message,
+                  .has_file_lock = get_file_lock(rank).has_value()});
 }
 
 void RequestHandler::handle_exit(Rank rank) {
@@ -373,6 +377,7 @@ void RequestHandler::handle_exit(Rank rank) {
     return node_.host.end_job(
         1, fmt::format("rank {} exited without completing tdm_finalize_worker", to_index(rank)));
   }
+  release_file_lock(rank);
   log_.append_entry(to_shard(rank), ExitEntry{});
   checkpoints_.handle_exit(rank);
   log_.await_replication({to_shard(rank)}, [this, rank] { barrier_.add_arrival(rank); });

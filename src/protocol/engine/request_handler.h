@@ -40,7 +40,8 @@ class RequestHandler final : public SyncListener {
   // Acts on the session's `replay_failure`, if it has one.
   void report_replay_failure(Rank rank);
 
-  void handle_lock_granted(Rank rank, std::vector<Rank> dead_owners) override;
+  void handle_lock_granted(Rank rank, LockId lock, std::vector<Rank> dead_owners) override;
+  void handle_lock_contention() override;
   void handle_wait_queued(Rank rank) override;
   void handle_signal(Rank rank) override { finish_wait(rank, TDM_OK); }
   void handle_barrier_passed() override;
@@ -70,6 +71,7 @@ class RequestHandler final : public SyncListener {
   void handle_request(Rank rank, const OutputRequest& request);
   void handle_request(Rank rank, const CheckpointRequest& request);
   void handle_request(Rank rank, const UnprotectRequest& request);
+  void handle_request(Rank rank, const FileLockRequest& request);
   void handle_exit(Rank rank);
 
   bool is_degraded() const { return node_.configuration->is_degraded; }
@@ -81,6 +83,11 @@ class RequestHandler final : public SyncListener {
   void claim_reserved_lock(Rank rank);
   // Returns the reserved locks that the worker has not acquired again. Its commit frees them.
   std::set<LockId> cancel_unclaimed_locks(Rank rank);
+  std::optional<LockId> get_file_lock(Rank rank) const;
+  // Returns false unless the rank awaits `lock` as a file lock.
+  bool grant_file_lock(Rank rank, LockId lock);
+  void release_file_lock(Rank rank);
+  void release_blocking_file_lock(Rank rank);
   void report_dead_owners(Rank rank);
   void grant_lock(Rank rank, tdm_status status);
   void cancel_acquire(Rank rank, LockId lock);

@@ -25,7 +25,11 @@ void RequestHandler::handle_request(Rank rank, const UnprotectRequest& request) 
   WorkerSession& session = sessions_.get_session(rank);
   session.open_request = request;
   session.checkpoint_demand = CheckpointDemand::none;
-  checkpoints_.remove_protection(rank, request.reason, [this, rank] { acknowledge_request(rank); });
+  checkpoints_.remove_protection(rank, request.reason, [this, rank] {
+    // A signal handler may have left the output with longjmp().
+    release_file_lock(rank);
+    acknowledge_request(rank);
+  });
 }
 
 void RequestHandler::acknowledge_request(Rank rank) {

@@ -147,6 +147,7 @@ void Recovery::replay_outboxes() {
     }
     const std::set<LockId>& reserved_locks = replica.get_restart_state().reserved_locks;
     held_locks.insert(reserved_locks.begin(), reserved_locks.end());
+    if (const auto& lock = replica.get_restart_state().file_lock) held_locks.insert(*lock);
   }
   for (const LockId lock : held_locks) {
     components_.locks.restore_lock(lock);

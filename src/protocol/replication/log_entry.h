@@ -140,6 +140,12 @@ struct OutputEntry {
   TIDEMARK_FIELDS(held_locks)
 };
 
+// See FileLockRequest.
+struct FileLockEntry {
+  std::optional<LockId> lock;
+  TIDEMARK_FIELDS(lock)
+};
+
 // The rank was granted `lock` with TDM_OWNER_DIED.
 struct InheritLockEntry {
   LockId lock{};
@@ -264,8 +270,9 @@ using LogEntry =
     std::variant<InitializeEntry, StageEntry, AcquireEntry, CommitEntry, CollectEntry, FailureEntry,
                  ClearOrphanEntry, ExitEntry, ApplyOwnEntry, ApplyEntry, InstallEntry, RegionEntry,
                  MoveEntry, CollectCombinedEntry, ApplyCombinedEntry, RestoreEntry, CopyEntry,
-                 PrepareEntry, DiscardPreparedEntry, InputEntry, OutputEntry, InheritLockEntry,
-                 CheckpointEntry, SelectCheckpointEntry, UnprotectEntry, ResendEntry>;
+                 PrepareEntry, DiscardPreparedEntry, InputEntry, OutputEntry, FileLockEntry,
+                 InheritLockEntry, CheckpointEntry, SelectCheckpointEntry, UnprotectEntry,
+                 ResendEntry>;
 
 // Bytes of diffs, pages, inputs and moves.
 size_t get_payload_size(const LogEntry& entry);

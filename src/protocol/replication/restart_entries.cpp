@@ -77,6 +77,7 @@ void ShardReplica::execute(const FailureEntry& entry) {
       record.state = RankState::lost;
     }
   }
+  if (!can_replay) restart.file_lock.reset();
   if (!can_replay && header_.unsent_pages.empty()) {
     restart = {.takes_checkpoints = restart.takes_checkpoints,
                .first_incarnation = entry.incarnation};

@@ -47,6 +47,8 @@ struct RestartState {
   // The locks that were granted with TDM_OWNER_DIED since the last commit. A replay does not repeat
   // those grants, so their next acquirers must be told (P4).
   std::set<LockId> inherited_locks;
+  // See FileLockRequest.
+  std::optional<LockId> file_lock;
 
   const std::optional<Checkpoint>& get_newest() const { return pending ? pending : selected; }
   bool has_pending_commit_checkpoint() const { return pending && pending->is_part_of_commit; }
@@ -61,7 +63,7 @@ struct RestartState {
 
   TIDEMARK_FIELDS(takes_checkpoints, first_incarnation, has_effects, selected, pending,
                   selected_count, input_log_size, streams, unprotected_reason, committed_locks,
-                  reserved_locks, inherited_locks)
+                  reserved_locks, inherited_locks, file_lock)
 };
 
 }  // namespace tidemark

@@ -102,6 +102,7 @@ class ShardReplica {
   void execute(const ApplyCombinedEntry& entry);
   void execute(const InputEntry& entry);
   void execute(const OutputEntry& entry);
+  void execute(const FileLockEntry& entry) { header_.restart.file_lock = entry.lock; }
   void execute(const InheritLockEntry& entry);
   void execute(const CheckpointEntry& entry);
   void execute(const SelectCheckpointEntry& entry);

@@ -19,7 +19,7 @@ void LockTokens::acquire_lock(Rank rank, LockId lock) {
 void LockTokens::query_contention(Rank rank, LockId lock, Continuation on_contended) {
   const TokenState& token = locks_.at(lock);
   if (token.is_held || token.waiters.front() != rank) return on_contended();
-  queries_[rank] = {++query_count_, std::move(on_contended)};
+  queries_[rank] = {lock, ++query_count_, std::move(on_contended)};
   send_query({lock, rank, query_count_});
 }
 
@@ -33,10 +33,18 @@ void LockTokens::cancel_acquire(Rank rank, LockId lock) {
 }
 
 void LockTokens::release_lock(Rank rank, LockId lock) {
-  TokenState& token = locks_.at(lock);
-  token.is_held = false;
-  token.rank_timestamp = races_.get_timestamp(rank);
+  locks_.at(lock).rank_timestamp = races_.get_timestamp(rank);
+  release_token(lock);
+}
+
+void LockTokens::release_token(LockId lock) {
+  locks_.at(lock).is_held = false;
   advance_queue(lock);
+}
+
+bool LockTokens::is_contended(LockId lock) const {
+  const TokenState& token = locks_.at(lock);
+  return token.is_held && (token.successor || !token.waiters.empty());
 }
 
 void LockTokens::restore_lock(LockId lock) { locks_[lock] = {0, true, true}; }
@@ -49,6 +57,7 @@ void LockTokens::request_token(LockId lock, TokenState& token) {
 
 void LockTokens::advance_queue(LockId lock) {
   TokenState& token = locks_.at(lock);
+  if (is_contended(lock)) return listener_.handle_lock_contention();
   if (!token.has_token || token.is_held) return;
   if (!token.waiters.empty() &&
       (!token.successor || token.handover_count < node_.options.max_local_handover_count)) {
@@ -56,9 +65,10 @@ void LockTokens::advance_queue(LockId lock) {
     token.is_held = true;
     const Rank rank = token.waiters.front();
     token.waiters.erase(token.waiters.begin());
-    queries_.erase(rank);
+    // Another thread of the rank may await another lock.
+    if (queries_.contains(rank) && queries_.at(rank).lock == lock) queries_.erase(rank);
     races_.merge_timestamp(rank, token.rank_timestamp);
-    return listener_.handle_lock_granted(rank, std::exchange(token.dead_owners, {}));
+    return listener_.handle_lock_granted(rank, lock, std::exchange(token.dead_owners, {}));
   }
   if (!token.successor) {
     if (token.dead_owners.empty()) idle_locks_.insert(lock);

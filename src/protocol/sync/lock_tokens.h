@@ -25,6 +25,10 @@ class LockTokens {
   // The node keeps its position in the lock's queue.
   void cancel_acquire(Rank rank, LockId lock);
   void release_lock(Rank rank, LockId lock);
+  // Likewise, for a lock that orders nothing for the race check.
+  void release_token(LockId lock);
+  // Whether another worker is known to wait for `lock`, which a local worker holds or awaits.
+  bool is_contended(LockId lock) const;
   // During recovery: a local worker holds the lock.
   void restore_lock(LockId lock);
 
@@ -49,6 +53,7 @@ class LockTokens {
   };
 
   struct OpenQuery {
+    LockId lock{};
     uint64_t serial_number = 0;
     Continuation on_contended;
   };

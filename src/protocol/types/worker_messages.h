@@ -44,7 +44,10 @@ struct InitializeRequest {
   bool takes_checkpoints = false;
   // The hashes of the process's code, by path. A worker that has replayed sends none.
   std::map<std::string, uint64_t> code_hashes;
-  TIDEMARK_FIELDS(is_restartable, takes_checkpoints, code_hashes)
+  // Its log ends inside an output under the lock of a FileLockRequest. Otherwise that lock is
+  // freed.
+  bool needs_file_lock = false;
+  TIDEMARK_FIELDS(is_restartable, takes_checkpoints, code_hashes, needs_file_lock)
 };
 
 // Reply: RegionMapped.
@@ -180,6 +183,14 @@ struct OutputRequest {
   TIDEMARK_FIELDS()
 };
 
+// Replaces the rank's one file lock, which excludes the other ranks' outputs to a file or a path
+// and orders no access to shared memory. It stays with a rank that replays. Reply: Acknowledged,
+// once the rank holds `lock`, or without one, once the backups have all earlier requests.
+struct FileLockRequest {
+  std::optional<LockId> lock;
+  TIDEMARK_FIELDS(lock)
+};
+
 // Hands over a checkpoint; see WorkerChannel::send_checkpoint_file(). The worker has sent all its
 // inputs, and has staged and acquired nothing since its last commit. Reply: Acknowledged, at once.
 // Until then no thread of the program runs, because the node reads the offsets of the streams.
@@ -203,10 +214,11 @@ struct UnprotectRequest {
   TIDEMARK_FIELDS(reason)
 };
 
-using WorkerRequest = std::variant<InitializeRequest, MapRegionRequest, FetchRequest, StageRequest,
-                                   DrainRequest, DropRequest, AcquireRequest, CommitRequest,
-                                   WaitRequest, SignalRequest, CancelRequest, InputLogRequest,
-                                   OutputRequest, CheckpointRequest, UnprotectRequest>;
+using WorkerRequest =
+    std::variant<InitializeRequest, MapRegionRequest, FetchRequest, StageRequest, DrainRequest,
+                 DropRequest, AcquireRequest, CommitRequest, WaitRequest, SignalRequest,
+                 CancelRequest, InputLogRequest, OutputRequest, CheckpointRequest, UnprotectRequest,
+                 FileLockRequest>;
 
 // Where the current contents of some pages are. The first three masks are disjoint. A copy from
 // the node's areas is valid only if the block's discard count still equals `discard_count` after
@@ -238,10 +250,12 @@ struct Initialized {
   // What Granted would report for that barrier.
   tdm_status barrier_status = TDM_OK;
   std::string error_message;
+  // The rank has held the lock of its last FileLockRequest without interruption.
+  bool has_file_lock = false;
 
   uint64_t get_resumed_barrier_count() const { return barrier_count - (repeats_finalize ? 1 : 0); }
   TIDEMARK_FIELDS(restart_count, barrier_count, barrier_results, is_finalized, repeats_finalize,
-                  is_checkpoint_due, barrier_status, error_message)
+                  is_checkpoint_due, barrier_status, error_message, has_file_lock)
 };
 
 struct RegionMapped {

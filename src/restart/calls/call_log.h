@@ -30,6 +30,10 @@ struct CallLogOptions {
   // Precedes each live operation with an effect outside the process, on any application thread. It
   // returns once the backup has take_records(), and the locks that the rank holds are reserved.
   void (*replicate_records)() = nullptr;
+  // These enclose an output whose effect a successor must tell from those of other ranks; see
+  // output_locks.h. The second also returns only once the backup has take_records().
+  void (*acquire_output_lock)(uint64_t key) = nullptr;
+  void (*release_output_lock)() = nullptr;
   // The program's calls differ from the log. It must not return.
   void (*report_divergence)(const char* difference) = nullptr;
   // The replay fails for another reason, such as a missing file. It must not return.
@@ -160,6 +164,10 @@ enum class ReplayMode {
 // rank's last commit, and `tail_records` after it. The tail counts up to its last output.
 void restore_call_state(std::span<const std::byte> committed_records,
                         std::span<const std::byte> tail_records, ReplayMode mode);
+// Whether the remaining records end inside an output under acquire_output_lock().
+bool ends_in_locked_output();
+// Another rank may have held that lock since.
+void note_lost_output_lock();
 // No checkpoint is possible while this holds.
 bool has_unconsumed_records();
 

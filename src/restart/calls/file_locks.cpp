@@ -23,6 +23,7 @@ struct LockState {
   std::vector<FileLock> held_locks;
   // Those of HDF5 files that restore_file_locks() did not get.
   std::vector<FileLock> skipped_locks;
+  std::vector<FileLock> deferred_locks;
 };
 
 // Never destroyed: exit handlers make system calls too.
@@ -166,6 +167,11 @@ const std::vector<FileLock>& read_file_locks(int descriptor) {
 std::vector<FileLock> get_file_locks() { return get_lock_state().held_locks; }
 
 void restore_file_locks(const std::vector<FileLock>& locks) {
+  // Their present holder may be waiting for the lock of that output.
+  if (ends_in_locked_output()) {
+    get_lock_state().deferred_locks = locks;
+    return get_lock_state().held_locks.clear();
+  }
   for (FileLock lock : locks) {
     mark_lock_holder();
     // A restore creates an unlinked file anew.
@@ -173,6 +179,11 @@ void restore_file_locks(const std::vector<FileLock>& locks) {
     wait_for_lock(lock);
   }
   read_file_locks(-1);
+}
+
+void restore_deferred_file_locks() {
+  const std::vector<FileLock> locks = std::exchange(get_lock_state().deferred_locks, {});
+  if (!locks.empty()) restore_file_locks(locks);
 }
 
 long execute_lock_call(const Call& call) {

@@ -35,6 +35,8 @@ std::vector<FileLock> get_file_locks();
 // Waits for each lock, up to CallLogOptions::file_lock_timeout. It skips only the flock() of an
 // HDF5 file that another host holds.
 void restore_file_locks(const std::vector<FileLock>& locks);
+// Follows the last intent. If that has an output lock, restore_file_locks() has taken no lock.
+void restore_deferred_file_locks();
 // Executes a call with Effect::lock. A non-blocking flock() succeeds in place of a skipped one.
 long execute_lock_call(const Call& call);
 

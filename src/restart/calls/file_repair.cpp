@@ -115,6 +115,13 @@ bool has_other_bytes(int descriptor, std::span<const iovec> segments, size_t siz
          !has_only_lost_differences(present, gather_bytes(segments, size));
 }
 
+bool has_equal_bytes(int descriptor, std::span<const iovec> segments, size_t size, int64_t offset) {
+  ByteVector present;
+  // An unreadable file may have them.
+  return read_bytes(descriptor, offset, size, present) < 0 ||
+         present == gather_bytes(segments, size);
+}
+
 long complete_append(int descriptor, std::span<const iovec> segments, size_t size, int64_t offset) {
   if (size == 0) return 0;
   const ByteVector expected = gather_bytes(segments, size);

@@ -22,10 +22,11 @@ long write_segments(int descriptor, std::span<const iovec> segments, size_t size
 
 // Whether the file has other data at `offset`, apart from holes.
 bool has_other_bytes(int descriptor, std::span<const iovec> segments, size_t size, int64_t offset);
+bool has_equal_bytes(int descriptor, std::span<const iovec> segments, size_t size, int64_t offset);
 
 // For a descriptor with O_APPEND whose file had `offset` bytes before the write. Appends what the
-// file lacks after that offset. Other processes may have appended meanwhile. The replay fails if
-// the file has the bytes more than once.
+// file lacks after that offset. Processes outside the job may have appended meanwhile. The replay
+// fails if the file has the bytes more than once.
 long complete_append(int descriptor, std::span<const iovec> segments, size_t size, int64_t offset);
 
 }  // namespace tidemark

@@ -9,6 +9,7 @@
 #include "restart/calls/descriptor_table.h"
 #include "restart/calls/file_locks.h"
 #include "restart/calls/hints.h"
+#include "restart/calls/output_locks.h"
 #include "restart/calls/path_changes.h"
 #include "restart/calls/saved_descriptors.h"
 #include "restart/calls/translated_calls.h"
@@ -59,10 +60,6 @@ void mark_descriptor_dirty(int descriptor) {
   last_written_descriptor = descriptor;
 }
 
-bool is_appending(int descriptor) {
-  return (call_kernel(SYS_fcntl, descriptor, F_GETFL) & O_APPEND) != 0;
-}
-
 // Returns whether the write continues a run.
 bool add_write_precondition(const Call& call, CallRecord& record,
                             const DescriptorStatus& descriptor) {
@@ -77,12 +74,6 @@ bool add_write_precondition(const Call& call, CallRecord& record,
   const bool is_continuation = continues_write_run(call, record, file_size);
   record.extends_file = is_continuation || record.offset == file_size;
   return is_continuation;
-}
-
-// Whether the call's result depends on the existence of its path.
-bool has_path_precondition(const Call& call) {
-  return (call.get_open_flags() & (O_CREAT | O_EXCL)) == (O_CREAT | O_EXCL) ||
-         call.effect == Effect::create_path || call.effect == Effect::remove_path;
 }
 
 void track_write(const Call& call, CallRecord& record, const DescriptorStatus& descriptor) {
@@ -208,10 +199,10 @@ long finish_record(const Call& call, CallRecord& record, const DescriptorStatus&
   }
   update_write_run(record, is_repetition);
   count_stream_bytes(descriptor.stream, result);
-  // The file system does not show which process has created or removed a path, or appended bytes.
-  const bool is_append = call.effect == Effect::write && descriptor.kind == DescriptorKind::file &&
-                         is_appending(call.get_descriptor());
-  if (is_append || has_path_precondition(call)) replicate_synced_records();
+  if (record.has_output_lock) {
+    sync_last_write();
+    release_output_lock();
+  }
   return result;
 }
 
@@ -238,11 +229,17 @@ void count_stream_bytes(int stream, long result) {
 
 long record_call(const Call& call) {
   check_outputs_restored();
-  const DescriptorStatus descriptor = inspect_descriptor(call);
+  DescriptorStatus descriptor = inspect_descriptor(call);
   CallRecord record = begin_record(call, descriptor);
   record.has_lock_state = affects_file_locks(call);
   // A successor must not repeat a write that the next holder of the lock has replaced.
   if (record.has_lock_state && last_written_descriptor >= 0) replicate_synced_records();
+  // The request for the lock takes the records.
+  if (needs_output_lock(call, descriptor)) {
+    sync_last_write();
+    acquire_output_lock(call, descriptor);
+    record.has_output_lock = true;
+  }
   Bytes attachment;
   if (has_external_effect(call, descriptor) && !add_write_precondition(call, record, descriptor)) {
     record.did_path_exist =
@@ -266,10 +263,19 @@ long record_intent_result(const Call& call, CallRecord intent, long result,
 
 long execute_unrecorded_call(const Call& call) {
   if (log_state.is_detached) report_divergence(FixedMessage("another thread called {}", call.name));
-  const DescriptorStatus descriptor = inspect_descriptor(call);
+  DescriptorStatus descriptor = inspect_descriptor(call);
   if (call.effect == Effect::lock && is_recorded_thread) return execute_lock_call(call);
   if (!has_external_effect(call, descriptor) && descriptor.kind != DescriptorKind::stream) {
     return execute_with_translation(call);
+  }
+  // The successors of other ranks rely on the lock while this rank is unprotected.
+  if (is_recorded_thread && log_state.has_started && needs_output_lock(call, descriptor) &&
+      get_real_process_id() == log_state.process_id) {
+    const RecordingScope scope;
+    acquire_output_lock(call, descriptor);
+    const long result = execute_with_translation(call);
+    release_output_lock();
+    return result;
   }
   // Cancellation unwinds this function.
   ++unrecorded_effect_count;

@@ -154,6 +154,10 @@ std::string resolve_directory(int directory, const char* path) {
   return result;
 }
 
+std::string resolve_call_path(const Call& call) {
+  return resolve_path({call.get_directory(), call.get_path()});
+}
+
 void note_opened_file(const Call& call, const CallRecord& record) {
   if ((call.get_open_flags() & O_CREAT) == 0 || record.did_path_exist) return;
   get_descriptor_state(static_cast<int>(record.result)).creation_interval = interval_number;

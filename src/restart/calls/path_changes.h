@@ -12,6 +12,8 @@ namespace tidemark {
 
 // The absolute path of a directory, without symbolic links. `path` is relative to `directory`.
 std::string resolve_directory(int directory, const char* path);
+// Likewise for Call::get_path(), whose last component need not exist and is not followed.
+std::string resolve_call_path(const Call& call);
 
 // Follows a successful open(), live or replayed.
 void note_opened_file(const Call& call, const CallRecord& record);

@@ -51,6 +51,8 @@ struct CallRecord {
   bool has_lock_state : 1 = false;
   // For an intent with a path.
   bool did_path_exist : 1 = false;
+  // For an output: it executes under a lock; see output_locks.h.
+  bool has_output_lock : 1 = false;
   // For write: it extends the file, so the next one may continue a WriteRun.
   bool extends_file : 1 = false;
   // For set_attribute: the data is the new working directory.

@@ -117,6 +117,7 @@ void CallRecordReader::compute_outcomes() {
     if (record.kind == CallRecordKind::unreplayable && unreplayable_record_ == nullptr) {
       unreplayable_record_ = &record;
     }
+    has_locked_intent_ = record.kind == CallRecordKind::intent && record.has_output_lock;
     if (record.has_lock_state) last_lock_record_ = &record;
     if (record.changes_directory) last_directory_record_ = &record;
     const long index = is_tracked(record.descriptor) ? indices[record.descriptor] : -1;

@@ -9,6 +9,7 @@
 #include "restart/calls/file_locks.h"
 #include "restart/calls/file_repair.h"
 #include "restart/calls/live_calls.h"
+#include "restart/calls/output_locks.h"
 #include "restart/calls/output_sizes.h"
 #include "restart/calls/path_changes.h"
 #include "restart/calls/saved_descriptors.h"
@@ -140,7 +141,10 @@ long execute_intent(Call call, const CallRecord& intent) {
     const long result = repeat_write(call, intent, size);
     return result < 0 ? result : static_cast<long>(size);
   }
-  if (call.number == SYS_openat && !intent.did_path_exist) call.arguments[2] &= ~O_EXCL;
+  // A new file needs no truncation, and another process may have written to it since.
+  if (call.number == SYS_openat && has_path_precondition(call) && !intent.did_path_exist) {
+    call.arguments[2] &= ~(O_EXCL | O_TRUNC);
+  }
   const bool changes_path =
       call.effect == Effect::create_path || call.effect == Effect::remove_path;
   const bool was_possible = intent.did_path_exist == (call.effect == Effect::remove_path);
@@ -148,6 +152,36 @@ long execute_intent(Call call, const CallRecord& intent) {
     return 0;
   }
   return call.execute_call();
+}
+
+// The rank has lost the lock of `intent`, so a visible effect may be that of another rank.
+long repeat_unlocked_intent(const Call& call, const CallRecord& intent) {
+  const bool is_write = call.effect == Effect::write;
+  if (is_write ? has_equal_bytes(call.get_descriptor(), call.get_segments(), call.get_buffer_size(),
+                                 intent.offset)
+               : find_path_status(call).has_value() != intent.did_path_exist) {
+    fail_replay(FixedMessage(
+        "it failed inside {} on {} during a split barrier, and that call may be the one that has "
+        "taken effect, or another rank's",
+        call.name,
+        is_write ? get_descriptor_path(call.get_descriptor()).get_text() : call.get_path()));
+  }
+  log_state.reader.consume_record();
+  // No later successor may have this intent together with the new lock.
+  append_record(
+      {.kind = CallRecordKind::discard, .result = static_cast<int64_t>(intent.get_total_size())});
+  replicate_synced_records();
+  return record_call(call);
+}
+
+long repeat_intent(const Call& call, const CallRecord& intent) {
+  if (intent.has_output_lock && !log_state.reader.has_output_lock()) {
+    return repeat_unlocked_intent(call, intent);
+  }
+  const long result = execute_intent(call, intent);
+  const Bytes attachment = result >= 0 ? repeat_path_call(intent) : Bytes();
+  log_state.reader.consume_record();
+  return record_intent_result(call, intent, result, attachment);
 }
 
 }  // namespace
@@ -183,10 +217,9 @@ long replay_call(const Call& call) {
   if (record.kind == CallRecordKind::intent) {
     if (log_state.is_detached) fail_replay(FixedMessage("the log has no result of {}", call.name));
     check_descriptor_restored(call.get_descriptor());
-    const long result = execute_intent(call, record);
-    const Bytes attachment = result >= 0 ? repeat_path_call(record) : Bytes();
-    log_state.reader.consume_record();
-    return record_intent_result(call, record, result, attachment);
+    const long result = repeat_intent(call, record);
+    restore_deferred_file_locks();
+    return result;
   }
   const std::byte* data = record.get_data();
   for_each_segment(call.get_segments(), record.data_size, [&](std::byte* part, size_t size) {

@@ -141,15 +141,15 @@ void Checkpointer::record_grant(bool is_acquire, Granted& grant) {
   }
 }
 
-void Checkpointer::replicate_log() {
+void Checkpointer::replicate_log(const WorkerRequest& request) {
   const WorkerLock lock(context_.mutex);
   // A worker that has failed must still be able to print its error.
   if (context_.failure) return;
   try {
     log_system_calls();
-    if (!context_.log.is_recording()) return;
+    if (!context_.log.is_recording() && std::holds_alternative<OutputRequest>(request)) return;
     context_.log.flush_records();
-    context_.call_node<Acknowledged>(OutputRequest{});
+    context_.call_node<Acknowledged>(request);
   } catch (const WorkerError&) {
     context_.record_failure();
   }

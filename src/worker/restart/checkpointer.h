@@ -54,7 +54,7 @@ class Checkpointer {
   void refuse_checkpoint(const std::string& reason);
 
   // Any thread calls these without the mutex. The first precedes an output of the program.
-  void replicate_log();
+  void replicate_log(const WorkerRequest& request);
   void send_replay_report(ReplayReport report);
 
  private:

@@ -55,10 +55,10 @@ Initialized LiveEngine::initialize_rank(const InitializeRequest& request) {
   return reply;
 }
 
-uint32_t LiveEngine::resume_rank(const InitializeRequest& request, const RegionMap& regions,
-                                 const StateAfterReplay& replay_end) {
+Initialized LiveEngine::resume_rank(const InitializeRequest& request, const RegionMap& regions,
+                                    const StateAfterReplay& replay_end) {
   // The reply follows the completion of the rank's last barrier, and has its results.
-  const Initialized reply = initialize_rank(request);
+  Initialized reply = initialize_rank(request);
   const bool is_in_barrier = replay_end.awaited_grant == AwaitedGrant::barrier;
   // The node has no WaitRequest of this process, so a condition wait ends spuriously.
   if (replay_end.awaited_grant == AwaitedGrant::condition) resumed_grant_.emplace();
@@ -88,7 +88,7 @@ uint32_t LiveEngine::resume_rank(const InitializeRequest& request, const RegionM
     context_.log.append_value(InputKind::restart,
                               LoggedRestart{replay_end.tail_size_bytes, reply.restart_count});
   });
-  return reply.restart_count;
+  return reply;
 }
 
 std::string LiveEngine::find_growth_error(size_t size) {

@@ -27,9 +27,8 @@ class LiveEngine final : public Engine {
 
   // A process calls one of these two first.
   Initialized initialize_rank(const InitializeRequest& request);
-  // Returns the restart count.
-  uint32_t resume_rank(const InitializeRequest& request, const RegionMap& regions,
-                       const StateAfterReplay& replay_end);
+  Initialized resume_rank(const InitializeRequest& request, const RegionMap& regions,
+                          const StateAfterReplay& replay_end);
 
   // Logs and returns a TDM_TIMED_OUT that the failed process got after its last commit.
   Granted repeat_timeout(LockId lock_id, const SignalBlocker& signal_blocker);

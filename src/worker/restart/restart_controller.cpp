@@ -50,12 +50,14 @@ void RestartController::install_call_log() {
     enlarge_signal_stack(context);
     return handle_suspend_signal(info, context);
   });
-  options_.unsupported_reason =
-      install_call_filter({.replicate_records = replicate_log,
-                           .report_divergence = report_call_divergence,
-                           .report_replay_failure = [](const char* reason) { fail_replay(reason); },
-                           .report_progress = [] { recording_controller->report_progress(); },
-                           .is_strict = settings_.restart.replication == ReplicationMode::replay});
+  options_.unsupported_reason = install_call_filter(
+      {.replicate_records = [] { replicate_log(OutputRequest{}); },
+       .acquire_output_lock = [](uint64_t key) { replicate_log(FileLockRequest{LockId{key}}); },
+       .release_output_lock = [] { replicate_log(FileLockRequest{}); },
+       .report_divergence = report_call_divergence,
+       .report_replay_failure = [](const char* reason) { fail_replay(reason); },
+       .report_progress = [] { recording_controller->report_progress(); },
+       .is_strict = settings_.restart.replication == ReplicationMode::replay});
   has_call_log_ = !options_.unsupported_reason;
   // Prepare handlers run in the reverse order of their registration.
   if (has_call_log_) ::pthread_atfork(announce_fork, nullptr, nullptr);
@@ -232,7 +234,11 @@ void RestartController::finish_replay() {
     checkpoint_ = {};
     log_ = {};
     auto& engine = static_cast<LiveEngine&>(*engine_);
-    restart_count_ = engine.resume_rank(initialize_request_, session_.regions, replay_end);
+    InitializeRequest request = initialize_request_;
+    request.needs_file_lock = ends_in_locked_output();
+    const Initialized reply = engine.resume_rank(request, session_.regions, replay_end);
+    restart_count_ = reply.restart_count;
+    if (!reply.has_file_lock) note_lost_output_lock();
     live_engine_ = &engine;
   } catch (const std::exception& error) {
     fail_replay(error.what());
@@ -274,13 +280,13 @@ void RestartController::report_call_divergence(const char* difference) {
   fail_replay(describe_divergence(recording_controller->commit_count_ + 1, difference));
 }
 
-void RestartController::replicate_log() {
+void RestartController::replicate_log(const WorkerRequest& request) {
   LiveEngine* engine = recording_controller->live_engine_;
   // A forked child must not use the channel.
   if (engine == nullptr || !is_worker_process()) return;
   const SignalBlocker signal_blocker;
   try {
-    engine->get_checkpointer().replicate_log();
+    engine->get_checkpointer().replicate_log(request);
   } catch (const ChannelClosed&) {
     recording_controller->options_.close_handler();
   }

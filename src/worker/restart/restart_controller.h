@@ -59,7 +59,7 @@ class RestartController {
 
  private:
   // The callbacks of the call log and of the Replayer.
-  static void replicate_log();
+  static void replicate_log(const WorkerRequest& request);
   [[noreturn]] static void fail_replay(const std::string& reason);
   [[noreturn]] static void report_call_divergence(const char* difference);
 

@@ -1,5 +1,5 @@
 """Ranks append equal lines to one file while two nodes crash in turn. In the control, the ranks'
-lines differ.
+lines differ. In every second job, the ranks hold a flock during their appends.
 """
 
 from harness import (
@@ -18,7 +18,8 @@ round_count = 0
 while round_count < (4 if IS_CONTROL else 12) and get_elapsed_time() < 100:
     round_count += 1
     job = Job(f"job-{round_count}")
-    job.start_launcher(["--nodes", 4], [PROGRAM, "distinct" if IS_CONTROL else "identical"])
+    arguments = ["distinct" if IS_CONTROL else "identical", "plain" if round_count % 2 else "flock"]
+    job.start_launcher(["--nodes", 4], [PROGRAM, *arguments])
 
     def count_lines():
         return read_text(job.get_path("events.log")).count("\n")
@@ -33,7 +34,7 @@ while round_count < (4 if IS_CONTROL else 12) and get_elapsed_time() < 100:
     print(f"round {round_count}: status {status}, {count_lines()} lines")
     if status != 0:
         job.print_messages()
-        exit_with_verdict(2, f"status {status}")
+        exit_with_verdict(1, f"status {status}")
     if count_lines() != EXPECTED_LINE_COUNT:
         exit_with_verdict(1, f"{count_lines()} lines instead of {EXPECTED_LINE_COUNT}, status 0")
 exit_with_verdict(0, f"all lines were present in {round_count} jobs")

@@ -72,6 +72,7 @@ void start_replay(const std::string& message) {
   const std::span<const std::byte> all_records(records);
   restore_call_state(all_records.first(committed_size), all_records.subspan(committed_size),
                      is_audit ? ReplayMode::detached : ReplayMode::attached);
+  if (::faccessat(kDirectoryDescriptor, "lost_output_lock", F_OK, 0) == 0) note_lost_output_lock();
 }
 
 void imitate_shared_file_system() {
@@ -147,6 +148,8 @@ void start_harness(const char* mode, const char* kill_point) {
   });
   const auto reason = install_call_filter(
       {.replicate_records = [] { append_frame(false, 0); },
+       .acquire_output_lock = [](uint64_t) {},
+       .release_output_lock = [] { append_frame(false, 0); },
        .report_divergence =
            [](const char* message) { exit_with_message(kDivergedStatus, message); },
        .report_replay_failure =
