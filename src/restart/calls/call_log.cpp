@@ -10,6 +10,7 @@
 #include "restart/calls/code_scan.h"
 #include "restart/calls/descriptor_table.h"
 #include "restart/calls/emulated_calls.h"
+#include "restart/calls/high_descriptors.h"
 #include "restart/calls/hints.h"
 #include "restart/calls/live_calls.h"
 #include "restart/calls/path_changes.h"
@@ -146,6 +147,7 @@ std::optional<std::string> save_call_state() {
   if (is_unrecorded_effect_in_progress()) {
     return "a thread other than the initial one is writing output or reading the standard input";
   }
+  if (auto reason = find_high_descriptor()) return reason;
   save_clock_origins();
   save_processor_usage();
   if (auto reason = save_mappings()) return reason;

@@ -50,6 +50,9 @@ struct CallLogOptions {
   std::chrono::seconds file_lock_timeout{300};
 };
 
+// Precedes prepare_images(), after which the library has descriptors from kFirstLibraryDescriptor.
+void track_initial_high_descriptors();
+
 // Call once, before the library starts threads, with handle_call_trap() installed. Returns why
 // calls cannot be recorded, in which case nothing was changed. Recording begins with the first
 // checkpoint.

@@ -6,6 +6,7 @@
 #include "restart/calls/cancellation.h"
 #include "restart/calls/descriptor_table.h"
 #include "restart/calls/emulated_calls.h"
+#include "restart/calls/high_descriptors.h"
 #include "restart/calls/hints.h"
 #include "restart/calls/live_calls.h"
 #include "restart/calls/processor_usage.h"
@@ -162,7 +163,10 @@ bool handle_call_trap(const siginfo_t& info, void* context) {
     registers[REG_RAX] = emulate_call(call, user_context);
   } else if (is_application_code()) {
     registers[REG_RAX] = run_application_call(call);
-    if (registers[REG_RAX] >= 0) track_written_path(call);
+    if (registers[REG_RAX] >= 0) {
+      track_written_path(call);
+      track_high_descriptors(call, registers[REG_RAX]);
+    }
   } else {
     registers[REG_RAX] = call.execute_call();
   }

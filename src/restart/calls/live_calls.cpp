@@ -8,6 +8,7 @@
 #include "restart/calls/attachment.h"
 #include "restart/calls/descriptor_table.h"
 #include "restart/calls/file_locks.h"
+#include "restart/calls/high_descriptors.h"
 #include "restart/calls/hints.h"
 #include "restart/calls/output_locks.h"
 #include "restart/calls/path_changes.h"
@@ -94,8 +95,7 @@ Bytes track_effect(const Call& call, CallRecord& record, const DescriptorStatus&
   const int result = static_cast<int>(record.result);
   if ((call.effect == Effect::open || call.effect == Effect::duplicate) &&
       !is_application_descriptor(result)) {
-    note_unreplayable_operation(
-        FixedMessage("the program has a descriptor above {}", kFirstLibraryDescriptor - 1));
+    track_high_descriptors(call, result);
     return {};
   }
   switch (call.effect) {

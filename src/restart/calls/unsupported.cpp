@@ -13,6 +13,7 @@ bool handle_call_trap(const siginfo_t&, void*) { return false; }
 bool handle_timestamp_fault(const siginfo_t&, void*) { return false; }
 std::vector<std::byte> take_records() { return {}; }
 void announce_fork() {}
+void track_initial_high_descriptors() {}
 bool ends_in_locked_output() { return false; }
 void note_lost_output_lock() {}
 void note_timer_interruption(const void*) {}

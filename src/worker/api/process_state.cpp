@@ -8,6 +8,7 @@
 
 #include "common/system_page_size.h"
 #include "interpose/system_calls.h"
+#include "restart/calls/call_log.h"
 #include "worker/api/singleton_job.h"
 #include "worker/process/exit_reporter.h"
 #include "worker/process/fault_handler.h"
@@ -76,6 +77,7 @@ void connect_worker() {
   const std::string descriptors = descriptor_list ? descriptor_list : start_singleton_job();
   // A program that this worker starts is not a worker.
   ::unsetenv(kChannelVariable);
+  track_initial_high_descriptors();
   ProcessOptions options{[] { exit_immediately(ChannelClosed().what()); }, prepare_images()};
   const SignalBlocker signal_blocker;
   worker = new Worker(descriptors, std::move(options));

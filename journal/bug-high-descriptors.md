@@ -1,0 +1,20 @@
+# Descriptors from 900 were lost in a restart
+
+**Finding.** `descriptors_from_900_are_not_restored`, by the tester of the clients, a model. Its script was lost, so the test
+was written from the name.
+
+**Symptom.** A rank with 950 open files was shown as protected. After a restart, its writes to the last ones failed or
+reached the library's descriptors.
+
+**Cause.** Such a descriptor ended the protection, as documented, but the next checkpoint took it for the library's and
+restored the protection. The filter passes its calls, so its reads were no events for replication by replay either.
+
+**Fix.** The library remembers the identity of each such descriptor, also from before `tdm_init_worker` and from other
+threads, and refuses checkpoints while one is open.
+
+**Cost.** Such a rank is unprotected until it closes them. Restoring them would need a filter that tells the library's
+descriptors by other means than their numbers.
+
+**Still open.** A pipe or socket with such a number is not noticed if it is older than `tdm_init_worker`.
+
+**Test.** The finding's script.
