@@ -46,6 +46,18 @@ bool has_external_effect(const Call& call, const DescriptorStatus& descriptor) {
   return call.treatment == Treatment::output && descriptor.kind != DescriptorKind::device;
 }
 
+// Whether another program may take the file over after the call. A repetition of the last output
+// would then undo that program's changes.
+bool finishes_output(const Call& call) {
+  const bool is_replacement = call.number == SYS_dup2 || call.number == SYS_dup3;
+  if (is_replacement || call.effect == Effect::close || call.number == SYS_fsync ||
+      call.number == SYS_fdatasync) {
+    const long descriptor = is_replacement ? call.arguments[1] : call.get_descriptor();
+    return descriptor >= 0 && descriptor == last_written_descriptor;
+  }
+  return call.treatment == Treatment::output && call.effect != Effect::write;
+}
+
 // Precedes each transfer of records to the backup. A replay repeats no write whose result it has,
 // because other descriptors and other ranks may have changed the same bytes since.
 void sync_last_write() {
@@ -202,6 +214,8 @@ long finish_record(const Call& call, CallRecord& record, const DescriptorStatus&
   if (record.has_output_lock) {
     sync_last_write();
     release_output_lock();
+  } else if (record.finishes_output) {
+    replicate_synced_records();
   }
   return result;
 }
@@ -232,6 +246,7 @@ long record_call(const Call& call) {
   DescriptorStatus descriptor = inspect_descriptor(call);
   CallRecord record = begin_record(call, descriptor);
   record.has_lock_state = affects_file_locks(call);
+  record.finishes_output = finishes_output(call);
   // A successor must not repeat a write that the next holder of the lock has replaced.
   if (record.has_lock_state && last_written_descriptor >= 0) replicate_synced_records();
   // The request for the lock takes the records.

@@ -53,6 +53,8 @@ struct CallRecord {
   bool did_path_exist : 1 = false;
   // For an output: it executes under a lock; see output_locks.h.
   bool has_output_lock : 1 = false;
+  // The backup has this record when the call returns, so no successor repeats an earlier output.
+  bool finishes_output : 1 = false;
   // For write: it extends the file, so the next one may continue a WriteRun.
   bool extends_file : 1 = false;
   // For set_attribute: the data is the new working directory.

@@ -19,7 +19,8 @@ bool is_binding(const CallRecord& record) {
   if (record.kind == CallRecordKind::intent || record.kind == CallRecordKind::unreplayable)
     return true;
   if (record.kind == CallRecordKind::hint) return record.number == kEffectNumber && record.result;
-  return record.kind == CallRecordKind::call && record.effect == Effect::read && record.stream >= 0;
+  return record.finishes_output || record.extends_file ||
+         (record.effect == Effect::read && record.stream >= 0);
 }
 
 bool is_tracked(int64_t descriptor) {
