@@ -6,6 +6,7 @@
 #include "restart/calls/file_repair.h"
 #include "restart/calls/live_calls.h"
 #include "restart/calls/saved_descriptors.h"
+#include "restart/calls/translated_calls.h"
 
 namespace tidemark {
 namespace {
@@ -156,6 +157,18 @@ std::string resolve_directory(int directory, const char* path) {
 
 std::string resolve_call_path(const Call& call) {
   return resolve_path({call.get_directory(), call.get_path()});
+}
+
+int find_rebuilt_descriptor(const Call& call) {
+  const std::string_view path = call.get_path();
+  if (!path.starts_with("/proc/") && !path.starts_with("/dev/")) return -1;
+  PathBuffer buffer;
+  const struct stat status =
+      read_path_status({AT_FDCWD, translate_proc_path(call.get_path(), buffer)}, 0);
+  for (const int descriptor : list_descriptors_of_file(status)) {
+    if (get_descriptor_state(descriptor).is_rebuilt) return descriptor;
+  }
+  return -1;
 }
 
 void note_opened_file(const Call& call, const CallRecord& record) {

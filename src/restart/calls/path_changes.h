@@ -15,6 +15,9 @@ std::string resolve_directory(int directory, const char* path);
 // Likewise for Call::get_path(), whose last component need not exist and is not followed.
 std::string resolve_call_path(const Call& call);
 
+// A descriptor whose rebuilt file the call's path leads to, as /proc/self/fd/N does, or -1.
+int find_rebuilt_descriptor(const Call& call);
+
 // Follows a successful open(), live or replayed.
 void note_opened_file(const Call& call, const CallRecord& record);
 // Precedes a live output. Returns the attachment of its records, which is empty unless it is such

@@ -59,6 +59,15 @@ long repeat_write(const Call& call, const CallRecord& record, size_t size) {
   return result;
 }
 
+void truncate_rebuilt_file(const Call& call, long size) {
+  const int descriptor = find_rebuilt_descriptor(call);
+  if (descriptor < 0) return;
+  // `descriptor` may be read-only.
+  check_repetition(
+      call,
+      call_kernel(SYS_truncate, FixedMessage("/proc/self/fd/{}", descriptor).get_text(), size));
+}
+
 void repeat_open(const Call& call, const CallRecord& record) {
   const auto descriptor = static_cast<int>(record.result);
   if (call.number != SYS_openat) {
@@ -71,6 +80,14 @@ void repeat_open(const Call& call, const CallRecord& record) {
   const int flags = call.get_open_flags();
   if ((flags & O_TMPFILE) == O_TMPFILE) {
     return recreate_unlinked_file(location.path, flags, descriptor);
+  }
+  if (const int rebuilt_descriptor = find_rebuilt_descriptor(call); rebuilt_descriptor >= 0) {
+    const long opened = open_new_description(rebuilt_descriptor, flags & ~O_DIRECT);
+    check_repetition(call, opened);
+    move_descriptor(opened, descriptor, flags);
+    get_descriptor_state(descriptor) = get_descriptor_state(rebuilt_descriptor);
+    if ((flags & O_TRUNC) != 0) truncate_rebuilt_file(call, 0);
+    return;
   }
   reopen_file(location, call.get_path(), flags, record.is_needed, descriptor);
   note_opened_file(call, record);
@@ -130,7 +147,7 @@ void repeat_effect(const Call& call, const CallRecord& record) {
       repeat_path_call(record);
       return;
     default:
-      return;
+      if (call.number == SYS_truncate) truncate_rebuilt_file(call, call.arguments[1]);
   }
 }
 
