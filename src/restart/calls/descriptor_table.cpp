@@ -109,7 +109,10 @@ DescriptorState& track_descriptor(int descriptor) {
   struct stat status {};
   if (call_kernel(SYS_fstat, descriptor, &status) != 0 || !S_ISREG(status.st_mode)) return state;
   state.identity = get_identity(status);
-  if (state.identity == previous_state.identity) state.sync_error = previous_state.sync_error;
+  if (state.identity == previous_state.identity) {
+    state.sync_error = previous_state.sync_error;
+    state.program_identity = previous_state.program_identity;
+  }
   state.is_host_local = is_on_host_local_file_system(descriptor);
   state.was_reachable =
       state.identity == previous_state.identity

@@ -27,6 +27,8 @@ inline FileIdentity get_identity(const struct stat& status) {
 struct DescriptorState {
   // Zero unless the descriptor is open on a regular file.
   FileIdentity identity;
+  // Zero unless a restore has replaced the file; see file_identities.h.
+  FileIdentity program_identity;
   // The kernel reports a failed write-back only once. If the library's sync has received it, the
   // application's next fsync() or close() returns it.
   int sync_error = 0;

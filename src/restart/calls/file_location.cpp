@@ -10,6 +10,7 @@
 #include <climits>
 
 #include "restart/calls/descriptor_table.h"
+#include "restart/calls/file_identities.h"
 #include "restart/calls/translated_calls.h"
 #include "restart/system/proc_files.h"
 
@@ -136,7 +137,9 @@ FileLocation locate_file(int descriptor) {
   if (std::ranges::count(kGeneratedFileSystems, file_system.f_type) != 0) return location;
   if (is_on_host_local_file_system(descriptor)) location.host_id = get_host_id();
   location.inode = status.st_ino;
-  location.device = translate_device_number(status.st_dev);
+  const FileIdentity program_identity = translate_identity(get_identity(status));
+  location.device = program_identity.device;
+  location.program_inode = program_identity.inode;
   location.size = status.st_size;
   location.is_on_read_only_mount = (file_system.f_flags & ST_RDONLY) != 0;
   if (has_inode_numbers_per_mount(descriptor, file_system.f_type, status.st_ino)) {

@@ -17,8 +17,9 @@ struct FileLocation {
   uint64_t host_id = 0;
   // Zero for a directory, a device, or a file that the kernel generates.
   uint64_t inode = 0;
-  // The st_dev that the program sees.
+  // The st_dev and st_ino that the program sees.
   uint64_t device = 0;
+  uint64_t program_inode = 0;
   // Zero if the file system does not report it. Inode numbers are reused.
   int64_t birth_time_ns = 0;
   int64_t size = 0;
@@ -29,8 +30,8 @@ struct FileLocation {
   int64_t modification_time_ns = 0;
   bool is_open_for_writing = false;
 
-  TIDEMARK_FIELDS(path, host_id, inode, device, birth_time_ns, size, is_on_read_only_mount,
-                  mount_id, modification_time_ns, is_open_for_writing)
+  TIDEMARK_FIELDS(path, host_id, inode, device, program_inode, birth_time_ns, size,
+                  is_on_read_only_mount, mount_id, modification_time_ns, is_open_for_writing)
 };
 
 // A rename() or link() of the log. Both paths are like FileLocation::path.

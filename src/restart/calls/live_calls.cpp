@@ -7,6 +7,7 @@
 
 #include "restart/calls/attachment.h"
 #include "restart/calls/descriptor_table.h"
+#include "restart/calls/file_identities.h"
 #include "restart/calls/file_locks.h"
 #include "restart/calls/high_descriptors.h"
 #include "restart/calls/hints.h"
@@ -153,14 +154,17 @@ long execute_with_translation(Call call) {
   if (result != 0) return result;
   if (call.number == SYS_statx) {
     auto& status = *static_cast<struct statx*>(call.get_segments().front().iov_base);
-    const dev_t device =
-        translate_device_number(makedev(status.stx_dev_major, status.stx_dev_minor));
+    const auto [device, inode] =
+        translate_identity({makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino});
+    status.stx_ino = inode;
     status.stx_dev_major = major(device);
     status.stx_dev_minor = minor(device);
   } else if (call.number == SYS_stat || call.number == SYS_lstat || call.number == SYS_fstat ||
              call.number == SYS_newfstatat) {
     auto& status = *static_cast<struct stat*>(call.get_segments().front().iov_base);
-    status.st_dev = translate_device_number(status.st_dev);
+    const auto [device, inode] = translate_identity(get_identity(status));
+    status.st_dev = device;
+    status.st_ino = inode;
   }
   return result;
 }

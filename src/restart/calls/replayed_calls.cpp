@@ -79,7 +79,7 @@ void repeat_open(const Call& call, const CallRecord& record) {
   const auto location = decode_attachment<FileLocation>(record);
   const int flags = call.get_open_flags();
   if ((flags & O_TMPFILE) == O_TMPFILE) {
-    return recreate_unlinked_file(location.path, flags, descriptor);
+    return recreate_unlinked_file(location, flags, descriptor);
   }
   if (const int rebuilt_descriptor = find_rebuilt_descriptor(call); rebuilt_descriptor >= 0) {
     const long opened = open_new_description(rebuilt_descriptor, flags & ~O_DIRECT);

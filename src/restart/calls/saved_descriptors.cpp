@@ -6,6 +6,7 @@
 #include <cstring>
 #include <vector>
 
+#include "restart/calls/file_identities.h"
 #include "restart/calls/file_locks.h"
 #include "restart/calls/file_repair.h"
 #include "restart/calls/output_sizes.h"
@@ -133,20 +134,24 @@ void check_opened(const std::string& path, long result) {
                            std::strerror(static_cast<int>(-result))));
 }
 
-void adopt_rebuilt_file(const std::string& path, long opened, int descriptor) {
-  check_opened(path, opened);
+void adopt_rebuilt_file(const FileLocation& location, long opened, int descriptor) {
+  check_opened(location.path, opened);
   move_descriptor(opened, descriptor, 0);
   DescriptorState& state = track_descriptor(descriptor);
   state.is_rebuilt = true;
   state.was_reachable = false;
+  if (get_descriptor_status(descriptor).status.st_nlink == 0) {
+    assign_program_identity(descriptor, {location.device, location.program_inode});
+  }
 }
 
 void restore_contents(const SavedDescriptor& saved) {
   const std::string& path = saved.location.path;
   if (saved.is_unlinked) {
-    recreate_unlinked_file(path, O_RDWR, saved.descriptor);
+    recreate_unlinked_file(saved.location, O_RDWR, saved.descriptor);
   } else {
-    adopt_rebuilt_file(path, call_kernel(SYS_open, path.c_str(), saved.flags), saved.descriptor);
+    adopt_rebuilt_file(saved.location, call_kernel(SYS_open, path.c_str(), saved.flags),
+                       saved.descriptor);
   }
   const iovec segment{const_cast<std::byte*>(saved.contents->data()), saved.contents->size()};
   check_opened(path, write_segments(saved.descriptor, {&segment, 1}, segment.iov_len, 0));
@@ -235,7 +240,7 @@ void restore_descriptor(const SavedDescriptor& saved, bool is_needed) {
     if (saved.contents) restore_contents(saved);
     if (saved.is_unlinked) {
       // A memory file has no O_DIRECT.
-      adopt_rebuilt_file(saved.location.path,
+      adopt_rebuilt_file(saved.location,
                          open_new_description(saved.contents_descriptor, saved.flags & ~O_DIRECT),
                          saved.descriptor);
     } else if (!saved.contents) {
@@ -348,12 +353,12 @@ void reopen_file(const FileLocation& location, const char* program_path, int fla
   has_missing_output |= state.is_missing_output;
 }
 
-void recreate_unlinked_file(const std::string& path, int flags, int descriptor) {
-  const std::string directory = path.substr(0, path.rfind('/') + 1);
+void recreate_unlinked_file(const FileLocation& location, int flags, int descriptor) {
+  const std::string directory = location.path.substr(0, location.path.rfind('/') + 1);
   long opened = call_kernel(SYS_open, directory.c_str(), O_TMPFILE | O_RDWR, 0600);
   // The directory may belong to the failed host, and NFS has no O_TMPFILE.
   if (opened < 0) opened = call_kernel(SYS_memfd_create, "unlinked", 0);
-  adopt_rebuilt_file(path, opened, descriptor);
+  adopt_rebuilt_file(location, opened, descriptor);
   call_kernel(SYS_fcntl, descriptor, F_SETFL, flags & O_APPEND);
   call_kernel(SYS_fcntl, descriptor, F_SETFD, (flags & O_CLOEXEC) != 0 ? FD_CLOEXEC : 0);
 }
@@ -369,6 +374,7 @@ void check_descriptor_restored(int descriptor) {
 }
 
 void check_outputs_restored() {
+  reserve_assigned_identities();
   check_output_sizes();
   if (!std::exchange(has_missing_output, false)) return;
   for (const int descriptor : list_application_descriptors()) {

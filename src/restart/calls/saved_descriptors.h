@@ -66,8 +66,8 @@ void close_stream_copies();
 // descriptor, and a file for writing is not touched. A file that is not opened gets a placeholder.
 void reopen_file(const FileLocation& location, const char* program_path, int flags, bool is_needed,
                  int descriptor);
-// Opens an empty file without a name at `descriptor`. `path` was the name of its predecessor.
-void recreate_unlinked_file(const std::string& path, int flags, int descriptor);
+// Opens an empty file without a name at `descriptor`. `location` describes its predecessor.
+void recreate_unlinked_file(const FileLocation& location, int flags, int descriptor);
 
 // Precedes a live call on `descriptor`. The replay fails if that is the placeholder of a missing
 // file.
