@@ -11,6 +11,7 @@
 
 #include "restart/calls/descriptor_table.h"
 #include "restart/calls/file_identities.h"
+#include "restart/calls/output_sizes.h"
 #include "restart/calls/translated_calls.h"
 #include "restart/system/proc_files.h"
 
@@ -70,7 +71,7 @@ std::vector<std::string> list_later_paths(const std::string& path) {
   std::vector<std::string> paths{path};
   const CallRecord* const next_record = log_state.reader.peek_record();
   for (const auto& [record, source, target] : *path_changes) {
-    if (next_record == nullptr || record < next_record) continue;
+    if (next_record == nullptr || record < next_record || target.empty()) continue;
     const auto old_path = std::ranges::find_if(paths, [&source = source](std::string_view name) {
       return name.starts_with(source) &&
              (name.size() == source.size() || name[source.size()] == '/');
@@ -87,6 +88,50 @@ std::vector<std::string> list_later_paths(const std::string& path) {
   return paths;
 }
 
+bool is_removed_by_log(const std::vector<std::string>& paths) {
+  const CallRecord* const next_record = log_state.reader.peek_record();
+  return next_record != nullptr &&
+         std::ranges::any_of(*path_changes, [&](const PathChange& change) {
+           // The last intent may not have executed.
+           return change.record >= next_record && change.target.empty() &&
+                  std::ranges::count(paths, change.source) != 0 &&
+                  (change.record->kind == CallRecordKind::call ||
+                   call_kernel(SYS_access, change.source.c_str(), F_OK) != 0);
+         });
+}
+
+// All removed directories are empty, and refuse new entries.
+long open_removed_directory(int flags) {
+  uint64_t suffix = 0;
+  call_kernel(SYS_getrandom, &suffix, sizeof suffix, 0);
+  const FixedMessage path("/tmp/tidemark-removed-{:016x}", suffix);
+  if (const long result = call_kernel(SYS_mkdir, path.get_text(), 0700); result < 0) return result;
+  const long descriptor = call_kernel(SYS_open, path.get_text(), flags);
+  call_kernel(SYS_rmdir, path.get_text());
+  return descriptor;
+}
+
+int64_t read_birth_time_ns(int descriptor) {
+  struct statx status {};
+  call_kernel(SYS_statx, descriptor, "", AT_EMPTY_PATH, STATX_BTIME, &status);
+  if ((status.stx_mask & STATX_BTIME) == 0) return 0;
+  return status.stx_btime.tv_sec * 1'000'000'000 + status.stx_btime.tv_nsec;
+}
+
+DirectoryIdentity identify_directory(int descriptor, const struct stat& status,
+                                     const struct statfs& file_system) {
+  const bool is_local =
+      is_on_host_local_file_system(descriptor) || (file_system.f_flags & ST_RDONLY) != 0;
+  // An overlay creates a directory anew at its first change.
+  return {.local_mount_id = is_local ? get_host_id() + 2 * status.st_dev : 0,
+          .inode = has_inode_numbers_per_mount(descriptor, file_system.f_type, status.st_ino)
+                       ? 0
+                       : status.st_ino,
+          .birth_time_ns =
+              file_system.f_type == OVERLAYFS_SUPER_MAGIC ? 0 : read_birth_time_ns(descriptor),
+          .is_removed = read_descriptor_path(descriptor).ends_with(" (deleted)")};
+}
+
 void add_device_translation(int descriptor, const FileLocation& expected) {
   const struct stat status = get_descriptor_status(descriptor).status;
   const auto translations = std::span(device_translations).first(device_count);
@@ -101,7 +146,11 @@ void add_device_translation(int descriptor, const FileLocation& expected) {
 }  // namespace
 
 bool is_same_file(const FileLocation& expected, const FileLocation& present) {
-  if (expected.inode == 0) return true;
+  if (expected.inode == 0) {
+    // output_sizes.h judges a directory that the rank's own command has created again.
+    return is_same_directory(expected.directory, present.directory) ||
+           (rerun_start_time_ns != 0 && present.directory.birth_time_ns >= rerun_start_time_ns);
+  }
   if (is_on_other_host(expected) || expected.is_on_read_only_mount) {
     if (expected.size == present.size) return true;
     if (is_on_other_host(expected)) return false;
@@ -132,9 +181,12 @@ FileLocation locate_file(int descriptor) {
   FileLocation location{.path = read_descriptor_path(descriptor)};
   struct stat status {};
   struct statfs file_system {};
-  if (call_kernel(SYS_fstat, descriptor, &status) != 0 || !S_ISREG(status.st_mode)) return location;
+  if (call_kernel(SYS_fstat, descriptor, &status) != 0) return location;
   call_kernel(SYS_fstatfs, descriptor, &file_system);
   if (std::ranges::count(kGeneratedFileSystems, file_system.f_type) != 0) return location;
+  if (S_ISDIR(status.st_mode))
+    location.directory = identify_directory(descriptor, status, file_system);
+  if (!S_ISREG(status.st_mode)) return location;
   if (is_on_host_local_file_system(descriptor)) location.host_id = get_host_id();
   location.inode = status.st_ino;
   const FileIdentity program_identity = translate_identity(get_identity(status));
@@ -148,12 +200,14 @@ FileLocation locate_file(int descriptor) {
   location.modification_time_ns = status.st_mtim.tv_sec * 1'000'000'000 + status.st_mtim.tv_nsec;
   location.is_open_for_writing =
       (call_kernel(SYS_fcntl, descriptor, F_GETFL) & O_ACCMODE) != O_RDONLY;
-  struct statx extended_status {};
-  call_kernel(SYS_statx, descriptor, "", AT_EMPTY_PATH, STATX_BTIME, &extended_status);
-  if ((extended_status.stx_mask & STATX_BTIME) != 0) {
-    location.birth_time_ns =
-        extended_status.stx_btime.tv_sec * 1'000'000'000 + extended_status.stx_btime.tv_nsec;
-  }
+  location.birth_time_ns = read_birth_time_ns(descriptor);
+  return location;
+}
+
+FileLocation locate_working_directory() {
+  const long handle = call_kernel(SYS_open, "/proc/self/cwd", O_PATH | O_CLOEXEC);
+  FileLocation location = locate_file(static_cast<int>(handle));
+  call_kernel(SYS_close, handle);
   return location;
 }
 
@@ -175,6 +229,9 @@ long open_located_file(const FileLocation& location, const char* program_path, i
     return -1;
   }
   std::vector<std::string> paths = list_later_paths(location.path);
+  if (location.directory.is_removed || (location.inode == 0 && is_removed_by_log(paths))) {
+    if (const long descriptor = open_removed_directory(flags); descriptor >= 0) return descriptor;
+  }
   // Such a path may be a link that depends on the process or the host, as /dev/stdout does.
   if (program_path[0] == '/') {
     PathBuffer buffer;
@@ -229,15 +286,16 @@ uint64_t translate_device_number(uint64_t device) {
   return is_taken ? makedev(major(device) | kUnusedMajorBit, minor(device)) : device;
 }
 
-void enter_working_directory(const std::string& path, bool is_needed) {
-  if (!is_needed) {
-    call_kernel(SYS_chdir, path.c_str());
-    return;
-  }
-  for (const std::string& later_path : list_later_paths(path)) {
-    if (call_kernel(SYS_chdir, later_path.c_str()) == 0) return;
-  }
-  fail_replay(FixedMessage("the working directory '{}' is not accessible on this machine", path));
+void enter_working_directory(const FileLocation& location, bool is_needed) {
+  std::string failure;
+  const long handle = open_located_file(location, "", O_PATH, failure);
+  const long result = call_kernel(SYS_fchdir, handle);
+  call_kernel(SYS_close, handle);
+  if (result == 0 || !is_needed) return;
+  const bool is_replaced = call_kernel(SYS_access, location.path.c_str(), X_OK) == 0;
+  fail_replay(FixedMessage(
+      "the working directory '{}' {}", location.path,
+      is_replaced ? "was replaced by another one" : "is not accessible on this machine"));
 }
 
 }  // namespace tidemark

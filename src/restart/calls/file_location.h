@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "common/fields.h"
+#include "restart/calls/directory_identity.h"
 #include "restart/calls/record.h"
 
 namespace tidemark {
@@ -29,12 +30,15 @@ struct FileLocation {
   uint64_t mount_id = 0;
   int64_t modification_time_ns = 0;
   bool is_open_for_writing = false;
+  DirectoryIdentity directory;
 
   TIDEMARK_FIELDS(path, host_id, inode, device, program_inode, birth_time_ns, size,
-                  is_on_read_only_mount, mount_id, modification_time_ns, is_open_for_writing)
+                  is_on_read_only_mount, mount_id, modification_time_ns, is_open_for_writing,
+                  directory)
 };
 
-// A rename() or link() of the log. Both paths are like FileLocation::path.
+// A rename() or link() of the log, or an rmdir(), which has no target. Both paths are like
+// FileLocation::path.
 struct PathChange {
   const CallRecord* record = nullptr;
   std::string source;
@@ -44,6 +48,7 @@ struct PathChange {
 // The target of /proc/self/fd/N, with /proc/self for the process's own directory.
 std::string read_descriptor_path(int descriptor);
 FileLocation locate_file(int descriptor);
+FileLocation locate_working_directory();
 bool is_on_other_host(const FileLocation& location);
 bool is_same_file(const FileLocation& expected, const FileLocation& present);
 
@@ -63,7 +68,7 @@ long open_new_description(long descriptor, int flags);
 // has seen for the files that open_located_file() has found. Thread-safe.
 uint64_t translate_device_number(uint64_t device);
 
-// Enters the directory that had `path`. If `is_needed`, the replay fails unless that succeeds.
-void enter_working_directory(const std::string& path, bool is_needed);
+// If `is_needed`, the replay fails unless that succeeds.
+void enter_working_directory(const FileLocation& location, bool is_needed);
 
 }  // namespace tidemark

@@ -134,7 +134,7 @@ Bytes track_effect(const Call& call, CallRecord& record, const DescriptorStatus&
       break;
     case Effect::set_attribute:
       record.changes_directory = call.number == SYS_chdir || call.number == SYS_fchdir;
-      if (record.changes_directory) return encode_value(resolve_directory(AT_FDCWD, "."));
+      if (record.changes_directory) return encode_value(locate_working_directory());
       break;
     default:
       break;

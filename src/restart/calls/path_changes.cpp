@@ -18,7 +18,7 @@ constinit uint64_t interval_number = 1;
 constinit bool has_stale_path = false;
 
 struct PathAttachment {
-  // Both are empty for unlink() and rmdir().
+  // Both are empty for unlink(), and the target is for rmdir().
   std::string source;
   std::string target;
   // Those of the one file that loses its last name or gets its first, in their state afterwards.
@@ -193,13 +193,14 @@ Bytes describe_path_call(const Call& call) {
       attachment.descriptors = describe_removed_file(target);
     }
   } else if (call.effect == Effect::remove_path) {
-    attachment.descriptors =
-        describe_removed_file(read_path_status({call.get_directory(), call.get_path()}));
+    const struct stat status = read_path_status({call.get_directory(), call.get_path()});
+    if (S_ISDIR(status.st_mode)) attachment.source = resolve_call_path(call);
+    attachment.descriptors = describe_removed_file(status);
   }
   if (!attachment.descriptors.empty() && attachment.descriptors.front().contents) {
     attachment.contents_record_size = log_file_contents(attachment.descriptors.front());
   }
-  return attachment.target.empty() && attachment.descriptors.empty() ? Bytes()
+  return attachment.source.empty() && attachment.descriptors.empty() ? Bytes()
                                                                      : encode_value(attachment);
 }
 
@@ -219,7 +220,7 @@ std::vector<PathChange> list_path_changes() {
   for (const CallRecord* record : log_state.reader.list_path_records()) {
     if (record->data_size == 0) continue;
     auto attachment = decode_attachment<PathAttachment>(*record);
-    if (attachment.target.empty()) continue;
+    if (attachment.source.empty()) continue;
     changes.push_back({record, std::move(attachment.source), std::move(attachment.target)});
   }
   return changes;

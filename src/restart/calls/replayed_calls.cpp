@@ -95,7 +95,7 @@ void repeat_open(const Call& call, const CallRecord& record) {
 
 void repeat_attribute_change(const Call& call, const CallRecord& record) {
   if (record.changes_directory) {
-    return enter_working_directory(decode_attachment<std::string>(record), record.is_needed);
+    return enter_working_directory(decode_attachment<FileLocation>(record), record.is_needed);
   }
   const long result = call.execute_call();
   const DescriptorStatus descriptor = get_descriptor_status(call.get_descriptor());

@@ -13,7 +13,6 @@
 #include "restart/calls/path_changes.h"
 #include "restart/calls/predecessors.h"
 #include "restart/calls/written_paths.h"
-#include "restart/image/process_image.h"
 #include "restart/system/proc_files.h"
 
 namespace tidemark {
@@ -25,6 +24,7 @@ constexpr std::string_view kDeletedSuffix = " (deleted)";
 
 // Never destroyed: exit handlers make system calls too.
 constinit std::vector<SavedDescriptor>* checkpoint_descriptors = nullptr;
+constinit const FileLocation* checkpoint_directory = nullptr;
 constinit std::array<FileIdentity, kFirstLibraryDescriptor> inherited_identities;
 constinit std::array<int, 3> stream_copies{-1, -1, -1};
 constinit bool has_missing_output = false;
@@ -257,6 +257,7 @@ void restore_descriptor(const SavedDescriptor& saved, bool is_needed) {
 std::optional<std::string> save_descriptors() {
   if (checkpoint_descriptors == nullptr) checkpoint_descriptors = new std::vector<SavedDescriptor>;
   *checkpoint_descriptors = describe_descriptors(list_application_descriptors());
+  delete std::exchange(checkpoint_directory, new FileLocation(locate_working_directory()));
   read_file_locks(-1);
   int64_t contents_size = 0;
   for (SavedDescriptor& saved : *checkpoint_descriptors) {
@@ -283,7 +284,7 @@ void discard_saved_descriptors() {
 
 void check_saved_descriptors() {
   prepare_file_search({});
-  enter_working_directory(get_saved_working_directory(), /*is_needed=*/true);
+  enter_working_directory(*checkpoint_directory, /*is_needed=*/true);
   for (const SavedDescriptor& saved : *checkpoint_descriptors) {
     if (saved.stream >= 0 || saved.is_unlinked || saved.contents || saved.is_unused) continue;
     std::string failure;
@@ -297,7 +298,7 @@ void restore_descriptors() {
   const CallRecordReader& reader = log_state.reader;
   forget_lock_holder_mark();
   prepare_file_search(list_path_changes());
-  enter_working_directory(get_saved_working_directory(), !reader.changes_directory());
+  enter_working_directory(*checkpoint_directory, !reader.changes_directory());
   identify_standard_streams();
   for (int stream = 0; stream < 3; ++stream) {
     stream_copies[stream] =

@@ -1,0 +1,19 @@
+# A restart knew directories only by their paths
+
+**Finding.** `replaced_working_directory` and `protected_rank_without_path`, by the tester of the clients, a model. Its
+script was lost, so the test was written from the name.
+
+**Symptom.** After `mv case case.old; mkdir case`, a restarted rank worked in the new directory, with status 0. A rank that
+had removed its working directory counted as protected, but was lost.
+
+**Cause.** Only regular files had an identity in checkpoints and records.
+
+**Fix.** The working directory and open directories have an inode number and a birth time too, and a replaced one loses the
+rank with its path, like a file. A directory that was removed at the checkpoint, or that the log removes, is restored as a
+new removed one.
+
+**Cost.** A few system calls per checkpoint and `chdir`.
+
+**Still open.** `..` of a restored removed directory is `/tmp`.
+
+**Test.** The findings' scripts.
