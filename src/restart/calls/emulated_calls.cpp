@@ -234,8 +234,19 @@ long run_query(Call& call, const iovec& buffer) {
   call.arguments[0] = translate_thread_id(static_cast<int>(call.arguments[0]));
   // A restored program binds threads to the cores of its first process, which may be absent here.
   const bool is_ignored = call.number == SYS_sched_setaffinity && log_state.is_restored;
-  const auto execute = [&] { return is_ignored ? 0 : call.execute_call(); };
-  return run_hint(call.number, buffer.iov_len, call.name, buffer, execute);
+  bool has_executed = false;
+  const long result = run_hint(call.number, buffer.iov_len, call.name, buffer, [&] {
+    has_executed = true;
+    return is_ignored ? 0 : call.execute_call();
+  });
+  if (has_executed || result != 0) return result;
+  // The log has supplied the result, but not the effect.
+  if (call.number == SYS_prlimit64) {
+    call_kernel(SYS_prlimit64, call.arguments[0], call.arguments[1], call.arguments[2], nullptr);
+  } else if (call.number == SYS_sched_setscheduler || call.number == SYS_sched_setparam) {
+    call.execute_call();
+  }
+  return result;
 }
 
 long emulate_application_call(Call& call) {

@@ -15,11 +15,13 @@ constexpr int kGetRegisterPermissions = 0x1022;
 constexpr int kRequestRegisterPermission = 0x1023;
 constexpr int kTileDataRegisters = 18;
 
+constexpr const char* kOomScorePath = "/proc/self/oom_score_adj";
+
 // The hard limit of this host bounds `value`.
-void set_soft_limit(size_t resource, rlim_t value) {
+void set_limit(size_t resource, rlimit value) {
   rlimit limit{};
   call_kernel(SYS_getrlimit, resource, &limit);
-  limit.rlim_cur = std::min(value, limit.rlim_max);
+  limit = {std::min(value.rlim_cur, limit.rlim_max), std::min(value.rlim_max, limit.rlim_max)};
   call_kernel(SYS_setrlimit, resource, &limit);
 }
 
@@ -27,7 +29,7 @@ void set_soft_limit(size_t resource, rlim_t value) {
 
 void raise_soft_limits() {
   for (size_t resource = 0; resource < RLIM_NLIMITS; ++resource) {
-    set_soft_limit(resource, RLIM_INFINITY);
+    set_limit(resource, {RLIM_INFINITY, RLIM_INFINITY});
   }
 }
 
@@ -46,6 +48,7 @@ bool KernelState::save_state() {
   if (call_kernel(SYS_getcwd, working_directory_.data(), working_directory_.size()) < 0) {
     working_directory_[0] = 0;
   }
+  save_attributes();
   return save_memory_layout() && save_posix_timers();
 }
 
@@ -103,7 +106,7 @@ bool KernelState::save_posix_timers() {
 
 void KernelState::restore_state() const {
   for (size_t index = 0; index < limits_.size(); ++index) {
-    set_soft_limit(index, limits_[index].rlim_cur);
+    set_limit(index, limits_[index]);
   }
   check_restore_step(
       call_kernel(SYS_prctl, PR_SET_MM, PR_SET_MM_MAP, &memory_layout_, sizeof memory_layout_),
@@ -126,6 +129,25 @@ void KernelState::restore_state() const {
     call_kernel(SYS_setitimer, index, &setting, nullptr);
   }
   restore_posix_timers();
+  restore_attributes();
+}
+
+void KernelState::save_attributes() {
+  call_kernel(SYS_prctl, PR_GET_CHILD_SUBREAPER, &is_subreaper_);
+  huge_page_flags_ = call_kernel(SYS_prctl, PR_GET_THP_DISABLE, 0, 0, 0, 0);
+  oom_score_adjustment_ = {};
+  call_kernel(SYS_read, RawFile(kOomScorePath).get(), oom_score_adjustment_.data(),
+              oom_score_adjustment_.size() - 1);
+}
+
+// An attribute that this host refuses keeps the node's value.
+void KernelState::restore_attributes() const {
+  call_kernel(SYS_prctl, PR_SET_CHILD_SUBREAPER, is_subreaper_);
+  call_kernel(SYS_prctl, PR_SET_THP_DISABLE, huge_page_flags_ & 1, huge_page_flags_ & ~1, 0, 0);
+  const long descriptor = call_kernel(SYS_open, kOomScorePath, O_WRONLY);
+  call_kernel(SYS_write, descriptor, oom_score_adjustment_.data(),
+              std::strlen(oom_score_adjustment_.data()));
+  call_kernel(SYS_close, descriptor);
 }
 
 // The program holds the identifiers, and the kernel assigns them in ascending order.

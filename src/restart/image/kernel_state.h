@@ -40,6 +40,8 @@ class KernelState {
   bool save_memory_layout();
   bool save_posix_timers();
   void restore_posix_timers() const;
+  void save_attributes();
+  void restore_attributes() const;
 
   prctl_mm_map memory_layout_{};
   std::array<KernelSignalAction, NSIG> signal_actions_{};
@@ -48,6 +50,9 @@ class KernelState {
   std::array<rlimit, RLIM_NLIMITS> limits_{};
   unsigned long permitted_register_sets_ = 0;
   long umask_ = 0;
+  int is_subreaper_ = 0;
+  long huge_page_flags_ = 0;
+  std::array<char, 16> oom_score_adjustment_{};
   std::array<char, PATH_MAX> working_directory_{};
 };
 

@@ -3,8 +3,10 @@
 #include <asm/prctl.h>
 #include <dlfcn.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 
 #include <algorithm>
+#include <climits>
 
 #include "restart/image/restorer.h"
 #include "restart/system/raw_system_call.h"
@@ -12,6 +14,7 @@
 namespace tidemark {
 namespace {
 
+constexpr int kIoPriorityOfThread = 1;
 constexpr int kRegisterSequences = 0;
 constexpr int kUnregisterSequences = 1;
 
@@ -55,6 +58,12 @@ void ThreadState::save_state() {
   call_kernel(SYS_prctl, PR_GET_NAME, name.data());
   call_kernel(SYS_get_robust_list, 0, &robust_list, &robust_list_size);
   call_kernel(SYS_sched_getaffinity, 0, sizeof affinity, &affinity);
+  call_kernel(SYS_arch_prctl, ARCH_GET_GS, &gs_base);
+  nice_value = NZERO - call_kernel(SYS_getpriority, PRIO_PROCESS, 0);
+  scheduling_policy = call_kernel(SYS_sched_getscheduler, 0);
+  call_kernel(SYS_sched_getparam, 0, &scheduling_parameters);
+  io_priority = call_kernel(SYS_ioprio_get, kIoPriorityOfThread, 0);
+  timer_slack_ns = call_kernel(SYS_prctl, PR_GET_TIMERSLACK);
   // A thread that is starting has not registered yet, and fails if it then finds a registration.
   const long result = call_rseq(kRegisterSequences);
   if (result == 0) call_rseq(kUnregisterSequences);
@@ -66,6 +75,12 @@ void ThreadState::restore_state() const {
   call_kernel(SYS_prctl, PR_SET_NAME, name.data());
   check_restore_step(call_kernel(SYS_set_robust_list, robust_list, robust_list_size),
                      "set_robust_list");
+  call_kernel(SYS_arch_prctl, ARCH_SET_GS, gs_base);
+  // A priority that this host refuses keeps the node's value.
+  call_kernel(SYS_sched_setscheduler, 0, scheduling_policy, &scheduling_parameters);
+  call_kernel(SYS_setpriority, PRIO_PROCESS, 0, nice_value);
+  call_kernel(SYS_ioprio_set, kIoPriorityOfThread, 0, io_priority);
+  call_kernel(SYS_prctl, PR_SET_TIMERSLACK, timer_slack_ns);
   // With a negative cpu_id, sched_getcpu() makes a system call.
   if (has_restartable_sequences && call_rseq(kRegisterSequences) != 0) get_sequence_area()[1] = -2;
 }

@@ -19,6 +19,12 @@ struct ThreadState {
   bool has_restartable_sequences;
   std::array<char, 16> name;
   cpu_set_t affinity;
+  uintptr_t gs_base;
+  long nice_value;
+  long scheduling_policy;
+  sched_param scheduling_parameters;
+  long io_priority;
+  long timer_slack_ns;
 
   void save_state();
   // The thread pointer is already set.
