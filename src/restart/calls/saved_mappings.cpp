@@ -20,6 +20,8 @@ struct SavedMapping {
   AddressRange range;
   int protection = 0;
   bool is_shared = false;
+  // That of the descriptor of a shared mapping, which limits mprotect().
+  int access_mode = O_RDONLY;
   uint64_t offset = 0;
   uint64_t inode = 0;
   std::string name;
@@ -75,6 +77,14 @@ bool has_writable_descriptor(const SavedMapping& mapping) {
   });
 }
 
+int read_access_mode(AddressRange range) {
+  struct stat status {};
+  call_kernel(SYS_lstat,
+              FixedMessage("/proc/self/map_files/{:x}-{:x}", range.begin, range.end).get_text(),
+              &status);
+  return (status.st_mode & S_IWUSR) != 0 ? O_RDWR : O_RDONLY;
+}
+
 std::vector<uintptr_t> list_changed_pages(AddressRange range) {
   // See the kernel's Documentation/admin-guide/mm/pagemap.rst.
   constexpr uint64_t kFilePageBit = uint64_t{1} << 61;
@@ -114,7 +124,9 @@ void restore_mapping(const SavedMapping& mapping) {
   const size_t size = mapping.range.size();
   check_mapping_step(mapping, call_kernel(SYS_mprotect, mapping.range.begin, size, PROT_READ));
   std::string failure;
-  long file = mapping.location ? open_located_file(*mapping.location, "", O_RDONLY, failure) : -1;
+  long file = mapping.location
+                  ? open_located_file(*mapping.location, "", mapping.access_mode, failure)
+                  : -1;
   // The image has the contents of a host's own disk, where another host may have a different copy.
   const uint64_t host_id = mapping.location ? mapping.location->host_id : 0;
   if (file >= 0 && locate_file(static_cast<int>(file)).host_id != host_id) {
@@ -148,7 +160,11 @@ std::optional<std::string> save_mappings() {
     if (!mapping.location && mapping.is_shared && has_writable_descriptor(mapping)) {
       return fmt::format("the program has mapped {}, and can write to it", mapping.name);
     }
-    if (!mapping.is_shared) mapping.changed_pages = list_changed_pages(mapping.range);
+    if (mapping.is_shared) {
+      mapping.access_mode = read_access_mode(mapping.range);
+    } else {
+      mapping.changed_pages = list_changed_pages(mapping.range);
+    }
   }
   return std::nullopt;
 }
