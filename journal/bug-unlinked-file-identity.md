@@ -14,4 +14,4 @@ that identity.
 **Cost.** After such a restore, each `stat` searches the descriptor table. Directory listings still have the kernel's
 numbers.
 
-**Test.** The finding's script.
+**Test.** The finding's script. Without the fix it showed the changed number, but no reuse.

@@ -186,9 +186,9 @@ TEST_F(CallLogTest, DifferentOutputIsADivergence) {
 }
 
 TEST_F(CallLogTest, OnlyTheFirstWriteOfARunWaitsForTheBackup) {
-  // Two commits, the open and the first write each have two execution points.
-  EXPECT_EQ(record_scenario("write_untrapped_run", 8).exit_status, 0);
-  ASSERT_EQ(record_scenario("write_untrapped_run", 6).exit_status, kKilledStatus);
+  // Two commits, the open, its result and the first write each have two execution points.
+  EXPECT_EQ(record_scenario("write_untrapped_run", 10).exit_status, 0);
+  ASSERT_EQ(record_scenario("write_untrapped_run", 8).exit_status, kKilledStatus);
   expect_failure(restore_process(), kDivergedStatus, "other data than the failed process wrote");
 }
 
