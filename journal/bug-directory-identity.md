@@ -14,6 +14,7 @@ new removed one.
 
 **Cost.** A few system calls per checkpoint and `chdir`.
 
-**Still open.** `..` of a restored removed directory is `/tmp`.
+**Still open.** `..` of a restored removed directory is `/tmp`. A rank whose working directory's path exceeds
+`PATH_MAX` counts as protected, but is lost.
 
 **Test.** The findings' scripts.

@@ -272,6 +272,7 @@ contents at the last `fdatasync`, and requires the files of an undisturbed run.
 | `concurrent_exclusive_create` races for 1,500 paths while two nodes crash, instead of one path before one crash | Yes. It never killed a rank inside the call | Yes. It also counts removals, and no longer accepts a lost rank |
 | `k05_identical_append` holds a `flock` in every second job, and a lost rank counts as the bug | No | Yes. The other jobs are unchanged |
 | `OnlyTheFirstWriteOfARunWaitsForTheBackup` counts two more execution points | No. The result of its `open` now waits for the backup too | Yes. The kill still precedes the last commit, and the 101 writes still have one round trip |
+| `test_rank_stays_if_the_target_cannot_restore_it` enters a directory beyond `PATH_MAX` instead of a removed one | No, but a removed directory is now restored, so the rank moved | Yes. Its assertions are unchanged |
 | The import into `tests/findings` moved the namespaces, the cleanup and shared code out of the scripts | No | Yes. Their limits, timing and workloads are unchanged, and each showed its bug afterwards. The outer timeout is 300 s instead of 600 s |
 
 ## Remaining gaps

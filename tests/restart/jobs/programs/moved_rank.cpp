@@ -1,6 +1,6 @@
 // Usage: moved_rank OBSTACLE. Once the file "begin" exists, rank 1 has that obstacle to a move:
 //   timestamp: each step stores and prints a value that no replay reproduces.
-//   directory: its working directory has been removed.
+//   directory: the path of its working directory exceeds PATH_MAX.
 #include <filesystem>
 
 #include "step_loop.h"
@@ -12,10 +12,10 @@ int main(int /*argument_count*/, char** arguments) try {
   const std::span<uint64_t> values = map_array<uint64_t>("values", 1);
   test::run_steps([&](long /*step*/) {
     if (tdm_get_rank() != 1 || ::access("begin", F_OK) != 0) return;
-    if (obstacle == "directory") {
-      std::filesystem::create_directory("removed");
-      std::filesystem::current_path("removed");
-      std::filesystem::remove("../removed");
+    for (int depth = 0; obstacle == "directory" && depth < 17; ++depth) {
+      const std::string name(255, 'd');
+      std::filesystem::create_directory(name);
+      std::filesystem::current_path(name);
     }
 #ifdef __x86_64__
     if (obstacle == "timestamp") values[0] = __builtin_ia32_rdtsc();
