@@ -87,6 +87,17 @@ TEST_F(CallLogTest, AnotherHostRefusesALocalOutputFileButReadsALocalInput) {
   prefix_ = other_host;
   EXPECT_EQ(restore_process().exit_status, 0);
   EXPECT_EQ(read_file(files_ / "result.txt"), "abcd");
+
+  // A file that is open for writing is an input until the program writes to it.
+  write_file(directory_.get_path() / "input.txt", "abcd");
+  // The program starts after the next tick of the file system's clock.
+  prefix_ = {"sh", "-c", "sleep 0.1; exec \"$@\" > /dev/null 2>&1", "sh"};
+  ASSERT_EQ(record_scenario("update_writable_input", 1).exit_status, kKilledStatus);
+  prefix_ = other_host;
+  EXPECT_EQ(restore_process().exit_status, 0);
+  EXPECT_EQ(read_file(directory_.get_path() / "input.txt"), "abcdabcd");
+  write_file(directory_.get_path() / "input.txt", "abcd");
+  expect_failure(restore_process(), kReplayFailedStatus, "input.txt is on a local file system");
 }
 
 TEST_F(CallLogTest, ReplayReturnsTheRecordedValues) {

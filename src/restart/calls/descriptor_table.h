@@ -43,6 +43,8 @@ struct DescriptorState {
   const FixedMessage* open_failure = nullptr;
   // For such a placeholder: the file was open for writing.
   bool is_missing_output = false;
+  // A restore has opened this host's copy of a file on the failed host's own disk.
+  bool is_host_copy = false;
   // Its path was removed, and the log does not have its contents.
   bool is_path_stale = false;
   // A restore has created the file from the image or empty, so replay repeats all writes.

@@ -41,6 +41,13 @@ constinit uint64_t cached_host_id = 0;
 // Never destroyed: exit handlers make system calls too.
 constinit std::vector<PathChange>* path_changes = nullptr;
 
+constinit timespec start_time{};
+
+// File systems use this clock.
+[[gnu::constructor]] void read_start_time() {
+  call_kernel(SYS_clock_gettime, CLOCK_REALTIME_COARSE, &start_time);
+}
+
 uint64_t get_host_id() {
   if (cached_host_id != 0) return cached_host_id;
   cached_host_id = 1;
@@ -200,6 +207,9 @@ FileLocation locate_file(int descriptor) {
   location.modification_time_ns = status.st_mtim.tv_sec * 1'000'000'000 + status.st_mtim.tv_nsec;
   location.is_open_for_writing =
       (call_kernel(SYS_fcntl, descriptor, F_GETFL) & O_ACCMODE) != O_RDONLY;
+  location.is_unchanged_input =
+      status.st_size != 0 && std::pair(status.st_ctim.tv_sec, status.st_ctim.tv_nsec) <
+                                 std::pair(start_time.tv_sec, start_time.tv_nsec);
   location.birth_time_ns = read_birth_time_ns(descriptor);
   return location;
 }
@@ -224,7 +234,10 @@ void prepare_file_search(std::vector<PathChange> changes) {
 long open_located_file(const FileLocation& location, const char* program_path, int flags,
                        std::string& failure) {
   const std::string name = program_path[0] != '\0' ? program_path : location.path;
-  if (is_on_other_host(location) && (flags & O_ACCMODE) != O_RDONLY) {
+  // By default, Fortran opens its inputs with O_RDWR.
+  const bool is_input = (flags & O_ACCMODE) == O_RDONLY ||
+                        ((flags & (O_ACCMODE | O_APPEND)) == O_RDWR && location.is_unchanged_input);
+  if (is_on_other_host(location) && !is_input) {
     failure = fmt::format("the open file {} is on a local file system of the failed host", name);
     return -1;
   }

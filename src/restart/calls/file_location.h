@@ -30,11 +30,13 @@ struct FileLocation {
   uint64_t mount_id = 0;
   int64_t modification_time_ns = 0;
   bool is_open_for_writing = false;
+  // The file has contents, and has not changed since the rank's first process started.
+  bool is_unchanged_input = false;
   DirectoryIdentity directory;
 
   TIDEMARK_FIELDS(path, host_id, inode, device, program_inode, birth_time_ns, size,
                   is_on_read_only_mount, mount_id, modification_time_ns, is_open_for_writing,
-                  directory)
+                  is_unchanged_input, directory)
 };
 
 // A rename() or link() of the log, or an rmdir(), which has no target. Both paths are like

@@ -120,6 +120,11 @@ void repeat_duplicate(const Call& call, const CallRecord& record) {
 // Reproduces what a successful call did to descriptors, and to the files that stay open.
 void repeat_effect(const Call& call, const CallRecord& record) {
   const int descriptor = call.get_descriptor();
+  if ((call.effect == Effect::write || call.effect == Effect::resize) &&
+      get_descriptor_state(descriptor).is_host_copy) {
+    fail_replay(FixedMessage("the open file {} is on a local file system of the failed host",
+                             get_descriptor_path(descriptor).get_text()));
+  }
   switch (call.effect) {
     case Effect::open:
       return repeat_open(call, record);

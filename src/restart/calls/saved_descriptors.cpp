@@ -342,7 +342,7 @@ void reopen_file(const FileLocation& location, const char* program_path, int fla
                           : -1;
   if (opened >= 0) {
     move_descriptor(opened, descriptor, flags);
-    track_descriptor(descriptor);
+    track_descriptor(descriptor).is_host_copy = is_on_other_host(location);
     return;
   }
   open_placeholder(descriptor, (is_needed ? O_PATH : O_RDWR) | (flags & O_CLOEXEC));

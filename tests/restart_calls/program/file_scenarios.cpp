@@ -119,6 +119,17 @@ void read_input_file() {
   REQUIRE(std::filesystem::file_size("copy.txt") == text.size());
 }
 
+// Like Fortran's OPEN without ACTION. The test provides the file.
+void update_writable_input() {
+  const int input = ::open("../input.txt", O_RDWR);
+  take_checkpoint();
+  commit_interval();
+  std::string text(4, '?');
+  REQUIRE(::read(input, text.data(), text.size()) == 4);
+  write_text(input, text);
+  commit_interval();
+}
+
 // The test appends to the same file while no process runs.
 void append_to_shared_file() {
   const int log = ::open("shared.txt", O_WRONLY | O_CREAT | O_APPEND, 0600);
@@ -332,6 +343,7 @@ Scenarios get_file_scenarios() {
           {"duplicate_descriptors", duplicate_descriptors},
           {"use_scratch_file", use_scratch_file},
           {"read_input_file", read_input_file},
+          {"update_writable_input", update_writable_input},
           {"append_to_shared_file", append_to_shared_file},
           {"grow_one_file", grow_one_file},
           {"write_runs", write_runs},
