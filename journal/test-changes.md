@@ -273,6 +273,7 @@ contents at the last `fdatasync`, and requires the files of an undisturbed run.
 | `k05_identical_append` holds a `flock` in every second job, and a lost rank counts as the bug | No | Yes. The other jobs are unchanged |
 | `OnlyTheFirstWriteOfARunWaitsForTheBackup` counts two more execution points | No. The result of its `open` now waits for the backup too | Yes. The kill still precedes the last commit, and the 101 writes still have one round trip |
 | `test_rank_stays_if_the_target_cannot_restore_it` enters a directory beyond `PATH_MAX` instead of a removed one | No, but a removed directory is now restored, so the rank moved | Yes. Its assertions are unchanged |
+| The two fixed scenarios of `k07_evicted_rank_writes_files` became `evicted_rank_child_writes_files` | No | Yes. They are unchanged, and the open one also runs with a child |
 | The import into `tests/findings` moved the namespaces, the cleanup and shared code out of the scripts | No | Yes. Their limits, timing and workloads are unchanged, and each showed its bug afterwards. The outer timeout is 300 s instead of 600 s |
 
 ## Remaining gaps

@@ -129,6 +129,25 @@ std::vector<ProcessStatus> list_processes() {
   return processes;
 }
 
+// Parents precede their children.
+std::vector<ProcessStatus> list_process_trees(std::vector<pid_t> root_ids) {
+  std::vector<ProcessStatus> processes;
+  if (root_ids.empty()) return processes;
+  std::multimap<pid_t, ProcessStatus> children;
+  for (const ProcessStatus& process : list_processes()) {
+    if (std::erase(root_ids, process.process_id) != 0) {
+      processes.push_back(process);
+    } else {
+      children.emplace(process.parent_id, process);
+    }
+  }
+  for (size_t index = 0; index < processes.size(); ++index) {
+    while (auto child = children.extract(processes[index].process_id))
+      processes.push_back(child.mapped());
+  }
+  return processes;
+}
+
 }  // namespace
 
 // close_range() would require Linux 5.11, and a child of vfork() must not call opendir().
@@ -183,15 +202,19 @@ bool has_running_process(pid_t group_id) {
 }
 
 void signal_process_trees(std::vector<pid_t> process_ids, int signal_number) {
-  if (process_ids.empty()) return;
-  std::multimap<pid_t, pid_t> children;
-  for (const ProcessStatus& process : list_processes()) {
-    children.emplace(process.parent_id, process.process_id);
+  for (const ProcessStatus& process : list_process_trees(std::move(process_ids)))
+    ::kill(process.process_id, signal_number);
+}
+
+std::vector<pid_t> stop_process_trees(std::vector<pid_t> process_ids) {
+  std::vector<pid_t> stopped_ids;
+  for (const ProcessStatus& process : list_process_trees(std::move(process_ids))) {
+    if (process.state != 'T' && process.state != 't' && process.state != 'Z' &&
+        ::kill(process.process_id, SIGSTOP) == 0) {
+      stopped_ids.push_back(process.process_id);
+    }
   }
-  for (size_t index = 0; index < process_ids.size(); ++index) {
-    ::kill(process_ids[index], signal_number);
-    while (auto child = children.extract(process_ids[index])) process_ids.push_back(child.mapped());
-  }
+  return stopped_ids;
 }
 
 std::filesystem::path get_own_executable() {

@@ -305,6 +305,7 @@ void NodeRuntime::flush_batch() {
 void NodeRuntime::schedule_tick() {
   tick_timer_.expires_after(kTickInterval);
   tick_timer_.async_wait([this](std::error_code) {
+    workers_.update_fence(BootClock::now() < store_.get_node_state().lease_deadline.load());
     watch_outage(Clock::now());
     const auto rank = workers_.find_uninitialized_worker(options_.start_timeout);
     if (rank && membership_.has_initialized_workers()) {

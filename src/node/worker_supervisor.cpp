@@ -157,8 +157,9 @@ void WorkerSupervisor::handle_deferred_events(Rank rank) {
 }
 
 void WorkerSupervisor::handle_request(Rank rank, WorkerRequest request) {
-  if (std::holds_alternative<InitializeRequest>(request)) {
+  if (const auto* initialization = std::get_if<InitializeRequest>(&request)) {
     Worker& worker = workers_.at(rank);
+    worker.may_have_successor = initialization->is_restartable || initialization->takes_checkpoints;
     worker.is_initialized = true;
     if (FileDescriptor view = worker.channel->take_view_file(); view.get() >= 0) {
       handlers_.on_view_file(rank, std::move(view));
@@ -285,6 +286,16 @@ void WorkerSupervisor::report_exit(Rank rank, const WorkerExit& exit) {
   handlers_.on_error(exit.exit_status, exit.reason);
 }
 
+void WorkerSupervisor::update_fence(bool has_lease) {
+  if (has_lease || grace_deadline_) return fence_.resume_processes();
+  std::vector<pid_t> process_ids;
+  for (const auto& [rank, worker] : workers_) {
+    if (worker.may_have_successor && !worker.process->has_exited())
+      process_ids.push_back(worker.process->get_process_id());
+  }
+  fence_.stop_processes(std::move(process_ids));
+}
+
 void WorkerSupervisor::terminate_workers() {
   if (grace_deadline_) return;
   grace_deadline_ = std::chrono::steady_clock::now() + kGracePeriod;
@@ -293,6 +304,7 @@ void WorkerSupervisor::terminate_workers() {
     if (!worker.process->has_exited()) process_ids.push_back(worker.process->get_process_id());
   }
   signal_process_trees(std::move(process_ids), SIGTERM);
+  fence_.resume_processes();
   asio::post(io_context_, [this] { handle_deliveries(); });
 }
 

@@ -7,6 +7,7 @@
 
 #include "node/checkpoint_store.h"
 #include "node/node_metrics.h"
+#include "node/process_fence.h"
 #include "node/replay_watchdog.h"
 #include "node/worker_environment.h"
 #include "node/worker_exit.h"
@@ -48,6 +49,8 @@ class WorkerSupervisor {
                     const ReplayFiles& files = {});
   // Fails the replays that have made no progress; see ReplayWatchdog.
   void advance_time(ReplayWatchdog::Duration tick);
+  // Call it at each tick; see ProcessFence.
+  void update_fence(bool has_lease);
   bool has_replayed(Rank rank) const { return workers_.at(rank).has_replayed; }
   void kill_worker(Rank rank) { workers_.erase(rank); }
   void send_reply(Rank rank, const WorkerReply& reply);
@@ -98,6 +101,7 @@ class WorkerSupervisor {
     // It is set while the worker replays.
     std::optional<ReplayWatchdog> watchdog;
     bool is_initialized = false;
+    bool may_have_successor = false;
     bool is_finalized = false;
     int wait_status = 0;
     // The timer delays the report of an exit. Its wait has a weak reference.
@@ -131,6 +135,7 @@ class WorkerSupervisor {
   NodeMetrics& metrics_;
   Handlers handlers_;
   std::map<Rank, Worker> workers_;
+  ProcessFence fence_;
   std::optional<Refused> commit_refusal_;
   std::optional<std::chrono::steady_clock::time_point> grace_deadline_;
   bool has_interrupted_rank_ = false;

@@ -1,6 +1,7 @@
 """A host is cut off, and its rank restarts elsewhere. The old process must not write after its
 successor has. The control has an ordinary thread and a silent partition.
 """
+import os
 import shutil
 import time
 
@@ -18,11 +19,11 @@ require_condition(shutil.which("nft"), "nft is not in PATH")
 scenarios = (
     [("thread", "partition")]
     if IS_CONTROL
-    else [("blocked_thread", "partition"), ("child", "partition"), ("thread", "reset")]
+    else [scenario.split("/") for scenario in os.environ["SCENARIOS"].split()]
 )
 violations = []
-for writer, fault in scenarios:
-    job = Job(f"{writer}-{fault}")
+for index, (writer, fault) in enumerate(scenarios):
+    job = Job(f"{writer}-{fault}-{index}")
     job.define_nodes(
         job.create_network(3), ["--membership-directory", job.get_path("tmp")], [PROGRAM, writer]
     )
