@@ -247,6 +247,7 @@ contents at the last `fdatasync`, and requires the files of an undisturbed run.
 | Change | Was the test wrong? | Is it as strict? |
 |---|---|---|
 | `SnapshotStorage` calls `OwnedDirectory` and `Publication` instead of the deleted cleanup functions | The code is gone | Yes. The expectations are unchanged |
+| `CorruptPageIsRefusedWithRemedy` became `CorruptPageGivesPreviousGenerationAndThenRefusal` | Yes: it required the refusal that was the bug | Yes. The corrupt generation is still never used, and two corrupt ones are refused |
 | `LocalDisks::take_snapshot` also waits for the log line | A manifest now precedes its confirmation | Yes |
 | `UnfinishedJobWithoutNodesIsAnErrorAndNoColdStart` expects an ended record, and that the next run starts | Yes: it required the record that blocked all later runs | Yes. All nodes still exit with 1 within 3 s, and no job starts |
 | The simulated store lets epoch 1 follow an unfinished job | Yes, for the same reason | Only if every in-sync replica of a shard has really exited |

@@ -30,15 +30,25 @@ std::vector<SnapshotFileName> list_manifests(const std::filesystem::path& direct
 
 void check_single_lineage(const std::filesystem::path& directory,
                           const std::map<std::string, std::string>& manifest_texts) {
-  std::map<uint64_t, std::string> paths_by_lineage;
+  // By lineage.
+  std::map<uint64_t, SnapshotFileName> newest_names;
+  std::set<uint64_t> predecessor_checksums;
   for (const auto& [name, text] : manifest_texts) {
-    paths_by_lineage[parse_manifest(directory / name, text).lineage_id] = directory / name;
+    const Manifest manifest = parse_manifest(directory / name, text);
+    SnapshotFileName& newest_name = newest_names[manifest.lineage_id];
+    newest_name = std::max(newest_name, parse_file_name(name).value());
+    predecessor_checksums.insert(manifest.predecessor_checksum);
   }
-  if (paths_by_lineage.size() < 2) return;
+  std::vector<std::string> paths;
+  for (const auto& [lineage_id, name] : newest_names) {
+    if (!predecessor_checksums.contains(name.id))
+      paths.push_back(directory / format_file_name(name));
+  }
+  if (paths.size() < 2) return;
   throw std::runtime_error(fmt::format(
       "{} and {} are snapshots of different jobs; move those of the other job out of {} on all "
       "hosts",
-      paths_by_lineage.begin()->second, paths_by_lineage.rbegin()->second, directory.string()));
+      paths.front(), paths.back(), directory.string()));
 }
 
 Generation open_newest_generation(const std::filesystem::path& directory) {

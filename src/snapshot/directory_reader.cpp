@@ -24,7 +24,9 @@ PartList DirectoryReader::answer_request(const PartQuery& query) const {
   for (const PartDescription& part : query.parts) {
     if (!has_part(directory_, part)) continue;
     try {
-      list.blocks.emplace(part.file_name, Part(directory_, part).list_blocks());
+      const Part stored_part(directory_, part);
+      stored_part.verify_pages();
+      list.blocks.emplace(part.file_name, stored_part.list_blocks());
     } catch (const DamagedSnapshot& error) {
       list.damage[part.file_name] = error.what();
     }

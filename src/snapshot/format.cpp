@@ -146,6 +146,9 @@ std::string encode_manifest(const Manifest& manifest) {
       {"reductions", nlohmann::json::array()}, {"parts", manifest.parts}};
   if (manifest.job_id != 0) json["job_id"] = format_word(manifest.job_id);
   if (manifest.lineage_id != 0) json["lineage_id"] = format_word(manifest.lineage_id);
+  if (manifest.predecessor_checksum != 0) {
+    json["predecessor_checksum"] = format_word(manifest.predecessor_checksum);
+  }
   if (manifest.is_directory_shared) json["shared_directory"] = true;
   for (const Region& region : manifest.header.regions) {
     json["regions"].push_back(encode_region(region));
@@ -171,6 +174,7 @@ Manifest decode_manifest(std::string_view text) {
       {get_unsigned(json, "barrier_count")}, get_unsigned(json, "base_address"), json.at("parts")};
   manifest.job_id = parse_word(json.value("job_id", "0"));
   manifest.lineage_id = parse_word(json.value("lineage_id", "0"));
+  manifest.predecessor_checksum = parse_word(json.value("predecessor_checksum", "0"));
   manifest.is_directory_shared = json.value("shared_directory", false);
   for (const nlohmann::json& region : json.at("regions")) {
     manifest.header.regions.push_back(parse_region(region, manifest.header.regions));

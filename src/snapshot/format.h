@@ -40,6 +40,8 @@ struct Manifest {
   uint64_t lineage_id = 0;
   // Whether all nodes are known to have written to one directory.
   bool is_directory_shared = false;
+  // Of the newest manifest in the other directory from which the lineage's first job resumed, or 0.
+  uint64_t predecessor_checksum = 0;
 };
 
 enum class SnapshotFileKind : uint8_t { manifest, part, temporary };

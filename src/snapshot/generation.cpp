@@ -42,6 +42,10 @@ Generation::Generation(const std::filesystem::path& directory,
   for (const PartDescription& part : manifest_.parts) parts_.emplace_back(directory, part);
 }
 
+void Generation::verify_pages() const {
+  for (const Part& part : parts_) part.verify_pages();
+}
+
 void Generation::keep_parts_open() {
   for (size_t index = 0; index < std::min(parts_.size(), kMaxOpenPartCount); ++index) {
     parts_[index].keep_open();

@@ -20,6 +20,7 @@ class Generation {
   // Verifies the manifest and the size and index of every part. Pages are verified when read.
   Generation(const std::filesystem::path& directory, const SnapshotFileName& manifest_name);
 
+  void verify_pages() const;
   // Protects the reads from a running job's removal of this generation, for as many parts as the
   // usual limit on open files allows.
   void keep_parts_open();

@@ -48,14 +48,20 @@ void remove_unpublished_files(const OwnedDirectory& directory,
   for (const SnapshotFileName& name : names) remove_unpublished_file(directory.path, name);
 }
 
-void add_generation(Inventory& inventory, const fs::path& directory, const SnapshotFileName& name) {
-  const Manifest manifest = decode_manifest(read_manifest_text(directory, name));
+void add_generation(Inventory& inventory, const OwnedDirectory& directory,
+                    const SnapshotFileName& name) {
+  const Manifest manifest = decode_manifest(read_manifest_text(directory.path, name));
+  // The resume has skipped this generation, perhaps for a corrupt page.
+  if (directory.inherited && name.barrier_count > directory.inherited->barrier_count &&
+      manifest.job_id != directory.job_id) {
+    return;
+  }
   std::vector<std::string>& part_names = inventory.generations[format_file_name(name)];
   for (const PartDescription& part : manifest.parts) {
     part_names.push_back(part.file_name);
-    if (!has_part(directory, part)) continue;
+    if (!has_part(directory.path, part)) continue;
     try {
-      const Part verified_part(directory, part);
+      const Part verified_part(directory.path, part);
       inventory.intact_parts.insert(part.file_name);
     } catch (const DamagedSnapshot&) {
       continue;
@@ -75,7 +81,7 @@ void OwnedDirectory::check_no_other_job() const {
         if (name.id == inherited->newest_checksum) continue;
         // The resume has skipped the other incomplete generations too. A node that joins a running
         // job may also find complete ones, of a concurrent job.
-        if (initial_files.contains(name)) const Generation verified_generation(path, name);
+        if (initial_files.contains(name)) Generation(path, name).verify_pages();
       }
     } catch (const DamagedSnapshot&) {
       continue;
@@ -94,7 +100,7 @@ Inventory OwnedDirectory::publish_manifest(const PublishRequest& request) const 
   Inventory inventory;
   for (const SnapshotFileName& name : list_manifests(path)) {
     try {
-      add_generation(inventory, path, name);
+      add_generation(inventory, *this, name);
     } catch (const DamagedSnapshot&) {
       continue;
     }

@@ -45,6 +45,8 @@ struct OwnedDirectory {
   std::optional<InheritedGenerations> inherited;
   // Present when the node started.
   std::set<SnapshotFileName> initial_files;
+  // As in Manifest.
+  uint64_t predecessor_checksum = 0;
 };
 
 }  // namespace tidemark

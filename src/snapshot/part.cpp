@@ -35,6 +35,13 @@ Part::Part(const std::filesystem::path& directory, const PartDescription& descri
   }
 }
 
+void Part::verify_pages() const {
+  std::vector<std::byte> contents(kBlockSize);
+  for (const auto& [block, extent] : extents_) {
+    read_pages({BlockId{static_cast<uint32_t>(block)}, kAllPages}, contents.data());
+  }
+}
+
 void Part::keep_open() {
   if (!extents_.empty()) open_file_.emplace(path_, O_RDONLY);
 }

@@ -19,6 +19,8 @@ class Part {
   // Verifies the size and the index. Pages are verified when read.
   Part(const std::filesystem::path& directory, const PartDescription& description);
 
+  // Reads all pages, and compares their checksums.
+  void verify_pages() const;
   // Reads then use one descriptor, and so survive the removal of the file.
   void keep_open();
   BlockRanges list_blocks() const;

@@ -21,7 +21,7 @@ struct ManifestList {
   TIDEMARK_FIELDS(texts, damage)
 };
 
-// Reply: PartList, without the parts that the node lacks.
+// Reply: PartList, without the parts that the node lacks. The node verifies all their pages.
 struct PartQuery {
   std::vector<PartDescription> parts;
   TIDEMARK_FIELDS(parts)

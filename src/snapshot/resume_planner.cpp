@@ -48,16 +48,39 @@ void ResumePlanner::try_newest_generation() {
   }
   plan_ = {name, manifest_texts_.at(name), {}, newest_checksum_};
   manifest_ = parse_manifest(settings_.directory / plan_.manifest_name, plan_.manifest_text);
-  calls_.call_node<PartList>(
-      settings_.self, list_missing_parts(), [this](const PartList& own_list) {
-        add_parts(settings_.self, own_list);
-        const PartQuery query = list_missing_parts();
-        if (query.parts.empty()) return finish_generation();
-        calls_.call_others<PartList>(settings_.self, query, [this](const auto& lists) {
-          for (const auto& [node, list] : lists) add_parts(node, list);
-          finish_generation();
-        });
-      });
+  query_assigned_parts();
+}
+
+void ResumePlanner::query_assigned_parts() {
+  const std::vector<Member>& members = calls_.get_members();
+  std::map<NodeId, PartQuery> queries;
+  size_t index = 0;
+  for (const PartDescription& part : list_missing_parts().parts) {
+    queries[members[index++ % members.size()].node].parts.push_back(part);
+  }
+  if (queries.empty()) return finish_generation();
+  open_query_count_ = queries.size();
+  for (const auto& [node, query] : queries) {
+    query_parts(node, query, [this] { query_missing_parts(); });
+  }
+}
+
+void ResumePlanner::query_missing_parts() {
+  const PartQuery query = list_missing_parts();
+  if (query.parts.empty()) return finish_generation();
+  const std::vector<Member>& members = calls_.get_members();
+  open_query_count_ = members.size();
+  for (const Member& member : members) {
+    query_parts(member.node, query, [this] { finish_generation(); });
+  }
+}
+
+void ResumePlanner::query_parts(NodeId node, const PartQuery& query,
+                                const std::function<void()>& on_last_reply) {
+  calls_.call_node<PartList>(node, query, [this, node, on_last_reply](const PartList& list) {
+    add_parts(node, list);
+    if (--open_query_count_ == 0) on_last_reply();
+  });
 }
 
 void ResumePlanner::add_parts(NodeId node, const PartList& list) {

@@ -7,8 +7,7 @@
 namespace tidemark {
 
 // At the coordinator, for one epoch: finds the newest generation of which every part is intact on
-// some member. Other members are asked only for what the coordinator lacks, so a shared directory
-// is read once. Errors reach PeerCalls::Handlers::on_error.
+// some member. Errors reach PeerCalls::Handlers::on_error.
 class ResumePlanner {
  public:
   struct Settings {
@@ -35,6 +34,11 @@ class ResumePlanner {
   void find_manifests();
   void add_manifests(const ManifestList& list);
   void try_newest_generation();
+  // Divides the parts among the members, so that they verify a shared directory once, in parallel.
+  void query_assigned_parts();
+  // Asks all members for the parts that the assigned one lacks.
+  void query_missing_parts();
+  void query_parts(NodeId node, const PartQuery& query, const std::function<void()>& on_last_reply);
   void add_parts(NodeId node, const PartList& list);
   PartQuery list_missing_parts() const;
   void finish_generation();
@@ -56,6 +60,7 @@ class ResumePlanner {
   std::string errors_;
   Manifest manifest_;
   ResumePlan plan_;
+  size_t open_query_count_ = 0;
   bool is_complete_ = false;
   std::vector<PeerCalls::ReplyHandler> waiters_;
 };

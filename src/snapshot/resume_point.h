@@ -27,7 +27,9 @@ class ResumePoint {
     uint64_t lineage_id = 0;
     // As in ResumePlan.
     uint64_t newest_checksum = 0;
-    TIDEMARK_FIELDS(barrier_count, checksum, lineage_id, newest_checksum)
+    // As in Manifest.
+    uint64_t predecessor_checksum = 0;
+    TIDEMARK_FIELDS(barrier_count, checksum, lineage_id, newest_checksum, predecessor_checksum)
   };
 
   ResumePoint(const SnapshotOptions& options, uint64_t base_address)

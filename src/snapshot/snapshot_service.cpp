@@ -50,6 +50,7 @@ Publication begin_publication(const OwnedDirectory& directory, Manifest manifest
       manifest.parts.push_back(json);
     }
   }
+  manifest.predecessor_checksum = directory.predecessor_checksum;
   manifest.is_directory_shared = count_remote_parts(directory.path, manifest) == 0;
   Publication publication(directory.path, manifest, error);
   if (error.empty())
@@ -160,8 +161,10 @@ void SnapshotService::cancel_part() {
 
 OwnedDirectory SnapshotService::get_directory() const {
   OwnedDirectory directory{settings_.options.directory, job_id_, job_id_, {}, initial_files_};
+  const ResumePoint::GenerationId& id = resume_point_.get_id();
+  directory.predecessor_checksum =
+      is_directory_inherited_ ? id.predecessor_checksum : id.newest_checksum;
   if (is_directory_inherited_) {
-    const ResumePoint::GenerationId& id = resume_point_.get_id();
     directory.lineage_id = id.lineage_id;
     directory.inherited = {id.barrier_count, id.newest_checksum};
   }

@@ -179,13 +179,13 @@ TEST_F(SnapshotJob, DamagedGenerationGivesPreviousOneAndThenRefusal) {
   expect_refusal({resume_option_}, previous_part.string() + " is missing");
 }
 
-TEST_F(SnapshotJob, CorruptPageIsRefusedWithRemedy) {
+TEST_F(SnapshotJob, CorruptPageGivesPreviousGenerationAndThenRefusal) {
   write_two_generations();
+  const fs::path previous_part = get_part_path(1);
   flip_byte(get_part_path(0), 12345);
-  const fs::path manifest = directory_ / format_file_name(list_manifests(directory_).at(0));
-  expect_refusal({resume_option_}, "remove " + manifest.string());
-  fs::remove(manifest);
-  expect_resume_from(get_newest_barrier());
+  expect_resume_from(list_manifests(directory_).at(1).barrier_count);
+  flip_byte(previous_part, 12345);
+  expect_refusal({resume_option_}, previous_part.string() + " does not match its checksum");
 }
 
 TEST_F(SnapshotJob, NeverStartsCold) {

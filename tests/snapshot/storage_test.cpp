@@ -195,6 +195,37 @@ TEST_F(SnapshotStorage, SkippedGenerationMayBecomeComplete) {
   EXPECT_THROW(directory.check_no_other_job(), std::runtime_error);
 }
 
+TEST_F(SnapshotStorage, SkippedGenerationDoesNotReplaceTheResumedOne) {
+  const fs::path resumed_path = write_generation(1);
+  const SnapshotFileName skipped = parse_file_name(write_generation(2).filename()).value();
+  const OwnedDirectory directory{directory_, 7, 0, InheritedGenerations{1, skipped.id}};
+  Manifest manifest = write_parts(3);
+  manifest.job_id = directory.job_id;
+  Publication publication(directory_, manifest, "");
+  publication.add_inventory(directory.publish_manifest(publication.build_request()));
+  EXPECT_TRUE(publication.build_result().kept_names.contains(resumed_path.filename()));
+}
+
+TEST_F(SnapshotStorage, LineagesMayShareADirectoryOnlyIfEachContinuesThePrevious) {
+  const auto write_manifest = [&](uint64_t barrier, uint64_t lineage_id,
+                                  uint64_t predecessor_checksum) {
+    Manifest manifest = write_parts(barrier);
+    manifest.lineage_id = lineage_id;
+    manifest.predecessor_checksum = predecessor_checksum;
+    return parse_file_name(publish_generation(directory_, manifest).filename()).value();
+  };
+  const uint64_t first_checksum = write_manifest(1, 1, 0).id;
+  write_manifest(4, 3, write_manifest(3, 2, first_checksum).id);
+  EXPECT_EQ(get_newest_barrier(), 4);
+  // The first job has gone on, or another one has resumed from it too.
+  for (const uint64_t lineage_id : {1, 4}) {
+    const SnapshotFileName name =
+        write_manifest(2, lineage_id, lineage_id == 1 ? 0 : first_checksum);
+    EXPECT_THROW(get_newest_barrier(), std::runtime_error);
+    fs::remove(directory_ / format_file_name(name));
+  }
+}
+
 TEST_F(SnapshotStorage, SnapshotWithRemovedPartIsNotConfirmed) {
   write_generation(1);
   Manifest manifest = write_parts(2);

@@ -4,11 +4,6 @@ namespace tidemark {
 
 void Snapshots::build_arrival(BarrierArrive& total) {
   total.is_snapshot_requested |= is_requested_;
-  orphaned_locks_.clear();
-  for (const Rank rank : replicas_.get_local_ranks()) {
-    const std::set<LockId>& locks = replicas_.get_record(rank).orphaned_locks;
-    orphaned_locks_.insert(locks.begin(), locks.end());
-  }
 }
 
 void Snapshots::build_release(BarrierArrive& total, BarrierRelease& release) {
@@ -20,7 +15,11 @@ void Snapshots::apply_release(const BarrierRelease& release, BarrierGate& /*gate
   if (!release.starts_snapshot) return;
   is_requested_ = false;
   header_ = {node_.barrier_count, node_.home_map.get_regions(), release.results.reductions};
-  subtree_.orphaned_locks = orphaned_locks_;
+  // An acquire before the barrier has cleared its orphan. The message of a later one still waits.
+  for (const Rank rank : replicas_.get_local_ranks()) {
+    const std::set<LockId>& locks = replicas_.get_record(rank).orphaned_locks;
+    subtree_.orphaned_locks.insert(locks.begin(), locks.end());
+  }
   missing_part_count_ = node_.tree.get_children().size() + 1;
   sequencer_.await_seals([this] { write_part(); });
 }

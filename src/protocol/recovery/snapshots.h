@@ -49,8 +49,6 @@ class Snapshots final : public BarrierParticipant {
   SnapshotHost* host_;
   bool& is_requested_;
   SnapshotHeader header_;
-  // Of this node's ranks at its arrival. By its release, a faster node may have acquired them.
-  std::set<LockId> orphaned_locks_;
   SnapshotParts subtree_;
   // How many of this node and its children have not reported their parts.
   size_t missing_part_count_ = 0;
