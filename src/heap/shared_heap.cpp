@@ -99,7 +99,7 @@ void SharedHeap::free_memory(void* address) {
 void SharedHeap::prepare_release() {
   forget_marks_before_barrier();
   auto& ticket_count = *reinterpret_cast<uint64_t*>(own_memory_.data());
-  // Owners hold these locks until their next commit, so two owners never share one.
+  // A replay may hold such a lock until its next commit, so two owners never share one.
   for (const auto& [owner, blocks] : std::exchange(marked_blocks_, {})) {
     const uint64_t ticket = uint64_t{to_index(rank_)} << kSequenceBitCount | ++ticket_count;
     // No other worker knows this ticket before the commit, so the acquire waits for nobody.
@@ -135,7 +135,7 @@ void SharedHeap::collect_released_blocks() {
     const uint64_t ticket =
         log_value_(visible != visible_ticket_by_rank.end() ? (visible++)->second : kNoTicket);
     if (ticket == kNoTicket) break;
-    host_.acquire_internal_lock(to_lock_id(ticket));
+    host_.acquire_writes(to_lock_id(ticket));
     acquired_ticket_by_rank[ticket >> kSequenceBitCount] = ticket;
   }
   if (acquired_ticket_by_rank.empty()) return;

@@ -16,9 +16,10 @@ class HeapHost {
   virtual uint64_t get_barrier_count() const = 0;
   // Whether the worker has arrived at a barrier and not yet completed it.
   virtual bool is_in_barrier() const = 0;
-  // Acquires a lock, unless it is held, and releases it right after one of the application's
-  // commits. Requires !is_in_barrier().
+  // Acquires a lock, and releases it right after the application's imminent release.
   virtual void acquire_internal_lock(LockId lock_id) = 0;
+  // Makes the writes before the release of a lock visible. Requires !is_in_barrier().
+  virtual void acquire_writes(LockId lock_id) = 0;
 
  protected:
   ~HeapHost() = default;

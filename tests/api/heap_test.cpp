@@ -13,6 +13,7 @@ struct RecordingHost final : HeapHost {
   uint64_t get_barrier_count() const override { return barrier_count; }
   bool is_in_barrier() const override { return has_arrived; }
   void acquire_internal_lock(LockId lock_id) override { lock_ids.push_back(lock_id); }
+  void acquire_writes(LockId lock_id) override { lock_ids.push_back(lock_id); }
 
   // The 32-bit numbers in the marks wrap during the tests.
   uint64_t barrier_count = UINT32_MAX;

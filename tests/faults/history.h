@@ -8,6 +8,7 @@
 
 #include <array>
 #include <chrono>
+#include <climits>
 #include <csignal>
 #include <string>
 #include <thread>
@@ -53,6 +54,13 @@ class History {
   int file_;
 };
 
+// An audit or a rebuild runs beside the worker, in a process of the trial program.
+inline bool is_detached_replay() {
+  std::array<char, PATH_MAX> path{};
+  call_kernel(SYS_readlinkat, AT_FDCWD, "/proc/self/exe", path.data(), path.size() - 1);
+  return std::string_view(path.data()).ends_with("tidemark-doctor-worker");
+}
+
 // Renames the file NAME.breakpoint, if it exists, to NAME.reached. If the file holds a number, the
 // worker continues, and its node is killed that many microseconds later. Otherwise the worker
 // waits until NAME.reached is removed. The system calls bypass the input log, because a replay must
@@ -60,8 +68,8 @@ class History {
 inline void pass_breakpoint(const std::string& name) {
   const std::string reached_path = name + ".reached";
   const std::string breakpoint_path = name + ".breakpoint";
-  if (call_kernel(SYS_renameat, AT_FDCWD, breakpoint_path.c_str(), AT_FDCWD,
-                  reached_path.c_str()) != 0)
+  if (is_detached_replay() || call_kernel(SYS_renameat, AT_FDCWD, breakpoint_path.c_str(), AT_FDCWD,
+                                          reached_path.c_str()) != 0)
     return;
   std::array<char, 32> delay_text{};
   const long file = call_kernel(SYS_openat, AT_FDCWD, reached_path.c_str(), O_RDONLY);

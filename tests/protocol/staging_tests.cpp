@@ -57,12 +57,12 @@ TEST_F(SupersededStages, HomeKeepsTheLatestRecordsInEveryOrderOfArrival) {
 }
 
 TEST_F(SupersededStages, QueuedRequestsLoseTheirSupersededPages) {
-  std::deque<WorkerRequest> requests{StageRequest{0b001, build_diff(0b001, 1)},
-                                     StageRequest{0b110, build_diff(0b110, 1)}};
+  std::vector requests{StageRequest{0b001, build_diff(0b001, 1)},
+                       StageRequest{0b110, build_diff(0b110, 1)}};
   supersede_requests(requests, {0b011, build_diff(0b001, 2)});
   ASSERT_EQ(requests.size(), 1);
-  EXPECT_EQ(std::get<StageRequest>(requests[0]).compared_pages, 0b100);
-  EXPECT_EQ(std::get<StageRequest>(requests[0]).diff.pages, 0b100);
+  EXPECT_EQ(requests[0].compared_pages, 0b100);
+  EXPECT_EQ(requests[0].diff.pages, 0b100);
 }
 
 TEST_F(SupersededStages, PreparedDiffsOfAnEarlierEpochAreNotApplied) {

@@ -21,6 +21,7 @@ class Coherence final : public CommitObserver, private BarrierParticipant {
   void fetch_pages(Rank rank, const FetchRequest& request, PageServer::FetchHandler on_fetched) {
     server_.fetch_pages(rank, request, std::move(on_fetched));
   }
+  bool has_starving_fetch() const { return server_.has_starving_fetch(); }
   void drop_pages(Rank rank, const DropRequest& request) { server_.drop_pages(rank, request); }
   // Adds to `granted` what has become stale for the rank.
   void collect_stale_pages(Rank rank, bool is_barrier, Granted& granted) {

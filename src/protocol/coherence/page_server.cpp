@@ -69,7 +69,7 @@ void PageServer::serve_pages(Rank rank, BlockId block, MissingPages missing) {
   if (unavailable == 0) {
     fetch.missing.erase(block);
   } else {
-    fetch.missing[block] = {unavailable, missing.pinnable_pages};
+    fetch.missing[block] = {unavailable, missing.pinnable_pages, missing.outdated_reply_count};
   }
 }
 
@@ -106,18 +106,30 @@ void PageServer::reply_if_complete(Rank rank) {
   std::exchange(fetch.on_fetched, {})(std::move(fetch.reply));
 }
 
-void PageServer::retry_block(BlockId block) {
+bool PageServer::has_starving_fetch() const {
+  return std::ranges::any_of(fetches_, [](const auto& entry) {
+    return entry.second.is_starving && entry.second.on_fetched;
+  });
+}
+
+void PageServer::retry_pages(PageSet replied_pages) {
+  constexpr unsigned kMaxOutdatedReplyCount = 2;
+  const BlockId block = replied_pages.block;
   for (auto& [rank, fetch] : fetches_) {
     const auto missing = fetch.missing.find(block);
     if (missing == fetch.missing.end()) continue;
     serve_pages(rank, block, missing->second);
+    if (const auto rest = fetch.missing.find(block);
+        rest != fetch.missing.end() && (rest->second.pages & replied_pages.pages) != 0) {
+      fetch.is_starving |= ++rest->second.outdated_reply_count > kMaxOutdatedReplyCount;
+    }
     reply_if_complete(rank);
   }
 }
 
 void PageServer::handle_message(NodeId /*source*/, const PageReply& reply) {
   if (!cache_.handle_reply(reply)) return;
-  for (const VersionedUpdate& update : reply.updates) retry_block(update.pages.block);
+  for (const VersionedUpdate& update : reply.updates) retry_pages(update.pages);
   cache_.send_requests();
 }
 

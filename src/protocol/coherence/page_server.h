@@ -26,6 +26,8 @@ class PageServer {
         uses_(uses) {}
 
   void fetch_pages(Rank rank, const FetchRequest& request, FetchHandler on_fetched);
+  // Whether the replies to an open fetch have repeatedly been outdated on arrival.
+  bool has_starving_fetch() const;
   void drop_pages(Rank rank, const DropRequest& request);
   // Adds to `granted` what has become stale for the rank.
   void collect_stale_pages(Rank rank, bool is_barrier, Granted& granted);
@@ -39,6 +41,7 @@ class PageServer {
   struct MissingPages {
     PageMask pages = 0;
     PageMask pinnable_pages = 0;
+    unsigned outdated_reply_count = 0;
   };
   struct PendingFetch {
     // Counts the rank's requests in this epoch.
@@ -48,6 +51,7 @@ class PageServer {
     // Pages that the cache must supply.
     std::map<BlockId, MissingPages> missing;
     size_t local_read_count = 0;
+    bool is_starving = false;
     Fetched reply;
     // The blocks of the latest request, whose pages the worker may still be copying.
     std::set<BlockId> blocks;
@@ -59,7 +63,7 @@ class PageServer {
   void serve_pages(Rank rank, BlockId block, MissingPages missing);
   void serve_local_pages(Rank rank, ShardId home, PageSet pages, PageMask pinnable_pages);
   void locate_local_pages(ShardId home, PageSet pages, PageSource& source) const;
-  void retry_block(BlockId block);
+  void retry_pages(PageSet replied_pages);
   void reply_if_complete(Rank rank);
 
   const NodeEnvironment& node_;

@@ -82,6 +82,10 @@ void NodeProtocol::handle_message(NodeId source, Envelope envelope) {
 }
 
 void NodeProtocol::handle_request(Rank rank, WorkerRequest request) {
+  // The end of the recovery wakes every waiter whose wait happens before this signal.
+  if (std::holds_alternative<SignalRequest>(request) &&
+      (!is_running() || components_->configuration->is_degraded))
+    return;
   components_->sessions.get_session(rank).queued_requests.push_back(std::move(request));
   components_->process_requests(rank);
 }

@@ -7,6 +7,7 @@ namespace {
 
 bool is_synchronization(const WorkerRequest& request) {
   return std::holds_alternative<AcquireRequest>(request) ||
+         std::holds_alternative<AbandonLockRequest>(request) ||
          std::holds_alternative<CommitRequest>(request) ||
          std::holds_alternative<WaitRequest>(request) ||
          std::holds_alternative<SignalRequest>(request) ||
@@ -80,9 +81,10 @@ bool RequestHandler::must_wait(Rank rank, const WorkerRequest& request) {
     return checkpoints_.is_protection_pinned(rank);
   if (const auto* checkpoint = std::get_if<CheckpointRequest>(&request))
     return checkpoints_.must_delay_checkpoint(rank, *checkpoint);
-  if (std::holds_alternative<StageRequest>(request)) {
-    return sessions_.get_session(rank).awaited_barrier.has_value();
-  }
+  // Each grant and each commit that follows it can outdate the reply to another worker's fetch.
+  if (std::holds_alternative<AcquireRequest>(request) ||
+      std::holds_alternative<CancelRequest>(request))
+    return coherence_.has_starving_fetch();
   return (std::holds_alternative<CommitRequest>(request) ||
           std::holds_alternative<OutputRequest>(request)) &&
          checkpoints_.must_await_selection(rank);
@@ -91,10 +93,14 @@ bool RequestHandler::must_wait(Rank rank, const WorkerRequest& request) {
 void RequestHandler::process_requests(Rank rank) {
   WorkerSession& session = sessions_.get_session(rank);
   if (session.has_failed) return;
+  if (!session.awaited_barrier) {
+    for (auto& [block, stages] : std::exchange(session.deferred_stages, {})) {
+      for (StageRequest& stage : stages) handle_request(rank, stage);
+    }
+  }
   // Most stages take this path, which allocates no queue.
   if (auto& queue = session.queued_requests; queue.size() == 1 && !session.has_exited) {
-    if (auto* stage = std::get_if<StageRequest>(&queue.front());
-        stage != nullptr && !must_wait(rank, queue.front())) {
+    if (auto* stage = std::get_if<StageRequest>(&queue.front())) {
       StageRequest request = std::move(*stage);
       queue.pop_front();
       return handle_request(rank, request);
@@ -103,8 +109,6 @@ void RequestHandler::process_requests(Rank rank) {
   std::deque<WorkerRequest> waiting;
   for (WorkerRequest& request : std::exchange(session.queued_requests, {})) {
     if (must_wait(rank, request)) {
-      if (const auto* stage = std::get_if<StageRequest>(&request))
-        supersede_requests(waiting, *stage);
       waiting.push_back(std::move(request));
     } else {
       std::visit([&](auto& alternative) { handle_request(rank, alternative); }, request);
@@ -112,6 +116,13 @@ void RequestHandler::process_requests(Rank rank) {
   }
   session.queued_requests = std::move(waiting);
   if (session.has_exited && !is_degraded()) handle_exit(rank);
+}
+
+void RequestHandler::process_waiting_requests() {
+  for (const auto& [rank, session] : sessions_.get_sessions()) {
+    if (!session.queued_requests.empty() || !session.deferred_stages.empty())
+      process_requests(rank);
+  }
 }
 
 void RequestHandler::handle_request(Rank rank, const InitializeRequest& request) {
@@ -149,11 +160,16 @@ void RequestHandler::handle_request(Rank rank, const FetchRequest& request) {
   coherence_.fetch_pages(rank, request, [this, rank](Fetched fetched) {
     sessions_.get_session(rank).open_request.reset();
     sessions_.send_reply(rank, std::move(fetched));
+    node_.defer_continuation([this] { process_waiting_requests(); });
   });
 }
 
 void RequestHandler::handle_request(Rank rank, StageRequest& request) {
-  committer_.stage_diff(rank, std::move(request));
+  WorkerSession& session = sessions_.get_session(rank);
+  if (!session.awaited_barrier) return committer_.stage_diff(rank, std::move(request));
+  std::vector<StageRequest>& stages = session.deferred_stages[request.diff.block];
+  supersede_requests(stages, request);
+  stages.push_back(std::move(request));
 }
 
 void RequestHandler::handle_request(Rank rank, const DrainRequest& request) {
@@ -174,14 +190,21 @@ void RequestHandler::handle_request(Rank rank, const AcquireRequest& request) {
   const LockId lock = request.lock;
   sessions_.get_session(rank).awaited_lock = lock;
   if (sessions_.get_session(rank).unclaimed_locks.contains(lock)) return claim_reserved_lock(rank);
-  acquires_[rank] = {};
+  const uint64_t serial_number = ++acquire_count_;
+  acquires_[rank] = {serial_number};
   log_.append_entry(shard, AcquireEntry{lock});
   // The release would otherwise wait for the staged diffs while others wait for the lock.
-  const bool is_preparing = !committer_.flush_stages(rank);
-  const bool is_staging = is_preparing || log_.has_bulk_backlog(shard);
-  const auto confirm_acquire = [this, rank, lock, is_staging] {
+  const bool is_preparing = !committer_.flush_stages(rank) && !request.has_timeout;
+  const bool is_staging = is_preparing || (log_.has_bulk_backlog(shard) && !request.has_timeout);
+  const auto join_queue = [this, rank, lock] {
+    acquires_.at(rank).is_queued = true;
+    locks_.acquire_lock(rank, lock);
+  };
+  const auto confirm_acquire = [this, rank, serial_number, is_staging, join_queue] {
+    // The acquire may have timed out.
+    if (acquires_.at(rank).serial_number != serial_number) return;
     acquires_.at(rank).is_confirmed = true;
-    if (is_staging) locks_.acquire_lock(rank, lock);
+    if (is_staging) join_queue();
     finish_acquire_if_ready(rank);
   };
   if (is_preparing) {
@@ -190,7 +213,7 @@ void RequestHandler::handle_request(Rank rank, const AcquireRequest& request) {
     log_.await_replication({shard}, confirm_acquire);
   }
   if (is_staging) return locks_.prefetch_token(lock);
-  locks_.acquire_lock(rank, lock);
+  join_queue();
 }
 
 void RequestHandler::handle_lock_granted(Rank rank, LockId lock, std::vector<Rank> dead_owners) {
@@ -203,13 +226,16 @@ void RequestHandler::finish_acquire_if_ready(Rank rank) {
   WorkerSession& session = sessions_.get_session(rank);
   if (!session.dead_owners.empty()) return;
   const OpenAcquire& acquire = acquires_.at(rank);
-  if (!acquire.is_confirmed || !session.awaited_lock) return;
+  if (!acquire.is_queued || !session.awaited_lock) return;
   const LockId lock = *session.awaited_lock;
   if (!acquire.dead_owners) {
     if (!session.acquire_cancellation) return;
-    if (!session.acquire_cancellation->is_conditional) return cancel_acquire(rank, lock);
+    // The grant of a free lock may be delayed by the same diffs as the confirmation.
+    if (acquire.is_confirmed && !session.acquire_cancellation->is_conditional)
+      return cancel_acquire(rank, lock);
     return locks_.query_contention(rank, lock, [this, rank, lock] { cancel_acquire(rank, lock); });
   }
+  if (!acquire.is_confirmed) return;
   if (acquire.dead_owners->empty()) return grant_lock(rank, TDM_OK);
   session.held_locks.insert(lock);
   session.dead_owners = *acquire.dead_owners;
@@ -238,6 +264,12 @@ void RequestHandler::cancel_acquire(Rank rank, LockId lock) {
   locks_.cancel_acquire(rank, lock);
   log_.append_entry(to_shard(rank), AcquireEntry{lock, true});
   sessions_.send_reply(rank, Granted{TDM_TIMED_OUT});
+}
+
+void RequestHandler::handle_request(Rank rank, const AbandonLockRequest& request) {
+  sessions_.get_session(rank).held_locks.erase(request.lock);
+  log_.append_entry(to_shard(rank), AcquireEntry{request.lock, true});
+  locks_.release_lock(rank, request.lock);
 }
 
 void RequestHandler::handle_request(Rank rank, const WaitRequest& request) {
@@ -333,10 +365,8 @@ void RequestHandler::finish_commit(Rank rank) {
 }
 
 void RequestHandler::handle_barrier_passed() {
-  for (const auto& [rank, session] : sessions_.get_sessions()) {
-    finish_barrier_if_passed(rank);
-    if (!session.queued_requests.empty()) process_requests(rank);
-  }
+  for (const auto& [rank, session] : sessions_.get_sessions()) finish_barrier_if_passed(rank);
+  process_waiting_requests();
 }
 
 void RequestHandler::finish_barrier_if_passed(Rank rank) {

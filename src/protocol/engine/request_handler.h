@@ -51,6 +51,9 @@ class RequestHandler final : public SyncListener {
  private:
   // An acquire needs the lock, and the backups' confirmation that the epoch is current (P5).
   struct OpenAcquire {
+    uint64_t serial_number = 0;
+    // The worker is in the lock's queue.
+    bool is_queued = false;
     bool is_confirmed = false;
     std::optional<std::vector<Rank>> dead_owners;
     size_t uncleared_orphan_count = 0;
@@ -63,6 +66,7 @@ class RequestHandler final : public SyncListener {
   void handle_request(Rank rank, const DrainRequest& request);
   void handle_request(Rank rank, const DropRequest& request);
   void handle_request(Rank rank, const AcquireRequest& request);
+  void handle_request(Rank rank, const AbandonLockRequest& request);
   void handle_request(Rank rank, const CommitRequest& request);
   void handle_request(Rank rank, const WaitRequest& request);
   void handle_request(Rank rank, const SignalRequest& request);
@@ -78,6 +82,7 @@ class RequestHandler final : public SyncListener {
   void resume_synchronization(Rank rank);
   void finish_acquire_if_ready(Rank rank);
   bool must_wait(Rank rank, const WorkerRequest& request);
+  void process_waiting_requests();
   void acknowledge_request(Rank rank);
   void request_needed_checkpoint(Rank rank);
   void claim_reserved_lock(Rank rank);
@@ -110,6 +115,7 @@ class RequestHandler final : public SyncListener {
   Checkpoints& checkpoints_;
   ReplayReplication& replay_;
   std::map<Rank, OpenAcquire> acquires_;
+  uint64_t acquire_count_ = 0;
 };
 
 }  // namespace tidemark

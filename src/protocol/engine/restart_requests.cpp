@@ -4,7 +4,9 @@
 namespace tidemark {
 
 void RequestHandler::handle_request(Rank rank, InputLogRequest& request) {
-  checkpoints_.add_inputs(rank, std::move(request));
+  InputEntry entry{std::move(request.bytes), request.streams};
+  if (request.is_binding) entry.reserved_locks = sessions_.get_session(rank).held_locks;
+  checkpoints_.add_inputs(rank, std::move(entry));
   request_needed_checkpoint(rank);
 }
 

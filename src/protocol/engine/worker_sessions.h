@@ -36,9 +36,10 @@ struct WorkerSession {
   // The subset that a previous worker acquired after its last commit, and this one has not yet.
   std::set<LockId> unclaimed_locks;
 
-  // Requests that the current epoch has not seen. Those that add to the log wait during a barrier,
-  // because homes may move.
+  // Requests that the current epoch has not seen.
   std::deque<WorkerRequest> queued_requests;
+  // Stages wait during a barrier, because homes may move.
+  std::map<BlockId, std::vector<StageRequest>> deferred_stages;
   // The request that awaits an immediate reply, unless it is a commit that is in the log.
   std::optional<WorkerRequest> open_request;
   std::optional<LockId> awaited_lock;

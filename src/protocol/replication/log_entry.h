@@ -131,7 +131,8 @@ struct ExitEntry {
 struct InputEntry {
   Bytes bytes;
   StreamOffsets streams;
-  TIDEMARK_FIELDS(bytes, streams)
+  std::set<LockId> reserved_locks;
+  TIDEMARK_FIELDS(bytes, streams, reserved_locks)
 };
 
 // Reserves the locks on which an output may depend.

@@ -9,6 +9,7 @@ void ShardReplica::execute(const InputEntry& entry) {
   restart.streams.input += entry.streams.input;
   restart.streams.output = std::max(restart.streams.output, entry.streams.output);
   restart.streams.error = std::max(restart.streams.error, entry.streams.error);
+  restart.reserved_locks.insert(entry.reserved_locks.begin(), entry.reserved_locks.end());
   replay_host_->store_inputs(shard_, entry.bytes);
 }
 
@@ -63,6 +64,7 @@ void ShardReplica::execute(const FailureEntry& entry) {
   restart.pending.reset();
   const bool can_replay = record.state == RankState::alive && restart.selected;
   if (can_replay || (restart.takes_checkpoints && !restart.has_effects)) {
+    if (!can_replay) restart.reserved_locks.clear();
     // The new worker has not made the later acquires, so nobody is told that their owner died.
     std::erase_if(restart.inherited_locks, [&](LockId lock) {
       if (restart.reserved_locks.contains(lock)) return false;

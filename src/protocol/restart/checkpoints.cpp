@@ -20,13 +20,13 @@ void Checkpoints::resume_transfers() {
   }
 }
 
-void Checkpoints::add_inputs(Rank rank, InputLogRequest request) {
+void Checkpoints::add_inputs(Rank rank, InputEntry entry) {
   const ShardId shard = to_shard(rank);
   const RestartState& state = get_state(shard);
   if (!state.get_newest()) return;
-  const size_t input_size = request.bytes.size();
+  const size_t input_size = entry.bytes.size();
   unacknowledged_input_sizes_[rank] += input_size;
-  log_.append_entry(shard, InputEntry{std::move(request.bytes), request.streams});
+  log_.append_entry(shard, std::move(entry));
   // The result of an output is not followed by a request that waits for the backups.
   log_.await_replication(
       {shard}, [this, rank, input_size] { unacknowledged_input_sizes_.at(rank) -= input_size; });

@@ -24,7 +24,7 @@ class Checkpoints {
   // After recovery: repeats the transfers and the error reports that earlier epochs left open.
   void resume_transfers();
 
-  void add_inputs(Rank rank, InputLogRequest request);
+  void add_inputs(Rank rank, InputEntry entry);
   // Whether the local disk or the backups are too far behind the rank's inputs (I6).
   bool has_input_backlog(Rank rank) const;
   void add_checkpoint(Rank rank, const CheckpointRequest& request);

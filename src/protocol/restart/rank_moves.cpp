@@ -11,6 +11,8 @@ constexpr unsigned kMaxExpiryCount = 4;
 // A healthy job must not wait longer for a membership store that is down. If the store moves the
 // ranks later, they replay like failed ones.
 constexpr unsigned kConfirmedHoldTickCount = 300;
+// Nor does it wait without limit for a transfer or a trial.
+constexpr unsigned kMaxBusyTickCount = 6000;
 
 }  // namespace
 
@@ -174,6 +176,10 @@ void RankMoves::handle_tick() {
   }
   if (!held_rank) return;
   ++(is_busy ? busy_tick_count_ : idle_tick_count_);
+  if (busy_tick_count_ > kMaxBusyTickCount && phase_ == Phase::preparing) {
+    cancel_moves(*held_rank, "the transfer or the trial of its checkpoint has timed out");
+    return handle_rank_change();
+  }
   // The transfers and the trials of the other nodes take about as long as the local ones.
   const unsigned max_tick_count = phase_ == Phase::confirmed
                                       ? kConfirmedHoldTickCount

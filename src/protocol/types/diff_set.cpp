@@ -137,17 +137,12 @@ void add_staging_statistics(const DiffSet& diffs, ProtocolStatistics& statistics
   }
 }
 
-void supersede_requests(std::deque<WorkerRequest>& requests, const StageRequest& later) {
-  for (auto request = requests.begin(); request != requests.end();) {
-    auto* earlier = std::get_if<StageRequest>(&*request);
-    if (earlier == nullptr || earlier->diff.block != later.diff.block) {
-      ++request;
-      continue;
-    }
-    earlier->compared_pages &= ~later.compared_pages;
-    supersede_pages(earlier->diff, later.compared_pages);
-    request = earlier->compared_pages == 0 ? requests.erase(request) : std::next(request);
+void supersede_requests(std::vector<StageRequest>& requests, const StageRequest& later) {
+  for (StageRequest& earlier : requests) {
+    earlier.compared_pages &= ~later.compared_pages;
+    supersede_pages(earlier.diff, later.compared_pages);
   }
+  std::erase_if(requests, [](const StageRequest& request) { return request.compared_pages == 0; });
 }
 
 }  // namespace tidemark

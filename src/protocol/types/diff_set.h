@@ -1,7 +1,6 @@
 // The diffs of an interval, in which later stages supersede the records of earlier ones.
 #pragma once
 
-#include <deque>
 #include <span>
 
 #include "diff/block_diff.h"
@@ -90,8 +89,9 @@ class DiffSet {
 PageMask find_pages(const std::vector<PageSet>& page_sets, BlockId block);
 PageMask get_diff_pages(const DiffSet& diffs, BlockId block);
 void supersede_pages(DiffSet& diffs, PageSet pages);
-// Removes the pages of `later` from the waiting stages, whose memory would otherwise grow (I6).
-void supersede_requests(std::deque<WorkerRequest>& requests, const StageRequest& later);
+// Removes the pages of `later` from the waiting stages of its block, whose memory would otherwise
+// grow (I6).
+void supersede_requests(std::vector<StageRequest>& requests, const StageRequest& later);
 // A diff keeps its whole arena segment or receive buffer allocated, which may otherwise hold only
 // superseded diffs of any set. Call this periodically with all sets of a node: it copies the diffs
 // that outlive the superseded ones into allocations of their own (I6).

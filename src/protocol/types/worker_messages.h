@@ -107,6 +107,14 @@ struct DropRequest {
 // For a lock that the worker does not hold. Reply: Granted.
 struct AcquireRequest {
   LockId lock{};
+  // The worker joins the lock's queue without waiting for its staged diffs.
+  bool has_timeout = false;
+  TIDEMARK_FIELDS(lock, has_timeout)
+};
+
+// Frees the lock of the preceding acquire without a commit. No reply.
+struct AbandonLockRequest {
+  LockId lock{};
   TIDEMARK_FIELDS(lock)
 };
 
@@ -173,7 +181,9 @@ struct InputLogRequest {
   // The worker sets `input` to the number of bytes of its standard input that these records
   // contain. The node sets the other two offsets.
   StreamOffsets streams;
-  TIDEMARK_FIELDS(bytes, streams)
+  // A replay repeats these records even if no commit follows. They reserve the worker's locks.
+  bool is_binding = false;
+  TIDEMARK_FIELDS(bytes, streams, is_binding)
 };
 
 // Precedes an effect outside shared memory. Reply: Acknowledged, once the backups have all earlier
@@ -218,7 +228,7 @@ using WorkerRequest =
     std::variant<InitializeRequest, MapRegionRequest, FetchRequest, StageRequest, DrainRequest,
                  DropRequest, AcquireRequest, CommitRequest, WaitRequest, SignalRequest,
                  CancelRequest, InputLogRequest, OutputRequest, CheckpointRequest, UnprotectRequest,
-                 FileLockRequest>;
+                 FileLockRequest, AbandonLockRequest>;
 
 // Where the current contents of some pages are. The first three masks are disjoint. A copy from
 // the node's areas is valid only if the block's discard count still equals `discard_count` after

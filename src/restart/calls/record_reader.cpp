@@ -34,6 +34,14 @@ bool is_tracked(int64_t descriptor) {
 
 }  // namespace
 
+bool contains_binding_record(std::span<const std::byte> records) {
+  for (CallRecord record; !records.empty(); records = records.subspan(record.get_total_size())) {
+    std::memcpy(&record, records.data(), sizeof record);
+    if (is_binding(record)) return true;
+  }
+  return false;
+}
+
 size_t CallRecordReader::load_records(std::span<const std::byte> committed_records,
                                       std::span<const std::byte> tail_records) {
   *this = {};

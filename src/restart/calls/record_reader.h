@@ -9,6 +9,10 @@
 
 namespace tidemark {
 
+// Whether a replay repeats some of `records` even after its last commit. They are a result of
+// take_records().
+bool contains_binding_record(std::span<const std::byte> records);
+
 // The records that a restored process replays, and what they will have done at their end.
 class CallRecordReader {
  public:

@@ -25,12 +25,12 @@ void InputLog::start_recording(uint64_t input_offset) {
 }
 
 void InputLog::stop_recording() {
-  is_recording_ = false;
+  is_recording_ = is_buffer_binding_ = false;
   buffer_.clear();
   size_bytes_ = buffered_input_bytes_ = 0;
 }
 
-void InputLog::append_system_calls(const LoggedCalls& calls) {
+void InputLog::append_system_calls(const LoggedCalls& calls, bool is_binding) {
   if (calls.records.empty() || !is_recording_) return;
   Bytes rest = calls.records;
   for (; rest.size() > kRequestSizeBytes;
@@ -41,6 +41,7 @@ void InputLog::append_system_calls(const LoggedCalls& calls) {
   const uint64_t previous_offset =
       std::exchange(input_offset_, std::max(input_offset_, calls.input_offset));
   buffered_input_bytes_ += input_offset_ - previous_offset;
+  is_buffer_binding_ |= is_binding;
   append_value(InputKind::system_calls, LoggedCalls{rest, calls.input_offset});
 }
 
@@ -57,8 +58,9 @@ void InputLog::append_record(InputKind kind, PageSet pages, std::span<const std:
 void InputLog::flush_records() {
   if (buffer_.empty()) return;
   // The channel copies the bytes before it returns.
-  channel_.queue_request(
-      InputLogRequest{Bytes(nullptr, buffer_), {.input = std::exchange(buffered_input_bytes_, 0)}});
+  channel_.queue_request(InputLogRequest{Bytes(nullptr, buffer_),
+                                         {.input = std::exchange(buffered_input_bytes_, 0)},
+                                         std::exchange(is_buffer_binding_, false)});
   buffer_.clear();
   if (buffer_.capacity() > 8 * kRequestSizeBytes) buffer_.shrink_to_fit();
 }

@@ -124,7 +124,8 @@ class InputLog {
   void append_value(InputKind kind, const Value& value) {
     if (is_recording_) append_record(kind, {}, encode_value(value).get_view());
   }
-  void append_system_calls(const LoggedCalls& calls);
+  // See InputLogRequest for `is_binding`.
+  void append_system_calls(const LoggedCalls& calls, bool is_binding);
   // Queues the buffered records. It precedes each request that needs them to be replicated.
   void flush_records();
   void free_buffer() { std::exchange(buffer_, {}); }
@@ -140,6 +141,7 @@ class InputLog {
   std::vector<std::byte> buffer_;
   uint64_t input_offset_ = 0;
   uint64_t buffered_input_bytes_ = 0;
+  bool is_buffer_binding_ = false;
   uint64_t size_bytes_ = 0;
 };
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "restart/calls/record_reader.h"
 #include "restart/calls/wakeup_deferral.h"
 #include "restart/system/raw_system_call.h"
 #include "worker/process/exit_reporter.h"
@@ -51,7 +52,8 @@ void Checkpointer::log_system_calls() {
     should_retry_at_commit_ = true;
     return end_protection(*reason);
   }
-  context_.log.append_system_calls({Bytes(nullptr, records), get_stream_offsets()[0]});
+  context_.log.append_system_calls({Bytes(nullptr, records), get_stream_offsets()[0]},
+                                   contains_binding_record(records));
   if (auto path = has_reported_local_file_ ? std::nullopt : find_host_local_file()) {
     has_reported_local_file_ = true;
     context_.channel.send_replay_report(HostLocalOutput{std::move(*path)});

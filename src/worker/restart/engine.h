@@ -69,6 +69,7 @@ class Engine {
   // The synchronization functions. The grants that they return have no pages.
   virtual Granted acquire_lock(LockId lock_id, const SignalBlocker& signal_blocker,
                                Deadline deadline) = 0;
+  virtual void abandon_lock(LockId lock_id) = 0;
   virtual void start_wait(ConditionId condition_id) = 0;
   virtual void signal_condition(const SignalRequest& request) = 0;
   virtual void commit_interval(CommitRequest request) = 0;

@@ -61,7 +61,8 @@ Initialized LiveEngine::resume_rank(const InitializeRequest& request, const Regi
   Initialized reply = initialize_rank(request);
   const bool is_in_barrier = replay_end.awaited_grant == AwaitedGrant::barrier;
   // The node has no WaitRequest of this process, so a condition wait ends spuriously.
-  if (replay_end.awaited_grant == AwaitedGrant::condition) resumed_grant_.emplace();
+  is_awaiting_condition_ = replay_end.awaited_grant == AwaitedGrant::condition;
+  if (is_awaiting_condition_) resumed_grant_.emplace();
   if (is_in_barrier) {
     resumed_grant_ = {.status = reply.barrier_status,
                       .error_message = reply.error_message,
@@ -141,7 +142,7 @@ Granted LiveEngine::acquire_lock(LockId lock_id, const SignalBlocker& signal_blo
   run_locked([&](WorkerLock& lock) {
     tracking_time_ += measure_time([&] { stager_.flush_pages(lock); });
     fetcher_.expect_grant();
-    send_request(AcquireRequest{lock_id});
+    send_request(AcquireRequest{lock_id, deadline != kNoDeadline});
   });
   const Deadline final_deadline = std::max(deadline, Deadline::clock::now() + kLockQueryTimeout);
   if (deadline < final_deadline) {
@@ -153,6 +154,10 @@ Granted LiveEngine::acquire_lock(LockId lock_id, const SignalBlocker& signal_blo
 Granted LiveEngine::repeat_timeout(LockId lock_id, const SignalBlocker& signal_blocker) {
   resumed_grant_ = {.status = TDM_TIMED_OUT};
   return receive_grant(lock_id, signal_blocker, kNoDeadline);
+}
+
+void LiveEngine::abandon_lock(LockId lock_id) {
+  run_locked([&](WorkerLock&) { send_request(AbandonLockRequest{lock_id}); });
 }
 
 void LiveEngine::start_wait(ConditionId condition_id) {

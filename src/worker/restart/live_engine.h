@@ -61,6 +61,7 @@ class LiveEngine final : public Engine {
   void free_region(const FreedRegion& region) override;
   Granted acquire_lock(LockId lock_id, const SignalBlocker& signal_blocker,
                        Deadline deadline) override;
+  void abandon_lock(LockId lock_id) override;
   void start_wait(ConditionId condition_id) override;
   void signal_condition(const SignalRequest& request) override;
   void commit_interval(CommitRequest request) override;

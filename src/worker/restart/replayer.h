@@ -50,6 +50,7 @@ class Replayer final : public Engine {
   Granted acquire_lock(LockId lock_id, const SignalBlocker& signal_blocker,
                        Deadline deadline) override;
   void start_wait(ConditionId) override { awaited_grant_ = AwaitedGrant::condition; }
+  void abandon_lock(LockId) override {}
   void signal_condition(const SignalRequest&) override {}
   void commit_interval(CommitRequest request) override;
   Granted wait_for_grant(const SignalBlocker& signal_blocker, Deadline deadline) override;

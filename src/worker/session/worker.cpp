@@ -149,9 +149,15 @@ SharedHeap& Worker::get_heap() {
 }
 
 void Worker::acquire_internal_lock(LockId lock_id) {
-  if (internal_locks_.contains(lock_id)) return;
   acquire_lock(lock_id);
   internal_locks_.insert(held_locks_.extract(lock_id));
+}
+
+void Worker::acquire_writes(LockId lock_id) {
+  const SignalBlocker signal_blocker;
+  acquire_lock(lock_id);
+  held_locks_.erase(lock_id);
+  get_engine().abandon_lock(lock_id);
 }
 
 void Worker::release_internal_locks() {
@@ -240,7 +246,6 @@ void Worker::wait_barrier(CommitKind kind) {
   while (kind == CommitKind::finalize && !held_locks_.empty()) release_lock(*held_locks_.begin());
   arrive_at_barrier(kind);
   complete_barrier();
-  if (kind == CommitKind::barrier) release_internal_locks();
 }
 
 void Worker::arrive_at_barrier(CommitKind kind) {

@@ -68,6 +68,7 @@ class Worker final : private HeapHost, private RegionHost {
   size_t find_region_size(const std::string& name) override;
   bool is_in_barrier() const override { return is_in_barrier_; }
   void acquire_internal_lock(LockId lock_id) override;
+  void acquire_writes(LockId lock_id) override;
   // Each release commits, so this directly follows a commit of the application.
   void release_internal_locks();
 
