@@ -19,4 +19,8 @@ Two rules were examined and rejected, because correct programs make the same cal
 | Of any rank without a position | Every program that keeps its position in its own shared variables, as `tidemark.h` describes |
 | Of one that also reads the barrier count | Such programs that log the count, like the workloads of the fault tests |
 
+No rule on calls or page accesses can separate the two: a program that keeps a flag for its critical section in the same page makes
+the same calls and touches the same pages, and is correct. An untried way to narrow the window is to replay up to the last commit
+before the event, and to start in `main` only if a commit follows the event.
+
 **Test.** `bindings.Restart.FallbackToMainDetectsSkippedWritesAfterTheLastCommit`.

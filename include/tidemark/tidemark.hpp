@@ -192,7 +192,7 @@ class Lock {
     exception_count_ = std::uncaught_exceptions();
   }
 
-  // May fail on a free lock that is on another machine; see tdm_try_acquire_lock.
+  // Acquires a free lock, unless other machines answer too late; see tdm_try_acquire_lock.
   bool try_lock() { return try_lock_for({}); }
 
   bool try_lock_for(std::chrono::milliseconds timeout) {

@@ -308,10 +308,13 @@ long execute_unrecorded_call(const Call& call) {
 }
 
 void announce_library_effect(bool has_effect) {
-  if (is_recorded_thread) {
-    run_hint(kEffectNumber, 0, "the mapping of a region", {}, [&] { return long{has_effect}; });
+  const bool is_live_effect = has_effect && !is_replaying();
+  if (is_recorded_thread && is_log_active()) {
+    const RecordingScope scope;
+    end_write_run();
+    if (is_live_effect) append_record({.number = kEffectNumber, .kind = CallRecordKind::hint});
   }
-  if (has_effect && !is_replaying()) replicate_synced_records();
+  if (is_live_effect) replicate_synced_records();
 }
 
 bool is_unrecorded_effect_in_progress() { return unrecorded_effect_count != 0; }

@@ -37,7 +37,7 @@ constexpr uint16_t kAcquireNumber = 0xfff1;
 constexpr uint16_t kInputFileNumber = 0xfff2;
 // The bytes at `offset` of the open file that the next call removes.
 constexpr uint16_t kFileContentsNumber = 0xfff3;
-// Its result is 1 if an effect of the library follows.
+// An effect of the library follows.
 constexpr uint16_t kEffectNumber = 0xfff8;
 
 struct CallRecord {

@@ -14,11 +14,15 @@ namespace {
 
 constexpr int kMaxSkippedHintCount = 64;
 
+bool is_library_effect(const CallRecord& record) {
+  return record.kind == CallRecordKind::hint && record.number == kEffectNumber;
+}
+
 // A record that the world outside depends on: an output, or input that the node does not repeat.
 bool is_binding(const CallRecord& record) {
   if (record.kind == CallRecordKind::intent || record.kind == CallRecordKind::unreplayable)
     return true;
-  if (record.kind == CallRecordKind::hint) return record.number == kEffectNumber && record.result;
+  if (record.kind == CallRecordKind::hint) return is_library_effect(record);
   return record.finishes_output || record.extends_file ||
          (record.effect == Effect::read && record.stream >= 0);
 }
@@ -62,7 +66,7 @@ size_t CallRecordReader::load_records(std::span<const std::byte> committed_recor
     }
   }
   const size_t dropped_size = size - end_;
-  remove_finished_intents();
+  remove_markers();
   compute_outcomes();
   return dropped_size;
 }
@@ -99,13 +103,16 @@ size_t CallRecordReader::apply_discards(std::span<const std::byte> records, size
   return size;
 }
 
-void CallRecordReader::remove_finished_intents() {
+// Finished intents and library effects only determine the end of the log. A successor that finds
+// the effect of its failed process need not make the same calls of the library.
+void CallRecordReader::remove_markers() {
   const size_t committed_size = committed_size_;
   size_t size = 0;
   for (size_t position = 0; position < end_;) {
     const CallRecord record = get_record(position);
     const size_t next_position = position + record.get_total_size();
-    if (record.kind != CallRecordKind::intent || next_position == end_) {
+    const bool is_finished_intent = record.kind == CallRecordKind::intent && next_position != end_;
+    if (!is_finished_intent && !is_library_effect(record)) {
       std::memmove(records_ + size, records_ + position, record.get_total_size());
       size += record.get_total_size();
     }

@@ -62,7 +62,7 @@ class CallRecordReader {
     return *reinterpret_cast<CallRecord*>(records_ + position);
   }
   size_t apply_discards(std::span<const std::byte> records, size_t size);
-  void remove_finished_intents();
+  void remove_markers();
   void compute_outcomes();
 
   // Images omit it.
