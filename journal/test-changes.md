@@ -272,14 +272,11 @@ contents at the last `fdatasync`, and requires the files of an undisturbed run.
 | `heap_claim_of_failed_process` requires that both tasks finish, not that the ranks swap them | Yes. A claim now reserves the lock, so the restarted rank repeats its own task | Yes. The workload and the kill are unchanged, and it still fails at b9f3803 |
 | `concurrent_exclusive_create` races for 1,500 paths while two nodes crash, instead of one path before one crash | Yes. It never killed a rank inside the call | Yes. It also counts removals, and no longer accepts a lost rank |
 | `k05_identical_append` holds a `flock` in every second job, and a lost rank counts as the bug | No | Yes. The other jobs are unchanged |
-<<<<<<< HEAD
 | `OnlyTheFirstWriteOfARunWaitsForTheBackup` counts two more execution points | No. The result of its `open` now waits for the backup too | Yes. The kill still precedes the last commit, and the 101 writes still have one round trip |
 | `test_rank_stays_if_the_target_cannot_restore_it` enters a directory beyond `PATH_MAX` instead of a removed one | No, but a removed directory is now restored, so the rank moved | Yes. Its assertions are unchanged |
 | The two fixed scenarios of `k07_evicted_rank_writes_files` became `evicted_rank_child_writes_files` | No | Yes. They are unchanged, and the open one also runs with a child |
-=======
 | The fault tests' breakpoints are ignored by audits and rebuilds | Yes. An audit consumed a breakpoint, so `kill_at_random_times_in_releases_and_barriers` waited for a kill that never came | Yes. The worker itself now reaches each breakpoint |
 | The simulator's polling workers set `has_timeout` | No | Yes. It adds a path, and draws no random number |
->>>>>>> 69e91fc (Reserve locks with binding inputs, and bound the waits of requests)
 | The import into `tests/findings` moved the namespaces, the cleanup and shared code out of the scripts | No | Yes. Their limits, timing and workloads are unchanged, and each showed its bug afterwards. The outer timeout is 300 s instead of 600 s |
 
 ## Remaining gaps
