@@ -120,31 +120,51 @@ CheckpointStore::CheckpointStore(asio::io_context& io_context, Options options,
     : io_context_(io_context),
       options_(std::move(options)),
       on_error_(std::move(on_error)),
-      is_in_memory_(is_memory_file_system(options_.directory)) {}
+      is_in_memory_(is_memory_file_system(options_.directory)),
+      disk_thread_(io_context, options_.directory) {}
 
-CheckpointStore::~CheckpointStore() {
-  disk_thread_.stop();
-  disk_thread_.join();
+void CheckpointStore::post_task(std::function<DiskThread::Continuation()> task) {
+  ++queued_task_count_;
+  disk_thread_.post_task_with_continuation([this, task = std::move(task)] {
+    return [this, on_done = task()] {
+      --queued_task_count_;
+      stall_time_ = {};
+      if (on_done) on_done();
+    };
+  });
 }
 
 void CheckpointStore::run_task(ShardId shard, CheckpointId checkpoint,
                                std::function<void(Files&)> task, std::function<void()> on_done) {
-  asio::post(disk_thread_, [=, this, files = shards_.at(shard).checkpoints.at(checkpoint).files,
-                            task = std::move(task), on_done = std::move(on_done)] {
-    if (!files->error.empty()) return;
+  post_task([=, this, files = shards_.at(shard).checkpoints.at(checkpoint).files,
+             task = std::move(task), on_done = std::move(on_done)]() -> DiskThread::Continuation {
+    if (!files->error.empty()) return {};
     try {
       task(*files);
-      if (on_done) asio::post(io_context_, on_done);
+      return on_done;
     } catch (const std::exception& error) {
       files->error = error.what();
-      post_error(shard, checkpoint, files->error);
+      return std::bind_front(&CheckpointStore::fail_checkpoint, this, shard, checkpoint,
+                             files->error);
     }
   });
 }
 
-void CheckpointStore::post_error(ShardId shard, CheckpointId checkpoint, std::string error) {
-  asio::post(io_context_,
-             [=, this, error = std::move(error)] { fail_checkpoint(shard, checkpoint, error); });
+std::string CheckpointStore::describe_timeout() const {
+  return fmt::format("the disk of {} has completed no write for {} s", options_.directory,
+                     options_.write_timeout.count());
+}
+
+void CheckpointStore::advance_time(Clock::duration tick) {
+  if (queued_task_count_ == 0) return;
+  stall_time_ += tick;
+  if (!is_write_overdue()) return;
+  for (const auto& [shard, entry] : shards_) check_size(shard);
+  // A callback may call open_replay_files().
+  for (size_t index = 0, count = opening_callbacks_.size(); index < count; ++index) {
+    if (const auto on_opened = std::exchange(opening_callbacks_[index], {}))
+      on_opened({.error = describe_timeout()});
+  }
 }
 
 bool CheckpointStore::is_open(ShardId shard, CheckpointId checkpoint) const {
@@ -168,6 +188,7 @@ void CheckpointStore::fail_shard(ShardId shard, std::string error) {
 
 bool CheckpointStore::check_size(ShardId shard) {
   if (!shards_.at(shard).error.empty()) return false;
+  if (is_write_overdue()) return fail_shard(shard, describe_timeout()), false;
   if (!is_in_memory_ || count_bytes() <= options_.max_memory_bytes) return true;
   fail_shard(shard, fmt::format("{} is in memory, where --memory-limit allows them {} MiB; set "
                                 "--checkpoint-directory to a local disk",
@@ -184,9 +205,13 @@ void CheckpointStore::open_checkpoint(ShardId shard, CheckpointId checkpoint,
       .log_size = earlier_inputs.size_bytes,
       .last_commit_time = Clock::now() - std::chrono::nanoseconds(earlier_inputs.current_gap_ns),
       .longest_input_gap = std::chrono::nanoseconds(earlier_inputs.longest_gap_ns)};
-  run_task(shard, checkpoint, [this](Files& files) {
-    files.checkpoint = {create_unnamed_file(options_.directory)};
-    files.log = {create_unnamed_file(options_.directory)};
+  if (is_write_overdue()) {
+    shards_[shard].checkpoints[checkpoint].is_incomplete = !check_size(shard);
+    return;
+  }
+  run_task(shard, checkpoint, [directory = options_.directory](Files& files) {
+    files.checkpoint = {create_unnamed_file(directory)};
+    files.log = {create_unnamed_file(directory)};
   });
 }
 
@@ -268,29 +293,15 @@ void CheckpointStore::store_part(const PartAddress& address, Bytes bytes,
   if (stored.is_incomplete) return;
   run_task(
       address.shard, address.checkpoint,
-      [this, address, offset, is_image, base, delta = *delta,
+      [directory = options_.directory, address, offset, is_image, base, delta = *delta,
        bytes = std::move(bytes)](Files& files) mutable {
         if (delta.shared_size) files.share_file(*base);
         if (base) bytes = delta.decode_bytes(base->get_base_reader());
         // A backup that could not restore the checkpoint says so while the rank is healthy.
         if (is_image && offset == 0) check_image_processor(bytes.get_view());
-        files.get_file(address.file).write_at(offset, bytes, options_.directory);
+        files.get_file(address.file).write_at(offset, bytes, directory);
       },
       std::move(on_stored));
-}
-
-std::shared_ptr<void> CheckpointStore::reserve_queue(size_t size) {
-  if (queued_bytes_.fetch_add(size) == 0) progress_time_ = Clock::now();
-  return {this, [this, size](void*) {
-            progress_time_ = Clock::now();
-            if (queued_bytes_.fetch_sub(size) >= options_.max_queued_bytes) {
-              asio::post(io_context_, [] {});
-            }
-          }};
-}
-
-bool CheckpointStore::is_write_overdue() const {
-  return Clock::now() - progress_time_.load() >= options_.write_timeout;
 }
 
 bool CheckpointStore::has_input_backlog() const { return is_queue_full() && !is_write_overdue(); }
@@ -329,25 +340,27 @@ void CheckpointStore::write_inputs(ShardId shard, const Bytes& last_bytes) {
   const size_t size = buffered.size() + last_bytes.size();
   if (size == 0) return;
   if (is_queue_full() && is_write_overdue()) {
-    drop_inputs(shard);
-    if (!entry.error.empty()) return;
-    return fail_shard(shard, fmt::format("the disk of {} has completed no write for {} s",
-                                         options_.directory, options_.write_timeout.count()));
+    check_size(shard);
+    return drop_inputs(shard);
   }
-  const std::shared_ptr<void> room = reserve_queue(size);
   for (const auto& [checkpoint, stored] : entry.checkpoints) {
     if (stored.is_incomplete) continue;
-    run_task(shard, checkpoint,
-             [this, shard, id = checkpoint, buffered, last_bytes, room,
-              offset = stored.log_size - size](Files& files) mutable {
-               for (const Bytes& bytes : {buffered, last_bytes}) {
-                 if (auto error = files.append_inputs(offset, bytes, options_.directory)) {
-                   post_error(shard, id, std::move(*error));
-                 }
-                 offset += bytes.size();
-               }
-             });
+    const auto error = std::make_shared<std::optional<std::string>>();
+    run_task(
+        shard, checkpoint,
+        [directory = options_.directory, buffered, last_bytes, error,
+         offset = stored.log_size - size](Files& files) mutable {
+          for (const Bytes& bytes : {buffered, last_bytes}) {
+            if (auto reason = files.append_inputs(offset, bytes, directory)) *error = reason;
+            offset += bytes.size();
+          }
+        },
+        [this, shard, id = checkpoint, error] {
+          if (*error) fail_checkpoint(shard, id, **error);
+        });
   }
+  queued_bytes_ += size;
+  post_task([this, size] { return [this, size] { queued_bytes_ -= size; }; });
 }
 
 void CheckpointStore::retain_checkpoints(ShardId shard,
@@ -358,7 +371,7 @@ void CheckpointStore::retain_checkpoints(ShardId shard,
   for (auto next = stored.begin(); next != stored.end();) {
     const auto candidate = next++;
     if (std::ranges::find(checkpoints, candidate->first) != checkpoints.end()) continue;
-    asio::post(disk_thread_, [files = std::move(stored.extract(candidate).mapped().files)] {});
+    disk_thread_.post_task([files = std::move(stored.extract(candidate).mapped().files)] {});
   }
   if (stored.empty()) shards_.erase(entry);
 }
@@ -372,8 +385,8 @@ void CheckpointStore::open_replay_files(ShardId shard, CheckpointId checkpoint,
                                         std::function<void(ReplayFiles)> on_opened) {
   write_inputs(shard, {});
   const StoredCheckpoint stored = shards_.at(shard).checkpoints.at(checkpoint);
-  asio::post(disk_thread_, [this, stored, shard_error = get_error(shard),
-                            on_opened = std::move(on_opened)]() mutable {
+  opening_callbacks_.push_back(std::move(on_opened));
+  post_task([this, stored, shard_error = get_error(shard)] {
     ReplayFiles files{.error = stored.is_incomplete ? shard_error : stored.files->error};
     try {
       if (files.error.empty()) {
@@ -383,14 +396,17 @@ void CheckpointStore::open_replay_files(ShardId shard, CheckpointId checkpoint,
     } catch (const std::exception& error) {
       files.error = error.what();
     }
-    asio::post(io_context_, [files = std::move(files), on_opened = std::move(on_opened)]() mutable {
-      on_opened(std::move(files));
-    });
+    return [this, result = std::make_shared<ReplayFiles>(std::move(files))] {
+      const auto callback = std::move(opening_callbacks_.front());
+      opening_callbacks_.pop_front();
+      if (callback) callback(std::move(*result));
+    };
   });
 }
 
 void CheckpointStore::release_file(FileDescriptor file) {
-  if (file.get() >= 0) asio::post(disk_thread_, [file = std::move(file)] {});
+  if (file.get() >= 0)
+    disk_thread_.post_task([file = std::make_shared<FileDescriptor>(std::move(file))] {});
 }
 
 uint64_t CheckpointStore::count_bytes() const {

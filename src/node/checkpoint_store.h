@@ -1,12 +1,12 @@
 #pragma once
 
 #include <asio/io_context.hpp>
-#include <asio/thread_pool.hpp>
-#include <atomic>
+#include <deque>
 #include <map>
 
 #include "common/posix.h"
 #include "protocol/types/replay_host.h"
+#include "snapshot/disk_thread.h"
 
 namespace tidemark {
 
@@ -39,13 +39,15 @@ class CheckpointStore {
     // The bound on all files if the directory is on a tmpfs, where they take memory. It also bounds
     // the inputs that a shard keeps after an error.
     uint64_t max_memory_bytes = UINT64_MAX;
-    // A disk that writes none of such a backlog for this long has failed.
+    // A disk that completes no task for this long has failed.
     std::chrono::seconds write_timeout{30};
   };
 
   CheckpointStore(asio::io_context& io_context, Options options,
                   std::function<void(ShardId)> on_error);
-  ~CheckpointStore();
+  // Fails all shards and waiting replays once the disk has exceeded `write_timeout`. It counts
+  // ticks, so the time in which the whole node was stopped does not count.
+  void advance_time(std::chrono::steady_clock::duration tick);
 
   void open_checkpoint(ShardId shard, CheckpointId checkpoint,
                        const InputLogSummary& earlier_inputs = {});
@@ -57,8 +59,7 @@ class CheckpointStore {
   void store_part(const PartAddress& address, Bytes bytes, std::function<void()> on_stored);
   void store_inputs(ShardId shard, const Bytes& bytes);
   void record_commit(ShardId shard);
-  // An event of `io_context` follows when the disk has reduced the backlog, but none at its
-  // timeout.
+  // An event of `io_context` follows when the disk has reduced the backlog.
   bool has_input_backlog() const;
   void retain_checkpoints(ShardId shard, const std::vector<CheckpointId>& checkpoints);
   std::string get_error(ShardId shard) const;
@@ -96,35 +97,38 @@ class CheckpointStore {
     uint64_t input_bytes_since_error = 0;
   };
 
+  // Runs `task` on the disk thread, and then its result. `task` may outlive this object.
+  void post_task(std::function<DiskThread::Continuation()> task);
   // Runs `task` on the disk thread, and then `on_done`, unless the checkpoint has had an error.
   void run_task(ShardId shard, CheckpointId checkpoint, std::function<void(Files&)> task,
                 std::function<void()> on_done = {});
   bool is_open(ShardId shard, CheckpointId checkpoint) const;
   void fail_checkpoint(ShardId shard, CheckpointId checkpoint, const std::string& error);
-  // For the disk thread.
-  void post_error(ShardId shard, CheckpointId checkpoint, std::string error);
   // Reports an error that the caller has found, after the current event.
   void fail_shard(ShardId shard, std::string error);
-  // Returns false if the shard has an error, or gets one because the files have become too large.
+  // Returns false if the shard has an error, or gets one because the files have become too large
+  // or the disk hangs.
   bool check_size(ShardId shard);
   // Makes all checkpoints of the shard incomplete.
   void drop_inputs(ShardId shard);
   // Writes the buffered inputs, followed by `last_bytes`.
   void write_inputs(ShardId shard, const Bytes& last_bytes);
-  // Counts `size` bytes as queued while the result exists.
-  std::shared_ptr<void> reserve_queue(size_t size);
   bool is_queue_full() const { return queued_bytes_ >= options_.max_queued_bytes; }
-  bool is_write_overdue() const;
+  bool is_write_overdue() const { return stall_time_ >= options_.write_timeout; }
+  std::string describe_timeout() const;
 
   asio::io_context& io_context_;
   const Options options_;
   const std::function<void(ShardId)> on_error_;
   const bool is_in_memory_;
   std::map<ShardId, Shard> shards_;
-  std::atomic<size_t> queued_bytes_ = 0;
-  // When the last write of inputs ended, or the queue stopped being empty.
-  std::atomic<Clock::time_point> progress_time_{};
-  asio::thread_pool disk_thread_{1};
+  size_t queued_bytes_ = 0;
+  size_t queued_task_count_ = 0;
+  // For how long tasks have been queued and none has ended.
+  Clock::duration stall_time_{};
+  // The callbacks of the queued open_replay_files() calls. Those that have timed out are empty.
+  std::deque<std::function<void(ReplayFiles)>> opening_callbacks_;
+  DiskThread disk_thread_;
 };
 
 }  // namespace tidemark

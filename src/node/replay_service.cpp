@@ -89,6 +89,7 @@ void ReplayService::handle_tick(Clock::duration interval) {
       protocol_.request_checkpoint(rank);
     }
   }
+  store_.advance_time(interval);
   detached_replays_.remove_if([](const auto& replay) { return replay.expired(); });
   for (const std::weak_ptr<DetachedReplay>& weak_replay : detached_replays_) {
     if (const auto replay = weak_replay.lock()) replay->advance_time(interval);

@@ -277,6 +277,27 @@ TEST_F(CheckpointStoreTest, FullQueueIsAnErrorOnlyAfterTheWriteTimeout) {
   EXPECT_FALSE(store_.has_input_backlog());
 }
 
+// The results of the disk thread take effect only while the event loop runs.
+TEST_F(CheckpointStoreTest, HungDiskFailsItsShardsAndWaitingReplaysUntilItReturns) {
+  store_.open_checkpoint(kShard, kOlder);
+  store_.store_part({kShard, kOlder}, to_bytes("image"), [] {});
+  std::vector<std::string> errors;
+  store_.open_replay_files(kShard, kOlder,
+                           [&](const ReplayFiles& files) { errors.push_back(files.error); });
+  store_.advance_time(std::chrono::seconds(29));
+  EXPECT_EQ(store_.get_error(kShard), "");
+  store_.advance_time(std::chrono::seconds(1));
+  EXPECT_THAT(store_.get_error(kShard), HasSubstr("has completed no write for 30 s"));
+  EXPECT_THAT(errors, testing::ElementsAre(HasSubstr(directory_)));
+  open_files(kOlder);
+  EXPECT_THAT(failed_shards_, testing::ElementsAre(kShard));
+  EXPECT_EQ(errors.size(), 1);
+
+  store_.retain_checkpoints(kShard, {});
+  store_.open_checkpoint(kShard, kNewer);
+  EXPECT_EQ(open_files(kNewer).error, "");
+}
+
 TEST_F(CheckpointStoreTest, ErrorNamesAMissingDirectory) {
   std::filesystem::remove(directory_);
   store_.open_checkpoint(kShard, kOlder);

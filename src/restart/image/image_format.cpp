@@ -9,7 +9,7 @@
 #include <stdexcept>
 #include <utility>
 
-#include "restart/system/raw_system_call.h"
+#include "restart/system/disk_calls.h"
 
 namespace tidemark {
 namespace {
@@ -207,7 +207,7 @@ void ImageWriter::append_bytes(std::span<const std::byte> bytes) {
 void ImageWriter::flush_buffer() {
   XXH3_64bits_update(&checksum_, buffer_.data(), buffer_size_);
   for (size_t offset = 0; offset < buffer_size_ && result_ >= 0;) {
-    const long count = call_kernel(SYS_write, descriptor_, &buffer_[offset], buffer_size_ - offset);
+    const long count = call_disk(SYS_write, descriptor_, &buffer_[offset], buffer_size_ - offset);
     if (count == -EINTR) continue;
     if (count == -EFBIG) discard_file_size_signal();
     result_ = count < 0 ? count : result_ + count;

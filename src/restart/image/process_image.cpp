@@ -14,6 +14,7 @@
 #include "restart/image/thread_state.h"
 #include "restart/image/thread_suspension.h"
 #include "restart/image/vdso.h"
+#include "restart/system/disk_calls.h"
 #include "restart/system/library_heap.h"
 #include "restart/system/library_thread.h"
 #include "restart/system/proc_files.h"
@@ -73,6 +74,7 @@ void save_process(ImageHeader& header) {
 void restore_process(std::string_view message) {
   unlock_library_heap();
   abandon_library_threads();
+  abandon_disk_thread();
   replace_vdso_functions();
   image_state->kernel_state.restore_state();
   image_state->result = {.kind = SaveResult::Kind::restored, .message = std::string(message)};

@@ -5,6 +5,7 @@
 #include <sys/wait.h>
 
 #include "restart/calls/call_log.h"
+#include "restart/system/disk_calls.h"
 #include "restart/system/raw_system_call.h"
 #include "worker/process/code_files.h"
 #include "worker/process/exit_reporter.h"
@@ -76,6 +77,7 @@ Initialized RestartController::initialize_rank(bool is_restartable) {
     const SignalBlocker signal_blocker;
     link_->enforce_lease();
     start_lease_thread();
+    if (has_call_log_) start_disk_thread();
   }
   InitializeRequest request = initialize_request_;
   if (is_restartable) request.code_hashes = hash_code_files();
@@ -231,6 +233,7 @@ void RestartController::finish_replay() {
   try {
     start_live_engine();
     start_lease_thread();
+    start_disk_thread();
     checkpoint_ = {};
     log_ = {};
     auto& engine = static_cast<LiveEngine&>(*engine_);

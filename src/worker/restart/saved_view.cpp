@@ -5,15 +5,29 @@
 
 #include <climits>
 
+#include "restart/system/disk_calls.h"
+
 namespace tidemark {
 namespace {
+
+// Each call has a timeout, which a slow disk must meet too.
+constexpr size_t kMaxWriteSizeBytes = size_t{8} << 20;
+
+size_t count_next_pieces(std::span<const iovec> pieces) {
+  size_t count = 0;
+  for (size_t size = 0;
+       count < std::min<size_t>(pieces.size(), IOV_MAX) && size < kMaxWriteSizeBytes; ++count) {
+    size += pieces[count].iov_len;
+  }
+  return count;
+}
 
 // Returns 0 or an error number.
 int write_pieces(int descriptor, std::span<iovec> pieces) {
   while (!pieces.empty()) {
-    const ssize_t result = ::writev(descriptor, pieces.data(),
-                                    static_cast<int>(std::min<size_t>(pieces.size(), IOV_MAX)));
-    if (result < 0 && errno != EINTR) return errno;
+    const ssize_t result =
+        call_disk(SYS_writev, descriptor, pieces.data(), count_next_pieces(pieces));
+    if (result < 0 && result != -EINTR) return static_cast<int>(-result);
     for (size_t size = std::max<ssize_t>(result, 0); size != 0;) {
       iovec& piece = pieces.front();
       const size_t written_size = std::min(size, piece.iov_len);
