@@ -41,12 +41,14 @@ uint64_t divide_rounding_up(uint64_t dividend, uint64_t divisor) {
 }  // namespace
 
 ShardLoad JobShape::get_load() const {
+  if (placed_load) return placed_load->current;
   const uint64_t rank_count = divide_rounding_up(worker_count, node_count);
   return {rank_count,
           std::min(worker_count, divide_rounding_up(worker_count * replica_count, node_count))};
 }
 
 ShardLoad JobShape::get_load_after_failure() const {
+  if (placed_load) return placed_load->after_failure;
   const ShardLoad load = get_load();
   if (replica_count == 1 || node_count <= nodes_per_machine) return load;
   const uint64_t survivor_count = node_count - nodes_per_machine;

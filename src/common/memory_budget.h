@@ -11,6 +11,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <optional>
 #include <string>
 
 namespace tidemark {
@@ -23,6 +24,12 @@ struct ShardLoad {
   uint64_t rank_count = 0;
   // The primaries and the backups.
   uint64_t shard_count = 0;
+};
+
+// What one node holds now, and at most after the failure of another machine.
+struct PlacedLoad {
+  ShardLoad current;
+  ShardLoad after_failure;
 };
 
 // The memory that shards and ranks take on one node.
@@ -54,6 +61,8 @@ struct JobShape {
   bool has_detached_replays = false;
   // The ranks that write to a page between two commits, on average.
   uint64_t writers_per_page = 1;
+  // It replaces the estimates for nodes with equal numbers of ranks.
+  std::optional<PlacedLoad> placed_load;
 
   uint64_t get_shard_bytes() const { return (mapped_bytes + worker_count - 1) / worker_count; }
   // The pages that a rank writes to between two commits.

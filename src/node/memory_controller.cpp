@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "membership/placed_load.h"
 #include "node/memory_usage.h"
 #include "node/process_heap.h"
 
@@ -70,6 +71,8 @@ void MemoryController::handle_configuration(const Configuration& configuration) 
                                      options_.addresses.size() - options_.layout.spare_count);
   is_root_ = configuration.get_primary(configuration.get_metadata_shard()) == options_.node;
   state_.is_transitional = configuration.is_transitional();
+  if (!state_.is_transitional)
+    state_.shape.placed_load = forecast_placed_load(options_.layout, configuration, options_.node);
   publish_limits();
 }
 
@@ -166,7 +169,8 @@ void MemoryController::measure_ranks() {
 void MemoryController::warn_if_recovery_is_at_risk() {
   if (state_.is_transitional || state_.shape.mapped_bytes <= warned_bytes_ + warned_bytes_ / 4)
     return;
-  const std::optional<std::string> warning = describe_recovery_risk(budget_, state_, is_root_);
+  const std::optional<std::string> warning =
+      describe_recovery_risk(budget_, state_, is_root_ || state_.shape.placed_load);
   if (!warning) return;
   warned_bytes_ = state_.shape.mapped_bytes;
   spdlog::warn("{}", *warning);

@@ -13,6 +13,7 @@
 #include "cli/launch/local_nodes.h"
 #include "common/pages.h"
 #include "diagnosis/link_survey.h"
+#include "membership/placed_load.h"
 #include "node/memory_controller.h"
 
 namespace tidemark {
@@ -52,26 +53,43 @@ void find_errors(const std::filesystem::path& root, json& errors) {
   }
 }
 
-void check_resource_limits(uint64_t grid_bytes, json& errors) {
+void check_resource_limits(const JobShape& shape, json& errors, json& warnings) {
   // Beside the regions, a process needs this for its code, stacks, heaps and first chunks.
   constexpr uint64_t kBaseAddressSpaceBytes = uint64_t{2} << 30;
-  for (const auto& [option, resource, required_bytes] :
-       {std::tuple{'v', RLIMIT_AS, kBaseAddressSpaceBytes + grid_bytes},
-        std::tuple{'f', RLIMIT_FSIZE, NodeMemory::get_file_size(kChunkSize + grid_bytes + 1)}}) {
-    if (const uint64_t limit = get_limit(resource); limit < required_bytes) {
+  constexpr uint64_t kBaseDataBytes = uint64_t{1} << 30;
+  // A process maps the ranges that it accesses once to this many more times.
+  constexpr uint64_t kMaxMappingCount = 4;
+  const uint64_t grid_bytes = shape.mapped_bytes;
+  const uint64_t address_space_bytes = kBaseAddressSpaceBytes + grid_bytes;
+  const uint64_t file_bytes = NodeMemory::get_file_size(kChunkSize + grid_bytes + 1);
+  const uint64_t diff_bytes = shape.get_load_after_failure().shard_count * shape.get_shard_bytes();
+  for (const auto& [option, resource, min_bytes, max_bytes] :
+       {std::tuple{'v', RLIMIT_AS, address_space_bytes + shape.get_shard_bytes(),
+                   address_space_bytes + kMaxMappingCount * grid_bytes},
+        std::tuple{'d', RLIMIT_DATA, uint64_t{0}, kBaseDataBytes + diff_bytes},
+        std::tuple{'f', RLIMIT_FSIZE, file_bytes, file_bytes}}) {
+    if (const uint64_t limit = get_limit(resource); limit < min_bytes) {
       errors.push_back(fmt::format("ulimit -{} is {} KiB, but the job needs at least {} KiB",
-                                   option, limit >> 10, required_bytes >> 10));
+                                   option, limit >> 10, min_bytes >> 10));
+    } else if (limit < max_bytes) {
+      warnings.push_back(fmt::format("ulimit -{} is {} KiB, but the job may need up to {} KiB",
+                                     option, limit >> 10, max_bytes >> 10));
     }
   }
 }
 
-JobShape get_memory_shape(const JobDescription& job) {
-  JobShape shape =
-      get_initial_shape({std::max<uint32_t>(job.worker_count, count_active_nodes(job)),
-                         job.replica_count, job.spare_count, get_host_indices(job.addresses)},
-                        !job.snapshots.directory.empty());
+JobShape get_memory_shape(const JobDescription& job, NodeId node = {}) {
+  const JobLayout layout{std::max<uint32_t>(job.worker_count, count_active_nodes(job)),
+                         job.replica_count, job.spare_count, get_host_indices(job.addresses),
+                         job.rank_counts};
+  JobShape shape = get_initial_shape(layout, !job.snapshots.directory.empty());
   shape.mapped_bytes = job.doctor_grid_size_bytes;
   shape.has_detached_replays = job.restart.replication == ReplicationMode::replay;
+  if (job.rank_counts.empty()) return shape;
+  std::vector<Member> members(job.addresses.size());
+  for (uint32_t index = 0; index < members.size(); ++index) members[index] = {NodeId{index}, 1};
+  shape.placed_load =
+      forecast_placed_load(layout, plan_initial_configuration(layout, std::move(members)), node);
   return shape;
 }
 
@@ -120,7 +138,7 @@ std::string predict_rate(const JobDescription& job, const json& nodes) {
 }  // namespace
 
 json examine_host(const JobDescription& job, uint64_t memory_limit_bytes,
-                  const std::filesystem::path& root) {
+                  const std::filesystem::path& root, NodeId node) {
   const std::string huge_pages = read_setting(root / "sys/kernel/mm/transparent_hugepage/enabled");
   const std::string max_map_count = read_setting(root / "proc/sys/vm/max_map_count");
   const uint64_t open_file_count = get_limit(RLIMIT_NOFILE);
@@ -138,9 +156,9 @@ json examine_host(const JobDescription& job, uint64_t memory_limit_bytes,
   }
   json errors = json::array();
   find_errors(root, errors);
-  check_resource_limits(job.doctor_grid_size_bytes, errors);
   const MemoryBudget budget(memory_limit_bytes);
-  const JobShape shape = get_memory_shape(job);
+  const JobShape shape = get_memory_shape(job, node);
+  check_resource_limits(shape, errors, warnings);
   if (const RecoveryForecast forecast = budget.forecast_recovery(shape);
       !forecast.description.empty()) {
     (forecast.is_exceeded_without_diffs ? errors : warnings).push_back(forecast.description);
@@ -194,7 +212,7 @@ std::string format_findings(const JobDescription& job, const json& nodes) {
 NodeResult run_doctor_node(const JobDescription& job, const NodeOptions& options,
                            const FileDescriptor& listener) {
   std::signal(SIGPIPE, SIG_IGN);
-  json findings = examine_host(job, options.memory_limit_bytes);
+  json findings = examine_host(job, options.memory_limit_bytes, "/", options.node);
   std::string failure = "doctor found errors that would stop a job";
   try {
     findings["store_id"] = probe_membership_store(job, options.node);

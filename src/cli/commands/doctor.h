@@ -10,7 +10,7 @@ namespace tidemark {
 // Returns {"description": TEXT, "warnings": [TEXT], "errors": [TEXT]}. /proc and /sys are under
 // `root`.
 nlohmann::json examine_host(const JobDescription& job, uint64_t memory_limit_bytes,
-                            const std::filesystem::path& root = "/");
+                            const std::filesystem::path& root = "/", NodeId node = {});
 
 // Formats `nodes`, which is SurveyResult::nodes, as whole lines.
 std::string format_findings(const JobDescription& job, const nlohmann::json& nodes);
