@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include <filesystem>
+
 #include "cli/job/hosts.h"
 #include "cli/job/resources.h"
 #include "transport/network_interface.h"
@@ -53,8 +55,11 @@ std::string get_job_fingerprint(const JobDescription& job) {
 }
 
 std::string get_default_job_id(const JobDescription& job, const std::vector<std::string>& command) {
-  return format_digest(derive_job_key(
-      job.secret, fmt::format("job ID {} {}", describe_layout(job), fmt::join(command, "\n"))));
+  std::vector<std::string> words = {describe_layout(job), std::filesystem::current_path(),
+                                    job.run_directory, job.snapshots.directory,
+                                    job.snapshots.resume_directory};
+  words.insert(words.end(), command.begin(), command.end());
+  return format_digest(derive_job_key(job.secret, fmt::format("job ID {}", words)));
 }
 
 std::string find_node_network_address(const JobDescription& job, NodeId node) {

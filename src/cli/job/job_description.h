@@ -55,7 +55,8 @@ JobKey get_job_key(const JobDescription& job);
 // Returns a name that identifies the job and reveals nothing about its secret.
 std::string get_job_fingerprint(const JobDescription& job);
 
-// Returns the ID of a job whose nodes are started separately, from what their command lines share.
+// Returns the ID of a job whose nodes are started separately, from what their command lines share
+// and from the working directory, against which the program resolves its paths.
 std::string get_default_job_id(const JobDescription& job, const std::vector<std::string>& command);
 
 // Returns the address of `node`, which runs on this host, in `job.network`. It is empty without

@@ -19,6 +19,8 @@ def start_job(name, number, disks, barrier_count, port, options=()):
         [
             "--port",
             port,
+            "--job-id",
+            name,
             "--membership-directory",
             job.get_path("tmp"),
             "--snapshot-directory",

@@ -13,7 +13,7 @@ start_nodes() {
     directory=host-$([[ $mode == control ]] && echo 0 || echo $index)
     mkdir -p $directory
     (cd $directory && exec tidemark node --hosts 127.0.0.1,127.0.0.1,127.0.0.1 --port $port --node-index $index \
-      --run-directory ../run --snapshot-directory snapshots "$@" -- ../program) </dev/null >>job.log 2>&1 &
+      --job-id test --run-directory ../run --snapshot-directory snapshots "$@" -- ../program) </dev/null >>job.log 2>&1 &
     process_ids+=($!)
   done
   wait_until 40 grep -q 'starting at\|no complete snapshot' job.log || { cat job.log; finish_test 2 "NOT REACHED: no start"; }

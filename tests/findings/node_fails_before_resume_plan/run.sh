@@ -15,7 +15,7 @@ start_nodes() {
   : >job.log; port=$((port + 20))
   for ((index = 0; index < count; ++index)); do
     (cd host-$index && exec tidemark node --hosts $hosts --port $port --node-index $index --run-directory ../run \
-      --workers 3 --snapshot-directory snapshots "$@" -- ../program) </dev/null >>job.log 2>&1 &
+      --job-id test --workers 3 --snapshot-directory snapshots "$@" -- ../program) </dev/null >>job.log 2>&1 &
     process_ids+=($!)
   done
 }

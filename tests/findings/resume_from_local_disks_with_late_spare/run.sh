@@ -12,7 +12,7 @@ start_node() {
   local index=$1; shift
   mkdir -p host-$index
   (cd host-$index && exec tidemark node --hosts 127.0.0.1,127.0.0.1,127.0.0.1,127.0.0.1 --spares 1 --port $port \
-    --node-index $index --run-directory ../run --snapshot-directory snapshots "$@" -- ../steps) </dev/null 2>>job.log &
+    --node-index $index --job-id test --run-directory ../run --snapshot-directory snapshots "$@" -- ../steps) </dev/null 2>>job.log &
   node_ids[index]=$!
 }
 health_deadline_seconds=80
