@@ -234,6 +234,8 @@ NodeResult run_doctor_node(const JobDescription& job, const NodeOptions& options
 
 JobDescription describe_trial_job(JobDescription job) {
   job.is_doctor = false;
+  // The crash markers and the membership record of a real job must stay as they are.
+  job.job_id += "-trial";
   job.unavailable_timeout_ms = std::min(job.unavailable_timeout_ms, job.start_timeout_ms);
   return job;
 }
