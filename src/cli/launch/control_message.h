@@ -19,8 +19,9 @@ enum class ControlKind : char {
   // Heartbeats travel in both directions, between neighbours.
   heartbeat = '.',
 
-  // The first commands prepare the receiver. Their texts are NAME=VALUE, a number of bytes, and an
-  // encoded JobDescription, which starts the nodes.
+  // The first commands prepare the receiver. Their texts are an argument of the program,
+  // NAME=VALUE, a number of bytes, and an encoded JobDescription, which starts the nodes.
+  add_argument = 'P',
   set_variable = 'V',
   raise_stack_limit = 'L',
   start_job = 'J',

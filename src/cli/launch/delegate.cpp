@@ -84,6 +84,7 @@ class Delegate {
   }
 
   void execute_command(const ControlMessage& command) {
+    if (command.kind == ControlKind::add_argument) return options_.command.push_back(command.text);
     if (command.kind == ControlKind::set_variable)
       return options_.variables.push_back(command.text);
     if (command.kind == ControlKind::raise_stack_limit) {

@@ -47,12 +47,10 @@ std::vector<std::string> build_ssh_arguments(const LaunchOptions& options, const
                                              NodeId node) {
   const std::string executable =
       ssh.remote_executable.empty() ? get_own_executable().string() : ssh.remote_executable;
-  std::string remote_command = fmt::format("{} && exec {} agent --node-index {} --",
-                                           build_remote_setup(options.command.front()),
-                                           quote_for_shell(executable), to_index(node));
-  for (const std::string& argument : options.command) {
-    remote_command.append(" ").append(quote_for_shell(argument));
-  }
+  const std::string& program = options.command.front();
+  const std::string remote_command =
+      fmt::format("{} && exec {} agent --node-index {} -- {}", build_remote_setup(program),
+                  quote_for_shell(executable), to_index(node), quote_for_shell(program));
   // ssh runs in the background, where it cannot prompt, and a terminal would echo the secret.
   return {"-T",          "-o", "BatchMode=yes", "--", options.job.addresses.at(to_index(node)).host,
           remote_command};
@@ -109,6 +107,11 @@ std::unique_ptr<NodeSet> start_node_group(asio::io_context& io_context,
   for (const NodeId node : nodes) {
     agents->start_agent(node, options.ssh->command,
                         build_ssh_arguments(options, *options.ssh, node));
+  }
+  // The remote command is one argument of ssh and of the login shell, so Linux limits it to 128
+  // KiB.
+  for (size_t index = 1; index < options.command.size(); ++index) {
+    agents->send_command({ControlKind::add_argument, kAllNodes, options.command[index]});
   }
   send_job(*agents, options);
   return agents;
