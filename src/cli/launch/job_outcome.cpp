@@ -14,7 +14,8 @@ constexpr int kTerminatedStatus = kSignalStatusOffset + SIGTERM;
 
 }  // namespace
 
-JobOutcome::JobOutcome(const JobDescription& job, JobOutput& output) : job_(job), output_(output) {
+JobOutcome::JobOutcome(const JobDescription& job, JobOutput& output, Clock::duration login_timeout)
+    : job_(job), output_(output), login_deadline_(Clock::now() + login_timeout) {
   for (const NodeId node : list_nodes(0, job.addresses.size())) running_nodes_.insert(node);
 }
 
@@ -55,13 +56,15 @@ void JobOutcome::record_result(NodeId node, const NodeResult& result) {
 
 // A node can fail alone, for example when it is cut off, while the others finish the job. Such a
 // failure ends the job only if no other node is active at that time. If all are only paused, or
-// unreachable from here, they may continue.
+// unreachable from here, they may continue. A node whose login is slow is silent too, so the check
+// is repeated until the logins are overdue.
 bool JobOutcome::check_job_end(const NodeSet& nodes) {
-  const bool has_failure = std::exchange(has_unchecked_failure_, false) ||
+  const bool has_active_node = std::ranges::any_of(
+      running_nodes_, [&nodes](NodeId node) { return nodes.is_node_active(node); });
+  if (has_active_node) has_unchecked_failure_ = false;
+  const bool has_failure = (has_unchecked_failure_ && Clock::now() >= login_deadline_) ||
                            !failure_counts_.empty() || signal_number_ != 0;
-  const auto is_active = [&nodes](NodeId node) { return nodes.is_node_active(node); };
-  has_job_ended_ |= has_succeeded_ || running_nodes_.empty() ||
-                    (has_failure && std::ranges::none_of(running_nodes_, is_active));
+  has_job_ended_ |= has_succeeded_ || running_nodes_.empty() || (has_failure && !has_active_node);
   return has_job_ended_;
 }
 

@@ -11,8 +11,8 @@ namespace tidemark {
 // Derives a job's exit status from the results and exits of its nodes, and prints each cause once.
 class JobOutcome {
  public:
-  // Both arguments must outlive this object.
-  JobOutcome(const JobDescription& job, JobOutput& output);
+  // `job` and `output` must outlive this object. Nodes may be silent for the first `login_timeout`.
+  JobOutcome(const JobDescription& job, JobOutput& output, Clock::duration login_timeout);
 
   // Records the events `result`, `exited`, `restarted` and `detached`.
   void record_event(const ControlMessage& event);
@@ -31,6 +31,7 @@ class JobOutcome {
 
   const JobDescription& job_;
   JobOutput& output_;
+  const Clock::time_point login_deadline_;
   std::set<NodeId> running_nodes_;
   std::map<NodeId, nlohmann::json> node_reports_;
   // The key is a non-zero exit status, and the value is the number of nodes that reported it as the
@@ -38,7 +39,7 @@ class JobOutcome {
   std::map<int, unsigned> failure_counts_;
   // The status of the last node that has ended, if that node has failed alone. Otherwise 0.
   int last_node_status_ = 0;
-  // Whether that failure is the end of the job, unless the next check finds an active node.
+  // Whether that failure is the end of the job, unless a check finds an active node.
   bool has_unchecked_failure_ = false;
   // `tidemark doctor` requires every node to succeed.
   std::set<NodeId> failed_nodes_;

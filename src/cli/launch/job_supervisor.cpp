@@ -204,7 +204,8 @@ class JobSupervisor {
       loop_.get_io_context(), {SIGTERM}, std::bind_front(&JobSupervisor::handle_sigterm, this)};
   AsyncStream launcher_pipe_;
   JobOutput output_{options_.job.is_interactive};
-  JobOutcome outcome_{options_.job, output_};
+  JobOutcome outcome_{options_.job, output_,
+                      std::chrono::milliseconds(options_.ssh ? options_.job.start_timeout_ms : 0)};
   // At these times the nodes are asked to end the job, and are killed.
   Clock::time_point stop_time_ = kNever;
   Clock::time_point abort_time_ = kNever;
