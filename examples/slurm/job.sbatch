@@ -22,15 +22,29 @@ max_requeue_count=${MAX_REQUEUE_COUNT:-20}
 job_selector=$SLURM_JOB_ID
 [[ -z ${SLURM_ARRAY_JOB_ID:-} ]] || job_selector=${SLURM_ARRAY_JOB_ID}_$SLURM_ARRAY_TASK_ID
 
+# Waits for a controller that is down. scancel may end the nodes before it ends this script.
+exit_unless_running() {
+  local state deadline=$((SECONDS + 3600))
+  until state=$(squeue --noheader --jobs="$job_selector" --format=%T); do
+    ((SECONDS < deadline)) || exit 1
+    sleep 5
+  done
+  [[ $state == RUNNING ]] || exit 1
+}
+
 requeue_job() {
-  # scancel may end the nodes before it ends this script.
-  [[ $(squeue --noheader --jobs="$job_selector" --format=%T) == RUNNING ]] || exit 1
+  local attempt
+  exit_unless_running
   if ((${SLURM_RESTART_COUNT:-0} >= max_requeue_count)); then
     echo "$1, and the job has been requeued $max_requeue_count times (MAX_REQUEUE_COUNT)" >&2
     exit 1
   fi
   echo "$1: requeueing" >&2
-  scontrol requeue "$job_selector"
+  for attempt in 1 2 3; do
+    scontrol requeue "$job_selector" && break
+    sleep "$attempt"
+    exit_unless_running
+  done
   exit 1
 }
 
@@ -110,7 +124,7 @@ for index in "${!hosts[@]}"; do
   step_process_ids+=($!)
 done
 watchdog_script="$(declare -p job_selector max_requeue_count run_directory)
-  $(declare -f requeue_job watch_batch_script); watch_batch_script"
+  $(declare -f exit_unless_running requeue_job watch_batch_script); watch_batch_script"
 for host in $(printf '%s\n' "${hosts[@]}" | grep -vxF "$SLURMD_NODENAME" | head -2); do
   while echo; do sleep 2; done |
     srun --overlap --mem=0 --nodes=1 --ntasks=1 --nodelist="$host" --job-name=watchdog \
@@ -137,6 +151,7 @@ survivor_count=$(grep -hs '^  "exit_status": ' "${reports[@]}" | grep -cv ' 143,
 if [[ -e ${reports[0]} ]] && ((survivor_count < SLURM_JOB_NUM_NODES)); then
   requeue_job "the run did not survive the loss of $((SLURM_JOB_NUM_NODES - survivor_count)) nodes"
 fi
+exit_unless_running
 failed_nodes=$(sinfo --noheader --nodes="$SLURM_JOB_NODELIST" --states=down,fail,no_respond \
   --format=%N)
 if [[ -n $failed_nodes ]]; then
