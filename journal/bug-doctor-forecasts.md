@@ -26,4 +26,5 @@ With unequal slots, a few more plans per node and epoch. Each node that is at ri
 
 ## Test
 
-Both scripts, and `PlacedLoad.CoversEachNodeAfterEachFailure`.
+Both scripts, and `PlacedLoad.CoversEachNodeAfterEachFailure`. Just before this fix, the script's job no longer ran out of
+memory at the old size in 4 runs, so the script also requires different sizes for different slots.

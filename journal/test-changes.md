@@ -278,6 +278,7 @@ contents at the last `fdatasync`, and requires the files of an undisturbed run.
 | The fault tests' breakpoints are ignored by audits and rebuilds | Yes. An audit consumed a breakpoint, so `kill_at_random_times_in_releases_and_barriers` waited for a kill that never came | Yes. The worker itself now reaches each breakpoint |
 | The simulator's polling workers set `has_timeout` | No | Yes. It adds a path, and draws no random number |
 | `local_disks_keep_damaged_generation`, `node_fails_before_resume_plan`, `resume_from_local_disks_with_late_spare` and `k09_other_job_removes_generation` pass `--job-id` | No, but they imitate local disks by one working directory per node, which is now part of the default ID | Yes. Nothing else has changed |
+| `unequal_slots_memory_forecast` also requires that `doctor` names different sizes for 2 and 8 slots | Yes. It passed without the fix | Yes. Its job is unchanged |
 | The import into `tests/findings` moved the namespaces, the cleanup and shared code out of the scripts | No | Yes. Their limits, timing and workloads are unchanged, and each showed its bug afterwards. The outer timeout is 300 s instead of 600 s |
 
 ## Remaining gaps

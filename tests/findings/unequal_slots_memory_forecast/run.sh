@@ -12,9 +12,11 @@ slot_counts=(8 2 2 2 2 2 2 2)
 for index in "${!slot_counts[@]}"; do echo "127.0.0.$((index + 1)) slots=${slot_counts[index]}"; done >hosts
 options=(--hostfile hosts --ssh-command ./local_ssh)
 
-limit_mib=$(timeout 40 tidemark doctor "${options[@]}" --grid-size 352M --memory-limit 100M 2>&1 </dev/null |
-  sed -n 's/.*up to \([0-9]*\) MiB with the twins.*/\1/p' | sort -n | tail -1)
+timeout 40 tidemark doctor "${options[@]}" --grid-size 352M --memory-limit 100M 2>&1 </dev/null |
+  sed -n 's/.*up to \([0-9]*\) MiB with the twins.*/\1/p' | sort -n >sizes
+limit_mib=$(tail -1 sizes)
 [ -n "$limit_mib" ] || finish_test 2 "NOT REACHED: doctor named no size"
+[[ $mode != control && $(head -1 sizes) == "$limit_mib" ]] && finish_test 1 "BUG: doctor names $limit_mib MiB for 2 ranks and for 8"
 timeout 40 tidemark doctor "${options[@]}" --grid-size 352M --memory-limit "${limit_mib}M" >doctor.log 2>&1 </dev/null &&
   grep 'the grid fits' doctor.log || { cat doctor.log; finish_test 2 "NOT REACHED: doctor rejects $limit_mib MiB"; }
 timeout 90 tidemark run "${options[@]}" --memory-limit "${limit_mib}M" -- ./rewrite $((352 << 20)) 6 0 >job.log 2>&1 </dev/null
