@@ -1,6 +1,7 @@
 // Separates the library's system calls and clock readings from the application's.
 #pragma once
 
+#include <atomic>
 #include <utility>
 
 namespace tidemark {
@@ -18,6 +19,12 @@ class LibraryScope {
   LibraryScope& operator=(const LibraryScope&) = delete;
   ~LibraryScope() { --library_depth; }
 };
+
+// The number of threads in the fault handler. A library thread can end their waits.
+inline constinit std::atomic<int> faulting_thread_count = 0;
+
+// Whether the application has sent itself a SIGTERM that no handler has received yet.
+inline constinit std::atomic<bool> has_raised_termination = false;
 
 // Suspends the enclosing LibraryScope objects while the library calls a function of the
 // application.

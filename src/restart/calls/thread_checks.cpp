@@ -50,7 +50,7 @@ std::string read_blocking_call(int thread_id) {
   return call;
 }
 
-// A library thread can end a wait on the library's own futexes, as in the fault handler.
+// A library thread can end a wait on the library's own futexes.
 bool is_untimed_futex_call(std::string_view call) {
   if (parse_integer<int>(take_word(call)) != SYS_futex) return false;
   std::array<uintptr_t, 4> arguments{};
@@ -61,8 +61,10 @@ bool is_untimed_futex_call(std::string_view call) {
 // A thread inside a MonitoredWait makes no untimed futex call, except in a signal handler, which is
 // an event. So equal counts imply that each other call belongs to one.
 bool are_calls_idle() {
-  return std::ssize(*idle_threads) - monitored_wait_count ==
-         std::ranges::count_if(*idle_threads, is_untimed_futex_call, &IdleThread::blocking_call);
+  return faulting_thread_count == 0 &&
+         std::ssize(*idle_threads) - monitored_wait_count ==
+             std::ranges::count_if(*idle_threads, is_untimed_futex_call,
+                                   &IdleThread::blocking_call);
 }
 
 // Just after a wake-up, /proc/PID/task/TID/syscall still shows the wait, unlike this state.

@@ -43,9 +43,14 @@ tdm_status report_error(const char* function, tdm_status status, const char* mes
 [[noreturn]] void exit_immediately(const char* message);
 
 // Runs `operation` isolated from the application's floating-point environment, and reports its
-// exceptions as errors of the API function `function`.
+// exceptions as errors of the API function `function`. It preserves errno, which the library's
+// system calls would set differently in a replay.
 template <class Operation>
 tdm_status call_checked(const char* function, Operation&& operation) {
+  const struct ErrnoGuard {
+    int value = errno;
+    ~ErrnoGuard() { errno = value; }
+  } errno_guard;
   try {
     const LibraryScope scope;
     const DefaultFloatEnvironment environment;

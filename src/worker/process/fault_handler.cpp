@@ -114,8 +114,12 @@ bool handle_signal(const siginfo_t& info, void* untyped_context) {
   const Access access = get_access(*context);
   const bool is_bus_error = info.si_signo == SIGBUS;
   const bool is_page_fault = is_bus_error ? info.si_code == BUS_ADRERR : info.si_code > 0;
-  return is_page_fault && access != Access::execute &&
-         handle_fault({info.si_addr, access == Access::write, is_bus_error}, context->uc_stack);
+  if (!is_page_fault || access == Access::execute) return false;
+  ++faulting_thread_count;
+  const bool is_handled =
+      handle_fault({info.si_addr, access == Access::write, is_bus_error}, context->uc_stack);
+  --faulting_thread_count;
+  return is_handled;
 }
 
 }  // namespace

@@ -1,0 +1,9 @@
+# A thread in the fault handler counted as idle
+
+Finding: `thread_in_fault_handler_counts_as_idle`, by the tester of the core (a model).
+
+- **Symptom.** A rank with over 32 MiB, whose second thread wrote shared memory during a lock's use, diverged in 3 of 6 jobs with a crash.
+- **Cause.** The check for idle threads recognized the library's futexes by their address range. The first chunk of the library's heap, which
+  has the worker's mutexes, is outside it. A thread that waited there was taken to be blocked by the program, and the commit took no checkpoint.
+- **Fix.** The fault handler counts its threads, and none is idle while that count is positive.
+- **Tests.** The finding's script. It is a race: a later run of its five jobs passed without the fix.
