@@ -8,5 +8,5 @@ Finding: `sigwait_thread_before_init`, by the tester of the contracts (a model).
 - **Fix.** The check adds the set of a thread's `sigwait`, so the rank runs and is reported as not protected. A thread in one of the
   other waits gets a signal whose handler removes `SIGSYS` from the mask that follows the wait.
 - **Cost.** Such a wait returns `EINTR` once during `tdm_init_worker`.
-- **Tests.** The finding's script, `CallLogTest.AThreadThatAwaitsSigsysPreventsTheFilter` and
+- **Tests.** The finding's script and
   `CallLogTest.AThreadSurvivesTheEndOfAWaitWithATemporarySignalMask`.

@@ -279,6 +279,8 @@ contents at the last `fdatasync`, and requires the files of an undisturbed run.
 | The simulator's polling workers set `has_timeout` | No | Yes. It adds a path, and draws no random number |
 | `local_disks_keep_damaged_generation`, `node_fails_before_resume_plan`, `resume_from_local_disks_with_late_spare` and `k09_other_job_removes_generation` pass `--job-id` | No, but they imitate local disks by one working directory per node, which is now part of the default ID | Yes. Nothing else has changed |
 | `unequal_slots_memory_forecast` also requires that `doctor` names different sizes for 2 and 8 slots | Yes. It passed without the fix | Yes. Its job is unchanged |
+| `AThreadThatAwaitsSigsysPreventsTheFilter` became a third scenario of `AThreadSurvivesTheEndOfAWaitWithATemporarySignalMask`, and `sigwait_thread_before_init` accepts no refusal | No, but such a thread no longer prevents the filter | Yes. Both require success |
+| The harness of `restart_calls` calls `end_signal_deferral()` after its last replayed commit, as the worker does | No | Yes. No assertion has changed |
 | The import into `tests/findings` moved the namespaces, the cleanup and shared code out of the scripts | No | Yes. Their limits, timing and workloads are unchanged, and each showed its bug afterwards. The outer timeout is 300 s instead of 600 s |
 
 ## Remaining gaps

@@ -35,7 +35,9 @@ struct ReplaySettings {
   std::vector<PageSet> pages;
   // The log ends here. Its file may be longer, and may grow.
   uint64_t log_size = 0;
-  TIDEMARK_FIELDS(commit_count, is_detached, pages, log_size)
+  // The process sends itself SIGTERM after its first live commit; see RestartRequested.
+  bool has_delayed_termination = false;
+  TIDEMARK_FIELDS(commit_count, is_detached, pages, log_size, has_delayed_termination)
 };
 
 // The image is restored, and the program has not run yet. Reply: Acknowledged. The node takes what
@@ -73,7 +75,13 @@ struct HostLocalOutput {
   TIDEMARK_FIELDS(path)
 };
 
+// From a live worker whose next checkpoint would preserve the effect of a handler of SIGTERM. The
+// node restarts the rank, which gets the signal again after that commit, or replies Acknowledged.
+struct RestartRequested {
+  TIDEMARK_FIELDS()
+};
+
 using ReplayReport = std::variant<ReplayStarted, ReplayProgress, ReplayFailed, ReplayedPages,
-                                  ReplayFinished, HostLocalOutput>;
+                                  ReplayFinished, HostLocalOutput, RestartRequested>;
 
 }  // namespace tidemark

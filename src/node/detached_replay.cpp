@@ -41,7 +41,7 @@ void DetachedReplay::handle_report(ReplayReport report) {
   watchdog_->record_progress();
   std::visit(
       Overloaded{[&](ReplayStarted) { channel_->send_reply(Acknowledged{}); },
-                 [](ReplayProgress) {}, [](const HostLocalOutput&) {},
+                 [](ReplayProgress) {}, [](const HostLocalOutput&) {}, [](RestartRequested) {},
                  [&](ReplayedPages& replayed) { pages_.push_back(std::move(replayed.image)); },
                  [&](ReplayFailed& failed) { finish_replay(std::move(failed.reason)); },
                  [&](ReplayFinished) { finish_replay({}); }},

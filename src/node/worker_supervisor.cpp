@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
+#include <sys/wait.h>
 
 #include <algorithm>
 #include <asio/post.hpp>
@@ -23,6 +24,8 @@ constexpr auto kGracePeriod = 5s;
 // A machine that shuts down signals its processes in any order, and a worker's handler may exit
 // with any status. The node waits this long for its own signal before such an exit ends the job.
 constexpr auto kShutdownSignalDelay = 500ms;
+// A program that still runs after this many delays is taken to need a commit in order to stop.
+constexpr unsigned kMaxTerminationDelayCount = 3;
 
 }  // namespace
 
@@ -57,6 +60,10 @@ void WorkerSupervisor::start_worker(Rank rank, bool is_restart, const WorkerStar
   WorkerSettings settings = build_worker_settings(options_, rank);
   if (start.replay) {
     settings.replay = {.commit_count = start.replay->commit_count, .log_size = files.log_size};
+    const auto termination = delayed_terminations_.find(rank);
+    settings.replay->has_delayed_termination =
+        termination != delayed_terminations_.end() &&
+        std::chrono::steady_clock::now() < termination->second.restart_deadline;
   }
   try {
     Worker worker{.start_time = std::chrono::steady_clock::now(), .is_restart = is_restart};
@@ -199,6 +206,7 @@ void WorkerSupervisor::handle_replay_report(Rank rank, const ReplayReport& repor
     worker.local_output_path = output->path;
     warn_of_local_file(rank, output->path);
   }
+  if (std::holds_alternative<RestartRequested>(report)) return delay_termination(rank);
   if (worker.watchdog) worker.watchdog->record_progress();
   if (!std::holds_alternative<ReplayStarted>(report)) return;
   if (worker.streams->has_filter(worker.channel->get_connected_process().process_id)) {
@@ -209,6 +217,20 @@ void WorkerSupervisor::handle_replay_report(Rank rank, const ReplayReport& repor
   }
   worker.streams->start_repetition();
   worker.channel->send_reply(Acknowledged{});
+}
+
+void WorkerSupervisor::delay_termination(Rank rank) {
+  DelayedTermination& termination = delayed_terminations_[rank];
+  if (grace_deadline_ || termination.delay_count == kMaxTerminationDelayCount) {
+    delayed_terminations_.erase(rank);
+    return workers_.at(rank).channel->send_reply(Acknowledged{});
+  }
+  if (termination.delay_count++ == 0) {
+    spdlog::warn("rank {} restarts, and gets its SIGTERM again after its next commit",
+                 to_index(rank));
+  }
+  termination.restart_deadline = std::chrono::steady_clock::now() + options_.start_timeout;
+  report_exit(rank, {WorkerExit::Kind::killed});
 }
 
 void WorkerSupervisor::warn_of_local_file(Rank rank, const std::string& path) {
@@ -236,6 +258,7 @@ void WorkerSupervisor::advance_time(ReplayWatchdog::Duration tick) {
 }
 
 void WorkerSupervisor::handle_exit(Rank rank, int wait_status) {
+  delayed_terminations_.erase(rank);
   Worker& worker = workers_.at(rank);
   const ConnectedProcess program = worker.channel->get_connected_process();
   const bool is_wrapped =
@@ -244,6 +267,7 @@ void WorkerSupervisor::handle_exit(Rank rank, int wait_status) {
   if (is_wrapped && wait_status == 0 && !worker.is_finalized) {
     wait_status = program.wait_status.value_or(0);
   }
+  if (program.wait_status == W_EXITCODE(0, SIGTERM)) wait_status = *program.wait_status;
   const WorkerExit exit =
       classify_worker_exit(rank, wait_status, is_wrapped && !program.wait_status);
   const bool has_succeeded = exit.kind == WorkerExit::Kind::succeeded;

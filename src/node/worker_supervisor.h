@@ -113,7 +113,15 @@ class WorkerSupervisor {
     bool is_exit_deferred = false;
   };
 
+  // See RestartRequested.
+  struct DelayedTermination {
+    unsigned delay_count = 0;
+    // A rank that starts here later has run on another node meanwhile.
+    std::chrono::steady_clock::time_point restart_deadline;
+  };
+
   uint32_t find_free_slot() const;
+  void delay_termination(Rank rank);
   void handle_replay_report(Rank rank, const ReplayReport& report);
   void warn_of_local_file(Rank rank, const std::string& path);
   void fail_replay(Rank rank, const std::string& reason);
@@ -135,6 +143,7 @@ class WorkerSupervisor {
   NodeMetrics& metrics_;
   Handlers handlers_;
   std::map<Rank, Worker> workers_;
+  std::map<Rank, DelayedTermination> delayed_terminations_;
   ProcessFence fence_;
   std::optional<Refused> commit_refusal_;
   std::optional<std::chrono::steady_clock::time_point> grace_deadline_;

@@ -145,12 +145,8 @@ TEST_F(CallLogTest, AChildProgramHasItsLibrariesOutsideTheFilteredAddresses) {
   }
 }
 
-TEST_F(CallLogTest, AThreadThatAwaitsSigsysPreventsTheFilter) {
-  expect_failure(record_scenario("wait_in_sigwait"), kRefusedStatus, "blocks SIGSYS");
-}
-
 TEST_F(CallLogTest, AThreadSurvivesTheEndOfAWaitWithATemporarySignalMask) {
-  for (const char* scenario : {"wait_in_sigsuspend", "wait_in_ppoll"}) {
+  for (const char* scenario : {"wait_in_sigwait", "wait_in_sigsuspend", "wait_in_ppoll"}) {
     const ProcessResult result = record_scenario(scenario);
     EXPECT_EQ(result.exit_status, 0) << scenario << result;
   }

@@ -14,6 +14,7 @@
 
 #include "restart/calls/call_table.h"
 #include "restart/calls/log_state.h"
+#include "restart/calls/thread_masks.h"
 #include "restart/calls/translated_calls.h"
 #include "restart/system/proc_files.h"
 
@@ -25,9 +26,6 @@ using Instructions = std::vector<sock_filter>;
 constexpr uint32_t kPointerOffset = offsetof(seccomp_data, instruction_pointer);
 constexpr uint32_t kHighWordOffset = 4;
 constexpr size_t kMaxRangeCount = 400;
-// A new thread blocks all signals for a moment.
-constexpr int kMaskCheckCount = 200;
-constexpr timespec kMaskCheckInterval{0, 5'000'000};
 // Linux places libraries here under ADDR_COMPAT_LAYOUT, and otherwise above or below this range.
 constexpr AddressRange kLegacyLibraryRange{0x2aaa'aaaa'a000, 0x4000'0000'0000};
 constexpr unsigned long kQueryPersonality = 0xffffffff;
@@ -186,79 +184,6 @@ bool has_address_randomization() {
   return is_enabled;
 }
 
-// The system call in which a thread waits.
-struct SignalWait {
-  bool is_running = false;
-  long number = -1;
-  // The address of the call's signal set, or 0.
-  uintptr_t set_address = 0;
-};
-
-SignalWait read_signal_wait(int thread_id) {
-  SignalWait wait;
-  const auto parse_line = [&](std::string_view line) {
-    wait.is_running = line == "running";
-    wait.number = parse_integer<long>(take_word(line));
-    const CallDescription* call = find_call_description(wait.number);
-    const int set_index = wait.number == SYS_pselect6 ? 5
-                          : call != nullptr           ? call->mask_index
-                                                      : kNoArgument;
-    for (int index = 0; index <= set_index; ++index) {
-      const std::string_view word = take_word(line);
-      wait.set_address = parse_integer(word.substr(word.find('x') + 1), 16);
-    }
-  };
-  for_each_line(FixedMessage("/proc/self/task/{}/syscall", thread_id).get_text(), parse_line);
-  return wait;
-}
-
-// During sigwait(), SigBlk omits the awaited signals.
-bool blocks_trap_signal(int thread_id) {
-  unsigned long signals = 0;
-  for_each_line(FixedMessage("/proc/self/task/{}/status", thread_id).get_text(),
-                [&](std::string_view line) {
-                  if (take_word(line) == "SigBlk:") signals = parse_integer(take_word(line), 16);
-                });
-  const SignalWait wait = read_signal_wait(thread_id);
-  if (wait.number == SYS_rt_sigtimedwait && wait.set_address != 0) {
-    signals |= *reinterpret_cast<const unsigned long*>(wait.set_address);
-  }
-  return (signals & to_signal_bit(SIGSYS)) != 0;
-}
-
-// During sigsuspend(), ppoll() and the like, SigBlk is the call's temporary mask. Only a signal
-// handler can see and change the mask that follows it.
-void unblock_trap_signal_after_wait(int thread_id) {
-  const SignalWait wait = read_signal_wait(thread_id);
-  if (!wait.is_running && (wait.set_address == 0 || wait.number == SYS_rt_sigtimedwait)) return;
-  siginfo_t info{};
-  info.si_signo = SIGSYS;
-  info.si_errno = kTrapTag;
-  info.si_code = SI_QUEUE;
-  call_kernel(SYS_rt_tgsigqueueinfo, get_real_process_id(), thread_id, SIGSYS, &info);
-}
-
-template <class Visitor>
-void for_each_other_thread(Visitor&& visit) {
-  for_each_numeric_entry("/proc/self/task", [&](int thread_id) {
-    if (thread_id != get_real_thread_id()) visit(thread_id);
-  });
-}
-
-// Returns another thread that blocks SIGSYS, or 0.
-int find_blocking_thread() {
-  int blocking_thread_id = 0;
-  const auto check_thread = [&](int thread_id) {
-    if (blocks_trap_signal(thread_id)) blocking_thread_id = thread_id;
-  };
-  for_each_other_thread(check_thread);
-  if (blocking_thread_id != 0) return blocking_thread_id;
-  for_each_other_thread(unblock_trap_signal_after_wait);
-  // A wait may have ended before the signal.
-  for_each_other_thread(check_thread);
-  return blocking_thread_id;
-}
-
 }  // namespace
 
 std::optional<std::string> prepare_filter(bool is_strict) {
@@ -267,16 +192,12 @@ std::optional<std::string> prepare_filter(bool is_strict) {
   // The failed lookup is no error of the program's.
   ::dlerror();
   if (!has_address_randomization()) return "address space randomization is disabled";
-  for (int count = 1; const int thread_id = find_blocking_thread(); ++count) {
-    if (count == kMaskCheckCount) return fmt::format("thread {} blocks SIGSYS", thread_id);
-    call_kernel(SYS_nanosleep, &kMaskCheckInterval, nullptr);
-  }
   code_range_count = 0;
   if (::dl_iterate_phdr(add_code_ranges, &is_strict) != 0) {
     return fmt::format("the program has more than {} libraries", kMaxRangeCount);
   }
   if (code_range_count == 0) return "the C library is not a shared glibc";
-  return std::nullopt;
+  return unblock_library_signals();
 }
 
 void separate_child_address_layout() {

@@ -6,8 +6,7 @@
 
 namespace tidemark {
 
-// The `si_errno` of the filter's signals, and of those that prepare_filter() queues for threads
-// whose signal mask is hidden by a temporary one.
+// The `si_errno` of the filter's signals.
 constexpr int kTrapTag = 0x7d3;
 
 // Returns why the filter would be fatal to this process or its children. Otherwise it notes the

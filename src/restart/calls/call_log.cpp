@@ -8,6 +8,7 @@
 #include "restart/calls/call_filter.h"
 #include "restart/calls/clocks.h"
 #include "restart/calls/code_scan.h"
+#include "restart/calls/deferred_signals.h"
 #include "restart/calls/descriptor_table.h"
 #include "restart/calls/emulated_calls.h"
 #include "restart/calls/high_descriptors.h"
@@ -20,6 +21,7 @@
 #include "restart/calls/saved_mappings.h"
 #include "restart/calls/strict_mode.h"
 #include "restart/calls/thread_checks.h"
+#include "restart/calls/thread_masks.h"
 #include "restart/calls/unlogged_inputs.h"
 #include "restart/calls/write_run.h"
 #include "restart/image/process_image.h"
@@ -36,11 +38,6 @@ void append_unreplayable_record(std::vector<std::byte>& records, const std::stri
   records.resize(position + record.get_total_size());
   std::memcpy(&records[position], &record, sizeof record);
   std::memcpy(&records[position + sizeof record], reason.data(), reason.size());
-}
-
-bool has_child_process() {
-  siginfo_t info{};
-  return call_kernel(SYS_waitid, P_ALL, 0, &info, WEXITED | WNOHANG | WNOWAIT, nullptr) == 0;
 }
 
 void activate_log() {
@@ -71,6 +68,8 @@ std::optional<std::string> install_call_filter(const CallLogOptions& options) {
   const unsigned long signals = to_signal_bit(SIGSYS);
   call_kernel(SYS_rt_sigprocmask, SIG_UNBLOCK, &signals, nullptr, sizeof signals);
   if (auto reason = apply_filter()) return reason;
+  // An untrapped sigwait() could take kSuspendSignal.
+  unblock_library_signals();
   // The trap of this query enlarges the calling thread's stack.
   stack_t signal_stack{};
   ::sigaltstack(nullptr, &signal_stack);
@@ -129,6 +128,11 @@ std::optional<std::string> find_unreproducible_event() {
   if (!is_checkpoint_in_progress) detect_thread_activity();
   if (auto reason = log_state.unreproducible_reason.get_reason()) return reason;
   return get_unreplayable_reason();
+}
+
+bool has_child_process() {
+  siginfo_t info{};
+  return call_kernel(SYS_waitid, P_ALL, 0, &info, WEXITED | WNOHANG | WNOWAIT, nullptr) == 0;
 }
 
 std::optional<std::string> prepare_call_checkpoint() {
@@ -207,6 +211,7 @@ void restore_call_state(std::span<const std::byte> committed_records,
       fail_replay(FixedMessage("after the last checkpoint, {}",
                                reinterpret_cast<const char*>(record->get_data())));
     }
+    begin_signal_deferral();
     append_record({.kind = CallRecordKind::discard, .result = static_cast<int64_t>(dropped_size)});
     restore_descriptors();
     restore_mappings();

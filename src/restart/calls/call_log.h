@@ -20,6 +20,7 @@
 #include <string>
 #include <vector>
 
+#include "common/posix.h"
 #include "restart/calls/library_scope.h"
 
 namespace tidemark {
@@ -121,6 +122,8 @@ enum class ThreadRule {
 // Precedes each commit and grant, on the synchronizing thread. It makes four system calls per idle
 // thread.
 void check_other_threads(ThreadRule rule);
+// Precedes the application's handler of a signal that the library's dispatcher has received.
+void note_forwarded_signal(const siginfo_t& info);
 // Whether an event has occurred that no replay may pass on its way to a commit. Thread-safe.
 bool is_commit_checkpoint_required();
 // Precedes save_call_state() if no replay can start from an earlier checkpoint after the next
@@ -131,11 +134,15 @@ void start_event_detection();
 
 // ---- Checkpoints ----
 
+// A child prevents checkpoints until the program has waited for it.
+bool has_child_process();
 // Precedes the suspension. Syncs the open files. Returns why no checkpoint is possible now.
 [[nodiscard]] std::optional<std::string> prepare_call_checkpoint();
 // Saves the descriptors in memory, while the other threads are suspended. Returns why it cannot.
 // Otherwise the new log begins here, so take_records() must have emptied the previous one.
 [[nodiscard]] std::optional<std::string> save_call_state();
+// The writable shared mappings that save_call_state() has found no other process to have.
+std::span<const AddressRange> get_exclusive_mappings();
 // Follows a successful checkpoint in the process that took it, after the release of its threads.
 void start_call_log();
 // The first file that the program has written on a file system local to this host. Thread-safe.
@@ -171,6 +178,8 @@ void restore_call_state(std::span<const std::byte> committed_records,
 bool ends_in_locked_output();
 // Another rank may have held that lock since.
 void note_lost_output_lock();
+// Follows the last commit of an attached replay, before which no asynchronous handler runs.
+void end_signal_deferral();
 // No checkpoint is possible while this holds.
 bool has_unconsumed_records();
 

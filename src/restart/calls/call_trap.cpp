@@ -4,8 +4,10 @@
 
 #include "restart/calls/call_filter.h"
 #include "restart/calls/cancellation.h"
+#include "restart/calls/deferred_signals.h"
 #include "restart/calls/descriptor_table.h"
 #include "restart/calls/emulated_calls.h"
+#include "restart/calls/exclusive_mappings.h"
 #include "restart/calls/high_descriptors.h"
 #include "restart/calls/hints.h"
 #include "restart/calls/live_calls.h"
@@ -50,7 +52,10 @@ void redirect_clone(const Call& call, greg_t* registers) {
   }
   const bool is_thread = (flags & CLONE_THREAD) != 0;
   if (is_application_code()) note_clone(is_thread);
-  if (!is_thread) separate_child_address_layout();
+  if (!is_thread) {
+    separate_child_address_layout();
+    forget_exclusive_mappings();
+  }
   registers[REG_RAX] = call.number;
   registers[REG_RIP] =
       static_cast<greg_t>(get_clone_stub(call.number, is_thread, registers[REG_RIP]));
@@ -140,13 +145,8 @@ void announce_fork() {
 }
 
 bool handle_call_trap(const siginfo_t& info, void* context) {
-  if (info.si_errno != kTrapTag) return false;
+  if (info.si_errno != kTrapTag || info.si_code != kSeccompSignalCode) return false;
   auto& user_context = *static_cast<ucontext_t*>(context);
-  if (info.si_code != kSeccompSignalCode) {
-    // The signal of prepare_filter(). The context has the mask that follows the interrupted wait.
-    ::sigdelset(&user_context.uc_sigmask, SIGSYS);
-    return true;
-  }
   const TrapScope trap_scope(user_context);
   greg_t* registers = user_context.uc_mcontext.gregs;
   const SystemCallArguments arguments{registers[REG_RDI], registers[REG_RSI], registers[REG_RDX],
@@ -167,6 +167,7 @@ bool handle_call_trap(const siginfo_t& info, void* context) {
       track_written_path(call);
       track_high_descriptors(call, registers[REG_RAX]);
     }
+    if (is_recorded_thread) release_signals_after_replay();
   } else {
     registers[REG_RAX] = call.execute_call();
   }

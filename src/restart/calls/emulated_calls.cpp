@@ -6,6 +6,7 @@
 
 #include "restart/calls/cancellation.h"
 #include "restart/calls/clocks.h"
+#include "restart/calls/deferred_signals.h"
 #include "restart/calls/hints.h"
 #include "restart/calls/signal_stacks.h"
 #include "restart/calls/strict_mode.h"
@@ -18,10 +19,12 @@ namespace {
 
 constexpr int kSignalCount = 64;
 constexpr long kSignalSetSize = sizeof(unsigned long);
-// The library's dispatcher handles these, and a program that survives one has caused it itself.
-constexpr unsigned long kUnwrappedSignals =
-    to_signal_bit(SIGSEGV) | to_signal_bit(SIGBUS) | to_signal_bit(SIGILL) | to_signal_bit(SIGFPE) |
-    to_signal_bit(SIGTRAP) | to_signal_bit(SIGSYS) | to_signal_bit(kSuspendSignal);
+// The library's dispatcher handles these; see note_forwarded_signal().
+constexpr unsigned long kUnwrappedSignals = to_signal_bit(SIGSEGV) | to_signal_bit(SIGBUS) |
+                                            to_signal_bit(SIGSYS) | to_signal_bit(kSuspendSignal);
+constexpr unsigned long kFaultSignals = to_signal_bit(SIGSEGV) | to_signal_bit(SIGBUS) |
+                                        to_signal_bit(SIGILL) | to_signal_bit(SIGFPE) |
+                                        to_signal_bit(SIGTRAP) | to_signal_bit(SIGSYS);
 
 // For pthread_cancel() and setuid().
 constexpr unsigned long kThreadingSignals = to_signal_bit(kCancelSignal) | to_signal_bit(33);
@@ -33,6 +36,8 @@ using SignalHandler = void (*)(int, siginfo_t*, void*);
 
 constinit int original_process_id = 0;
 constinit std::array<std::atomic<unsigned long>, kSignalCount + 1> wrapped_handlers{};
+// The wrapper always has SA_SIGINFO.
+constinit std::array<std::atomic<bool>, kSignalCount + 1> has_requested_info{};
 
 // The signal that the thread is sending, if it is the initial one.
 constinit thread_local int raised_signal [[gnu::tls_model("initial-exec")]] = 0;
@@ -101,15 +106,45 @@ unsigned long remove_library_signals(unsigned long mask) {
          ~(is_application_code() ? to_signal_bit(kSuspendSignal) : 0);
 }
 
+// A replay repeats the instruction, and therefore the signal.
+bool is_instruction_fault(const siginfo_t& info) {
+  return (kFaultSignals & to_signal_bit(info.si_signo)) != 0 && info.si_code > 0;
+}
+
+// An attached replay repeats raise(). It must omit SIGTERM, which was meant for this process.
+bool is_replayable_signal(int signal) { return raised_signal == signal || signal == SIGTERM; }
+
+void note_handled_signal(int signal) {
+  const FixedMessage reason("the program handled signal {}", signal);
+  is_replayable_signal(signal) ? note_unrebuildable_event(reason)
+                               : note_unreproducible_event(reason);
+  raised_signal = 0;
+}
+
+void run_wrapped_handler(int signal, siginfo_t* info, void* context);
+
+// Undoes what the kernel has done to deliver a deferred signal.
+void revert_delivery(int signal) {
+  SleepState expected_state = SleepState::asleep;
+  sleep_state.compare_exchange_strong(expected_state, SleepState::interrupted_by_timer);
+  KernelSignalAction action;
+  call_kernel(SYS_rt_sigaction, signal, nullptr, &action, kSignalSetSize);
+  if ((action.flags & SA_RESETHAND) == 0) return;
+  action.handler = reinterpret_cast<unsigned long>(&run_wrapped_handler);
+  call_kernel(SYS_rt_sigaction, signal, &action, nullptr, kSignalSetSize);
+}
+
 void run_wrapped_handler(int signal, siginfo_t* info, void* context) {
-  // A restored timer may expire sooner than it did in the intervals that are being replayed.
-  if (log_state.is_detached) return;
-  // The kernel fills `info` only under SA_SIGINFO, which the library's dispatcher of SIGURG has.
-  if (signal != SIGURG || !is_library_timer_signal(*info)) {
-    const FixedMessage reason("the program handled signal {}", signal);
-    // An attached replay repeats raise(). It must omit SIGTERM, which was meant for this process.
-    const bool is_replayable = std::exchange(raised_signal, 0) == signal || signal == SIGTERM;
-    is_replayable ? note_unrebuildable_event(reason) : note_unreproducible_event(reason);
+  if (!is_instruction_fault(*info)) {
+    // A restored timer may expire sooner than it did in the intervals that are being replayed.
+    if (log_state.is_detached) return;
+    if (signal != SIGURG || !is_library_timer_signal(*info)) {
+      if (!is_replayable_signal(signal) && (kThreadingSignals & to_signal_bit(signal)) == 0 &&
+          try_defer_signal(*info)) {
+        return revert_delivery(signal);
+      }
+      note_handled_signal(signal);
+    }
   }
   const auto handler = reinterpret_cast<SignalHandler>(wrapped_handlers[signal].load());
   handler(signal, info, context);
@@ -147,6 +182,7 @@ long change_signal_action(int signal, const KernelSignalAction* requested_action
   if (is_reserved && (is_application_code() || is_child_process())) requested_action = nullptr;
   const auto wrapper = reinterpret_cast<unsigned long>(&run_wrapped_handler);
   const unsigned long old_handler = wrapped_handlers[signal];
+  const bool had_requested_info = has_requested_info[signal];
   KernelSignalAction action;
   if (requested_action != nullptr) {
     action = *requested_action;
@@ -154,6 +190,8 @@ long change_signal_action(int signal, const KernelSignalAction* requested_action
     if ((kUnwrappedSignals & to_signal_bit(signal)) == 0 &&
         action.handler > reinterpret_cast<unsigned long>(SIG_IGN) && action.handler != wrapper) {
       wrapped_handlers[signal] = std::exchange(action.handler, wrapper);
+      has_requested_info[signal] = (action.flags & SA_SIGINFO) != 0;
+      action.flags |= SA_SIGINFO;
     }
   }
   const long result =
@@ -161,6 +199,7 @@ long change_signal_action(int signal, const KernelSignalAction* requested_action
                   old_action, kSignalSetSize);
   if (result == 0 && old_action != nullptr && old_action->handler == wrapper) {
     old_action->handler = old_handler;
+    if (!had_requested_info) old_action->flags &= ~static_cast<unsigned long>(SA_SIGINFO);
   }
   return result;
 }
@@ -201,8 +240,10 @@ long send_signal(Call& call) {
       call.arguments[0] != log_state.process_id) {
     note_unreplayable_operation(FixedMessage("the program sent a signal to process {}", target));
   }
+  const auto signal = static_cast<int>(call.arguments[has_thread ? 2 : 1]);
+  if (signal == SIGTERM && call.arguments[0] == log_state.process_id) has_raised_termination = true;
   // The kernel delivers an unblocked signal to its sender before the call returns.
-  if (is_recorded_thread) raised_signal = static_cast<int>(call.arguments[has_thread ? 2 : 1]);
+  if (is_recorded_thread) raised_signal = signal;
   const long result = call.execute_call();
   raised_signal = 0;
   return result;
@@ -278,6 +319,12 @@ long emulate_application_call(Call& call) {
 }
 
 }  // namespace
+
+void note_forwarded_signal(const siginfo_t& info) {
+  if ((kUnwrappedSignals & to_signal_bit(info.si_signo)) != 0 && !is_instruction_fault(info)) {
+    note_handled_signal(info.si_signo);
+  }
+}
 
 void note_timer_interruption(const void* context) {
   // The kernel has restarted the other calls.

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "restart/calls/descriptor_table.h"
+#include "restart/calls/exclusive_mappings.h"
 #include "restart/calls/file_location.h"
 #include "restart/calls/file_repair.h"
 #include "restart/calls/strict_mode.h"
@@ -33,6 +34,7 @@ struct SavedMapping {
 
 // Never destroyed: exit handlers make system calls too.
 constinit std::vector<SavedMapping>* saved_mappings = nullptr;
+constinit std::vector<AddressRange>* exclusive_ranges = nullptr;
 
 // Code is exempt, because Linux refuses writes to a running executable.
 std::vector<SavedMapping> list_data_mappings() {
@@ -154,7 +156,15 @@ void restore_mapping(const SavedMapping& mapping) {
 
 std::optional<std::string> save_mappings() {
   if (saved_mappings == nullptr) saved_mappings = new std::vector<SavedMapping>;
+  if (exclusive_ranges == nullptr) exclusive_ranges = new std::vector<AddressRange>;
   *saved_mappings = list_data_mappings();
+  exclusive_ranges->clear();
+  std::erase_if(*saved_mappings, [](const SavedMapping& mapping) {
+    const bool is_exclusive = mapping.is_shared && mapping.protection == (PROT_READ | PROT_WRITE) &&
+                              is_exclusive_mapping(mapping.range, mapping.inode, mapping.name);
+    if (is_exclusive) exclusive_ranges->push_back(mapping.range);
+    return is_exclusive;
+  });
   for (SavedMapping& mapping : *saved_mappings) {
     mapping.location = locate_mapped_file(mapping);
     if (!mapping.location && mapping.is_shared && has_writable_descriptor(mapping)) {
@@ -169,6 +179,8 @@ std::optional<std::string> save_mappings() {
   return std::nullopt;
 }
 
+std::span<const AddressRange> get_exclusive_mappings() { return *exclusive_ranges; }
+
 void note_saved_mappings() {
   for (const SavedMapping& mapping : *saved_mappings) {
     note_unlogged_input(FixedMessage("the program has mapped {}", mapping.name),
@@ -178,6 +190,9 @@ void note_saved_mappings() {
 
 void restore_mappings() {
   for (const SavedMapping& mapping : *saved_mappings) restore_mapping(mapping);
+  for (const AddressRange range : *exclusive_ranges) {
+    check_mapping_step({.name = "of a semaphore"}, restore_exclusive_mapping(range));
+  }
 }
 
 }  // namespace tidemark

@@ -22,6 +22,9 @@ void announce_library_effect(bool) {}
 std::optional<int> take_acquire_status(uint64_t) { return std::nullopt; }
 void append_acquire_status(uint64_t, int) {}
 void enlarge_signal_stack(void*) {}
+void note_forwarded_signal(const siginfo_t&) {}
+void end_signal_deferral() {}
+bool has_child_process() { return false; }
 void mark_commit() {}
 void mark_grant() {}
 std::optional<std::string> get_unreplayable_reason() { return kReason; }
@@ -32,6 +35,7 @@ void clear_replay_events() {}
 void start_event_detection() {}
 std::optional<std::string> prepare_call_checkpoint() { return kReason; }
 std::optional<std::string> save_call_state() { return kReason; }
+std::span<const AddressRange> get_exclusive_mappings() { return {}; }
 void start_call_log() {}
 std::optional<std::string> find_host_local_file() { return std::nullopt; }
 std::vector<std::string> get_written_paths() { return {}; }

@@ -2,7 +2,7 @@ tidemark_add_module(restart_image tidemark_restart_system ${CMAKE_DL_LIBS})
 if(TIDEMARK_HAS_RESTART)
   set(unused_sources unsupported_platform.cpp)
 else()
-  set(unused_sources clone_stubs.cpp kernel_state.cpp memory_saver.cpp process_image.cpp
+  set(unused_sources clone_stubs.cpp kernel_state.cpp memory_saver.cpp pending_signals.cpp process_image.cpp
                      restorer.cpp thread_state.cpp thread_suspension.cpp vdso.cpp)
 endif()
 if(NOT CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)

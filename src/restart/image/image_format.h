@@ -54,6 +54,8 @@ struct ImageOptions {
   PageHashes* hashes = nullptr;
   // Requires that `hashes` has the pages of the image that ends at the descriptor's offset.
   bool is_increment = false;
+  // The image has these writable shared mappings as private memory, and refuses all others.
+  std::span<const AddressRange> exclusive_mappings;
 };
 
 // Allocates nothing. After an error it discards all input.

@@ -10,6 +10,9 @@
 namespace tidemark {
 namespace {
 
+using namespace std::chrono_literals;
+using std::chrono::nanoseconds;
+
 // A process must request the AMX registers (Linux 5.16) before it uses them.
 constexpr int kGetRegisterPermissions = 0x1022;
 constexpr int kRequestRegisterPermission = 0x1023;
@@ -25,7 +28,16 @@ void set_limit(size_t resource, rlimit value) {
   call_kernel(SYS_setrlimit, resource, &limit);
 }
 
+nanoseconds to_duration(const timespec& time) { return time.tv_sec * 1s + time.tv_nsec * 1ns; }
+nanoseconds to_duration(const timeval& time) { return time.tv_sec * 1s + time.tv_usec * 1us; }
+
 }  // namespace
+
+nanoseconds read_kernel_time(clockid_t clock) {
+  timespec time{};
+  call_kernel(SYS_clock_gettime, clock, &time);
+  return to_duration(time);
+}
 
 void raise_soft_limits() {
   for (size_t resource = 0; resource < RLIM_NLIMITS; ++resource) {
@@ -34,6 +46,7 @@ void raise_soft_limits() {
 }
 
 bool KernelState::save_state() {
+  save_time_ = read_kernel_time(CLOCK_REALTIME);
   for (int signal = 1; signal < NSIG; ++signal) {
     call_kernel(SYS_rt_sigaction, signal, nullptr, &signal_actions_[signal], sizeof(long));
   }
@@ -104,7 +117,7 @@ bool KernelState::save_posix_timers() {
   return is_readable;
 }
 
-void KernelState::restore_state() const {
+void KernelState::restore_state() {
   for (size_t index = 0; index < limits_.size(); ++index) {
     set_limit(index, limits_[index]);
   }
@@ -119,6 +132,8 @@ void KernelState::restore_state() const {
   for (int signal = 1; signal < NSIG; ++signal) {
     call_kernel(SYS_rt_sigaction, signal, &signal_actions_[signal], nullptr, sizeof(long));
   }
+  restore_delay_ = std::max(read_kernel_time(CLOCK_REALTIME) - save_time_, 0ns);
+  min_restore_time_ = read_kernel_time(CLOCK_MONOTONIC);
   for (size_t index = 0; index < interval_timers_.size(); ++index) {
     itimerval setting = interval_timers_[index];
     // A periodic ITIMER_REAL that has expired is started again only when its signal is delivered.
@@ -129,6 +144,7 @@ void KernelState::restore_state() const {
     call_kernel(SYS_setitimer, index, &setting, nullptr);
   }
   restore_posix_timers();
+  max_restore_time_ = read_kernel_time(CLOCK_MONOTONIC);
   restore_attributes();
 }
 
@@ -148,6 +164,44 @@ void KernelState::restore_attributes() const {
   call_kernel(SYS_write, descriptor, oom_score_adjustment_.data(),
               std::strlen(oom_score_adjustment_.data()));
   call_kernel(SYS_close, descriptor);
+}
+
+std::optional<nanoseconds> KernelState::compute_remaining_time(nanoseconds saved_time,
+                                                               nanoseconds remaining_time,
+                                                               nanoseconds read_time) const {
+  // getitimer() rounds to this.
+  constexpr nanoseconds kResolution = 1us;
+  const nanoseconds elapsed_time = saved_time - remaining_time;
+  if (remaining_time == 0ns || elapsed_time < read_time - max_restore_time_ - kResolution ||
+      elapsed_time > read_kernel_time(CLOCK_MONOTONIC) - min_restore_time_ + kResolution) {
+    return std::nullopt;
+  }
+  return std::max(remaining_time - restore_delay_, kResolution);
+}
+
+void KernelState::restore_timer_deadlines() const {
+  const nanoseconds read_time = read_kernel_time(CLOCK_MONOTONIC);
+  itimerval alarm{};
+  call_kernel(SYS_getitimer, ITIMER_REAL, &alarm);
+  if (const auto time = compute_remaining_time(to_duration(interval_timers_[ITIMER_REAL].it_value),
+                                               to_duration(alarm.it_value), read_time)) {
+    alarm.it_value = {*time / 1s, *time % 1s / 1us};
+    call_kernel(SYS_setitimer, ITIMER_REAL, &alarm, nullptr);
+  }
+  for (const PosixTimer& timer : posix_timers_) {
+    // The clocks of other processes and threads have negative identifiers.
+    if (timer.clock < 0 || timer.clock == CLOCK_PROCESS_CPUTIME_ID ||
+        timer.clock == CLOCK_THREAD_CPUTIME_ID) {
+      continue;
+    }
+    itimerspec setting{};
+    call_kernel(SYS_timer_gettime, timer.timer_id, &setting);
+    if (const auto time = compute_remaining_time(to_duration(timer.setting.it_value),
+                                                 to_duration(setting.it_value), read_time)) {
+      setting.it_value = {*time / 1s, *time % 1s / 1ns};
+      call_kernel(SYS_timer_settime, timer.timer_id, 0, &setting, nullptr);
+    }
+  }
 }
 
 // The program holds the identifiers, and the kernel assigns them in ascending order.

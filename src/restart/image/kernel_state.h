@@ -7,8 +7,10 @@
 #include <sys/time.h>
 
 #include <array>
+#include <chrono>
 #include <csignal>
 #include <ctime>
+#include <optional>
 #include <vector>
 
 #include "restart/system/raw_system_call.h"
@@ -19,13 +21,18 @@ namespace tidemark {
 // and threads. KernelState::restore_state() lowers them again.
 void raise_soft_limits();
 
-// Its functions run in the handler of kSuspendSignal, while the other threads are suspended.
+std::chrono::nanoseconds read_kernel_time(clockid_t clock);
+
+// A save and a restore run in the handler of kSuspendSignal, while the other threads are suspended.
 class KernelState {
  public:
   // Returns false if /proc is unreadable.
   bool save_state();
   // Does not change the working directory, which may not exist on this machine.
-  void restore_state() const;
+  void restore_state();
+  // restore_state() sets each timer to its remaining time at the save. This subtracts the time
+  // between the two from each real-time timer that has neither expired nor been set since.
+  void restore_timer_deadlines() const;
 
   const char* get_working_directory() const { return working_directory_.data(); }
 
@@ -42,6 +49,10 @@ class KernelState {
   void restore_posix_timers() const;
   void save_attributes();
   void restore_attributes() const;
+  // `remaining_time` was read after `read_time`. Returns nothing if the deadline has changed.
+  std::optional<std::chrono::nanoseconds> compute_remaining_time(
+      std::chrono::nanoseconds saved_time, std::chrono::nanoseconds remaining_time,
+      std::chrono::nanoseconds read_time) const;
 
   prctl_mm_map memory_layout_{};
   std::array<KernelSignalAction, NSIG> signal_actions_{};
@@ -53,6 +64,12 @@ class KernelState {
   int is_subreaper_ = 0;
   long huge_page_flags_ = 0;
   std::array<char, 16> oom_score_adjustment_{};
+  // CLOCK_REALTIME.
+  std::chrono::nanoseconds save_time_{};
+  std::chrono::nanoseconds restore_delay_{};
+  // CLOCK_MONOTONIC, before and after restore_state() has set the timers.
+  std::chrono::nanoseconds min_restore_time_{};
+  std::chrono::nanoseconds max_restore_time_{};
   std::array<char, PATH_MAX> working_directory_{};
 };
 

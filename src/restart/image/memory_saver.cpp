@@ -43,6 +43,7 @@ class MemorySaver {
               const ImageOptions& options)
       : writer_(descriptor, header, options),
         shared_range_(shared_range),
+        exclusive_mappings_(options.exclusive_mappings),
         is_counting_(descriptor == kNoImageDescriptor) {}
 
   MemorySaveResult save_regions() {
@@ -95,7 +96,8 @@ class MemorySaver {
     const int protection = (permissions[0] == 'r' ? PROT_READ : 0) |
                            (permissions[1] == 'w' ? PROT_WRITE : 0) |
                            (permissions[2] == 'x' ? PROT_EXEC : 0);
-    if (permissions[3] == 's' && (protection & PROT_WRITE) != 0) {
+    if (permissions[3] == 's' && (protection & PROT_WRITE) != 0 && !is_counting_ &&
+        std::ranges::count(exclusive_mappings_, range.begin, &AddressRange::begin) == 0) {
       return set_error("the program has a writable shared mapping of {}", name);
     }
     if (region_count_ == kMaxRegionCount) {
@@ -154,6 +156,7 @@ class MemorySaver {
 
   ImageWriter writer_;
   AddressRange shared_range_;
+  std::span<const AddressRange> exclusive_mappings_;
   bool is_counting_;
   RawFile pagemap_{"/proc/self/pagemap"};
   RawFile memory_{"/proc/self/mem"};

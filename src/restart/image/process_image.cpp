@@ -141,6 +141,8 @@ void restore_image(int descriptor, uint64_t offset, std::string_view message, ui
   replace_memory(descriptor, index, message);
 }
 
+void restore_timer_deadlines() { image_state->kernel_state.restore_timer_deadlines(); }
+
 const char* get_saved_working_directory() {
   return image_state->kernel_state.get_working_directory();
 }

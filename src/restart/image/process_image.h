@@ -95,6 +95,10 @@ void check_image_processor(std::span<const std::byte> first_bytes);
 // Of the saved process. A restore does not enter it, because it may not exist on this machine.
 const char* get_saved_working_directory();
 
+// A restored timer continues with its remaining time at the save. This gives the real-time timers
+// their original deadlines. Call it once per restore. Async-signal-safe.
+void restore_timer_deadlines();
+
 size_t count_threads();
 
 // The C library keeps the identifiers that threads had at their creation, because mutexes store

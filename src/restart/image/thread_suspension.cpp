@@ -10,6 +10,8 @@
 #include <climits>
 
 #include "restart/image/clone_stubs.h"
+#include "restart/image/kernel_state.h"
+#include "restart/image/pending_signals.h"
 #include "restart/image/process_image.h"
 #include "restart/image/restorer.h"
 #include "restart/image/thread_state.h"
@@ -21,15 +23,11 @@
 namespace tidemark {
 namespace {
 
-using namespace std::chrono_literals;
-
 constexpr size_t kMaxThreadCount = 4096;
 // Distinguishes this module's signals from the program's.
 constexpr int kSignalValue = 0x74646d73;
 // The red zone, and the frames that a suspended thread needs after a restore.
 constexpr uintptr_t kStackGapSize = 256;
-// These were meant for the saved process. They would end or stop every process that restores it.
-constexpr std::array kJobControlSignals{SIGKILL, SIGTERM, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU};
 
 enum class Phase : int { unused, needs_signal, signalled, entering, suspended };
 
@@ -39,8 +37,6 @@ struct SuspendedThread {
   uintptr_t stack_pointer;
   std::array<void*, 5> jump_buffer;
   ThreadState state;
-  // The signals that are pending for this thread, or for the process.
-  unsigned long pending_signals;
   int original_id;
 };
 
@@ -67,7 +63,7 @@ size_t translation_count = 0;
 void (*save_function)(ImageHeader&) = nullptr;
 void (*restore_function)(std::string_view) = nullptr;
 const RestorerResult* restorer_result = nullptr;
-unsigned long process_pending_signals = 0;
+std::atomic<unsigned> restore_count = 0;
 
 std::span<SuspendedThread> get_threads() { return std::span(threads).first(thread_count); }
 
@@ -88,12 +84,6 @@ long send_suspend_signal(SuspendedThread& thread) {
                      kSuspendSignal, &info);
 }
 
-std::chrono::nanoseconds read_monotonic_clock() {
-  timespec now{};
-  call_kernel(SYS_clock_gettime, CLOCK_MONOTONIC, &now);
-  return now.tv_sec * 1s + now.tv_nsec * 1ns;
-}
-
 void pause_briefly() {
   const timespec duration{.tv_nsec = 20'000};
   call_kernel(SYS_nanosleep, &duration, nullptr);
@@ -106,21 +96,6 @@ void pause_briefly() {
 [[noreturn]] void enter_image(const RestorerResult* result) {
   restorer_result = result;
   continue_in_handler(threads.data());
-}
-
-void raise_pending_signals() {
-  const int process_id = get_real_process_id();
-  for (int signal = 1; signal < NSIG; ++signal) {
-    if (signal == kSuspendSignal || std::ranges::count(kJobControlSignals, signal) != 0) continue;
-    if ((process_pending_signals & to_signal_bit(signal)) != 0) {
-      call_kernel(SYS_kill, process_id, signal);
-      continue;
-    }
-    for (const SuspendedThread& thread : get_threads()) {
-      if (thread.phase == Phase::suspended && (thread.pending_signals & to_signal_bit(signal)) != 0)
-        call_kernel(SYS_tgkill, process_id, thread.thread_id.load(), signal);
-    }
-  }
 }
 
 void recreate_threads() {
@@ -157,7 +132,6 @@ void restore_thread_bindings() {
 }
 
 [[gnu::noinline]] void save_from_handler() {
-  process_pending_signals = read_status_field("ShdPnd:", 16);
   ImageHeader header{.thread_pointer = threads[0].state.thread_pointer,
                      .stack_pointer = threads[0].stack_pointer,
                      .entry_address = reinterpret_cast<uintptr_t>(enter_image)};
@@ -170,7 +144,7 @@ void restore_thread_bindings() {
   restore_function(restorer_result->message);
   const AddressRange range = restorer_result->restorer_range;
   call_kernel(SYS_munmap, range.begin, range.size());
-  raise_pending_signals();
+  ++restore_count;
 }
 
 [[gnu::noinline]] void wait_for_resume(SuspendedThread& thread) {
@@ -251,16 +225,26 @@ bool handle_suspend_signal(const siginfo_t& info, void* context) {
   if (original_thread_id == 0) original_thread_id = thread_id;
   thread->original_id = original_thread_id;
   thread->state.save_state();
-  call_kernel(SYS_rt_sigpending, &thread->pending_signals, sizeof thread->pending_signals);
   const int saved_errno = errno;
+  PendingSignals thread_signals(PendingSignals::Queue::thread);
+  PendingSignals process_signals(PendingSignals::Queue::process);
+  thread_signals.take_signals();
+  if (thread == threads.data()) process_signals.take_signals();
+  const auto send_pending_signals = [&] {
+    thread_signals.send_signals();
+    process_signals.send_signals();
+  };
+  send_pending_signals();
+  const unsigned saved_restore_count = restore_count;
   stay_in_handler(*thread);
+  if (restore_count != saved_restore_count) send_pending_signals();
   errno = saved_errno;
   return true;
 }
 
 std::optional<std::string> suspend_threads(std::chrono::milliseconds timeout) {
   const std::vector<int> library_thread_ids = get_library_thread_ids();
-  const std::chrono::nanoseconds deadline = read_monotonic_clock() + timeout;
+  const std::chrono::nanoseconds deadline = read_kernel_time(CLOCK_MONOTONIC) + timeout;
   threads[0].thread_id = get_real_thread_id();
   thread_count = 1;
   // A listing of threads can omit some while others start or exit, so the kernel's count decides.
@@ -269,7 +253,7 @@ std::optional<std::string> suspend_threads(std::chrono::milliseconds timeout) {
     if (running_thread_id == 0 && get_suspended_thread_count() + *exempt_count == count_threads()) {
       return std::nullopt;
     }
-    if (read_monotonic_clock() > deadline) {
+    if (read_kernel_time(CLOCK_MONOTONIC) > deadline) {
       resume_threads();
       return fmt::format("thread {} was not suspended within {} ms; it may block signal {}",
                          running_thread_id, timeout.count(), kSuspendSignal);

@@ -93,7 +93,7 @@ bool for_each_numeric_entry(const char* path, Visitor&& visit) {
 // The number after `key`, such as "TracerPid:", in /proc/self/status, or 0.
 inline unsigned long read_status_field(std::string_view key, int base) {
   unsigned long value = 0;
-  for_each_line("/proc/self/status", [&](std::string_view line) {
+  for_each_line("/proc/thread-self/status", [&](std::string_view line) {
     if (take_word(line) == key) value = parse_integer(take_word(line), base);
   });
   return value;

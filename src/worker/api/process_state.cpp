@@ -67,7 +67,11 @@ bool handle_fault(const void* address, bool is_known_write, bool is_bus_error) {
 
 void send_exit_notice(int wait_status) {
   const LibraryScope scope;
-  worker.load()->report_exit(wait_status);
+  // A handler of SIGTERM may exit with any status. An error of the program recurs after the
+  // restart.
+  const bool is_terminated =
+      WIFEXITED(wait_status) && phase == Phase::running && has_received_termination();
+  worker.load()->report_exit(is_terminated ? W_EXITCODE(0, SIGTERM) : wait_status);
 }
 
 void connect_worker() {
@@ -119,6 +123,7 @@ tdm_status finalize_worker() {
   phase = Phase::finalized;
   // This commit may hold half a step.
   if (get_termination_count() != 0) wait_for_node_shutdown();
+  mark_terminations_visible();
   running_worker.wait_barrier(CommitKind::finalize);
   return TDM_OK;
 }

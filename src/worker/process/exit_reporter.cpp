@@ -12,6 +12,8 @@
 
 #include "common/posix.h"
 #include "interpose/redirection.h"
+#include "restart/calls/library_scope.h"
+#include "restart/system/raw_system_call.h"
 #include "worker/process/process_identity.h"
 
 namespace tidemark {
@@ -29,10 +31,14 @@ bool has_successful_quick_exit = false;
 std::array<std::atomic<sighandler_t>, 2> termination_handlers;
 std::atomic<unsigned> termination_handler_count = 0;
 std::atomic<unsigned> termination_count = 0;
+// The kernel's identifiers of the processes in which these have last happened.
+std::atomic<int> terminated_process_id = 0;
+std::atomic<int> visibly_terminated_process_id = 0;
 
 template <size_t Index>
 void handle_termination(int signal, siginfo_t* information, void* context) {
   ++termination_count;
+  if (!has_raised_termination.exchange(false)) terminated_process_id = get_real_process_id();
   struct sigaction action {};
   action.sa_handler = termination_handlers[Index];
   action.sa_sigaction(signal, information, context);
@@ -114,6 +120,14 @@ void report_exit(int wait_status) {
 }
 
 unsigned get_termination_count() { return termination_count; }
+
+bool has_received_termination() { return terminated_process_id == get_real_process_id(); }
+
+void mark_terminations_visible() { visibly_terminated_process_id = terminated_process_id.load(); }
+
+bool is_termination_discardable() {
+  return has_received_termination() && visibly_terminated_process_id != terminated_process_id;
+}
 
 void wait_for_node_shutdown() { std::this_thread::sleep_for(std::chrono::milliseconds(500)); }
 

@@ -19,6 +19,12 @@ void report_exit(int wait_status);
 
 // How often a handler of the application has received SIGTERM.
 unsigned get_termination_count();
+// Whether one has received it from another process, and after the last restore.
+bool has_received_termination();
+// Precedes an output or a commit, which a replay might not repeat without the earlier signals.
+void mark_terminations_visible();
+// Whether a handler has received SIGTERM, but none before the last such mark.
+bool is_termination_discardable();
 // A machine that shuts down signals its processes in any order. This waits until the node would
 // have its signal too, after which it refuses all requests.
 void wait_for_node_shutdown();

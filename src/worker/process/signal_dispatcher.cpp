@@ -8,6 +8,7 @@
 
 #include "common/posix.h"
 #include "interpose/redirection.h"
+#include "restart/calls/call_log.h"
 #include "restart/system/raw_system_call.h"
 #include "worker/process/exit_reporter.h"
 #include "worker/process/process_identity.h"
@@ -65,6 +66,7 @@ void forward_signal(int signal, siginfo_t* info, ucontext_t* context) {
   if (action.sa_handler == SIG_DFL || action.sa_handler == SIG_IGN) {
     return take_default_action(signal, is_fault);
   }
+  note_forwarded_signal(*info);
   if ((action.sa_flags & SA_RESETHAND) != 0) get_application_action(signal).exchange_action({});
   sigset_t blocked_signals;
   ::sigorset(&blocked_signals, &context->uc_sigmask, &action.sa_mask);

@@ -84,21 +84,28 @@ ThreadRule Checkpointer::get_thread_rule() {
 ThreadRule Checkpointer::select_thread_rule() {
   const uint64_t size_bytes = context_.recorder.get_policy().get_checkpoint_cost();
   const bool is_cheap = size_bytes != 0 && size_bytes <= kMaxCheapImageSizeBytes;
-  // See must_skip_checkpoint().
-  const bool may_be_exiting =
-      get_termination_count() != termination_count_ || Clock::now() < termination_deadline_;
-  return is_cheap && is_initial_thread() && !may_be_exiting ? ThreadRule::strict
-                                                            : ThreadRule::relaxed;
+  return is_cheap && is_initial_thread() && !may_be_exiting() ? ThreadRule::strict
+                                                              : ThreadRule::relaxed;
 }
 
-bool Checkpointer::begin_commit() {
+bool Checkpointer::may_be_exiting() const {
+  return get_termination_count() != termination_count_ || Clock::now() < termination_deadline_;
+}
+
+bool Checkpointer::begin_commit(bool is_condition_wait) {
   context_.recorder.begin_commit();
   are_wakeups_deferred = true;
   has_committed_on_other_thread_ |= takes_checkpoints_ && !is_initial_thread();
   if (has_committed_on_other_thread_) context_.recorder.get_policy().set_checkpoint_cost(0);
   if (context_.log.is_recording()
           ? is_commit_checkpoint_required() || context_.recorder.has_racy_refetch()
-          : should_retry_at_commit_) {
+          : should_retry_at_commit_ && !has_child_process()) {
+    context_.recorder.require_commit_checkpoint();
+  }
+  // A condition wait ends with an acquire, which no regular checkpoint can follow. The cost is
+  // known only if this thread can take checkpoints.
+  if (is_condition_wait && context_.recorder.get_policy().get_checkpoint_cost() != 0 &&
+      is_checkpoint_due() && !may_be_exiting()) {
     context_.recorder.require_commit_checkpoint();
   }
   are_wakeups_deferred = context_.recorder.is_logging_pages();
@@ -107,6 +114,7 @@ bool Checkpointer::begin_commit() {
 
 void Checkpointer::prepare_commit(CommitRequest& request) {
   are_wakeups_deferred = false;
+  mark_terminations_visible();
   size_t omittable_page_count = 0;
   if (context_.channel.get_settings().restart.replication == ReplicationMode::replay) {
     for (const BlockId block : tracker_.get_opened_blocks()) {
@@ -147,6 +155,7 @@ void Checkpointer::replicate_log(const WorkerRequest& request) {
   const WorkerLock lock(context_.mutex);
   // A worker that has failed must still be able to print its error.
   if (context_.failure) return;
+  mark_terminations_visible();
   try {
     log_system_calls();
     if (!context_.log.is_recording() && std::holds_alternative<OutputRequest>(request)) return;
@@ -173,7 +182,7 @@ void Checkpointer::refuse_checkpoint(const std::string& reason) {
   trigger_.record_attempt();
   has_attempted_in_barrier_ = is_in_barrier_;
   const WorkerLock lock(context_.mutex);
-  should_retry_at_commit_ = false;
+  should_retry_at_commit_ = should_retry_at_commit_ && has_child_process();
   end_protection(reason);
 }
 
@@ -195,7 +204,8 @@ std::optional<std::string> Checkpointer::find_temporary_obstacle(CheckpointKind 
 }
 
 // A handler of SIGTERM often sets a flag at which the program exits. Every process that restored
-// that flag would exit too.
+// that flag would exit too. A commit cannot omit its checkpoint, so the rank restarts and gets
+// the signal after that commit.
 bool Checkpointer::must_skip_checkpoint(CheckpointKind kind) {
   const unsigned count = get_termination_count();
   if (std::exchange(termination_count_, count) != count) {
@@ -205,6 +215,12 @@ bool Checkpointer::must_skip_checkpoint(CheckpointKind kind) {
   if (Clock::now() >= termination_deadline_) return false;
   if (kind == CheckpointKind::regular) return true;
   if (!std::exchange(has_awaited_shutdown_, true)) wait_for_node_shutdown();
+  const WorkerLock lock(context_.mutex);
+  if (context_.log.is_recording() && !get_unreplayable_reason() && is_termination_discardable()) {
+    context_.channel.send_replay_report(RestartRequested{});
+    unwrap_reply<Acknowledged>(context_.channel.receive_reply());
+    mark_terminations_visible();
+  }
   return false;
 }
 
@@ -298,8 +314,9 @@ SaveResult Checkpointer::write_checkpoint(CheckpointKind kind, const RegionMap& 
   }
   context_.recorder.record_checkpoint();
   origin.page_log_policy = policy;
-  SaveResult result =
-      save_image(file_.get_descriptor(), get_shared_range(), file_.get_image_options());
+  ImageOptions options = file_.get_image_options();
+  options.exclusive_mappings = get_exclusive_mappings();
+  SaveResult result = save_image(file_.get_descriptor(), get_shared_range(), options);
   if (result.kind != SaveResult::Kind::saved) return result;
   if (!has_committed_on_other_thread_)
     policy.set_checkpoint_cost(result.size_bytes + result.unchanged_size_bytes);

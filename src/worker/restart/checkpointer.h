@@ -35,7 +35,7 @@ class Checkpointer {
   // See CommitRequest. It precedes ViewRecorder::record_commit().
   std::string take_unreproducible_event();
   // Returns whether the commit needs a commit checkpoint.
-  bool begin_commit();
+  bool begin_commit(bool is_condition_wait);
   void prepare_commit(CommitRequest& request);
   void record_commit(const Committed& reply);
   // Each reply can have the node's request for a checkpoint, which it does not repeat.
@@ -65,6 +65,8 @@ class Checkpointer {
   void postpone_checkpoint(CheckpointKind kind, const std::string& obstacle);
   AddressRange get_shared_range() const;
   ThreadRule select_thread_rule();
+  // See must_skip_checkpoint().
+  bool may_be_exiting() const;
   // These require the mutex, and the first two suspended threads.
   SaveResult write_checkpoint(CheckpointKind kind, const RegionMap& regions, ReplayOrigin& origin);
   void exclude_view(const RegionMap& regions);

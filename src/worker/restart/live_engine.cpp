@@ -184,7 +184,7 @@ LoggedCommit LiveEngine::describe_commit(const CommitRequest& request) const {
 
 bool LiveEngine::begin_commit() {
   return run_locked([&](WorkerLock& lock) {
-    if (!checkpointer_.begin_commit()) return false;
+    if (!checkpointer_.begin_commit(is_awaiting_condition_)) return false;
     // The diffs travel while the checkpoint is written.
     tracking_time_ += measure_time([&] { stager_.flush_pages(lock); });
     context_.channel.send_requests();

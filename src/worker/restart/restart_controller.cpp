@@ -133,7 +133,12 @@ void RestartController::commit_interval(CommitRequest request) {
   if (has_call_log_) mark_commit();
   engine_->commit_interval(std::move(request));
   ++commit_count_;
-  if (live_engine_ != nullptr) return;
+  if (live_engine_ != nullptr) {
+    if (settings_.replay && std::exchange(settings_.replay->has_delayed_termination, false)) {
+      call_kernel(SYS_kill, get_real_process_id(), SIGTERM);
+    }
+    return;
+  }
   restart_count_ = recorded_restart_count_ = get_replayer().get_restart_count();
   report_progress();
   if (get_replayer().is_finished()) finish_replay();
@@ -243,6 +248,7 @@ void RestartController::finish_replay() {
     restart_count_ = reply.restart_count;
     if (!reply.has_file_lock) note_lost_output_lock();
     live_engine_ = &engine;
+    end_signal_deferral();
   } catch (const std::exception& error) {
     fail_replay(error.what());
   }

@@ -8,5 +8,4 @@ compile_program cc -O1 "$source_directory/program.c" -o program -pthread
 start_launcher 60 -- ./program "$mode"
 wait_for_launcher
 [ "$job_status" = 0 ] && grep -q '^RESULT done' output && finish_test 0 "PASS: the job finished"
-grep -q 'tdm_init_worker.*SIGSYS' output && finish_test 0 "PASS: tdm_init_worker refused, and named the cause"
 finish_test 1 "BUG: a healthy job ended with status $job_status"

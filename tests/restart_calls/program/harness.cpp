@@ -73,6 +73,7 @@ void start_replay(const std::string& message) {
   restore_call_state(all_records.first(committed_size), all_records.subspan(committed_size),
                      is_audit ? ReplayMode::detached : ReplayMode::attached);
   if (::faccessat(kDirectoryDescriptor, "lost_output_lock", F_OK, 0) == 0) note_lost_output_lock();
+  if (!is_audit && logged_hashes.empty()) end_signal_deferral();
 }
 
 void imitate_shared_file_system() {
@@ -192,7 +193,9 @@ void commit_interval(uint64_t state_hash) {
   }
   if (logged_hashes.back() != state_hash) exit_with_message(kDivergedStatus, "state_hash");
   logged_hashes.pop_back();
-  if (is_audit && logged_hashes.empty()) exit_with_message(0, "audit passed");
+  if (!logged_hashes.empty()) return;
+  if (is_audit) exit_with_message(0, "audit passed");
+  end_signal_deferral();
 }
 
 }  // namespace tidemark::test

@@ -1,0 +1,14 @@
+# One SIGTERM to a worker ended the job
+
+Findings: `k15_sigterm_flag_in_commit_checkpoint`, `k23_late_node_sigterm` and `sigterm_flag_with_sleeping_thread`, by the testers of the known
+bugs and of the restart fixes (models).
+
+- **Symptom.** "failed 9 times without completing a release or a barrier", or "exited with status 1".
+- **Cause.** The effects of the handler outlived its process: a commit checkpoint saved its flag, and its exit status counted as the program's error.
+- **Fix.** A handled `SIGTERM` from outside belongs to the process, not to the rank. Any exit after it without finalizing is a kill. Instead of a
+  commit checkpoint with its effect, the rank restarts, and gets the signal again after that commit.
+- **Failed attempt.** Without that second delivery, ranks that agree to stop after `SIGTERM` never stopped. They need a commit with the flag, so
+  the node delays one signal at most three times.
+- **Cost.** Such ranks restart three times before they stop, if each of their commits has a checkpoint.
+- **Tests.** The findings' scripts, `sigterm_flag_before_event` and `raised_sigterm_is_no_failure`.
+- **Open.** `sigterm_effect_outlives_worker`.
