@@ -282,6 +282,7 @@ contents at the last `fdatasync`, and requires the files of an undisturbed run.
 | `AThreadThatAwaitsSigsysPreventsTheFilter` became a third scenario of `AThreadSurvivesTheEndOfAWaitWithATemporarySignalMask`, and `sigwait_thread_before_init` accepts no refusal | No, but such a thread no longer prevents the filter | Yes. Both require success |
 | The harness of `restart_calls` calls `end_signal_deferral()` after its last replayed commit, as the worker does | No | Yes. No assertion has changed |
 | The import into `tests/findings` moved the namespaces, the cleanup and shared code out of the scripts | No | Yes. Their limits, timing and workloads are unchanged, and each showed its bug afterwards. The outer timeout is 300 s instead of 600 s |
+| `hung_etcd_member_is_never_replaced` no longer accepts a warning in place of a recovery | Yes. A warning is no fix | Stricter |
 
 ## Remaining gaps
 

@@ -19,6 +19,8 @@ enum class NetworkFault : uint8_t {
   connection_reset,
 };
 
+inline constexpr std::chrono::milliseconds kRestartableFailureTimeout{2000};
+
 struct MembershipOptions {
   Member self;
   JobLayout layout;

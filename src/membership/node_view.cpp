@@ -5,7 +5,6 @@
 namespace tidemark::membership {
 namespace {
 
-constexpr Duration kRestartableFailureTimeout = 2s;
 constexpr Duration kDefaultFailureTimeout = 30s;
 constexpr Duration kMaxSuspicionTimeout = 1s;
 constexpr uint32_t kMaxSmallJobNodeCount = 32;

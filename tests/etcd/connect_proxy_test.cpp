@@ -78,7 +78,11 @@ TEST_F(ConnectProxyTest, RefusesClientsWithoutItsPassword) {
 
 TEST_F(ConnectProxyTest, SilentConnectionsDoNotExcludeAClient) {
   std::list<transport::Socket> silent_sockets;
-  while (silent_sockets.size() < 200) silent_sockets.push_back(open_connection());
+  while (silent_sockets.size() < 200) {
+    // The listener reports a connection only after its first byte.
+    asio::write(silent_sockets.emplace_back(open_connection()), asio::buffer("C", 1));
+    io_context_.poll();
+  }
   EXPECT_THAT(send_request("CONNECT 127.0.0.2:9001", create_authorization_header()),
               HasSubstr(" 502 "));
 }

@@ -45,12 +45,16 @@ std::shared_ptr<MembershipStore> open_default_store(
         "--membership-directory",
         address.host));
   }
-  return start_managed_etcd({.node = node,
+  // A member does not use `scratch_directory`, which may have been purged when it starts.
+  ManagedEtcdOptions options{.node = node,
                              .addresses = job.addresses,
                              .key = get_job_key(job),
                              .first_port = get_first_etcd_port(job),
-                             .state_directory = scratch_directory,
-                             .network_address = find_node_network_address(job, node)});
+                             .network_address = find_node_network_address(job, node),
+                             .replica_count = job.replica_count};
+  if (job.failure_timeout_ms != 0)
+    options.failure_timeout = std::chrono::milliseconds(job.failure_timeout_ms);
+  return start_managed_etcd(options);
 }
 
 // Returns nothing if the node needs no marker. TMPDIR would not survive a reboot.

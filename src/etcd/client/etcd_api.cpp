@@ -61,8 +61,12 @@ MemberStatus read_member_status(EtcdClient& client) {
   const auto response =
       decode_message(wire__status_response__unpack, client.call_method("Maintenance/Status", ""));
   const Wire__Header& header = require_field(response->header);
-  return {std::to_string(header.cluster_id), response->leader_id == header.member_id,
-          response->is_learner != 0, response->applied_index, header.member_id};
+  return {std::to_string(header.cluster_id),
+          response->leader_id == header.member_id,
+          response->is_learner != 0,
+          response->applied_index,
+          header.member_id,
+          response->committed_index};
 }
 
 std::vector<ListedMember> list_members(EtcdClient& client) {

@@ -20,6 +20,7 @@ struct MemberStatus {
   bool is_learner = false;
   uint64_t applied_index = 0;
   uint64_t member_id = 0;
+  uint64_t committed_index = 0;
 };
 
 struct ListedMember {

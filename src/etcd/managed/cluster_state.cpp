@@ -1,5 +1,7 @@
 #include "etcd/managed/cluster_state.h"
 
+#include <utility>
+
 #include "etcd/client/crypto.h"
 
 namespace tidemark::etcd {
@@ -8,6 +10,7 @@ namespace {
 void replace_nonce(NodeStatus& status) {
   status.identity.nonce = create_nonce();
   status.has_complete_log = false;
+  status.had_complete_log = false;
 }
 
 }  // namespace
@@ -66,9 +69,26 @@ void ClusterState::announce_exit() {
   status_.is_exiting = true;
 }
 
-void ClusterState::record_probe(NodeId node, const Probe& probe) {
+void ClusterState::set_member_hung(bool is_hung) {
   const std::scoped_lock lock(mutex_);
-  if (probes_[node].start_time <= probe.start_time) probes_[node] = probe;
+  status_.is_member_hung = is_hung;
+}
+
+void ClusterState::record_probe(NodeId node, Probe probe) {
+  constexpr auto kUnlimitedSilence = std::chrono::steady_clock::duration::max();
+  const std::scoped_lock lock(mutex_);
+  Probe& latest = probes_[node];
+  if (latest.start_time > probe.start_time) return;
+  if (probe.identity) {
+    silence_start_times_.erase(node);
+  } else if (!probe.has_timed_out || latest.silence == kUnlimitedSilence) {
+    probe.silence = kUnlimitedSilence;
+  } else {
+    const auto start_time = silence_start_times_.try_emplace(node, probe.start_time).first->second;
+    // The present time would include a pause of this node.
+    probe.silence = probe.start_time + kExchangeTimeout - start_time;
+  }
+  latest = probe;
 }
 
 std::optional<Probe> ClusterState::get_probe(NodeId node) const {
@@ -81,8 +101,12 @@ void ClusterState::record_contact(const NodeStatus& status) {
   const std::scoped_lock lock(mutex_);
   const NodeId node = status.identity.node;
   if (node == status_.identity.node) return;
-  contacts_[node] = {status.identity, job_members_ && !contains_element(*job_members_, node),
-                     status.has_complete_log, status.job_version, status.live_evicted_members};
+  contacts_[node] = {status.identity,
+                     job_members_ && !contains_element(*job_members_, node),
+                     status.has_complete_log,
+                     status.job_version,
+                     status.live_evicted_members,
+                     status.is_member_hung};
   if (contacts_[node].is_outside_job &&
       contains_element(status_.view.get_identities(), status.identity)) {
     status_.live_evicted_members.insert(status.identity);
@@ -92,9 +116,9 @@ void ClusterState::record_contact(const NodeStatus& status) {
 std::vector<NodeId> ClusterState::find_complete_logs() const {
   const std::scoped_lock lock(mutex_);
   std::vector<NodeId> nodes;
-  if (status_.has_complete_log) nodes.push_back(status_.identity.node);
+  if (status_.has_complete_log && !status_.is_member_hung) nodes.push_back(status_.identity.node);
   for (const auto& [node, contact] : contacts_) {
-    if (contact.has_complete_log) nodes.push_back(node);
+    if (contact.has_complete_log && !contact.is_member_hung) nodes.push_back(node);
   }
   return nodes;
 }
@@ -108,9 +132,9 @@ void ClusterState::mark_log_complete(const NodeStatus& earlier_status) {
 
 void ClusterState::merge_announced_learner(uint64_t member_id) {
   const std::scoped_lock lock(mutex_);
-  if (!status_.view.has_learner(member_id)) return;
+  if (!status_.view.has_learner(member_id) || status_.announced_learner_id == member_id) return;
   status_.announced_learner_id = member_id;
-  status_.has_complete_log = false;
+  status_.had_complete_log = std::exchange(status_.has_complete_log, false);
 }
 
 bool ClusterState::record_pending_removal(const MemberIdentity& voter) {
@@ -127,7 +151,9 @@ std::set<NodeId> ClusterState::find_live_nodes(const ClusterView& view,
   for (const MemberIdentity& identity : view.get_identities()) {
     Contact contact{identity};
     if (identity.node == status_.identity.node) {
-      contact = {status_.identity, true};
+      contact = {.identity = status_.identity,
+                 .is_outside_job = true,
+                 .is_member_hung = status_.is_member_hung};
     } else if (contacts_.contains(identity.node)) {
       contact = contacts_.at(identity.node);
     }
@@ -138,12 +164,38 @@ std::set<NodeId> ClusterState::find_live_nodes(const ClusterView& view,
         contact.is_outside_job = true;
       }
     }
-    if (contact.identity == identity &&
+    if (contact.identity == identity && !contact.is_member_hung &&
         (contact.is_outside_job || contains_element(job_members, identity.node))) {
       nodes.insert(identity.node);
     }
   }
   return nodes;
+}
+
+void ClusterState::merge_quartet(const std::vector<MemberIdentity>& voters,
+                                 const QuartetStatus& quartet) {
+  const std::scoped_lock lock(mutex_);
+  if (status_.view.get_voters() != voters) return;
+  QuartetStatus& own = status_.quartet;
+  own.verified_voters.insert(quartet.verified_voters.begin(), quartet.verified_voters.end());
+  own.released_voters.insert(quartet.released_voters.begin(), quartet.released_voters.end());
+}
+
+void ClusterState::request_release(const std::vector<MemberIdentity>& voters, NodeId arbiter) {
+  const std::scoped_lock lock(mutex_);
+  if (status_.view.get_voters() == voters) status_.quartet.arbiter = {arbiter};
+}
+
+void ClusterState::grant_release(const NodeStatus& status) {
+  const std::scoped_lock lock(mutex_);
+  const std::vector<MemberIdentity> voters = status_.view.get_voters();
+  if (status.view.get_voters() != voters || !status_.quartet.released_voters.empty() ||
+      !contains_element(status.quartet.arbiter, status_.identity.node)) {
+    return;
+  }
+  for (const MemberIdentity& voter : voters) {
+    if (voter.node == status.identity.node) status_.quartet.released_voters.insert(voter);
+  }
 }
 
 void ClusterState::merge_view(const ClusterView& view) {
@@ -157,6 +209,7 @@ void ClusterState::merge_view(const ClusterView& view) {
       !contains_element(view.get_identities(), status_.identity)) {
     replace_nonce(status_);
   }
+  if (view.get_voters() != current.get_voters()) status_.quartet = {};
   status_.view = view;
   std::erase_if(status_.pending_removals, [&](const MemberIdentity& voter) {
     return !contains_element(view.get_voters(), voter);

@@ -38,6 +38,16 @@ struct ClusterView {
   bool has_learner(uint64_t member_id) const;
 };
 
+// See VoterQuartet. It refers to the voters of a view, and is cleared when they change.
+struct QuartetStatus {
+  // The voters that have applied this member list.
+  std::set<MemberIdentity> verified_voters;
+  // The voters that may have been removed, or restarted empty.
+  std::set<MemberIdentity> released_voters;
+  // The node that the sender asks to release the sender's lost voter, or none.
+  std::vector<NodeId> arbiter;
+};
+
 struct NodeStatus {
   // Of the node's running etcd process, or of its next one.
   MemberIdentity identity;
@@ -50,6 +60,8 @@ struct NodeStatus {
   bool has_complete_log = false;
   // The member ID of the latest learner whose promotion a leader has announced, or 0.
   uint64_t announced_learner_id = 0;
+  // The value of `has_complete_log` before that announcement.
+  bool had_complete_log = false;
   // The voters of `view` whose removal this node has requested. A request may take effect late.
   std::set<MemberIdentity> pending_removals;
   // The members whose nodes are outside the configuration of `job_version`, and have answered
@@ -58,16 +70,27 @@ struct NodeStatus {
   // The node is about to exit, and the cluster with it. A node without a view may belong to the
   // next run of the same command, and must not adopt this one.
   bool is_exiting = false;
+  // The node's etcd process does not answer. See MemberWatchdog.
+  bool is_member_hung = false;
+  QuartetStatus quartet;
 
   // The node has seen no sign of a cluster.
   bool is_fresh() const { return proposal.empty() && !view.is_known() && job_version == 0; }
 };
+
+inline constexpr std::chrono::milliseconds kExchangeTimeout{1000};
 
 // The outcome of an exchange that this node started.
 struct Probe {
   std::chrono::steady_clock::time_point start_time;
   // Nothing if the node did not answer.
   std::optional<MemberIdentity> identity;
+  bool is_member_hung = false;
+  // Whether the exchange failed by its timeout, and not by an error such as a refused connection.
+  bool has_timed_out = false;
+  // Set by ClusterState: the time for which all probes have failed. It is unlimited if one of them
+  // did not time out.
+  std::chrono::steady_clock::duration silence{};
 };
 
 // The status of this node. Thread-safe.
@@ -82,21 +105,22 @@ class ClusterState {
   void set_job_members(uint64_t version, std::vector<NodeId> members);
 
   void announce_exit();
+  void set_member_hung(bool is_hung);
 
   // Keeps the probe of `node` that started last.
-  void record_probe(NodeId node, const Probe& probe);
+  void record_probe(NodeId node, Probe probe);
   std::optional<Probe> get_probe(NodeId node) const;
 
   // Called for each status that another node sends.
   void record_contact(const NodeStatus& status);
-  // The nodes whose member in `view` is presumed to run: those in `job_members` that have reported
-  // no other identity, and the others if they have reported it since they left the job, to this
-  // node or to one of `job_members`. A report from an earlier configuration does not count, because
-  // its subject may have rejoined the job and failed since.
+  // The nodes whose member in `view` is presumed to run and not hung: those in `job_members` that
+  // have reported no other identity, and the others if they have reported it since they left the
+  // job, to this node or to one of `job_members`. A report from an earlier configuration does not
+  // count, because its subject may have rejoined the job and failed since.
   std::set<NodeId> find_live_nodes(const ClusterView& view,
                                    const std::vector<NodeId>& job_members) const;
 
-  // The nodes, including this one, whose latest status has `has_complete_log`.
+  // The nodes, including this one, whose latest status has `has_complete_log` and no hung member.
   std::vector<NodeId> find_complete_logs() const;
   // Has no effect if a promotion has been announced since `earlier_status`.
   void mark_log_complete(const NodeStatus& earlier_status);
@@ -105,6 +129,14 @@ class ClusterState {
   void merge_announced_learner(uint64_t member_id);
   // Adds `voter` to `pending_removals`. Returns false, without effect, if the view is a voter pair.
   bool record_pending_removal(const MemberIdentity& voter);
+
+  // These have no effect unless `voters` are those of the view.
+  // Adds the sets of `quartet` to this node's.
+  void merge_quartet(const std::vector<MemberIdentity>& voters, const QuartetStatus& quartet);
+  void request_release(const std::vector<MemberIdentity>& voters, NodeId arbiter);
+  // Releases the voter of the node that has sent `status`, if it asks this node and no other voter
+  // is released.
+  void grant_release(const NodeStatus& status);
 
   // Adopts `view` if it is the first, or a newer one of the same cluster. If it removes this node's
   // member, the identity is renewed in the same step, so that no leader adds the old one again.
@@ -127,6 +159,7 @@ class ClusterState {
     bool has_complete_log = false;
     uint64_t job_version = 0;
     std::set<MemberIdentity> live_evicted_members;
+    bool is_member_hung = false;
   };
 
   mutable std::mutex mutex_;
@@ -135,6 +168,8 @@ class ClusterState {
   std::optional<std::vector<NodeId>> job_members_;
   std::map<NodeId, Contact> contacts_;
   std::map<NodeId, Probe> probes_;
+  // The start of the first of each node's current series of failed probes.
+  std::map<NodeId, std::chrono::steady_clock::time_point> silence_start_times_;
 };
 
 template <class Element>

@@ -5,6 +5,7 @@
 #include <asio/post.hpp>
 #include <asio/steady_timer.hpp>
 #include <future>
+#include <list>
 #include <nlohmann/json.hpp>
 #include <random>
 #include <thread>
@@ -17,9 +18,11 @@ namespace tidemark::etcd {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberIdentity, node, nonce)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterMember, identity, id, is_learner)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterView, cluster_id, raft_index, members)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(QuartetStatus, verified_voters, released_voters, arbiter)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeStatus, identity, proposal, view, job_version,
-                                   has_complete_log, announced_learner_id, pending_removals,
-                                   live_evicted_members, is_exiting)
+                                   has_complete_log, announced_learner_id, had_complete_log,
+                                   pending_removals, live_evicted_members, is_exiting,
+                                   is_member_hung, quartet)
 
 namespace {
 
@@ -31,7 +34,6 @@ using transport::TlsSocket;
 
 constexpr size_t kMaxAcceptedCount = 128;
 constexpr size_t kBatchSize = 256;
-constexpr milliseconds kExchangeTimeout{1000};
 // The interval doubles while the view does not change.
 constexpr milliseconds kMinGossipInterval{50};
 constexpr milliseconds kMaxGossipIntervalWithoutView{500};
@@ -92,19 +94,29 @@ struct Discovery::Implementation {
     state.record_contact(status);
     if (!status.is_exiting || state.get_status().view.is_known()) state.merge_view(status.view);
     state.merge_announced_learner(status.announced_learner_id);
+    state.merge_quartet(status.view.get_voters(), status.quartet);
+    state.grant_release(status);
     state.merge_proposal(status.proposal);
     if (state.get_status().view.raft_index != gossiped_raft_index) accelerate_gossip();
     return status;
   }
 
   void serve_connection(Socket connection) {
-    if (accepted_count == kMaxAcceptedCount) return;
-    ++accepted_count;
+    if (accepted_sockets.size() == kMaxAcceptedCount) {
+      // A peer without the key gets no answer, so its connections exclude no node.
+      const auto victim = std::ranges::find_if(
+          accepted_sockets, [](const auto& socket) { return !socket->has_answered(); });
+      if (victim == accepted_sockets.end()) return;
+      asio::error_code ignored_error;
+      (*victim)->get_socket().close(ignored_error);
+      accepted_sockets.erase(victim);
+    }
     const auto socket =
         std::make_shared<TlsSocket>(std::move(connection), tls_context, TlsRole::server);
+    accepted_sockets.push_back(socket);
     receive_message_until(socket, steady_clock::now() + kExchangeTimeout,
                           [this, socket](const auto& request) {
-                            --accepted_count;
+                            accepted_sockets.remove(socket);
                             if (request && merge_status(*request))
                               socket->send_message(encode_status());
                           });
@@ -123,7 +135,10 @@ struct Discovery::Implementation {
       }
       if (status && status->identity.node != node) status.reset();
       state.record_probe(node,
-                         {start_time, status ? std::optional(status->identity) : std::nullopt});
+                         {.start_time = start_time,
+                          .identity = status ? std::optional(status->identity) : std::nullopt,
+                          .is_member_hung = status && status->is_member_hung,
+                          .has_timed_out = steady_clock::now() - start_time >= kExchangeTimeout});
       on_status(status);
     };
     const auto on_connect = [=, this](std::optional<Socket> connection) {
@@ -211,11 +226,12 @@ struct Discovery::Implementation {
   const ClusterLayout& layout;
   const transport::TlsContext tls_context;
   ClusterState& state;
-  size_t accepted_count = 0;
   uint64_t gossiped_raft_index = 0;
   milliseconds gossip_interval = kMinGossipInterval;
   std::map<NodeId, std::chrono::steady_clock::time_point> poll_times;
   asio::io_context io_context;
+  // The connections whose request has not arrived, oldest first.
+  std::list<std::shared_ptr<TlsSocket>> accepted_sockets;
   HostConnector connector{io_context};
   ConnectProxy proxy{io_context, layout, std::bind_front(&Implementation::connect_to_member, this)};
   asio::steady_timer gossip_timer{io_context};

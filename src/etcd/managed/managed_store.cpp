@@ -10,8 +10,10 @@
 #include "etcd/managed/bootstrap.h"
 #include "etcd/managed/member_process.h"
 #include "etcd/managed/member_replacement.h"
+#include "etcd/managed/member_watchdog.h"
 #include "etcd/managed/redundancy.h"
 #include "etcd/managed/voter_pair.h"
+#include "etcd/managed/voter_quartet.h"
 
 namespace tidemark {
 namespace etcd {
@@ -61,6 +63,7 @@ class ManagedStore final : public MembershipStore {
       : layout_(options),
         member_layout_(layout_.create_member_layout()),
         member_options_(std::move(member_options)),
+        failure_timeout_(options.failure_timeout),
         certificates_(options.key, layout_.get_host(options.node)),
         state_(options.node),
         discovery_(layout_, options.key, state_) {
@@ -69,11 +72,18 @@ class ManagedStore final : public MembershipStore {
   }
 
   std::optional<StoredValue> read_value() override {
-    return call_store([](EtcdStore& store) { return store.read_value(); });
+    return call_store([&](EtcdStore& store) {
+      std::optional<StoredValue> stored = store.read_value();
+      if (stored) replicate_commit_index(store, stored->version);
+      return stored;
+    });
   }
   bool compare_and_swap(uint64_t expected_version, const std::string& value) override {
-    return call_store(
-        [&](EtcdStore& store) { return store.compare_and_swap(expected_version, value); });
+    return call_store([&](EtcdStore& store) {
+      const bool is_swapped = store.compare_and_swap(expected_version, value);
+      if (is_swapped) replicate_commit_index(store, expected_version + 1);
+      return is_swapped;
+    });
   }
   void verify_storage() override {
     {
@@ -82,7 +92,9 @@ class ManagedStore final : public MembershipStore {
         throw StoreUnavailable("its etcd member cannot run: " + member_failure_);
       }
     }
-    const std::vector<NodeId> nodes = state_.get_status().view.get_nodes();
+    const NodeStatus status = state_.get_status();
+    if (status.is_member_hung) throw StoreUnavailable("its etcd member does not answer");
+    const std::vector<NodeId> nodes = status.view.get_nodes();
     const bool has_local_member = std::any_of(nodes.begin(), nodes.end(), [&](NodeId node) {
       return layout_.get_host(node) == layout_.get_host(layout_.get_self());
     });
@@ -97,7 +109,12 @@ class ManagedStore final : public MembershipStore {
     std::vector<NodeId> nodes;
     nodes.reserve(members.size());
     for (const Member& member : members) nodes.push_back(member.node);
-    const ClusterView view = state_.get_status().view;
+    const NodeStatus status = state_.get_status();
+    const ClusterView& view = status.view;
+    const bool is_verifying_quartet = layout_.has_voter_quartet() &&
+                                      view.get_voters().size() == kQuartetVoterCount &&
+                                      (status.quartet.verified_voters.size() < kQuartetVoterCount ||
+                                       !status.quartet.released_voters.empty());
     const std::set<NodeId> live_nodes = state_.find_live_nodes(view, nodes);
     const std::vector<NodeId> complete_logs = state_.find_complete_logs();
     const bool is_restoring =
@@ -105,7 +122,7 @@ class ManagedStore final : public MembershipStore {
             ? count_hosts(layout_, complete_logs) < layout_.get_target_voter_count()
             : can_restore_redundancy(layout_, view, live_nodes, nodes) ||
                   is_forming_voter_pair(view, live_nodes, complete_logs);
-    if (!is_restoring) return false;
+    if (!is_restoring && !is_verifying_quartet) return false;
     discovery_.poll_nodes(view.get_nodes(), kUrgentInterval);
     discovery_.accelerate_gossip();
     return true;
@@ -122,6 +139,13 @@ class ManagedStore final : public MembershipStore {
       discovery_.accelerate_gossip();
       throw;
     }
+  }
+
+  // Makes a quorum learn that `version` is committed, by a write without effect. See VoterPair.
+  void replicate_commit_index(EtcdStore& store, uint64_t version) {
+    if (version <= std::max(replicated_version_, state_.get_status().job_version)) return;
+    store.verify_storage();
+    replicated_version_ = version;
   }
 
   EtcdCredentials get_credentials() const {
@@ -158,8 +182,11 @@ class ManagedStore final : public MembershipStore {
   // The member is a child of this thread, which lasts as long as the store.
   void supervise_member(const std::stop_token& token) {
     Bootstrap bootstrap(layout_, state_, discovery_);
-    MemberReplacement replacement(member_layout_, get_credentials(), state_, discovery_);
+    MemberReplacement replacement(member_layout_, get_credentials(), state_, discovery_,
+                                  failure_timeout_);
+    MemberWatchdog watchdog(member_layout_, get_credentials(), state_);
     VoterPair pair(member_layout_, get_credentials(), state_, discovery_);
+    VoterQuartet quartet(member_layout_, get_credentials(), state_, discovery_);
     std::unique_ptr<MemberProcess> member;
     std::condition_variable_any stop_requested;
     while (!token.stop_requested()) {
@@ -169,11 +196,16 @@ class ManagedStore final : public MembershipStore {
         const std::scoped_lock lock(mutex_);
         waiting_reason_ = reason;
       }
-      if (!update_member(member, pair)) {
+      const bool has_failed = !update_member(member, pair, quartet);
+      member ? watchdog.check_member(member_identity_) : watchdog.reset_checks();
+      if (has_failed) {
         interval = kRestartDelay;
       } else {
         try {
-          if (member) pair.verify_log();
+          if (member) {
+            pair.verify_log();
+            quartet.verify_member();
+          }
           const bool is_urgent = member && replacement.advance_replacement();
           if (!is_urgent && state_.get_status().view.is_known()) interval = kIdleInterval;
         } catch (const std::exception& error) {
@@ -186,7 +218,7 @@ class ManagedStore final : public MembershipStore {
   }
 
   // Returns the options of the member that this node is to run, or nothing.
-  std::optional<MemberOptions> plan_member(VoterPair& pair) const {
+  std::optional<MemberOptions> plan_member(VoterPair& pair, VoterQuartet& quartet) const {
     const NodeStatus status = state_.get_status();
     MemberOptions options = member_options_;
     options.proxy_url = discovery_.get_proxy_url();
@@ -197,14 +229,17 @@ class ManagedStore final : public MembershipStore {
                                ? contains_element(status.view.get_identities(), status.identity)
                                : options.is_initial_member;
     if (is_listed) return options;
+    if (auto restart = quartet.plan_restart(options)) return restart;
     return pair.plan_restart(options);
   }
 
   // Runs `member` exactly while the cluster lists its identity. Returns false if it failed.
-  bool update_member(std::unique_ptr<MemberProcess>& member, VoterPair& pair) {
+  bool update_member(std::unique_ptr<MemberProcess>& member, VoterPair& pair,
+                     VoterQuartet& quartet) {
     // The list of a voter pair never changes.
     const bool is_permanent = member && layout_.has_voter_pair();
-    const std::optional<MemberOptions> options = is_permanent ? std::nullopt : plan_member(pair);
+    const std::optional<MemberOptions> options =
+        is_permanent ? std::nullopt : plan_member(pair, quartet);
     const bool is_listed =
         is_permanent || (options && (!member || options->identity == member_identity_));
 
@@ -223,6 +258,7 @@ class ManagedStore final : public MembershipStore {
         }
       }
       if (is_listed) failure = member->poll_exit_reason();
+      if (is_listed && !failure && pair.can_restart_hung_member()) failure = "etcd did not answer";
     } catch (const std::exception& error) {
       failure = error.what();
     }
@@ -247,6 +283,7 @@ class ManagedStore final : public MembershipStore {
   const ClusterLayout layout_;
   const ClusterLayout member_layout_;
   const MemberOptions member_options_;
+  const milliseconds failure_timeout_;
   const JobCertificates certificates_;
   ClusterState state_;
   Discovery discovery_;
@@ -254,6 +291,7 @@ class ManagedStore final : public MembershipStore {
   MemberIdentity member_identity_;
   // Used by the calling thread only.
   std::unique_ptr<EtcdStore> store_;
+  uint64_t replicated_version_ = 0;
   // Protects the four members that follow it.
   std::mutex mutex_;
   std::string waiting_reason_;

@@ -18,11 +18,13 @@ constexpr size_t kCandidateSampleSize = 4;
 
 MemberReplacement::MemberReplacement(const ClusterLayout& layout,
                                      const EtcdCredentials& credentials, ClusterState& state,
-                                     Discovery& discovery)
+                                     Discovery& discovery,
+                                     std::chrono::milliseconds failure_timeout)
     : layout_(layout),
       credentials_(credentials),
       state_(state),
       discovery_(discovery),
+      failure_timeout_(failure_timeout),
       client_(get_member_client_options(layout, layout.get_self(), credentials)) {}
 
 std::optional<ClusterView> MemberReplacement::read_leader_view() {
@@ -67,11 +69,12 @@ std::vector<ClusterMember> MemberReplacement::find_live_members(const ClusterVie
     if (!probe || first_poll == first_poll_times_.end() || probe->start_time < first_poll->second) {
       probe = Probe{.identity = member.identity};
     }
-    if (probe->identity == member.identity) {
+    if (probe->identity == member.identity && !probe->is_member_hung) {
       answering_members.push_back(member);
       live_members.push_back(member);
     } else if (!probe->identity &&
-               (!job_members || contains_element(*job_members, member.identity.node))) {
+               (!job_members || contains_element(*job_members, member.identity.node) ||
+                probe->silence < failure_timeout_)) {
       live_members.push_back(member);
     }
   }
@@ -100,6 +103,11 @@ bool MemberReplacement::advance_replacement() {
       lost_voter = member;
     }
   }
+  const std::set<MemberIdentity> released_voters = state_.get_status().quartet.released_voters;
+  for (const ClusterMember& member : view->members) {
+    if (!lost_voter && released_voters.contains(member.identity)) lost_voter = member;
+  }
+  if (lost_voter && !announce_removal(*view, *lost_voter)) return true;
   const size_t voter_count = view->members.size() - (learner ? 1 : 0);
 
   // A removal leaves two voters or more, so one host never has a quorum. Bootstrap relies on it.
@@ -143,7 +151,7 @@ std::optional<MemberIdentity> MemberReplacement::find_candidate(
         discovery_.exchange_statuses(sample_nodes(*candidates, kCandidateSampleSize));
     std::vector<NodeId> answering_nodes;
     for (const auto& [node, status] : statuses) {
-      if (status.view.cluster_id == state_.get_status().view.cluster_id) {
+      if (!status.is_member_hung && status.view.cluster_id == state_.get_status().view.cluster_id) {
         answering_nodes.push_back(node);
       }
     }
@@ -153,7 +161,7 @@ std::optional<MemberIdentity> MemberReplacement::find_candidate(
 }
 
 bool MemberReplacement::announce_promotion(const ClusterView& view, const ClusterMember& learner) {
-  // A voter pair cannot be restored between the announcement and the promotion. This request throws
+  // After the announcement, the restart of a voter needs the learner too. This request throws
   // until the learner has caught up, which keeps that interval short. A removed member of the same
   // node may still answer on the learner's port.
   EtcdClient learner_client(
@@ -167,6 +175,21 @@ bool MemberReplacement::announce_promotion(const ClusterView& view, const Cluste
   std::erase_if(statuses,
                 [&](const auto& entry) { return entry.second.announced_learner_id != learner.id; });
   return statuses.size() == view.members.size();
+}
+
+bool MemberReplacement::announce_removal(const ClusterView& view, const ClusterMember& voter) {
+  const std::vector<MemberIdentity> voters = view.get_voters();
+  if (!layout_.has_voter_quartet() || voters.size() != kQuartetVoterCount) return true;
+  // This request throws if a second voter has failed, whose node may be the only one to return.
+  read_key(client_, "/");
+  state_.merge_quartet(voters, {.released_voters = {voter.identity}});
+  std::vector<NodeId> nodes = view.get_nodes();
+  std::erase(nodes, voter.identity.node);
+  StatusMap statuses = discovery_.exchange_statuses(nodes);
+  std::erase_if(statuses, [&](const auto& entry) {
+    return !entry.second.quartet.released_voters.contains(voter.identity);
+  });
+  return statuses.size() == nodes.size();
 }
 
 void MemberReplacement::advance_learner(const ClusterView& view, const ClusterMember& learner,

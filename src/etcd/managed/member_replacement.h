@@ -12,13 +12,16 @@ namespace tidemark::etcd {
 // Acts while this node's member is etcd's leader: publishes the view, and restores the number of
 // voters one change at a time, in the order remove, add learner, promote.
 //
-// A member is lost if its node reports another identity, or neither answers nor belongs to the job,
-// or is the only one of four voters that does not answer.
+// A member is lost if its node reports another identity or a hung member, or is the only one of
+// four voters that does not answer. It is also lost if its node is outside the job, and refuses
+// connections or has been silent for the failure timeout. A node that has withdrawn for shorter
+// pauses therefore keeps its vote.
 class MemberReplacement {
  public:
   // The references outlive this object.
   MemberReplacement(const ClusterLayout& layout, const EtcdCredentials& credentials,
-                    ClusterState& state, Discovery& discovery);
+                    ClusterState& state, Discovery& discovery,
+                    std::chrono::milliseconds failure_timeout);
 
   // Called repeatedly while the member runs. Blocks. Returns whether the next call is urgent.
   // Throws std::exception if the member does not answer or refuses a change.
@@ -35,6 +38,8 @@ class MemberReplacement {
   std::optional<MemberIdentity> find_candidate(const std::vector<ClusterMember>& members);
   // Returns whether the nodes of all members have confirmed the announcement. See VoterPair.
   bool announce_promotion(const ClusterView& view, const ClusterMember& learner);
+  // Returns whether the removal of `voter` may be requested. See VoterQuartet.
+  bool announce_removal(const ClusterView& view, const ClusterMember& voter);
   void advance_learner(const ClusterView& view, const ClusterMember& learner, bool is_lost);
   void remove_member(const ClusterMember& member);
 
@@ -42,6 +47,7 @@ class MemberReplacement {
   const EtcdCredentials credentials_;
   ClusterState& state_;
   Discovery& discovery_;
+  const std::chrono::milliseconds failure_timeout_;
   EtcdClient client_;
   // By member ID, when this node first polled it. Earlier probes say nothing about the member.
   std::map<uint64_t, std::chrono::steady_clock::time_point> first_poll_times_;

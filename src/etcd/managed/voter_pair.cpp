@@ -22,6 +22,19 @@ void check_removed_loopback_members(const ClusterLayout& layout, const ClusterVi
 
 }  // namespace
 
+std::vector<MemberIdentity> list_members_for_restart(const ClusterLayout& layout,
+                                                     const EtcdCredentials& credentials,
+                                                     const ClusterView& view, NodeId survivor) {
+  check_removed_loopback_members(layout, view);
+  // etcd requires the survivor's list, whose learner may be more recent than the view.
+  EtcdClient client(get_member_client_options(layout, survivor, credentials));
+  std::vector<MemberIdentity> members;
+  for (const ListedMember& member : list_members(client)) {
+    members.push_back(layout.parse_peer_url(member.peer_url));
+  }
+  return members;
+}
+
 VoterPair::VoterPair(const ClusterLayout& member_layout, const EtcdCredentials& credentials,
                      ClusterState& state, Discovery& discovery)
     : layout_(member_layout),
@@ -43,28 +56,41 @@ std::optional<MemberOptions> VoterPair::plan_restart_in_reduced_cluster(MemberOp
   options.identity = voters[own_index];
   if (options.identity.node != layout_.get_self()) return std::nullopt;
   options.is_initial_member = false;
-  options.members.clear();
   try {
     // The survivor's status must be produced after the lost process has ended.
     check_member_ports(layout_);
     const StatusMap statuses = discovery_.exchange_statuses({survivor.node});
     if (statuses.empty()) return std::nullopt;
     const NodeStatus& status = statuses.at(survivor.node);
-    if (!status.has_complete_log || status.identity != survivor ||
-        status.view.get_voters() != voters) {
+    if (status.identity != survivor || status.view.get_voters() != voters ||
+        !(status.has_complete_log || (status.had_complete_log && is_promotion_unknown(status)))) {
       return std::nullopt;
     }
-    check_removed_loopback_members(layout_, status.view);
-    // etcd requires the survivor's list, whose learner may be more recent than the view.
-    EtcdClient client(get_member_client_options(layout_, survivor.node, credentials_));
-    for (const ListedMember& member : list_members(client)) {
-      options.members.push_back(layout_.parse_peer_url(member.peer_url));
-    }
+    options.members = list_members_for_restart(layout_, credentials_, status.view, survivor.node);
   } catch (const std::exception&) {
     return std::nullopt;
   }
   state_.adopt_identity(options.identity);
   return options;
+}
+
+bool VoterPair::is_promotion_unknown(const NodeStatus& status) const {
+  const auto is_announced_learner = [&](const auto& member) {
+    return member.is_learner && member.id == status.announced_learner_id;
+  };
+  const auto learner = std::ranges::find_if(status.view.members, is_announced_learner);
+  if (learner == status.view.members.end()) return false;
+  EtcdClient survivor_client(
+      get_member_client_options(layout_, status.identity.node, credentials_));
+  EtcdClient learner_client(
+      get_member_client_options(layout_, learner->identity.node, credentials_));
+  for (EtcdClient* client : {&survivor_client, &learner_client}) {
+    const MemberStatus member_status = read_member_status(*client);
+    if (member_status.applied_index < member_status.committed_index) return false;
+  }
+  const MemberStatus learner_status = read_member_status(learner_client);
+  return learner_status.is_learner && learner_status.member_id == learner->id &&
+         std::ranges::any_of(list_members(survivor_client), is_announced_learner);
 }
 
 std::optional<MemberOptions> VoterPair::plan_restart_on_two_hosts(MemberOptions options) {
@@ -77,10 +103,7 @@ std::optional<MemberOptions> VoterPair::plan_restart_on_two_hosts(MemberOptions 
     return std::nullopt;
   }
 
-  std::vector<NodeId> nodes = layout_.get_nodes();
-  std::erase_if(nodes, [&](NodeId node) {
-    return layout_.get_host(node) == layout_.get_host(layout_.get_self());
-  });
+  const std::vector<NodeId> nodes = list_nodes_of_other_hosts(layout_.get_nodes());
   for (const auto& [node, status] : discovery_.exchange_statuses(nodes)) {
     options.members = status.view.is_known() ? status.view.get_identities() : status.proposal;
     // An initial member that has just received the proposal starts under its own identity.
@@ -97,6 +120,25 @@ std::optional<MemberOptions> VoterPair::plan_restart_on_two_hosts(MemberOptions 
     return options;
   }
   return std::nullopt;
+}
+
+std::vector<NodeId> VoterPair::list_nodes_of_other_hosts(std::vector<NodeId> nodes) const {
+  std::erase_if(nodes, [&](NodeId node) {
+    return layout_.get_host(node) == layout_.get_host(layout_.get_self());
+  });
+  return nodes;
+}
+
+bool VoterPair::can_restart_hung_member() {
+  const NodeStatus own_status = state_.get_status();
+  const std::vector<MemberIdentity> voters = own_status.view.get_voters();
+  if (!own_status.is_member_hung || voters.size() != kPairVoterCount) return false;
+  const StatusMap statuses = discovery_.exchange_statuses(list_nodes_of_other_hosts(
+      layout_.has_voter_pair() ? layout_.get_nodes() : own_status.view.get_nodes()));
+  return std::ranges::any_of(statuses, [&](const auto& entry) {
+    const NodeStatus& status = entry.second;
+    return status.has_complete_log && !status.is_member_hung && status.view.get_voters() == voters;
+  });
 }
 
 bool VoterPair::is_in_every_quorum(const NodeStatus& status) {

@@ -8,6 +8,12 @@
 
 namespace tidemark::etcd {
 
+// Returns the member list with which an empty process takes the identity of a lost voter of `view`.
+// Blocks. Throws std::exception if `survivor` does not answer, or a removed member may reach it.
+std::vector<MemberIdentity> list_members_for_restart(const ClusterLayout& layout,
+                                                     const EtcdCredentials& credentials,
+                                                     const ClusterView& view, NodeId survivor);
+
 // Restores a lost member of a cluster of two voters, which has no quorum to change its member list.
 //
 // The quorum of two voters is both, so the survivor holds every committed entry. Any node of the
@@ -19,6 +25,11 @@ namespace tidemark::etcd {
 // A job on more hosts has two voters while only two hosts are usable. There, only the lost member's
 // own node restarts it. MemberReplacement clears `has_complete_log` before it adds a third voter,
 // and Discovery keeps removed members from connecting to the empty process.
+//
+// If a voter is lost after that, it is restored once the survivor and the learner both show that
+// they know of no promotion. The lost voter may still have committed a swap with the learner alone,
+// but no node has used it: ManagedStore returns a new version only after a further write, whose
+// replication tells a second member of everything committed before it.
 class VoterPair {
  public:
   // `member_layout` is from ClusterLayout::create_member_layout(). The references outlive this
@@ -32,11 +43,18 @@ class VoterPair {
   // Called while this node runs a member. Sets `has_complete_log` when that is one of two voters
   // and has caught up. Blocks. Throws StoreUnavailable until then.
   void verify_log();
+  // Returns whether plan_restart() could restore this node's member if it ended now. Two nodes
+  // never both get true, because each has set `is_member_hung` before it asks the other. Blocks.
+  bool can_restart_hung_member();
 
  private:
   // Returns whether every quorum contains this node's member until a promotion is announced.
   // Blocks.
   bool is_in_every_quorum(const NodeStatus& status);
+  // Returns whether the survivor, whose node has reported `status`, and its announced learner both
+  // know of no promotion. Blocks. Throws StoreUnavailable.
+  bool is_promotion_unknown(const NodeStatus& status) const;
+  std::vector<NodeId> list_nodes_of_other_hosts(std::vector<NodeId> nodes) const;
   std::optional<MemberOptions> plan_restart_on_two_hosts(MemberOptions options);
   std::optional<MemberOptions> plan_restart_in_reduced_cluster(MemberOptions options);
 

@@ -28,7 +28,6 @@ if not cluster.wait_for_steps(60, 40) or not list_etcd_pids(1) or not list_etcd_
 send_signal(list_etcd_pids(1), signal.SIGKILL if IS_CONTROL else signal.SIGSTOP)
 time.sleep(45)
 print(cluster.get_status(0, is_json=False))
-has_warning = bool(cluster.get_status(0).get("store_fault"))
 cluster.kill_node(2)
 time.sleep(1)
 has_progress = cluster.wait_for_steps(10, 60)
@@ -39,12 +38,10 @@ print(
 )
 if has_progress:
     exit_with_verdict(0, "the job survived the crash")
-if has_warning:
-    exit_with_verdict(0, "the job had warned that its store was impaired")
 exit_with_verdict(
     1,
     (
-        "the hung member was neither replaced nor reported in 45 s, and one crash then stopped the"
+        "the hung member was not replaced in 45 s, and one crash then stopped the"
         " job for over 60 s"
     ),
 )
