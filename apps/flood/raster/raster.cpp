@@ -156,6 +156,8 @@ void write_geotiff(const std::string& path, const Raster& raster) {
   GDALDatasetUniquePtr dataset(GetGDALDriverManager()->GetDriverByName("GTiff")->Create(
       path.c_str(), width, height, 1, GDT_Float32, const_cast<char**>(options.data())));
   require(dataset != nullptr, "cannot create '{}': {}", path, CPLGetLastErrorMsg());
+  // Create() opens the file that it replaces, and sets an error if that one is incomplete.
+  CPLErrorReset();
   std::array<double, 6> transform{geometry.west,        geometry.cell_width, 0, geometry.north, 0,
                                   -geometry.cell_height};
   dataset->SetGeoTransform(transform.data());
