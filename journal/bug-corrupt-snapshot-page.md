@@ -16,6 +16,10 @@ The members verify all pages before the selection. The parts are first divided a
 verified once, in parallel; all members are then asked for what remains. A skipped generation never counts as the
 complete one that the next snapshot keeps.
 
+That rule first went by the job's ID, which a rerun of one `tidemark node` line repeats, so the rerun kept the corrupt generation and
+removed the intact one (`rerun_keeps_corrupt_generation`, by a tester of the operator's tools, a model). A newer generation with that ID
+that existed at the node's start now counts only if its pages verify.
+
 ## Cost
 
 A resume reads each page twice, and once more for each failure during it.

@@ -15,6 +15,9 @@ A job that wrote to another directory began a new lineage, without a reference t
 Its manifests name the newest manifest of the source directory in `predecessor_checksum`. A lineage whose newest manifest
 is named so does not count as another job's.
 
+The writer's own check first kept the old rule, so each snapshot of the job that resumed there failed
+(`snapshots_fail_after_copy_back`, by another such tester). Both checks now use `find_final_lineages`.
+
 ## Cost
 
 8 bytes per message of a resumed job. The directory needs the last manifest of each intermediate lineage.

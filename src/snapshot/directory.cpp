@@ -28,21 +28,27 @@ std::vector<SnapshotFileName> list_manifests(const std::filesystem::path& direct
   return manifests;
 }
 
-void check_single_lineage(const std::filesystem::path& directory,
-                          const std::map<std::string, std::string>& manifest_texts) {
-  // By lineage.
+std::map<uint64_t, SnapshotFileName> find_final_lineages(const ManifestMap& manifests) {
   std::map<uint64_t, SnapshotFileName> newest_names;
   std::set<uint64_t> predecessor_checksums;
-  for (const auto& [name, text] : manifest_texts) {
-    const Manifest manifest = parse_manifest(directory / name, text);
-    SnapshotFileName& newest_name = newest_names[manifest.lineage_id];
-    newest_name = std::max(newest_name, parse_file_name(name).value());
+  for (const auto& [name, manifest] : manifests) {
+    newest_names.try_emplace(manifest.lineage_id, name);
     predecessor_checksums.insert(manifest.predecessor_checksum);
   }
+  std::erase_if(newest_names,
+                [&](const auto& entry) { return predecessor_checksums.contains(entry.second.id); });
+  return newest_names;
+}
+
+void check_single_lineage(const std::filesystem::path& directory,
+                          const std::map<std::string, std::string>& manifest_texts) {
+  ManifestMap manifests;
+  for (const auto& [name, text] : manifest_texts) {
+    manifests[parse_file_name(name).value()] = parse_manifest(directory / name, text);
+  }
   std::vector<std::string> paths;
-  for (const auto& [lineage_id, name] : newest_names) {
-    if (!predecessor_checksums.contains(name.id))
-      paths.push_back(directory / format_file_name(name));
+  for (const auto& [lineage_id, name] : find_final_lineages(manifests)) {
+    paths.push_back(directory / format_file_name(name));
   }
   if (paths.size() < 2) return;
   throw std::runtime_error(fmt::format(

@@ -14,6 +14,10 @@ std::set<SnapshotFileName> list_files(const std::filesystem::path& directory);
 // The highest barrier first. Empty if the directory does not exist.
 std::vector<SnapshotFileName> list_manifests(const std::filesystem::path& directory);
 
+// The highest barrier first.
+using ManifestMap = std::map<SnapshotFileName, Manifest, std::greater<>>;
+// The lineages that no other one continues, with their newest manifests.
+std::map<uint64_t, SnapshotFileName> find_final_lineages(const ManifestMap& manifests);
 // Throws if the manifests stem from jobs of which neither continues the other. The texts are by
 // file name, and `directory` is for the message.
 void check_single_lineage(const std::filesystem::path& directory,

@@ -51,10 +51,11 @@ void remove_unpublished_files(const OwnedDirectory& directory,
 void add_generation(Inventory& inventory, const OwnedDirectory& directory,
                     const SnapshotFileName& name) {
   const Manifest manifest = decode_manifest(read_manifest_text(directory.path, name));
-  // The resume has skipped this generation, perhaps for a corrupt page.
-  if (directory.inherited && name.barrier_count > directory.inherited->barrier_count &&
-      manifest.job_id != directory.job_id) {
-    return;
+  if (directory.inherited && name.barrier_count > directory.inherited->barrier_count) {
+    // The resume has skipped this generation, perhaps for a corrupt page.
+    if (manifest.job_id != directory.job_id) return;
+    // An earlier run of the same command line has the same job_id.
+    if (directory.initial_files.contains(name)) Generation(directory.path, name).verify_pages();
   }
   std::vector<std::string>& part_names = inventory.generations[format_file_name(name)];
   for (const PartDescription& part : manifest.parts) {
@@ -72,9 +73,22 @@ void add_generation(Inventory& inventory, const OwnedDirectory& directory,
 }  // namespace
 
 void OwnedDirectory::check_no_other_job() const {
+  ManifestMap manifests;
   for (const SnapshotFileName& name : list_manifests(path)) {
     try {
-      const Manifest manifest = decode_manifest(read_manifest_text(path, name));
+      manifests[name] = decode_manifest(read_manifest_text(path, name));
+    } catch (const DamagedSnapshot&) {
+      continue;
+    }
+  }
+  const std::map<uint64_t, SnapshotFileName> final_lineages = find_final_lineages(manifests);
+  for (const auto& [name, manifest] : manifests) {
+    // The resume has accepted the predecessors of its lineage.
+    if (inherited && manifest.lineage_id != lineage_id &&
+        !final_lineages.contains(manifest.lineage_id) && initial_files.contains(name)) {
+      continue;
+    }
+    try {
       if (manifest.lineage_id == lineage_id && manifest.job_id == job_id) continue;
       if (manifest.lineage_id == lineage_id && inherited) {
         if (name.barrier_count <= inherited->barrier_count) continue;
