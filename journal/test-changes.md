@@ -276,6 +276,7 @@ contents at the last `fdatasync`, and requires the files of an undisturbed run.
 | `test_rank_stays_if_the_target_cannot_restore_it` enters a directory beyond `PATH_MAX` instead of a removed one | No, but a removed directory is now restored, so the rank moved | Yes. Its assertions are unchanged |
 | The two fixed scenarios of `k07_evicted_rank_writes_files` became `evicted_rank_child_writes_files` | No | Yes. They are unchanged, and the open one also runs with a child |
 | The fault tests' breakpoints are ignored by audits and rebuilds | Yes. An audit consumed a breakpoint, so `kill_at_random_times_in_releases_and_barriers` waited for a kill that never came | Yes. The worker itself now reaches each breakpoint |
+| `map_and_free_cycles` measures 3,000 cycles instead of 1,000 | Yes. It failed twice under load, with 618 and 749 bytes per cycle. Without `--report`, 24 nodes measured -49 to 335, so the allocator's noise was as large as the margin | Yes. The limits per cycle are unchanged |
 | The simulator's polling workers set `has_timeout` | No | Yes. It adds a path, and draws no random number |
 | `local_disks_keep_damaged_generation`, `node_fails_before_resume_plan`, `resume_from_local_disks_with_late_spare` and `k09_other_job_removes_generation` pass `--job-id` | No, but they imitate local disks by one working directory per node, which is now part of the default ID | Yes. Nothing else has changed |
 | `unequal_slots_memory_forecast` also requires that `doctor` names different sizes for 2 and 8 slots | Yes. It passed without the fix | Yes. Its job is unchanged |

@@ -23,10 +23,12 @@ int64_t read_memory_bytes(pid_t process_id) {
 }
 
 void run_map_and_free_cycles(const Worker& worker) {
-  constexpr int kCycleCount = 1000;
+  constexpr int kWarmupCycleCount = 1000;
+  // The allocator's resident memory varies by up to 500 KB, without any leak.
+  constexpr int kCycleCount = 3000;
   const size_t rank = worker.get_rank();
-  const auto run_cycles = [&] {
-    for (int cycle = 0; cycle < kCycleCount; ++cycle) {
+  const auto run_cycles = [&](int cycle_count) {
+    for (int cycle = 0; cycle < cycle_count; ++cycle) {
       const std::span bytes = map_array<uint8_t>("scratch", 64 << 10);
       bytes[rank << 14] = 1;
       wait_barrier();
@@ -35,10 +37,10 @@ void run_map_and_free_cycles(const Worker& worker) {
       wait_barrier();
     }
   };
-  run_cycles();
+  run_cycles(kWarmupCycleCount);
   const int64_t worker_bytes = read_memory_bytes(::getpid());
   const int64_t node_bytes = read_memory_bytes(::getppid());
-  run_cycles();
+  run_cycles(kCycleCount);
   const int64_t worker_growth = (read_memory_bytes(::getpid()) - worker_bytes) / kCycleCount;
   const int64_t node_growth = (read_memory_bytes(::getppid()) - node_bytes) / kCycleCount;
   std::cerr << "bytes per cycle: worker " << worker_growth << ", node " << node_growth << std::endl;
