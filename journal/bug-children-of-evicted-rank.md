@@ -10,6 +10,9 @@ kept appending to the same file.
 **Fix.** At each tick without a lease, the node stops the process trees of its restartable workers with `SIGSTOP`. It continues
 those that it has stopped when the lease returns, and kills them when it discards its state.
 
+**A bug of that fix** (`short_pause_ends_job_under_gdb`, by a tester of the operator's tools, a model). `gdb -batch` ended at the `SIGSTOP` of a
+short pause, and the job with it. A traced process now gets no signal from the node, and keeps only its own lease timer.
+
 **Cost.** About two scans of `/proc` per expiry, and a `SIGCONT` for the workers afterwards. A job with leases pays nothing.
 
 **Still open.** A reset connection counts as an exit, and that eviction does not wait for the lease. A node that is paused or

@@ -115,6 +115,14 @@ struct ProcessStatus {
   pid_t group_id = 0;
 };
 
+bool is_traced(pid_t process_id) {
+  std::ifstream status("/proc/" + std::to_string(process_id) + "/status");
+  for (std::string line; std::getline(status, line);) {
+    if (line.starts_with("TracerPid:")) return line != "TracerPid:\t0";
+  }
+  return false;
+}
+
 std::vector<ProcessStatus> list_processes() {
   std::vector<ProcessStatus> processes;
   for (const auto& entry : std::filesystem::directory_iterator("/proc")) {
@@ -209,7 +217,7 @@ void signal_process_trees(std::vector<pid_t> process_ids, int signal_number) {
 std::vector<pid_t> stop_process_trees(std::vector<pid_t> process_ids) {
   std::vector<pid_t> stopped_ids;
   for (const ProcessStatus& process : list_process_trees(std::move(process_ids))) {
-    if (process.state != 'T' && process.state != 't' && process.state != 'Z' &&
+    if (process.state != 'T' && process.state != 'Z' && !is_traced(process.process_id) &&
         ::kill(process.process_id, SIGSTOP) == 0) {
       stopped_ids.push_back(process.process_id);
     }

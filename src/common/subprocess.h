@@ -82,7 +82,8 @@ bool has_running_process(pid_t group_id);
 // Sends a signal to the given processes and to all their descendants.
 void signal_process_trees(std::vector<pid_t> process_ids, int signal_number);
 
-// Likewise with SIGSTOP. Returns the processes that were not stopped already.
+// Likewise with SIGSTOP, except for traced processes, whose debugger would react to the signal.
+// Returns the processes that were not stopped already.
 std::vector<pid_t> stop_process_trees(std::vector<pid_t> process_ids);
 
 std::filesystem::path get_own_executable();
