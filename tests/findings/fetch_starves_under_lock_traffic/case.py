@@ -9,8 +9,8 @@ hosts = job.create_network(5)
 job.define_nodes(hosts, ["--workers", 10, "--failure-timeout", 60], [PROGRAM])
 job.start_nodes()
 job.wait_for_line("ready")
-for host in () if IS_CONTROL else (0, 1, 4):
-    # Only packets of 1,024 bytes or more are limited.
+for host in () if IS_CONTROL else (0, 1):
+    # Only packets of 1,024 bytes or more are limited. No commit needs these two links.
     job.run_on_host(host, "ip link set eth0 gso_max_size 1500 && "
                     "tc qdisc add dev eth0 root handle 1: htb && "
                     "tc class add dev eth0 parent 1: classid 1:1 htb rate 200kbit quantum 1514 && "
