@@ -14,7 +14,6 @@ descriptor with the last write, and the log's tail counts up to that record.
 **Cost.** Two more round trips for a file that is created, written and closed. A second round trip for every write was
 rejected, because consecutive writes now need none.
 
-**Still open.** The last write to a file that is neither closed nor synced is still repeated, with the same bytes at the same
-offset.
+Files that stay open are in [a later entry](bug-last-write-of-open-file.md).
 
 **Test.** The finding's script.

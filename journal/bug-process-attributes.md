@@ -14,7 +14,6 @@ scheduling policy, I/O priority, timer slack and GS base. A replay executes thos
 
 **Cost.** Six system calls per thread and checkpoint.
 
-**Still open.** Memory locks, NUMA policies, the personality, the dumpable flag, the process group and the program's own
-seccomp filters are not restored.
+Further attributes are in [a later entry](bug-process-group-and-filters.md).
 
 **Test.** `small_process_state_after_restart`.

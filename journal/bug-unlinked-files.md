@@ -21,8 +21,15 @@ call in records of 16 MiB, up to 1 GiB.
 **Cost.** The contents are in the log, even if the program closes the file next. Saving an unlinked file reads the descriptors
 of the host's processes, unless the same interval has created it. A private file that fits the rule above unprotects its rank.
 
-**Still open.** A rank that shares an unlinked file is lost with its node. A reader is not protected from a writer on another
-host: after a checkpoint it gets a private copy. Refusing readers too would unprotect every rank whose input file is replaced.
+**Readers.** A rank that only read such a file got a private copy, although a rank on another host could write to it. Only a
+grant can order that write before a read, so a restored copy now serves until the next grant, and a later live use loses the
+rank with an error. That also costs a rank which keeps reading an input that was replaced, in a job on several hosts. Refusing
+its checkpoints would have cost the ranks that never read the file again, too. A shared mapping of an unlinked file prevents
+checkpoints if another process of the host can write to the file, or another host may.
+
+The worker never learned whether its job has several hosts, so these rules applied to jobs on one host too. It now does.
+
+**Still open.** A rank that shares an unlinked file is lost with its node.
 
 | Option | Why it is no fix |
 |---|---|
@@ -31,5 +38,6 @@ host: after a checkpoint it gets a private copy. Refusing readers too would unpr
 | Rebuild the file from the ranks' logs | They have checksums of writes, and no order among ranks. The survivors would keep the old file |
 | Keep a hidden name, as NFS does | Jobs without a failure would change: `rmdir` fails, listings show it, and a killed job leaves it behind |
 
-**Tests.** `OpenFileTest`, `ALargeFileIsRestoredAfterItsRemoval`, `AnUnlinkedFileThatAnotherHostMayHaveOpenIsNotCopied` and
+**Tests.** `OpenFileTest`, `ALargeFileIsRestoredAfterItsRemoval`, `AnUnlinkedFileThatAnotherHostMayHaveOpenIsNotCopied`,
+`ACopyOfAnUnlinkedInputIsReadOnlyUntilTheNextGrant`, the two tests `AnUnlinkedMapping...` and
 the findings' scripts.

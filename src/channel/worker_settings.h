@@ -22,10 +22,11 @@ struct WorkerSettings {
   RestartOptions restart;
   // The worker fills CommitRequest::read_offsets.
   bool is_checking_races = false;
+  bool has_other_hosts = true;
   // It is set for a process with kRestoreVariable.
   std::optional<ReplaySettings> replay;
   TIDEMARK_FIELDS(rank, worker_count, base_address, memory_limit_bytes, cores_per_worker, restart,
-                  is_checking_races, replay)
+                  is_checking_races, has_other_hosts, replay)
 };
 
 }  // namespace tidemark

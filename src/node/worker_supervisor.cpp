@@ -29,6 +29,12 @@ constexpr unsigned kMaxTerminationDelayCount = 3;
 
 }  // namespace
 
+static bool has_other_hosts(const NodeOptions& options) {
+  return std::ranges::any_of(options.addresses, [&](const NodeAddress& address) {
+    return address.host != options.addresses.front().host;
+  });
+}
+
 WorkerSettings build_worker_settings(const NodeOptions& options, Rank rank) {
   const HostShare share = compute_host_share(options);
   return {rank,
@@ -37,7 +43,8 @@ WorkerSettings build_worker_settings(const NodeOptions& options, Rank rank) {
           MemoryBudget(options.memory_limit_bytes).get_worker_share_bytes(share.workers_per_node),
           share.cores_per_worker,
           options.restart,
-          options.diagnosis.is_checking_races};
+          options.diagnosis.is_checking_races,
+          has_other_hosts(options)};
 }
 
 WorkerSupervisor::WorkerSupervisor(asio::io_context& io_context, const NodeOptions& options,
@@ -234,10 +241,7 @@ void WorkerSupervisor::delay_termination(Rank rank) {
 }
 
 void WorkerSupervisor::warn_of_local_file(Rank rank, const std::string& path) {
-  const bool has_one_host = std::ranges::all_of(
-      options_.addresses,
-      [&](const NodeAddress& address) { return address.host == options_.addresses.front().host; });
-  if (has_one_host || std::exchange(has_warned_of_local_file_, true)) return;
+  if (!has_other_hosts(options_) || std::exchange(has_warned_of_local_file_, true)) return;
   spdlog::warn(
       "rank {} writes {} on a local file system, so the file will not survive the loss of this "
       "host, and a rank that has it open cannot continue elsewhere",

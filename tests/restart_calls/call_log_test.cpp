@@ -85,6 +85,12 @@ TEST_F(CallLogTest, AnotherHostRefusesALocalOutputFileButReadsALocalInput) {
   prefix_ = first_host;
   ASSERT_EQ(record_scenario("read_input_file", 3).exit_status, kKilledStatus);
   prefix_ = other_host;
+  // The program has written that file itself.
+  expect_failure(restore_process(), kReplayFailedStatus, "input.txt is on a local file system");
+  prefix_ = first_host;
+  write_file(directory_.get_path() / "input.txt", "abcd");
+  ASSERT_EQ(record_scenario("read_provided_input", 3).exit_status, kKilledStatus);
+  prefix_ = other_host;
   EXPECT_EQ(restore_process().exit_status, 0);
   EXPECT_EQ(read_file(files_ / "result.txt"), "abcd");
 

@@ -1,5 +1,6 @@
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/mman.h>
 
 #include <thread>
 
@@ -19,7 +20,8 @@ TEST_P(OpenFileTest, IsRestoredExactly) {
 INSTANTIATE_TEST_SUITE_P(CallLog, OpenFileTest,
                          testing::Values("rename_open_files", "link_open_files",
                                          "unlink_open_files", "rename_working_directory",
-                                         "checkpoint_in_temporary_directory", "lock_file_ranges"),
+                                         "checkpoint_in_temporary_directory", "lock_file_ranges",
+                                         "overwrite_mapped_library", "remove_mapped_files"),
                          [](const auto& info) { return info.param; });
 
 class SharedFileSystemTest : public CallLogTest {
@@ -140,6 +142,70 @@ TEST_F(CallLogTest, ALargeFileIsRestoredAfterItsRemoval) {
 TEST_F(SharedFileSystemTest, AnUnlinkedFileThatAnotherHostMayHaveOpenIsNotCopied) {
   expect_failure(record_scenario("unlink_after_commit"), kRefusedStatus,
                  "another host may have open");
+}
+
+TEST_F(SharedFileSystemTest, ACopyOfAnUnlinkedInputIsReadOnlyUntilTheNextGrant) {
+  write_file(directory_.get_path() / "input.txt", "ab");
+  ASSERT_EQ(record_scenario("read_unlinked_input", 4).exit_status, kKilledStatus);
+  expect_failure(restore_process(), kReplayFailedStatus, "another host may have written");
+  EXPECT_EQ(read_file(files_ / "result.txt"), "a");
+}
+
+TEST_F(SharedFileSystemTest, AnUnlinkedMappingThatAnotherHostMayWriteIsNotCopied) {
+  write_file(directory_.get_path() / "input.txt", "ab");
+  expect_failure(record_scenario("checkpoint_with_unlinked_mapping"), kRefusedStatus,
+                 "another host may write");
+}
+
+TEST_F(CallLogTest, AnUnlinkedMappingThatAnotherProcessCanWriteIsNotCopied) {
+  const fs::path path = directory_.get_path() / "input.txt";
+  for (const bool keeps_descriptor : {true, false}) {
+    write_file(path, "ab");
+    FileDescriptor writer(::open(path.c_str(), O_RDWR | O_CLOEXEC));
+    const Mapping mapping(2, keeps_descriptor ? PROT_READ : PROT_READ | PROT_WRITE, MAP_SHARED,
+                          writer.get());
+    if (!keeps_descriptor) writer = {};
+    expect_failure(record_scenario("checkpoint_with_unlinked_mapping"), kRefusedStatus,
+                   "process " + std::to_string(::getpid()) + " can write");
+  }
+}
+
+TEST_F(CallLogTest, RemovingAMappedFileThatTheProgramCanWriteEndsTheProtection) {
+  ASSERT_EQ(record_scenario("remove_mapped_file_and_write").exit_status, 0);
+  expect_failure(restore_process(), kReplayFailedStatus, "data.bin, and can write to it");
+}
+
+TEST_F(CallLogTest, AReplayKeepsAnotherProgramsChangeOfTheLastWrite) {
+  for (const char* scenario : {"overwrite_flag", "extend_flag_and_poll"}) {
+    for (const char* contents : {"0", ""}) {
+      ASSERT_EQ(record_scenario(scenario).exit_status, 0);
+      write_file(files_ / "flag.txt", contents);
+      ASSERT_EQ(restore_process().exit_status, 0);
+      EXPECT_EQ(read_file(files_ / "flag.txt"), contents) << scenario;
+    }
+  }
+}
+
+TEST_F(CallLogTest, AWriteWithoutAResultIsNotRepeatedOverOtherBytes) {
+  ASSERT_EQ(record_scenario("extend_flag").exit_status, 0);
+  write_file(files_ / "flag.txt", "2");
+  expect_failure(restore_process(), kReplayFailedStatus, "another program has changed");
+  EXPECT_EQ(read_file(files_ / "flag.txt"), "2");
+}
+
+TEST_F(CallLogTest, ARemovalIsNotRepeatedOnALaterFile) {
+  for (const std::string scenario : {"remove_request", "rotate_log"}) {
+    // After the call, and before its result.
+    ASSERT_EQ(record_scenario(scenario, 2).exit_status, kKilledStatus);
+    ASSERT_FALSE(fs::exists(files_ / "request.txt"));
+    // Birth times have the resolution of a timer tick.
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+    write_file(files_ / "request.txt", "new");
+    Files expected_files{{files_ / "request.txt", "new"}};
+    if (scenario == "rotate_log") expected_files[files_ / "rotated.txt"] = "old";
+    ASSERT_EQ(restore_process().exit_status, 0);
+    EXPECT_EQ(read_files(), expected_files);
+  }
 }
 
 TEST_F(SharedFileSystemTest, AScratchFileThatNoOtherRankCanKnowIsRestored) {

@@ -14,9 +14,12 @@
 #include "restart/calls/high_descriptors.h"
 #include "restart/calls/hints.h"
 #include "restart/calls/live_calls.h"
+#include "restart/calls/mapped_files.h"
 #include "restart/calls/path_changes.h"
+#include "restart/calls/process_attributes.h"
 #include "restart/calls/processor_usage.h"
 #include "restart/calls/replayed_calls.h"
+#include "restart/calls/reserved_descriptors.h"
 #include "restart/calls/saved_descriptors.h"
 #include "restart/calls/saved_mappings.h"
 #include "restart/calls/strict_mode.h"
@@ -61,9 +64,10 @@ std::optional<std::string> install_call_filter(const CallLogOptions& options) {
   }
   if (auto reason = prepare_filter(options.is_strict)) return reason;
   log_state.options = options;
-  log_state.process_id = get_real_process_id();
+  log_state.original_process_id = log_state.process_id = get_real_process_id();
   log_state.writer.map_buffer(options.max_pending_size_bytes);
   identify_standard_streams();
+  detect_own_seccomp_filters();
   prepare_call_emulation();
   const unsigned long signals = to_signal_bit(SIGSYS);
   call_kernel(SYS_rt_sigprocmask, SIG_UNBLOCK, &signals, nullptr, sizeof signals);
@@ -89,7 +93,11 @@ std::vector<std::byte> take_records() {
   return records;
 }
 
-void mark_grant() { end_write_run(); }
+void mark_grant() {
+  end_write_run();
+  defer_write_replication();
+  invalidate_shared_copies();
+}
 
 void mark_commit() {
   is_checkpoint_in_progress = false;
@@ -152,6 +160,7 @@ std::optional<std::string> save_call_state() {
     return "a thread other than the initial one is writing output or reading the standard input";
   }
   if (auto reason = find_high_descriptor()) return reason;
+  if (auto reason = save_process_attributes()) return reason;
   save_clock_origins();
   save_processor_usage();
   if (auto reason = save_mappings()) return reason;
@@ -160,6 +169,7 @@ std::optional<std::string> save_call_state() {
   activate_log();
   log_state.unreproducible_reason.clear_reason();
   forget_logged_statuses();
+  forget_logged_library();
   note_saved_mappings();
   note_untrappable_code();
   return std::nullopt;
@@ -196,6 +206,7 @@ void restore_call_state(std::span<const std::byte> committed_records,
   redirect_vdso();
   log_state.writer.map_buffer(log_state.options.max_pending_size_bytes);
   const size_t dropped_size = log_state.reader.load_records(committed_records, tail_records);
+  set_removed_inputs(list_removed_inputs());
   restore_clock_origins();
   restore_processor_usage();
   if (log_state.is_detached) {
@@ -215,6 +226,8 @@ void restore_call_state(std::span<const std::byte> committed_records,
     append_record({.kind = CallRecordKind::discard, .result = static_cast<int64_t>(dropped_size)});
     restore_descriptors();
     restore_mappings();
+    restore_process_attributes();
+    reserve_logged_descriptors();
   }
   if (auto reason = apply_filter()) {
     fail_replay(FixedMessage("{}", *reason));

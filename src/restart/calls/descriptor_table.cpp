@@ -101,6 +101,11 @@ void for_each_open_link(const char* target,
   });
 }
 
+bool is_writable_link(const FixedMessage& link) {
+  struct stat status {};
+  return call_kernel(SYS_lstat, link.get_text(), &status) == 0 && (status.st_mode & S_IWUSR) != 0;
+}
+
 DescriptorState& get_descriptor_state(int descriptor) { return descriptor_states[descriptor]; }
 
 DescriptorState& track_descriptor(int descriptor) {
@@ -112,6 +117,7 @@ DescriptorState& track_descriptor(int descriptor) {
   if (state.identity == previous_state.identity) {
     state.sync_error = previous_state.sync_error;
     state.program_identity = previous_state.program_identity;
+    state.copy_state = previous_state.copy_state;
   }
   state.is_host_local = is_on_host_local_file_system(descriptor);
   state.was_reachable =

@@ -24,6 +24,10 @@ inline FileIdentity get_identity(const struct stat& status) {
   return {status.st_dev, status.st_ino};
 }
 
+// Whether a file is a restored copy of an unlinked one that another host may write to. Only a grant
+// can order such a write before a read.
+enum class CopyState : uint8_t { exact, valid_until_grant, outdated };
+
 struct DescriptorState {
   // Zero unless the descriptor is open on a regular file.
   FileIdentity identity;
@@ -49,6 +53,7 @@ struct DescriptorState {
   bool is_path_stale = false;
   // A restore has created the file from the image or empty, so replay repeats all writes.
   bool is_rebuilt = false;
+  CopyState copy_state = CopyState::exact;
 };
 
 enum class DescriptorKind : uint8_t {
@@ -83,6 +88,9 @@ bool is_unlinked_nfs_path(std::string_view path);
 // Calls `visit` for each link /proc/PID/fd/N of another process whose target is `target`.
 void for_each_open_link(const char* target,
                         const std::function<void(int process_id, const FixedMessage& link)>& visit);
+
+// A link in /proc to an open or mapped file has the access mode.
+bool is_writable_link(const FixedMessage& link);
 
 // Requires is_application_descriptor().
 DescriptorState& get_descriptor_state(int descriptor);

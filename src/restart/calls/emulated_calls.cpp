@@ -234,7 +234,11 @@ long send_signal(Call& call) {
   const auto target = static_cast<int>(call.arguments[0]);
   // The library names its process and threads by the kernel's identifiers, but pthread_kill() uses
   // the thread's original one.
-  if (is_application_code()) call.arguments[0] = translate_thread_id(target);
+  if (is_application_code()) {
+    // A negative target is a process group.
+    call.arguments[0] = target < -1 && target != INT32_MIN ? -translate_thread_id(-target)
+                                                           : translate_thread_id(target);
+  }
   if (has_thread) call.arguments[1] = translate_thread_id(static_cast<int>(call.arguments[1]));
   if (is_application_code() && call.number != SYS_tkill &&
       call.arguments[0] != log_state.process_id) {

@@ -41,11 +41,24 @@ constinit uint64_t cached_host_id = 0;
 // Never destroyed: exit handlers make system calls too.
 constinit std::vector<PathChange>* path_changes = nullptr;
 
-constinit timespec start_time{};
+constinit int64_t start_time_ns = 0;
 
-// File systems use this clock.
+int64_t read_clock_ns(clockid_t clock) {
+  timespec time{};
+  call_kernel(SYS_clock_gettime, clock, &time);
+  return time.tv_sec * 1'000'000'000 + time.tv_nsec;
+}
+
+// File systems use the coarse clock. After this wait, every later change has a later timestamp than
+// every earlier one, such as a wrapper's copy of an input.
 [[gnu::constructor]] void read_start_time() {
-  call_kernel(SYS_clock_gettime, CLOCK_REALTIME_COARSE, &start_time);
+  constexpr int kMaxWaitCount = 100;
+  constexpr timespec kWaitInterval{0, 500'000};
+  start_time_ns = read_clock_ns(CLOCK_REALTIME);
+  for (int count = 0; count < kMaxWaitCount && read_clock_ns(CLOCK_REALTIME_COARSE) < start_time_ns;
+       ++count) {
+    call_kernel(SYS_nanosleep, &kWaitInterval, nullptr);
+  }
 }
 
 uint64_t get_host_id() {
@@ -73,38 +86,38 @@ bool has_inode_numbers_per_mount(int descriptor, long file_system_type, uint64_t
          (uint64_t{handle.words[0]} << 32 | handle.words[1]) == inode;
 }
 
-// The paths that the remaining records give to the file at `path`, with the latest one first.
-std::vector<std::string> list_later_paths(const std::string& path) {
+// What the remaining records do to the file or directory at one path.
+struct LaterPaths {
+  // The latest one is first.
+  std::vector<std::string> paths;
+  bool is_removed_directory = false;
+};
+
+LaterPaths follow_path_changes(const std::string& path) {
   std::vector<std::string> paths{path};
   const CallRecord* const next_record = log_state.reader.peek_record();
   for (const auto& [record, source, target] : *path_changes) {
-    if (next_record == nullptr || record < next_record || target.empty()) continue;
+    if (next_record == nullptr || record < next_record) continue;
+    // The last intent may not have executed.
+    const bool is_finished = record->kind == CallRecordKind::call;
+    if (target.empty()) {
+      if (std::ranges::count(paths, source) != 0 &&
+          (is_finished || call_kernel(SYS_access, source.c_str(), F_OK) != 0)) {
+        return {std::move(paths), true};
+      }
+      continue;
+    }
     const auto old_path = std::ranges::find_if(paths, [&source = source](std::string_view name) {
       return name.starts_with(source) &&
              (name.size() == source.size() || name[source.size()] == '/');
     });
     if (old_path == paths.end()) continue;
     std::string new_path = target + old_path->substr(source.size());
-    // The last intent may not have executed.
-    if (record->effect == Effect::remove_path && record->kind == CallRecordKind::call) {
-      paths.erase(old_path);
-    }
+    if (record->effect == Effect::remove_path && is_finished) paths.erase(old_path);
     std::erase(paths, new_path);
     paths.insert(paths.begin(), std::move(new_path));
   }
-  return paths;
-}
-
-bool is_removed_by_log(const std::vector<std::string>& paths) {
-  const CallRecord* const next_record = log_state.reader.peek_record();
-  return next_record != nullptr &&
-         std::ranges::any_of(*path_changes, [&](const PathChange& change) {
-           // The last intent may not have executed.
-           return change.record >= next_record && change.target.empty() &&
-                  std::ranges::count(paths, change.source) != 0 &&
-                  (change.record->kind == CallRecordKind::call ||
-                   call_kernel(SYS_access, change.source.c_str(), F_OK) != 0);
-         });
+  return {std::move(paths)};
 }
 
 // All removed directories are empty, and refuse new entries.
@@ -208,8 +221,7 @@ FileLocation locate_file(int descriptor) {
   location.is_open_for_writing =
       (call_kernel(SYS_fcntl, descriptor, F_GETFL) & O_ACCMODE) != O_RDONLY;
   location.is_unchanged_input =
-      status.st_size != 0 && std::pair(status.st_ctim.tv_sec, status.st_ctim.tv_nsec) <
-                                 std::pair(start_time.tv_sec, start_time.tv_nsec);
+      status.st_ctim.tv_sec * 1'000'000'000 + status.st_ctim.tv_nsec < start_time_ns;
   location.birth_time_ns = read_birth_time_ns(descriptor);
   return location;
 }
@@ -235,14 +247,15 @@ long open_located_file(const FileLocation& location, const char* program_path, i
                        std::string& failure) {
   const std::string name = program_path[0] != '\0' ? program_path : location.path;
   // By default, Fortran opens its inputs with O_RDWR.
-  const bool is_input = (flags & O_ACCMODE) == O_RDONLY ||
-                        ((flags & (O_ACCMODE | O_APPEND)) == O_RDWR && location.is_unchanged_input);
+  const bool is_input = location.is_unchanged_input &&
+                        ((flags & O_ACCMODE) == O_RDONLY ||
+                         ((flags & (O_ACCMODE | O_APPEND)) == O_RDWR && location.size != 0));
   if (is_on_other_host(location) && !is_input) {
     failure = fmt::format("the open file {} is on a local file system of the failed host", name);
     return -1;
   }
-  std::vector<std::string> paths = list_later_paths(location.path);
-  if (location.directory.is_removed || (location.inode == 0 && is_removed_by_log(paths))) {
+  auto [paths, is_removed_directory] = follow_path_changes(location.path);
+  if (location.directory.is_removed || (location.inode == 0 && is_removed_directory)) {
     if (const long descriptor = open_removed_directory(flags); descriptor >= 0) return descriptor;
   }
   // Such a path may be a link that depends on the process or the host, as /dev/stdout does.

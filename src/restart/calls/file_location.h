@@ -30,7 +30,7 @@ struct FileLocation {
   uint64_t mount_id = 0;
   int64_t modification_time_ns = 0;
   bool is_open_for_writing = false;
-  // The file has contents, and has not changed since the rank's first process started.
+  // The file has not changed since the rank's first process started.
   bool is_unchanged_input = false;
   DirectoryIdentity directory;
 

@@ -1,13 +1,11 @@
 #include "restart/calls/hints.h"
 
-#include <fcntl.h>
 #include <sys/mman.h>
 
 #include "restart/calls/call_log.h"
-#include "restart/calls/descriptor_table.h"
+#include "restart/calls/mapped_files.h"
 #include "restart/calls/replayed_calls.h"
-#include "restart/calls/strict_mode.h"
-#include "restart/calls/unlogged_inputs.h"
+#include "restart/calls/translated_calls.h"
 #include "restart/calls/write_run.h"
 
 namespace tidemark {
@@ -37,24 +35,26 @@ long remap_at_address(const Call& call, long address) {
   return call_kernel(SYS_mremap, old_address, old_size, new_size, flags | MREMAP_FIXED, address);
 }
 
-void check_mapping(const Call& call) {
-  const auto [address, size, protection, flags, descriptor, offset] = call.arguments;
-  const bool is_shared = (flags & MAP_SHARED) != 0;
-  const bool is_file = (flags & MAP_ANONYMOUS) == 0;
-  if (!is_shared && !is_file) return;
-  const FixedMessage name = is_file ? get_descriptor_path(static_cast<int>(descriptor))
-                                    : FixedMessage("anonymous memory");
-  if (is_shared && (protection & PROT_WRITE) != 0) {
-    note_unreplayable_operation(
-        FixedMessage("the program made a writable shared mapping of {}", name.get_text()));
+long map_memory(const Call& call) {
+  const bool is_remap = call.number == SYS_mremap;
+  if (!is_recorded_thread || !is_log_active()) return call.execute_call();
+  const RecordingScope scope;
+  const uint64_t size = call.arguments[is_remap ? 2 : 1];
+  if (const CallRecord* record = take_hint(call.number, size, call.name)) {
+    if (record->result < 0) return record->result;
+    const long result =
+        is_remap ? remap_at_address(call, record->result) : map_at_address(call, record->result);
+    if (result >= 0) return result;
+    const long other_result = requires_hints() ? result : call.execute_call();
+    if (other_result < 0) {
+      fail_replay(FixedMessage("the replay cannot map {} bytes at {:#x}: {}", size, record->result,
+                               std::strerror(static_cast<int>(-other_result))));
+    }
+    return other_result;
   }
-  const FixedMessage reason("the program mapped {}", name.get_text());
-  // The dynamic loader sets MAP_DENYWRITE.
-  const bool is_constant = (flags & MAP_DENYWRITE) != 0 || is_system_data(name.get_text());
-  if (is_constant) return note_unreproducible_event(reason);
-  // A replay does not open a writable file that the log closes, so it cannot map it.
-  const bool is_read_only = (call_kernel(SYS_fcntl, descriptor, F_GETFL) & O_ACCMODE) == O_RDONLY;
-  note_unlogged_input(reason, is_read_only ? name.get_text() : nullptr);
+  const long result = call.execute_call();
+  append_hint(call.number, size, result, {});
+  return result;
 }
 
 }  // namespace
@@ -109,29 +109,15 @@ void note_unrecorded_hint(const char* name) {
 
 long run_hint_call(const Call& call) {
   return run_hint(call.number, call.compute_checksum(), call.name, call.get_segments().front(),
-                  [&] { return call.execute_call(); });
+                  [&] { return execute_translated_call(call.number, call.arguments); });
 }
 
-long run_memory_call(const Call& call) {
-  const bool is_remap = call.number == SYS_mremap;
-  if (!is_remap) check_mapping(call);
-  if (!is_recorded_thread || !is_log_active()) return call.execute_call();
-  const RecordingScope scope;
-  const uint64_t size = call.arguments[is_remap ? 2 : 1];
-  if (const CallRecord* record = take_hint(call.number, size, call.name)) {
-    if (record->result < 0) return record->result;
-    const long result =
-        is_remap ? remap_at_address(call, record->result) : map_at_address(call, record->result);
-    if (result >= 0) return result;
-    const long other_result = requires_hints() ? result : call.execute_call();
-    if (other_result < 0) {
-      fail_replay(FixedMessage("the replay cannot map {} bytes at {:#x}: {}", size, record->result,
-                               std::strerror(static_cast<int>(-other_result))));
-    }
-    return other_result;
-  }
-  const long result = call.execute_call();
-  append_hint(call.number, size, result, {});
+long run_memory_call(Call call) {
+  const int copy = call.number == SYS_mmap ? prepare_mapping(call) : -1;
+  if (copy < 0) return map_memory(call);
+  call.arguments[4] = copy;
+  const long result = map_memory(call);
+  call_kernel(SYS_close, copy);
   return result;
 }
 

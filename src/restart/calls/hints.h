@@ -37,6 +37,6 @@ long run_hint(int number, uint64_t checksum, const char* name, const iovec& buff
 
 // For the treatments `hint` and `memory`.
 long run_hint_call(const Call& call);
-long run_memory_call(const Call& call);
+long run_memory_call(Call call);
 
 }  // namespace tidemark

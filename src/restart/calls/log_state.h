@@ -50,6 +50,8 @@ struct LogState {
   CallLogOptions options;
   // The kernel's identifier of this process, which tells it from its children.
   int process_id = 0;
+  // That of the rank's first process, which the program sees.
+  int original_process_id = 0;
   // Whether a checkpoint precedes the present moment.
   bool has_started = false;
   bool is_restored = false;

@@ -6,13 +6,11 @@
 #include "restart/calls/file_repair.h"
 #include "restart/calls/live_calls.h"
 #include "restart/calls/saved_descriptors.h"
+#include "restart/calls/saved_mappings.h"
 #include "restart/calls/translated_calls.h"
 
 namespace tidemark {
 namespace {
-
-// One record of an unlinked file's contents takes up to this fraction of the buffer for records.
-constexpr size_t kContentsSizeDivisor = 16;
 
 constinit uint64_t interval_number = 1;
 constinit bool has_stale_path = false;
@@ -23,10 +21,16 @@ struct PathAttachment {
   std::string target;
   // Those of the one file that loses its last name or gets its first, in their state afterwards.
   std::vector<SavedDescriptor> descriptors;
+  // For Effect::remove_path: the file that has the call's path before it.
+  FileLocation removed_file;
+  // Not empty if the program has mapped the file that loses its last name, since its last commit.
+  std::string mapped_path;
+  FileStatus mapped_status;
   // Of the records with kFileContentsNumber, which directly precede this one.
   uint64_t contents_record_size = 0;
 
-  TIDEMARK_FIELDS(source, target, descriptors, contents_record_size)
+  TIDEMARK_FIELDS(source, target, descriptors, removed_file, mapped_path, mapped_status,
+                  contents_record_size)
 };
 
 struct RelativePath {
@@ -58,6 +62,20 @@ struct stat read_path_status(const RelativePath& path, int flags = AT_SYMLINK_NO
   struct stat status {};
   call_kernel(SYS_newfstatat, path.directory, path.path, &status, flags);
   return status;
+}
+
+FileLocation locate_entry(int directory, const char* path) {
+  const long handle = call_kernel(SYS_openat, directory, path, O_PATH | O_NOFOLLOW | O_CLOEXEC);
+  if (handle < 0) return {};
+  FileLocation location = locate_file(static_cast<int>(handle));
+  call_kernel(SYS_close, handle);
+  return location;
+}
+
+// is_same_file() accepts any file for a directory, which has no `inode`.
+bool is_same_entry(const FileLocation& expected, const FileLocation& present) {
+  return !present.path.empty() && (expected.inode == 0) == (present.inode == 0) &&
+         is_same_file(expected, present);
 }
 
 std::vector<int> list_descriptors_of_file(const struct stat& status) {
@@ -97,37 +115,50 @@ std::vector<SavedDescriptor> describe_removed_file(const struct stat& status) {
   return {};
 }
 
-// Moves the contents of `saved` into records. Returns their size.
-uint64_t log_file_contents(SavedDescriptor& saved) {
-  const Bytes contents = *std::exchange(saved.contents, Bytes());
-  const size_t max_size = log_state.options.max_pending_size_bytes / kContentsSizeDivisor;
-  uint64_t record_size = 0;
-  for (size_t offset = 0; offset < contents.size() && is_log_active(); offset += max_size) {
-    if (offset != 0) replicate_synced_records();
-    const CallRecord record{.number = kFileContentsNumber,
-                            .kind = CallRecordKind::hint,
-                            .data_size = std::min(contents.size() - offset, max_size),
-                            .offset = static_cast<int64_t>(offset)};
-    const iovec segment{const_cast<std::byte*>(contents.data()) + offset, record.data_size};
-    append_record(record, {&segment, 1});
-    record_size += record.get_total_size();
+// Returns why a replay could not serve the mappings of `path` from a copy after its removal.
+// Otherwise the log gets the contents, unless attachment.descriptors has them.
+std::optional<std::string> log_mapped_file(const std::string& path, const struct stat& status,
+                                           PathAttachment& attachment) {
+  if (status.st_nlink != 1 || status.st_size > kMaxSavedContentsSize) {
+    return fmt::format("it has {} names and {} bytes", status.st_nlink, status.st_size);
   }
-  return record_size;
+  if (auto reason = find_mapping_writer(path)) return reason;
+  attachment.mapped_status = read_file_status(path.c_str());
+  if (attachment.descriptors.empty()) {
+    // Closing any other kind of descriptor would release the program's record locks.
+    const long handle = call_kernel(SYS_open, path.c_str(), O_PATH | O_CLOEXEC);
+    std::vector<std::byte> contents;
+    read_bytes(static_cast<int>(handle), 0, status.st_size, contents);
+    call_kernel(SYS_close, handle);
+    if (std::ssize(contents) != status.st_size) return "it cannot be read";
+    attachment.contents_record_size = log_file_contents(contents);
+  }
+  attachment.mapped_path = path;
+  note_input_removal(path, attachment.mapped_status);
+  return std::nullopt;
+}
+
+void describe_removal(const RelativePath& relative_path, const struct stat& status,
+                      PathAttachment& attachment) {
+  attachment.descriptors = describe_removed_file(status);
+  if (!S_ISREG(status.st_mode) || !has_input_files()) return;
+  const std::string path = resolve_path(relative_path);
+  if (!is_mapped_input(path)) return;
+  if (const auto reason = log_mapped_file(path, status, attachment)) {
+    note_unreplayable_operation(
+        FixedMessage("the program removed the mapped file {}, and {}", path, *reason));
+  }
 }
 
 void restore_file_contents(int descriptor, const CallRecord& call_record, size_t record_size) {
   // `descriptor` may be read-only.
   const auto writer = static_cast<int>(open_new_description(descriptor, O_WRONLY | O_CLOEXEC));
-  for (const CallRecord* record :
-       log_state.reader.list_preceding_records(call_record, record_size)) {
-    const iovec segment{const_cast<std::byte*>(record->get_data()), record->data_size};
-    const long result =
-        writer < 0 ? writer
-                   : write_segments(writer, {&segment, 1}, segment.iov_len, record->offset);
-    if (result >= 0) continue;
+  const long result = write_logged_contents(
+      writer, log_state.reader.list_preceding_records(call_record, record_size));
+  if (result < 0) {
     fail_replay(FixedMessage("the unlinked file {} cannot be restored on this host: {}",
                              get_descriptor_path(descriptor).get_text(),
-                             std::strerror(static_cast<int>(-result))));
+                             std::strerror(static_cast<int>(writer < 0 ? -writer : -result))));
   }
   call_kernel(SYS_close, writer);
 }
@@ -190,18 +221,37 @@ Bytes describe_path_call(const Call& call) {
   } else if (is_rename) {
     const struct stat target = read_path_status(get_path_argument(call, 1));
     if (get_identity(target) != get_identity(read_path_status(get_path_argument(call, 0)))) {
-      attachment.descriptors = describe_removed_file(target);
+      describe_removal(get_path_argument(call, 1), target, attachment);
     }
   } else if (call.effect == Effect::remove_path) {
     const struct stat status = read_path_status({call.get_directory(), call.get_path()});
     if (S_ISDIR(status.st_mode)) attachment.source = resolve_call_path(call);
-    attachment.descriptors = describe_removed_file(status);
+    describe_removal({call.get_directory(), call.get_path()}, status, attachment);
   }
   if (!attachment.descriptors.empty() && attachment.descriptors.front().contents) {
-    attachment.contents_record_size = log_file_contents(attachment.descriptors.front());
+    const Bytes contents = *std::exchange(attachment.descriptors.front().contents, Bytes());
+    attachment.contents_record_size = log_file_contents(contents.get_view());
   }
-  return attachment.source.empty() && attachment.descriptors.empty() ? Bytes()
-                                                                     : encode_value(attachment);
+  if (call.effect == Effect::remove_path) {
+    attachment.removed_file = locate_entry(call.get_directory(), call.get_path());
+  }
+  return is_link || call.effect == Effect::remove_path ? encode_value(attachment) : Bytes();
+}
+
+bool is_source_superseded(const Call& call, const CallRecord& intent) {
+  const auto attachment = decode_attachment<PathAttachment>(intent);
+  const FileLocation& removed_file = attachment.removed_file;
+  if (is_same_entry(removed_file, locate_entry(call.get_directory(), call.get_path())))
+    return false;
+  // An unlink() that has not executed may count as one before the replacement.
+  const bool has_taken_effect =
+      attachment.target.empty()
+          ? removed_file.mount_id == 0 && !is_on_other_host(removed_file)
+          : is_same_entry(removed_file, locate_entry(AT_FDCWD, attachment.target.c_str()));
+  if (has_taken_effect) return true;
+  fail_replay(FixedMessage(
+      "it failed inside {} of {}, which is now another file, so that call may have taken effect",
+      call.name, removed_file.path));
 }
 
 void finish_interval_paths() {
@@ -226,10 +276,24 @@ std::vector<PathChange> list_path_changes() {
   return changes;
 }
 
+std::vector<RemovedInput> list_removed_inputs() {
+  std::vector<RemovedInput> inputs;
+  for (const CallRecord* record : log_state.reader.list_path_records()) {
+    if (record->data_size == 0) continue;
+    auto attachment = decode_attachment<PathAttachment>(*record);
+    if (attachment.mapped_path.empty()) continue;
+    inputs.push_back(
+        {record, std::move(attachment.mapped_path), attachment.mapped_status,
+         log_state.reader.list_preceding_records(*record, attachment.contents_record_size)});
+  }
+  return inputs;
+}
+
 Bytes repeat_path_call(const CallRecord& record) {
   if (record.data_size == 0) return {};
   auto attachment = decode_attachment<PathAttachment>(record);
   const bool is_intent = record.kind == CallRecordKind::intent;
+  note_input_removal(attachment.mapped_path, attachment.mapped_status);
   for (SavedDescriptor& saved : attachment.descriptors) {
     // This process or an earlier successor may have linked the file that it had rebuilt.
     const bool is_new_link = is_intent && !saved.is_unlinked;

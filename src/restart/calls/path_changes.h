@@ -7,6 +7,7 @@
 #include "common/bytes.h"
 #include "restart/calls/call.h"
 #include "restart/calls/file_location.h"
+#include "restart/calls/unlogged_inputs.h"
 
 namespace tidemark {
 
@@ -21,14 +22,18 @@ int find_rebuilt_descriptor(const Call& call);
 // Follows a successful open(), live or replayed.
 void note_opened_file(const Call& call, const CallRecord& record);
 // Precedes a live output. Returns the attachment of its records, which is empty unless it is such
-// a call. It logs the contents of an open file that loses its last name.
+// a call. It logs the contents of an open or mapped file that loses its last name.
 Bytes describe_path_call(const Call& call);
+// For an intent with Effect::remove_path, whose path exists. Returns whether that is a later file,
+// so that the call must not execute again. The replay fails if that is uncertain.
+bool is_source_superseded(const Call& call, const CallRecord& intent);
 // Precedes the record of a commit, also in replay. Ends the recording if an open file has lost its
 // path, and the log does not have its contents.
 void finish_interval_paths();
 
 // The renames and links among the loaded records.
 std::vector<PathChange> list_path_changes();
+std::vector<RemovedInput> list_removed_inputs();
 // Follows the replay of a successful output. Rebuilds the files that it has unlinked, and opens
 // those to which it has given a first name. For an intent, it returns the attachment of the result.
 Bytes repeat_path_call(const CallRecord& record);

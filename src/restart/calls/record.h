@@ -35,7 +35,7 @@ enum class Effect : uint8_t {
 constexpr uint16_t kQueryNumber = 0xfff0;
 constexpr uint16_t kAcquireNumber = 0xfff1;
 constexpr uint16_t kInputFileNumber = 0xfff2;
-// The bytes at `offset` of the open file that the next call removes.
+// The bytes at `offset` of the file that the next call maps or removes.
 constexpr uint16_t kFileContentsNumber = 0xfff3;
 // An effect of the library follows.
 constexpr uint16_t kEffectNumber = 0xfff8;

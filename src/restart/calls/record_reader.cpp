@@ -142,6 +142,9 @@ void CallRecordReader::compute_outcomes() {
     const bool returns_descriptor =
         record.effect == Effect::open || record.effect == Effect::duplicate;
     if (returns_descriptor && !is_tracked(record.result)) throw_malformed_record(position);
+    if (returns_descriptor && record.kind == CallRecordKind::call) {
+      open_end_positions_[record.result] = position + record.get_total_size();
+    }
     if (record.effect == Effect::open && record.kind == CallRecordKind::call) {
       indices[record.result] = std::ssize(open_records);
       open_records.push_back(&record);

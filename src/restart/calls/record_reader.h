@@ -51,6 +51,8 @@ class CallRecordReader {
 
   // Whether the checkpoint's `descriptor` or a duplicate of it is open at the end.
   bool is_needed(int descriptor) const { return needed_descriptors_[descriptor]; }
+  // Whether a remaining record returns `descriptor`.
+  bool is_opened_later(int descriptor) const { return position_ < open_end_positions_[descriptor]; }
   // Whether a record replaces that part of the checkpoint's state.
   bool has_lock_state() const { return last_lock_record_ != nullptr; }
   bool changes_directory() const { return last_directory_record_ != nullptr; }
@@ -77,6 +79,7 @@ class CallRecordReader {
   CallRecord* last_lock_record_ = nullptr;
   CallRecord* last_directory_record_ = nullptr;
   std::array<bool, kFirstLibraryDescriptor> needed_descriptors_{};
+  std::array<size_t, kFirstLibraryDescriptor> open_end_positions_{};
 };
 
 }  // namespace tidemark

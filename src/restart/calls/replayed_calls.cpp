@@ -12,6 +12,7 @@
 #include "restart/calls/output_locks.h"
 #include "restart/calls/output_sizes.h"
 #include "restart/calls/path_changes.h"
+#include "restart/calls/reserved_descriptors.h"
 #include "restart/calls/saved_descriptors.h"
 #include "restart/calls/write_run.h"
 
@@ -70,6 +71,7 @@ void truncate_rebuilt_file(const Call& call, long size) {
 
 void repeat_open(const Call& call, const CallRecord& record) {
   const auto descriptor = static_cast<int>(record.result);
+  take_reserved_descriptor(descriptor);
   if (call.number != SYS_openat) {
     const long created = call.execute_call();
     check_repetition(call, created);
@@ -112,6 +114,11 @@ void repeat_duplicate(const Call& call, const CallRecord& record) {
       (call.number == SYS_fcntl && static_cast<int>(call.arguments[1]) == F_DUPFD_CLOEXEC) ||
       (call.number == SYS_dup3 && (call.arguments[2] & O_CLOEXEC) != 0);
   if (target == call.get_descriptor()) return;
+  if (call.number == SYS_dup2 || call.number == SYS_dup3) {
+    forget_reserved_descriptor(target);
+  } else {
+    take_reserved_descriptor(target);
+  }
   check_repetition(
       call, call_kernel(SYS_dup3, call.get_descriptor(), target, closes_on_exec ? O_CLOEXEC : 0));
   get_descriptor_state(target) = get_descriptor_state(call.get_descriptor());
@@ -134,8 +141,7 @@ void repeat_effect(const Call& call, const CallRecord& record) {
       return check_repetition(call, repeat_write(call, record, record.result));
     case Effect::close:
       get_descriptor_state(descriptor) = {};
-      call.execute_call();
-      return;
+      return close_replayed_descriptor(descriptor);
     case Effect::read:
       call_kernel(SYS_lseek, descriptor, record.result, SEEK_CUR);
       return;
@@ -156,10 +162,23 @@ void repeat_effect(const Call& call, const CallRecord& record) {
   }
 }
 
+// The file ended at `intent.offset`, so only the write of `intent` may have changed it there.
+void check_extension_unchanged(const Call& call, const CallRecord& intent) {
+  const int descriptor = call.get_descriptor();
+  if (get_descriptor_state(descriptor).is_rebuilt ||
+      (get_descriptor_status(descriptor).status.st_size >= intent.offset &&
+       !has_other_bytes(descriptor, call.get_segments(), call.get_buffer_size(), intent.offset))) {
+    return;
+  }
+  fail_replay(FixedMessage("another program has changed {} at offset {}, where its last write was",
+                           get_descriptor_path(descriptor).get_text(), intent.offset));
+}
+
 // The failed process may or may not have executed the call.
 long execute_intent(Call call, const CallRecord& intent) {
   if (call.effect == Effect::write && (intent.stream >= 0 || intent.offset >= 0)) {
     const size_t size = call.get_buffer_size();
+    if (intent.extends_file) check_extension_unchanged(call, intent);
     const long result = repeat_write(call, intent, size);
     return result < 0 ? result : static_cast<long>(size);
   }
@@ -171,6 +190,9 @@ long execute_intent(Call call, const CallRecord& intent) {
       call.effect == Effect::create_path || call.effect == Effect::remove_path;
   const bool was_possible = intent.did_path_exist == (call.effect == Effect::remove_path);
   if (changes_path && was_possible && find_path_status(call).has_value() != intent.did_path_exist) {
+    return 0;
+  }
+  if (call.effect == Effect::remove_path && was_possible && is_source_superseded(call, intent)) {
     return 0;
   }
   return call.execute_call();

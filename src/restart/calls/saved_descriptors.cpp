@@ -28,6 +28,7 @@ constinit const FileLocation* checkpoint_directory = nullptr;
 constinit std::array<FileIdentity, kFirstLibraryDescriptor> inherited_identities;
 constinit std::array<int, 3> stream_copies{-1, -1, -1};
 constinit bool has_missing_output = false;
+constinit std::atomic<bool> has_valid_shared_copy = false;
 
 bool is_writable(long flags) { return (flags & O_ACCMODE) != O_RDONLY; }
 
@@ -55,10 +56,8 @@ int find_sharing_process(int descriptor, bool is_written) {
   // stat() of an unrelated file could wait for a failed server.
   for_each_open_link(get_descriptor_path(descriptor).get_text(),
                      [&](int process_id, const FixedMessage& link) {
-                       // The link has the access mode.
                        struct stat status {};
-                       if (call_kernel(SYS_lstat, link.get_text(), &status) == 0 &&
-                           (is_written || (status.st_mode & S_IWUSR) != 0) &&
+                       if ((is_written || is_writable_link(link)) &&
                            call_kernel(SYS_stat, link.get_text(), &status) == 0 &&
                            get_identity(status) == read_identity(descriptor)) {
                          sharing_process_id = process_id;
@@ -220,10 +219,14 @@ std::optional<std::string> save_unlinked_file(const std::vector<SavedDescriptor*
                        first.descriptor, first.location.path, process_id);
   }
   const DescriptorState& state = get_descriptor_state(first.descriptor);
-  if (may_be_shared && is_written && state.was_reachable && !state.is_host_local &&
-      log_state.options.has_other_hosts) {
+  const bool may_be_open_elsewhere = may_be_shared && state.was_reachable && !state.is_host_local &&
+                                     log_state.options.has_other_hosts;
+  if (may_be_open_elsewhere && is_written) {
     return fmt::format("descriptor {} ({}) is an unlinked file that another host may have open too",
                        first.descriptor, first.location.path);
+  }
+  for (SavedDescriptor* saved : descriptors) {
+    saved->copy_state = may_be_open_elsewhere ? CopyState::valid_until_grant : state.copy_state;
   }
   return save_contents(first, reader);
 }
@@ -251,6 +254,8 @@ void restore_descriptor(const SavedDescriptor& saved, bool is_needed) {
   call_kernel(SYS_fcntl, saved.descriptor, F_SETFD, saved.descriptor_flags);
   DescriptorState& state = get_descriptor_state(saved.descriptor);
   state.sync_error = sync_error;
+  state.copy_state = saved.copy_state;
+  if (saved.copy_state == CopyState::valid_until_grant) has_valid_shared_copy = true;
   if (saved.is_unused) state.open_failure = nullptr;
 }
 
@@ -335,22 +340,26 @@ void close_stream_copies() {
 
 void reopen_file(const FileLocation& location, const char* program_path, int flags, bool is_needed,
                  int descriptor) {
-  // A file that is only read is opened even if it is not needed, because it may be mapped.
-  std::string failure;
-  const long opened = is_needed || !is_writable(flags)
-                          ? open_located_file(location, program_path, flags, failure)
-                          : -1;
+  // Another thread or a mapping may read a file that is not needed.
+  const bool is_reduced = !is_needed && is_writable(flags);
+  std::string failure = fmt::format("the open file {} cannot be opened again", location.path);
+  // Opening a pipe or a device could block, or have an effect.
+  const long opened =
+      is_reduced && location.inode == 0
+          ? -1
+          : open_located_file(location, program_path, is_reduced ? O_RDONLY : flags, failure);
   if (opened >= 0) {
     move_descriptor(opened, descriptor, flags);
-    track_descriptor(descriptor).is_host_copy = is_on_other_host(location);
+    track_descriptor(descriptor).is_host_copy = !is_reduced && is_on_other_host(location);
     return;
   }
-  open_placeholder(descriptor, (is_needed ? O_PATH : O_RDWR) | (flags & O_CLOEXEC));
-  if (!is_needed) return;
+  // Other threads may write to /dev/null without a record.
+  const bool is_null_device = is_reduced && location.path == "/dev/null";
+  open_placeholder(descriptor, (is_null_device ? O_RDWR : O_PATH) | (flags & O_CLOEXEC));
   DescriptorState& state = get_descriptor_state(descriptor);
   // Never destroyed: duplicates of the descriptor share it.
   state.open_failure = new FixedMessage("{}", failure);
-  state.is_missing_output = is_writable(flags);
+  state.is_missing_output = is_needed && is_writable(flags);
   has_missing_output |= state.is_missing_output;
 }
 
@@ -362,6 +371,25 @@ void recreate_unlinked_file(const FileLocation& location, int flags, int descrip
   adopt_rebuilt_file(location, opened, descriptor);
   call_kernel(SYS_fcntl, descriptor, F_SETFL, flags & O_APPEND);
   call_kernel(SYS_fcntl, descriptor, F_SETFD, (flags & O_CLOEXEC) != 0 ? FD_CLOEXEC : 0);
+}
+
+void invalidate_shared_copies() {
+  if (!has_valid_shared_copy.exchange(false)) return;
+  for (int descriptor = 0; descriptor < kFirstLibraryDescriptor; ++descriptor) {
+    CopyState& state = get_descriptor_state(descriptor).copy_state;
+    if (state == CopyState::valid_until_grant) state = CopyState::outdated;
+  }
+}
+
+void check_copy_valid(int descriptor) {
+  if (!is_application_descriptor(descriptor)) return;
+  const DescriptorState& state = get_descriptor_state(descriptor);
+  // Another thread may have closed the copy.
+  if (state.copy_state != CopyState::outdated || state.identity != read_identity(descriptor))
+    return;
+  fail_replay(FixedMessage(
+      "descriptor {} is a copy of an unlinked file, to which another host may have written since",
+      descriptor));
 }
 
 void check_descriptor_restored(int descriptor) {

@@ -28,11 +28,12 @@ struct SavedDescriptor {
   bool is_unlinked = false;
   // The process has inherited it by accident, as far as the call log can tell.
   bool is_unused = false;
+  CopyState copy_state = CopyState::exact;
   FileLocation location;
   std::optional<Bytes> contents;
 
   TIDEMARK_FIELDS(descriptor, original, contents_descriptor, stream, flags, descriptor_flags,
-                  offset, is_unlinked, is_unused, location, contents)
+                  offset, is_unlinked, is_unused, copy_state, location, contents)
 };
 
 // Describes open `descriptors`, without the contents of their files.
@@ -63,12 +64,16 @@ int get_stream_copy(int stream);
 void close_stream_copies();
 
 // Opens the file at `descriptor`; see open_located_file(). Unless `is_needed`, the log closes the
-// descriptor, and a file for writing is not touched. A file that is not opened gets a placeholder.
+// descriptor, and the file is opened only for reading. One that is not opened gets a placeholder.
 void reopen_file(const FileLocation& location, const char* program_path, int flags, bool is_needed,
                  int descriptor);
 // Opens an empty file without a name at `descriptor`. `location` describes its predecessor.
 void recreate_unlinked_file(const FileLocation& location, int flags, int descriptor);
 
+// Follows each grant, on any thread.
+void invalidate_shared_copies();
+// Precedes a live use of the file's contents or status. The replay fails if it is an outdated copy.
+void check_copy_valid(int descriptor);
 // Precedes a live call on `descriptor`. The replay fails if that is the placeholder of a missing
 // file.
 void check_descriptor_restored(int descriptor);

@@ -9,6 +9,7 @@
 #include "restart/calls/exclusive_mappings.h"
 #include "restart/calls/file_location.h"
 #include "restart/calls/file_repair.h"
+#include "restart/calls/mapped_files.h"
 #include "restart/calls/strict_mode.h"
 #include "restart/calls/unlogged_inputs.h"
 #include "restart/image/image_format.h"
@@ -79,12 +80,40 @@ bool has_writable_descriptor(const SavedMapping& mapping) {
   });
 }
 
+// For a shared mapping of a file without a name, whose copy would not show later writes.
+std::optional<std::string> find_other_writer(const SavedMapping& mapping) {
+  const std::string directory = mapping.name.substr(0, mapping.name.rfind('/') + 1);
+  if (log_state.options.has_other_hosts && !mapping.name.starts_with("/memfd:")) {
+    const long handle = call_kernel(SYS_open, directory.c_str(), O_PATH | O_CLOEXEC);
+    const bool is_local = is_on_host_local_file_system(static_cast<int>(handle));
+    call_kernel(SYS_close, handle);
+    if (handle >= 0 && !is_local) return "another host may write to it";
+  }
+  int writer_id = 0;
+  for_each_open_link(mapping.name.c_str(), [&](int process_id, const FixedMessage& link) {
+    struct stat status {};
+    if (is_writable_link(link) && call_kernel(SYS_stat, link.get_text(), &status) == 0 &&
+        status.st_ino == mapping.inode) {
+      writer_id = process_id;
+    }
+  });
+  for_each_numeric_entry("/proc", [&](int process_id) {
+    for_each_line(FixedMessage("/proc/{}/maps", process_id).get_text(), [&](std::string_view line) {
+      take_word(line);
+      if (take_word(line) != "rw-s" || !line.ends_with(mapping.name)) return;
+      take_word(line);
+      take_word(line);
+      if (parse_integer(take_word(line)) == mapping.inode) writer_id = process_id;
+    });
+  });
+  if (writer_id == 0) return std::nullopt;
+  return fmt::format("process {} can write to it", writer_id);
+}
+
 int read_access_mode(AddressRange range) {
-  struct stat status {};
-  call_kernel(SYS_lstat,
-              FixedMessage("/proc/self/map_files/{:x}-{:x}", range.begin, range.end).get_text(),
-              &status);
-  return (status.st_mode & S_IWUSR) != 0 ? O_RDWR : O_RDONLY;
+  return is_writable_link(FixedMessage("/proc/self/map_files/{:x}-{:x}", range.begin, range.end))
+             ? O_RDWR
+             : O_RDONLY;
 }
 
 std::vector<uintptr_t> list_changed_pages(AddressRange range) {
@@ -126,12 +155,14 @@ void restore_mapping(const SavedMapping& mapping) {
   const size_t size = mapping.range.size();
   check_mapping_step(mapping, call_kernel(SYS_mprotect, mapping.range.begin, size, PROT_READ));
   std::string failure;
-  long file = mapping.location
+  const int copy = copy_removed_file(mapping.name, static_cast<int64_t>(mapping.offset), size);
+  long file = copy >= 0 ? copy
+              : mapping.location
                   ? open_located_file(*mapping.location, "", mapping.access_mode, failure)
                   : -1;
   // The image has the contents of a host's own disk, where another host may have a different copy.
   const uint64_t host_id = mapping.location ? mapping.location->host_id : 0;
-  if (file >= 0 && locate_file(static_cast<int>(file)).host_id != host_id) {
+  if (copy < 0 && file >= 0 && locate_file(static_cast<int>(file)).host_id != host_id) {
     call_kernel(SYS_close, std::exchange(file, -1));
   }
   if (!failure.empty() && host_id == 0 && mapping.is_shared)
@@ -170,6 +201,10 @@ std::optional<std::string> save_mappings() {
     if (!mapping.location && mapping.is_shared && has_writable_descriptor(mapping)) {
       return fmt::format("the program has mapped {}, and can write to it", mapping.name);
     }
+    if (const auto reason =
+            !mapping.location && mapping.is_shared ? find_other_writer(mapping) : std::nullopt) {
+      return fmt::format("the program has mapped {}, and {}", mapping.name, *reason);
+    }
     if (mapping.is_shared) {
       mapping.access_mode = read_access_mode(mapping.range);
     } else {
@@ -181,10 +216,19 @@ std::optional<std::string> save_mappings() {
 
 std::span<const AddressRange> get_exclusive_mappings() { return *exclusive_ranges; }
 
+std::optional<std::string> find_mapping_writer(const std::string& path) {
+  for (const SavedMapping& mapping : list_data_mappings()) {
+    if (mapping.name != path) continue;
+    if (has_writable_descriptor(mapping)) return "can write to it";
+    if (auto reason = mapping.is_shared ? find_other_writer(mapping) : std::nullopt) return reason;
+  }
+  return std::nullopt;
+}
+
 void note_saved_mappings() {
   for (const SavedMapping& mapping : *saved_mappings) {
-    note_unlogged_input(FixedMessage("the program has mapped {}", mapping.name),
-                        mapping.name.c_str());
+    note_mapped_input(FixedMessage("the program has mapped {}", mapping.name),
+                      mapping.name.c_str());
   }
 }
 

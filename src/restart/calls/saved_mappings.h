@@ -9,6 +9,8 @@ namespace tidemark {
 
 // Call while the other threads are suspended. Returns why a mapping cannot be restored.
 std::optional<std::string> save_mappings();
+// Tells who could change the file at `path`, if that is mapped, after the removal of its name.
+std::optional<std::string> find_mapping_writer(const std::string& path);
 // Notes an unlogged input if save_mappings() has found one, because its file can change.
 void note_saved_mappings();
 // Maps the files again. Follows restore_descriptors().

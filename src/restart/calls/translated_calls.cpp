@@ -1,6 +1,8 @@
 #include "restart/calls/translated_calls.h"
 
 #include <linux/futex.h>
+#include <linux/seccomp.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/timerfd.h>
 
@@ -10,6 +12,7 @@
 
 #include "restart/calls/clocks.h"
 #include "restart/calls/log_state.h"
+#include "restart/calls/process_attributes.h"
 #include "restart/image/process_image.h"
 #include "restart/system/proc_files.h"
 
@@ -73,6 +76,12 @@ long set_timer(long number, const SystemCallArguments& arguments) {
   return call_kernel(number, timer, arguments[1], &setting, arguments[3]);
 }
 
+bool installs_seccomp_filter(long number, const SystemCallArguments& arguments) {
+  const auto operation = static_cast<unsigned>(arguments[0]);
+  return (number == SYS_prctl && operation == PR_SET_SECCOMP) ||
+         (number == SYS_seccomp && operation <= SECCOMP_SET_MODE_FILTER);
+}
+
 long create_timer(const SystemCallArguments& arguments) {
   const int clock = translate_clock_id(static_cast<int>(arguments[0]));
   if (arguments[1] == 0) return call_kernel(SYS_timer_create, clock, nullptr, arguments[2]);
@@ -105,6 +114,11 @@ int translate_clock_id(int clock) {
 }
 
 long execute_translated_call(long number, SystemCallArguments arguments) {
+  if (installs_seccomp_filter(number, arguments)) {
+    const long result = invoke_system_call(number, arguments);
+    if (result >= 0) note_own_seccomp_filter();
+    return result;
+  }
   if (!log_state.is_restored || get_real_process_id() != log_state.process_id) {
     return invoke_system_call(number, arguments);
   }
@@ -119,9 +133,16 @@ long execute_translated_call(long number, SystemCallArguments arguments) {
       if (static_cast<int>(arguments[0]) != PRIO_PROCESS) break;
       arguments[1] = translate_thread_id(static_cast<int>(arguments[1]));
       break;
+    case SYS_getpgrp:
     case SYS_getpgid:
-    case SYS_setpgid:
     case SYS_getsid:
+    case SYS_setsid: {
+      const long result = call_kernel(number, translate_thread_id(static_cast<int>(arguments[0])));
+      return result == log_state.process_id ? log_state.original_process_id : result;
+    }
+    case SYS_setpgid:
+      arguments[1] = translate_thread_id(static_cast<int>(arguments[1]));
+      [[fallthrough]];
     case SYS_sched_getattr:
     case SYS_sched_setattr:
     case SYS_sched_rr_get_interval:

@@ -4,19 +4,55 @@
 // through another program. So the log gets each file's status before that output.
 #pragma once
 
+#include "common/fields.h"
 #include "restart/calls/call.h"
 #include "restart/calls/log_state.h"
+#include "restart/calls/logged_contents.h"
 
 namespace tidemark {
 
-// Any thread may call these two. `path` is absolute, or null if the input is no file.
+// Zero for an absent file.
+struct FileStatus {
+  uint64_t inode = 0;
+  int64_t size = 0;
+  int64_t change_seconds = 0;
+  int64_t change_nanoseconds = 0;
+
+  bool operator==(const FileStatus&) const = default;
+  TIDEMARK_FIELDS(inode, size, change_seconds, change_nanoseconds)
+};
+
+// A mapped file that `record` removes. The log has its `contents` at that `status`.
+struct RemovedInput {
+  const CallRecord* record = nullptr;
+  std::string path;
+  FileStatus status;
+  ContentsRecords contents;
+};
+
+FileStatus read_file_status(const char* path);
+
+// Any thread may call these three. `path` is absolute, or null if the input is no file.
 void note_unlogged_input(const FixedMessage& reason, const char* path = nullptr);
+// For a mapping, which a replay can serve from a copy.
+void note_mapped_input(const FixedMessage& reason, const char* path);
 // For an input call that is not recorded.
 void note_unrecorded_input(const Call& call);
 
 // Precedes each output of the initial thread. It ends the protection unless a file's status would
 // show every change of the inputs. A replay fails if a status differs.
 void check_unlogged_inputs(const Call& output);
+
+bool has_input_files();
+// Whether `path` is an input only through mappings.
+bool is_mapped_input(std::string_view path);
+// Precedes the removal of such a file, live or replayed.
+void note_input_removal(std::string_view path, const FileStatus& status);
+
+// Call in a restored process, with the removals among the loaded records.
+void set_removed_inputs(std::vector<RemovedInput> inputs);
+// The contents of `path` at its next removal, unless it still has them. Otherwise null.
+const ContentsRecords* find_removed_contents(std::string_view path);
 
 // Both require suspended threads. The first precedes a new log.
 void forget_logged_statuses();

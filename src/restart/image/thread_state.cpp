@@ -15,6 +15,7 @@ namespace tidemark {
 namespace {
 
 constexpr int kIoPriorityOfThread = 1;
+constexpr size_t kNodeCount = sizeof(ThreadState::memory_nodes) * CHAR_BIT;
 constexpr int kRegisterSequences = 0;
 constexpr int kUnregisterSequences = 1;
 
@@ -64,6 +65,10 @@ void ThreadState::save_state() {
   call_kernel(SYS_sched_getparam, 0, &scheduling_parameters);
   io_priority = call_kernel(SYS_ioprio_get, kIoPriorityOfThread, 0);
   timer_slack_ns = call_kernel(SYS_prctl, PR_GET_TIMERSLACK);
+  personality = call_kernel(SYS_personality, kQueryPersonality);
+  if (call_kernel(SYS_get_mempolicy, &memory_policy, memory_nodes.data(), kNodeCount, 0, 0) != 0) {
+    memory_policy = -1;
+  }
   // A thread that is starting has not registered yet, and fails if it then finds a registration.
   const long result = call_rseq(kRegisterSequences);
   if (result == 0) call_rseq(kUnregisterSequences);
@@ -81,6 +86,8 @@ void ThreadState::restore_state() const {
   call_kernel(SYS_setpriority, PRIO_PROCESS, 0, nice_value);
   call_kernel(SYS_ioprio_set, kIoPriorityOfThread, 0, io_priority);
   call_kernel(SYS_prctl, PR_SET_TIMERSLACK, timer_slack_ns);
+  if (personality >= 0) call_kernel(SYS_personality, personality);
+  call_kernel(SYS_set_mempolicy, memory_policy, memory_nodes.data(), kNodeCount + 1);
   // With a negative cpu_id, sched_getcpu() makes a system call.
   if (has_restartable_sequences && call_rseq(kRegisterSequences) != 0) get_sequence_area()[1] = -2;
 }

@@ -10,6 +10,9 @@
 
 namespace tidemark {
 
+// The argument with which personality() changes nothing.
+constexpr unsigned long kQueryPersonality = 0xffffffff;
+
 // Its functions act on the calling thread, and are async-signal-safe.
 struct ThreadState {
   uintptr_t thread_pointer;
@@ -25,6 +28,9 @@ struct ThreadState {
   sched_param scheduling_parameters;
   long io_priority;
   long timer_slack_ns;
+  long personality;
+  int memory_policy;
+  std::array<unsigned long, 16> memory_nodes;
 
   void save_state();
   // The thread pointer is already set.

@@ -58,7 +58,8 @@ void RestartController::install_call_log() {
        .report_divergence = report_call_divergence,
        .report_replay_failure = [](const char* reason) { fail_replay(reason); },
        .report_progress = [] { recording_controller->report_progress(); },
-       .is_strict = settings_.restart.replication == ReplicationMode::replay});
+       .is_strict = settings_.restart.replication == ReplicationMode::replay,
+       .has_other_hosts = settings_.has_other_hosts});
   has_call_log_ = !options_.unsupported_reason;
   // Prepare handlers run in the reverse order of their registration.
   if (has_call_log_) ::pthread_atfork(announce_fork, nullptr, nullptr);

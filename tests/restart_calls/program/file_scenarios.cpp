@@ -104,10 +104,9 @@ void use_scratch_file() {
   std::ofstream("result.txt") << contents;
 }
 
-void read_input_file() {
-  std::ofstream("input.txt") << "abcd";
+void copy_input_file(const char* path) {
   take_checkpoint();
-  const int input = ::open("input.txt", O_RDONLY);
+  const int input = ::open(path, O_RDONLY);
   std::string text;
   run_steps([&](int) {
     text += "?";
@@ -118,6 +117,13 @@ void read_input_file() {
   std::filesystem::copy_file("result.txt", "copy.txt");
   REQUIRE(std::filesystem::file_size("copy.txt") == text.size());
 }
+
+void read_input_file() {
+  std::ofstream("input.txt") << "abcd";
+  copy_input_file("input.txt");
+}
+
+void read_provided_input() { copy_input_file("../input.txt"); }
 
 // Like Fortran's OPEN without ACTION. The test provides the file.
 void update_writable_input() {
@@ -326,6 +332,108 @@ void map_input_files() {
   std::ofstream("result.txt") << text;
 }
 
+// Returns the file's first and last bytes. It calls `change_file` while the file is mapped.
+std::string read_mapped_file(const char* path, const std::function<void()>& change_file) {
+  const size_t size = std::filesystem::file_size(path);
+  const int file = ::open(path, O_RDONLY);
+  void* const address = ::mmap(nullptr, size, PROT_READ, MAP_SHARED, file, 0);
+  REQUIRE(address != MAP_FAILED && ::close(file) == 0);
+  change_file();
+  const std::string text{static_cast<char*>(address)[0], static_cast<char*>(address)[size - 1]};
+  REQUIRE(::munmap(address, size) == 0);
+  return text;
+}
+
+// Each version takes several records.
+void overwrite_mapped_library() {
+  take_checkpoint();
+  std::string text;
+  for (const char version : {'a', 'b', 'c'}) {
+    std::ofstream("libkernel.so") << std::string(100'000, version) << "z";
+    text += read_mapped_file("libkernel.so", [] {});
+  }
+  std::ofstream("result.txt") << text;
+}
+
+void remove_mapped_files() {
+  std::ofstream("data.bin") << std::string(100'000, 'a') << "z";
+  std::string text = read_mapped_file("data.bin", [] {
+    take_checkpoint();
+    REQUIRE(::unlink("data.bin") == 0);
+  });
+  std::ofstream("data.bin") << "by";
+  text += read_mapped_file("data.bin", [] {
+    std::ofstream("data.tmp") << "cx";
+    REQUIRE(::rename("data.tmp", "data.bin") == 0);
+  });
+  text += read_mapped_file("data.bin", [] {});
+  REQUIRE(::unlink("data.bin") == 0);
+  std::ofstream("result.txt") << text;
+}
+
+void remove_mapped_file_and_write() {
+  std::ofstream("data.bin") << "ab";
+  take_checkpoint();
+  const int writer = ::open("data.bin", O_WRONLY);
+  const std::string text = read_mapped_file("data.bin", [&] {
+    REQUIRE(::unlink("data.bin") == 0);
+    write_text(writer, "c");
+  });
+  std::ofstream("result.txt") << text;
+}
+
+void checkpoint_with_unlinked_mapping() {
+  read_mapped_file("../input.txt", [] {
+    REQUIRE(::unlink("../input.txt") == 0);
+    take_checkpoint();
+  });
+}
+
+// The test provides the file.
+void read_unlinked_input() {
+  const int input = ::open("../input.txt", O_RDONLY);
+  take_checkpoint();
+  REQUIRE(::unlink("../input.txt") == 0);
+  take_checkpoint();
+  char byte = 0;
+  REQUIRE(::read(input, &byte, 1) == 1);
+  std::ofstream("result.txt") << byte;
+  receive_grant();
+  REQUIRE(::read(input, &byte, 1) == 1);
+}
+
+// In these three, the test changes the file after the process has ended.
+void overwrite_flag() {
+  std::ofstream("flag.txt") << "0";
+  const int file = ::open("flag.txt", O_WRONLY);
+  take_checkpoint();
+  write_text(file, "1");
+}
+
+void extend_flag() {
+  const int file = ::open("flag.txt", O_WRONLY | O_CREAT, 0600);
+  take_checkpoint();
+  write_text(file, "1");
+}
+
+void extend_flag_and_poll() {
+  extend_flag();
+  REQUIRE(::access("absent", F_OK) != 0);
+}
+
+// The test creates the file again after each kill.
+void remove_request() {
+  std::ofstream("request.txt") << "old";
+  take_checkpoint();
+  REQUIRE(::unlink("request.txt") == 0);
+}
+
+void rotate_log() {
+  std::ofstream("request.txt") << "old";
+  take_checkpoint();
+  REQUIRE(::rename("request.txt", "rotated.txt") == 0);
+}
+
 void print_steps() {
   take_checkpoint();
   run_steps([](int step) {
@@ -343,6 +451,7 @@ Scenarios get_file_scenarios() {
           {"duplicate_descriptors", duplicate_descriptors},
           {"use_scratch_file", use_scratch_file},
           {"read_input_file", read_input_file},
+          {"read_provided_input", read_provided_input},
           {"update_writable_input", update_writable_input},
           {"append_to_shared_file", append_to_shared_file},
           {"grow_one_file", grow_one_file},
@@ -357,6 +466,16 @@ Scenarios get_file_scenarios() {
           {"unlink_large_file", unlink_large_file},
           {"unlink_after_commit", unlink_after_commit},
           {"map_input_files", map_input_files},
+          {"overwrite_mapped_library", overwrite_mapped_library},
+          {"remove_mapped_files", remove_mapped_files},
+          {"remove_mapped_file_and_write", remove_mapped_file_and_write},
+          {"checkpoint_with_unlinked_mapping", checkpoint_with_unlinked_mapping},
+          {"read_unlinked_input", read_unlinked_input},
+          {"overwrite_flag", overwrite_flag},
+          {"extend_flag", extend_flag},
+          {"extend_flag_and_poll", extend_flag_and_poll},
+          {"remove_request", remove_request},
+          {"rotate_log", rotate_log},
           {"print_steps", print_steps}};
 }
 

@@ -76,7 +76,9 @@ void start_replay(const std::string& message) {
   if (!is_audit && logged_hashes.empty()) end_signal_deferral();
 }
 
-void imitate_shared_file_system() {
+// It precedes the library's constructors, so the filter counts as inherited.
+[[gnu::constructor(101)]] void imitate_shared_file_system() {
+  if (::access("synced", F_OK) != 0) return;
   sock_filter instructions[] = {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
                                 BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_fstatfs, 0, 1),
                                 BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | ENOSYS),
@@ -125,7 +127,6 @@ void start_harness(const char* mode, const char* kill_point) {
   ::dup2(STDERR_FILENO, kErrorDescriptor);
   open_descriptor(".", O_PATH, kDirectoryDescriptor);
   open_descriptor("log", O_RDWR | O_CREAT | O_APPEND, kLogDescriptor);
-  if (::access("synced", F_OK) == 0) imitate_shared_file_system();
   if (!std::string_view(mode).starts_with("record")) {
     isolate_library_resources();
     const FileDescriptor file(::open("image", O_RDONLY));
@@ -180,6 +181,11 @@ void take_checkpoint(void (*on_resumed)()) {
   resume_threads();
   on_resumed();
   start_call_log();
+}
+
+void receive_grant() {
+  const LibraryScope scope;
+  mark_grant();
 }
 
 void commit_interval(uint64_t state_hash) {

@@ -24,6 +24,8 @@ void start_harness(const char* mode, const char* kill_point);
 // release of the other threads and the start of the new log.
 void take_checkpoint(void (*on_resumed)() = [] {});
 
+void receive_grant();
+
 // A replay fails unless it has the same `state_hash`. An audit ends after the last commit. In
 // strict mode, an unreproducible interval ends the process.
 void commit_interval(uint64_t state_hash = 0);

@@ -1,0 +1,20 @@
+# An open file's last write was repeated over another program's change
+
+**Finding.** From reading, after [the fix for closed files](bug-output-repeated-after-close.md), by a model.
+
+**Symptom.** A rank wrote a flag into an open file, and another program reset it. After a crash the flag was set again.
+
+**Cause.** The write's result reached the backup only with the next output or commit, and a successor repeated it unchecked.
+
+**Fix.** A write over existing bytes returns only when the backup has its result. The result of a write that extends a file is
+sent before the next logged call, by which the program could learn of the change. If such a write has to be repeated, other bytes
+at its offset or a file that ends before it lose the rank.
+
+**Cost.** A second round trip for each write over existing bytes, and one for each run of writes that a read or another logged
+call ends. Unlinked files pay neither.
+
+**Still open.** Another program truncates or zeroes an extension before the rank's next call. The file then looks as if the write
+had not happened. Only a round trip after every write would narrow that to the call itself, and buffered output would then wait
+for the backup and for `fdatasync` every 4 KiB.
+
+**Tests.** `AReplayKeepsAnotherProgramsChangeOfTheLastWrite` and `AWriteWithoutAResultIsNotRepeatedOverOtherBytes`.

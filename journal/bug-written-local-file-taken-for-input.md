@@ -1,0 +1,17 @@
+# Another host's scratch file stood in for a rank's own
+
+**Finding.** `written_local_file_taken_for_input`, by the tester of the clients, a model.
+
+**Symptom.** A rank wrote a file on its host's disk, and opened it for reading. On another host it read that host's file of the same
+path and size, and printed another rank's value with status 0.
+
+**Cause.** Every read-only descriptor counted as an input, of which each host has a copy.
+
+**Fix.** Only a file that has not changed since the program's start does. Any other loses the rank at its next use, as
+the manual states for written files. The library waits at its start until the file systems' coarse clock has passed that moment, so
+that a wrapper's copy counts as earlier and the program's own write as later.
+
+**Cost.** Up to two timer ticks at each start. A program that copies its inputs to local disks itself, and keeps them open, no longer
+continues on another host.
+
+**Tests.** The finding's script, and `AnotherHostRefusesALocalOutputFileButReadsALocalInput`.

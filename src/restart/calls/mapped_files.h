@@ -1,0 +1,23 @@
+// The files that the program maps after a checkpoint. The log has the contents of libraries, so a
+// replay does not depend on their files. Any other file is an unlogged input.
+#pragma once
+
+#include <string>
+
+#include "restart/calls/call.h"
+
+namespace tidemark {
+
+// Precedes each mmap() of the application, on any thread. In a replay it may return a memory file
+// with logged contents, which the caller maps in place of the call's descriptor, and closes.
+// Otherwise it returns -1.
+int prepare_mapping(const Call& call);
+
+// In a replay: a memory file with the contents of `path` in [offset, offset + size), if a remaining
+// record has removed that mapped file. Otherwise -1.
+int copy_removed_file(const std::string& path, int64_t offset, size_t size);
+
+// Precedes a new log.
+void forget_logged_library();
+
+}  // namespace tidemark

@@ -1,0 +1,79 @@
+#include "restart/calls/process_attributes.h"
+
+#include <sys/mman.h>
+
+#include <vector>
+
+#include "restart/calls/log_state.h"
+#include "restart/image/process_image.h"
+#include "restart/system/proc_files.h"
+
+namespace tidemark {
+namespace {
+
+struct LockedRange {
+  AddressRange range;
+  unsigned flags = 0;
+};
+
+constinit unsigned long inherited_filter_count = 0;
+constinit std::atomic<bool> has_own_seccomp_filter = false;
+constinit bool is_group_leader = false;
+constinit bool is_session_leader = false;
+// Never destroyed: exit handlers make system calls too.
+constinit std::vector<LockedRange>* locked_ranges = nullptr;
+
+// Before Linux 5.9 there is only the mode, which tells no filter from any.
+unsigned long count_seccomp_filters() {
+  return read_status_field("Seccomp:", 10) + read_status_field("Seccomp_filters:", 10);
+}
+
+// The command of a restored process installs these again.
+[[gnu::constructor]] void count_inherited_filters() {
+  inherited_filter_count = count_seccomp_filters();
+}
+
+std::vector<LockedRange> list_locked_ranges() {
+  std::vector<LockedRange> ranges;
+  // Reading smaps walks all page tables.
+  if (read_status_field("VmLck:", 10) == 0) return ranges;
+  AddressRange range;
+  for_each_line("/proc/self/smaps", [&](std::string_view line) {
+    std::string_view key = take_word(line);
+    if (!key.ends_with(':')) {
+      range = {parse_integer(take_word(key, "-"), 16), parse_integer(key, 16)};
+    } else if (key == "VmFlags:" && line.find(" lo") != std::string_view::npos &&
+               !range.overlaps(kLibraryMappingRange)) {
+      ranges.push_back({range, line.find(" lf") != std::string_view::npos ? MLOCK_ONFAULT : 0});
+    }
+  });
+  return ranges;
+}
+
+}  // namespace
+
+void detect_own_seccomp_filters() {
+  if (count_seccomp_filters() > inherited_filter_count) note_own_seccomp_filter();
+}
+
+void note_own_seccomp_filter() { has_own_seccomp_filter = true; }
+
+std::optional<std::string> save_process_attributes() {
+  // Reading a filter back needs CAP_SYS_ADMIN.
+  if (has_own_seccomp_filter) return "the program has installed a seccomp filter";
+  is_group_leader = call_kernel(SYS_getpgid, 0) == get_real_process_id();
+  is_session_leader = call_kernel(SYS_getsid, 0) == get_real_process_id();
+  delete std::exchange(locked_ranges, new auto(list_locked_ranges()));
+  return std::nullopt;
+}
+
+// An attribute that this host refuses keeps the node's value.
+void restore_process_attributes() {
+  if (is_session_leader) call_kernel(SYS_setsid);
+  if (is_group_leader) call_kernel(SYS_setpgid, 0, 0);
+  for (const auto& [range, flags] : *locked_ranges) {
+    call_kernel(SYS_mlock2, range.begin, range.size(), flags);
+  }
+}
+
+}  // namespace tidemark

@@ -1,0 +1,20 @@
+// Attributes that only a process which continues the rank gets back: its process group, session and
+// memory locks. The image has the others.
+#pragma once
+
+#include <optional>
+#include <string>
+
+namespace tidemark {
+
+// Precedes the installation of the call filter in the first process.
+void detect_own_seccomp_filters();
+// Follows a successful call that has installed one. Thread-safe.
+void note_own_seccomp_filter();
+
+// Call while the other threads are suspended. Returns why an attribute cannot be restored.
+std::optional<std::string> save_process_attributes();
+// Follows restore_mappings().
+void restore_process_attributes();
+
+}  // namespace tidemark

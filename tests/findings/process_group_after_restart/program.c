@@ -1,0 +1,59 @@
+#include <errno.h>
+#include <linux/filter.h>
+#include <linux/mempolicy.h>
+#include <linux/seccomp.h>
+#include <signal.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/personality.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <tidemark/tidemark.h>
+#include <unistd.h>
+
+#include "scenarios.h"
+
+static _Alignas(4096) char secret[8192];
+
+static void install_filter(void) {
+  struct sock_filter code[] = {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0),
+                               BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_syncfs, 0, 1),
+                               BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EDOM),
+                               BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)};
+  prctl(PR_SET_NO_NEW_PRIVS, 1L, 0L, 0L, 0L);
+  prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){4, code});
+}
+
+/* The host may refuse these calls, so the result is compared with the first process's. */
+static void describe_attributes(char* text) {
+  int policy = -1;
+  syscall(SYS_get_mempolicy, &policy, NULL, 0L, NULL, 0L);
+  /* This fails for locked pages. */
+  const int is_locked = madvise(secret, sizeof secret, MADV_DONTNEED) != 0;
+  sprintf(text, "personality %x, policy %d, locked %d", personality(0xffffffff), policy, is_locked);
+}
+
+int main(int argument_count, char** arguments) {
+  const char* scenario = arguments[1];
+  if (strcmp(scenario, "filter_before_init") == 0) install_filter();
+  tdm_init_worker(0);
+  if (strcmp(scenario, "filter_after_init") == 0) install_filter();
+  if (strcmp(scenario, "group") == 0) setpgid(0, 0);
+  if (strcmp(scenario, "session") == 0) setsid();
+  personality(personality(0xffffffff) | UNAME26);
+  syscall(SYS_set_mempolicy, MPOL_LOCAL, NULL, 0L);
+  mlock(secret, sizeof secret);
+  char expected[100], actual[100];
+  describe_attributes(expected);
+  tdm_wait_barrier();
+  if (tdm_get_rank() == 1) {
+    wait_for_script(1);
+    describe_attributes(actual);
+    printf("result: %s, group %d %d %d, session %d, filter %d\n",
+           strcmp(expected, actual) == 0 ? "equal" : actual, getpgrp() == getpid(),
+           getpgid(getpid()) == getpid(), kill(-getpid(), 0) == 0, getsid(0) == getpid(),
+           syncfs(-1) != 0 && errno == EDOM);
+  }
+  return tdm_finalize_worker();
+}
