@@ -5,11 +5,11 @@ notices. The control has a fast link.
 from harness import IS_CONTROL, Job, PROGRAM, exit_with_verdict, wait_until, write_text
 
 job = Job("job")
-hosts = job.create_network(5)
-job.define_nodes(hosts, ["--workers", 10, "--failure-timeout", 60], [PROGRAM])
+hosts = job.create_network(7)
+job.define_nodes(hosts, ["--workers", 14, "--failure-timeout", 60], [PROGRAM])
 job.start_nodes()
 job.wait_for_line("ready")
-for host in () if IS_CONTROL else (0, 1):
+for host in () if IS_CONTROL else (0, 6):
     # Only packets of 1,024 bytes or more are limited. No commit needs these two links.
     job.run_on_host(host, "ip link set eth0 gso_max_size 1500 && "
                     "tc qdisc add dev eth0 root handle 1: htb && "

@@ -5,8 +5,8 @@
 
 #include "flag_files.h"
 
-/* The pages have different homes. */
-enum { kPageCount = 10, kStride = 1 << 20 };
+/* Each home has two pages, because a limited link passes its first packet at once. */
+enum { kPageCount = 28, kStride = 1 << 19 };
 
 int main(void) {
   tdm_init_worker(0);
