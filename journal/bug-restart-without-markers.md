@@ -18,7 +18,8 @@ A job that ends without some nodes leaves a `.finished` marker on the others. Th
 is a marker of an unfinished job, unless more nodes have one of a finished job. A node with neither proves
 nothing.
 
-If no host keeps a file, a restart cannot be told from a first start without an external store.
+If no host keeps a file, a restart cannot be told from a first start without an external store. That case stays open as
+`restart_after_loss_of_all_markers`.
 
 ## Cost
 

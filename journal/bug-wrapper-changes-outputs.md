@@ -1,6 +1,7 @@
 # A wrapper that ran again destroyed the rank's outputs
 
-Finding: `k08_wrapper_runs_again`. The tester of the known issues, a model, reproduced it.
+Findings: `k08_wrapper_runs_again`, which is partly open, and `other_rank_recreates_output_directory`. The testers of the
+known issues and of the clients, both models, found them.
 
 **Symptoms.** `echo step >result.csv; exec ./solver` left 40 of 101 rows after a crash. With
 `export RESULT_FILE=$(mktemp)`, the wrapper renamed a file with one row. The status was 0.
@@ -9,21 +10,27 @@ Finding: `k08_wrapper_runs_again`. The tester of the known issues, a model, repr
 redirections and the working directory were compared with those of the first start.
 
 **Fix.** A checkpoint measures the files that the program has changed since the last one, and the replay follows their
-sizes. It fails if a file is shorter and has changed since the command started again, or is missing from a directory that
-is newer than that start. The time keeps earlier changes by other ranks and by the user from losing the rank. Without a
-wrapper or an interpreter nothing is checked, because nothing has run.
+sizes. The restore notes which of them have changed since the command started again. It does so before the replay, during
+which other ranks change files too: a check at its end had lost a rank to another's `rmtree`. The replay fails if such a file
+
+- is shorter, or is in a new directory;
+- has new contents, and the wrapper's processes have written at least that many bytes;
+- under a wrapper, has been replaced although the program wrote it in place, or is missing from a directory that has changed.
+
+Without a wrapper or an interpreter nothing is checked, because nothing has run.
 
 Variables that the wrapper adds to the environment now name outputs as arguments do. A link replaces a file that the
 output begins with, such as a header.
 
-**Remaining.** The job does not continue after a truncation. It is not detected if the wrapper removes a closed file but
-not its directory, or overwrites one with at least as many bytes, or if the file server's clock lags by more than the
-wrapper's start takes.
+**Remaining.** The job does not continue after such a change. It is not detected if Python code removes a file before the
+import, if a renamed output is replaced without a write, or if the file server's clock lags by more than the wrapper's start
+takes. The rule for missing files would lose ordinary Python ranks whose parts another rank merges and removes.
 
 **Rejected.** Skipping a wrapper that ends in `exec` would break those that prepare the new machine, for example by copying
-inputs to its disk.
+inputs to its disk. Only tracing the wrapper would show which process has changed a file, and allow a copy first. `ptrace`
+and seccomp notifications disable its setuid programs, and a preloaded library misses static ones. None was built.
 
 **Cost.** A checkpoint makes a few system calls per changed file. A rank under a wrapper is lost if another rank shortens
-one of its files in place during the replay; see [the bug of the status file](bug-status-file-replaced-during-restart.md).
+one of its files in place while the wrapper runs, or if an output had been moved away and its directory changes then; see [the bug of the status file](bug-status-file-replaced-during-restart.md).
 
 **Tests.** The finding's script, and `tests/restart/jobs/wrapper_test.py`.

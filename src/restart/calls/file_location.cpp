@@ -169,7 +169,8 @@ bool is_same_file(const FileLocation& expected, const FileLocation& present) {
   if (expected.inode == 0) {
     // output_sizes.h judges a directory that the rank's own command has created again.
     return is_same_directory(expected.directory, present.directory) ||
-           (rerun_start_time_ns != 0 && present.directory.birth_time_ns >= rerun_start_time_ns);
+           (rerun_code.start_time_ns != 0 &&
+            present.directory.birth_time_ns >= rerun_code.start_time_ns);
   }
   if (is_on_other_host(expected) || expected.is_on_read_only_mount) {
     if (expected.size == present.size) return true;
@@ -238,6 +239,7 @@ bool is_on_other_host(const FileLocation& location) {
 }
 
 void prepare_file_search(std::vector<PathChange> changes) {
+  inspect_output_files(changes);
   cached_host_id = 0;
   device_count = 0;
   delete std::exchange(path_changes, new std::vector(std::move(changes)));

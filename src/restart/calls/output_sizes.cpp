@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "restart/calls/attachment.h"
 #include "restart/calls/log_state.h"
@@ -21,11 +22,22 @@ struct OutputFile {
   bool is_rename_target = false;
 };
 
+// A path that has changed since the command started.
+struct ChangedFile {
+  // It has no inode if the file is missing.
+  FileLocation location;
+  bool is_in_new_directory = false;
+};
+
 struct OutputSizes {
   // By absolute path, as the program has spelled it.
   std::map<std::string, OutputFile> files;
   // The keys of `files` for the descriptors that are open for writing.
   std::map<int, std::string> open_paths;
+  // From inspect_output_files() to check_output_sizes(): the paths that have changed, and the
+  // targets of the log's renames. Both are like FileLocation::path.
+  std::map<std::string, ChangedFile> changed_files;
+  std::map<const CallRecord*, std::string> rename_targets;
 };
 
 // Never destroyed: exit handlers make system calls too.
@@ -61,11 +73,19 @@ FileLocation* find_open_file(int descriptor) {
   return file == output_sizes->files.end() ? nullptr : &file->second.location;
 }
 
-void apply_path_call(const Call& call) {
+void apply_path_call(const Call& call, const CallRecord& record) {
   const ChangedPaths change = find_changed_paths(call);
-  auto file = output_sizes->files.extract(change.source);
+  auto& files = output_sizes->files;
+  auto file = files.extract(change.source);
   if (change.target.empty()) return;
-  store_file(change.target, file ? file.mapped().location : FileLocation{}, change.is_rename());
+  // The source may be a directory. '0' follows '/'.
+  if (change.is_rename()) {
+    files.erase(files.lower_bound(change.source + '/'), files.lower_bound(change.source + '0'));
+  }
+  const bool is_renamed = file && record.kind != CallRecordKind::intent;
+  FileLocation location = is_renamed ? file.mapped().location : FileLocation{};
+  if (is_renamed) location.path = output_sizes->rename_targets[&record];
+  store_file(change.target, location, change.is_rename());
 }
 
 // A finished call that has succeeded.
@@ -75,7 +95,8 @@ void apply_descriptor_call(const Call& call, const CallRecord& record) {
   FileLocation* const file = find_open_file(call.get_descriptor());
   if (call.effect == Effect::open) {
     open_paths.erase(new_descriptor);
-    if (call.number != SYS_openat || !is_writable(call.get_open_flags())) return;
+    const int flags = call.get_open_flags();
+    if (call.number != SYS_openat || !is_writable(flags) || (flags & O_TMPFILE) == O_TMPFILE) return;
     const std::string path = to_absolute_path(call.get_directory(), call.get_path());
     store_file(path, decode_attachment<FileLocation>(record));
     open_paths[new_descriptor] = path;
@@ -89,33 +110,50 @@ void apply_descriptor_call(const Call& call, const CallRecord& record) {
   }
 }
 
-// Another program may have moved old outputs away at any time, so only a new directory counts.
-bool is_in_recreated_directory(std::string path, int64_t start_time_ns) {
+// Describes the nearest directory that exists.
+struct statx find_directory_status(std::string path) {
   struct statx status {};
   do {
     path.resize(path.rfind('/'));
-  } while (!path.empty() &&
-           call_kernel(SYS_statx, AT_FDCWD, path.c_str(), 0, STATX_BTIME, &status) != 0);
-  return (status.stx_mask & STATX_BTIME) != 0 && to_nanoseconds(status.stx_btime) >= start_time_ns;
+  } while (!path.empty() && call_kernel(SYS_statx, AT_FDCWD, path.c_str(), 0,
+                                        STATX_BTIME | STATX_MTIME, &status) != 0);
+  return status;
 }
 
-// Other ranks keep running during a restart, and may rename their own version to the same path.
-// That gives another file with contents, whereas a truncation keeps the inode.
-bool is_superseded(const std::string& path, const OutputFile& file) {
-  if (!file.is_rename_target) return false;
-  const FileLocation present = locate_path(path);
-  return present.size != 0 && !is_same_file(file.location, present);
-}
-
-bool is_damaged(const std::string& path, const OutputFile& file, int64_t start_time_ns) {
-  const FileLocation& expected = file.location;
-  if (expected.size == 0 || is_on_other_host(expected)) return false;
+// Another program may have moved old outputs away at any time, so a missing file counts only if its
+// directory is new, or has changed while a wrapper ran.
+void inspect_path(const std::string& path) {
+  const auto is_recent = [](const statx_timestamp& time) {
+    return to_nanoseconds(time) >= rerun_code.start_time_ns;
+  };
+  if (!path.starts_with('/')) return;
   struct statx status {};
-  const long result = call_kernel(SYS_statx, AT_FDCWD, path.c_str(), 0, STATX_BASIC_STATS, &status);
-  if (result != 0) return result == -ENOENT && is_in_recreated_directory(path, start_time_ns);
-  return std::cmp_less(status.stx_size, expected.size) &&
-         to_nanoseconds(status.stx_ctime) >= start_time_ns &&
-         (!is_superseded(path, file) || is_in_recreated_directory(path, start_time_ns));
+  const long result = call_kernel(SYS_statx, AT_FDCWD, path.c_str(), 0, STATX_CTIME, &status);
+  if (result == 0 ? !is_recent(status.stx_ctime) : result != -ENOENT) return;
+  const struct statx directory = find_directory_status(path);
+  const bool is_new = (directory.stx_mask & STATX_BTIME) != 0 && is_recent(directory.stx_btime);
+  if (result == 0 || is_new || (rerun_code.has_wrapper && is_recent(directory.stx_mtime))) {
+    output_sizes->changed_files[path] = {locate_path(path), is_new};
+  }
+}
+
+bool is_damaged(const OutputFile& file) {
+  const FileLocation& expected = file.location;
+  const auto change = output_sizes->changed_files.find(expected.path);
+  if (expected.size == 0 || is_on_other_host(expected) ||
+      change == output_sizes->changed_files.end()) {
+    return false;
+  }
+  const auto& [present, is_in_new_directory] = change->second;
+  if (present.size == 0 || is_in_new_directory) return true;
+  // Other ranks keep running, and may overwrite the file or rename their own version to its path.
+  // So new contents count only if the code that ran again has written that many bytes.
+  if (present.modification_time_ns >= rerun_code.start_time_ns &&
+      present.size <= rerun_code.written_size) {
+    return true;
+  }
+  if (is_same_file(expected, present)) return present.size < expected.size;
+  return !file.is_rename_target && (rerun_code.has_wrapper || present.size < expected.size);
 }
 
 }  // namespace
@@ -132,10 +170,28 @@ void measure_output_sizes(const std::vector<SavedDescriptor>& descriptors) {
   }
   for (const SavedDescriptor& saved : descriptors) {
     // A restore writes saved contents itself.
-    if (!is_writable(saved.flags) || saved.location.inode == 0 || saved.contents) continue;
+    if (!is_writable(saved.flags) || saved.location.inode == 0 || saved.contents || saved.is_unlinked) continue;
     store_file(saved.location.path, saved.location);
     output_sizes->open_paths[saved.descriptor] = saved.location.path;
   }
+}
+
+void inspect_output_files(const std::vector<PathChange>& path_changes) {
+  if (rerun_code.start_time_ns == 0) return;
+  std::set<std::string> paths;
+  for (const auto& [key, file] : output_sizes->files) paths.insert(file.location.path);
+  for (CallRecordReader reader = log_state.reader; !reader.is_at_end(); reader.consume_record()) {
+    const CallRecord* record = reader.peek_record();
+    if (record->kind != CallRecordKind::call || record->effect != Effect::open ||
+        record->number != SYS_openat || record->result < 0)
+      continue;
+    const auto location = decode_attachment<FileLocation>(*record);
+    if (location.is_open_for_writing) paths.insert(location.path);
+  }
+  for (const PathChange& change : path_changes) {
+    paths.insert(output_sizes->rename_targets[change.record] = change.target);
+  }
+  for (const std::string& path : paths) inspect_path(path);
 }
 
 void update_output_sizes(const Call& call, const CallRecord& record) {
@@ -144,22 +200,25 @@ void update_output_sizes(const Call& call, const CallRecord& record) {
   if (call.effect == Effect::resize) {
     if (FileLocation* file = find_open_file(call.get_descriptor())) file->size = 0;
   }
-  if (call.effect != Effect::open || (call.get_open_flags() & O_TRUNC) != 0) apply_path_call(call);
+  if (call.effect != Effect::open || (call.get_open_flags() & O_TRUNC) != 0)
+    apply_path_call(call, record);
   // An intent is the last record, and its write could extend a truncated file.
   if (is_intent) return check_output_sizes();
   apply_descriptor_call(call, record);
 }
 
 void check_output_sizes() {
-  const int64_t start_time_ns = std::exchange(rerun_start_time_ns, 0);
-  if (start_time_ns == 0) return;
+  if (rerun_code.start_time_ns == 0) return;
   for (const auto& [path, file] : output_sizes->files) {
-    if (!is_damaged(path, file, start_time_ns)) continue;
+    if (!is_damaged(file)) continue;
     fail_replay(FixedMessage(
         "a wrapper, other code that ran again, or a concurrent writer has truncated or removed {}, "
-        "which had {} bytes",
+        "which had {} bytes, or has overwritten it",
         path, file.location.size));
   }
+  rerun_code = {};
+  output_sizes->changed_files.clear();
+  output_sizes->rename_targets.clear();
 }
 
 }  // namespace tidemark

@@ -1,7 +1,8 @@
 """All three hosts restart, and two return with an empty home directory. In the control all keep
-theirs.
+theirs. ERASED_NODES selects other hosts.
 """
 import glob
+import os
 import shutil
 import time
 
@@ -29,7 +30,7 @@ require_condition(
 job.kill_nodes(0, 1, 2)
 job.wait_for_exit()
 time.sleep(1)
-for node in () if IS_CONTROL else (1, 2):
+for node in () if IS_CONTROL else os.environ.get("ERASED_NODES", "1 2").split():
     shutil.rmtree(job.get_path(f"host-{node}"), ignore_errors=True)
 write_text(job.get_path("continue"))
 job.lines.clear(), job.messages.clear()

@@ -1,6 +1,7 @@
 """A wrapper script prepares the program's result file, and the node crashes once. The control
 omits the crash.
 """
+import os
 
 from harness import (
     IS_CONTROL,
@@ -20,12 +21,19 @@ WRAPPERS = {
         f"export RESULT_FILE=$(mktemp -p .); echo step >> $RESULT_FILE; {PROGRAM} && mv"
         " $RESULT_FILE result-$TIDEMARK_RANK.csv"
     ),
+    "removal": f"export RESULT_FILE=result-$TIDEMARK_RANK.csv; rm -f $RESULT_FILE; exec {PROGRAM}",
+    "longer_template": (
+        "export RESULT_FILE=result-$TIDEMARK_RANK.csv; printf '%-1000s\\n' step >$RESULT_FILE;"
+        f" exec {PROGRAM}"
+    ),
 }
-expected_rows = ["step"] + [str(step) for step in range(100)]
+COMMANDS = {name: ["sh", "-c", script] for name, script in WRAPPERS.items()}
+COMMANDS["removal_before_import"] = ["/usr/bin/python3", os.path.dirname(__file__) + "/program.py"]
 violations = []
-for name, script in WRAPPERS.items():
+for name, command in COMMANDS.items():
+    expected_rows = ([] if "removal" in name else ["step"]) + [str(step) for step in range(100)]
     job = Job(name)
-    job.start_launcher(["--nodes", 3], ["sh", "-c", script])
+    job.start_launcher(["--nodes", 3], command)
     job.wait_for_line("waiting")
     if not IS_CONTROL:
         job.kill_nodes(1)
@@ -34,7 +42,7 @@ for name, script in WRAPPERS.items():
     job.print_messages(4)
     require_condition(status == 0 or (status and not IS_CONTROL), f"{name}: status {status}")
     rows = read_text(job.get_path("result-1.csv")).split()
-    print(f"{name}: status {status}, {len(rows)} of 101 rows, beginning with {rows[:3]}")
+    print(f"{name}: status {status}, {len(rows)} rows, beginning with {rows[:3]}")
     if status == 0 and rows != expected_rows:
-        violations.append(f"{name} left {len(rows)} of 101 rows")
+        violations.append(f"{name} left {len(rows)} of {len(expected_rows)} rows")
 exit_with_verdict(int(bool(violations)), "; ".join(violations) or "no rows were lost with status 0")

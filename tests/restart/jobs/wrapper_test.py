@@ -11,15 +11,21 @@ class WrapperTest(unittest.TestCase):
         command = ["sh", "-c", script, get_program("restart_appended_rows")]
         return self.enterContext(RestartJob(command))
 
-    def kill_after_checkpoints(self, job: RestartJob) -> None:
+    def wait_for_checkpoints(self, job: RestartJob) -> None:
         # One checkpoint that precedes the steps may still be in transit.
         minimum_count = job.wait_for_protection()[1]["checkpoint_count"] + 2
         job.wait_until(lambda: job.wait_for_protection()[1]["checkpoint_count"] >= minimum_count,
                        "a checkpoint within a step")
+
+    def kill_after_checkpoints(self, job: RestartJob) -> None:
+        self.wait_for_checkpoints(job)
         job.kill_rank(1)
 
-    def check_restart_continues(self, script: str) -> None:
+    def check_restart_continues(self, script: str, removed_name: str = "") -> None:
         job = self.start_job(script)
+        if removed_name:
+            self.wait_for_checkpoints(job)
+            (job.path / "results" / removed_name).unlink()
         self.kill_after_checkpoints(job)
         job.finish_steps()
         self.assertIn("rank 1 has restart_count=1\n", job.read_messages())
@@ -64,8 +70,21 @@ class WrapperTest(unittest.TestCase):
             "first-1")
 
     def test_file_that_another_program_has_removed_is_no_failure(self) -> None:
-        self.check_restart_continues(
-            'mkdir -p results; rm -f results/first-$TIDEMARK_RANK; "$0" results')
+        self.check_restart_continues('mkdir -p results; "$0" results', removed_name="first-1")
+
+    def test_closed_file_is_removed(self) -> None:
+        self.check_restart_fails(
+            'mkdir -p results; rm -f results/first-$TIDEMARK_RANK; "$0" results', "first-1")
+
+    def test_file_is_overwritten_with_more_bytes(self) -> None:
+        self.check_restart_fails(
+            'mkdir -p results; /bin/echo a header >results/first-$TIDEMARK_RANK; "$0" results',
+            "first-1")
+
+    def test_renamed_file_is_replaced_by_a_shorter_one(self) -> None:
+        self.check_restart_fails(
+            'mkdir -p results; echo >new-$TIDEMARK_RANK;'
+            ' mv new-$TIDEMARK_RANK results/status-$TIDEMARK_RANK; exec "$0" results', "status-1")
 
     def test_other_runs_of_the_executable_are_not_restored(self) -> None:
         self.check_restart_continues('mkdir -p results && "$0" && "$0" results && "$0"')
