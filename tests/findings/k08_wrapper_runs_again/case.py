@@ -33,6 +33,7 @@ violations = []
 for name, command in COMMANDS.items():
     expected_rows = ([] if "removal" in name else ["step"]) + [str(step) for step in range(100)]
     job = Job(name)
+    job.environment["PYTHONPATH"] = os.environ["WORKER_PYTHONPATH"]
     job.start_launcher(["--nodes", 3], command)
     job.wait_for_line("waiting")
     if not IS_CONTROL:
