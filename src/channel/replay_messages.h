@@ -24,6 +24,8 @@ inline constexpr const char* kCommandVariable = "TIDEMARK_RESTORE_COMMAND";
 inline constexpr const char* kStartTimeVariable = "TIDEMARK_RESTORE_TIME";
 // The same, with the names of the node's environment variables, each between two equals signs.
 inline constexpr const char* kInheritedNamesVariable = "TIDEMARK_RESTORE_INHERITED";
+// The same, with the inode of the node's pipe for the standard input, or 0.
+inline constexpr const char* kInputInodeVariable = "TIDEMARK_RESTORE_INPUT";
 
 struct ReplaySettings {
   // The CommitRequests after the checkpoint that the replay repeats. The log may continue after

@@ -8,6 +8,15 @@
 #include <array>
 
 namespace tidemark {
+namespace {
+
+ino_t get_inode(int descriptor) {
+  struct stat status {};
+  ::fstat(descriptor, &status);
+  return status.st_ino;
+}
+
+}  // namespace
 
 WorkerStreams::WorkerStreams(asio::io_context& io_context, const NodeOptions& options,
                              OutputForwarder& output, Rank rank, const WorkerStart& start,
@@ -28,8 +37,12 @@ WorkerStreams::WorkerStreams(asio::io_context& io_context, const NodeOptions& op
   error_ = open_output(STDERR_FILENO);
   if (rank != Rank{0} || options.input == nullptr) return;
   Pipe pipe = create_pipe();
-  input_ = std::make_unique<InputPipeWriter>(io_context, *options.input, std::move(pipe.write_end),
-                                             std::move(on_input_error), start.logged_streams.input);
+  start_input_ = [this, &io_context, cache = options.input, on_error = std::move(on_input_error)](
+                     FileDescriptor write_end, uint64_t offset) {
+    input_ = std::make_unique<InputPipeWriter>(io_context, *cache, std::move(write_end), on_error,
+                                               offset);
+  };
+  start_input_(std::move(pipe.write_end), 0);
   input_read_end_ = FileDescriptor(check_system_call(
       ::fcntl(pipe.read_end.get(), F_DUPFD_CLOEXEC, 0), "duplicating a descriptor"));
   worker_ends_[STDIN_FILENO] = std::move(pipe.read_end);
@@ -39,7 +52,28 @@ WorkerStreams::~WorkerStreams() {
   for (const auto& pipe : {output_, error_}) forwarder_.suspend_stream(pipe->get_stream());
 }
 
+void WorkerStreams::seek_input(uint64_t offset) {
+  // The first write end is closed if the whole input has fitted into the pipe.
+  const std::string path = fmt::format("/proc/self/fd/{}", input_read_end_.get());
+  FileDescriptor pipe(check_system_call(::open(path.c_str(), O_RDWR | O_NONBLOCK | O_CLOEXEC),
+                                        "reopening the standard input"));
+  input_.reset();
+  std::array<char, 65536> buffer;
+  while (::read(pipe.get(), buffer.data(), buffer.size()) > 0) {
+  }
+  start_input_(std::move(pipe), offset);
+}
+
+ino_t WorkerStreams::get_input_inode() const { return get_inode(input_read_end_.get()); }
+
+void WorkerStreams::record_filters(pid_t process_id) {
+  filters_.record_pipes(process_id);
+  for (const auto& pipe : {output_, error_})
+    filters_.remove_pipe(get_inode(pipe->get_descriptor()));
+}
+
 void WorkerStreams::start_repetition() {
+  if (input_) seek_input(start_.logged_streams.input);
   const StreamOffsets printed = has_launcher_ ? StreamOffsets{} : start_.logged_streams;
   const auto start_output = [this](OutputPipe& pipe, uint64_t offset,
                                    const std::string& unwritten_text, uint64_t printed_offset) {
@@ -59,8 +93,7 @@ bool WorkerStreams::has_filter(pid_t process_id) const {
   return std::ranges::any_of(std::array{STDOUT_FILENO, STDERR_FILENO}, [&](int descriptor) {
     struct stat target {};
     const auto is_target = [&target](const auto& pipe) {
-      struct stat status {};
-      return ::fstat(pipe->get_descriptor(), &status) == 0 && status.st_ino == target.st_ino;
+      return get_inode(pipe->get_descriptor()) == target.st_ino;
     };
     return ::stat(fmt::format("/proc/{}/fd/{}", process_id, descriptor).c_str(), &target) == 0 &&
            S_ISFIFO(target.st_mode) && !is_target(output_) && !is_target(error_);

@@ -2,6 +2,7 @@
 
 #include "common/subprocess.h"
 #include "node/node.h"
+#include "node/output_filters.h"
 #include "protocol/types/replay_host.h"
 #include "stdio/input_pipe.h"
 #include "stdio/output_forwarder.h"
@@ -20,8 +21,13 @@ class WorkerStreams {
 
   // Returns the process's ends of the pipes, by their numbers in the process.
   std::map<int, FileDescriptor> take_worker_ends() { return std::move(worker_ends_); }
-  // Answers ReplayStarted.
+  // Answers ReplayStarted. Until then the input has its first bytes, for a wrapper that reads them.
   void start_repetition();
+  // Returns 0 if the worker's standard input is not a pipe.
+  ino_t get_input_inode() const;
+  // `process_id` is that of the initialized program. See OutputFilters.
+  void record_filters(pid_t process_id);
+  bool has_unfinished_filter() const { return filters_.has_unfinished_filter(); }
   // Returns whether the process's standard output or error is a pipe to another process.
   bool has_filter(pid_t process_id) const;
   // The positions of the worker's next read and writes.
@@ -37,11 +43,16 @@ class WorkerStreams {
   bool has_incomplete_line() const;
 
  private:
+  void seek_input(uint64_t offset);
+
   OutputForwarder& forwarder_;
   const WorkerStart start_;
   // Without a launcher, nobody knows what another node has printed.
   const bool has_launcher_;
   std::map<int, FileDescriptor> worker_ends_;
+  OutputFilters filters_;
+  // Assigns `input_`, which must be empty.
+  std::function<void(FileDescriptor write_end, uint64_t offset)> start_input_;
   std::unique_ptr<InputPipeWriter> input_;
   // The write end closes at the end of the input, while bytes may still be unread.
   FileDescriptor input_read_end_;

@@ -26,6 +26,7 @@ constexpr auto kGracePeriod = 5s;
 constexpr auto kShutdownSignalDelay = 500ms;
 // A program that still runs after this many delays is taken to need a commit in order to stop.
 constexpr unsigned kMaxTerminationDelayCount = 3;
+constexpr auto kFilterPollInterval = 100ms;
 
 }  // namespace
 
@@ -90,6 +91,8 @@ void WorkerSupervisor::start_worker(Rank rank, bool is_restart, const WorkerStar
     if (is_restart) process.environment.emplace_back("HDF5_USE_FILE_LOCKING=FALSE");
     if (start.replay) {
       add_replay_files(process, files);
+      process.environment.push_back(
+          fmt::format("{}={}", kInputInodeVariable, worker.streams->get_input_inode()));
       worker.has_replayed = true;
       worker.watchdog.emplace(options_.start_timeout, files.longest_input_gap);
     }
@@ -175,6 +178,7 @@ void WorkerSupervisor::handle_request(Rank rank, WorkerRequest request) {
     Worker& worker = workers_.at(rank);
     worker.may_have_successor = initialization->is_restartable || initialization->takes_checkpoints;
     worker.is_initialized = true;
+    worker.streams->record_filters(worker.channel->get_connected_process().process_id);
     if (FileDescriptor view = worker.channel->take_view_file(); view.get() >= 0) {
       handlers_.on_view_file(rank, std::move(view));
     }
@@ -222,7 +226,11 @@ void WorkerSupervisor::handle_replay_report(Rank rank, const ReplayReport& repor
         "--line-buffered, lines from before this restart may be missing or repeated",
         to_index(rank));
   }
-  worker.streams->start_repetition();
+  try {
+    worker.streams->start_repetition();
+  } catch (const std::system_error& error) {
+    return fail_replay(rank, error.what());
+  }
   worker.channel->send_reply(Acknowledged{});
 }
 
@@ -283,7 +291,13 @@ void WorkerSupervisor::handle_exit(Rank rank, int wait_status) {
        (worker.is_finalized || (!worker.is_initialized && !worker.has_replayed)))) {
     return report_exit(rank, exit);
   }
-  worker.exit_timer = std::make_shared<asio::steady_timer>(io_context_, kShutdownSignalDelay);
+  schedule_exit_report(rank, exit, kShutdownSignalDelay);
+}
+
+void WorkerSupervisor::schedule_exit_report(Rank rank, const WorkerExit& exit,
+                                            std::chrono::milliseconds delay) {
+  Worker& worker = workers_.at(rank);
+  worker.exit_timer = std::make_shared<asio::steady_timer>(io_context_, delay);
   worker.exit_timer->async_wait(
       [this, rank, exit, timer = std::weak_ptr(worker.exit_timer)](std::error_code) {
         if (!timer.expired()) report_exit(rank, exit);
@@ -303,6 +317,9 @@ void WorkerSupervisor::report_exit(Rank rank, const WorkerExit& exit) {
   }
   if (has_succeeded) {
     Worker& worker = workers_.at(rank);
+    if (!grace_deadline_ && worker.streams->has_unfinished_filter()) {
+      return schedule_exit_report(rank, exit, kFilterPollInterval);
+    }
     worker.deferred_requests.clear();
     worker.awaited_offsets.reset();
     worker.is_exit_deferred = true;

@@ -135,6 +135,7 @@ class WorkerSupervisor {
   void handle_request(Rank rank, WorkerRequest request);
   void handle_exit(Rank rank, int wait_status);
   void report_exit(Rank rank, const WorkerExit& exit);
+  void schedule_exit_report(Rank rank, const WorkerExit& exit, std::chrono::milliseconds delay);
 
   asio::io_context& io_context_;
   const NodeOptions& options_;

@@ -43,6 +43,12 @@ struct InputReader::State {
 
   bool is_seekable() const { return start_position >= 0 && ::isatty(descriptor) == 0; }
 
+  // Other nodes may share the descriptor's file offset.
+  ssize_t read_file(uint64_t offset, std::span<char> buffer) const {
+    return TEMP_FAILURE_RETRY(::pread(descriptor, buffer.data(), buffer.size(),
+                                      start_position + static_cast<off_t>(offset)));
+  }
+
   InputChunk read_chunk(uint64_t offset, size_t max_size) {
     // Rank 0 has read the bytes before `offset` from another node's copy of the input.
     while (read_size < offset) {
@@ -59,7 +65,8 @@ struct InputReader::State {
 
   InputChunk read_next_chunk(size_t max_size) {
     std::string bytes(max_size, '\0');
-    const ssize_t size = read_input(descriptor, bytes);
+    const ssize_t size =
+        is_seekable() ? read_file(read_size, bytes) : read_input(descriptor, bytes);
     // A hangup, and the write-only descriptor that nohup provides, are the end of the input.
     if (size < 0 && errno != EBADF && is_seekable()) {
       return {read_size, {}, std::generic_category().message(errno)};
@@ -90,8 +97,7 @@ struct InputReader::State {
       return {offset, {}, "the rank has restarted, and a pipe cannot be read again; use a file"};
     }
     std::string bytes(size, '\0');
-    const ssize_t result =
-        ::pread(descriptor, bytes.data(), size, start_position + static_cast<off_t>(offset));
+    const ssize_t result = read_file(offset, bytes);
     if (result < 0) return {offset, {}, std::generic_category().message(errno)};
     bytes.resize(result);
     return {offset, std::move(bytes)};
@@ -112,9 +118,12 @@ struct InputReader::State {
   }
 
   // Requests take turns with the chunks, so that they are answered.
-  void discard_chunk() {
-    if (read_chunk(read_size, kReplicatedInputSize).bytes.empty()) return;
-    asio::post(tasks, [this] { discard_chunk(); });
+  void consume_chunks(uint64_t end_offset) {
+    if (read_size >= end_offset ||
+        read_next_chunk(std::min(kReplicatedInputSize, end_offset - read_size)).bytes.empty()) {
+      return;
+    }
+    asio::post(tasks, [this, end_offset] { consume_chunks(end_offset); });
   }
 
   const int descriptor;
@@ -151,9 +160,10 @@ InputReader::~InputReader() {
   state_->repetitions.stop();
 }
 
-void InputReader::discard_remainder() {
+void InputReader::consume_pipe(uint64_t end_offset) {
   if (state_->start_position >= 0) return;
-  asio::post(state_->tasks, [state = state_.get()] { state->discard_chunk(); });
+  asio::post(state_->tasks,
+             [state = state_.get(), end_offset] { state->consume_chunks(end_offset); });
 }
 
 void InputReader::request_chunk(uint64_t offset, Handler on_chunk) {

@@ -46,9 +46,9 @@ class InputReader {
   // No handler runs after the destructor, which does not wait for a blocked read.
   ~InputReader();
 
-  // Consumes a pipe beyond its replicated part. A source that broadcasts the input, such as srun,
+  // Consumes a pipe up to `end_offset`. A source that broadcasts the input, such as srun,
   // stalls for all its readers if one of them does not read.
-  void discard_remainder();
+  void consume_pipe(uint64_t end_offset);
 
   // A pipe can repeat only its retained bytes. Any thread may call this.
   void request_chunk(uint64_t offset, Handler on_chunk);

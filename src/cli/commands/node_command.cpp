@@ -169,7 +169,11 @@ class OwnInput {
     reader_ =
         std::make_unique<InputReader>(STDIN_FILENO, get_retained_input_size(job), create_handler());
     // Rank 0 starts on node 0.
-    if (node != NodeId{0} && is_slurm_task(std::getenv)) reader_->discard_remainder();
+    if (node == NodeId{0}) return;
+    // Outside Slurm each node may have its own producer, whose bytes rank 0 needs after a restart.
+    reader_->consume_pipe(is_slurm_task(std::getenv)
+                              ? UINT64_MAX
+                              : kReplicatedInputSize + get_retained_input_size(job));
   }
   InputCache& get_cache() { return cache_; }
 

@@ -15,6 +15,7 @@
 #include "restart/calls/path_changes.h"
 #include "restart/calls/saved_descriptors.h"
 #include "restart/calls/translated_calls.h"
+#include "restart/calls/wrapper_descriptors.h"
 #include "restart/calls/write_run.h"
 
 namespace tidemark {
@@ -40,6 +41,7 @@ DescriptorStatus inspect_descriptor(const Call& call) {
   if (call.effect != Effect::close && !is_independent) check_copy_valid(call.get_descriptor());
   if (!transfers_data(call)) return {};
   const DescriptorStatus descriptor = get_descriptor_status(call.get_descriptor());
+  if (descriptor.stream == STDIN_FILENO) check_input_position();
   if (descriptor.kind == DescriptorKind::other) {
     note_unreplayable_operation(
         FixedMessage("the program called {} on descriptor {} ({})", call.name,
@@ -159,6 +161,7 @@ Bytes track_effect(const Call& call, CallRecord& record, const DescriptorStatus&
 
 // A restored program keeps its first process identifier, and the device numbers of its first host.
 long execute_with_translation(Call call) {
+  if (call.effect == Effect::open) check_descriptor_path(call.get_path(), call.get_open_flags());
   if (!log_state.is_restored) return call.execute_call();
   PathBuffer buffer;
   if (*call.get_path() != '\0') {

@@ -12,6 +12,7 @@
 #include "restart/calls/output_sizes.h"
 #include "restart/calls/path_changes.h"
 #include "restart/calls/predecessors.h"
+#include "restart/calls/wrapper_descriptors.h"
 #include "restart/calls/written_paths.h"
 #include "restart/system/proc_files.h"
 
@@ -249,6 +250,7 @@ void restore_descriptor(const SavedDescriptor& saved, bool is_needed) {
     } else if (!saved.contents) {
       reopen_file(saved.location, "", saved.flags, is_needed, saved.descriptor);
     }
+    share_stream_description(saved.descriptor);
     call_kernel(SYS_lseek, saved.descriptor, saved.offset, SEEK_SET);
   }
   call_kernel(SYS_fcntl, saved.descriptor, F_SETFD, saved.descriptor_flags);

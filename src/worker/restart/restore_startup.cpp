@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 #include <gnu/lib-names.h>
+#include <sys/stat.h>
 
 #include <charconv>
 #include <cstdlib>
@@ -13,6 +14,7 @@
 
 #include "channel/worker_channel.h"
 #include "restart/calls/output_sizes.h"
+#include "restart/calls/wrapper_descriptors.h"
 #include "restart/image/process_image.h"
 #include "restart/system/proc_files.h"
 
@@ -33,7 +35,8 @@ struct RestoreMessage {
   // Those that the wrapper has added to the node's environment.
   PathVariables variables;
   RerunCode rerun_code;
-  TIDEMARK_FIELDS(descriptors, invocation, variables, rerun_code)
+  bool is_input_from_wrapper = false;
+  TIDEMARK_FIELDS(descriptors, invocation, variables, rerun_code, is_input_from_wrapper)
 };
 
 // That of the rank's first process, which images keep. Never destroyed.
@@ -132,8 +135,17 @@ int64_t count_written_bytes() {
   return size;
 }
 
+bool has_input_from_wrapper() {
+  const char* node_inode = std::getenv(kInputInodeVariable);
+  struct stat status {};
+  return node_inode != nullptr && ::fstat(STDIN_FILENO, &status) == 0 &&
+         (S_ISFIFO(status.st_mode) || S_ISSOCK(status.st_mode)) &&
+         status.st_ino != parse_integer<ino_t>(node_inode);
+}
+
 RestoreMessage build_restore_message(const std::string& descriptors) {
   RestoreMessage message{descriptors, *first_invocation};
+  message.is_input_from_wrapper = has_input_from_wrapper();
   const char* start_time = std::getenv(kStartTimeVariable);
   const char* inherited_names = std::getenv(kInheritedNamesVariable);
   if (is_first_code || start_time == nullptr || inherited_names == nullptr) return message;
@@ -207,6 +219,7 @@ RestoreInputs decode_restore_inputs(const std::string& message) {
   auto decoded =
       decode_value<RestoreMessage>(Bytes(nullptr, std::as_bytes(std::span(message)))).value();
   rerun_code = decoded.rerun_code;
+  is_input_position_lost = decoded.is_input_from_wrapper;
   for (const auto& [name, first_path] : *first_variables) {
     const auto variable = decoded.variables.find(name);
     decoded.invocation.push_back(variable == decoded.variables.end() ? first_path

@@ -7,9 +7,9 @@ mkfifo input.0 input.1 input.2
 for node in 0 1 2; do
   tidemark node --hosts "$(seq -s, -f 127.0.0.1:%g 7000 7002)" --node-index $node -- ./program <input.$node >>job.log 2>&1 &
   process_ids+=($!)
-  [ "$mode" = trigger ] || seq 100000 >input.$node &
+  [ "$mode" = trigger ] || seq -f "${NUMBER_FORMAT:-%.0f}" 100000 >input.$node &
 done
-[ "$mode" = control ] || seq 100000 | tee input.1 input.2 >input.0 &
+[ "$mode" = control ] || seq -f "${NUMBER_FORMAT:-%.0f}" 100000 | tee input.1 input.2 >input.0 &
 wait_until 30 grep '^step 10' job.log || finish_test 2 "NOT REACHED: the job did not start"
 wait_until 20 grep '^sum 5000050000' job.log
 has_result=$((!$?))

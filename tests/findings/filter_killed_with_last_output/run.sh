@@ -12,5 +12,5 @@ wait_for_job
 grep -v result job.log
 line_count=$(grep -c result job.log)
 echo "with the launcher: $line_count of 2000 lines, exit status $job_status"
-[[ $line_count == 2000 || $job_status != 0 ]] || finish_test 1 "BUG: the last results are missing, with status 0"
-finish_test 0 "PASS: the output is complete, or the job has failed"
+[[ $line_count == 2000 && $job_status == 0 ]] || finish_test 1 "BUG: the last results are missing, with status 0"
+finish_test 0 "PASS: the output is complete"

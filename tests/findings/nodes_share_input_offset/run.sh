@@ -13,6 +13,6 @@ done
 wait_for_job
 wait
 echo "expected: sum 5000050000; actual: $(tail -1 job.log), exit status $job_status"
-[ "$job_status" != 0 ] || grep -qx 'sum 5000050000' job.log ||
+[ "$job_status" = 0 ] && grep -qx 'sum 5000050000' job.log ||
   finish_test 1 "BUG: rank 0 read only a part of the input, with status 0"
 finish_test 0 "PASS: the job did not succeed with a wrong sum"

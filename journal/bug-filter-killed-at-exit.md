@@ -1,0 +1,16 @@
+# A filter was killed with the last lines of a healthy job
+
+Finding: `filter_killed_with_last_output`. The tester of the operator's tools, a model, found it.
+
+**Symptom.** Under `exec > >(FILTER); ./program`, only the first of 2,000 lines arrived, with status 0.
+
+**Cause.** A shell does not wait for a process substitution, and a rank counted as finished when its wrapper had exited.
+
+**Fix.** The node records the pipes that the program has inherited for writing. It reports the rank's exit only when none of them
+has a reader without a writer.
+
+**Remaining.** It does not wait if a background command of the wrapper keeps the pipe open, because that filter may never end.
+
+**Cost.** Such a rank's exit scans `/proc` every 100 ms until its filters have ended.
+
+**Test.** The finding's script.
