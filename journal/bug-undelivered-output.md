@@ -30,9 +30,6 @@ crashes just after it leave the same state on all other nodes. The successor mus
 either loses the line in the first or repeats it in the second. It repeats it. Only a receiver that removes
 duplicates, such as the launcher, can do better, so the script of `k06_node_output_repeated` still fails.
 
-If one agent alone is cut off until the job has ended, its last output is only in its log, and the launcher
-cannot tell that.
-
 ## Cost
 
 A checkpoint after output waits for a round trip to the launcher, or for 5 s when the launcher has just been

@@ -24,7 +24,7 @@ WorkerStreams::WorkerStreams(asio::io_context& io_context, const NodeOptions& op
     : forwarder_(output), start_(start), has_launcher_(options.send_stream_text != nullptr) {
   using enum OutputPipe::Kind;
   OutputPipe::Kind kind = start.replay ? replayed : original;
-  if (options.restart.mode == RestartMode::phases) kind = unnumbered;
+  if (options.restart.mode == RestartMode::phases && !has_launcher_) kind = unnumbered;
   const auto open_output = [&](int target) {
     Pipe pipe = create_pipe();
     worker_ends_[target] = std::move(pipe.write_end);
@@ -138,16 +138,22 @@ StreamOffsets WorkerStreams::get_checkpoint_offsets() const {
   return offsets;
 }
 
-void WorkerStreams::finish_output() {
-  for (const auto& pipe : {output_, error_}) forwarder_.finish_stream(pipe->get_stream());
+StreamOffsets WorkerStreams::finish_output() {
+  StreamOffsets offsets = get_offsets();
+  forwarder_.finish_stream(output_->get_stream(), offsets.output);
+  forwarder_.finish_stream(error_->get_stream(), offsets.error);
+  return offsets;
 }
 
-bool WorkerStreams::has_incomplete_line() const {
-  return std::ranges::any_of(std::array{output_, error_}, [this](const auto& pipe) {
+bool WorkerStreams::is_output_finished(const StreamOffsets& end_offsets) const {
+  const auto is_pipe_finished = [this](const OutputPipe& pipe, uint64_t end_offset) {
     const DeliveryTracker::Progress progress =
-        forwarder_.get_deliveries().get_progress(pipe->get_stream());
-    return progress.written_offset != progress.end_offset;
-  });
+        forwarder_.get_deliveries().get_progress(pipe.get_stream());
+    return has_launcher_ ? progress.end_offset > end_offset
+                         : progress.written_offset == progress.end_offset;
+  };
+  return is_pipe_finished(*output_, end_offsets.output) &&
+         is_pipe_finished(*error_, end_offsets.error);
 }
 
 }  // namespace tidemark

@@ -38,9 +38,10 @@ class WorkerStreams {
   StreamOffsets get_delivered_offsets() const;
   // Like get_offsets(), but with the incomplete lines as bytes, which a replay writes first.
   StreamOffsets get_checkpoint_offsets() const;
-  // For a rank that has finished: has its incomplete lines written.
-  void finish_output();
-  bool has_incomplete_line() const;
+  // For a rank that has finished: has its incomplete lines written, or sends the launcher its end
+  // markers. Returns the offsets whose delivery completes that.
+  StreamOffsets finish_output();
+  bool is_output_finished(const StreamOffsets& end_offsets) const;
 
  private:
   void seek_input(uint64_t offset);

@@ -134,8 +134,10 @@ bool WorkerSupervisor::check_delivery(Worker& worker) {
   if (!worker.awaited_offsets) worker.awaited_offsets = worker.streams->get_offsets();
   // The workers' handlers of SIGTERM must not wait for a blocked output.
   const auto is_delivered = [&] {
-    return grace_deadline_ || (worker.streams->is_delivered(*worker.awaited_offsets) &&
-                               !(worker.is_exit_deferred && worker.streams->has_incomplete_line()));
+    const StreamOffsets& offsets = *worker.awaited_offsets;
+    return grace_deadline_ ||
+           (worker.streams->is_delivered(offsets) &&
+            (!worker.is_exit_deferred || worker.streams->is_output_finished(offsets)));
   };
   if (!is_delivered()) {
     output_.get_deliveries().set_listener(
@@ -321,9 +323,8 @@ void WorkerSupervisor::report_exit(Rank rank, const WorkerExit& exit) {
       return schedule_exit_report(rank, exit, kFilterPollInterval);
     }
     worker.deferred_requests.clear();
-    worker.awaited_offsets.reset();
     worker.is_exit_deferred = true;
-    worker.streams->finish_output();
+    worker.awaited_offsets = worker.streams->finish_output();
     return handle_deferred_events(rank);
   }
   workers_.erase(rank);

@@ -90,12 +90,12 @@ void OutputForwarder::add_stream_text(StreamText piece) {
   });
 }
 
-void OutputForwarder::finish_stream(const StreamId& stream) {
-  if (on_stream_text_) return;
-  asio::post(io_context_, [this, stream] {
+void OutputForwarder::finish_stream(const StreamId& stream, uint64_t end_offset) {
+  asio::post(io_context_, [this, stream, end_offset] {
     for (Source& source : sources_) {
       if (source.pipe->get_stream() == stream) forward_remaining_text(source);
     }
+    if (on_stream_text_) return on_stream_text_({stream, end_offset, {}, /*is_end_marker=*/true});
     print_text(stream.target, mergers_.at(stream.target).close_stream(stream));
     open_streams_.erase(stream);
     record_delivery(stream);

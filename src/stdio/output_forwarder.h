@@ -38,8 +38,9 @@ class OutputForwarder {
   void add_pipe(std::shared_ptr<OutputPipe> pipe);
   // Copies `piece` before the bytes that are written to any pipe from now on.
   void add_stream_text(StreamText piece);
-  // Copies what the stream's pipe holds, and completes its last line.
-  void finish_stream(const StreamId& stream);
+  // Copies what the stream's pipe holds, and completes its last line. A StreamHandler gets an end
+  // marker at `end_offset` instead.
+  void finish_stream(const StreamId& stream, uint64_t end_offset);
   // The stream's process has ended. Its incomplete line waits for the next pipe of that stream, or
   // for the failure of the job.
   void suspend_stream(const StreamId& stream);

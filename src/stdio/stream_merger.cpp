@@ -14,6 +14,7 @@ LineMerger::SourceId get_source_id(Rank rank, uint32_t first_incarnation) {
 }  // namespace
 
 std::string StreamMerger::append_stream_text(const StreamText& piece, TimePoint now) {
+  if (piece.is_end_marker) return {};
   const SourceId source_id = get_source_id(piece.stream.rank, piece.stream.first_incarnation);
   std::string output;
   if (!streams_.contains(source_id)) {

@@ -22,9 +22,12 @@ struct StreamText {
   StreamId stream;
   uint64_t offset = 0;
   std::string text;
-  TIDEMARK_FIELDS(stream, offset, text)
+  // The rank has finished, and the stream ends at `offset`. This piece has no text.
+  bool is_end_marker = false;
+  TIDEMARK_FIELDS(stream, offset, text, is_end_marker)
 
-  uint64_t get_end_offset() const { return offset + text.size(); }
+  // An end marker counts as one byte, so that it has an acknowledgement of its own.
+  uint64_t get_end_offset() const { return offset + (is_end_marker ? 1 : text.size()); }
 };
 
 // A LineMerger for one target that also takes the streams of ranks. A replay repeats a rank's

@@ -47,6 +47,26 @@ TEST_F(OutputDelivery, LastOutputOfARankSurvivesTheCrashOfItsHost) {
   EXPECT_EQ(count_occurrences(result.output, "passed\n"), 1) << result;
 }
 
+TEST_F(OutputDelivery, OutputOfAHostWhoseConnectionAloneIsCutOffIsReportedAsMissing) {
+  const JobOptions options = get_agent_options({kWorker, "run_until_stopped", "1"});
+  // The process in HOST.input.pid copies the launcher's commands to the agent.
+  write_file(directory.get_path() / "remote_shell", R"(while [ "$1" != -- ]; do shift; done
+      sh -c 'echo $$ >"$0.input.pid"; exec cat' "$2" | sh -c "$3" |
+          sh -c 'echo $$ >"$0.pid"; exec cat' "$2")");
+  Job job(options);
+  job.wait_for_output("is running");
+  for (const char* suffix : {".pid", ".input.pid"}) {
+    const pid_t link_id = std::stoi(read_file(job.get_path() / (get_private_host(0) + suffix)));
+    ASSERT_EQ(::kill(link_id, SIGSTOP), 0);
+  }
+  write_file(job.get_path() / "stop", "");
+  const ProcessResult result = job.wait_for_exit();
+  EXPECT_EQ(result.exit_status, 1) << result;
+  EXPECT_EQ(count_occurrences(result.error_output, "end of the output of rank 0 has not"), 1)
+      << result;
+  EXPECT_EQ(count_occurrences(read_file(job.get_path() / "run/node-0.log"), "passed\n"), 1);
+}
+
 TEST_F(OutputDelivery, IncompleteLineSurvivesTheCrashOfAStandaloneNode) {
   std::list<Process> nodes;
   for (unsigned index = 0; index < 3; ++index) {

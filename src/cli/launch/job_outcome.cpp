@@ -70,6 +70,7 @@ bool JobOutcome::check_job_end(const NodeSet& nodes) {
 
 int JobOutcome::conclude_job() {
   if (has_succeeded_) {
+    if (!job_.is_doctor) output_.check_end_markers(job_.worker_count);
     if (!job_.is_doctor || failed_nodes_.empty()) return 0;
     for (const NodeId node : failed_nodes_) {
       output_.print_message(fmt::format("error: node {} on {} did not complete the trial job",

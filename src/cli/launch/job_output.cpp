@@ -1,6 +1,7 @@
 #include "cli/launch/job_output.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <asio/post.hpp>
 #include <atomic>
@@ -40,9 +41,26 @@ void JobOutput::append_stream_text(const StreamText& piece) {
                     piece.offset - end_offset, descriptor == STDOUT_FILENO ? "output" : "error",
                     to_index(piece.stream.rank)));
   }
-  end_offset = std::max(end_offset, piece.get_end_offset());
+  end_offset = std::max(end_offset, piece.offset + piece.text.size());
+  if (piece.is_end_marker) ended_streams_.emplace(piece.stream.rank, descriptor);
   queue_text(descriptor,
              mergers_.at(descriptor).append_stream_text(piece, std::chrono::steady_clock::now()));
+}
+
+void JobOutput::check_end_markers(uint32_t worker_count) {
+  std::vector<uint32_t> ranks;
+  for (uint32_t index = 0; index < worker_count; ++index) {
+    if (!ended_streams_.contains({Rank{index}, STDOUT_FILENO}) ||
+        !ended_streams_.contains({Rank{index}, STDERR_FILENO})) {
+      ranks.push_back(index);
+    }
+  }
+  if (ranks.empty()) return;
+  has_missing_output_ = true;
+  print_message(
+      fmt::format("the job has finished, but the end of the output of rank {} has not reached the "
+                  "launcher; a node that could not reach it has that in its node-I.log",
+                  fmt::join(ranks, ", ")));
 }
 
 void JobOutput::finish_streams() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 
 #include "common/identifiers.h"
 #include "stdio/stream_merger.h"
@@ -20,6 +21,8 @@ class JobOutput {
   void append_text(int descriptor, NodeId node, std::string_view text);
   // Prints a message if bytes before `piece` have not arrived.
   void append_stream_text(const StreamText& piece);
+  // For a job that has succeeded. Prints a message if the end marker of a rank has not arrived.
+  void check_end_markers(uint32_t worker_count);
   bool has_missing_output() const { return has_missing_output_; }
   // Completes the last lines of the ranks when the job has ended.
   void finish_streams();
@@ -43,6 +46,8 @@ class JobOutput {
   std::map<int, StreamMerger> mergers_;
   // The highest offset that has arrived of each stream.
   std::map<StreamId, uint64_t> end_offsets_;
+  // The ranks and descriptors whose end markers have arrived.
+  std::set<std::pair<Rank, int>> ended_streams_;
   bool has_missing_output_ = false;
   // The writer and its thread are created for the first output.
   std::shared_ptr<Writer> writer_;

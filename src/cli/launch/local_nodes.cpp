@@ -51,7 +51,7 @@ void LocalNodes::start_node(NodeId node, const FileDescriptor& listener) {
                        .event_descriptors = {STDIN_FILENO},
                        .node = node};
   // The ranks' streams are events too, but on the pipe that back-pressure pauses.
-  if (has_output_events(job_)) options.event_descriptors.insert(STDOUT_FILENO);
+  if (job_.has_launcher) options.event_descriptors.insert(STDOUT_FILENO);
   options.command.insert(options.command.end(), command_.begin(), command_.end());
   options.on_event = [this](const ControlMessage& event) {
     last_activity_time_ = Clock::now();

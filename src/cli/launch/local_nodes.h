@@ -10,11 +10,6 @@ namespace tidemark {
 // A supervised node inherits its listener under this number.
 inline constexpr int kListenerDescriptor = 3;
 
-// Whether the standard output of a node of `job` carries encoded events instead of plain text.
-inline bool has_output_events(const JobDescription& job) {
-  return job.has_launcher && job.restart.mode == RestartMode::automatic;
-}
-
 // Nodes that are children of this process.
 class LocalNodes final : public NodeSet {
  public:
