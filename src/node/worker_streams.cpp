@@ -25,11 +25,16 @@ WorkerStreams::WorkerStreams(asio::io_context& io_context, const NodeOptions& op
   using enum OutputPipe::Kind;
   OutputPipe::Kind kind = start.replay ? replayed : original;
   if (options.restart.mode == RestartMode::phases && !has_launcher_) kind = unnumbered;
+  // Without a call log, output after tdm_init_worker is no effect, and would count as the setup's.
+  const uint32_t setup_incarnation = options.restart.mode == RestartMode::phases
+                                         ? start.first_incarnation
+                                         : start.setup_incarnation;
   const auto open_output = [&](int target) {
     Pipe pipe = create_pipe();
     worker_ends_[target] = std::move(pipe.write_end);
     auto read_end = std::make_shared<OutputPipe>(
-        std::move(pipe.read_end), StreamId{rank, start.first_incarnation, target}, kind);
+        std::move(pipe.read_end),
+        StreamId{rank, start.first_incarnation, target, setup_incarnation}, kind);
     output.add_pipe(read_end);
     return read_end;
   };

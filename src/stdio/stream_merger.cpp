@@ -1,11 +1,14 @@
 #include "stdio/stream_merger.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace tidemark {
 namespace {
 
 constexpr size_t kTailSize = 4096;
+// Later lines of a setup are repeated.
+constexpr size_t kMaxSetupLineCount = 4096;
 
 LineMerger::SourceId get_source_id(Rank rank, uint32_t first_incarnation) {
   return (uint64_t{to_index(rank)} + 1) << 32 | first_incarnation;
@@ -16,19 +19,13 @@ LineMerger::SourceId get_source_id(Rank rank, uint32_t first_incarnation) {
 std::string StreamMerger::append_stream_text(const StreamText& piece, TimePoint now) {
   if (piece.is_end_marker) return {};
   const SourceId source_id = get_source_id(piece.stream.rank, piece.stream.first_incarnation);
-  std::string output;
-  if (!streams_.contains(source_id)) {
-    // The rank has started again in main, so its earlier streams have ended.
-    const auto first = streams_.lower_bound(get_source_id(piece.stream.rank, 0));
-    const auto last = streams_.lower_bound(source_id);
-    for (auto earlier = first; earlier != last; ++earlier) output += close_source(earlier->first);
-    streams_.erase(first, last);
-  }
+  std::string output = streams_.contains(source_id) ? "" : open_stream(piece.stream);
   Stream& stream = streams_[source_id];
   const uint64_t tail_offset = stream.end_offset - stream.tail.size();
   if (piece.offset > stream.end_offset) {
     output += close_source(source_id);
-    stream = {piece.offset};
+    stream.end_offset = piece.offset;
+    stream.tail.clear();
   }
   if (piece.offset + piece.text.size() <= tail_offset) return output;
 
@@ -54,7 +51,48 @@ std::string StreamMerger::append_stream_text(const StreamText& piece, TimePoint 
   stream.end_offset += text.size();
   stream.tail += text;
   if (stream.tail.size() > 2 * kTailSize) stream.tail.erase(0, stream.tail.size() - kTailSize);
-  return output + append_text(source_id, line_start.append(text), now);
+  return output + append_new_lines(source_id, line_start.append(text), now);
+}
+
+std::string StreamMerger::open_stream(const StreamId& stream) {
+  const SourceId source_id = get_source_id(stream.rank, stream.first_incarnation);
+  Stream new_stream{.setup_incarnation = stream.setup_incarnation};
+  std::string output;
+  const auto first = streams_.lower_bound(get_source_id(stream.rank, 0));
+  const auto last = streams_.lower_bound(source_id);
+  for (auto earlier = first; earlier != last; ++earlier) {
+    if (earlier->second.setup_incarnation == stream.setup_incarnation) {
+      new_stream.line_hashes = std::move(earlier->second.line_hashes);
+      discard_pending_text(earlier->first);
+    }
+    output += close_source(earlier->first);
+  }
+  streams_.erase(first, last);
+  streams_[source_id] = std::move(new_stream);
+  return output;
+}
+
+std::string StreamMerger::append_new_lines(SourceId source_id, std::string_view text,
+                                           TimePoint now) {
+  Stream& stream = streams_.at(source_id);
+  std::string new_text;
+  while (stream.line_count < kMaxSetupLineCount) {
+    const std::string_view line = text.substr(0, text.find('\n') + 1);
+    if (line.empty()) break;
+    text.remove_prefix(line.size());
+    // The pending text belongs to the first line that is passed on.
+    const std::string line_start(new_text.empty() ? get_pending_text(source_id) : "");
+    const size_t hash = std::hash<std::string>{}(line_start + std::string(line));
+    const size_t index = stream.line_count++;
+    if (index == stream.line_hashes.size()) {
+      stream.line_hashes.push_back(hash);
+    } else if (std::exchange(stream.line_hashes[index], hash) == hash) {
+      if (new_text.empty()) discard_pending_text(source_id);
+      continue;
+    }
+    new_text += line;
+  }
+  return append_text(source_id, new_text.append(text), now);
 }
 
 std::string_view StreamMerger::get_incomplete_line(const StreamId& stream) const {

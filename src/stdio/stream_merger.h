@@ -1,5 +1,7 @@
 #pragma once
 
+#include <vector>
+
 #include "common/fields.h"
 #include "common/identifiers.h"
 #include "stdio/line_merger.h"
@@ -13,7 +15,9 @@ struct StreamId {
   uint32_t first_incarnation = 0;
   // STDOUT_FILENO or STDERR_FILENO.
   int32_t target = 0;
-  TIDEMARK_FIELDS(rank, first_incarnation, target)
+  // Streams with equal values begin with the output of the same code before tdm_init_worker.
+  uint32_t setup_incarnation = first_incarnation;
+  TIDEMARK_FIELDS(rank, first_incarnation, target, setup_incarnation)
 
   auto operator<=>(const StreamId&) const = default;
 };
@@ -32,7 +36,9 @@ struct StreamText {
 
 // A LineMerger for one target that also takes the streams of ranks. A replay repeats a rank's
 // stream from its checkpoint, and only the bytes beyond those already taken are passed on. A line
-// that a failure has interrupted therefore stays open until the replay completes it.
+// that a failure has interrupted therefore stays open until the replay completes it. A rank that
+// runs its setup again begins a new stream, whose lines are dropped if the previous stream has them
+// at the same index.
 class StreamMerger : public LineMerger {
  public:
   using LineMerger::LineMerger;
@@ -51,7 +57,15 @@ class StreamMerger : public LineMerger {
     uint64_t end_offset = 0;
     // The last bytes before `end_offset`.
     std::string tail;
+    uint32_t setup_incarnation = 0;
+    // The hashes of the first lines. Those from `line_count` on are from an earlier setup.
+    std::vector<size_t> line_hashes;
+    size_t line_count = 0;
   };
+
+  // Ends the rank's earlier streams, because it has started again in main.
+  std::string open_stream(const StreamId& stream);
+  std::string append_new_lines(SourceId source_id, std::string_view text, TimePoint now);
 
   // The keys are the sources of the LineMerger. They are above the 32-bit ones of other text, and
   // ordered by rank and then by first incarnation.

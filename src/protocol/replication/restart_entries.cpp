@@ -81,8 +81,10 @@ void ShardReplica::execute(const FailureEntry& entry) {
   }
   if (!can_replay) restart.file_lock.reset();
   if (!can_replay && header_.unsent_pages.empty()) {
-    restart = {.takes_checkpoints = restart.takes_checkpoints,
-               .first_incarnation = entry.incarnation};
+    restart = {
+        .takes_checkpoints = restart.takes_checkpoints,
+        .first_incarnation = entry.incarnation,
+        .setup_incarnation = restart.has_effects ? entry.incarnation : restart.setup_incarnation};
   }
   retain_checkpoints();
 }

@@ -27,7 +27,10 @@ struct RestartState {
   bool takes_checkpoints = false;
   // The rank's incarnation when it last started in main.
   uint32_t first_incarnation = 0;
-  // Whether a commit or an output may have taken effect since then.
+  // The earliest start in main that no effect separates from that one. All these starts run the
+  // same code before tdm_init_worker.
+  uint32_t setup_incarnation = 0;
+  // Whether a commit or an output may have taken effect since `first_incarnation`.
   bool has_effects = false;
   // A replay starts from `selected`, which every in-sync replica has with all inputs since.
   // `pending` is newer, and on its way to the backups.
@@ -61,9 +64,9 @@ struct RestartState {
   // Why the rank could not continue after a failure, or an empty string if it could.
   std::string explain_missing_protection() const;
 
-  TIDEMARK_FIELDS(takes_checkpoints, first_incarnation, has_effects, selected, pending,
-                  selected_count, input_log_size, streams, unprotected_reason, committed_locks,
-                  reserved_locks, inherited_locks, file_lock)
+  TIDEMARK_FIELDS(takes_checkpoints, first_incarnation, setup_incarnation, has_effects, selected,
+                  pending, selected_count, input_log_size, streams, unprotected_reason,
+                  committed_locks, reserved_locks, inherited_locks, file_lock)
 };
 
 }  // namespace tidemark

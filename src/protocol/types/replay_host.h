@@ -51,6 +51,8 @@ struct WorkerStart {
   std::optional<ReplayPlan> replay;
   // The rank's incarnation when it last started in main, which identifies its standard streams.
   uint32_t first_incarnation = 0;
+  // See RestartState.
+  uint32_t setup_incarnation = 0;
   StreamOffsets checkpoint_streams;
   // The log contains the standard input up to here, and the rank has written at least this much.
   StreamOffsets logged_streams;

@@ -14,10 +14,9 @@ wait $job_pid
 status=$?
 cat errors output runs.log
 grep -q 'evicted node 0' errors && [ $status = 0 ] || finish_test 2 "NOT REACHED: status $status"
-if [ "$(grep -c bathymetry output)" = 1 ] && [ "$(wc -l <runs.log)" = 1 ]; then
-  finish_test 0 "PASS: the output and the append appear once"
-fi
-if grep -q -E 'starts again|not protected' errors; then
-  finish_test 0 "PASS: the job has reported the repetition"
-fi
-finish_test 1 "BUG: the output or the append was repeated without a notice, and the status is 0"
+printf 'reading the bathymetry\ndone\n' >output.expected
+echo 'run started' >runs.log.expected
+for name in ${CHECKED_FILES:-output runs.log}; do
+  diff "$name.expected" "$name" || finish_test 1 "BUG: $name differs from that of an undisturbed run, and the status is 0"
+done
+finish_test 0 "PASS: each line appears once"
