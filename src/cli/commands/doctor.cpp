@@ -224,8 +224,7 @@ NodeResult run_doctor_node(const JobDescription& job, const NodeOptions& options
       survey_links(listener, build_transport_options(options, kSurveyIncarnation),
                    options.start_timeout, std::move(findings));
   std::string text = format_findings(job, survey.nodes);
-  if (job.has_launcher)
-    text = encode_control_message({ControlKind::output, options.node, text});
+  if (job.has_launcher) text = encode_control_message({ControlKind::output, options.node, text});
   write_text(STDOUT_FILENO, text, "writing the findings");
   const json report{{"node", to_index(options.node)}};
   if (survey.is_healthy) return {0, "", report};

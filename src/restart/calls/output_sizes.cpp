@@ -96,7 +96,8 @@ void apply_descriptor_call(const Call& call, const CallRecord& record) {
   if (call.effect == Effect::open) {
     open_paths.erase(new_descriptor);
     const int flags = call.get_open_flags();
-    if (call.number != SYS_openat || !is_writable(flags) || (flags & O_TMPFILE) == O_TMPFILE) return;
+    if (call.number != SYS_openat || !is_writable(flags) || (flags & O_TMPFILE) == O_TMPFILE)
+      return;
     const std::string path = to_absolute_path(call.get_directory(), call.get_path());
     store_file(path, decode_attachment<FileLocation>(record));
     open_paths[new_descriptor] = path;
@@ -170,7 +171,9 @@ void measure_output_sizes(const std::vector<SavedDescriptor>& descriptors) {
   }
   for (const SavedDescriptor& saved : descriptors) {
     // A restore writes saved contents itself.
-    if (!is_writable(saved.flags) || saved.location.inode == 0 || saved.contents || saved.is_unlinked) continue;
+    if (!is_writable(saved.flags) || saved.location.inode == 0 || saved.contents ||
+        saved.is_unlinked)
+      continue;
     store_file(saved.location.path, saved.location);
     output_sizes->open_paths[saved.descriptor] = saved.location.path;
   }
