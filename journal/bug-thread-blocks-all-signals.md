@@ -8,3 +8,4 @@ Found by the tester of the clients (a model), with `import pandas` and pyarrow.
   signals from the interrupted mask. This replaces the special cases of [the earlier fix](bug-hidden-signal-mask.md) for waits with a mask.
 - **Cost.** Such a wait returns `EINTR` twice during `tdm_init_worker`.
 - **Tests.** `thread_blocks_signals_before_init`, and `CallLogTest.AThreadSurvivesTheEndOfAWaitWithATemporarySignalMask`.
+  They use C threads; pyarrow itself was not run again.

@@ -7,3 +7,4 @@ Finding: `thread_in_fault_handler_counts_as_idle`, by the tester of the core (a 
   has the worker's mutexes, is outside it. A thread that waited there was taken to be blocked by the program, and the commit took no checkpoint.
 - **Fix.** The fault handler counts its threads, and none is idle while that count is positive.
 - **Tests.** The finding's script. It is a race: a later run of its five jobs passed without the fix.
+  `CallLogTest.AThreadThatWaitsInTheFaultHandlerIsNotIdle` checks the rule with a given count.

@@ -15,6 +15,9 @@ Findings: `thread_writes_during_last_replayed_commit`, `thread_writes_during_pag
   that (`sleeping_thread_ends_replay_of_restartable_rank`), so it is reverted. `faults_auto.cached_pages` takes 105 to 131 s instead of 31
   to 38 s, in one run each on a busy machine.
 - **Open.** A larger rank still trusts the order of threads that it has joined. A difference loses the rank, with a divergence error.
+  Removing the limit of 32 MiB was tried and not kept. With 256 MiB per rank, two OpenMP threads and three local nodes on a loaded machine, the mean
+  of 20 steps rose from 54 to 231 ms if the threads only read that memory, and from 48 to 3,610 ms if they write it. Every deterministic
+  OpenMP program would pay that, and a sum that is printed before its commit would still differ. `k21_openmp_sum` shows the bug.
 - **Cost.** See `docs/restart.md`.
 - **Test.** `restart_jobs.event`, and the findings' scripts.
 - **Rejected.** A commit checkpoint after every thread, at any size: a throwaway patch took 4 to 7 s per step with 500 MB.

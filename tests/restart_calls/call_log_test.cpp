@@ -223,6 +223,11 @@ TEST_F(CallLogTest, AWokenThreadIsAnEventBeforeItRuns) {
                  kUnreproducibleStatus, "a second thread");
 }
 
+TEST_F(CallLogTest, AThreadThatWaitsInTheFaultHandlerIsNotIdle) {
+  const ProcessResult result = record_scenario("block_thread_in_fault_handler");
+  EXPECT_EQ(result.exit_status, 0) << result;
+}
+
 TEST_F(CallLogTest, ASignalDuringACheckpointIsAnEvent) {
   expect_failure(record_scenario("signal_thread_during_checkpoint", kNoKill, "record-strict"),
                  kUnreproducibleStatus, "handled signal 12");

@@ -168,6 +168,7 @@ std::optional<std::string> save_call_state() {
   // Another thread's first call after its release already belongs to the new log.
   activate_log();
   log_state.unreproducible_reason.clear_reason();
+  set_terminating(false);
   forget_logged_statuses();
   forget_logged_library();
   note_saved_mappings();

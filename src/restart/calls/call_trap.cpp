@@ -13,6 +13,7 @@
 #include "restart/calls/live_calls.h"
 #include "restart/calls/processor_usage.h"
 #include "restart/calls/replayed_calls.h"
+#include "restart/calls/termination_outputs.h"
 #include "restart/calls/thread_checks.h"
 #include "restart/calls/translated_calls.h"
 #include "restart/calls/unlogged_inputs.h"
@@ -65,9 +66,10 @@ long run_logged_call(const Call& call) {
   if (!is_recorded_thread && call.treatment == Treatment::input) note_unrecorded_input(call);
   if (!is_recorded_thread || !is_log_active()) return execute_unrecorded_call(call);
   const RecordingScope scope;
+  repeat_termination_outputs(&call);
   if (call.treatment == Treatment::output) check_unlogged_inputs(call);
   skip_optional_hints();
-  return is_replaying() ? replay_call(call) : record_call(call);
+  return is_replaying() ? replay_call(call) : record_call_with_termination_output(call);
 }
 
 // sendfile() and copy_file_range() become reads and writes, because the log needs the bytes.

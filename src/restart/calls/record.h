@@ -37,6 +37,8 @@ constexpr uint16_t kAcquireNumber = 0xfff1;
 constexpr uint16_t kInputFileNumber = 0xfff2;
 // The bytes at `offset` of the file that the next call maps or removes.
 constexpr uint16_t kFileContentsNumber = 0xfff3;
+// The bytes of the write that follows; see termination_outputs.h.
+constexpr uint16_t kTerminationOutputNumber = 0xfff7;
 // An effect of the library follows.
 constexpr uint16_t kEffectNumber = 0xfff8;
 

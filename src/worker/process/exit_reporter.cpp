@@ -12,7 +12,7 @@
 
 #include "common/posix.h"
 #include "interpose/redirection.h"
-#include "restart/calls/library_scope.h"
+#include "restart/calls/call_log.h"
 #include "restart/system/raw_system_call.h"
 #include "worker/process/process_identity.h"
 
@@ -38,7 +38,10 @@ std::atomic<int> visibly_terminated_process_id = 0;
 template <size_t Index>
 void handle_termination(int signal, siginfo_t* information, void* context) {
   ++termination_count;
-  if (!has_raised_termination.exchange(false)) terminated_process_id = get_real_process_id();
+  if (!has_raised_termination.exchange(false)) {
+    terminated_process_id = get_real_process_id();
+    set_terminating(true);
+  }
   struct sigaction action {};
   action.sa_handler = termination_handlers[Index];
   action.sa_sigaction(signal, information, context);

@@ -155,7 +155,7 @@ void Checkpointer::replicate_log(const WorkerRequest& request) {
   const WorkerLock lock(context_.mutex);
   // A worker that has failed must still be able to print its error.
   if (context_.failure) return;
-  mark_terminations_visible();
+  if (!is_in_termination_output()) mark_terminations_visible();
   try {
     log_system_calls();
     if (!context_.log.is_recording() && std::holds_alternative<OutputRequest>(request)) return;

@@ -123,6 +123,7 @@ Granted RestartController::acquire_lock(LockId lock_id, const SignalBlocker& sig
 
 void RestartController::commit_interval(CommitRequest request) {
   check_threads();
+  repeat_termination_outputs_before_commit();
   WorkerLock session_lock(session_.mutex, std::defer_lock);
   if (LiveEngine* engine = live_engine_; engine == nullptr) {
     session_lock.lock();

@@ -1,12 +1,18 @@
 /* Each step sums a private array with OpenMP and stores the sum in shared memory. The sum is a
- * double reduction if argv[1] is "real", and an integer reduction otherwise. */
+ * double reduction if argv[1] is "real", and an integer reduction otherwise. The rank has
+ * argv[2] MiB of other private memory. */
 #include <math.h>
 #include <stdio.h>
+#include <stdlib.h>
 #include <string.h>
 #include <tidemark/tidemark.h>
 #include <unistd.h>
 
+char* private_memory;
+
 int main(int argc, char** argv) {
+  const size_t private_size = (size_t)atoi(argv[2]) << 20;
+  private_memory = memset(malloc(private_size + 1), 1, private_size);
   tdm_init_worker(0);
   double* sums;
   tdm_map_region("sums", 4096, (void**)&sums);

@@ -27,6 +27,19 @@ static void handle_termination(int signal_number) {
   is_stopping = signal_number;
 }
 
+/* Like wait_for_script(), but the signal interrupts no logged call. */
+static void wait_for_signal(void) {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGTERM);
+  if (tdm_get_rank() == 1) puts("ready");
+  for (int is_finished = 0; !is_finished; usleep(10000)) {
+    sigprocmask(SIG_BLOCK, &signals, NULL);
+    is_finished = access(getenv("CONTINUE_PATH"), F_OK) == 0;
+    sigprocmask(SIG_UNBLOCK, &signals, NULL);
+  }
+}
+
 int main(int argument_count, char** arguments) {
   scenario = arguments[argument_count - 1];
   const int barrier_count = has_word("long") ? 8 : has_word("double") ? 2 : 1;
@@ -34,7 +47,7 @@ int main(int argument_count, char** arguments) {
   signal(SIGTERM, handle_termination);
   tdm_init_worker(0);
   tdm_wait_barrier();
-  wait_for_script(tdm_get_rank() == 1);
+  wait_for_signal();
   double signal_number = 0;
   for (int step = 0; step < kStepCount && signal_number == 0; ++step) {
     for (int index = 0; index < barrier_count; ++index) {

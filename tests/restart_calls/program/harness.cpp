@@ -12,6 +12,7 @@
 #include "common/check.h"
 #include "restart/calls/call_log.h"
 #include "restart/calls/descriptor_table.h"
+#include "restart/calls/thread_checks.h"
 #include "restart/image/process_image.h"
 #include "restart/system/raw_system_call.h"
 
@@ -186,6 +187,15 @@ void take_checkpoint(void (*on_resumed)()) {
 void receive_grant() {
   const LibraryScope scope;
   mark_grant();
+}
+
+bool requires_commit_checkpoint(int faulting_count) {
+  const LibraryScope scope;
+  faulting_thread_count = faulting_count;
+  clear_replay_events();
+  note_thread_start();
+  check_other_threads(ThreadRule::relaxed);
+  return is_commit_checkpoint_required();
 }
 
 void commit_interval(uint64_t state_hash) {

@@ -29,5 +29,7 @@ void receive_grant();
 // A replay fails unless it has the same `state_hash`. An audit ends after the last commit. In
 // strict mode, an unreproducible interval ends the process.
 void commit_interval(uint64_t state_hash = 0);
+// Inspects the other threads, of which `faulting_count` are taken to be in the fault handler.
+bool requires_commit_checkpoint(int faulting_count);
 
 }  // namespace tidemark::test

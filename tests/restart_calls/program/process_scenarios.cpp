@@ -291,6 +291,21 @@ void wake_thread_before_commit() {
   commit_interval();
 }
 
+// The thread's futex stands for a mutex of the worker outside kLibraryHeapRange.
+void block_thread_in_fault_handler() {
+  static std::atomic<long> thread_id = 0;
+  static sem_t semaphore;
+  REQUIRE(::sem_init(&semaphore, 0, 0) == 0);
+  std::thread([] {
+    thread_id = call_kernel(SYS_gettid);
+    while (true) ::sem_wait(&semaphore);
+  }).detach();
+  wait_until_blocked(thread_id, SYS_futex);
+  take_checkpoint();
+  REQUIRE(!requires_commit_checkpoint(/*faulting_count=*/0));
+  REQUIRE(requires_commit_checkpoint(/*faulting_count=*/1));
+}
+
 void signal_thread_during_checkpoint() {
   static std::atomic<bool> has_handled_signal = false;
   static std::atomic<long> thread_id = 0;
@@ -357,6 +372,7 @@ Scenarios get_process_scenarios() {
           {"keep_mapped_file", [] { map_file(PROT_READ, MAP_PRIVATE), run_once([] {})(); }},
           {"start_thread", run_once([] { std::thread([] {}).join(); })},
           {"wake_thread_before_commit", wake_thread_before_commit},
+          {"block_thread_in_fault_handler", block_thread_in_fault_handler},
           {"signal_thread_during_checkpoint", signal_thread_during_checkpoint},
           {"keep_idle_thread", [] { keep_pool_thread(false); }},
           {"wake_idle_thread", [] { keep_pool_thread(true); }},
