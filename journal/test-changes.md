@@ -281,6 +281,7 @@ contents at the last `fdatasync`, and requires the files of an undisturbed run.
 | `local_disks_keep_damaged_generation`, `node_fails_before_resume_plan`, `resume_from_local_disks_with_late_spare` and `k09_other_job_removes_generation` pass `--job-id` | No, but they imitate local disks by one working directory per node, which is now part of the default ID | Yes. Nothing else has changed |
 | `unequal_slots_memory_forecast` also requires that `doctor` names different sizes for 2 and 8 slots | Yes. It passed without the fix | Yes. Its job is unchanged |
 | `AThreadThatAwaitsSigsysPreventsTheFilter` became a third scenario of `AThreadSurvivesTheEndOfAWaitWithATemporarySignalMask`, and `sigwait_thread_before_init` accepts no refusal | No, but such a thread no longer prevents the filter | Yes. Both require success |
+| `k38_sigint_handler_killed` also requires that all nodes exit with 130 and all files are closed. `k21_openmp_sum` runs a second job with larger ranks | No, but the second did not show its open bug | Yes. Both only add requirements |
 | The harness of `restart_calls` calls `end_signal_deferral()` after its last replayed commit, as the worker does | No | Yes. No assertion has changed |
 | `AnotherHostRefusesALocalOutputFileButReadsALocalInput` provides its input, which the program used to write itself | Yes. It required the bug `written_local_file_taken_for_input` | Yes. The kill point and the assertions are unchanged, and the old case must now be refused |
 | The harness of `tests/restart_calls` imitates a shared file system from a constructor | No, but a filter of the program's own now prevents checkpoints | Yes. The filter is unchanged |

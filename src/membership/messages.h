@@ -20,6 +20,8 @@ struct WorkerModes {
 struct JobResult {
   int exit_status = 0;
   std::string reason;
+  // Whether a user has ended the job, with SIGINT or SIGQUIT.
+  bool is_interruption() const { return exit_status == 130 || exit_status == 131; }
   bool operator==(const JobResult&) const = default;
   TIDEMARK_FIELDS(exit_status, reason)
 };

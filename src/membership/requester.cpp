@@ -42,10 +42,12 @@ void Requester::retract_evictions(const ChangeRequest& request) {
 
 ChangeRequest Requester::create_request(const FailureAssessment& assessment) const {
   const Configuration& configuration = view_.record->configuration;
+  // Any other result of an isolated node may be due to its isolation.
+  const bool is_result_valid = result_ && (result_->is_interruption() || prober_.has_majority());
   ChangeRequest request{.evictions = assessment.evictions,
                         .are_copies_complete = copied_epoch_ == configuration.epoch,
                         .can_move_ranks = can_move_ranks_,
-                        .result = result_ && prober_.has_majority() ? result_ : assessment.result,
+                        .result = is_result_valid ? result_ : assessment.result,
                         .withdrawal = assessment.withdrawal};
   for (const auto& [rank, incarnation] : failed_incarnations_) {
     if (configuration.get_placement(to_shard(rank)).incarnation <= incarnation) {

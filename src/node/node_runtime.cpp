@@ -179,7 +179,8 @@ WorkerSupervisor::Handlers NodeRuntime::build_worker_handlers() {
             protocol_.handle_replay_failure(rank, reason);
           },
           std::bind_front(&SharedPageStore::attach_worker, &store_),
-          [this](Rank rank) { return protocol_.has_input_backlog(rank); }};
+          [this](Rank rank) { return protocol_.has_input_backlog(rank); },
+          [this] { return BootClock::now() < store_.get_node_state().lease_deadline.load(); }};
 }
 
 void NodeRuntime::remove_worker(Rank rank) {
@@ -305,7 +306,7 @@ void NodeRuntime::flush_batch() {
 void NodeRuntime::schedule_tick() {
   tick_timer_.expires_after(kTickInterval);
   tick_timer_.async_wait([this](std::error_code) {
-    workers_.update_fence(BootClock::now() < store_.get_node_state().lease_deadline.load());
+    workers_.update_fence();
     watch_outage(Clock::now());
     const auto rank = workers_.find_uninitialized_worker(options_.start_timeout);
     if (rank && membership_.has_initialized_workers()) {

@@ -32,8 +32,10 @@ void StopSignalHandler::handle_signal(int signal_number) {
   // The other nodes may be stopping too, and warnings about their loss would mislead.
   if (!spdlog::should_log(spdlog::level::debug)) spdlog::set_level(spdlog::level::err);
   is_serving_peers_ = is_ending_job() && handlers_.is_member();
-  // A handler that finalizes its worker must not commit half a step of a job that continues.
-  if (!is_ending_job()) workers_.refuse_commits({TDM_ERROR_UNAVAILABLE, describe_signal()});
+  // A handler that finalizes its worker must not commit half a step. If the job ends, its ranks may
+  // still agree on a last step.
+  workers_.refuse_commits({TDM_ERROR_UNAVAILABLE, describe_signal()},
+                          /*only_finalization=*/is_ending_job());
   workers_.terminate_workers();
   await_workers();
 }

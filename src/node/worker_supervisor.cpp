@@ -191,8 +191,15 @@ void WorkerSupervisor::handle_request(Rank rank, WorkerRequest request) {
   }
   if (const auto* commit = std::get_if<CommitRequest>(&request)) {
     Worker& worker = workers_.at(rank);
-    if (commit_refusal_) return worker.refuse_requests(*commit_refusal_);
+    if (commit_refusal_ && (!refuses_only_finalization_ || commit->kind == CommitKind::finalize)) {
+      return worker.refuse_requests(*commit_refusal_);
+    }
     worker.is_finalized |= commit->kind == CommitKind::finalize;
+  }
+  if (std::holds_alternative<OutputRequest>(request) ||
+      std::holds_alternative<FileLockRequest>(request) ||
+      std::holds_alternative<UnprotectRequest>(request)) {
+    workers_.at(rank).output_request_time = std::chrono::steady_clock::now();
   }
   if (std::holds_alternative<InputLogRequest>(request) && handlers_.has_input_backlog(rank)) {
     workers_.at(rank).channel->pause_requests();
@@ -332,8 +339,17 @@ void WorkerSupervisor::report_exit(Rank rank, const WorkerExit& exit) {
   handlers_.on_error(exit.exit_status, exit.reason);
 }
 
-void WorkerSupervisor::update_fence(bool has_lease) {
-  if (has_lease || grace_deadline_) return fence_.resume_processes();
+void WorkerSupervisor::update_fence() {
+  const bool has_lease = handlers_.has_lease();
+  const auto now = std::chrono::steady_clock::now();
+  const auto previous_time = std::exchange(fence_time_, now);
+  const auto has_stalled_output = [&](const auto& entry) {
+    return entry.second.output_request_time < previous_time;
+  };
+  if (grace_deadline_ && (!has_lease || std::ranges::any_of(workers_, has_stalled_output))) {
+    stalled_grace_time_ += now - previous_time;
+  }
+  if (has_lease) return fence_.resume_processes();
   std::vector<pid_t> process_ids;
   for (const auto& [rank, worker] : workers_) {
     if (worker.may_have_successor && !worker.process->has_exited())
@@ -350,14 +366,21 @@ void WorkerSupervisor::terminate_workers() {
     if (!worker.process->has_exited()) process_ids.push_back(worker.process->get_process_id());
   }
   signal_process_trees(std::move(process_ids), SIGTERM);
-  fence_.resume_processes();
   asio::post(io_context_, [this] { handle_deliveries(); });
 }
 
 void WorkerSupervisor::terminate_workers_and_wait(const Refused& refusal) {
   terminate_workers();
   refuse_requests(refusal);
-  while (has_running_processes() && !is_grace_period_over()) std::this_thread::sleep_for(5ms);
+  *grace_deadline_ +=
+      std::min<std::chrono::steady_clock::duration>(stalled_grace_time_, kGracePeriod);
+  const auto may_have_successor = [](const auto& entry) { return entry.second.may_have_successor; };
+  while (has_running_processes() && !is_grace_period_over()) {
+    update_fence();
+    // Nothing renews the lease of a node that has ended.
+    if (!handlers_.has_lease() && std::ranges::all_of(workers_, may_have_successor)) return;
+    std::this_thread::sleep_for(5ms);
+  }
 }
 
 bool WorkerSupervisor::is_grace_period_over() const {
@@ -373,6 +396,7 @@ bool WorkerSupervisor::has_running_processes() {
 void WorkerSupervisor::send_reply(Rank rank, const WorkerReply& reply) {
   const auto worker = workers_.find(rank);
   if (worker == workers_.end()) return;
+  if (std::holds_alternative<Acknowledged>(reply)) worker->second.output_request_time = kNever;
   // A replay that ends in tdm_finalize_worker does not repeat its commit.
   const auto* initialized = std::get_if<Initialized>(&reply);
   if (initialized != nullptr && worker->second.has_replayed) {

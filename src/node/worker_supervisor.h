@@ -36,6 +36,8 @@ class WorkerSupervisor {
     std::function<void(Rank, FileDescriptor)> on_view_file;
     // See NodeProtocol::has_input_backlog().
     std::function<bool(Rank)> has_input_backlog = [](Rank) { return false; };
+    // See membership::Lease. It does not depend on the event loop.
+    std::function<bool()> has_lease = [] { return true; };
   };
 
   WorkerSupervisor(asio::io_context& io_context, const NodeOptions& options,
@@ -50,7 +52,7 @@ class WorkerSupervisor {
   // Fails the replays that have made no progress; see ReplayWatchdog.
   void advance_time(ReplayWatchdog::Duration tick);
   // Call it at each tick; see ProcessFence.
-  void update_fence(bool has_lease);
+  void update_fence();
   bool has_replayed(Rank rank) const { return workers_.at(rank).has_replayed; }
   void kill_worker(Rank rank) { workers_.erase(rank); }
   void send_reply(Rank rank, const WorkerReply& reply);
@@ -58,14 +60,18 @@ class WorkerSupervisor {
   void resume_requests();
   void refuse_requests(const Refused& refusal);
 
-  // Refuses all requests of each worker from its next commit on.
-  void refuse_commits(Refused refusal) { commit_refusal_ = std::move(refusal); }
+  // Refuses all requests of each worker from its next commit on, or from its finalization.
+  void refuse_commits(Refused refusal, bool only_finalization) {
+    commit_refusal_ = std::move(refusal);
+    refuses_only_finalization_ = only_finalization;
+  }
 
   // Sends SIGTERM to the workers and their descendants, once, and starts their grace period. From
   // then on no worker starts, and only the success of a worker that has finalized is reported.
   void terminate_workers();
   // Terminates the workers and blocks until they have exited or the grace period is over. It is for
-  // a node whose event loop has stopped, so it answers their requests with `refusal`.
+  // a node whose event loop has stopped, so it answers their requests with `refusal`. The period is
+  // extended by the time that they have spent without a lease or waiting for a backup.
   void terminate_workers_and_wait(const Refused& refusal);
   bool is_grace_period_over() const;
   // Returns whether terminate_workers() has kept a rank from finishing.
@@ -81,6 +87,8 @@ class WorkerSupervisor {
   std::vector<std::string> list_required_paths(Rank rank) const;
 
  private:
+  static constexpr auto kNever = std::chrono::steady_clock::time_point::max();
+
   struct Worker {
     void refuse_requests(const Refused& refusal) {
       deferred_requests.clear();
@@ -111,6 +119,8 @@ class WorkerSupervisor {
     std::deque<WorkerRequest> deferred_requests;
     std::optional<StreamOffsets> awaited_offsets;
     bool is_exit_deferred = false;
+    // Since when an output has been waiting for the backups.
+    std::chrono::steady_clock::time_point output_request_time = kNever;
   };
 
   // See RestartRequested.
@@ -147,6 +157,10 @@ class WorkerSupervisor {
   std::map<Rank, DelayedTermination> delayed_terminations_;
   ProcessFence fence_;
   std::optional<Refused> commit_refusal_;
+  bool refuses_only_finalization_ = false;
+  // Of the last update_fence().
+  std::chrono::steady_clock::time_point fence_time_ = std::chrono::steady_clock::now();
+  std::chrono::steady_clock::duration stalled_grace_time_{};
   std::optional<std::chrono::steady_clock::time_point> grace_deadline_;
   bool has_interrupted_rank_ = false;
   bool has_warned_of_local_file_ = false;

@@ -137,6 +137,17 @@ TEST_P(LeaseTest, IsExtendedForTheExitOfAMemberThatWasPausedAtTheEnd) {
   }
 }
 
+TEST_P(LeaseTest, IsExtendedForTheExitOfAnInterruptedNodeWhosePeersArePaused) {
+  Cluster& cluster = start_job(3);
+  for (const uint32_t paused_index : {0, 2}) cluster.pause_node(paused_index, 12s);
+  cluster.run_for(5s);
+  cluster.get_machine(1).end_job({130, "interrupted"});
+  cluster.run_for(10s);
+  for (uint32_t index = 0; index < 3; ++index) {
+    EXPECT_GT(cluster.get_history(index).remaining_lease_at_result, 1min) << "node " << index;
+  }
+}
+
 TEST_P(LeaseTest, IsNotExtendedForANodeThatHasMissedItsEviction) {
   Cluster& cluster = start_job(3);
   cluster.pause_node(2, 4s);

@@ -33,6 +33,6 @@ statuses = [process.poll() for process in job.processes.values()]
 require_condition(statuses[1] is not None, "node 1 did not exit")
 contents = [read_text(job.get_path(f"rank-{rank}.txt")).strip() for rank in range(3)]
 exit_with_verdict(
-    int(contents[1] != "closed"),
+    int(contents != ["closed"] * 3 or statuses != [130] * 3),
     f"the nodes have the statuses {statuses}; the files of the ranks contain {contents}",
 )
