@@ -1,5 +1,7 @@
 #include "flood/raster/array_variable.h"
 
+#include <fmt/ranges.h>
+
 #include "flood/raster/gdal_scope.h"
 
 namespace tidemark::flood {
@@ -48,7 +50,27 @@ ArrayVariable open_zarr_variable(GDALDataset& dataset) {
   return variable;
 }
 
+// Writes a list as "{-200,200}". The function of the base class writes no .aux.xml file.
+void copy_attributes(const GDALIHasAttribute& source, const std::string& prefix,
+                     GDALRasterBand& destination) {
+  for (const auto& attribute : source.GetAttributes()) {
+    const CPLStringList values = attribute->ReadAsStringArray();
+    if (values.empty()) continue;
+    const std::string text =
+        fmt::to_string(fmt::join(values.List(), values.List() + values.size(), ","));
+    destination.GDALMajorObject::SetMetadataItem(
+        (prefix + attribute->GetName()).c_str(),
+        (values.size() == 1 ? text : "{" + text + "}").c_str());
+  }
+}
+
 }  // namespace
+
+std::string read_text_attribute(const GDALMDArray& variable, const char* name) {
+  const auto attribute = variable.GetAttribute(name);
+  const char* text = attribute ? attribute->ReadAsString() : nullptr;
+  return text != nullptr ? text : "";
+}
 
 ArrayVariable open_array_variable(GDALDataset& dataset) {
   const std::string format = dataset.GetDriverName();
@@ -61,14 +83,16 @@ void copy_zarr_attributes(GDALDataset& dataset) {
   const ArrayVariable variable = open_zarr_variable(dataset);
   require(variable.array != nullptr, "cannot read the attributes of '{}'",
           dataset.GetDescription());
+  const CPLStringList names(CSLTokenizeString2(variable.array->GetFullName().c_str(), "/", 0));
   for (GDALRasterBand* band : dataset.GetBands()) {
-    // The functions of the base class write no .aux.xml file.
-    band->GDALMajorObject::SetMetadataItem("NETCDF_VARNAME", variable.array->GetName().c_str());
-    for (const auto& attribute : variable.array->GetAttributes()) {
-      if (attribute->GetTotalElementsCount() != 1) continue;
-      band->GDALMajorObject::SetMetadataItem(attribute->GetName().c_str(),
-                                             attribute->ReadAsString());
+    // The attributes of the variable's own group override those of its ancestors.
+    auto group = variable.container->GetRootGroup();
+    for (int index = 0; group; ++index) {
+      copy_attributes(*group, "NC_GLOBAL#", *band);
+      group = index + 1 < names.size() ? group->OpenGroup(names[index]) : nullptr;
     }
+    band->GDALMajorObject::SetMetadataItem("NETCDF_VARNAME", variable.array->GetName().c_str());
+    copy_attributes(*variable.array, "", *band);
   }
 }
 

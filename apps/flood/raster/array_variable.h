@@ -14,7 +14,10 @@ struct ArrayVariable {
 
 ArrayVariable open_array_variable(GDALDataset& dataset);
 
-// Gives the bands of a Zarr raster the metadata that GDAL gives those of a netCDF raster.
+// Returns an empty string if `variable` lacks that attribute.
+std::string read_text_attribute(const GDALMDArray& variable, const char* name);
+
+// Gives the bands of a Zarr raster the metadata that GDAL gives a netCDF raster and its bands.
 void copy_zarr_attributes(GDALDataset& dataset);
 
 }  // namespace tidemark::flood

@@ -12,6 +12,19 @@ bool is_equal_as_float(double left, double right) {
   return ARE_REAL_EQUAL(static_cast<float>(left), static_cast<float>(right));
 }
 
+bool is_zarr_band(GDALRasterBand& band) {
+  return EQUAL(band.GetDataset()->GetDriverName(), "Zarr");
+}
+
+// GDAL ignores missing_value if a netCDF variable also has a _FillValue, and both in Zarr.
+std::vector<double> list_missing_values(GDALRasterBand& band) {
+  std::vector<double> values = read_numeric_attribute(band, "missing_value");
+  if (is_zarr_band(band)) {
+    std::ranges::copy(read_numeric_attribute(band, "_FillValue"), std::back_inserter(values));
+  }
+  return values;
+}
+
 }  // namespace
 
 BandReader::BandReader(std::string path, GDALRasterBand& band, const Opener& open_again,
@@ -22,8 +35,10 @@ BandReader::BandReader(std::string path, GDALRasterBand& band, const Opener& ope
           type_ == GDT_Byte &&
           EQUAL(CSLFetchNameValueDef(band.GetMetadata("IMAGE_STRUCTURE"), "PIXELTYPE", ""),
                 "SIGNEDBYTE")),
-      // GDAL ignores missing_value if a netCDF variable also has a _FillValue.
-      missing_values_(read_numeric_attribute(band, "missing_value")),
+      ignores_unsigned_attribute_(
+          is_zarr_band(band) && GDALDataTypeIsInteger(type_) != 0 &&
+          CPLTestBool(CSLFetchNameValueDef(band.GetMetadata(), "_Unsigned", "false"))),
+      missing_values_(list_missing_values(band)),
       valid_range_(path_, band),
       copy_(valid_range_.is_misread_by_gdal()
                 ? MosaicCopy{open_again(std::array<const char*, 2>{"HONOUR_VALID_RANGE=NO"}.data()),
@@ -50,7 +65,8 @@ BandReader::BandReader(std::string path, GDALRasterBand& band, const Opener& ope
 }
 
 bool BandReader::changes_values() const {
-  return copy_.dataset || is_signed_byte_ || valid_range_.is_declared() || !mask_bands_.empty() ||
+  return copy_.dataset || is_signed_byte_ || ignores_unsigned_attribute_ ||
+         valid_range_.is_declared() || !mask_bands_.empty() ||
          !std::ranges::all_of(missing_values_, [this](double value) { return is_no_data(value); });
 }
 
@@ -82,9 +98,12 @@ double BandReader::convert_value(double value) const {
   const auto is_equal = [&](double missing_value) {
     return is_equal_as_float(value, missing_value);
   };
-  return std::ranges::any_of(missing_values_, is_equal) || !valid_range_.contains_value(value)
-             ? NAN
-             : value;
+  if (std::ranges::any_of(missing_values_, is_equal)) return NAN;
+  require(value >= 0 || !ignores_unsigned_attribute_,
+          "'{}' has the attribute _Unsigned, but GDAL reads the value {}; store the variable with "
+          "an unsigned type",
+          path_, value);
+  return valid_range_.contains_value(value) ? value : NAN;
 }
 
 void BandReader::read_row(int row, int first_column, std::span<double> values) const {

@@ -35,6 +35,7 @@ class BandReader {
   GDALDataType type_;
   // GDAL before 3.7 has no such type.
   bool is_signed_byte_;
+  bool ignores_unsigned_attribute_;
   std::optional<double> no_data_value_;
   std::vector<double> missing_values_;
   ValidRange valid_range_;

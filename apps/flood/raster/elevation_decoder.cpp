@@ -8,6 +8,7 @@
 #include "flood/raster/georeference.h"
 #include "flood/raster/length_units.h"
 #include "flood/raster/mosaic.h"
+#include "flood/raster/saga_header.h"
 
 namespace tidemark::flood {
 namespace {
@@ -70,15 +71,30 @@ std::vector<Declaration> list_unit_declarations(const std::string& path, GDALRas
     const double metres = reference.GetTargetLinearUnits("VERT_CS", &name);
     declarations.push_back({fmt::format("a vertical coordinate system in '{}'", name), metres});
   }
-  for (const std::string& unit : {std::string(band.GetUnitType()), read_arcinfo_unit(path)}) {
+  // SAGA's UNIT is free text.
+  std::string saga_unit = read_saga_value(*band.GetDataset(), "UNIT");
+  if (!parse_length_unit(saga_unit)) saga_unit.clear();
+  for (const std::string& unit :
+       {std::string(band.GetUnitType()), read_arcinfo_unit(path), saga_unit}) {
     if (unit.empty()) continue;
     declarations.push_back({"elevations in '" + unit + "'", parse_unit(path, unit)});
   }
   return declarations;
 }
 
-void check_default_unit(const RasterSource& source, const std::string& path,
+std::vector<std::string> list_value_names(GDALRasterBand& band) {
+  return {get_attribute(band, "NETCDF_VARNAME"), get_attribute(band, "long_name"),
+          band.GetDescription()};
+}
+
+void check_default_unit(const RasterSource& source, const std::string& path, GDALRasterBand& band,
                         const OGRSpatialReference& reference) {
+  for (const std::string& name : list_value_names(band)) {
+    // After a number, as in "DEM 50 cm", the unit is that of the resolution.
+    require(!contains_pattern(name, R"([a-z][\W_]+(ft|feet|[cdm]m|fathoms)\W*$)"),
+            "'{}' calls its values '{:.60}' and declares no elevation unit; pass --elevation-units",
+            path, name);
+  }
   const char* horizontal_unit = source.coordinate_unit.c_str();
   if (source.coordinate_unit.empty()) reference.GetLinearUnits(&horizontal_unit);
   require(!contains_pattern(horizontal_unit, "f(oo|ee)?t"),
@@ -93,7 +109,7 @@ std::optional<double> determine_metres_per_value(const RasterSource& source, GDA
   const auto declarations = list_unit_declarations(source.path, band, reference);
   if (!declarations.empty())
     return get_common_factor(source.path, declarations, "--elevation-units");
-  check_default_unit(source, source.path, reference);
+  check_default_unit(source, source.path, band, reference);
   source.report_warning(fmt::format(
       "'{}' declares no elevation unit; using the default, --elevation-units metres", source.path));
   return std::nullopt;
@@ -116,9 +132,10 @@ std::vector<Declaration> list_direction_declarations(const std::string& path, GD
     declarations.push_back({name + "=\"" + direction + "\"", parse_direction(path, direction)});
   };
   add_direction("positive", get_attribute(band, "positive"));
-  add_direction(
-      "geospatial_vertical_positive",
-      CSLFetchNameValueDef(dataset.GetMetadata(), "NC_GLOBAL#geospatial_vertical_positive", ""));
+  for (CSLConstList metadata : {dataset.GetMetadata(), band.GetMetadata()}) {
+    add_direction("geospatial_vertical_positive",
+                  CSLFetchNameValueDef(metadata, "NC_GLOBAL#geospatial_vertical_positive", ""));
+  }
   if (const std::string unit = band.GetUnitType(); contains_pattern(unit, "down|below|depth")) {
     declarations.push_back({"elevations in '" + unit + "'", -1});
   } else if (contains_pattern(unit, "\\bup|above")) {
@@ -138,9 +155,7 @@ std::vector<Declaration> list_direction_declarations(const std::string& path, GD
 
 // Files with such names use either sign.
 void check_default_direction(const std::string& path, GDALRasterBand& band) {
-  for (const std::string& name :
-       {get_attribute(band, "NETCDF_VARNAME"), get_attribute(band, "long_name"),
-        std::string(band.GetDescription())}) {
+  for (const std::string& name : list_value_names(band)) {
     require(!contains_pattern(name, "depth|bathy"),
             "'{}' calls its values '{:.60}' and declares no direction; pass --positive up if the "
             "sea floor is negative, or else --positive down",
@@ -181,9 +196,7 @@ double ElevationDecoder::decode_value(double stored_value) const {
 }
 
 void ElevationDecoder::check_mosaic_source(const std::string& name, GDALRasterBand& band) const {
-  const OGRSpatialReference* declared_reference = band.GetDataset()->GetSpatialRef();
-  const OGRSpatialReference reference =
-      declared_reference != nullptr ? *declared_reference : OGRSpatialReference();
+  const OGRSpatialReference reference = read_declared_system(*band.GetDataset()).reference;
   const auto check_declarations = [&](const std::vector<Declaration>& declarations,
                                       std::optional<double> factor, const char* difference) {
     for (const Declaration& declaration : declarations) {
@@ -202,7 +215,7 @@ void ElevationDecoder::check_mosaic_source(const std::string& name, GDALRasterBa
       !check_declarations(list_unit_declarations(name, band, reference), metres_per_value_,
                           "unit; convert all sources to one unit, and pass --elevation-units") &&
       !is_mosaic(*band.GetDataset())) {
-    check_default_unit(source_, name, reference);
+    check_default_unit(source_, name, band, reference);
   }
 }
 

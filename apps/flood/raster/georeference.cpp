@@ -104,6 +104,24 @@ Rectangle apply_window(const RasterSource& source, Geometry& geometry) {
   return cells;
 }
 
+// Returns the angle on the globe between the directions from point 0 to points 1 and 2.
+double compute_angle_degrees(const std::array<double, 3>& longitudes,
+                             const std::array<double, 3>& latitudes) {
+  // Chords, unlike differences of longitude, are also accurate at a pole.
+  const auto compute_chord = [&](int from, int to) {
+    const auto compute_half_sine = [&](const std::array<double, 3>& angles) {
+      return std::sin((angles[to] - angles[from]) / 2 * kRadiansPerDegree);
+    };
+    const double cosines = compute_cosine(latitudes[from]) * compute_cosine(latitudes[to]);
+    return std::hypot(compute_half_sine(latitudes),
+                      compute_half_sine(longitudes) * std::sqrt(std::abs(cosines)));
+  };
+  const double x = compute_chord(0, 1);
+  const double y = compute_chord(0, 2);
+  const double diagonal = compute_chord(1, 2);
+  return std::acos((x * x + y * y - diagonal * diagonal) / (2 * x * y)) / kRadiansPerDegree;
+}
+
 // A projection's metres need not be those on the ground: Web Mercator doubles them at 60 degrees of
 // latitude. Applies the scale at the centre, in whole percent, so that the last bits of PROJ's
 // results, which depend on the CPU, do not reach the model.
@@ -133,6 +151,13 @@ void apply_projection_scale(const std::string& path, const OGRSpatialReference& 
   };
   geometry.metres_per_x_unit *= compute_scale(1);
   geometry.metres_per_y_unit *= compute_scale(2);
+  // The model's cells are rectangles. At this shear their area is 1% too large.
+  constexpr double kMaxShearDegrees = 8;
+  const double angle_degrees = compute_angle_degrees(x, y);
+  require(std::abs(angle_degrees - 90) <= kMaxShearDegrees,
+          "the axes of the projection '{}' meet at {:.0f} degrees on the ground at the centre of "
+          "'{}'; reproject the raster with gdalwarp, for example to its UTM zone",
+          projection.GetName(), angle_degrees, path);
 }
 
 }  // namespace
@@ -164,7 +189,8 @@ std::string find_projection_file(const std::string& raster_path) {
   return "";
 }
 
-OGRSpatialReference read_coordinate_system(const RasterSource& source, const GDALDataset& dataset) {
+OGRSpatialReference read_coordinate_system(const RasterSource& source,
+                                           const DeclaredSystem& declared_system) {
   OGRSpatialReference reference;
   if (!source.coordinate_system.empty()) {
     const std::array<const char*, 2> options{"ALLOW_NETWORK_ACCESS=NO", nullptr};
@@ -173,9 +199,12 @@ OGRSpatialReference read_coordinate_system(const RasterSource& source, const GDA
         "--crs '{:.80}' is not a coordinate system; expected a code such as EPSG:32616, WKT "
         "or a .prj file",
         source.coordinate_system);
-  } else if (dataset.GetSpatialRef() != nullptr) {
-    reference = *dataset.GetSpatialRef();
+  } else if (!declared_system.reference.IsEmpty()) {
+    reference = declared_system.reference;
   } else {
+    require(declared_system.unreadable_mapping_name.empty() || !source.coordinate_unit.empty(),
+            "the grid mapping '{}' of '{}' has no readable crs_wkt; pass --crs",
+            declared_system.unreadable_mapping_name, source.path);
     const std::string projection_path = find_projection_file(source.path);
     require(projection_path.empty(),
             "GDAL reads no coordinate system for '{}' from '{}'; pass --crs, or remove that file",

@@ -4,6 +4,7 @@
 #include <gdal_priv.h>
 
 #include "flood/kernel/grid.h"
+#include "flood/raster/declared_system.h"
 #include "flood/raster/raster_axes.h"
 
 namespace tidemark::flood {
@@ -13,7 +14,8 @@ std::string find_projection_file(const std::string& raster_path);
 
 // Returns the coordinate system of --crs or of the file, which is empty if neither has one. Throws
 // std::runtime_error if it is unreadable or its axes point west.
-OGRSpatialReference read_coordinate_system(const RasterSource& source, const GDALDataset& dataset);
+OGRSpatialReference read_coordinate_system(const RasterSource& source,
+                                           const DeclaredSystem& declared_system);
 
 struct Selection {
   Geometry geometry;

@@ -122,18 +122,17 @@ Raster read_raster(const RasterSource& source) {
   const GDALDatasetUniquePtr dataset = open_dataset(source, name);
   GDALRasterBand& band = select_band(source, *dataset);
   const RasterAxes axes = read_axes(source, *dataset);
-  const OGRSpatialReference reference = read_coordinate_system(source, *dataset);
+  const DeclaredSystem declared_system = read_declared_system(*dataset);
+  const OGRSpatialReference reference = read_coordinate_system(source, declared_system);
   const auto [geometry, cells] = locate_cells(source, axes, reference);
   require(cells.count_cells() <= kMaxWindowCellCount,
           "{} cells of '{}' are selected and the limit is {}; pass a smaller --window",
           cells.count_cells(), source.path, kMaxWindowCellCount);
   // A horizontal system in --crs leaves the file's vertical one in force.
-  const OGRSpatialReference* declared_reference = dataset->GetSpatialRef();
-  const bool keeps_vertical_system = reference.GetAxesCount() < 3 &&
-                                     declared_reference != nullptr &&
-                                     declared_reference->IsVertical() != 0;
+  const bool keeps_vertical_system =
+      reference.GetAxesCount() < 3 && declared_system.reference.IsVertical() != 0;
   const ElevationDecoder decoder(source, band,
-                                 keeps_vertical_system ? *declared_reference : reference);
+                                 keeps_vertical_system ? declared_system.reference : reference);
   SourceDriver driver([&](const std::string& source_name, GDALRasterBand& source_band) {
     decoder.check_mosaic_source(source_name, source_band);
     check_source_axes(source, reference, source_name, *source_band.GetDataset());

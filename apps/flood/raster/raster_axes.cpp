@@ -7,6 +7,7 @@
 #include <regex>
 
 #include "flood/raster/array_variable.h"
+#include "flood/raster/declared_system.h"
 #include "flood/raster/gdal_scope.h"
 #include "flood/raster/length_units.h"
 
@@ -15,12 +16,6 @@ namespace {
 
 enum class Direction { kUnknown, kX, kY };
 
-std::string get_attribute(const GDALMDArray& variable, const char* name) {
-  const auto attribute = variable.GetAttribute(name);
-  const char* text = attribute ? attribute->ReadAsString() : nullptr;
-  return text != nullptr ? text : "";
-}
-
 // Uses the attributes of the CF conventions, and then the variable's name.
 Direction identify_direction(const GDALMDArray& coordinates) {
   const std::regex x_pattern("x|degrees?_?e(ast)?|.*longitude|long?|projection_x.*|east(ing)?",
@@ -28,8 +23,8 @@ Direction identify_direction(const GDALMDArray& coordinates) {
   const std::regex y_pattern("y|degrees?_?n(orth)?|.*latitude|lat|projection_y.*|north(ing)?",
                              std::regex::icase);
   for (const std::string& label :
-       {coordinates.GetUnit(), get_attribute(coordinates, "standard_name"),
-        get_attribute(coordinates, "axis"), coordinates.GetName()}) {
+       {coordinates.GetUnit(), read_text_attribute(coordinates, "standard_name"),
+        read_text_attribute(coordinates, "axis"), coordinates.GetName()}) {
     if (std::regex_match(label, x_pattern)) return Direction::kX;
     if (std::regex_match(label, y_pattern)) return Direction::kY;
   }
@@ -42,7 +37,7 @@ std::string identify_unit(const GDALMDArray& coordinates) {
   const std::regex angle_pattern("long?|lat|.*longitude|.*latitude", std::regex::icase);
   const bool is_angle =
       std::regex_match(coordinates.GetName(), angle_pattern) ||
-      std::regex_match(get_attribute(coordinates, "standard_name"), angle_pattern);
+      std::regex_match(read_text_attribute(coordinates, "standard_name"), angle_pattern);
   return is_angle ? kDegrees : "";
 }
 
@@ -117,6 +112,12 @@ RasterAxes read_variable_axes(const RasterSource& source, const ArrayVariable& v
 void check_source_axes(const RasterSource& source, const OGRSpatialReference& reference,
                        const std::string& name, GDALDataset& dataset) {
   const ArrayVariable variable = open_array_variable(dataset);
+  if (!variable.array) return;
+  const auto [own_reference, unreadable_mapping_name] = read_declared_system(dataset);
+  require(!reference.IsEmpty() || !source.coordinate_unit.empty() ||
+              (own_reference.IsProjected() == 0 && unreadable_mapping_name.empty()),
+          "the source '{}' of '{}' has a projection, which the VRT does not declare; pass --crs",
+          name, source.path);
   const auto coordinates = find_coordinates(variable, 0);
   if (!coordinates) return;
   require(identify_direction(*coordinates) != Direction::kY,
@@ -124,8 +125,8 @@ void check_source_axes(const RasterSource& source, const OGRSpatialReference& re
           "file itself, or transpose it",
           name, source.path);
   const std::optional<double> metres = parse_length_unit(coordinates->GetUnit());
-  const OGRSpatialReference* own_reference = dataset.GetSpatialRef();
-  const double assumed_metres = (own_reference ? *own_reference : reference).GetLinearUnits();
+  const double assumed_metres =
+      (dataset.GetSpatialRef() != nullptr ? own_reference : reference).GetLinearUnits();
   require(
       !source.coordinate_unit.empty() || !metres || std::abs(*metres / assumed_metres - 1) < 1e-5,
       "the source '{}' of '{}' has coordinates in '{}', which the VRT does not declare; pass "

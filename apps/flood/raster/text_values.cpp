@@ -10,6 +10,7 @@
 
 #include "flood/raster/gdal_scope.h"
 #include "flood/raster/number_separators.h"
+#include "flood/raster/point_columns.h"
 
 namespace tidemark::flood {
 namespace {
@@ -28,12 +29,20 @@ class LineReader {
     require(file_ != nullptr, "cannot open '{}'", path);
   }
 
-  // Skips blank lines and comments, and returns false at the end of the file.
-  bool read_line() {
+  // Skips blank lines, and returns false at the end of the file.
+  bool read_line_or_comment() {
     while (const char* line = CPLReadLineL(file_.get())) {
       if (++line_number_ == 1 && STARTS_WITH(line, "\xef\xbb\xbf")) line += 3;
       line_ = line;
-      if (line_.find_first_not_of(" \t,;\x1a") != std::string::npos && line[0] != '/') return true;
+      if (line_.find_first_not_of(" \t,;\x1a") != std::string::npos) return true;
+    }
+    return false;
+  }
+
+  // Also skips comments.
+  bool read_line() {
+    while (read_line_or_comment()) {
+      if (line_[0] != '/') return true;
     }
     return false;
   }
@@ -78,47 +87,31 @@ CPLStringList split_point(const LineReader& reader) {
   return reader.split_line(",", kFieldFlags);
 }
 
-// GDAL selects the columns by name only if it knows the names of all three, and otherwise takes the
-// first three. Returns the indices of x, y and the elevation.
-std::array<int, 3> select_columns(const LineReader& reader, const CPLStringList& names) {
-  const auto find_column = [&](const std::string& pattern) {
-    const std::regex name("\"?(" + pattern + ")\"?", std::regex::icase);
-    int index = names.size() - 1;
-    while (index >= 0 && !std::regex_match(names[index], name)) --index;
-    return index;
-  };
-  std::array columns{find_column("x|(lon|east).*"), find_column("y|(lat|north).*"),
-                     find_column("z|alt.*|height")};
-  const bool has_all_names = std::ranges::min(columns) >= 0;
-  // GDAL does not count a column without a name.
-  const int unnamed_column = find_column("");
-  const bool are_names_shifted = unnamed_column >= 0 && unnamed_column < std::ranges::max(columns);
-  if (has_all_names && !are_names_shifted) return columns;
-  if (columns[0] < 0) columns[0] = find_column(R"(x[\W_].*|.*[\W_](x|lon.*|east.*))");
-  if (columns[1] < 0) columns[1] = find_column(R"(y[\W_].*|.*[\W_](y|lat.*|north.*))");
-  const int elevation_column = find_column(R"(z([\W_].*)?|.*(alt|height|elev|depth|bathy|topo).*)");
-  const bool is_in_order = (columns[0] < 0 || columns[0] == 0) &&
-                           (columns[1] < 0 || columns[1] == 1) &&
-                           (elevation_column == 2 || names.size() <= 3);
-  require(is_in_order && !are_names_shifted,
-          "'{}' has the columns '{:.80}'; name those of the coordinates and the elevation x, y and "
-          "z, and give every column a name",
-          reader.get_path(), reader.get_line());
-  return {0, 1, 2};
-}
-
 // Other columns than the coordinates and the elevation may have any text.
 TextValues check_points(LineReader& reader) {
   TextValues values;
   std::array columns{0, 1, 2};
-  for (bool is_first_line = true; reader.read_line();) {
-    if (reader.get_line()[0] == '#') continue;
+  CPLStringList comment_names;
+  for (bool is_first_line = true; reader.read_line_or_comment();) {
+    if (reader.get_line()[0] == '#' || reader.get_line()[0] == '/') {
+      if (!is_first_line) continue;
+      const CPLStringList words = reader.split_line(" \t,;#/");
+      if (has_coordinate_names(words)) comment_names = words;
+      continue;
+    }
     const CPLStringList fields = split_point(reader);
     const auto get_field = [&](int index) { return index < fields.size() ? fields[index] : ""; };
-    if (std::exchange(is_first_line, false) && !is_number(fields[0])) {
-      columns = select_columns(reader, fields);
-      values.column_name = get_field(columns[2]);
-      continue;
+    if (std::exchange(is_first_line, false)) {
+      if (!is_number(fields[0])) {
+        columns = select_columns(reader.get_path(), fields);
+        values.column_name = get_field(columns[2]);
+        continue;
+      }
+      // GDAL ignores the names in a comment.
+      if (comment_names.size() == fields.size()) {
+        check_column_order(reader.get_path(), comment_names);
+        values.column_name = comment_names[2];
+      }
     }
     reader.require_number(get_field(columns[0]));
     reader.require_number(get_field(columns[1]));

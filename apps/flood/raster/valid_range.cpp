@@ -9,7 +9,7 @@ namespace tidemark::flood {
 namespace {
 
 // Only GDAL's multidimensional interface has the types of attributes.
-GDALDataType read_netcdf_limit_type(GDALRasterBand& band) {
+GDALDataType read_limit_type(GDALRasterBand& band) {
   const CPLErrorHandlerPusher handler(CPLQuietErrorHandler);
   const auto [container, variable] = open_array_variable(*band.GetDataset());
   if (!variable) return GDT_Unknown;
@@ -40,20 +40,21 @@ ValidRange::ValidRange(std::string path, GDALRasterBand& band)
   for (const double limit : read_numeric_attribute(band, "valid_max")) max_value_ = limit;
   // GDAL has applied valid_range to a file that it has converted from netCDF.
   const bool is_netcdf = EQUAL(band.GetDataset()->GetDriverName(), "netCDF");
+  const bool is_array = is_netcdf || EQUAL(band.GetDataset()->GetDriverName(), "Zarr");
   if (const auto limits = read_numeric_attribute(band, "valid_range");
-      is_netcdf && limits.size() == 2) {
+      is_array && limits.size() == 2) {
     min_value_ = limits[0];
     max_value_ = limits[1];
   }
   const GDALDataType type = band.GetRasterDataType();
   if (!is_declared() || GDALDataTypeIsInteger(type) == 0) return;
-  const GDALDataType limit_type = is_netcdf ? read_netcdf_limit_type(band) : GDT_Unknown;
+  const GDALDataType limit_type = read_limit_type(band);
   // The maximum of a 16-bit or wider type is no elevation in any unit.
   const bool has_stored_maximum =
       type != GDT_Byte && max_value_ == GDALAdjustValueToDataType(type, DBL_MAX, nullptr, nullptr);
   if (GDALDataTypeIsFloating(limit_type) != 0 && !has_stored_maximum) {
     limit_kind_ = LimitKind::unpacked;
-    is_misread_by_gdal_ = scale_ != 1 || offset_ != 0;
+    is_misread_by_gdal_ = is_netcdf && (scale_ != 1 || offset_ != 0);
     return;
   }
   if (limit_type == GDT_Unknown) limit_kind_ = LimitKind::unknown;

@@ -9,7 +9,7 @@
 namespace tidemark::flood {
 
 // The limits of packed integers are stored values if they have an integer type or end at the
-// maximum of the stored type, and otherwise unpacked ones. Only a netCDF file records that type.
+// maximum of the stored type, and otherwise unpacked ones. Only netCDF and Zarr record that type.
 class ValidRange {
  public:
   ValidRange(std::string path, GDALRasterBand& band);

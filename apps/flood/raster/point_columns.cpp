@@ -1,0 +1,77 @@
+#include "flood/raster/point_columns.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <regex>
+
+#include "flood/raster/gdal_scope.h"
+
+namespace tidemark::flood {
+namespace {
+
+// These patterns also cover surveyors' abbreviations, and German and Romance names.
+constexpr const char* kXName =
+    R"((.*[\W_])?(e([\W_\d].*)?|este?|rw|(x|lon|lng|east|rechts|ost).*)|(utm|coord|pos|grid)[xe])";
+constexpr const char* kYName =
+    R"((.*[\W_])?(n([\W_\d].*)?|hw|(y|lat|nor[td]|hoch).*)|(utm|coord|pos|grid)[yn])";
+constexpr const char* kElevationName = R"(z([\W_].*)?|.*(alt|height|elev|depth|bathy|topo).*)";
+
+bool matches_name(const char* name, const std::string& pattern) {
+  return std::regex_match(name, std::regex("\"?(" + pattern + ")\"?", std::regex::icase));
+}
+
+// Returns the index of the last match, or -1.
+int find_column(const CPLStringList& names, const std::string& pattern) {
+  int index = names.size() - 1;
+  while (index >= 0 && !matches_name(names[index], pattern)) --index;
+  return index;
+}
+
+// Names such as V1, V2 and V3 only number the columns, so the format's order applies.
+bool are_columns_numbered(const CPLStringList& names) {
+  static const std::regex numbered_names(R"((\D*)\d(\W*),\1\d\2,\1\d\2)");
+  return std::regex_match(fmt::format("{},{},{}", names[0], names[1], names[2]), numbered_names);
+}
+
+bool is_in_default_order(const CPLStringList& names) {
+  if (names.size() < 3) return false;
+  if (are_columns_numbered(names)) return true;
+  // A name such as "x_north" matches both patterns.
+  return matches_name(names[0], kXName) && !matches_name(names[0], kYName) &&
+         matches_name(names[1], kYName) && !matches_name(names[1], kXName) &&
+         (names.size() == 3 || find_column(names, kElevationName) == 2);
+}
+
+void require_order(bool condition, const std::string& path, const CPLStringList& names) {
+  require(condition,
+          "'{}' has the columns '{:.80}'; name those of the coordinates and the elevation x, y and "
+          "z in a first line that is no comment, and give every column a name",
+          path, fmt::to_string(fmt::join(names.List(), names.List() + names.size(), ",")));
+}
+
+}  // namespace
+
+// GDAL selects the columns by name only if it knows the names of all three, and otherwise takes the
+// first three.
+std::array<int, 3> select_columns(const std::string& path, const CPLStringList& names) {
+  const std::array columns{find_column(names, "x|(lon|east).*"),
+                           find_column(names, "y|(lat|north).*"),
+                           find_column(names, "z|alt.*|height")};
+  // GDAL does not count a column without a name.
+  const int unnamed_column = find_column(names, "");
+  require_order(unnamed_column < 0 || unnamed_column > std::ranges::max(columns), path, names);
+  if (std::ranges::min(columns) >= 0) return columns;
+  check_column_order(path, names);
+  return {0, 1, 2};
+}
+
+bool has_coordinate_names(const CPLStringList& words) {
+  return find_column(words, kXName) >= 0 && find_column(words, kYName) >= 0;
+}
+
+void check_column_order(const std::string& path, const CPLStringList& names) {
+  require_order(is_in_default_order(names), path, names);
+}
+
+}  // namespace tidemark::flood
