@@ -16,6 +16,11 @@ Findings: `short_pauses_move_unreplayable_rank`, `short_pauses_exhaust_memory`, 
 - **Cost.** A moving rank, and each rank that waits for it, stalls for the transfer of one checkpoint and the trial. If the moving
   ranks never meet at checkpoints, each attempt stalls one for up to 15 s. With `--restart phases` a move always takes two epochs.
   Ranks do not move to a host on which a library of theirs has another path.
+- **Gaps of that fix,** by another tester of the operator's tools (a model). A written local file counted only while it existed, so a rank
+  that renamed it moved away from it, with a wrong result (`move_leaves_local_file_behind`). The target must now see the same directory
+  on the same host, so a rank that has ever written a local file, even a temporary one, no longer moves to another host. A rank
+  without a checkpoint was moved although its executable had been rebuilt (`move_after_rebuild_ends_job`) or its input was gone
+  (`move_loses_standard_input`). It now stays.
 - **Remaining.** If the membership store executes the move over 30 s late, the ranks replay as after a failure. A wrapper is not
-  run on trial.
+  run on trial, because it may have effects (`returning_host_fails_in_wrapper`). Under `--restart phases` no log shows a rank's local files.
 - **Tests.** The scripts, `restart_jobs.move.*`, `MoveRequirements.*`, and the last four tests of `withdrawal_test.cpp`.

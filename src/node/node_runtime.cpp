@@ -435,8 +435,11 @@ void NodeRuntime::report_missed_replay(Rank /*rank*/, const std::string& descrip
 
 MoveRequirements NodeRuntime::get_move_requirements(Rank rank) {
   const LoadCost cost = memory_.get_load_cost();
-  return {workers_.list_required_paths(rank), cost.shard_bytes, cost.rank_bytes,
-          cost.get_missing_bytes(memory_.get_load())};
+  MoveRequirements requirements = workers_.get_move_requirements(rank);
+  requirements.shard_bytes = cost.shard_bytes;
+  requirements.rank_bytes = cost.rank_bytes;
+  requirements.missing_bytes = cost.get_missing_bytes(memory_.get_load());
+  return requirements;
 }
 
 std::string NodeRuntime::check_move_requirements(const MoveRequirements& requirements) {

@@ -32,6 +32,10 @@ class WorkerStreams {
   bool has_filter(pid_t process_id) const;
   // The positions of the worker's next read and writes.
   StreamOffsets get_offsets() const;
+  // Whether the process has received input that the other nodes lack.
+  bool has_unreplicated_input() const {
+    return input_ && input_->get_offset() > kReplicatedInputSize;
+  }
   // Returns whether the output before `offsets` is delivered, apart from incomplete lines.
   bool is_delivered(const StreamOffsets& offsets) const;
   // Like get_offsets(), but an output offset is that of the first byte which is not delivered.

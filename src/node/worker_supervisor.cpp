@@ -11,7 +11,6 @@
 #include <thread>
 
 #include "common/memory_budget.h"
-#include "node/move_requirements.h"
 #include "node/process_launcher.h"
 
 namespace tidemark {
@@ -181,6 +180,7 @@ void WorkerSupervisor::handle_request(Rank rank, WorkerRequest request) {
     worker.may_have_successor = initialization->is_restartable || initialization->takes_checkpoints;
     worker.is_initialized = true;
     worker.streams->record_filters(worker.channel->get_connected_process().process_id);
+    for (const auto& [path, hash] : initialization->code_hashes) worker.code_paths.push_back(path);
     if (FileDescriptor view = worker.channel->take_view_file(); view.get() >= 0) {
       handlers_.on_view_file(rank, std::move(view));
     }
@@ -429,14 +429,24 @@ std::optional<Rank> WorkerSupervisor::find_uninitialized_worker(
   return std::nullopt;
 }
 
-std::vector<std::string> WorkerSupervisor::list_required_paths(Rank rank) const {
-  std::vector<std::string> paths = options_.command;
-  if (const auto worker = workers_.find(rank); worker != workers_.end()) {
-    paths.push_back(worker->second.local_output_path);
-    std::ranges::copy(list_code_paths(worker->second.channel->get_connected_process().process_id),
-                      std::back_inserter(paths));
+MoveRequirements WorkerSupervisor::get_move_requirements(Rank rank) const {
+  MoveRequirements requirements{.paths = select_regular_files(options_.command)};
+  if (!workers_.contains(rank)) return requirements;
+  const Worker& worker = workers_.at(rank);
+  std::ranges::copy(
+      select_regular_files(list_code_paths(worker.channel->get_connected_process().process_id)),
+      std::back_inserter(requirements.paths));
+  requirements.local_path = worker.local_output_path;
+  requirements.local_directory_id = identify_parent_directory(worker.local_output_path);
+  const auto start_time =
+      std::chrono::system_clock::now() - (std::chrono::steady_clock::now() - worker.start_time);
+  if (const auto path = find_changed_file(worker.code_paths, start_time)) {
+    requirements.start_error = fmt::format("{} has changed since the rank's start", *path);
   }
-  return select_regular_files(std::move(paths));
+  if (worker.streams->has_unreplicated_input()) {
+    requirements.start_error = "it could not read its standard input again";
+  }
+  return requirements;
 }
 
 std::map<Rank, pid_t> WorkerSupervisor::get_process_ids() const {

@@ -6,6 +6,7 @@
 #include <map>
 
 #include "node/checkpoint_store.h"
+#include "node/move_requirements.h"
 #include "node/node_metrics.h"
 #include "node/process_fence.h"
 #include "node/replay_watchdog.h"
@@ -83,8 +84,8 @@ class WorkerSupervisor {
   // A worker that has run for `timeout` without calling tdm_init_worker, and does not replay.
   std::optional<Rank> find_uninitialized_worker(std::chrono::milliseconds timeout) const;
   std::map<Rank, pid_t> get_process_ids() const;
-  // See MoveRequirements::paths.
-  std::vector<std::string> list_required_paths(Rank rank) const;
+  // Without those of memory.
+  MoveRequirements get_move_requirements(Rank rank) const;
 
  private:
   static constexpr auto kNever = std::chrono::steady_clock::time_point::max();
@@ -106,6 +107,8 @@ class WorkerSupervisor {
     bool has_replayed = false;
     // From its HostLocalOutput.
     std::string local_output_path;
+    // Those of InitializeRequest::code_hashes.
+    std::vector<std::string> code_paths;
     // It is set while the worker replays.
     std::optional<ReplayWatchdog> watchdog;
     bool is_initialized = false;

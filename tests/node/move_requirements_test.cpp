@@ -26,6 +26,22 @@ TEST(MoveRequirements, NamesAMissingProgramOrFile) {
   EXPECT_EQ(find_unmet_requirement({{get_own_executable()}}, "sh", 0, {}), "");
 }
 
+TEST(MoveRequirements, TargetMustHaveTheDirectoryOfALocalFileThatHasBeenRenamed) {
+  MoveRequirements requirements{.local_path = "/tmp/missing/result.new"};
+  requirements.local_directory_id = identify_parent_directory("/tmp/result");
+  EXPECT_EQ(find_unmet_requirement(requirements, "sh", 0, {}), "");
+  requirements.local_directory_id = identify_parent_directory("/proc/result");
+  EXPECT_THAT(find_unmet_requirement(requirements, "sh", 0, {}), HasSubstr("result.new"));
+}
+
+TEST(MoveRequirements, FindsChangedAndRemovedFiles) {
+  const std::string program = get_own_executable();
+  const auto now = std::chrono::system_clock::now();
+  EXPECT_EQ(find_changed_file({program}, now), std::nullopt);
+  EXPECT_EQ(find_changed_file({program}, {}), program);
+  EXPECT_EQ(find_changed_file({program, "/missing"}, now), "/missing");
+}
+
 TEST(MoveRequirements, TargetMustNotLackMoreMemoryThanThePresentNode) {
   MoveRequirements requirements{.shard_bytes = 10 * kMebibyte, .rank_bytes = 30 * kMebibyte};
   const ShardLoad load{.rank_count = 2, .shard_count = 3};

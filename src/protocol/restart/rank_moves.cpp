@@ -127,6 +127,7 @@ void RankMoves::handle_message(NodeId source, const MoveTrial& trial) {
   };
   const auto& [rank, checkpoint] = trial.subject;
   std::string error = node_.host.check_move_requirements(trial.requirements);
+  if (error.empty() && !checkpoint) error = trial.requirements.start_error;
   if (!error.empty() || !checkpoint) return send_result(std::move(error));
   const RestartState& restart = get_replica(rank).get_restart_state();
   if (!restart.selected || restart.selected->id != checkpoint)

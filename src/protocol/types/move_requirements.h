@@ -9,14 +9,20 @@ namespace tidemark {
 
 // What a rank needs on the node to which it moves.
 struct MoveRequirements {
-  // The files of its command, its code, and its output on a local disk.
+  // The files of its command and its code.
   std::vector<std::string> paths;
   // See LoadCost.
   uint64_t shard_bytes = 0;
   uint64_t rank_bytes = 0;
   // LoadCost::get_missing_bytes() of its present node, which the move must not exceed.
   uint64_t missing_bytes = 0;
-  TIDEMARK_FIELDS(paths, shard_bytes, rank_bytes, missing_bytes)
+  // A file that it has written on a local disk, and identify_parent_directory() of that path.
+  std::string local_path;
+  std::string local_directory_id;
+  // Why no node can start it again in main(), if that is so.
+  std::string start_error;
+  TIDEMARK_FIELDS(paths, shard_bytes, rank_bytes, missing_bytes, local_path, local_directory_id,
+                  start_error)
 };
 
 }  // namespace tidemark
