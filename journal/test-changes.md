@@ -291,6 +291,23 @@ contents at the last `fdatasync`, and requires the files of an undisturbed run.
 | The import into `tests/findings` moved the namespaces, the cleanup and shared code out of the scripts | No | Yes. Their limits, timing and workloads are unchanged, and each showed its bug afterwards. The outer timeout is 300 s instead of 600 s |
 | `hung_etcd_member_is_never_replaced` no longer accepts a warning in place of a recovery | Yes. A warning is no fix | Stricter |
 
+## Eighth review: the findings
+
+Checked by a tester, a model, from the diffs alone. It covers the table above up to `hung_etcd_member_is_never_replaced`, and the
+commits below. The table's verdicts hold, except for the first two rows here.
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| 9d09908: `k05_identical_append` | No | **No.** It still runs at most 12 jobs, so the race without a `flock` gets 6 instead of 12 |
+| 62eca93: `AThreadThatAwaitsSigsysPreventsTheFilter` | No | Yes for that scenario, but it no longer reaches the refusal "thread N blocks SIGSYS", which remains in the code |
+| 11d6e1d: a grant that spans an epoch counts as the report of one failure | Yes; the next acquirer may be told of later ones | Weaker than 2cf712e, because failures of one epoch could be reported separately. bbd1969 restored that |
+| 2cf712e: no allowances for empty commits and repeated reports | Yes | Stricter. Only coverage counts of deleted code are gone |
+| a0cbc28, 1c78148: claims and partial images | The code is gone | Yes, for values and faults. Without one draw, each seed of `generate_independent_options` gives another scenario |
+| 62768e5: wider scenarios | No | Yes. Its checks are additions |
+| 62dc616: two more execution points | No | Yes. The kill is still two points before the end |
+| df7dc4a, e678a10, 55ddb4c, 1966b9e | No | Yes. They add tests and move helpers, and remove no assertion |
+| c827872: the import of the findings | No | It changes no existing test. The scripts' originals are not in the history, and were not compared |
+
 ## Remaining gaps
 
 - Since e08491c, the simulated node repeats an acquire after any `TDM_TIMED_OUT`, even without a
