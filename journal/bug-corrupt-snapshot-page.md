@@ -17,8 +17,9 @@ verified once, in parallel; all members are then asked for what remains. A skipp
 complete one that the next snapshot keeps.
 
 That rule first went by the job's ID, which a rerun of one `tidemark node` line repeats, so the rerun kept the corrupt generation and
-removed the intact one (`rerun_keeps_corrupt_generation`, by a tester of the operator's tools, a model). A newer generation with that ID
-that existed at the node's start now counts only if its pages verify.
+removed the intact one (`rerun_keeps_corrupt_generation`, by a tester of the operator's tools, a model). The manifest that was the newest at the
+resume now counts as skipped too. A first attempt verified the pages of each generation that existed at the node's start. That dropped the
+job's own generation after a node had rejoined on local disks (`rejoined_node_removes_previous_generation`, by a tester of the fixes, a model).
 
 ## Cost
 

@@ -51,11 +51,11 @@ void remove_unpublished_files(const OwnedDirectory& directory,
 void add_generation(Inventory& inventory, const OwnedDirectory& directory,
                     const SnapshotFileName& name) {
   const Manifest manifest = decode_manifest(read_manifest_text(directory.path, name));
-  if (directory.inherited && name.barrier_count > directory.inherited->barrier_count) {
-    // The resume has skipped this generation, perhaps for a corrupt page.
-    if (manifest.job_id != directory.job_id) return;
-    // An earlier run of the same command line has the same job_id.
-    if (directory.initial_files.contains(name)) Generation(directory.path, name).verify_pages();
+  // The resume has skipped this generation, perhaps for a corrupt page. An earlier run of the same
+  // command line has the same job_id.
+  if (directory.inherited && name.barrier_count > directory.inherited->barrier_count &&
+      (manifest.job_id != directory.job_id || name.id == directory.inherited->newest_checksum)) {
+    return;
   }
   std::vector<std::string>& part_names = inventory.generations[format_file_name(name)];
   for (const PartDescription& part : manifest.parts) {
