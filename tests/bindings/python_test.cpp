@@ -50,6 +50,7 @@ TEST(Python, LockWorksInsideExceptionHandler) {
 TEST(Python, SuccessfulExitFinalizesExceptInCriticalSection) {
   expect_success(run_scenario("exit_early"));
   expect_failure(run_scenario("exit_in_critical_section"), "cannot commit");
+  expect_failure(run_scenario("exit_after_acquire"), "cannot commit");
 }
 
 TEST(Python, UnhandledExceptionEndsTheJob) {

@@ -16,6 +16,14 @@ _NO_TIMEOUT = -1
 # An exception has left a critical section. The worker's uncommitted writes cannot be undone, and
 # any commit would include them.
 _has_incomplete_writes = False
+_held_lock_ids: set[int] = set()
+
+
+def record_exception() -> None:
+    """An exception leaves all critical sections, also those of an acquire() without a block."""
+    global _has_incomplete_writes
+    if _held_lock_ids:
+        _has_incomplete_writes = True
 
 
 def check_can_synchronize(function_name: str) -> None:
@@ -75,6 +83,7 @@ class Lock:
         for lock_id in self._lock_ids:
             if check_status(load_library().tdm_acquire_lock(lock_id)) == _OWNER_DIED:
                 self.has_owner_died = True
+            _held_lock_ids.add(lock_id)
         self._exception_at_acquire = sys.exc_info()[1]
 
     def try_acquire(self, timeout_s: float = 0) -> bool:
@@ -85,6 +94,8 @@ class Lock:
         status = check_status(load_library().tdm_try_acquire_lock(lock_id, timeout_ms))
         self.has_owner_died = status == _OWNER_DIED
         self._exception_at_acquire = sys.exc_info()[1]
+        if status != _TIMED_OUT:
+            _held_lock_ids.add(lock_id)
         return status != _TIMED_OUT
 
     def _get_single_id(self, function_name: str) -> int:
@@ -108,6 +119,7 @@ class Lock:
         check_can_synchronize("Lock.release")
         for lock_id in self._lock_ids:
             check_status(load_library().tdm_release_lock(lock_id))
+            _held_lock_ids.discard(lock_id)
 
     def __enter__(self) -> "Lock":
         self.acquire()

@@ -8,7 +8,7 @@ from types import ModuleType, TracebackType
 from typing import Optional
 
 from ._library import check_status, export_variable, load_library
-from ._synchronization import check_can_synchronize
+from ._synchronization import check_can_synchronize, record_exception
 
 _RESTARTABLE = 1
 _RETURN_ERRORS = 2
@@ -80,6 +80,8 @@ class Worker:
         exception: Optional[BaseException],
         traceback: Optional[TracebackType],
     ) -> None:
+        if exception is not None:
+            record_exception()
         is_successful_exit = isinstance(exception, SystemExit) and exception.code in (None, 0)
         if not self._is_finalized and (exception is None or is_successful_exit):
             self.finalize()

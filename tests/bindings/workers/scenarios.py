@@ -147,6 +147,11 @@ def exit_in_critical_section(worker):
         sys.exit(0)
 
 
+def exit_after_acquire(worker):
+    tidemark.Lock(worker.rank).acquire()
+    sys.exit(0)
+
+
 def raise_exception(worker):
     if worker.rank == 1:
         raise KeyError("unhandled")
