@@ -1,5 +1,7 @@
 #include "restart/calls/deferred_signals.h"
 
+#include <algorithm>
+
 #include "restart/calls/log_state.h"
 #include "restart/image/process_image.h"
 #include "restart/system/raw_system_call.h"
@@ -9,23 +11,36 @@ namespace {
 
 constexpr size_t kMaxSignalCount = 1024;
 
+// During the outputs after the last commit, the program may wait for its own timers.
+enum class Deferral { none, all, except_timers };
+
 struct DeferredSignal {
   std::atomic<bool> is_pending = false;
   siginfo_t info{};
+  // 0 for a signal to the process.
+  int thread_id = 0;
 };
 
 constinit std::array<DeferredSignal, kMaxSignalCount> deferred_signals;
 constinit std::atomic<size_t> signal_count = 0;
-constinit std::atomic<unsigned long> merged_signals = 0;
-constinit std::atomic<bool> is_deferring = false;
-constinit std::atomic<bool> is_awaiting_log_end = false;
+constinit std::atomic<Deferral> deferral = Deferral::none;
+
+std::span<DeferredSignal> get_deferred_signals() {
+  return std::span(deferred_signals).first(std::min(signal_count.load(), kMaxSignalCount));
+}
 
 void send_signal(DeferredSignal& signal) {
   if (!signal.is_pending.exchange(false)) return;
+  const int process_id = log_state.process_id;
   const int number = signal.info.si_signo;
-  // The kernel accepts some values of si_code only from the initial thread.
-  if (call_kernel(SYS_rt_sigqueueinfo, log_state.process_id, number, &signal.info) != 0) {
-    call_kernel(SYS_kill, log_state.process_id, number);
+  // The kernel accepts some values of si_code only from the recipient.
+  if (signal.thread_id != 0 &&
+      (call_kernel(SYS_rt_tgsigqueueinfo, process_id, signal.thread_id, number, &signal.info) == 0 ||
+       call_kernel(SYS_tgkill, process_id, signal.thread_id, number) == 0)) {
+    return;
+  }
+  if (call_kernel(SYS_rt_sigqueueinfo, process_id, number, &signal.info) != 0) {
+    call_kernel(SYS_kill, process_id, number);
   }
 }
 
@@ -33,39 +48,59 @@ bool is_timer_signal(const siginfo_t& info) {
   return info.si_code == SI_TIMER || info.si_code == SI_KERNEL;
 }
 
+// The sender may wait for the handler. sigqueue() reports the result of getpid().
+bool is_own_signal(const siginfo_t& info) {
+  return (info.si_code == SI_USER || info.si_code == SI_TKILL || info.si_code == SI_QUEUE) &&
+         translate_thread_id(info.si_pid) == log_state.process_id;
+}
+
+bool must_defer_signal(const siginfo_t& info) {
+  const Deferral current = deferral;
+  return current == Deferral::all ||
+         (current == Deferral::except_timers && !is_timer_signal(info) && is_replaying());
+}
+
 }  // namespace
 
 void begin_signal_deferral() {
   signal_count = 0;
-  merged_signals = 0;
-  is_deferring = true;
+  deferral = Deferral::all;
 }
 
 bool try_defer_signal(const siginfo_t& info) {
-  if (!is_deferring) return false;
-  const unsigned long bit = to_signal_bit(info.si_signo);
-  const bool is_merged = info.si_signo < SIGRTMIN || is_timer_signal(info);
-  if (is_merged && (merged_signals.fetch_or(bit) & bit) != 0) return is_deferring;
+  if (!must_defer_signal(info) || is_own_signal(info)) return false;
+  const int thread_id =
+      info.si_code == SI_TKILL || info.si_code == SI_TIMER ? get_real_thread_id() : 0;
+  const auto is_equivalent = [&](const DeferredSignal& other) {
+    return other.is_pending && other.info.si_signo == info.si_signo && other.thread_id == thread_id;
+  };
+  // The kernel would merge these too.
+  if ((info.si_signo < SIGRTMIN || is_timer_signal(info)) &&
+      std::ranges::any_of(get_deferred_signals(), is_equivalent)) {
+    return true;
+  }
   const size_t index = signal_count++;
   if (index >= kMaxSignalCount) return false;
-  deferred_signals[index].info = info;
-  deferred_signals[index].is_pending = true;
-  return is_deferring || !deferred_signals[index].is_pending.exchange(false);
+  DeferredSignal& signal = deferred_signals[index];
+  signal.info = info;
+  signal.thread_id = thread_id;
+  signal.is_pending = true;
+  // The deferral may have ended meanwhile.
+  return must_defer_signal(info) || !signal.is_pending.exchange(false);
 }
 
 void end_signal_deferral() {
-  is_deferring = false;
-  is_awaiting_log_end = true;
-  // The program may wait for its own timer before an output that the log has.
-  for (DeferredSignal& signal : deferred_signals) {
+  deferral = Deferral::except_timers;
+  for (DeferredSignal& signal : get_deferred_signals()) {
     if (signal.is_pending && is_timer_signal(signal.info)) send_signal(signal);
   }
   release_signals_after_replay();
 }
 
 void release_signals_after_replay() {
-  if (is_replaying() || !is_awaiting_log_end.exchange(false)) return;
-  for (DeferredSignal& signal : deferred_signals) send_signal(signal);
+  if (deferral != Deferral::except_timers || is_replaying()) return;
+  deferral = Deferral::none;
+  for (DeferredSignal& signal : get_deferred_signals()) send_signal(signal);
   restore_timer_deadlines();
 }
 

@@ -1,9 +1,11 @@
 #include "restart/calls/termination_outputs.h"
 
+#include "restart/calls/deferred_signals.h"
 #include "restart/calls/descriptor_table.h"
 #include "restart/calls/live_calls.h"
 #include "restart/calls/replayed_calls.h"
 #include "restart/calls/unlogged_inputs.h"
+#include "restart/calls/write_run.h"
 
 namespace tidemark {
 namespace {
@@ -30,6 +32,8 @@ void set_terminating(bool is_terminating) { has_termination = is_terminating; }
 bool is_in_termination_output() { return is_in_output; }
 
 long record_call_with_termination_output(const Call& call) {
+  // The worker must learn of each output that may depend on the signal.
+  if (has_termination) end_write_run();
   if (!has_termination || call.number != SYS_write ||
       call.get_buffer_size() > kMaxOutputSizeBytes ||
       get_descriptor_status(call.get_descriptor()).stream <= STDIN_FILENO) {
@@ -64,7 +68,9 @@ void repeat_termination_outputs(const Call* next_call) {
 }
 
 void repeat_termination_outputs_before_commit() {
-  if (is_recorded_thread && is_log_active()) repeat_termination_outputs(nullptr);
+  if (!is_recorded_thread || !is_log_active()) return;
+  repeat_termination_outputs(nullptr);
+  release_signals_after_replay();
 }
 
 }  // namespace tidemark
