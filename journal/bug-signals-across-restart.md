@@ -9,12 +9,14 @@ Found by a tester (a model). Each finding's script is its test.
 | `queued_signals_merge_at_restart` | A checkpoint saved only the mask of pending signals | Each thread takes its signals with their values, and queues them again after the save and after a restore |
 | `alarm_late_after_restart` | A restored timer continued with its remaining time at the checkpoint | After the replay, real-time timers lose the time since the checkpoint |
 
-The tester of the fixes of the core (a model) found two faults in that deferral.
+The tester of the fixes of the core (a model) found four faults in these fixes.
 
 | Finding | Symptom and cause | Fix |
 |---|---|---|
 | `deferred_signal_reaches_wrong_thread` | A second thread's `raise` returned before its handler, which then ran on the initial thread | The process's own signals are not deferred, and others return to their thread |
 | `signal_during_replay_of_outputs` | The deferral ended at the last commit, so a handler could change a later logged output | It lasts to the end of the log, except for timers |
+| `deferred_signal_is_never_sent` | Only a trapped call noticed the end of the log | Each commit does too |
+| `checkpoint_loses_timer_overruns` | Taking a timer's signal in a checkpoint ended its count of overruns | Signals that a POSIX timer uses stay queued. A restore sends one of each, without overruns |
 
 **Cost.** A rank that had waited for another process's signal and then made an output, without a commit, waits for ever in its replay, even if the signal is sent again.
 

@@ -35,7 +35,8 @@ void send_signal(DeferredSignal& signal) {
   const int number = signal.info.si_signo;
   // The kernel accepts some values of si_code only from the recipient.
   if (signal.thread_id != 0 &&
-      (call_kernel(SYS_rt_tgsigqueueinfo, process_id, signal.thread_id, number, &signal.info) == 0 ||
+      (call_kernel(SYS_rt_tgsigqueueinfo, process_id, signal.thread_id, number, &signal.info) ==
+           0 ||
        call_kernel(SYS_tgkill, process_id, signal.thread_id, number) == 0)) {
     return;
   }

@@ -18,11 +18,15 @@ class PendingSignals {
   // queue, so that must be taken first.
   void take_signals();
   // Appends copies to the kernel's queue.
-  void send_signals() const;
+  void send_signals(bool is_restored) const;
 
  private:
+  void send_copies(const std::vector<siginfo_t>& signals) const;
+
   Queue queue_;
   std::vector<siginfo_t> signals_;
+  // These stay in the kernel's queue, where their timers count overruns.
+  std::vector<siginfo_t> timer_signals_;
 };
 
 }  // namespace tidemark

@@ -230,14 +230,14 @@ bool handle_suspend_signal(const siginfo_t& info, void* context) {
   PendingSignals process_signals(PendingSignals::Queue::process);
   thread_signals.take_signals();
   if (thread == threads.data()) process_signals.take_signals();
-  const auto send_pending_signals = [&] {
-    thread_signals.send_signals();
-    process_signals.send_signals();
+  const auto send_pending_signals = [&](bool is_restored) {
+    thread_signals.send_signals(is_restored);
+    process_signals.send_signals(is_restored);
   };
-  send_pending_signals();
+  send_pending_signals(/*is_restored=*/false);
   const unsigned saved_restore_count = restore_count;
   stay_in_handler(*thread);
-  if (restore_count != saved_restore_count) send_pending_signals();
+  if (restore_count != saved_restore_count) send_pending_signals(/*is_restored=*/true);
   errno = saved_errno;
   return true;
 }
