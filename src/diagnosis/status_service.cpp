@@ -37,7 +37,7 @@ StatusService::StatusService(NodeId self, uint32_t replica_count,
       wait_threshold_(long_wait) {
   transport_.set_handler(Service::diagnosis, [this](Peer source, const Bytes& message) {
     try {
-      handle_message(source.node, decode_json_message(message));
+      handle_message(source, decode_json_message(message));
     } catch (const json::exception& error) {
       spdlog::debug("status message of node {}: {}", to_index(source.node), error.what());
     }
@@ -92,13 +92,15 @@ void StatusService::handle_request(const RequestInbox::Message& request) {
   query_members(send_reply);
 }
 
-void StatusService::handle_message(NodeId source, const json& message) {
-  if (message.contains("wait_seconds")) return log_long_wait(source, message["wait_seconds"]);
+void StatusService::handle_message(Peer source, const json& message) {
+  if (message.contains("wait_seconds")) return log_long_wait(source.node, message["wait_seconds"]);
   if (!message.contains("status")) {
-    return send_message(source, {{"query", message.at("query")}, {"status", get_node_status()}});
+    return send_message(source.node, {{"query", message.at("query")}, {"status", get_node_status()}});
   }
   if (!query_ || message.at("query") != query_count_) return;
-  query_->node_statuses[source] = message["status"];
+  // A restarted process has none of its predecessor's copies.
+  if (!configuration_->has_member({source.node, source.incarnation})) return;
+  query_->node_statuses[source.node] = message["status"];
   if (query_->node_statuses.size() >= configuration_->members.size()) finish_query();
 }
 

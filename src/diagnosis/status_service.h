@@ -45,7 +45,7 @@ class StatusService {
   void sample_progress(Clock::time_point now, uint64_t barrier_count);
   void watch_waits(Clock::time_point now);
   void handle_request(const RequestInbox::Message& request);
-  void handle_message(NodeId source, const nlohmann::json& message);
+  void handle_message(Peer source, const nlohmann::json& message);
   void log_long_wait(NodeId source, double seconds);
   void send_message(NodeId destination, const nlohmann::json& message);
   nlohmann::json get_node_status() const;
