@@ -144,8 +144,7 @@ bool Admission::indicates_exit(const LinkStall& stall) const {
   const NetworkFault fault = view_.options.network_fault;
   if (fault == NetworkFault::connection_reset) return false;
   if (stall.is_gone) return true;
-  const std::vector<uint32_t>& hosts = view_.options.layout.host_indices;
-  const bool is_local = hosts.at(to_index(stall.peer.node)) == hosts[to_index(view_.get_node())];
+  const bool is_local = view_.is_on_same_host(stall.peer.node);
   // Between hosts, a firewall may also have begun to refuse connections during a pause.
   return has_contact() && (is_local || (fault == NetworkFault::none &&
                                         stall.duration >= view_.options.start_timeout));
@@ -156,8 +155,8 @@ std::optional<JobResult> Admission::get_loss_result() const {
   // A member that answers detects the loss itself, and may have a newer record.
   if (get_unreachable_nodes().size() < prober_.get_targets().size()) return std::nullopt;
   std::set<NodeId> gone_nodes;
-  for (const auto& [node, time] : view_.gone_nodes) {
-    if (view_.now - time >= kLossTimeout) gone_nodes.insert(node);
+  for (const auto& [node, gone] : view_.gone_nodes) {
+    if (view_.now - gone.time >= kLossTimeout) gone_nodes.insert(node);
   }
   const Configuration& configuration = view_.record->configuration;
   const auto shard = find_confined_shard(configuration, gone_nodes);

@@ -5,8 +5,7 @@
 namespace tidemark::membership {
 namespace {
 
-// A firewall that rejects connections makes every peer of an isolated node look gone. The majority
-// then sees this node as gone too, and gets this long to evict it first.
+// A node without a majority may be isolated, and the majority gets this long to evict it first.
 constexpr Duration kGoneDeferral = 1s;
 // A link that answers probes but makes no progress is more likely congested than broken.
 constexpr Duration kMinCongestionTimeout = 10s;
@@ -18,23 +17,14 @@ struct FailedLink {
   size_t peer_failed_link_count = 0;
 };
 
-void assess_gone_nodes(const NodeView& view, const Prober& prober, FailureAssessment& assessment) {
-  const bool has_deferred =
-      std::any_of(view.gone_nodes.begin(), view.gone_nodes.end(),
-                  [&](const auto& entry) { return view.now - entry.second >= kGoneDeferral; });
+void assess_exited_nodes(const NodeView& view, const Prober& prober, FailureAssessment& assessment) {
+  const bool has_deferred = std::ranges::any_of(view.gone_nodes, [&](const auto& entry) {
+    return view.now - entry.second.time >= kGoneDeferral;
+  });
   if (view.gone_nodes.empty() || !(has_deferred || prober.has_majority())) return;
-  const Configuration& configuration = view.record->configuration;
-  if (const auto shard = find_confined_shard(configuration, view.get_gone_nodes())) {
-    const std::string description = describe_shard(configuration, *shard);
-    if (view.is_behind_firewall()) {
-      assessment.outage_reason = "a firewall refuses connections to all copies of " + description;
-    } else {
-      assessment.result = {1, fmt::format("every copy of {} was lost", description)};
-    }
-    return;
-  }
-  for (const auto& [node, time] : view.gone_nodes) {
-    assessment.evictions.push_back({node, EvictionCause::gone, to_milliseconds(view.now - time)});
+  for (const auto& [node, gone] : view.gone_nodes) {
+    if (!gone.has_exited) continue;
+    assessment.evictions.push_back({node, EvictionCause::gone, to_milliseconds(view.now - gone.time)});
   }
 }
 
@@ -52,7 +42,7 @@ void assess_silent_nodes(const NodeView& view, const Prober& prober, const Store
   std::vector<Eviction> evictions;
   Duration max_silence{};
   for (const auto& [node, target] : prober.get_targets()) {
-    if (view.gone_nodes.contains(node)) continue;
+    if (view.has_node_exited(node)) continue;
     const Duration silence = view.now - target.get_answer_time();
     if (silence >= view.get_suspicion_timeout()) unreachable_nodes.insert(node);
     if (silence < view.get_failure_timeout() + target.grace) continue;
@@ -65,7 +55,6 @@ void assess_silent_nodes(const NodeView& view, const Prober& prober, const Store
     assessment.outage_reason = fmt::format(
         "node {} cannot reach most of the job's nodes, among them {}", to_index(view.get_node()),
         describe_nodes({unreachable_nodes.begin(), unreachable_nodes.end()}));
-    if (view.is_behind_firewall()) *assessment.outage_reason += "; a firewall refuses connections";
   } else if (const auto shard = find_confined_shard(configuration, unreachable_nodes)) {
     // Evicting some of these nodes could discard the one copy that is going to return.
     assessment.outage_reason =
@@ -73,6 +62,8 @@ void assess_silent_nodes(const NodeView& view, const Prober& prober, const Store
   } else if (!prober.is_healing()) {
     assessment.evictions.insert(assessment.evictions.end(), evictions.begin(), evictions.end());
   }
+  if (assessment.outage_reason && view.is_behind_firewall())
+    *assessment.outage_reason += "; a firewall refuses connections";
 }
 
 std::optional<FailedLink> find_failed_link(const NodeView& view, const FailureDetector& detector,
@@ -126,8 +117,7 @@ void assess_failed_link(const NodeView& view, const FailureDetector& detector,
 FailureAssessment assess_failures(const NodeView& view, const FailureDetector& detector,
                                   const Prober& prober, const StoreClient& store) {
   FailureAssessment assessment;
-  assess_gone_nodes(view, prober, assessment);
-  if (assessment.result) return assessment;
+  assess_exited_nodes(view, prober, assessment);
   assess_silent_nodes(view, prober, store, assessment);
   if (!assessment.evictions.empty() || assessment.outage_reason || prober.is_healing())
     return assessment;

@@ -8,8 +8,6 @@ namespace tidemark::membership {
 // What a member concludes from its observations.
 struct FailureAssessment {
   std::vector<Eviction> evictions;
-  // The job's result, if every copy of a shard has been lost.
-  std::optional<JobResult> result;
   // The description of a detected failure that this node cannot or may not resolve.
   std::optional<std::string> outage_reason;
   // This node's request to leave. The caller of assess_failures() takes it from Withdrawal.

@@ -19,6 +19,7 @@ struct LinkStall {
   bool is_refused = false;
   bool is_filtered = false;
   bool is_connected = false;
+  bool has_exited = false;
 };
 
 // The outcome of one store request.
@@ -39,7 +40,8 @@ class MachineHost {
   virtual void send_datagram(NodeId destination, Message message) = 0;
   virtual void redial_node(NodeId node) = 0;
   virtual void retire_peer(Member peer) = 0;
-  // Opens a connection without traffic, once per peer, from which LinkStall::is_filtered follows.
+  // Opens a connection without traffic, once per peer, from which LinkStall::is_filtered
+  // follows. It has no unread data, so an exit closes it with a FIN: see LinkStall::has_exited.
   virtual void open_idle_connection(Member peer) = 0;
 
   // Each request gets one StoreResult. At most one request is outstanding.

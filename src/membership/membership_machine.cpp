@@ -53,7 +53,7 @@ void MembershipMachine::handle_tick(Duration elapsed, std::vector<LinkStall> sta
     const Duration grace = termination_ ? 0s : std::min(detector_.get_grace(node), kMaxGoneGrace);
     const bool is_gone = view_.is_member ? stall.is_gone : admission_.indicates_exit(stall);
     if (!is_gone || stall.duration < grace) continue;
-    view_.gone_nodes.try_emplace(node, view_.now);
+    view_.record_gone_node(node, stall.has_exited || view_.is_on_same_host(node));
     prober_.add_target(node);
   }
   lease_.handle_tick(elapsed);
@@ -147,7 +147,7 @@ bool MembershipMachine::process_header(Member source, const Message& message) {
     }
   } else if (view_.get_incarnation(source.node) != 0 && !view_.has_member(source)) {
     // The sender has read the record that lists another incarnation, so it is the later one.
-    view_.gone_nodes.try_emplace(source.node, view_.now);
+    view_.record_gone_node(source.node, /*has_exited=*/true);
   }
   if (view_.has_member(source)) {
     admission_.handle_contact();
@@ -325,7 +325,7 @@ void MembershipMachine::adopt_record(const std::shared_ptr<const JobRecord>& rec
   view_.host.set_store_members(record->version, std::move(nodes));
   if (!view_.is_member) {
     if (view_.get_incarnation(view_.get_node()) != 0) {
-      view_.gone_nodes.try_emplace(view_.get_node(), view_.now);
+      view_.record_gone_node(view_.get_node(), /*has_exited=*/true);
     }
     return;
   }

@@ -68,6 +68,20 @@ std::set<NodeId> NodeView::get_gone_nodes() const {
   return nodes;
 }
 
+void NodeView::record_gone_node(NodeId node, bool has_exited) {
+  gone_nodes.try_emplace(node, GoneNode{now}).first->second.has_exited |= has_exited;
+}
+
+bool NodeView::has_node_exited(NodeId node) const {
+  const auto entry = gone_nodes.find(node);
+  return entry != gone_nodes.end() && entry->second.has_exited;
+}
+
+bool NodeView::is_on_same_host(NodeId node) const {
+  const std::vector<uint32_t>& hosts = options.layout.host_indices;
+  return hosts.at(to_index(node)) == hosts[to_index(get_node())];
+}
+
 Duration NodeView::get_failure_timeout() const {
   if (options.failure_timeout) return *options.failure_timeout;
   return is_job_restartable() ? kRestartableFailureTimeout : kDefaultFailureTimeout;
@@ -84,9 +98,7 @@ Duration NodeView::get_suspicion_timeout() const {
 bool NodeView::is_behind_firewall() const { return now - firewall_time < kFirewallHealingTimeout; }
 
 void NodeView::monitor_firewall(NodeId node) const {
-  const std::vector<uint32_t>& hosts = options.layout.host_indices;
-  if (hosts.at(to_index(node)) == hosts[to_index(get_node())]) return;
-  host.open_idle_connection({node, get_incarnation(node)});
+  if (!is_on_same_host(node)) host.open_idle_connection({node, get_incarnation(node)});
 }
 
 bool NodeView::is_large_job() const { return get_node_count() > kMaxSmallJobNodeCount; }

@@ -17,6 +17,14 @@ inline constexpr uint32_t kTreeFanOut = 8;
 double to_seconds(Duration duration);
 uint64_t to_milliseconds(Duration duration);
 
+// A member whose port refuses connections, or has another incarnation.
+struct GoneNode {
+  // When that became known.
+  Duration time{};
+  // If false, it may be running behind a firewall, and a member treats it as a silent node.
+  bool has_exited = false;
+};
+
 // What one incarnation knows about its job, and the overlays that follow from that. Shared by the
 // components of a MembershipMachine, which alone updates it.
 struct NodeView {
@@ -30,8 +38,7 @@ struct NodeView {
   WorkerModes modes;
   // See ProtectionMonitor.
   bool has_unprotected_rank = false;
-  // Members whose incarnation no longer exists, and when that became known.
-  std::map<NodeId, Duration> gone_nodes;
+  std::map<NodeId, GoneNode> gone_nodes;
   // The last time at which a firewall was seen to refuse connections.
   Duration firewall_time = kDistantPast;
   PauseHistory pauses;
@@ -43,6 +50,9 @@ struct NodeView {
   uint64_t get_incarnation(NodeId node) const;
   bool has_member(const Member& member) const;
   std::set<NodeId> get_gone_nodes() const;
+  void record_gone_node(NodeId node, bool has_exited);
+  bool has_node_exited(NodeId node) const;
+  bool is_on_same_host(NodeId node) const;
   // If so, gone nodes may be running, and their copies must not be taken for lost.
   bool is_behind_firewall() const;
 

@@ -59,11 +59,26 @@ void Proposer::handle_request(NodeId origin, const ChangeRequest& request) {
       requests_.try_emplace(origin, Pending<ChangeRequest>{{}, view_.now}).first->second;
   pending.value = request;
   pending.last_time = view_.now;
-  if (!request.result) return;
+  const std::optional<JobResult> result = request.result ? request.result : find_loss_result();
+  if (!result) return;
   const Duration deadline =
       view_.now + kResultRecordingTimeout + request.fallback_index * kFallbackDelay;
   result_deadline_ = result_ ? std::min(result_deadline_, deadline) : deadline;
-  if (!result_) result_ = request.result;
+  if (!result_) result_ = result;
+}
+
+std::optional<JobResult> Proposer::find_loss_result() const {
+  std::set<NodeId> exited_nodes;
+  for (const auto& [origin, request] : requests_) {
+    for (const Eviction& eviction : request.value.evictions) {
+      if (eviction.cause == EvictionCause::gone) exited_nodes.insert(eviction.node);
+    }
+  }
+  if (exited_nodes.empty()) return std::nullopt;
+  const Configuration& configuration = view_.record->configuration;
+  const std::optional<ShardId> shard = find_confined_shard(configuration, exited_nodes);
+  if (!shard) return std::nullopt;
+  return JobResult{1, fmt::format("every copy of {} was lost", describe_shard(configuration, *shard))};
 }
 
 void Proposer::handle_join_request(const Member& member) {

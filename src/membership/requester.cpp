@@ -47,7 +47,7 @@ ChangeRequest Requester::create_request(const FailureAssessment& assessment) con
   ChangeRequest request{.evictions = assessment.evictions,
                         .are_copies_complete = copied_epoch_ == configuration.epoch,
                         .can_move_ranks = can_move_ranks_,
-                        .result = is_result_valid ? result_ : assessment.result,
+                        .result = is_result_valid ? result_ : std::nullopt,
                         .withdrawal = assessment.withdrawal};
   for (const auto& [rank, incarnation] : failed_incarnations_) {
     if (configuration.get_placement(to_shard(rank)).incarnation <= incarnation) {

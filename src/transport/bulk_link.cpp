@@ -37,9 +37,12 @@ void BulkLink::attach_session(Session session) {
       outbox_->record_progress(0, 0);
     outbox_->resume_at(session.resume_sequence);
   }
-  stream.reset();
-  stream = std::make_unique<BulkStream>(context_, services_, std::move(session), outbox_,
-                                        [&stream] { stream.reset(); });
+  const auto close_stream = [&stream, is_outgoing = session.is_outgoing] {
+    if (stream && !is_outgoing) stream->set_abortive_close();
+    stream.reset();
+  };
+  close_stream();
+  stream = std::make_unique<BulkStream>(context_, services_, std::move(session), outbox_, close_stream);
 }
 
 bool BulkLink::record_arrival(uint64_t sequence) {
@@ -54,7 +57,10 @@ bool BulkLink::update_streams() {
     if (stream && stream->get_status().has_acknowledged_message) {
       replacement_policy.record_acknowledged_message();
     }
-    if (stream && stream->get_status().is_closed) stream.reset();
+    if (stream && stream->get_status().is_closed) {
+      if (stream->get_status().is_close_orderly) host_.record_orderly_close(peer_);
+      stream.reset();
+    }
     dialer->update_state();
   }
   return outbox_->get_backlog().message_count > 0;

@@ -22,11 +22,13 @@ class BulkStreamEnd : public Connection::Owner, public std::enable_shared_from_t
   }
 
   virtual void close_stream() { connection_->close_socket(); }
+  void set_abortive_close() { connection_->set_abortive_close(); }
   const BulkStreamStatus& get_status() const { return status_; }
 
  protected:
-  void handle_disconnection() override {
+  void handle_disconnection(bool is_orderly) override {
     close_stream();
+    status_.is_close_orderly = is_orderly;
     status_.is_closed = true;
     asio::post(context_.io_context,
                [&services = services_, peer = peer_] { services.on_disconnection(peer); });
@@ -185,6 +187,10 @@ BulkStream::BulkStream(Context& context, BulkServices& services, Session session
 
 BulkStream::~BulkStream() {
   asio::post(io_context_, [end = std::move(end_)] { end->close_stream(); });
+}
+
+void BulkStream::set_abortive_close() {
+  asio::post(io_context_, [end = end_] { end->set_abortive_close(); });
 }
 
 const BulkStreamStatus& BulkStream::get_status() const { return end_->get_status(); }

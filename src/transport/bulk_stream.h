@@ -38,6 +38,8 @@ struct BulkStreamStatus {
   std::atomic<bool> is_busy = false;
   std::atomic<bool> has_acknowledged_message = false;
   std::atomic<bool> is_closed = false;
+  // Set before `is_closed`, if the peer's FIN ended the connection.
+  std::atomic<bool> is_close_orderly = false;
 };
 
 // What the streams of a Transport share. Outlives them.
@@ -60,6 +62,8 @@ class BulkStream {
   ~BulkStream();
 
   const BulkStreamStatus& get_status() const;
+  // See Connection::set_abortive_close().
+  void set_abortive_close();
 
  private:
   asio::io_context& io_context_;

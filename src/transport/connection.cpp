@@ -70,7 +70,7 @@ void Connection::set_low_water_mark(size_t size) {
 
 void Connection::complete_read(const std::error_code& error, size_t size) {
   if (owner_ == nullptr) return;
-  if (error) return fail_connection(nullptr);
+  if (error) return fail_connection(nullptr, error == asio::error::eof && !has_write_error_);
   counters_.received_bytes.fetch_add(size, std::memory_order_relaxed);
   decoder_.commit_bytes(size);
   while (std::optional<Frame> frame = decoder_.take_frame()) {
@@ -105,6 +105,8 @@ bool Connection::write_frames() {
   const msghdr message{.msg_iov = buffers.data(), .msg_iovlen = buffers.size()};
   const ssize_t size = ::sendmsg(socket_.native_handle(), &message, MSG_NOSIGNAL);
   if (size < 0) {
+    // Linux reports a reset that follows a FIN as EPIPE.
+    has_write_error_ |= errno != EAGAIN && errno != EPIPE;
     // The reader reports the failure, after the frames that have already arrived.
     if (errno != EAGAIN) ::shutdown(socket_.native_handle(), SHUT_RDWR);
     return false;
@@ -125,13 +127,19 @@ void Connection::close_socket() {
   socket_.close(ignored_error);
 }
 
-void Connection::fail_connection(const char* violation) {
+void Connection::set_abortive_close() {
+  std::error_code ignored_error;
+  socket_.set_option(Socket::linger(true, 0), ignored_error);
+}
+
+void Connection::fail_connection(const char* violation, bool is_orderly) {
   if (violation != nullptr) {
+    set_abortive_close();
     counters_.record_rejection(fmt::format("node {}", to_index(peer_.node)), violation);
   }
   Owner* owner = owner_;
   close_socket();
-  owner->handle_disconnection();
+  owner->handle_disconnection(is_orderly);
 }
 
 }  // namespace tidemark::transport

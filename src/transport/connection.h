@@ -23,8 +23,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
     virtual void finish_read(size_t size) = 0;
     // Reading pauses while this is false.
     virtual bool can_accept_frames() const { return true; }
-    // The connection has failed and is closed.
-    virtual void handle_disconnection() = 0;
+    // The connection has failed and is closed. `is_orderly` means that the peer's FIN ended it.
+    virtual void handle_disconnection(bool is_orderly) = 0;
 
    protected:
     ~Owner() = default;
@@ -39,6 +39,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void flush_frames();
   // No callback follows.
   void close_socket();
+  // Makes close_socket() send a reset, because the peer takes a FIN as evidence of an exit.
+  void set_abortive_close();
   bool has_partial_payload() const { return decoder_.has_partial_payload(); }
 
  private:
@@ -48,7 +50,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool write_frames();
   void resume_write(const std::error_code& error);
   // `violation` is null unless the peer's stream was malformed.
-  void fail_connection(const char* violation);
+  void fail_connection(const char* violation, bool is_orderly = false);
 
   Peer peer_;
   Counters& counters_;
@@ -62,6 +64,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   size_t low_water_mark_ = 1;
   bool is_low_water_mark_timed_ = false;
   bool is_write_suspended_ = false;
+  // A write has consumed the socket's error, so a read reports the end of the stream without a FIN.
+  bool has_write_error_ = false;
 };
 
 }  // namespace tidemark::transport

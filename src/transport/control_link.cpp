@@ -26,7 +26,7 @@ ControlLink::ControlLink(Context& context, LinkHost& host, Peer peer)
 
 ControlLink::~ControlLink() {
   if (unacknowledged_time_) send_acknowledgement();
-  close_connection();
+  if (connection_) connection_->close_socket();
 }
 
 void ControlLink::queue_message(OutgoingMessage message) {
@@ -139,7 +139,8 @@ void ControlLink::finish_read(size_t /*size*/) {
   if (unacknowledged_time_) host_.activate_peer(peer_);
 }
 
-void ControlLink::handle_disconnection() {
+void ControlLink::handle_disconnection(bool is_orderly) {
+  if (is_orderly) host_.record_orderly_close(peer_);
   close_connection();
   dialer_->update_state();
 }
@@ -176,7 +177,10 @@ void ControlLink::send_acknowledgement() {
 }
 
 void ControlLink::close_connection() {
-  if (connection_) std::exchange(connection_, nullptr)->close_socket();
+  if (connection_) {
+    connection_->set_abortive_close();
+    std::exchange(connection_, nullptr)->close_socket();
+  }
   slot_.reset();
   written_count_ = 0;
   unacknowledged_time_.reset();

@@ -42,7 +42,7 @@ class ControlLink final : private Connection::Owner {
   void fill_encoder(FrameEncoder& encoder) override;
   bool handle_frame(Frame frame) override;
   void finish_read(size_t size) override;
-  void handle_disconnection() override;
+  void handle_disconnection(bool is_orderly) override;
 
   bool needs_connection() const;
   bool should_keep_connection(const Session& competitor) const;

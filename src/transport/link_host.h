@@ -12,6 +12,8 @@ class LinkHost {
   // Passes `session` to the link that it belongs to.
   virtual void attach_session(Session session) = 0;
   virtual void record_dial_failure(Peer peer, DialFailure failure) = 0;
+  // `peer` has closed a control connection, or a bulk connection of this node, with a FIN.
+  virtual void record_orderly_close(Peer peer) = 0;
   virtual void deliver_frame(Peer source, Frame frame) = 0;
   // Writes the control messages that handlers have queued.
   virtual void flush_messages() = 0;

@@ -38,6 +38,8 @@ struct PeerState {
   // The last evidence that the incarnation is gone. Later progress refutes it.
   TimePoint gone_time;
   TimePoint refusal_time;
+  // See StalledLink::has_exited.
+  bool has_exit_evidence = false;
   bool is_retired = false;
   // Membership in active_peers and unflushed_peers.
   bool is_active = false;
@@ -159,6 +161,7 @@ struct Transport::Implementation final : LinkHost {
   void attach_session(Session session) override {
     PeerState& state = get_state(session.peer);
     state.has_had_contact = true;
+    state.has_exit_evidence = false;
     if (!state.is_retired) context.address_book.set_absence(state.peer.node, false);
     ++statistics.session_count;
     if (session.lane == Lane::bulk) return get_bulk_link(state).attach_session(std::move(session));
@@ -182,7 +185,10 @@ struct Transport::Implementation final : LinkHost {
          !state.control.is_connected())) {
       state.gone_time = Clock::now();
     }
+    state.has_exit_evidence |= failure == DialFailure::superseded;
   }
+
+  void record_orderly_close(Peer peer) override { get_state(peer).has_exit_evidence = true; }
 
   void call_handler(Peer source, Service service, Bytes message) {
     ++statistics.received_message_count;
@@ -324,9 +330,10 @@ std::vector<StalledLink> Transport::get_stalled_links() const {
                                     bulk_time.value_or(TimePoint::max()));
     if (time == TimePoint::max()) continue;
     const bool is_refused = state->refusal_time >= time;
-    links.push_back({state->peer, now - std::min(time, now), state->gone_time >= time, is_refused,
+    const bool is_gone = state->gone_time >= time;
+    links.push_back({state->peer, now - std::min(time, now), is_gone, is_refused,
                      is_refused && state->bulk && state->bulk->has_outgoing_stream(),
-                     state->control.is_connected()});
+                     state->control.is_connected(), is_gone && state->has_exit_evidence});
   }
   return links;
 }

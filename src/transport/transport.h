@@ -72,7 +72,7 @@ struct StalledLink {
   // Time since the oldest such message was sent or that lane last made progress, whichever is less.
   // Progress is any byte from the peer on that lane, or a limited number of new connections.
   std::chrono::steady_clock::duration duration{};
-  // The incarnation is gone: after an earlier contact, its control connection is closed and its
+  // The incarnation seems gone: after an earlier contact, its control connection is closed and its
   // port refuses new ones, or another incarnation answers there.
   bool is_gone = false;
   // Its port refuses connections, with or without an earlier contact.
@@ -82,6 +82,9 @@ struct StalledLink {
   bool is_filtered = false;
   // The control connection is open, so the stall is not a slow first contact.
   bool is_connected = false;
+  // It is gone, and no firewall explains that: another incarnation answers, or the peer has sent a
+  // FIN since the last handshake. A running transport closes its connections with a reset.
+  bool has_exited = false;
 };
 
 struct TransportStatistics {

@@ -88,7 +88,8 @@ class Cluster::Node final : public MachineHost, public std::enable_shared_from_t
       flush_outbox(peer, outbox);
       if (outbox.messages.empty()) continue;
       stalls.push_back({peer, cluster_.now_ - outbox.stall_time, is_gone(peer),
-                        is_refused(to_index(peer.node)), is_filtered(peer), is_connected(peer)});
+                        is_refused(to_index(peer.node)), is_filtered(peer), is_connected(peer),
+ is_gone(peer) && !is_blocked(to_index(peer.node))});
     }
     for (const auto& [link, time] : cluster_.congestion_times_) {
       const auto peer = find_member(link.second);
@@ -414,7 +415,8 @@ size_t Cluster::count_peers(uint32_t index) const {
 
 void Cluster::block_link(uint32_t source, uint32_t destination, bool is_rejecting) {
   blocked_links_[{source, destination}] = is_rejecting;
-  has_rejected_connections_ |= is_rejecting;
+  const std::vector<uint32_t>& hosts = options_.layout.host_indices;
+  has_local_firewall_ |= is_rejecting && hosts[source] == hosts[destination];
 }
 
 void Cluster::isolate_nodes(const std::set<uint32_t>& indices, bool is_rejecting) {
@@ -464,9 +466,9 @@ bool Cluster::has_lease(uint32_t index) const {
   return false;
 }
 
-// A firewall that resets connections is indistinguishable from an exit, which ends the workers.
+// Within a host, a refused connection counts as an exit, which ends the workers.
 void Cluster::verify_fencing() const {
-  if (!options_.is_restartable || has_rejected_connections_) return;
+  if (!options_.is_restartable || has_local_firewall_) return;
   for (const uint32_t index : get_absent_nodes()) {
     EXPECT_FALSE(has_lease(index)) << "node " << index << ": " << get_configuration().reason;
   }

@@ -130,7 +130,7 @@ class Cluster {
   // The value says whether the link rejects connections.
   std::map<Link, bool> blocked_links_;
   std::set<Link> datagramless_links_;
-  bool has_rejected_connections_ = false;
+  bool has_local_firewall_ = false;
   std::multimap<uint32_t, uint32_t> required_links_;
   std::map<Link, Contact> contacts_;
   std::map<Link, Duration> congestion_times_;

@@ -165,6 +165,32 @@ TEST_P(Failure, IsolatedNodeReportsAFirewallWithoutTrafficToEveryPeer) {
               Optional(HasSubstr("a firewall refuses")));
 }
 
+TEST_P(Failure, RejectingFirewallForLessThanTheTimeoutEvictsNobody) {
+  Cluster& cluster = start_job({create_layout(12, 12, 2, 0, /*nodes_per_host=*/4)});
+  cluster.isolate_nodes({4, 5, 6, 7}, /*is_rejecting=*/true);
+  expect_no_change(1500ms);
+  cluster.heal_links();
+  expect_no_change(10s);
+}
+
+TEST_P(Failure, CopiesBehindARejectingFirewallAreNotLost) {
+  Cluster& cluster = start_job({create_layout(8, 8, 2, 0, /*nodes_per_host=*/1)});
+  // Node 6 has no ring neighbour behind the firewall, and so no idle connection through it.
+  for (const uint32_t index : {1, 2, 3}) cluster.require_link(6, index);
+  cluster.run_for(100ms);
+  cluster.isolate_nodes({1, 2, 3}, /*is_rejecting=*/true);
+  expect_no_change(100s);
+  cluster.heal_links();
+  expect_no_change(10s);
+  EXPECT_TRUE(cluster.is_settled());
+}
+
+TEST_P(Failure, NodeBehindARejectingFirewallIsEvictedAfterItsLease) {
+  start_job({create_layout(5, 5, 2, 0, /*nodes_per_host=*/1)})
+      .isolate_nodes({1}, /*is_rejecting=*/true);
+  expect_eviction({1});
+}
+
 TEST_P(Failure, MinorityIsEvictedTogether) {
   start_job({create_layout(7, 7)}).isolate_nodes({0, 2, 4});
   expect_eviction({0, 2, 4});

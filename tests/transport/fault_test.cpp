@@ -195,6 +195,36 @@ TEST_F(FaultTest, RefusalBesideAnOpenControlConnectionIsNoExit) {
   EXPECT_FALSE(wait_for_stall(sender, receiver.peer, 1s).is_gone);
 }
 
+TEST_P(FaultTest, ResetAndRefusalAreNoExit) {
+  TestProxy& proxy = insert_proxy(1);
+  TestNode& sender = start_node(0);
+  TestNode& receiver = start_node(1);
+  deliver_payload(sender, receiver, 0);
+  proxy.stop_listening();
+  proxy.reset_connections();
+  sender.send_payload(receiver, GetParam(), 1);
+  wait_until_gone(sender, receiver.peer);
+  EXPECT_FALSE(sender.get_stalled_link(receiver.peer).value().has_exited);
+}
+
+TEST_P(FaultTest, KilledProcessHasExited) {
+  const pid_t child = check_system_call(::fork(), "fork");
+  if (child == 0) {
+    ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+    start_node(1).io_context.run();
+    ::_exit(1);
+  }
+  TestNode& sender = start_node(0);
+  const Peer peer{NodeId{1}, 1};
+  sender.transport.send_message(peer, Service::protocol, GetParam(), {create_payload(0, 8)});
+  run_until([&] { return sender.is_quiescent(); });
+  ::kill(child, SIGKILL);
+  ::waitpid(child, nullptr, 0);
+  stop_listening(1);
+  sender.transport.send_message(peer, Service::protocol, GetParam(), {create_payload(1, 8)});
+  run_until([&] { return sender.get_stalled_link(peer).value_or(StalledLink{}).has_exited; });
+}
+
 TEST_P(FaultTest, ProgressRefutesARefusal) {
   TestProxy& proxy = insert_proxy(1);
   TestNode& sender = start_node(0);

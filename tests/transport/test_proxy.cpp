@@ -6,6 +6,14 @@
 #include "transport/transport.h"
 
 namespace tidemark {
+namespace {
+
+void set_abortive_close(const FileDescriptor& socket) {
+  const linger abort_on_close{1, 0};
+  ::setsockopt(socket.get(), SOL_SOCKET, SO_LINGER, &abort_on_close, sizeof abort_on_close);
+}
+
+}  // namespace
 
 FileDescriptor connect_to_loopback(uint16_t port) {
   const transport::Endpoint endpoint(asio::ip::address_v4::loopback(), port);
@@ -41,6 +49,11 @@ void TestProxy::freeze_connections() {
   for (Tunnel& tunnel : tunnels_) tunnel.is_frozen = true;
 }
 
+void TestProxy::reset_connections() {
+  for (const Tunnel& tunnel : tunnels_) std::ranges::for_each(tunnel.sockets, set_abortive_close);
+  tunnels_.clear();
+}
+
 bool TestProxy::forward_bytes() {
   transport::Endpoint endpoint;
   if (FileDescriptor client = transport::accept_socket(listener_.get(), endpoint);
@@ -66,9 +79,7 @@ void TestProxy::apply_fault(Tunnel& tunnel, size_t direction) {
   std::vector<char>& buffer = tunnel.buffers.at(direction);
   const size_t offset = std::exchange(tunnel.bytes_until_fault, kUnlimited);
   if (fault_ == Fault::reset) {
-    const linger abort_on_close{1, 0};
-    ::setsockopt(tunnel.sockets.at(direction).get(), SOL_SOCKET, SO_LINGER, &abort_on_close,
-                 sizeof abort_on_close);
+    set_abortive_close(tunnel.sockets.at(direction));
     buffer.resize(offset);
     tunnel.is_closed = true;
   } else if (fault_ == Fault::flip_bit) {

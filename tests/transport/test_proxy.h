@@ -36,6 +36,8 @@ class TestProxy {
   void inject_faults(Fault fault, size_t max_offset);
   // The current connections stay open but never forward again, like TCP in a long back-off.
   void freeze_connections();
+  // Both ends of the current connections receive a TCP reset.
+  void reset_connections();
   // Bytes that may still pass toward the target (direction 0) or back (direction 1).
   void set_quota(size_t direction, size_t size) { quotas_.at(direction) = size; }
   // Each later connection forwards only its first `size` bytes toward the target.
