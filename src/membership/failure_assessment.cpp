@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "membership/topology.h"
+
 namespace tidemark::membership {
 namespace {
 
@@ -36,6 +38,43 @@ bool must_defer(const NodeView& view, const Prober& prober, const StoreClient& s
          std::min(silence - timeout, store.get_available_time()) < 2 * timeout + 2s;
 }
 
+// Whether there are members on other machines, and each such machine has `unreachable_nodes` and no
+// reachable node.
+bool is_last_reachable_machine(const NodeView& view, const Prober& prober, const Topology& topology,
+                               const std::set<NodeId>& unreachable_nodes) {
+  std::set<uint32_t> machines;
+  for (const NodeId node : topology.get_nodes()) {
+    if (topology.get_machine(node) == topology.get_machine(view.get_node())) continue;
+    if (prober.is_reachable(node)) return false;
+    machines.insert(topology.get_machine(node));
+  }
+  for (const NodeId node : unreachable_nodes) machines.erase(topology.get_machine(node));
+  return machines.empty() && topology.get_copy_count() > 1;
+}
+
+// An eviction that leaves one machine lets nothing commit, and discards the copies with which the
+// other side of a partition and a node outside the job could continue. Returns the nodes outside
+// the job that could supply a second machine, or none if one of them answers.
+std::vector<NodeId> find_awaited_non_members(const NodeView& view, const Prober& prober,
+                                             const std::set<NodeId>& unreachable_nodes) {
+  const Topology topology(view.options.layout, view.record->configuration.members);
+  if (!is_last_reachable_machine(view, prober, topology, unreachable_nodes)) return {};
+  std::vector<NodeId> nodes;
+  for (NodeId node{0}; to_index(node) < view.get_node_count(); node = get_next(node)) {
+    if (view.get_incarnation(node) != 0 ||
+        topology.get_machine(node) == topology.get_machine(view.get_node())) {
+      continue;
+    }
+    const auto contact = view.non_member_contact_times.find(node);
+    if (contact != view.non_member_contact_times.end() &&
+        view.now - contact->second < view.get_suspicion_timeout()) {
+      return {};
+    }
+    nodes.push_back(node);
+  }
+  return nodes;
+}
+
 void assess_silent_nodes(const NodeView& view, const Prober& prober, const StoreClient& store,
                          FailureAssessment& assessment) {
   std::set<NodeId> unreachable_nodes = view.get_gone_nodes();
@@ -59,6 +98,11 @@ void assess_silent_nodes(const NodeView& view, const Prober& prober, const Store
     // Evicting some of these nodes could discard the one copy that is going to return.
     assessment.outage_reason =
         fmt::format("no copy of {} is reachable", describe_shard(configuration, *shard));
+  } else if (auto nodes = find_awaited_non_members(view, prober, unreachable_nodes); !nodes.empty()) {
+    assessment.outage_reason = fmt::format(
+        "too few replicas: node {} reaches no other machine, and each shard needs copies on two",
+        to_index(view.get_node()));
+    assessment.awaited_non_members = std::move(nodes);
   } else if (!prober.is_healing()) {
     assessment.evictions.insert(assessment.evictions.end(), evictions.begin(), evictions.end());
   }

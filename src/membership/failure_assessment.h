@@ -10,6 +10,8 @@ struct FailureAssessment {
   std::vector<Eviction> evictions;
   // The description of a detected failure that this node cannot or may not resolve.
   std::optional<std::string> outage_reason;
+  // The nodes outside the job of which one must answer before an eviction.
+  std::vector<NodeId> awaited_non_members;
   // This node's request to leave. The caller of assess_failures() takes it from Withdrawal.
   std::optional<WithdrawalRequest> withdrawal;
 };

@@ -152,6 +152,8 @@ bool MembershipMachine::process_header(Member source, const Message& message) {
   if (view_.has_member(source)) {
     admission_.handle_contact();
     merge_modes(header.modes);
+  } else {
+    view_.non_member_contact_times[source.node] = view_.now;
   }
   return true;
 }
@@ -380,6 +382,7 @@ void MembershipMachine::advance_member() {
   FailureAssessment assessment = assess_failures(view_, detector_, prober_, store_);
   assessment.withdrawal = withdrawal_.get_request();
   requester_.send_due_requests(assessment);
+  prober_.probe_next_node(assessment.awaited_non_members);
   detected_outage_ = std::move(assessment.outage_reason);
   // The store is how an isolated node learns of its eviction.
   if (detected_outage_ || (!view_.gone_nodes.empty() && !prober_.has_majority())) {

@@ -41,6 +41,8 @@ struct NodeView {
   std::map<NodeId, GoneNode> gone_nodes;
   // The last time at which a firewall was seen to refuse connections.
   Duration firewall_time = kDistantPast;
+  // The last time at which a message arrived from each node that was no member.
+  std::map<NodeId, Duration> non_member_contact_times;
   PauseHistory pauses;
 
   NodeId get_node() const { return options.self.node; }

@@ -106,6 +106,12 @@ void Prober::send_due_probes() {
   for (auto& [node, probe] : probes) view_.send_datagram(node, std::move(probe));
 }
 
+void Prober::probe_next_node(const std::vector<NodeId>& nodes) {
+  if (nodes.empty() || view_.now - single_probe_time_ < kTickInterval) return;
+  single_probe_time_ = view_.now;
+  view_.send_datagram(nodes[single_probe_count_++ % nodes.size()], Probe{});
+}
+
 void Prober::handle_reply(NodeId node) {
   const auto target = targets_.find(node);
   if (target == targets_.end()) return;

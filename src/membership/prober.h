@@ -56,6 +56,8 @@ class Prober {
   void add_sample();
 
   void send_due_probes();
+  // Probes `nodes` in turn, at most one per tick, without making them targets.
+  void probe_next_node(const std::vector<NodeId>& nodes);
   void handle_reply(NodeId node);
   void handle_relayed_reply(NodeId witness, const RelayedReply& reply);
   // Replies may have gone unread, so no target expires without another period of observation.
@@ -90,6 +92,8 @@ class Prober {
   Duration final_probe_time_ = kDistantPast;
   Duration healing_end_time_{};
   uint64_t round_count_ = 0;
+  Duration single_probe_time_ = kDistantPast;
+  uint64_t single_probe_count_ = 0;
 };
 
 }  // namespace tidemark::membership

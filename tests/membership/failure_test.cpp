@@ -217,6 +217,22 @@ TEST_P(Failure, OneOfTwoPartitionedNodesContinuesUnderReplicated) {
   EXPECT_EQ(cluster.get_configuration().state, JobState::active);
 }
 
+TEST_P(Failure, OfTwoPartitionedNodesTheOneThatAThirdCanJoinContinues) {
+  for (const uint32_t isolated : {0, 2}) {
+    for (const Duration delay : {0s, 30s}) {
+      Cluster& cluster = start_job({create_layout(3, 3)});
+      cluster.kill_node(1);
+      expect_settled(1s);
+      cluster.isolate_nodes({isolated});
+      expect_no_change(delay);
+      cluster.start_node(1);
+      cluster.run_for(6s);
+      EXPECT_THAT(cluster.get_absent_nodes(), ElementsAre(isolated));
+      EXPECT_EQ(cluster.get_configuration().state, JobState::active);
+    }
+  }
+}
+
 TEST_P(Failure, FailedLinkEvictsItsHigherEnd) {
   for (const auto& [source, destination] : {std::pair(0U, 1U), {1, 0}, {2, 7}, {7, 2}}) {
     Cluster& cluster = start_job({create_layout(12, 12)});
