@@ -85,6 +85,24 @@ TEST(Status, AnswersWhileTheFirstNodeIsPausedAndAfterItsLoss) {
   expect_success_after_stop(job);
 }
 
+TEST(Status, CountsNoCopyOnARestartedNode) {
+  Job job({.options = {"--membership-directory=store"}, .command = {kWorker, "run_steps"}});
+  wait_for_status(job, [](json& status) { return status["steps_per_hour"] > 0; });
+  // Without its record in the store, the job cannot evict the node.
+  const fs::path register_path = fs::directory_iterator(job.get_path() / "store")->path() / "register";
+  fs::rename(register_path, job.get_path() / "register");
+  job.signal_node(2, SIGKILL);
+  ASSERT_TRUE(job.restart_node(2));
+  for (int repetition = 0; repetition < 2; ++repetition) {
+    const json status = wait_for_status(job, [](json& current) { return current["epoch"] == 1; });
+    EXPECT_EQ(status.at("replication").at("state"), "unreachable");
+    EXPECT_EQ(status.at("replication").at("min_copy_count"), 1);
+  }
+  fs::rename(job.get_path() / "register", register_path);
+  wait_for_status(job, [](json& status) { return status["replication"]["state"] == "healthy"; });
+  expect_success_after_stop(job);
+}
+
 TEST(Status, IsHealthyOnlyWithAllReplicas) {
   Job job({.options = {"--replicas=3"}, .command = {kWorker, "run_steps"}});
   const json initial =
