@@ -14,6 +14,9 @@ constexpr Duration kFallbackInterval = 2s;
 constexpr size_t kLargeJobMonitoredRingDistance = 2;
 // The number of links that are tested at a time.
 constexpr size_t kMaxTestedLinkCount = 48;
+// Larger than a jumbo frame.
+constexpr size_t kLargeProbeSize = 10'000;
+constexpr Duration kLargeProbeInterval = 500ms;
 constexpr Duration kMaxContactSilence = 2s;
 constexpr Duration kMinContactTimeout = 1s;
 // The store is polled during this time, so that a recorded result takes precedence.
@@ -105,11 +108,27 @@ void Admission::test_links() {
   }
 }
 
+bool Admission::lacks_large_reply(NodeId node) const {
+  return !large_reply_senders_.contains({node, view_.get_incarnation(node)}) &&
+         std::ranges::count(view_.get_sample(kMajoritySampleSize), node) != 0;
+}
+
+void Admission::send_due_large_probes() {
+  for (const NodeId node : view_.get_sample(kMajoritySampleSize)) {
+    Duration& time = large_probe_times_.try_emplace(node, kDistantPast).first->second;
+    if (!lacks_large_reply(node) || !prober_.is_reachable(node) || view_.now - time < kLargeProbeInterval) continue;
+    time = view_.now;
+    view_.send_datagram(node, LargeProbe{std::string(kLargeProbeSize, '\0')});
+  }
+}
+
 void Admission::handle_tick(bool was_paused) {
   const Configuration& configuration = view_.record->configuration;
   std::erase_if(silent_replicas_, [&](const Member& member) { return !view_.has_member(member); });
   if (!start_time_) start_time_ = view_.now;
+  std::erase_if(large_reply_senders_, [&](const Member& member) { return !view_.has_member(member); });
   test_links();
+  send_due_large_probes();
   // Other members' failures do not restart the back-off; they only postpone the request.
   const std::vector<NodeId> sample = view_.get_sample(kMajoritySampleSize);
   const size_t contact_count =
@@ -134,7 +153,7 @@ void Admission::handle_tick(bool was_paused) {
 std::vector<NodeId> Admission::get_unreachable_nodes() const {
   std::vector<NodeId> nodes;
   for (const auto& [node, target] : prober_.get_targets()) {
-    if (!is_in_contact(node)) nodes.push_back(node);
+    if (!is_in_contact(node) || lacks_large_reply(node)) nodes.push_back(node);
   }
   return nodes;
 }
@@ -153,7 +172,7 @@ bool Admission::indicates_exit(const LinkStall& stall) const {
 std::optional<JobResult> Admission::get_loss_result() const {
   if (view_.is_behind_firewall()) return std::nullopt;
   // A member that answers detects the loss itself, and may have a newer record.
-  if (get_unreachable_nodes().size() < prober_.get_targets().size()) return std::nullopt;
+  if (std::ranges::any_of(prober_.get_targets(), [&](const auto& entry) { return is_in_contact(entry.first); })) return std::nullopt;
   std::set<NodeId> gone_nodes;
   for (const auto& [node, gone] : view_.gone_nodes) {
     if (view_.now - gone.time >= kLossTimeout) gone_nodes.insert(node);

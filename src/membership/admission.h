@@ -6,7 +6,8 @@ namespace tidemark::membership {
 
 // An incarnation outside a running job asks to join it. It must first stay in contact, without a
 // pause, for a time that doubles with each eviction of its node, so a node that keeps failing soon
-// stops interrupting the job. It must also have reached every member.
+// stops interrupting the job. It must also have reached every member, and have exchanged a large
+// message with a sample of them.
 // All functions require the view to have a record.
 class Admission {
  public:
@@ -15,6 +16,8 @@ class Admission {
   void handle_tick(bool was_paused);
   // A message from a member of the recorded job has arrived.
   void handle_contact() { has_contact_ = true; }
+
+  void handle_large_reply(const Member& source) { large_reply_senders_.insert(source); }
 
   // Whether this process has ever been in contact with the job.
   bool has_contact() const { return has_contact_ || view_.options.eviction_count > 0; }
@@ -36,6 +39,9 @@ class Admission {
   void monitor_replica(NodeId node);
   bool is_in_contact(NodeId node) const;
   void test_links();
+  // Whether `node` is in the sample, and has not yet answered a LargeProbe.
+  bool lacks_large_reply(NodeId node) const;
+  void send_due_large_probes();
   // Returns an error if this node has had contact and the job's nodes have since exited.
   std::optional<JobResult> get_loss_result() const;
 
@@ -46,6 +52,8 @@ class Admission {
   std::set<Member> silent_replicas_;
   // The members that have replied and are no longer probed.
   std::set<Member> tested_members_;
+  std::set<Member> large_reply_senders_;
+  std::map<NodeId, Duration> large_probe_times_;
   std::optional<Duration> start_time_;
   Duration unstable_time_{};
   Duration request_time_ = kDistantPast;

@@ -17,6 +17,7 @@ struct FailedLink {
   NodeId peer{};
   Duration silence{};
   size_t peer_failed_link_count = 0;
+  size_t own_failed_link_count = 0;
 };
 
 void assess_exited_nodes(const NodeView& view, const Prober& prober, FailureAssessment& assessment) {
@@ -119,7 +120,7 @@ std::optional<FailedLink> find_failed_link(const NodeView& view, const FailureDe
         prober.get_silence(node) >= timeout + target.get_link_grace() &&
         view.now - target.return_time >= timeout &&
         (!worst || target.failed_link_count > worst->peer_failed_link_count)) {
-      worst = {node, prober.get_silence(node), target.failed_link_count};
+      worst = {node, prober.get_silence(node), target.failed_link_count, detector.get_failed_links().size()};
     }
   }
   if (worst) return worst;
@@ -128,20 +129,17 @@ std::optional<FailedLink> find_failed_link(const NodeView& view, const FailureDe
       std::max(kMinCongestionTimeout, kCongestionTimeoutFactor * timeout) - view.get_lease_length();
   for (const auto& [node, duration] : detector.get_stalls()) {
     if (duration - detector.get_grace(node) >= max_stall && prober.is_reachable(node)) {
-      return FailedLink{node, duration, 1};
+      return FailedLink{node, duration, detector.get_reported_link_count(node), detector.count_impaired_links()};
     }
   }
   return std::nullopt;
 }
 
 // Both ends of a link compute the same order: more failed links, then the higher index.
-void assess_failed_link(const NodeView& view, const FailureDetector& detector,
-                        const FailedLink& link, FailureAssessment& assessment) {
-  std::set<NodeId> failed_links = detector.get_failed_links();
-  failed_links.insert(link.peer);
+void assess_failed_link(const NodeView& view, const FailedLink& link, FailureAssessment& assessment) {
   NodeId evicted = link.peer;
   NodeId retained = view.get_node();
-  if (std::pair(failed_links.size(), retained) > std::pair(link.peer_failed_link_count, evicted)) {
+  if (std::pair(link.own_failed_link_count, retained) > std::pair(link.peer_failed_link_count, evicted)) {
     std::swap(evicted, retained);
   }
   const Configuration& configuration = view.record->configuration;
@@ -167,7 +165,7 @@ FailureAssessment assess_failures(const NodeView& view, const FailureDetector& d
     return assessment;
   if (const auto link = find_failed_link(view, detector, prober)) {
     if (!must_defer(view, prober, store, link->silence)) {
-      assess_failed_link(view, detector, *link, assessment);
+      assess_failed_link(view, *link, assessment);
     }
   }
   return assessment;

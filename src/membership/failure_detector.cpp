@@ -27,6 +27,7 @@ void FailureDetector::handle_tick(const std::vector<LinkStall>& stalls, Duration
   };
   std::erase_if(link_report_times_, has_expired);
   std::erase_if(stall_report_times_, has_expired);
+  std::erase_if(long_stall_report_times_, has_expired);
   send_due_heartbeats();
 }
 
@@ -44,6 +45,38 @@ void FailureDetector::send_due_heartbeats() {
       view_.send_datagram(node, Heartbeat{});
     }
   }
+  for (const NodeId node : find_long_stalls()) {
+    view_.send_datagram(node, StallReport{count_impaired_links()});
+  }
+}
+
+std::vector<NodeId> FailureDetector::find_long_stalls() const {
+  std::vector<NodeId> nodes;
+  for (const auto& [node, duration] : stalls_) {
+    if (duration - get_grace(node) >= 4 * view_.get_suspicion_timeout() && prober_.is_reachable(node)) {
+      nodes.push_back(node);
+    }
+  }
+  return nodes;
+}
+
+void FailureDetector::handle_stall_report(NodeId source, const StallReport& report) {
+  reported_link_counts_[source] = report.impaired_link_count;
+  if (report.is_reply) return;
+  long_stall_report_times_[source] = view_.now;
+  view_.send_datagram(source, StallReport{count_impaired_links(), true});
+}
+
+uint32_t FailureDetector::count_impaired_links() const {
+  std::set<NodeId> nodes = get_failed_links();
+  for (const NodeId node : find_long_stalls()) nodes.insert(node);
+  for (const auto& [node, time] : long_stall_report_times_) nodes.insert(node);
+  return nodes.size();
+}
+
+uint32_t FailureDetector::get_reported_link_count(NodeId node) const {
+  const auto count = reported_link_counts_.find(node);
+  return count != reported_link_counts_.end() ? count->second : 1;
 }
 
 void FailureDetector::handle_record() {
@@ -65,6 +98,8 @@ void FailureDetector::remove_peer(NodeId node) {
   established_stalls_.erase(node);
   link_report_times_.erase(node);
   stall_report_times_.erase(node);
+  long_stall_report_times_.erase(node);
+  reported_link_counts_.erase(node);
 }
 
 void FailureDetector::handle_heartbeat(NodeId source) {

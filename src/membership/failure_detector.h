@@ -23,6 +23,7 @@ class FailureDetector {
   // The protocol thread of `source` is busy, so its back-pressure is no fault of the link.
   void handle_busy_reply(NodeId source);
   void handle_relayed_probe(NodeId witness, const RelayedProbe& probe);
+  void handle_stall_report(NodeId source, const StallReport& report);
   // Chooses the prober's targets. With `needs_sample`, it has some even if nothing is suspect.
   void update_targets(bool needs_sample);
 
@@ -30,6 +31,10 @@ class FailureDetector {
   Duration get_grace(NodeId node) const;
   // Peers that this node cannot reach or that cannot reach it.
   std::set<NodeId> get_failed_links() const;
+  // The number of failed links, and of links that either end has long seen stalled.
+  uint32_t count_impaired_links() const;
+  // The count that `node` has last reported for itself, or 1.
+  uint32_t get_reported_link_count(NodeId node) const;
   // How long each link has made no progress, apart from the time in which its peer was busy.
   const std::map<NodeId, Duration>& get_stalls() const { return stalls_; }
   // The lowest member that is not silent, gone or in `excluded`, or else this node.
@@ -37,6 +42,8 @@ class FailureDetector {
 
  private:
   void send_due_heartbeats();
+  // The reachable peers whose links have been stalled for longer than back-pressure explains.
+  std::vector<NodeId> find_long_stalls() const;
   // Each peer for which there is direct evidence of a failure, with its silence.
   std::map<NodeId, Duration> find_suspects() const;
   Duration limit_silence(Duration silence) const;
@@ -57,6 +64,9 @@ class FailureDetector {
   std::map<NodeId, Duration> link_report_times_;
   // The same, for the reports of a stalled connection.
   std::map<NodeId, Duration> stall_report_times_;
+  // When each peer last sent a StallReport that is no reply, and the count in its last one.
+  std::map<NodeId, Duration> long_stall_report_times_;
+  std::map<NodeId, uint32_t> reported_link_counts_;
   Duration send_time_ = kDistantPast;
 };
 

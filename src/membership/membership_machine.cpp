@@ -200,6 +200,13 @@ void MembershipMachine::process_body(Member source, const Message& message) {
                      return prober_.handle_relayed_reply(source.node, reply);
                    send_if_member(reply.origin, reply);
                  },
+                 [&](const StallReport& report) {
+                   if (view_.is_member && is_from_member) detector_.handle_stall_report(source.node, report);
+                 },
+                 [&](const LargeProbe& probe) {
+                   if (probe.is_reply) return admission_.handle_large_reply(source);
+                   view_.send_datagram(source.node, LargeProbe{probe.padding, true});
+                 },
                  [&](const ChangeRequest& request) {
                    if (is_current && is_from_member) proposer_.handle_request(source.node, request);
                  },

@@ -87,6 +87,22 @@ struct RelayedReply {
   TIDEMARK_FIELDS(origin, suspect, failed_link_count)
 };
 
+// The sender's link to the recipient has long been stalled, although probes pass.
+struct StallReport {
+  // See FailureDetector::count_impaired_links().
+  uint32_t impaired_link_count = 0;
+  // A reply reports only the count, and is never answered.
+  bool is_reply = false;
+  TIDEMARK_FIELDS(impaired_link_count, is_reply)
+};
+
+// Tests whether a path carries packets of the full size. The recipient returns it as a reply.
+struct LargeProbe {
+  std::string padding;
+  bool is_reply = false;
+  TIDEMARK_FIELDS(padding, is_reply)
+};
+
 enum class EvictionCause : uint8_t { gone, timeout, failed_link };
 
 struct Eviction {
@@ -174,7 +190,7 @@ using MessageBody =
     std::variant<Heartbeat, Announcement, AnnouncementReply, StartResult, RecordUpdate, Probe,
                  ProbeReply, RelayedProbe, RelayedReply, ChangeRequest, JoinRequest, JobEnd,
                  PauseQuery, PauseReport, RecordDelta, LeaseRequest, LeaseGrant, LeaseRevocation,
-                 LeaseExpiry>;
+                 LeaseExpiry, StallReport, LargeProbe>;
 
 // The sender's newest record of a running job. All fields are zero if it has none.
 struct MessageHeader {

@@ -112,6 +112,8 @@ class Cluster::Node final : public MachineHost, public std::enable_shared_from_t
     ++get_history().message_count;
     const uint32_t index = to_index(destination);
     const Duration contact_delay = cluster_.use_link(index_, index);
+    const auto max_size = cluster_.max_datagram_sizes_.find(index);
+    if (max_size != cluster_.max_datagram_sizes_.end() && encode_value(message).size() > max_size->second) return;
     if (cluster_.nodes_.at(index) && !cluster_.blocked_links_.contains({index_, index}) &&
         !cluster_.datagramless_links_.contains(std::minmax(index_, index))) {
       transmit_message(*cluster_.nodes_[index], encode_value(message),

@@ -75,6 +75,8 @@ class Cluster {
   void drop_datagrams(uint32_t first, uint32_t second) {
     datagramless_links_.insert(std::minmax(first, second));
   }
+  // Datagrams of more than `size` bytes to the node are lost.
+  void limit_datagram_size(uint32_t index, size_t size) { max_datagram_sizes_[index] = size; }
   // A failing store takes some swaps without saying so, and a hung one completes calls later.
   void set_store_state(StoreState state) { store_state_ = state; }
   void disconnect_store(uint32_t index);
@@ -130,6 +132,7 @@ class Cluster {
   // The value says whether the link rejects connections.
   std::map<Link, bool> blocked_links_;
   std::set<Link> datagramless_links_;
+  std::map<uint32_t, size_t> max_datagram_sizes_;
   bool has_local_firewall_ = false;
   std::multimap<uint32_t, uint32_t> required_links_;
   std::map<Link, Contact> contacts_;

@@ -119,6 +119,16 @@ TEST_P(Failure, CongestedLinkIsToleratedButNotForever) {
   expect_eviction({3}, 11s);
 }
 
+TEST_P(Failure, NodeThatReceivesNoLargePacketsIsEvictedUntilItDoes) {
+  Cluster& cluster = start_job({create_layout(5, 5)});
+  cluster.limit_datagram_size(0, 1500);
+  for (const uint32_t source : {1, 4}) cluster.set_congestion(source, 0, true);
+  expect_eviction({0}, 11s);
+  cluster.limit_datagram_size(0, SIZE_MAX);
+  for (const uint32_t source : {1, 4}) cluster.set_congestion(source, 0, false);
+  expect_settled(3s);
+}
+
 TEST_P(Failure, BackPressureOfABusyNodeIsNoCongestion) {
   Cluster& cluster = start_job({.layout = create_layout(5, 5), .rejoins = false});
   cluster.get_machine(3).set_protocol_busy(true);
