@@ -6,6 +6,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/statvfs.h>
 
 #include <cinttypes>
 #include <fstream>
@@ -134,12 +135,19 @@ bool install_next_record(const fs::path& directory, const Record& current, const
 DirectoryStore::DirectoryStore(const fs::path& directory) : path_(fs::absolute(directory)) {
   if (!path_.has_filename()) path_ = path_.parent_path();
   fs::create_directories(path_.parent_path());
+  open_directory();
+}
+
+void DirectoryStore::open_directory() {
   descriptor_ = open_private_directory(path_);
   directory_ = fmt::format("/proc/self/fd/{}", descriptor_.get());
 }
 
 template <class Function>
-auto DirectoryStore::access_directory(const Function& function) const try {
+auto DirectoryStore::access_directory(const Function& function) try {
+  // Without the register, `path_` may be below the mount point of a file system that is absent.
+  struct statvfs status {};
+  if (::fstatvfs(descriptor_.get(), &status) != 0 && fs::exists(path_ / "register")) open_directory();
   if (fs::hard_link_count(directory_) == 0 && !fs::is_directory(path_)) {
     throw StoreUnavailable(fmt::format("{} is not a directory", directory_.string()));
   }

@@ -23,11 +23,12 @@ class DirectoryStore final : public MembershipStore {
  private:
   // Calls `function`, and converts its errors to StoreUnavailable with `path_` in the message.
   template <class Function>
-  auto access_directory(const Function& function) const;
+  auto access_directory(const Function& function);
+  void open_directory();
 
   std::filesystem::path path_;
   // Whoever can write to a parent of `path_` can replace the directory, so all accesses use
-  // `directory_`, the path of this descriptor.
+  // `directory_`, the path of this descriptor. It is replaced only if its mount has failed.
   FileDescriptor descriptor_;
   std::filesystem::path directory_;
 };
