@@ -95,7 +95,8 @@ void StatusService::handle_request(const RequestInbox::Message& request) {
 void StatusService::handle_message(Peer source, const json& message) {
   if (message.contains("wait_seconds")) return log_long_wait(source.node, message["wait_seconds"]);
   if (!message.contains("status")) {
-    return send_message(source.node, {{"query", message.at("query")}, {"status", get_node_status()}});
+    return send_message(source.node,
+                        {{"query", message.at("query")}, {"status", get_node_status()}});
   }
   if (!query_ || message.at("query") != query_count_) return;
   // A restarted process has none of its predecessor's copies.

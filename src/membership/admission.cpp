@@ -116,7 +116,9 @@ bool Admission::lacks_large_reply(NodeId node) const {
 void Admission::send_due_large_probes() {
   for (const NodeId node : view_.get_sample(kMajoritySampleSize)) {
     Duration& time = large_probe_times_.try_emplace(node, kDistantPast).first->second;
-    if (!lacks_large_reply(node) || !prober_.is_reachable(node) || view_.now - time < kLargeProbeInterval) continue;
+    if (!lacks_large_reply(node) || !prober_.is_reachable(node) ||
+        view_.now - time < kLargeProbeInterval)
+      continue;
     time = view_.now;
     view_.send_datagram(node, LargeProbe{std::string(kLargeProbeSize, '\0')});
   }
@@ -126,7 +128,8 @@ void Admission::handle_tick(bool was_paused) {
   const Configuration& configuration = view_.record->configuration;
   std::erase_if(silent_replicas_, [&](const Member& member) { return !view_.has_member(member); });
   if (!start_time_) start_time_ = view_.now;
-  std::erase_if(large_reply_senders_, [&](const Member& member) { return !view_.has_member(member); });
+  std::erase_if(large_reply_senders_,
+                [&](const Member& member) { return !view_.has_member(member); });
   test_links();
   send_due_large_probes();
   // Other members' failures do not restart the back-off; they only postpone the request.
@@ -172,7 +175,9 @@ bool Admission::indicates_exit(const LinkStall& stall) const {
 std::optional<JobResult> Admission::get_loss_result() const {
   if (view_.is_behind_firewall()) return std::nullopt;
   // A member that answers detects the loss itself, and may have a newer record.
-  if (std::ranges::any_of(prober_.get_targets(), [&](const auto& entry) { return is_in_contact(entry.first); })) return std::nullopt;
+  if (std::ranges::any_of(prober_.get_targets(),
+                          [&](const auto& entry) { return is_in_contact(entry.first); }))
+    return std::nullopt;
   std::set<NodeId> gone_nodes;
   for (const auto& [node, gone] : view_.gone_nodes) {
     if (view_.now - gone.time >= kLossTimeout) gone_nodes.insert(node);

@@ -147,7 +147,8 @@ template <class Function>
 auto DirectoryStore::access_directory(const Function& function) try {
   // Without the register, `path_` may be below the mount point of a file system that is absent.
   struct statvfs status {};
-  if (::fstatvfs(descriptor_.get(), &status) != 0 && fs::exists(path_ / "register")) open_directory();
+  if (::fstatvfs(descriptor_.get(), &status) != 0 && fs::exists(path_ / "register"))
+    open_directory();
   if (fs::hard_link_count(directory_) == 0 && !fs::is_directory(path_)) {
     throw StoreUnavailable(fmt::format("{} is not a directory", directory_.string()));
   }

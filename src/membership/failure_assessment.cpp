@@ -20,14 +20,16 @@ struct FailedLink {
   size_t own_failed_link_count = 0;
 };
 
-void assess_exited_nodes(const NodeView& view, const Prober& prober, FailureAssessment& assessment) {
+void assess_exited_nodes(const NodeView& view, const Prober& prober,
+                         FailureAssessment& assessment) {
   const bool has_deferred = std::ranges::any_of(view.gone_nodes, [&](const auto& entry) {
     return view.now - entry.second.time >= kGoneDeferral;
   });
   if (view.gone_nodes.empty() || !(has_deferred || prober.has_majority())) return;
   for (const auto& [node, gone] : view.gone_nodes) {
     if (!gone.has_exited) continue;
-    assessment.evictions.push_back({node, EvictionCause::gone, to_milliseconds(view.now - gone.time)});
+    assessment.evictions.push_back(
+        {node, EvictionCause::gone, to_milliseconds(view.now - gone.time)});
   }
 }
 
@@ -99,7 +101,8 @@ void assess_silent_nodes(const NodeView& view, const Prober& prober, const Store
     // Evicting some of these nodes could discard the one copy that is going to return.
     assessment.outage_reason =
         fmt::format("no copy of {} is reachable", describe_shard(configuration, *shard));
-  } else if (auto nodes = find_awaited_non_members(view, prober, unreachable_nodes); !nodes.empty()) {
+  } else if (auto nodes = find_awaited_non_members(view, prober, unreachable_nodes);
+             !nodes.empty()) {
     assessment.outage_reason = fmt::format(
         "too few replicas: node {} reaches no other machine, and each shard needs copies on two",
         to_index(view.get_node()));
@@ -120,7 +123,8 @@ std::optional<FailedLink> find_failed_link(const NodeView& view, const FailureDe
         prober.get_silence(node) >= timeout + target.get_link_grace() &&
         view.now - target.return_time >= timeout &&
         (!worst || target.failed_link_count > worst->peer_failed_link_count)) {
-      worst = {node, prober.get_silence(node), target.failed_link_count, detector.get_failed_links().size()};
+      worst = {node, prober.get_silence(node), target.failed_link_count,
+               detector.get_failed_links().size()};
     }
   }
   if (worst) return worst;
@@ -129,17 +133,20 @@ std::optional<FailedLink> find_failed_link(const NodeView& view, const FailureDe
       std::max(kMinCongestionTimeout, kCongestionTimeoutFactor * timeout) - view.get_lease_length();
   for (const auto& [node, duration] : detector.get_stalls()) {
     if (duration - detector.get_grace(node) >= max_stall && prober.is_reachable(node)) {
-      return FailedLink{node, duration, detector.get_reported_link_count(node), detector.count_impaired_links()};
+      return FailedLink{node, duration, detector.get_reported_link_count(node),
+                        detector.count_impaired_links()};
     }
   }
   return std::nullopt;
 }
 
 // Both ends of a link compute the same order: more failed links, then the higher index.
-void assess_failed_link(const NodeView& view, const FailedLink& link, FailureAssessment& assessment) {
+void assess_failed_link(const NodeView& view, const FailedLink& link,
+                        FailureAssessment& assessment) {
   NodeId evicted = link.peer;
   NodeId retained = view.get_node();
-  if (std::pair(link.own_failed_link_count, retained) > std::pair(link.peer_failed_link_count, evicted)) {
+  if (std::pair(link.own_failed_link_count, retained) >
+      std::pair(link.peer_failed_link_count, evicted)) {
     std::swap(evicted, retained);
   }
   const Configuration& configuration = view.record->configuration;

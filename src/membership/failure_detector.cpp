@@ -53,7 +53,8 @@ void FailureDetector::send_due_heartbeats() {
 std::vector<NodeId> FailureDetector::find_long_stalls() const {
   std::vector<NodeId> nodes;
   for (const auto& [node, duration] : stalls_) {
-    if (duration - get_grace(node) >= 4 * view_.get_suspicion_timeout() && prober_.is_reachable(node)) {
+    if (duration - get_grace(node) >= 4 * view_.get_suspicion_timeout() &&
+        prober_.is_reachable(node)) {
       nodes.push_back(node);
     }
   }

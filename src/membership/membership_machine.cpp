@@ -201,7 +201,8 @@ void MembershipMachine::process_body(Member source, const Message& message) {
                    send_if_member(reply.origin, reply);
                  },
                  [&](const StallReport& report) {
-                   if (view_.is_member && is_from_member) detector_.handle_stall_report(source.node, report);
+                   if (view_.is_member && is_from_member)
+                     detector_.handle_stall_report(source.node, report);
                  },
                  [&](const LargeProbe& probe) {
                    if (probe.is_reply) return admission_.handle_large_reply(source);

@@ -52,7 +52,8 @@ struct MembershipService::Implementation final : membership::MachineHost {
                         link.is_gone,
                         link.is_refused,
                         link.is_filtered,
-                        link.is_connected, link.has_exited});
+                        link.is_connected,
+                        link.has_exited});
     };
     for (const StalledLink& link : transport.get_stalled_links()) add_stall(link);
     for (const StalledLink& link : status.stalled_links) {

@@ -78,7 +78,8 @@ std::optional<JobResult> Proposer::find_loss_result() const {
   const Configuration& configuration = view_.record->configuration;
   const std::optional<ShardId> shard = find_confined_shard(configuration, exited_nodes);
   if (!shard) return std::nullopt;
-  return JobResult{1, fmt::format("every copy of {} was lost", describe_shard(configuration, *shard))};
+  return JobResult{1,
+                   fmt::format("every copy of {} was lost", describe_shard(configuration, *shard))};
 }
 
 void Proposer::handle_join_request(const Member& member) {

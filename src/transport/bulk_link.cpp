@@ -42,7 +42,8 @@ void BulkLink::attach_session(Session session) {
     stream.reset();
   };
   close_stream();
-  stream = std::make_unique<BulkStream>(context_, services_, std::move(session), outbox_, close_stream);
+  stream =
+      std::make_unique<BulkStream>(context_, services_, std::move(session), outbox_, close_stream);
 }
 
 bool BulkLink::record_arrival(uint64_t sequence) {

@@ -89,7 +89,8 @@ TEST(Status, CountsNoCopyOnARestartedNode) {
   Job job({.options = {"--membership-directory=store"}, .command = {kWorker, "run_steps"}});
   wait_for_status(job, [](json& status) { return status["steps_per_hour"] > 0; });
   // Without its record in the store, the job cannot evict the node.
-  const fs::path register_path = fs::directory_iterator(job.get_path() / "store")->path() / "register";
+  const fs::path register_path =
+      fs::directory_iterator(job.get_path() / "store")->path() / "register";
   fs::rename(register_path, job.get_path() / "register");
   job.signal_node(2, SIGKILL);
   ASSERT_TRUE(job.restart_node(2));

@@ -89,7 +89,7 @@ class Cluster::Node final : public MachineHost, public std::enable_shared_from_t
       if (outbox.messages.empty()) continue;
       stalls.push_back({peer, cluster_.now_ - outbox.stall_time, is_gone(peer),
                         is_refused(to_index(peer.node)), is_filtered(peer), is_connected(peer),
- is_gone(peer) && !is_blocked(to_index(peer.node))});
+                        is_gone(peer) && !is_blocked(to_index(peer.node))});
     }
     for (const auto& [link, time] : cluster_.congestion_times_) {
       const auto peer = find_member(link.second);
@@ -113,7 +113,9 @@ class Cluster::Node final : public MachineHost, public std::enable_shared_from_t
     const uint32_t index = to_index(destination);
     const Duration contact_delay = cluster_.use_link(index_, index);
     const auto max_size = cluster_.max_datagram_sizes_.find(index);
-    if (max_size != cluster_.max_datagram_sizes_.end() && encode_value(message).size() > max_size->second) return;
+    if (max_size != cluster_.max_datagram_sizes_.end() &&
+        encode_value(message).size() > max_size->second)
+      return;
     if (cluster_.nodes_.at(index) && !cluster_.blocked_links_.contains({index_, index}) &&
         !cluster_.datagramless_links_.contains(std::minmax(index_, index))) {
       transmit_message(*cluster_.nodes_[index], encode_value(message),
