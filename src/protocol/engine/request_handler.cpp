@@ -82,9 +82,7 @@ bool RequestHandler::must_wait(Rank rank, const WorkerRequest& request) {
   if (const auto* checkpoint = std::get_if<CheckpointRequest>(&request))
     return checkpoints_.must_delay_checkpoint(rank, *checkpoint);
   // Each grant and each commit that follows it can outdate the reply to another worker's fetch.
-  if (std::holds_alternative<AcquireRequest>(request) ||
-      std::holds_alternative<CancelRequest>(request))
-    return coherence_.has_starving_fetch();
+  if (std::holds_alternative<AcquireRequest>(request)) return coherence_.has_starving_fetch();
   return (std::holds_alternative<CommitRequest>(request) ||
           std::holds_alternative<OutputRequest>(request)) &&
          checkpoints_.must_await_selection(rank);
@@ -108,7 +106,9 @@ void RequestHandler::process_requests(Rank rank) {
   }
   std::deque<WorkerRequest> waiting;
   for (WorkerRequest& request : std::exchange(session.queued_requests, {})) {
-    if (must_wait(rank, request)) {
+    // A cancellation does not name its request, so it neither overtakes it nor waits alone.
+    if (must_wait(rank, request) || (std::holds_alternative<CancelRequest>(request) &&
+                                     std::ranges::any_of(waiting, is_synchronization))) {
       waiting.push_back(std::move(request));
     } else {
       std::visit([&](auto& alternative) { handle_request(rank, alternative); }, request);
