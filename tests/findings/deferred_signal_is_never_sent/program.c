@@ -1,4 +1,5 @@
-/* Rank 1 computes for 2 s, reads a clock and creates a region. Its later steps have only barriers. */
+/* Rank 1 computes for 2 s, reads a clock and creates a region. Its later steps have only barriers.
+ */
 #include <signal.h>
 #include <string.h>
 #include <tidemark/tidemark.h>

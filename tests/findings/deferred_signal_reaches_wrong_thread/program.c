@@ -1,5 +1,5 @@
-/* A thread of rank 1 keeps sending SIGUSR1, with raise() or to a third thread. The result counts the
- * calls of raise() that returned before the handler, and the handlers on the initial thread. */
+/* A thread of rank 1 keeps sending SIGUSR1, with raise() or to a third thread. The result counts
+ * the calls of raise() that returned before the handler, and the handlers on the initial thread. */
 #include <pthread.h>
 #include <signal.h>
 #include <string.h>

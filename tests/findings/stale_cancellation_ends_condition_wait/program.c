@@ -1,5 +1,5 @@
-/* Rank 10 reads pages that rank 6 updates under a lock, which rank 9 takes too. Rank 11, on the same
- * node, polls a lock of rank 7, and then waits for a condition without a timeout. */
+/* Rank 10 reads pages that rank 6 updates under a lock, which rank 9 takes too. Rank 11, on the
+ * same node, polls a lock of rank 7, and then waits for a condition without a timeout. */
 #include <stdlib.h>
 #include <tidemark/tidemark.h>
 
