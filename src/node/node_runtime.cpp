@@ -110,7 +110,7 @@ NodeRuntime::NodeRuntime(const NodeOptions& options, const FileDescriptor& liste
                                   options.start_timeout, eviction_count, network_fault,
                                   /*is_restarted=*/false, options.has_launch_failed,
                                   /*has_finished_job=*/false,
-                                  /*is_resuming=*/!options.snapshots.resume_directory.empty()},
+                                  /*is_resuming=*/options.can_replace_lost_job},
                    .hung_exit_timeout = options.unavailable_timeout,
                    .lease_deadline = store_.get_node_state().lease_deadline},
                   build_membership_handlers()),

@@ -57,6 +57,7 @@ NodeOptions make_node_options(const JobDescription& job, NodeId node,
   if (!job.has_launcher) options.allocated_core_count = read_slurm_core_count(std::getenv);
   options.base_address = job.base_address;
   options.snapshots = job.snapshots;
+  options.can_replace_lost_job = can_replace_lost_job(job);
   options.diagnosis = job.diagnosis;
   options.is_interactive = job.is_interactive;
   options.stencil_policy = job.stencil_policy;

@@ -59,6 +59,12 @@ std::string get_job_fingerprint(const JobDescription& job);
 // and from the working directory, against which the program resolves its paths.
 std::string get_default_job_id(const JobDescription& job, const std::vector<std::string>& command);
 
+// Whether nodes that have all been restarted form a new job. With --resume it does not begin at
+// step 0, but a launcher would take its output for a repetition of the lost job's.
+inline bool can_replace_lost_job(const JobDescription& job) {
+  return !job.snapshots.resume_directory.empty() && !job.has_launcher;
+}
+
 // Returns the address of `node`, which runs on this host, in `job.network`. It is empty without
 // that option and for a node on loopback. Throws std::exception if the host has no such address.
 std::string find_node_network_address(const JobDescription& job, NodeId node);

@@ -118,9 +118,7 @@ std::shared_ptr<MembershipStore> open_membership_store(
   std::shared_ptr<MembershipStore> store = open_default_store(job, node, scratch_directory);
   const std::optional<MarkedStore::Paths> paths = get_marker_paths(job, node);
   if (!paths) return store;
-  const bool is_resuming = !job.snapshots.resume_directory.empty();
-  // A job that resumes from a snapshot does not begin at step 0.
-  if (is_resuming) std::filesystem::remove(paths->unfinished);
+  if (can_replace_lost_job(job)) std::filesystem::remove(paths->unfinished);
   return std::make_shared<MarkedStore>(std::move(store), *paths, get_job_fingerprint(job),
                                        job.addresses.size());
 }
