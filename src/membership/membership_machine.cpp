@@ -244,6 +244,7 @@ void MembershipMachine::merge_modes(WorkerModes modes) {
   modes.has_restartable |= view_.modes.has_restartable;
   modes.has_non_restartable |= view_.modes.has_non_restartable;
   modes.protection_version = std::max(modes.protection_version, view_.modes.protection_version);
+  modes.setup_seconds = std::max(modes.setup_seconds, view_.modes.setup_seconds);
   if (modes == view_.modes) return;
   view_.modes = modes;
   if (!view_.is_member) return;
@@ -440,8 +441,11 @@ NetworkFault MembershipMachine::infer_network_fault() const {
   return view_.gone_nodes.empty() ? NetworkFault::partition : NetworkFault::connection_reset;
 }
 
-void MembershipMachine::report_worker_mode(bool is_restartable) {
-  if (is_active()) merge_modes({is_restartable, !is_restartable});
+void MembershipMachine::report_worker_mode(bool is_restartable, std::chrono::seconds setup_time) {
+  if (!is_active()) return;
+  merge_modes({.has_restartable = is_restartable,
+               .has_non_restartable = !is_restartable,
+               .setup_seconds = static_cast<uint32_t>(setup_time.count())});
 }
 
 void MembershipMachine::report_protection(bool is_protected) {

@@ -31,7 +31,7 @@ class MembershipMachine {
   void handle_message(Member source, const Message& message);
   void handle_store_result(const StoreResult& result);
 
-  void report_worker_mode(bool is_restartable);
+  void report_worker_mode(bool is_restartable, std::chrono::seconds setup_time = {});
   void report_protection(bool is_protected);
   void report_load_cost(const LoadCost& cost) { withdrawal_.set_load_cost(cost); }
   void report_worker_failure(Rank rank, uint32_t incarnation);
@@ -47,7 +47,10 @@ class MembershipMachine {
   bool is_finished() const { return is_finished_; }
   // Whether the result is known, and is being passed on.
   bool is_terminating() const { return termination_.has_value(); }
-  bool has_initialized_workers() const { return view_.modes != WorkerModes{}; }
+  std::optional<std::chrono::seconds> get_setup_time() const {
+    if (view_.modes == WorkerModes{}) return std::nullopt;
+    return std::chrono::seconds(view_.modes.setup_seconds);
+  }
   std::optional<std::string> get_outage_reason() const;
 
  private:

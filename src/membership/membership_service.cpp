@@ -165,8 +165,8 @@ MembershipService::MembershipService(asio::io_context& io_context, Transport& tr
 
 MembershipService::~MembershipService() = default;
 
-void MembershipService::report_worker_mode(bool is_restartable) {
-  implementation_->machine.report_worker_mode(is_restartable);
+void MembershipService::report_worker_mode(bool is_restartable, std::chrono::seconds setup_time) {
+  implementation_->machine.report_worker_mode(is_restartable, setup_time);
 }
 
 void MembershipService::report_protection(bool is_protected) {
@@ -177,8 +177,8 @@ void MembershipService::report_load_cost(const LoadCost& cost) {
   implementation_->machine.report_load_cost(cost);
 }
 
-bool MembershipService::has_initialized_workers() const {
-  return implementation_->machine.has_initialized_workers();
+std::optional<std::chrono::seconds> MembershipService::get_setup_time() const {
+  return implementation_->machine.get_setup_time();
 }
 
 void MembershipService::report_worker_failure(Rank rank, uint32_t incarnation) {

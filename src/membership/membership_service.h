@@ -56,14 +56,15 @@ class MembershipService {
 
   // A local worker has initialized. The job is restartable if some did with `is_restartable` and
   // none without; nodes tell each other.
-  void report_worker_mode(bool is_restartable);
+  void report_worker_mode(bool is_restartable, std::chrono::seconds setup_time);
   // Whether each local rank that needs a checkpoint to continue has one. While that is false on
   // some node, the job is not restartable.
   void report_protection(bool is_protected);
   // This node does not withdraw if the other members would lack the memory.
   void report_load_cost(const LoadCost& cost);
-  // Whether some worker of the job, on any node, is known to have initialized.
-  bool has_initialized_workers() const;
+  // The longest `setup_time` that any node is known to have reported, once a worker has
+  // initialized.
+  std::optional<std::chrono::seconds> get_setup_time() const;
   // Retries until a configuration has a higher incarnation for `rank`.
   void report_worker_failure(Rank rank, uint32_t incarnation);
   // Retries until the epoch has a successor.

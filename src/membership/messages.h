@@ -13,8 +13,10 @@ struct WorkerModes {
   bool has_non_restartable = false;
   // It is odd while a rank that needs a checkpoint to continue has none; see ProtectionMonitor.
   uint64_t protection_version = 0;
+  // The longest time from a rank's first start to its tdm_init_worker.
+  uint32_t setup_seconds = 0;
   bool operator==(const WorkerModes&) const = default;
-  TIDEMARK_FIELDS(has_restartable, has_non_restartable, protection_version)
+  TIDEMARK_FIELDS(has_restartable, has_non_restartable, protection_version, setup_seconds)
 };
 
 struct JobResult {

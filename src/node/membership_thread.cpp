@@ -114,7 +114,7 @@ ProtocolStatus MembershipThread::poll_protocol() {
   const EventLoopState state = sample_protocol_thread();
   if (state == EventLoopState::hung) wait_for_protocol_progress();
   const std::scoped_lock lock(mutex_);
-  shared_state_.has_initialized_workers = service_.has_initialized_workers();
+  shared_state_.setup_time = service_.get_setup_time();
   shared_state_.outage_reason = service_.get_outage_reason();
   shared_state_.store_fault = service_.get_store_fault();
   shared_state_.statistics = transport_.get_statistics();
@@ -139,9 +139,9 @@ TransportStatistics MembershipThread::get_transport_statistics() const {
   return sum;
 }
 
-bool MembershipThread::has_initialized_workers() const {
+std::optional<std::chrono::seconds> MembershipThread::get_setup_time() const {
   const std::scoped_lock lock(mutex_);
-  return shared_state_.has_initialized_workers;
+  return shared_state_.setup_time;
 }
 
 std::optional<std::string> MembershipThread::get_outage_reason() const {
@@ -154,8 +154,8 @@ std::optional<std::string> MembershipThread::get_store_fault() const {
   return shared_state_.store_fault;
 }
 
-void MembershipThread::report_worker_mode(bool is_restartable) {
-  asio::post(io_context_, [=, this] { service_.report_worker_mode(is_restartable); });
+void MembershipThread::report_worker_mode(bool is_restartable, std::chrono::seconds setup_time) {
+  asio::post(io_context_, [=, this] { service_.report_worker_mode(is_restartable, setup_time); });
 }
 
 void MembershipThread::report_protection(bool is_protected) {

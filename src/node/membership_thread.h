@@ -39,10 +39,10 @@ class MembershipThread final : private ProtocolHost {
   TransportStatistics get_transport_statistics() const;
 
   // See MembershipService. Results are those of its latest tick.
-  void report_worker_mode(bool is_restartable);
+  void report_worker_mode(bool is_restartable, std::chrono::seconds setup_time);
   void report_protection(bool is_protected);
   void report_load_cost(const LoadCost& cost);
-  bool has_initialized_workers() const;
+  std::optional<std::chrono::seconds> get_setup_time() const;
   void report_worker_failure(Rank rank, uint32_t incarnation);
   void report_copies_complete(Epoch epoch, bool can_move_ranks);
   void end_job(int exit_status, const std::string& reason);
@@ -57,7 +57,7 @@ class MembershipThread final : private ProtocolHost {
   struct SharedState {
     uint64_t protocol_tick_count = 0;
     std::vector<StalledLink> protocol_stalls;
-    bool has_initialized_workers = false;
+    std::optional<std::chrono::seconds> setup_time;
     std::optional<std::string> outage_reason;
     std::optional<std::string> store_fault;
     TransportStatistics statistics;

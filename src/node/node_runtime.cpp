@@ -180,7 +180,8 @@ WorkerSupervisor::Handlers NodeRuntime::build_worker_handlers() {
           },
           std::bind_front(&SharedPageStore::attach_worker, &store_),
           [this](Rank rank) { return protocol_.has_input_backlog(rank); },
-          [this] { return BootClock::now() < store_.get_node_state().lease_deadline.load(); }};
+          [this] { return BootClock::now() < store_.get_node_state().lease_deadline.load(); },
+          [this] { return membership_.get_setup_time(); }};
 }
 
 void NodeRuntime::remove_worker(Rank rank) {
@@ -250,7 +251,8 @@ void NodeRuntime::handle_configuration(std::shared_ptr<const Configuration> conf
 void NodeRuntime::handle_request(Rank rank, WorkerRequest request) {
   profiler_.record_request(rank, request, Clock::now());
   if (const auto* initialize = std::get_if<InitializeRequest>(&request)) {
-    membership_.report_worker_mode(initialize->is_restartable || initialize->takes_checkpoints);
+    membership_.report_worker_mode(initialize->is_restartable || initialize->takes_checkpoints,
+                                   workers_.get_setup_time(rank));
     if (initialize->takes_checkpoints) replays_.add_worker(rank, workers_.has_replayed(rank));
   } else if (const auto* stage = std::get_if<StageRequest>(&request)) {
     staged_bytes_ += stage->diff.bytes.size();
@@ -308,8 +310,7 @@ void NodeRuntime::schedule_tick() {
   tick_timer_.async_wait([this](std::error_code) {
     workers_.update_fence();
     watch_outage(Clock::now());
-    const auto rank = workers_.find_uninitialized_worker(options_.start_timeout);
-    if (rank && membership_.has_initialized_workers()) {
+    if (const std::optional<Rank> rank = workers_.find_uninitialized_worker()) {
       end_job(1, fmt::format("rank {} has not called tdm_init_worker within {} s (--start-timeout)",
                              to_index(*rank), options_.start_timeout / 1000.0ms));
     }

@@ -14,9 +14,13 @@ class ReplayWatchdog {
  public:
   using Duration = std::chrono::steady_clock::duration;
 
-  // The replaying machine may be several times slower or busier than the original one.
-  ReplayWatchdog(Duration start_timeout, Duration longest_input_gap)
-      : timeout_(start_timeout + 4 * longest_input_gap) {}
+  // Another machine may be this many times slower or busier than the original one.
+  static constexpr int kMaxSlowdown = 4;
+
+  // The command repeats its `setup_time` before the replay's first progress.
+  ReplayWatchdog(Duration start_timeout, Duration longest_input_gap, Duration setup_time = {})
+      : timeout_(start_timeout + kMaxSlowdown * longest_input_gap),
+        idle_time_(-kMaxSlowdown * setup_time) {}
 
   void record_progress() { idle_time_ = {}; }
   // Returns the reason of the replay's failure once the timeout has expired.
@@ -29,7 +33,7 @@ class ReplayWatchdog {
 
  private:
   Duration timeout_;
-  Duration idle_time_{};
+  Duration idle_time_;
 };
 
 }  // namespace tidemark

@@ -93,7 +93,8 @@ void WorkerSupervisor::start_worker(Rank rank, bool is_restart, const WorkerStar
       process.environment.push_back(
           fmt::format("{}={}", kInputInodeVariable, worker.streams->get_input_inode()));
       worker.has_replayed = true;
-      worker.watchdog.emplace(options_.start_timeout, files.longest_input_gap);
+      worker.watchdog.emplace(options_.start_timeout, files.longest_input_gap,
+                              handlers_.get_setup_time().value_or(0s));
     }
     worker.process = std::make_unique<WorkerProcess>(
         io_context_, process, *worker.channel,
@@ -272,6 +273,7 @@ void WorkerSupervisor::fail_replay(Rank rank, const std::string& reason) {
 
 void WorkerSupervisor::advance_time(ReplayWatchdog::Duration tick) {
   for (auto& [rank, worker] : workers_) {
+    worker.running_time += tick;
     if (!worker.watchdog) continue;
     if (const auto reason = worker.watchdog->advance_time(tick))
       return fail_replay(Rank{rank}, *reason);
@@ -418,15 +420,21 @@ void WorkerSupervisor::refuse_requests(const Refused& refusal) {
   for (auto& [rank, worker] : workers_) worker.refuse_requests(refusal);
 }
 
-std::optional<Rank> WorkerSupervisor::find_uninitialized_worker(
-    std::chrono::milliseconds timeout) const {
-  const auto deadline = std::chrono::steady_clock::now() - timeout;
+std::optional<Rank> WorkerSupervisor::find_uninitialized_worker() const {
+  const std::optional<std::chrono::seconds> setup_time = handlers_.get_setup_time();
+  if (!setup_time) return std::nullopt;
+  const auto timeout = options_.start_timeout + ReplayWatchdog::kMaxSlowdown * *setup_time;
   for (const auto& [rank, worker] : workers_) {
     if (!worker.is_initialized && !worker.has_replayed && !worker.is_exit_deferred &&
-        worker.start_time < deadline)
+        worker.running_time > timeout)
       return rank;
   }
   return std::nullopt;
+}
+
+std::chrono::seconds WorkerSupervisor::get_setup_time(Rank rank) const {
+  const Worker& worker = workers_.at(rank);
+  return worker.is_restart ? 0s : std::chrono::floor<std::chrono::seconds>(worker.running_time);
 }
 
 MoveRequirements WorkerSupervisor::get_move_requirements(Rank rank) const {

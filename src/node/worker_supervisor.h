@@ -39,6 +39,10 @@ class WorkerSupervisor {
     std::function<bool(Rank)> has_input_backlog = [](Rank) { return false; };
     // See membership::Lease. It does not depend on the event loop.
     std::function<bool()> has_lease = [] { return true; };
+    // See MembershipService::get_setup_time().
+    std::function<std::optional<std::chrono::seconds>()> get_setup_time = [] {
+      return std::nullopt;
+    };
   };
 
   WorkerSupervisor(asio::io_context& io_context, const NodeOptions& options,
@@ -81,8 +85,11 @@ class WorkerSupervisor {
   bool has_running_processes();
 
   bool has_workers() const { return !workers_.empty(); }
-  // A worker that has run for `timeout` without calling tdm_init_worker, and does not replay.
-  std::optional<Rank> find_uninitialized_worker(std::chrono::milliseconds timeout) const;
+  // A worker that does not replay, and has not called tdm_init_worker although others have. It has
+  // the start timeout, and a multiple of the time that they took.
+  std::optional<Rank> find_uninitialized_worker() const;
+  // For a worker that initializes now. It is 0 after a restart.
+  std::chrono::seconds get_setup_time(Rank rank) const;
   std::map<Rank, pid_t> get_process_ids() const;
   // Without those of memory.
   MoveRequirements get_move_requirements(Rank rank) const;
@@ -101,6 +108,8 @@ class WorkerSupervisor {
     std::unique_ptr<WorkerStreams> streams;
     std::unique_ptr<WorkerProcess> process;
     std::chrono::steady_clock::time_point start_time;
+    // The sum of its ticks, which omits the time in which the job was suspended.
+    ReplayWatchdog::Duration running_time{};
     bool is_restart = false;
     // See add_worker_environment().
     uint32_t slot_index = 0;

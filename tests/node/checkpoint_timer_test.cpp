@@ -45,6 +45,14 @@ TEST(CheckpointTimer, RetriesBackOffUpToTheIntervalAndStartAgainAfterAQuietTime)
   expect_retry(2s);
 }
 
+TEST(ReplayWatchdog, AllowsForTheSetupOnlyBeforeTheFirstProgress) {
+  ReplayWatchdog watchdog(60s, 0s, 100s);
+  EXPECT_EQ(watchdog.advance_time(459s), std::nullopt);
+  EXPECT_NE(ReplayWatchdog(watchdog).advance_time(1s), std::nullopt);
+  watchdog.record_progress();
+  EXPECT_NE(watchdog.advance_time(60s), std::nullopt);
+}
+
 TEST(ReplayWatchdog, ExpiresOnlyWithoutProgressAndAllowsForLongSteps) {
   ReplayWatchdog watchdog(60s, 10s);
   EXPECT_EQ(watchdog.advance_time(99s), std::nullopt);
