@@ -1,15 +1,14 @@
-# A resume with another worker count does not detect per-rank elements
+# A resume with another worker count lost per-rank elements
 
-Findings: `per_rank_elements_after_worker_count_change`, which stays open. Found by the developers, models, who had
-documented it as a limit.
+Findings: `per_rank_elements_after_worker_count_change`. Found by the developers, who are models.
 
 ## Symptom
 
-Four ranks keep partial sums in an array of 64 elements. Resumed with three, the program adds only three of them.
+Four ranks kept partial sums in an array of fixed size. Resumed with three, the job printed a wrong total, with status 0.
 
 ## Cause
 
-The meaning of an index exists only in the program.
+Only the sizes of regions and the positions were compared.
 
 ## Attempts
 
@@ -22,11 +21,24 @@ and accept the second, even if snapshots stored the writer of each byte.
 **Detect it after the resume**, by bytes that an absent rank wrote and nobody uses again (not built). Reads are known only
 per page, and both programs read that page. Bytes that nobody writes again are normal: terrain, or a cell that has dried.
 
-**Refuse another worker count unless the program declares support**, or unless it has a position (not built). Either
-refuses programs that follow the manual of 0.2.0, and a program with a position can have the same mistake.
+**Accept another count from every program with a position** (not built). Such a program can have the same mistake.
 
 **Always run the snapshot's worker count** (not built). That gives the right result, but ignores `--workers`.
 
+## Fix
+
+The manifest records the worker count, and `tdm_init_worker` refuses another one unless the program passes `TDM_ANY_WORKER_COUNT`.
+The message names the count with which the job resumes.
+
+## Cost
+
+A program that changes its worker count must add the flag, even if it follows the manual of 0.2.0.
+`tidemark-flood` and the tutorial's solvers have it.
+
+## Not covered
+
+Earlier snapshots have no worker count, and must keep resuming, so they are not checked.
+
 ## Test
 
-The script, in the state `open`.
+The script.

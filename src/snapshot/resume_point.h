@@ -29,7 +29,9 @@ class ResumePoint {
     uint64_t newest_checksum = 0;
     // As in Manifest.
     uint64_t predecessor_checksum = 0;
-    TIDEMARK_FIELDS(barrier_count, checksum, lineage_id, newest_checksum, predecessor_checksum)
+    uint64_t worker_count = 0;
+    TIDEMARK_FIELDS(barrier_count, checksum, lineage_id, newest_checksum, predecessor_checksum,
+                    worker_count)
   };
 
   ResumePoint(const SnapshotOptions& options, uint64_t base_address)
