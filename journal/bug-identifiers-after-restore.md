@@ -15,6 +15,6 @@ restored process implements private priority-inheritance futexes with ordinary w
 
 **Cost.** One `gettid` per new thread. After a restore, those mutexes exclude each other but pass on no priority.
 
-**Still open.** Robust and process-shared mutexes reach the kernel with the first identifier.
+Robust and process-shared mutexes are in [a later entry](bug-robust-mutexes.md).
 
 **Tests.** The findings' scripts.

@@ -11,7 +11,7 @@
 node ID in the file handle. On another mount, a different number is then accepted if the birth times are equal. Without those,
 an input must have its size and modification time, and an output is identified by its path. SMB was not run.
 
-**Cost.** Two more system calls per `open`. On such a file system, an input that has changed in place loses the rank, and an
-output that was replaced is not noticed: the file system reports nothing that differs between the two files.
+**Cost.** Two more system calls per `open`. On such a file system, an input that has changed in place loses the rank. The
+file system reports nothing that tells an output from [its replacement](bug-replaced-output-on-fuse.md).
 
 **Test.** The finding's script.

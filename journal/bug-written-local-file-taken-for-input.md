@@ -11,7 +11,11 @@ path and size, and printed another rank's value with status 0.
 the manual states for written files. The library waits at its start until the file systems' coarse clock has passed that moment, so
 that a wrapper's copy counts as earlier and the program's own write as later.
 
-**Cost.** Up to two timer ticks at each start. A program that copies its inputs to local disks itself, and keeps them open, no longer
+The same held for a closed file that the rank opened again. The log now has the host of each local file that the initial thread
+writes, through renames and removals. Opening such a path for reading on another host loses the rank, unless it has truncated or
+replaced the file there. `stat` is not refused, because caches and logs on local disks would then end jobs that do not need them.
+
+**Cost.** About eight system calls per written local file and checkpoint. Up to two timer ticks at each start. A program that copies its inputs to local disks itself, and keeps them open, no longer
 continues on another host.
 
 **Tests.** The finding's script, and `AnotherHostRefusesALocalOutputFileButReadsALocalInput`.

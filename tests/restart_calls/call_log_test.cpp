@@ -94,6 +94,16 @@ TEST_F(CallLogTest, AnotherHostRefusesALocalOutputFileButReadsALocalInput) {
   EXPECT_EQ(restore_process().exit_status, 0);
   EXPECT_EQ(read_file(files_ / "result.txt"), "abcd");
 
+  // Nor does it open such a file again, unless it has rewritten it on this host.
+  for (const std::string path : {"scratch.txt", "late.txt"}) {
+    prefix_ = first_host;
+    fs::remove(directory_.get_path() / "path.txt");
+    ASSERT_EQ(record_scenario("reopen_scratch_files").exit_status, 0);
+    write_file(directory_.get_path() / "path.txt", path);
+    prefix_ = other_host;
+    expect_failure(restore_process(), kReplayFailedStatus, path + " is on a local file system");
+  }
+
   // A file that is open for writing is an input until the program writes to it.
   write_file(directory_.get_path() / "input.txt", "abcd");
   // The program starts after the next tick of the file system's clock.

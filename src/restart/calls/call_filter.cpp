@@ -14,8 +14,9 @@
 
 #include "restart/calls/call_table.h"
 #include "restart/calls/log_state.h"
+#include "restart/calls/owned_mutexes.h"
 #include "restart/calls/thread_masks.h"
-#include "restart/calls/translated_calls.h"
+#include "restart/image/thread_state.h"
 #include "restart/system/proc_files.h"
 
 namespace tidemark {
@@ -28,7 +29,6 @@ constexpr uint32_t kHighWordOffset = 4;
 constexpr size_t kMaxRangeCount = 400;
 // Linux places libraries here under ADDR_COMPAT_LAYOUT, and otherwise above or below this range.
 constexpr AddressRange kLegacyLibraryRange{0x2aaa'aaaa'a000, 0x4000'0000'0000};
-constexpr unsigned long kQueryPersonality = 0xffffffff;
 
 // The filter survives execve(), where a trap would be fatal. So it matches only the addresses of
 // this process's code; see separate_child_address_layout().
@@ -66,21 +66,19 @@ Instructions allow_library_mapping() {
   return code;
 }
 
-// In a restored process it does not allow kPriorityInheritanceOperations either.
+// In a restored process it does not allow kPriorityInheritanceCommands either.
 Instructions allow_futex_without_deadline() {
-  Instructions code{BPF_STMT(BPF_ALU | BPF_AND, static_cast<uint32_t>(FUTEX_CMD_MASK)),
-                    jump_if(BPF_JEQ, FUTEX_WAIT_BITSET, 0, 4),
+  Instructions code{jump_if(BPF_JEQ, FUTEX_WAIT_BITSET, 0, 4),
                     load_word(get_argument_offset(3) + kHighWordOffset),
                     jump_if(BPF_JEQ, 0, 0, 3),
                     load_word(get_argument_offset(3)),
                     jump_if(BPF_JEQ, 0, 0, 1),
                     kAllow};
-  for (const int operation : kPriorityInheritanceOperations) {
-    if (log_state.is_restored)
-      code.insert(code.begin(), jump_if(BPF_JEQ, operation, code.size(), 0));
+  for (const int command : kPriorityInheritanceCommands) {
+    if (log_state.is_restored) code.insert(code.begin(), jump_if(BPF_JEQ, command, code.size(), 0));
   }
   code.insert(code.begin(), {load_word(get_argument_offset(1)),
-                             BPF_STMT(BPF_ALU | BPF_AND, ~uint32_t{FUTEX_CLOCK_REALTIME})});
+                             BPF_STMT(BPF_ALU | BPF_AND, static_cast<uint32_t>(FUTEX_CMD_MASK))});
   return code;
 }
 
@@ -139,6 +137,7 @@ class FilterBuilder {
 Instructions build_filter() {
   FilterBuilder builder;
   builder.trap_calls({SYS_futex}, allow_futex_without_deadline());
+  if (log_state.is_restored) builder.trap_calls({SYS_exit});
   // This also passes the library's most frequent calls early on kernels without the cache.
   const std::span<const int> deterministic_calls = get_deterministic_calls();
   builder.allow_calls({deterministic_calls.begin(), deterministic_calls.end()});

@@ -14,6 +14,7 @@
 #include "restart/calls/high_descriptors.h"
 #include "restart/calls/hints.h"
 #include "restart/calls/live_calls.h"
+#include "restart/calls/local_outputs.h"
 #include "restart/calls/mapped_files.h"
 #include "restart/calls/path_changes.h"
 #include "restart/calls/process_attributes.h"
@@ -228,6 +229,7 @@ void restore_call_state(std::span<const std::byte> committed_records,
     restore_descriptors();
     restore_mappings();
     restore_process_attributes();
+    restore_local_outputs();
     reserve_logged_descriptors();
   }
   if (auto reason = apply_filter()) {

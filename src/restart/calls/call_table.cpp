@@ -166,6 +166,8 @@ constexpr CallDescription kDescriptions[] = {
     Row(TIDEMARK_CALL(prlimit64), emulated),
     Row(TIDEMARK_CALL(mmap), memory),
     Row(TIDEMARK_CALL(mremap), memory),
+    // Only a restored process traps it.
+    Row(TIDEMARK_CALL(exit), emulated),
     Row(TIDEMARK_CALL(getpid), emulated),
     Row(TIDEMARK_CALL(gettid), emulated),
     Row(TIDEMARK_CALL(kill), emulated),

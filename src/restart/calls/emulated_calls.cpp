@@ -8,6 +8,8 @@
 #include "restart/calls/clocks.h"
 #include "restart/calls/deferred_signals.h"
 #include "restart/calls/hints.h"
+#include "restart/calls/owned_mutexes.h"
+#include "restart/calls/process_attributes.h"
 #include "restart/calls/signal_stacks.h"
 #include "restart/calls/strict_mode.h"
 #include "restart/calls/thread_checks.h"
@@ -34,7 +36,6 @@ constexpr timespec kDeferralInterval{0, 1'000'000};
 
 using SignalHandler = void (*)(int, siginfo_t*, void*);
 
-constinit int original_process_id = 0;
 constinit std::array<std::atomic<unsigned long>, kSignalCount + 1> wrapped_handlers{};
 // The wrapper always has SA_SIGINFO.
 constinit std::array<std::atomic<bool>, kSignalCount + 1> has_requested_info{};
@@ -300,7 +301,7 @@ long emulate_application_call(Call& call) {
   };
   switch (call.number) {
     case SYS_getpid:
-      return original_process_id;
+      return log_state.original_process_id;
     case SYS_gettid:
       return get_original_thread_id();
     case SYS_clock_gettime:
@@ -314,8 +315,10 @@ long emulate_application_call(Call& call) {
     case SYS_sched_getparam:
       return run_query(call, {get_pointer(1), sizeof(int)});
     case SYS_prlimit64:
-      if (call.arguments[2] != 0)
-        note_unreproducible_event(FixedMessage("the program set a limit"));
+      if (call.arguments[2] != 0) {
+        note_limit_change(static_cast<int>(call.arguments[1]),
+                          *static_cast<rlimit*>(get_pointer(2)));
+      }
       return run_query(call, {get_pointer(3), call.arguments[3] != 0 ? sizeof(rlimit) : 0});
     default:
       return run_query(call, {});
@@ -343,7 +346,6 @@ void note_timer_interruption(const void* context) {
 }
 
 void prepare_call_emulation() {
-  original_process_id = get_real_process_id();
   for (int signal = 1; signal <= kSignalCount; ++signal) {
     KernelSignalAction action;
     call_kernel(SYS_rt_sigaction, signal, nullptr, &action, kSignalSetSize);
@@ -371,6 +373,9 @@ long emulate_call(Call call, ucontext_t& context) {
       // Only the C library blocks these signals. Their handlers compare the sender with getpid().
       if ((signal_mask & kThreadingSignals) != 0) return call.execute_call();
       break;
+    case SYS_exit:
+      abandon_robust_mutexes(get_original_thread_id());
+      return call.execute_call();
     case SYS_kill:
     case SYS_tkill:
     case SYS_tgkill:

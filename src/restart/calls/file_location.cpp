@@ -7,10 +7,10 @@
 #include <sys/sysmacros.h>
 
 #include <algorithm>
-#include <climits>
 
 #include "restart/calls/descriptor_table.h"
 #include "restart/calls/file_identities.h"
+#include "restart/calls/long_paths.h"
 #include "restart/calls/output_sizes.h"
 #include "restart/calls/translated_calls.h"
 #include "restart/system/proc_files.h"
@@ -95,21 +95,21 @@ struct LaterPaths {
 
 LaterPaths follow_path_changes(const std::string& path) {
   std::vector<std::string> paths{path};
+  bool is_removed = false;
   const CallRecord* const next_record = log_state.reader.peek_record();
   for (const auto& [record, source, target] : *path_changes) {
     if (next_record == nullptr || record < next_record) continue;
     // The last intent may not have executed.
     const bool is_finished = record->kind == CallRecordKind::call;
     if (target.empty()) {
-      if (std::ranges::count(paths, source) != 0 &&
-          (is_finished || call_kernel(SYS_access, source.c_str(), F_OK) != 0)) {
-        return {std::move(paths), true};
-      }
+      is_removed |= std::ranges::count(paths, source) != 0 &&
+                    (is_finished || call_kernel(SYS_access, source.c_str(), F_OK) != 0);
       continue;
     }
-    const auto old_path = std::ranges::find_if(paths, [&source = source](std::string_view name) {
+    // A removed directory still moves with its ancestors.
+    const auto old_path = std::ranges::find_if(paths, [&, &source = source](std::string_view name) {
       return name.starts_with(source) &&
-             (name.size() == source.size() || name[source.size()] == '/');
+             (name.size() == source.size() ? !is_removed : name[source.size()] == '/');
     });
     if (old_path == paths.end()) continue;
     std::string new_path = target + old_path->substr(source.size());
@@ -117,18 +117,29 @@ LaterPaths follow_path_changes(const std::string& path) {
     std::erase(paths, new_path);
     paths.insert(paths.begin(), std::move(new_path));
   }
-  return {std::move(paths)};
+  return {std::move(paths), is_removed};
 }
 
-// All removed directories are empty, and refuse new entries.
-long open_removed_directory(int flags) {
+// All removed directories are empty, and refuse new entries. They differ in where ".." leads.
+long open_removed_directory(std::string path, int flags) {
+  // An ancestor that is absent was removed too.
+  int level_count = 0;
+  do {
+    path.resize(std::min(path.rfind('/'), path.size()));
+    ++level_count;
+  } while (!path.empty() && call_kernel(SYS_access, path.c_str(), F_OK) == -ENOENT);
   uint64_t suffix = 0;
   call_kernel(SYS_getrandom, &suffix, sizeof suffix, 0);
-  const FixedMessage path("/tmp/tidemark-removed-{:016x}", suffix);
-  if (const long result = call_kernel(SYS_mkdir, path.get_text(), 0700); result < 0) return result;
-  const long descriptor = call_kernel(SYS_open, path.get_text(), flags);
-  call_kernel(SYS_rmdir, path.get_text());
-  return descriptor;
+  long result = 0;
+  for (int level = 0; level < level_count; ++level) {
+    path += fmt::format("/.tidemark-removed-{:016x}", suffix);
+    if (result == 0) result = call_kernel(SYS_mkdir, path.c_str(), 0700);
+  }
+  if (result == 0) result = call_kernel(SYS_open, path.c_str(), flags);
+  for (int level = 0; level < level_count; ++level, path.resize(path.rfind('/'))) {
+    call_kernel(SYS_rmdir, path.c_str());
+  }
+  return result;
 }
 
 int64_t read_birth_time_ns(int descriptor) {
@@ -187,11 +198,7 @@ bool is_same_file(const FileLocation& expected, const FileLocation& present) {
 }
 
 std::string read_descriptor_path(int descriptor) {
-  std::array<char, PATH_MAX> buffer;
-  const long size =
-      call_kernel(SYS_readlink, FixedMessage("/proc/self/fd/{}", descriptor).get_text(),
-                  buffer.data(), buffer.size());
-  std::string path(buffer.data(), std::max(size, 0L));
+  std::string path = read_long_path(descriptor);
   if (!path.starts_with("/proc/")) return path;
   const std::string own_directory = fmt::format("/proc/{}/", get_real_process_id());
   if (path.starts_with(own_directory)) path.replace(0, own_directory.size(), "/proc/self/");
@@ -214,6 +221,7 @@ FileLocation locate_file(int descriptor) {
   location.device = program_identity.device;
   location.program_inode = program_identity.inode;
   location.size = status.st_size;
+  location.permissions = status.st_mode & ALLPERMS;
   location.is_on_read_only_mount = (file_system.f_flags & ST_RDONLY) != 0;
   if (has_inode_numbers_per_mount(descriptor, file_system.f_type, status.st_ino)) {
     location.mount_id = get_host_id() + 2 * status.st_dev;
@@ -246,7 +254,7 @@ void prepare_file_search(std::vector<PathChange> changes) {
 }
 
 long open_located_file(const FileLocation& location, const char* program_path, int flags,
-                       std::string& failure) {
+                       std::string& failure, bool is_needed) {
   const std::string name = program_path[0] != '\0' ? program_path : location.path;
   // By default, Fortran opens its inputs with O_RDWR.
   const bool is_input = location.is_unchanged_input &&
@@ -258,7 +266,11 @@ long open_located_file(const FileLocation& location, const char* program_path, i
   }
   auto [paths, is_removed_directory] = follow_path_changes(location.path);
   if (location.directory.is_removed || (location.inode == 0 && is_removed_directory)) {
-    if (const long descriptor = open_removed_directory(flags); descriptor >= 0) return descriptor;
+    const long descriptor = is_needed ? open_removed_directory(paths.front(), flags) : -ENOENT;
+    if (descriptor >= 0) return descriptor;
+    failure = fmt::format("the removed directory {} cannot be restored on this host: {}", name,
+                          std::strerror(static_cast<int>(-descriptor)));
+    return -1;
   }
   // Such a path may be a link that depends on the process or the host, as /dev/stdout does.
   if (program_path[0] == '/') {
@@ -270,7 +282,7 @@ long open_located_file(const FileLocation& location, const char* program_path, i
   long result = -ENOENT;
   for (const std::string& path : paths) {
     // Unlike an open for writing, this has no effect on a file of another process.
-    const long handle = call_kernel(SYS_open, path.c_str(), O_PATH | (flags & O_NOFOLLOW));
+    const long handle = open_long_path(path, flags & O_NOFOLLOW);
     if (handle < 0) {
       if (result == -ENOENT) result = handle;
       continue;

@@ -12,7 +12,7 @@ namespace tidemark {
 
 // Where an open file was, and what distinguishes it from a later file at that path.
 struct FileLocation {
-  // Absolute, and without symbolic links.
+  // Absolute, and without symbolic links. It can be empty; see read_long_path().
   std::string path;
   // Of the host's boot. It is zero unless the file is on a host-local file system.
   uint64_t host_id = 0;
@@ -24,6 +24,7 @@ struct FileLocation {
   // Zero if the file system does not report it. Inode numbers are reused.
   int64_t birth_time_ns = 0;
   int64_t size = 0;
+  uint32_t permissions = 0;
   // Other hosts have a copy of the file, with another inode number.
   bool is_on_read_only_mount = false;
   // Zero unless each mount of the file system may number the inodes itself.
@@ -34,7 +35,7 @@ struct FileLocation {
   bool is_unchanged_input = false;
   DirectoryIdentity directory;
 
-  TIDEMARK_FIELDS(path, host_id, inode, device, program_inode, birth_time_ns, size,
+  TIDEMARK_FIELDS(path, host_id, inode, device, program_inode, birth_time_ns, size, permissions,
                   is_on_read_only_mount, mount_id, modification_time_ns, is_open_for_writing,
                   is_unchanged_input, directory)
 };
@@ -59,9 +60,9 @@ void prepare_file_search(std::vector<PathChange> changes);
 
 // Opens the file without creating or truncating it. Returns the descriptor, or else -1 and sets
 // `failure`. The file may also be at `program_path`, if that is absolute, or where the remaining
-// records move it.
+// records move it. A removed directory is restored only if `is_needed`.
 long open_located_file(const FileLocation& location, const char* program_path, int flags,
-                       std::string& failure);
+                       std::string& failure, bool is_needed = true);
 // Opens the file of `descriptor` with a new open file description, also if its owner lacks the
 // permission. Returns the descriptor or a negated error number.
 long open_new_description(long descriptor, int flags);

@@ -11,12 +11,14 @@
 #include "restart/calls/file_locks.h"
 #include "restart/calls/high_descriptors.h"
 #include "restart/calls/hints.h"
+#include "restart/calls/local_outputs.h"
 #include "restart/calls/output_locks.h"
 #include "restart/calls/path_changes.h"
 #include "restart/calls/saved_descriptors.h"
 #include "restart/calls/translated_calls.h"
 #include "restart/calls/wrapper_descriptors.h"
 #include "restart/calls/write_run.h"
+#include "restart/calls/write_samples.h"
 
 namespace tidemark {
 namespace {
@@ -120,6 +122,13 @@ void track_write(const Call& call, CallRecord& record, const DescriptorStatus& d
   }
 }
 
+Bytes encode_location(const FileLocation& location) {
+  if (location.path.empty()) {
+    note_unreplayable_operation(FixedMessage("the program opened a file whose path is too long"));
+  }
+  return encode_value(location);
+}
+
 // For a successful call. Returns the attachment of its record, if any.
 Bytes track_effect(const Call& call, CallRecord& record, const DescriptorStatus& descriptor) {
   const int result = static_cast<int>(record.result);
@@ -132,7 +141,7 @@ Bytes track_effect(const Call& call, CallRecord& record, const DescriptorStatus&
     case Effect::open: {
       track_descriptor(result);
       note_opened_file(call, record);
-      if (call.number == SYS_openat) return encode_value(locate_file(result));
+      if (call.number == SYS_openat) return encode_location(locate_file(result));
       break;
     }
     case Effect::duplicate:
@@ -151,7 +160,7 @@ Bytes track_effect(const Call& call, CallRecord& record, const DescriptorStatus&
       break;
     case Effect::set_attribute:
       record.changes_directory = call.number == SYS_chdir || call.number == SYS_fchdir;
-      if (record.changes_directory) return encode_value(locate_working_directory());
+      if (record.changes_directory) return encode_location(locate_working_directory());
       break;
     default:
       break;
@@ -232,6 +241,7 @@ long finish_record(const Call& call, CallRecord& record, const DescriptorStatus&
     append_record_with_attachment(record, attachment);
   }
   update_write_run(record, is_repetition);
+  update_write_sample(call, record);
   count_stream_bytes(descriptor.stream, result);
   if (record.has_output_lock) {
     sync_last_write();
@@ -266,6 +276,7 @@ void count_stream_bytes(int stream, long result) {
 long record_call(const Call& call) {
   check_outputs_restored();
   DescriptorStatus descriptor = inspect_descriptor(call);
+  track_local_outputs(call);
   CallRecord record = begin_record(call, descriptor);
   record.has_lock_state = affects_file_locks(call);
   record.finishes_output = finishes_output(call);

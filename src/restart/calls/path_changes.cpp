@@ -38,6 +38,10 @@ struct RelativePath {
   const char* path = nullptr;
 };
 
+bool is_rename_call(const Call& call) {
+  return call.number == SYS_rename || call.number == SYS_renameat || call.number == SYS_renameat2;
+}
+
 // `index` is 0 for the source of a rename or link, and 1 for the target.
 RelativePath get_path_argument(const Call& call, size_t index) {
   if (call.number == SYS_rename || call.number == SYS_link) {
@@ -190,6 +194,10 @@ std::string resolve_call_path(const Call& call) {
   return resolve_path({call.get_directory(), call.get_path()});
 }
 
+std::string resolve_rename_target(const Call& call) {
+  return is_rename_call(call) ? resolve_path(get_path_argument(call, 1)) : "";
+}
+
 int find_rebuilt_descriptor(const Call& call) {
   const std::string_view path = call.get_path();
   if (!path.starts_with("/proc/") && !path.starts_with("/dev/")) return -1;
@@ -209,8 +217,7 @@ void note_opened_file(const Call& call, const CallRecord& record) {
 
 Bytes describe_path_call(const Call& call) {
   const bool is_link = call.number == SYS_link || call.number == SYS_linkat;
-  const bool is_rename =
-      call.number == SYS_rename || call.number == SYS_renameat || call.number == SYS_renameat2;
+  const bool is_rename = is_rename_call(call);
   PathAttachment attachment;
   if (is_link || is_rename) {
     attachment.source = resolve_path(get_path_argument(call, 0));

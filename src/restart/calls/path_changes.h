@@ -15,6 +15,8 @@ namespace tidemark {
 std::string resolve_directory(int directory, const char* path);
 // Likewise for Call::get_path(), whose last component need not exist and is not followed.
 std::string resolve_call_path(const Call& call);
+// Likewise for the target of a rename. It is empty for another call.
+std::string resolve_rename_target(const Call& call);
 
 // A descriptor whose rebuilt file the call's path leads to, as /proc/self/fd/N does, or -1.
 int find_rebuilt_descriptor(const Call& call);

@@ -33,6 +33,12 @@ unsigned long count_seccomp_filters() {
   inherited_filter_count = count_seccomp_filters();
 }
 
+// The library's descriptors would count as the program's.
+FixedMessage describe_descriptor_limit(const rlimit& limit) {
+  return FixedMessage("the program has set RLIMIT_NOFILE to {}, below {}", limit.rlim_cur,
+                      kMinDescriptorLimit);
+}
+
 std::vector<LockedRange> list_locked_ranges() {
   std::vector<LockedRange> ranges;
   // Reading smaps walks all page tables.
@@ -58,9 +64,19 @@ void detect_own_seccomp_filters() {
 
 void note_own_seccomp_filter() { has_own_seccomp_filter = true; }
 
+void note_limit_change(int resource, const rlimit& limit) {
+  note_unreproducible_event(FixedMessage("the program set a limit"));
+  if (resource == RLIMIT_NOFILE && limit.rlim_cur < kMinDescriptorLimit) {
+    note_unreplayable_operation(describe_descriptor_limit(limit));
+  }
+}
+
 std::optional<std::string> save_process_attributes() {
   // Reading a filter back needs CAP_SYS_ADMIN.
   if (has_own_seccomp_filter) return "the program has installed a seccomp filter";
+  rlimit limit{};
+  call_kernel(SYS_getrlimit, RLIMIT_NOFILE, &limit);
+  if (limit.rlim_cur < kMinDescriptorLimit) return describe_descriptor_limit(limit).get_text();
   is_group_leader = call_kernel(SYS_getpgid, 0) == get_real_process_id();
   is_session_leader = call_kernel(SYS_getsid, 0) == get_real_process_id();
   delete std::exchange(locked_ranges, new auto(list_locked_ranges()));

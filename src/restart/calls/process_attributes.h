@@ -2,6 +2,8 @@
 // memory locks. The image has the others.
 #pragma once
 
+#include <sys/resource.h>
+
 #include <optional>
 #include <string>
 
@@ -11,6 +13,8 @@ namespace tidemark {
 void detect_own_seccomp_filters();
 // Follows a successful call that has installed one. Thread-safe.
 void note_own_seccomp_filter();
+// Precedes setrlimit(). Thread-safe.
+void note_limit_change(int resource, const rlimit& limit);
 
 // Call while the other threads are suspended. Returns why an attribute cannot be restored.
 std::optional<std::string> save_process_attributes();

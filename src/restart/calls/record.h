@@ -39,6 +39,8 @@ constexpr uint16_t kInputFileNumber = 0xfff2;
 constexpr uint16_t kFileContentsNumber = 0xfff3;
 // The bytes of the write that follows; see termination_outputs.h.
 constexpr uint16_t kTerminationOutputNumber = 0xfff7;
+// The data is a path, and the checksum the host on whose own disk the rank has written that file.
+constexpr uint16_t kLocalOutputNumber = 0xfff6;
 // An effect of the library follows.
 constexpr uint16_t kEffectNumber = 0xfff8;
 

@@ -172,6 +172,15 @@ std::vector<const CallRecord*> CallRecordReader::list_path_records() const {
   return records;
 }
 
+std::vector<const CallRecord*> CallRecordReader::list_hints(int number) const {
+  std::vector<const CallRecord*> records;
+  for (size_t position = 0; position < end_; position += get_record(position).get_total_size()) {
+    const CallRecord& record = get_record(position);
+    if (record.kind == CallRecordKind::hint && record.number == number) records.push_back(&record);
+  }
+  return records;
+}
+
 std::vector<const CallRecord*> CallRecordReader::list_preceding_records(const CallRecord& record,
                                                                         size_t size) const {
   const size_t end = reinterpret_cast<const std::byte*>(&record) - records_;

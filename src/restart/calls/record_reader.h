@@ -58,6 +58,7 @@ class CallRecordReader {
   bool changes_directory() const { return last_directory_record_ != nullptr; }
   // The records with the effects create_path and remove_path that have not failed.
   std::vector<const CallRecord*> list_path_records() const;
+  std::vector<const CallRecord*> list_hints(int number) const;
 
  private:
   CallRecord& get_record(size_t position) const {

@@ -15,6 +15,7 @@
 #include "restart/calls/reserved_descriptors.h"
 #include "restart/calls/saved_descriptors.h"
 #include "restart/calls/write_run.h"
+#include "restart/calls/write_samples.h"
 
 namespace tidemark {
 namespace {
@@ -67,6 +68,17 @@ void truncate_rebuilt_file(const Call& call, long size) {
   check_repetition(
       call,
       call_kernel(SYS_truncate, FixedMessage("/proc/self/fd/{}", descriptor).get_text(), size));
+}
+
+// linkat() may publish the file. A file system that refuses an attribute leaves it unchanged.
+void repeat_rebuilt_file_attribute(const Call& call) {
+  if (call.treatment != Treatment::output) return;
+  if (call.number == SYS_chmod || call.number == SYS_fchmodat) {
+    call_kernel(SYS_fchmod, find_rebuilt_descriptor(call), call.arguments[call.path_index + 1]);
+  } else if (*call.get_path() == '\0' && is_application_descriptor(call.get_descriptor()) &&
+             get_descriptor_state(call.get_descriptor()).is_rebuilt) {
+    call.execute_call();
+  }
 }
 
 void repeat_open(const Call& call, const CallRecord& record) {
@@ -159,6 +171,7 @@ void repeat_effect(const Call& call, const CallRecord& record) {
       return;
     default:
       if (call.number == SYS_truncate) truncate_rebuilt_file(call, call.arguments[1]);
+      repeat_rebuilt_file_attribute(call);
   }
 }
 
@@ -251,7 +264,8 @@ const CallRecord& expect_record(CallRecordKind kind, int number, uint64_t checks
 long replay_call(const Call& call) {
   // A strict detached replay skips no other hint.
   while (!log_state.reader.is_at_end() &&
-         log_state.reader.peek_record()->number == kFileContentsNumber) {
+         (log_state.reader.peek_record()->number == kFileContentsNumber ||
+          log_state.reader.peek_record()->number == kLocalOutputNumber)) {
     log_state.reader.consume_record();
   }
   const CallRecord& record =
@@ -261,6 +275,8 @@ long replay_call(const Call& call) {
   if (record.kind == CallRecordKind::intent) {
     if (log_state.is_detached) fail_replay(FixedMessage("the log has no result of {}", call.name));
     check_descriptor_restored(call.get_descriptor());
+    update_write_sample(call, record);
+    check_write_samples();
     const long result = repeat_intent(call, record);
     restore_deferred_file_locks();
     return result;
@@ -280,6 +296,7 @@ long replay_call(const Call& call) {
     }
   }
   update_write_run(record, /*is_repetition=*/true);
+  update_write_sample(call, record);
   count_stream_bytes(record.stream, record.result);
   log_state.reader.consume_record();
   return record.result;

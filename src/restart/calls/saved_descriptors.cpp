@@ -13,6 +13,7 @@
 #include "restart/calls/path_changes.h"
 #include "restart/calls/predecessors.h"
 #include "restart/calls/wrapper_descriptors.h"
+#include "restart/calls/write_samples.h"
 #include "restart/calls/written_paths.h"
 #include "restart/system/proc_files.h"
 
@@ -265,6 +266,7 @@ std::optional<std::string> save_descriptors() {
   if (checkpoint_descriptors == nullptr) checkpoint_descriptors = new std::vector<SavedDescriptor>;
   *checkpoint_descriptors = describe_descriptors(list_application_descriptors());
   delete std::exchange(checkpoint_directory, new FileLocation(locate_working_directory()));
+  if (checkpoint_directory->path.empty()) return "the path of its working directory is too long";
   read_file_locks(-1);
   int64_t contents_size = 0;
   for (SavedDescriptor& saved : *checkpoint_descriptors) {
@@ -277,8 +279,12 @@ std::optional<std::string> save_descriptors() {
       // A placeholder will keep the number occupied.
       saved.location.path.clear();
     }
+    if (kind == DescriptorKind::file && saved.location.path.empty()) {
+      return fmt::format("the path of descriptor {} is too long", saved.descriptor);
+    }
     if (kind == DescriptorKind::file) track_descriptor(saved.descriptor);
     if (!S_ISREG(status.st_mode)) continue;
+    drop_outdated_sample(saved.descriptor, saved.location);
     if (auto reason = save_file(saved, status, contents_size)) return reason;
   }
   measure_output_sizes(*checkpoint_descriptors);
@@ -346,13 +352,14 @@ void reopen_file(const FileLocation& location, const char* program_path, int fla
   const bool is_reduced = !is_needed && is_writable(flags);
   std::string failure = fmt::format("the open file {} cannot be opened again", location.path);
   // Opening a pipe or a device could block, or have an effect.
-  const long opened =
-      is_reduced && location.inode == 0
-          ? -1
-          : open_located_file(location, program_path, is_reduced ? O_RDONLY : flags, failure);
+  const long opened = is_reduced && location.inode == 0
+                          ? -1
+                          : open_located_file(location, program_path, is_reduced ? O_RDONLY : flags,
+                                              failure, is_needed);
   if (opened >= 0) {
     move_descriptor(opened, descriptor, flags);
     track_descriptor(descriptor).is_host_copy = !is_reduced && is_on_other_host(location);
+    if (is_needed) request_sample_check(descriptor, location);
     return;
   }
   // Other threads may write to /dev/null without a record.
@@ -371,6 +378,8 @@ void recreate_unlinked_file(const FileLocation& location, int flags, int descrip
   // The directory may belong to the failed host, and NFS has no O_TMPFILE.
   if (opened < 0) opened = call_kernel(SYS_memfd_create, "unlinked", 0);
   adopt_rebuilt_file(location, opened, descriptor);
+  // linkat() may publish the file.
+  call_kernel(SYS_fchmod, descriptor, location.permissions);
   call_kernel(SYS_fcntl, descriptor, F_SETFL, flags & O_APPEND);
   call_kernel(SYS_fcntl, descriptor, F_SETFD, (flags & O_CLOEXEC) != 0 ? FD_CLOEXEC : 0);
 }
@@ -407,6 +416,7 @@ void check_descriptor_restored(int descriptor) {
 void check_outputs_restored() {
   reserve_assigned_identities();
   check_output_sizes();
+  check_write_samples();
   if (!std::exchange(has_missing_output, false)) return;
   for (const int descriptor : list_application_descriptors()) {
     if (get_descriptor_state(descriptor).is_missing_output) check_descriptor_restored(descriptor);

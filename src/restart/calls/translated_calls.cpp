@@ -1,13 +1,10 @@
 #include "restart/calls/translated_calls.h"
 
-#include <linux/futex.h>
 #include <linux/seccomp.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/timerfd.h>
 
-#include <algorithm>
-#include <climits>
 #include <csignal>
 
 #include "restart/calls/clocks.h"
@@ -153,42 +150,6 @@ long execute_translated_call(long number, SystemCallArguments arguments) {
       break;
   }
   return invoke_system_call(number, arguments);
-}
-
-bool is_priority_inheritance_operation(long operation) {
-  return std::ranges::count(kPriorityInheritanceOperations,
-                            static_cast<int>(operation) & ~FUTEX_CLOCK_REALTIME) != 0;
-}
-
-long emulate_priority_inheritance(const SystemCallArguments& arguments, int thread_id) {
-  auto& word = *reinterpret_cast<std::atomic<uint32_t>*>(arguments[0]);
-  const int command = static_cast<int>(arguments[1]) & FUTEX_CMD_MASK;
-  const bool is_owner = std::cmp_equal(word & FUTEX_TID_MASK, thread_id);
-  if (command == FUTEX_UNLOCK_PI) {
-    if (!is_owner) return -EPERM;
-    word = 0;
-    call_kernel(SYS_futex, &word, FUTEX_WAKE_PRIVATE, INT_MAX);
-    return 0;
-  }
-  if (is_owner) return -EDEADLK;
-  const bool is_real_time = command == FUTEX_LOCK_PI || (arguments[1] & FUTEX_CLOCK_REALTIME) != 0;
-  const auto* deadline = reinterpret_cast<const timespec*>(arguments[3]);
-  while (true) {
-    uint32_t value = 0;
-    if (word.compare_exchange_strong(value, thread_id)) return 0;
-    if (command == FUTEX_TRYLOCK_PI) return -EAGAIN;
-    // With this bit, the owner's unlock makes a system call.
-    if (!word.compare_exchange_strong(value, value | FUTEX_WAITERS)) continue;
-    const timespec kernel_deadline =
-        deadline != nullptr
-            ? to_kernel_time(is_real_time ? CLOCK_REALTIME : CLOCK_MONOTONIC, *deadline)
-            : timespec{};
-    const long result = call_kernel(
-        SYS_futex, &word, FUTEX_WAIT_BITSET_PRIVATE | (is_real_time ? FUTEX_CLOCK_REALTIME : 0),
-        value | FUTEX_WAITERS, deadline != nullptr ? &kernel_deadline : nullptr, nullptr,
-        FUTEX_BITSET_MATCH_ANY);
-    if (result == -ETIMEDOUT || result == -EINVAL) return result;
-  }
 }
 
 }  // namespace tidemark

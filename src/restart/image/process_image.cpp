@@ -22,8 +22,6 @@
 namespace tidemark {
 namespace {
 
-constexpr rlim_t kMinDescriptorLimit = 1024;
-
 // The signal handler's arguments and results. They are part of the image.
 struct ImageState {
   // Of the first machine, whose features the program has selected.
@@ -89,7 +87,7 @@ std::optional<std::string> prepare_images() {
   }
   rlimit limit{};
   ::getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = std::max(limit.rlim_cur, kMinDescriptorLimit);
+  limit.rlim_cur = std::max<rlim_t>(limit.rlim_cur, kMinDescriptorLimit);
   if (::setrlimit(RLIMIT_NOFILE, &limit) != 0) {
     return fmt::format("ulimit -Hn is {}, below {}", limit.rlim_max, kMinDescriptorLimit);
   }

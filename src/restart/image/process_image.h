@@ -23,6 +23,9 @@
 
 namespace tidemark {
 
+// Of RLIMIT_NOFILE.
+constexpr uint64_t kMinDescriptorLimit = 1024;
+
 // Must remain unblocked in the program's threads, except for short times.
 constexpr int kSuspendSignal = 63;
 

@@ -6,5 +6,7 @@ source "$support_directory/scenarios.sh"
 compile_program cc -w -O1 -D_GNU_SOURCE "$source_directory/program.c" -o program
 
 run_scenario 644 program link
+run_scenario 664 program fchmod
+run_scenario 640 program chmod
 
 finish_scenarios "the output has mode 0600"

@@ -125,6 +125,25 @@ void read_input_file() {
 
 void read_provided_input() { copy_input_file("../input.txt"); }
 
+// The test provides path.txt, which names the file that it reads last.
+void reopen_scratch_files() {
+  take_checkpoint();
+  std::ofstream("rewritten.txt") << "old";
+  std::ofstream("scratch.tmp") << "own";
+  REQUIRE(::rename("scratch.tmp", "scratch.txt") == 0);
+  commit_interval();
+  take_checkpoint();
+  std::ofstream("late.txt") << "own";
+  commit_interval();
+  // The first process ends here.
+  if (::access("../path.txt", F_OK) != 0) return;
+  std::ofstream("rewritten.txt") << "new";
+  REQUIRE(std::ifstream("rewritten.txt").get() == 'n');
+  std::string path;
+  std::ifstream("../path.txt") >> path;
+  REQUIRE(std::ifstream(path).get() == 'o');
+}
+
 // Like Fortran's OPEN without ACTION. The test provides the file.
 void update_writable_input() {
   const int input = ::open("../input.txt", O_RDWR);
@@ -452,6 +471,7 @@ Scenarios get_file_scenarios() {
           {"use_scratch_file", use_scratch_file},
           {"read_input_file", read_input_file},
           {"read_provided_input", read_provided_input},
+          {"reopen_scratch_files", reopen_scratch_files},
           {"update_writable_input", update_writable_input},
           {"append_to_shared_file", append_to_shared_file},
           {"grow_one_file", grow_one_file},

@@ -1,7 +1,8 @@
 // Usage: moved_rank OBSTACLE. Once the file "begin" exists, rank 1 has that obstacle to a move:
 //   timestamp: each step stores and prints a value that no replay reproduces.
-//   directory: the path of its working directory exceeds PATH_MAX.
+//   directory: its working directory is that of an exited thread in /proc.
 #include <filesystem>
+#include <thread>
 
 #include "step_loop.h"
 
@@ -12,10 +13,8 @@ int main(int /*argument_count*/, char** arguments) try {
   const std::span<uint64_t> values = map_array<uint64_t>("values", 1);
   test::run_steps([&](long /*step*/) {
     if (tdm_get_rank() != 1 || ::access("begin", F_OK) != 0) return;
-    for (int depth = 0; obstacle == "directory" && depth < 17; ++depth) {
-      const std::string name(255, 'd');
-      std::filesystem::create_directory(name);
-      std::filesystem::current_path(name);
+    if (obstacle == "directory") {
+      std::thread([] { std::filesystem::current_path("/proc/thread-self"); }).join();
     }
 #ifdef __x86_64__
     if (obstacle == "timestamp") values[0] = __builtin_ia32_rdtsc();

@@ -1,0 +1,18 @@
+# A moved rank wrote into the file that had replaced its output
+
+**Finding.** From reading, as the cost of [accepting each mount's own inode numbers](bug-inode-numbers-per-mount.md), by a model.
+
+**Symptom.** On FUSE without `use_ino`, a restarted rank overwrote a part of an unrelated file, with status 0.
+
+**Cause.** On another mount, only the path identified an output.
+
+**Fix.** The rank keeps the offset and the first 64 bytes of each descriptor's last write. On another such mount, the file must have
+them before the first live call. Otherwise the rank is lost, with the path in the message.
+
+**Rejected.** Equal sizes and modification times would lose every rank that shares its output with others.
+
+**Cost.** One read per such file and checkpoint. If another descriptor or rank has overwritten those bytes since, the rank is lost too.
+
+**Still open.** A file without a write, and a replacement that has the same bytes there.
+
+**Test.** `replaced_output_on_fuse`.
