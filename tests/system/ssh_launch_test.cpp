@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <csignal>
+#include <thread>
 
 #include "system/expectations.h"
 
@@ -157,6 +158,17 @@ class RunningSshJob : public SshLaunch {
     return text;
   }
 
+  // The outage ends `delay` after the launcher's death.
+  void kill_launcher_during_outage(std::chrono::milliseconds delay) {
+    const std::vector<pid_t> clients = find_ssh_clients(*job);
+    for (pid_t client : clients) ::kill(client, SIGSTOP);
+    wait_until([&] { return count_occurrences(read_logs(), "the launcher is silent") == 3; },
+               "the agents' detection of the silence");
+    job->send_signal(SIGKILL);
+    std::this_thread::sleep_for(delay);
+    for (pid_t client : clients) ::kill(client, SIGCONT);
+  }
+
   std::unique_ptr<Job> job;
 };
 
@@ -173,12 +185,12 @@ TEST_F(RunningSshJob, KilledLauncherLeavesNothing) {
 }
 
 TEST_F(RunningSshJob, LauncherKilledDirectlyAfterAnOutageLeavesNothing) {
-  const std::vector<pid_t> clients = find_ssh_clients(*job);
-  for (pid_t client : clients) ::kill(client, SIGSTOP);
-  wait_until([&] { return count_occurrences(read_logs(), "the launcher is silent") == 3; },
-             "the agents' detection of the silence");
-  job->send_signal(SIGKILL);
-  for (pid_t client : clients) ::kill(client, SIGCONT);
+  kill_launcher_during_outage({});
+  expect_no_remote_leftovers(*job);
+}
+
+TEST_F(RunningSshJob, LauncherKilledDirectlyBeforeTheEndOfAnOutageLeavesNothing) {
+  kill_launcher_during_outage(std::chrono::milliseconds(300));
   expect_no_remote_leftovers(*job);
 }
 

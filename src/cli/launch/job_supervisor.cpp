@@ -97,7 +97,8 @@ class JobSupervisor {
     if (!job_.nodes) return;
     job_.nodes->check_processes();
     if (!apply_back_pressure()) output_.flush_due_text();
-    if (is_detaching_) return;
+    // The end of the job would kill unreachable ssh clients before they have the command to abort.
+    if (is_detaching_ || has_launcher_died_) return;
     if (Clock::now() >= stop_time_ && !std::exchange(is_stopping_, true)) {
       send_command(create_signal_command(ControlKind::signal_node, SIGINT));
     }
@@ -154,6 +155,7 @@ class JobSupervisor {
   void read_launcher_signals(std::string_view signal_numbers) {
     if (is_detaching_) return;
     if (signal_numbers.empty()) {
+      has_launcher_died_ = true;
       outcome_.record_signal(SIGKILL);
       abort_time_ = std::min(abort_time_, get_deferred_time());
     }
@@ -212,6 +214,7 @@ class JobSupervisor {
   bool is_suspended_ = false;
   bool is_stopping_ = false;
   bool is_detaching_ = false;
+  bool has_launcher_died_ = false;
   bool has_job_ended_ = false;
   StartedJob job_;
   std::unique_ptr<InputReader> input_;
