@@ -13,8 +13,8 @@ using nlohmann::json;
 // More than one, so that a job with a paused node still answers.
 constexpr size_t kPollingNodeCount = 3;
 constexpr auto kQueryTimeout = 2s;
-// A node without a configuration may have been evicted or restarted, and knows less than the
-// members. It answers only requests that no member has accepted within this time.
+// A node without a configuration or with an outage may have been evicted or restarted, and knows
+// less than the members. It answers only requests that no member has accepted within this time.
 constexpr auto kNonMemberDelay = 1s;
 constexpr auto kProgressSampleInterval = 1s;
 constexpr auto kProgressWindow = 60s;
@@ -54,12 +54,12 @@ bool StatusService::is_polling() const {
   return self_ <= members[std::min(members.size(), kPollingNodeCount) - 1].node;
 }
 
-void StatusService::handle_tick(Clock::time_point now, uint64_t barrier_count) {
+void StatusService::handle_tick(Clock::time_point now, uint64_t barrier_count, bool has_outage) {
   sample_progress(now, barrier_count);
   if (query_ && now > query_->deadline) finish_query();
   if (configuration_) watch_waits(now);
   if (!is_polling()) return;
-  const Clock::duration min_age = configuration_ ? 0s : kNonMemberDelay;
+  const Clock::duration min_age = configuration_ && !has_outage ? 0s : kNonMemberDelay;
   for (const RequestInbox::Message& request : inbox_.poll_requests(min_age))
     handle_request(request);
 }

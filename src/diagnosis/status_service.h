@@ -31,8 +31,8 @@ class StatusService {
                 const Profiler& profiler, Transport& transport, Handlers handlers);
 
   void set_configuration(std::shared_ptr<const Configuration> configuration);
-  // Called about ten times per second.
-  void handle_tick(Clock::time_point now, uint64_t barrier_count);
+  // Called about ten times per second. With `has_outage`, other nodes get requests first.
+  void handle_tick(Clock::time_point now, uint64_t barrier_count, bool has_outage);
 
  private:
   struct Query {

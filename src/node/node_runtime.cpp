@@ -325,7 +325,7 @@ void NodeRuntime::schedule_tick() {
     replays_.handle_tick(kTickInterval);
     membership_.report_protection(!protocol_.has_unprotected_rank());
     membership_.report_load_cost(memory_.get_load_cost());
-    status_.handle_tick(Clock::now(), barrier_count_);
+    status_.handle_tick(Clock::now(), barrier_count_, membership_.get_outage_reason().has_value());
     schedule_tick();
   });
 }

@@ -112,11 +112,22 @@ json get_only_status(const std::map<fs::path, json>& statuses) {
   throw std::runtime_error("the job ended or stopped answering before the snapshot was complete");
 }
 
+// Such a status may come from a node that is cut off and has been evicted.
+bool is_from_minority(const json& status) {
+  const auto count_nodes = [&](const char* state) {
+    return std::ranges::count_if(status.at("nodes"),
+                                 [&](const json& node) { return node.at("state") == state; });
+  };
+  return status.contains("epoch") && count_nodes("silent") >= count_nodes("member");
+}
+
 json send_snapshot_request(const std::vector<fs::path>& directories,
                            const RequestOptions& options) {
-  json status = get_only_status(query_jobs(directories, options, {{"snapshot", true}}));
-  if (status.contains("error")) throw std::runtime_error(status["error"].get<std::string>());
-  return status;
+  for (;;) {
+    json status = get_only_status(query_jobs(directories, options, {{"snapshot", true}}));
+    if (status.contains("error")) throw std::runtime_error(status["error"].get<std::string>());
+    if (!is_from_minority(status)) return status;
+  }
 }
 
 }  // namespace
@@ -143,7 +154,9 @@ int request_snapshot(const RequestOptions& options) {
                     directories.size()));
   }
   // The reply to the request may already count the barrier of its snapshot.
-  const json first_status = get_only_status(first_statuses);
+  json first_status = get_only_status(first_statuses);
+  while (is_from_minority(first_status))
+    first_status = get_only_status(query_jobs(directories, options));
   if (!first_status.contains("epoch")) throw std::runtime_error("the job has not formed yet");
   const json& first_barrier_count = first_status.at("barrier_count");
   json status = send_snapshot_request(directories, options);
