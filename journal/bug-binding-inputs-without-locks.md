@@ -7,5 +7,8 @@ Found by the tester of the core, a model.
 - **Cause.** A replay repeats its log up to the last read of standard input or the last intent. Only the entry that followed those
   records, a commit or an output, reserved the rank's locks.
 - **Fix.** The entry that carries such a record reserves the locks itself.
+- **A bug of that fix** (`lock_after_binding_input_deadlocks`, by a tester of the fixes, a model). It reserved the locks that were held when the
+  records were sent. A successor need not repeat an acquire that followed the record, so another rank could wait for that lock for ever.
+  The worker now names the locks that it has acquired after its last binding record, and those stay free.
 - **Cost.** The identifiers of the held locks in that entry.
 - **Test.** `stale_file_read_before_input_read`.

@@ -300,7 +300,7 @@ commits below. The table's verdicts hold, except for the first two rows here.
 
 | Change | Was the old test wrong? | Is the new one as strict? |
 |---|---|---|
-| 9d09908: `k05_identical_append` | No | **No.** It still runs at most 12 jobs, so the race without a `flock` gets 6 instead of 12 |
+| 9d09908: `k05_identical_append` | No | **No.** It ran at most 12 jobs, so the race without a `flock` got 6 instead of 12. It now runs 24 |
 | 62eca93: `AThreadThatAwaitsSigsysPreventsTheFilter` | No | Yes for that scenario, but it no longer reaches the refusal "thread N blocks SIGSYS", which remains in the code |
 | 11d6e1d: a grant that spans an epoch counts as the report of one failure | Yes; the next acquirer may be told of later ones | Weaker than 2cf712e, because failures of one epoch could be reported separately. bbd1969 restored that |
 | 2cf712e: no allowances for empty commits and repeated reports | Yes | Stricter. Only coverage counts of deleted code are gone |

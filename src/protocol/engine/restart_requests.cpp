@@ -5,7 +5,10 @@ namespace tidemark {
 
 void RequestHandler::handle_request(Rank rank, InputLogRequest& request) {
   InputEntry entry{std::move(request.bytes), request.streams};
-  if (request.is_binding) entry.reserved_locks = sessions_.get_session(rank).held_locks;
+  if (request.is_binding) {
+    entry.reserved_locks = sessions_.get_session(rank).held_locks;
+    for (const LockId lock : request.later_locks) entry.reserved_locks.erase(lock);
+  }
   checkpoints_.add_inputs(rank, std::move(entry));
   request_needed_checkpoint(rank);
 }

@@ -181,9 +181,11 @@ struct InputLogRequest {
   // The worker sets `input` to the number of bytes of its standard input that these records
   // contain. The node sets the other two offsets.
   StreamOffsets streams;
-  // A replay repeats these records even if no commit follows. They reserve the worker's locks.
+  // A replay repeats some of these records even if no commit follows. They reserve the worker's
+  // locks, except those that it has acquired after the last such record.
   bool is_binding = false;
-  TIDEMARK_FIELDS(bytes, streams, is_binding)
+  std::set<LockId> later_locks;
+  TIDEMARK_FIELDS(bytes, streams, is_binding, later_locks)
 };
 
 // Precedes an effect outside shared memory. Reply: Acknowledged, once the backups have all earlier

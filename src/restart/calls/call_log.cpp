@@ -94,6 +94,8 @@ std::vector<std::byte> take_records() {
   return records;
 }
 
+uint64_t get_binding_record_count() { return log_state.binding_record_count; }
+
 void mark_grant() {
   end_write_run();
   defer_write_replication();

@@ -98,6 +98,8 @@ std::vector<std::byte> take_records();
 void mark_commit();
 // Follows each grant of a lock or a barrier, on any thread.
 void mark_grant();
+// Counts the records for which is_binding() holds.
+uint64_t get_binding_record_count();
 // Names an operation since the last checkpoint that replay cannot repeat. Recording has then
 // stopped, and the next checkpoint restores protection. Thread-safe.
 std::optional<std::string> get_unreplayable_reason();

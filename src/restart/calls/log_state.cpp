@@ -78,6 +78,7 @@ FixedMessage describe_overflow() {
 }
 
 void append_record(const CallRecord& record, std::span<const iovec> segments) {
+  if (is_binding(record)) ++log_state.binding_record_count;
   if (is_log_active() && !log_state.writer.append_record(record, segments)) {
     note_unreplayable_operation(describe_overflow());
   }

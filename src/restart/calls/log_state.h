@@ -65,6 +65,7 @@ struct LogState {
   std::atomic<bool> is_commit_checkpoint_required = false;
   // Since the last commit.
   size_t hint_count = 0;
+  std::atomic<uint64_t> binding_record_count = 0;
   std::array<std::atomic<uint64_t>, 3> stream_offsets{};
 };
 

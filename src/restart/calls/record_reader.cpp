@@ -18,15 +18,6 @@ bool is_library_effect(const CallRecord& record) {
   return record.kind == CallRecordKind::hint && record.number == kEffectNumber;
 }
 
-// A record that the world outside depends on: an output, or input that the node does not repeat.
-bool is_binding(const CallRecord& record) {
-  if (record.kind == CallRecordKind::intent || record.kind == CallRecordKind::unreplayable)
-    return true;
-  if (record.kind == CallRecordKind::hint) return is_library_effect(record);
-  return record.finishes_output || record.extends_file ||
-         (record.effect == Effect::read && record.stream >= 0);
-}
-
 bool is_tracked(int64_t descriptor) {
   return descriptor >= 0 && descriptor < kFirstLibraryDescriptor;
 }
@@ -37,6 +28,14 @@ bool is_tracked(int64_t descriptor) {
 }
 
 }  // namespace
+
+bool is_binding(const CallRecord& record) {
+  if (record.kind == CallRecordKind::intent || record.kind == CallRecordKind::unreplayable)
+    return true;
+  if (record.kind == CallRecordKind::hint) return is_library_effect(record);
+  return record.finishes_output || record.extends_file ||
+         (record.effect == Effect::read && record.stream >= 0);
+}
 
 bool contains_binding_record(std::span<const std::byte> records) {
   for (CallRecord record; !records.empty(); records = records.subspan(record.get_total_size())) {

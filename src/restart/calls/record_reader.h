@@ -9,6 +9,8 @@
 
 namespace tidemark {
 
+// A record that the world outside depends on: an output, or input that the node does not repeat.
+bool is_binding(const CallRecord& record);
 // Whether a replay repeats some of `records` even after its last commit. They are a result of
 // take_records().
 bool contains_binding_record(std::span<const std::byte> records);

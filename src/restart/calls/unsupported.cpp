@@ -27,6 +27,7 @@ void end_signal_deferral() {}
 bool has_child_process() { return false; }
 void mark_commit() {}
 void mark_grant() {}
+uint64_t get_binding_record_count() { return 0; }
 std::optional<std::string> get_unreplayable_reason() { return kReason; }
 std::optional<std::string> find_unreproducible_event() { return kReason; }
 void check_other_threads(ThreadRule) {}

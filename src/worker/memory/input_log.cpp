@@ -30,7 +30,8 @@ void InputLog::stop_recording() {
   size_bytes_ = buffered_input_bytes_ = 0;
 }
 
-void InputLog::append_system_calls(const LoggedCalls& calls, bool is_binding) {
+void InputLog::append_system_calls(const LoggedCalls& calls, bool is_binding,
+                                   const std::set<LockId>& later_locks) {
   if (calls.records.empty() || !is_recording_) return;
   Bytes rest = calls.records;
   for (; rest.size() > kRequestSizeBytes;
@@ -42,6 +43,7 @@ void InputLog::append_system_calls(const LoggedCalls& calls, bool is_binding) {
       std::exchange(input_offset_, std::max(input_offset_, calls.input_offset));
   buffered_input_bytes_ += input_offset_ - previous_offset;
   is_buffer_binding_ |= is_binding;
+  if (is_binding) later_locks_ = later_locks;
   append_value(InputKind::system_calls, LoggedCalls{rest, calls.input_offset});
 }
 
@@ -60,7 +62,8 @@ void InputLog::flush_records() {
   // The channel copies the bytes before it returns.
   channel_.queue_request(InputLogRequest{Bytes(nullptr, buffer_),
                                          {.input = std::exchange(buffered_input_bytes_, 0)},
-                                         std::exchange(is_buffer_binding_, false)});
+                                         std::exchange(is_buffer_binding_, false),
+                                         std::exchange(later_locks_, {})});
   buffer_.clear();
   if (buffer_.capacity() > 8 * kRequestSizeBytes) buffer_.shrink_to_fit();
 }

@@ -124,8 +124,9 @@ class InputLog {
   void append_value(InputKind kind, const Value& value) {
     if (is_recording_) append_record(kind, {}, encode_value(value).get_view());
   }
-  // See InputLogRequest for `is_binding`.
-  void append_system_calls(const LoggedCalls& calls, bool is_binding);
+  // See InputLogRequest for `is_binding` and `later_locks`.
+  void append_system_calls(const LoggedCalls& calls, bool is_binding,
+                           const std::set<LockId>& later_locks);
   // Queues the buffered records. It precedes each request that needs them to be replicated.
   void flush_records();
   void free_buffer() { std::exchange(buffer_, {}); }
@@ -142,6 +143,7 @@ class InputLog {
   uint64_t input_offset_ = 0;
   uint64_t buffered_input_bytes_ = 0;
   bool is_buffer_binding_ = false;
+  std::set<LockId> later_locks_;
   uint64_t size_bytes_ = 0;
 };
 

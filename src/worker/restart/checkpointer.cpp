@@ -44,6 +44,12 @@ void Checkpointer::record_initialization(const InitializeRequest& request,
   if (reply.is_checkpoint_due) trigger_.record_request(/*is_urgent=*/true, Clock::now());
 }
 
+std::set<LockId>& Checkpointer::get_later_locks() {
+  const uint64_t count = get_binding_record_count();
+  if (std::exchange(binding_record_count_, count) != count) later_locks_.clear();
+  return later_locks_;
+}
+
 void Checkpointer::log_system_calls() {
   if (!takes_checkpoints_) return;
   const std::vector<std::byte> records = take_records();
@@ -53,7 +59,7 @@ void Checkpointer::log_system_calls() {
     return end_protection(*reason);
   }
   context_.log.append_system_calls({Bytes(nullptr, records), get_stream_offsets()[0]},
-                                   contains_binding_record(records));
+                                   contains_binding_record(records), get_later_locks());
   if (auto path = has_reported_local_file_ ? std::nullopt : find_host_local_file()) {
     has_reported_local_file_ = true;
     context_.channel.send_replay_report(HostLocalOutput{std::move(*path)});
@@ -128,6 +134,7 @@ void Checkpointer::prepare_commit(CommitRequest& request) {
 }
 
 void Checkpointer::record_commit(const Committed& reply) {
+  later_locks_.clear();
   has_acquired_since_commit_ = has_attempted_in_barrier_ = false;
   record_reply(reply);
   // No replay would read the page records of an interval that needs a commit checkpoint.

@@ -40,6 +40,7 @@ class Checkpointer {
   void record_commit(const Committed& reply);
   // Each reply can have the node's request for a checkpoint, which it does not repeat.
   void record_reply(const Committed& reply);
+  void record_acquire(LockId lock_id) { get_later_locks().insert(lock_id); }
   void record_grant(bool is_acquire, Granted& grant);
 
   // The synchronizing thread calls these four without the mutex.
@@ -71,6 +72,8 @@ class Checkpointer {
   SaveResult write_checkpoint(CheckpointKind kind, const RegionMap& regions, ReplayOrigin& origin);
   void exclude_view(const RegionMap& regions);
   void end_protection(const std::string& reason);
+  // See InputLogRequest::later_locks.
+  std::set<LockId>& get_later_locks();
 
   WorkerContext& context_;
   const WriteTracker& tracker_;
@@ -91,6 +94,9 @@ class Checkpointer {
   std::string event_before_checkpoint_;
   // This event precedes a commit checkpoint. The node expects it until a regular one.
   std::string repeated_event_;
+  // The acquires since the last commit, and since get_binding_record_count() has had this value.
+  std::set<LockId> later_locks_;
+  uint64_t binding_record_count_ = 0;
   bool has_reported_local_file_ = false;
   // An operation has ended the protection, and no checkpoint was attempted since.
   bool should_retry_at_commit_ = false;

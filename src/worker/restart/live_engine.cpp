@@ -142,6 +142,7 @@ Granted LiveEngine::acquire_lock(LockId lock_id, const SignalBlocker& signal_blo
   run_locked([&](WorkerLock& lock) {
     tracking_time_ += measure_time([&] { stager_.flush_pages(lock); });
     fetcher_.expect_grant();
+    checkpointer_.record_acquire(lock_id);
     send_request(AcquireRequest{lock_id, deadline != kNoDeadline});
   });
   const Deadline final_deadline = std::max(deadline, Deadline::clock::now() + kLockQueryTimeout);

@@ -15,7 +15,7 @@ from harness import (
 
 EXPECTED_LINE_COUNT = 4 * 3000
 round_count = 0
-while round_count < (4 if IS_CONTROL else 12) and get_elapsed_time() < 100:
+while round_count < (4 if IS_CONTROL else 24) and get_elapsed_time() < 200:
     round_count += 1
     job = Job(f"job-{round_count}")
     arguments = ["distinct" if IS_CONTROL else "identical", "plain" if round_count % 2 else "flock"]
