@@ -20,4 +20,5 @@ The tester of the fixes of the core (a model) found four faults in these fixes.
 
 **Cost.** A rank that had waited for another process's signal and then made an output, without a commit, waits for ever in its replay, even if the signal is sent again.
 
-**Open.** `output_after_handled_signal`; its `FINDING.md` has the rejected fixes.
+**Open.** `output_after_handled_signal`; its `FINDING.md` has the rejected fixes. `signal_before_restore_loses_rank`: starting the new process
+with blocked signals was not built, because a wrapper script and its other programs would inherit that mask.

@@ -1,5 +1,7 @@
 #include "membership/lease.h"
 
+#include <functional>
+
 #include "common/overloaded.h"
 
 namespace tidemark::membership {
@@ -31,9 +33,18 @@ Duration Lease::get_remaining_time() const {
   return is_extended_for_exit_ ? kExitExtension : renewal_time_ + view_.get_lease_length() - now_;
 }
 
+bool Lease::is_exempt(NodeId node) const {
+  const auto gone = view_.gone_nodes.find(node);
+  return is_stopping_ && gone != view_.gone_nodes.end() && gone->second.has_exited &&
+         get_remaining_time() > 0s;
+}
+
 void Lease::handle_tick(Duration elapsed) {
   now_ += elapsed;
-  if (!view_.modes.has_restartable || quorums_.front().empty()) {
+  const bool has_exempt_quorum = std::ranges::any_of(quorums_, [&](const std::set<NodeId>& nodes) {
+    return !nodes.empty() && std::ranges::all_of(nodes, std::bind_front(&Lease::is_exempt, this));
+  });
+  if (!view_.modes.has_restartable || quorums_.front().empty() || has_exempt_quorum) {
     renewal_time_ = now_;
   } else if (now_ - request_time_ >= view_.get_lease_length() / kRequestsPerLease &&
              now_ >= suspension_end_time_) {
@@ -86,8 +97,9 @@ void Lease::handle_grant(NodeId source, Duration request_time) {
   if (request_time <= renewal_time_) return;
   granted_times_[source] = std::max(granted_times_[source], request_time);
   const auto quorum = std::ranges::find_if(quorums_, [&](const std::set<NodeId>& nodes) {
-    return std::ranges::all_of(nodes,
-                               [&](NodeId node) { return granted_times_[node] >= request_time; });
+    return std::ranges::all_of(nodes, [&](NodeId node) {
+      return granted_times_[node] >= request_time || is_exempt(node);
+    });
   });
   if (quorum == quorums_.end()) return;
   renewal_time_ = request_time;

@@ -31,6 +31,9 @@ class Lease {
   // Removes the deadline, unless other members may have evicted this node without its knowledge.
   void extend_for_exit(const StoreClient& store);
   void remove_deadline() { is_extended_for_exit_ = true; }
+  // From now on, an unbroken lease needs no grants of nodes that have exited, and so cannot be
+  // survivors. The workers then keep their grace period when all nodes stop.
+  void report_stop_signal() { is_stopping_ = true; }
   // The result is negative after the lease has expired.
   Duration get_remaining_time() const;
 
@@ -38,6 +41,7 @@ class Lease {
   void send_requests();
   void handle_grant(NodeId source, Duration request_time);
   void handle_failed_link();
+  bool is_exempt(NodeId node) const;
 
   const NodeView& view_;
   // Not empty. The first quorum is the one to ask while it answers.
@@ -53,6 +57,7 @@ class Lease {
   Duration last_link_report_time_ = kDistantPast;
   Duration suspension_end_time_{};
   bool is_extended_for_exit_ = false;
+  bool is_stopping_ = false;
 };
 
 // This member's grants to the members with which it shares shards.

@@ -38,6 +38,7 @@ class MembershipMachine {
   void report_copies_complete(Epoch epoch, bool can_move_ranks);
   void end_job(JobResult result);
   void extend_lease_for_exit() { lease_.extend_for_exit(store_); }
+  void report_stop_signal() { lease_.report_stop_signal(); }
 
   Duration get_tick_interval() const;
   Duration get_failure_timeout() const { return view_.get_failure_timeout(); }

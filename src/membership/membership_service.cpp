@@ -193,6 +193,8 @@ void MembershipService::end_job(int exit_status, const std::string& reason) {
   implementation_->machine.end_job({exit_status, reason});
 }
 
+void MembershipService::report_stop_signal() { implementation_->machine.report_stop_signal(); }
+
 void MembershipService::extend_lease_for_exit() {
   implementation_->machine.extend_lease_for_exit();
 }

@@ -73,6 +73,8 @@ class MembershipService {
   void end_job(int exit_status, const std::string& reason);
   // Lets the workers handle TDM_ERROR_UNAVAILABLE, unless their ranks may run elsewhere.
   void extend_lease_for_exit();
+  // See Lease::report_stop_signal().
+  void report_stop_signal();
 
   // Why the job cannot make progress now: a failed node that cannot be evicted, too few replicas,
   // a store outage during a reconfiguration, or what keeps this node from being admitted.

@@ -178,6 +178,10 @@ void MembershipThread::end_job(int exit_status, const std::string& reason) {
   asio::post(io_context_, [=, this] { service_.end_job(exit_status, reason); });
 }
 
+void MembershipThread::report_stop_signal() {
+  asio::post(io_context_, [this] { service_.report_stop_signal(); });
+}
+
 void MembershipThread::extend_lease_for_exit() {
   asio::post(io_context_, [this] { service_.extend_lease_for_exit(); });
 }

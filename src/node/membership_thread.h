@@ -47,6 +47,7 @@ class MembershipThread final : private ProtocolHost {
   void report_copies_complete(Epoch epoch, bool can_move_ranks);
   void end_job(int exit_status, const std::string& reason);
   void extend_lease_for_exit();
+  void report_stop_signal();
   std::optional<std::string> get_outage_reason() const;
   std::optional<std::string> get_store_fault() const;
 

@@ -148,9 +148,9 @@ MembershipHandlers NodeRuntime::build_membership_handlers() {
 }
 
 StopSignalHandler::Handlers NodeRuntime::build_stop_handlers() {
-  return {[this] { return configuration_ != nullptr; },
-          std::bind_front(&NodeRuntime::end_job, this),
-          std::bind_front(&NodeRuntime::end_node, this)};
+  return {
+      [this] { return configuration_ != nullptr; }, std::bind_front(&NodeRuntime::end_job, this),
+      std::bind_front(&NodeRuntime::end_node, this), [this] { membership_.report_stop_signal(); }};
 }
 
 void NodeRuntime::end_node(int exit_status, const std::string& reason) {

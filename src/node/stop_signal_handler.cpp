@@ -29,6 +29,7 @@ StopSignalHandler::StopSignalHandler(asio::io_context& io_context, NodeId node,
 void StopSignalHandler::handle_signal(int signal_number) {
   if (signal_number_ != 0) return;
   signal_number_ = signal_number;
+  handlers_.on_signal();
   // The other nodes may be stopping too, and warnings about their loss would mislead.
   if (!spdlog::should_log(spdlog::level::debug)) spdlog::set_level(spdlog::level::err);
   is_serving_peers_ = is_ending_job() && handlers_.is_member();

@@ -21,6 +21,7 @@ class StopSignalHandler {
     std::function<void(int exit_status, const std::string& reason)> end_job;
     // Ends this node without telling the others.
     std::function<void(int exit_status, const std::string& reason)> end_node;
+    std::function<void()> on_signal;
   };
 
   // `workers` must outlive this object.

@@ -83,6 +83,9 @@ void connect_worker() {
   ::unsetenv(kChannelVariable);
   track_initial_high_descriptors();
   ProcessOptions options{[] { exit_immediately(ChannelClosed().what()); }, prepare_images()};
+  // The blocker restores this mask, and a trap is fatal while SIGSYS is blocked.
+  const unsigned long trap_signal = to_signal_bit(SIGSYS);
+  call_kernel(SYS_rt_sigprocmask, SIG_UNBLOCK, &trap_signal, nullptr, sizeof trap_signal);
   const SignalBlocker signal_blocker;
   worker = new Worker(descriptors, std::move(options));
   install_exit_reporter(send_exit_notice);
