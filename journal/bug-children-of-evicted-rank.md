@@ -15,7 +15,7 @@ short pause, and the job with it. A traced process now gets no signal from the n
 
 **Cost.** About two scans of `/proc` per expiry, and a `SIGCONT` for the workers afterwards. A job with leases pays nothing.
 
-**Still open.** A reset connection counts as an exit, and that eviction does not wait for the lease. A node that is paused or
+**Still open.** A node that is paused or
 hung itself stops nothing.
 
 **Test.** `evicted_rank_child_writes_files`.

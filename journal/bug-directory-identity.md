@@ -14,7 +14,6 @@ new removed one.
 
 **Cost.** A few system calls per checkpoint and `chdir`.
 
-**Still open.** `..` of a restored removed directory is `/tmp`. A rank whose working directory's path exceeds
-`PATH_MAX` counts as protected, but is lost.
+Later entries cover [the parent of a removed directory](bug-parent-of-removed-directory.md) and [long paths](bug-long-working-directory.md).
 
 **Test.** The findings' scripts.

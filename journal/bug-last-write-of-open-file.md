@@ -15,6 +15,6 @@ call ends. Unlinked files pay neither.
 
 **Still open.** Another program truncates or zeroes an extension before the rank's next call. The file then looks as if the write
 had not happened. Only a round trip after every write would narrow that to the call itself, and buffered output would then wait
-for the backup and for `fdatasync` every 4 KiB.
+for the backup and for `fdatasync` every 4 KiB. `truncated_extension_is_repeated` shows it.
 
 **Tests.** `AReplayKeepsAnotherProgramsChangeOfTheLastWrite` and `AWriteWithoutAResultIsNotRepeatedOverOtherBytes`.

@@ -8,13 +8,13 @@ locked memory, and could make the calls that its own seccomp filter had forbidde
 **Cause.** The checkpoint omitted these attributes.
 
 **Fix.** A rank that led a group or session leads one again, under its first identifier. The image has each thread's personality and
-NUMA policy, and the locked ranges. Reading a filter back needs `CAP_SYS_ADMIN`, so a program that has installed one is reported as
+NUMA policy, and the ranges with `mlock` or `MADV_WIPEONFORK`. Reading a filter back needs `CAP_SYS_ADMIN`, so a program that has installed one is reported as
 unprotected. Before Linux 5.9, a filter from before `tdm_init_worker` is not noticed if the process has inherited another.
 
-**Cost.** Two system calls per thread and checkpoint, a read of `/proc/self/status`, and of `smaps` if memory is locked. Programs with
+**Cost.** Two system calls per thread and checkpoint, a read of `/proc/self/status`, and of `smaps` at the first checkpoint and while such ranges can exist. The filter tests each `madvise`. Programs with
 filters lose their protection.
 
-**Still open.** `MCL_FUTURE`, `mbind` and the flags of `madvise`. The first would also lock and populate the buffers of the replay. The
+**Still open.** `MCL_FUTURE`, `mbind` and the other flags of `madvise`. The first would also lock and populate the buffers of the replay. The
 others are visible only in `smaps` or by one call per mapping, at every commit checkpoint.
 
-**Test.** `process_group_after_restart`.
+**Tests.** `process_group_after_restart` and `memory_advice_after_restart`.

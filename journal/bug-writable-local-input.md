@@ -13,4 +13,4 @@ the log has a write to it.
 
 **Cost.** None.
 
-**Test.** `AnotherHostRefusesALocalOutputFileButReadsALocalInput`.
+**Tests.** `AnotherHostRefusesALocalOutputFileButReadsALocalInput`, and a new script `fortran_input_on_local_disks` with a Fortran program.

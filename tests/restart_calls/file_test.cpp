@@ -193,6 +193,14 @@ TEST_F(CallLogTest, AWriteWithoutAResultIsNotRepeatedOverOtherBytes) {
   EXPECT_EQ(read_file(files_ / "flag.txt"), "2");
 }
 
+TEST_F(CallLogTest, ACreationIsRepeatedAlthoughTheFileIsReadOnly) {
+  // Without a mapped user, even root has no capabilities.
+  if (::geteuid() == 0) prefix_ = {"unshare", "--user"};
+  if (!can_run_under(prefix_)) GTEST_SKIP() << "root needs namespaces";
+  point_stride_ = 1;
+  expect_identical_files("create_read_only_files");
+}
+
 TEST_F(CallLogTest, ARemovalIsNotRepeatedOnALaterFile) {
   for (const std::string scenario : {"remove_request", "rotate_log"}) {
     // After the call, and before its result.

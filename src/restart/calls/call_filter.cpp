@@ -6,6 +6,7 @@
 #include <linux/futex.h>
 #include <linux/seccomp.h>
 #include <sys/auxv.h>
+#include <sys/mman.h>
 #include <sys/personality.h>
 #include <sys/prctl.h>
 
@@ -137,6 +138,8 @@ class FilterBuilder {
 Instructions build_filter() {
   FilterBuilder builder;
   builder.trap_calls({SYS_futex}, allow_futex_without_deadline());
+  builder.trap_calls({SYS_madvise}, {load_word(get_argument_offset(2)),
+                                     jump_if(BPF_JEQ, MADV_WIPEONFORK, 1, 0), kAllow});
   if (log_state.is_restored) builder.trap_calls({SYS_exit});
   // This also passes the library's most frequent calls early on kernels without the cache.
   const std::span<const int> deterministic_calls = get_deterministic_calls();

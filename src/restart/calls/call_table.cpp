@@ -244,11 +244,11 @@ constexpr auto kDescriptionsByNumber = [] {
 }();
 
 // futex() is here because another thread that answers it has run, which thread_checks.h detects.
-constexpr int kDeterministicCalls[] = {SYS_futex,           SYS_mprotect,        SYS_madvise,
-                                       SYS_sched_yield,     SYS_munmap,          SYS_brk,
-                                       SYS_rt_sigreturn,    SYS_umask,           SYS_exit,
-                                       SYS_exit_group,      SYS_set_robust_list, SYS_rseq,
-                                       SYS_set_tid_address, SYS_restart_syscall, SYS_mbind};
+constexpr int kDeterministicCalls[] = {SYS_futex,           SYS_mprotect, SYS_sched_yield,
+                                       SYS_munmap,          SYS_brk,      SYS_rt_sigreturn,
+                                       SYS_umask,           SYS_exit,     SYS_exit_group,
+                                       SYS_set_robust_list, SYS_rseq,     SYS_set_tid_address,
+                                       SYS_restart_syscall, SYS_mbind};
 
 constexpr int kProcessLocalCalls[] = {SYS_alarm,
                                       SYS_getitimer,
@@ -271,6 +271,7 @@ constexpr int kProcessLocalCalls[] = {SYS_alarm,
                                       SYS_mlockall,
                                       SYS_munlockall,
                                       SYS_mincore,
+                                      SYS_madvise,
                                       SYS_membarrier,
                                       SYS_get_mempolicy,
                                       SYS_set_mempolicy,

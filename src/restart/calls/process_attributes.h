@@ -1,5 +1,5 @@
-// Attributes that only a process which continues the rank gets back: its process group, session and
-// memory locks. The image has the others.
+// Attributes that only a process which continues the rank gets back: its process group, session,
+// memory locks and MADV_WIPEONFORK. The image has the others.
 #pragma once
 
 #include <sys/resource.h>
@@ -13,6 +13,8 @@ namespace tidemark {
 void detect_own_seccomp_filters();
 // Follows a successful call that has installed one. Thread-safe.
 void note_own_seccomp_filter();
+// Precedes madvise() with MADV_WIPEONFORK. Thread-safe.
+void note_wipe_advice();
 // Precedes setrlimit(). Thread-safe.
 void note_limit_change(int resource, const rlimit& limit);
 

@@ -187,6 +187,17 @@ void check_extension_unchanged(const Call& call, const CallRecord& intent) {
                            get_descriptor_path(descriptor).get_text(), intent.offset));
 }
 
+// The mode of a new file does not restrict the call that creates it.
+long reopen_created_file(const Call& call) {
+  const int flags = call.get_open_flags();
+  const long handle = call_kernel(SYS_openat, call.get_directory(), call.get_path(), O_PATH);
+  if (handle < 0) return -EACCES;
+  const long opened = open_new_description(handle, flags);
+  if (opened < 0) return call_kernel(SYS_close, handle), opened;
+  move_descriptor(opened, static_cast<int>(handle), flags);
+  return handle;
+}
+
 // The failed process may or may not have executed the call.
 long execute_intent(Call call, const CallRecord& intent) {
   if (call.effect == Effect::write && (intent.stream >= 0 || intent.offset >= 0)) {
@@ -208,7 +219,9 @@ long execute_intent(Call call, const CallRecord& intent) {
   if (call.effect == Effect::remove_path && was_possible && is_source_superseded(call, intent)) {
     return 0;
   }
-  return call.execute_call();
+  const long result = call.execute_call();
+  const bool is_creation = (call.get_open_flags() & O_CREAT) != 0 && !intent.did_path_exist;
+  return result == -EACCES && is_creation ? reopen_created_file(call) : result;
 }
 
 // The rank has lost the lock of `intent`, so a visible effect may be that of another rank.

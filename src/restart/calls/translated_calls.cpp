@@ -111,6 +111,7 @@ int translate_clock_id(int clock) {
 }
 
 long execute_translated_call(long number, SystemCallArguments arguments) {
+  if (number == SYS_madvise) note_wipe_advice();
   if (installs_seccomp_filter(number, arguments)) {
     const long result = invoke_system_call(number, arguments);
     if (result >= 0) note_own_seccomp_filter();

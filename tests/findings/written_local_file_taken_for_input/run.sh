@@ -4,14 +4,7 @@
 source "$(dirname "$0")/../support/common.sh"
 source "$support_directory/scenarios.sh"
 compile_program cc -w -O1 "$source_directory/program.c" -o solver
-for node in 0 1 2; do mkdir disk-$node && cat /proc/sys/kernel/random/uuid >boot-id-$node; done
-cat >program <<END
-#!/bin/bash
-until node=\$(grep -lsx \$PPID $PWD/job-1/run/node-*.pid | sed 's/.*node-//; s/.pid//') && [ -n "\$node" ]; do sleep 0.01; done
-exec unshare --mount sh -c "mount --bind $PWD/boot-id-\$node /proc/sys/kernel/random/boot_id &&
-  mkdir -p local && mount --bind $PWD/disk-\$node local && exec $PWD/solver"
-END
-chmod +x program
+source "$support_directory/local_disks.sh"
 accepts_lost_rank=yes
 
 run_scenario '100|101|102' program scratch

@@ -453,6 +453,13 @@ void rotate_log() {
   REQUIRE(::rename("request.txt", "rotated.txt") == 0);
 }
 
+void create_read_only_files() {
+  take_checkpoint();
+  write_text(::open("exclusive.txt", O_WRONLY | O_CREAT | O_EXCL, 0444), "first");
+  write_text(::open("truncated.txt", O_WRONLY | O_CREAT | O_TRUNC, 0444), "second");
+  commit_interval();
+}
+
 void print_steps() {
   take_checkpoint();
   run_steps([](int step) {
@@ -496,6 +503,7 @@ Scenarios get_file_scenarios() {
           {"extend_flag_and_poll", extend_flag_and_poll},
           {"remove_request", remove_request},
           {"rotate_log", rotate_log},
+          {"create_read_only_files", create_read_only_files},
           {"print_steps", print_steps}};
 }
 
