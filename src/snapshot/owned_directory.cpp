@@ -57,6 +57,12 @@ void add_generation(Inventory& inventory, const OwnedDirectory& directory,
       (manifest.job_id != directory.job_id || name.id == directory.inherited->newest_checksum)) {
     return;
   }
+  // A job repeats the barrier of a generation that its resume has skipped, and only the resumed
+  // one's pages have been verified.
+  if (directory.inherited && name.barrier_count == directory.inherited->barrier_count &&
+      name.id != directory.inherited->checksum) {
+    return;
+  }
   std::vector<std::string>& part_names = inventory.generations[format_file_name(name)];
   for (const PartDescription& part : manifest.parts) {
     part_names.push_back(part.file_name);

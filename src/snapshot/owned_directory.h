@@ -11,6 +11,8 @@ struct InheritedGenerations {
   uint64_t barrier_count = 0;
   // Of the newest manifest that the resume has found on any host, and has used or skipped.
   uint64_t newest_checksum = 0;
+  // Of the manifest from which it has resumed.
+  uint64_t checksum = 0;
 };
 
 // One host's --snapshot-directory, as a job changes it. Several processes may call these functions

@@ -14,6 +14,8 @@ struct SnapshotOptions {
   int signal_number = SIGUSR1;
   // Empty if the job starts from empty memory.
   std::string resume_directory;
+  // The job starts although `directory` has another job's snapshots. It cannot write its own there.
+  bool accepts_used_directory = false;
 };
 
 // If the job writes snapshots, keeps their signal pending for a signalfd in this process, and makes

@@ -166,7 +166,7 @@ OwnedDirectory SnapshotService::get_directory() const {
       is_directory_inherited_ ? id.predecessor_checksum : id.newest_checksum;
   if (is_directory_inherited_) {
     directory.lineage_id = id.lineage_id;
-    directory.inherited = {id.barrier_count, id.newest_checksum};
+    directory.inherited = {id.barrier_count, id.newest_checksum, id.checksum};
   }
   return directory;
 }
@@ -174,7 +174,7 @@ OwnedDirectory SnapshotService::get_directory() const {
 void SnapshotService::check_directory_is_unused() const {
   if (!directory_error_.empty()) throw ResumeError(directory_error_);
   const SnapshotOptions& options = settings_.options;
-  if (options.directory.empty() || is_directory_inherited_ ||
+  if (options.directory.empty() || is_directory_inherited_ || options.accepts_used_directory ||
       list_manifests(options.directory).empty()) {
     return;
   }

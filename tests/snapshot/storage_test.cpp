@@ -198,12 +198,29 @@ TEST_F(SnapshotStorage, SkippedGenerationMayBecomeComplete) {
 TEST_F(SnapshotStorage, SkippedGenerationDoesNotReplaceTheResumedOne) {
   const fs::path resumed_path = write_generation(1);
   const SnapshotFileName skipped = parse_file_name(write_generation(2).filename()).value();
-  const OwnedDirectory directory{directory_, 7, 0, InheritedGenerations{1, skipped.id}};
+  const InheritedGenerations inherited{1, skipped.id,
+                                       parse_file_name(resumed_path.filename()).value().id};
+  const OwnedDirectory directory{directory_, 7, 0, inherited};
   Manifest manifest = write_parts(3);
   manifest.job_id = directory.job_id;
   Publication publication(directory_, manifest, "");
   publication.add_inventory(directory.publish_manifest(publication.build_request()));
   EXPECT_TRUE(publication.build_result().kept_names.contains(resumed_path.filename()));
+}
+
+// One of the two has a corrupt page, so a job has repeated its barrier.
+TEST_F(SnapshotStorage, GenerationOfTheSameBarrierDoesNotReplaceTheResumedOne) {
+  const std::array paths{write_generation(1), write_generation(1)};
+  Manifest manifest = write_parts(2);
+  manifest.job_id = 7;
+  for (const fs::path& resumed_path : paths) {
+    const InheritedGenerations inherited{
+        .barrier_count = 1, .checksum = parse_file_name(resumed_path.filename()).value().id};
+    const OwnedDirectory directory{directory_, manifest.job_id, 0, inherited};
+    Publication publication(directory_, manifest, "");
+    publication.add_inventory(directory.publish_manifest(publication.build_request()));
+    EXPECT_TRUE(publication.build_result().kept_names.contains(resumed_path.filename()));
+  }
 }
 
 TEST_F(SnapshotStorage, LineagesMayShareADirectoryOnlyIfEachContinuesThePrevious) {
