@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "cli/job/ports.h"
+#include "snapshot/directory.h"
 #include "support/job.h"
 
 namespace tidemark::test {
@@ -51,6 +52,19 @@ TEST(Doctor, ExaminesThisMachineWithoutOptions) {
   const ProcessResult result = run_doctor({});
   EXPECT_EQ(result.exit_status, 0) << result;
   EXPECT_THAT(result.output, HasSubstr("huge pages"));
+}
+
+TEST(Doctor, AcceptsAndKeepsTheSnapshotsOfAJobThatWillResume) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path& path = directory.get_path();
+  std::filesystem::copy(SNAPSHOT_FIXTURE_DIRECTORY "/release-b9f3803/flood", path);
+  const std::set<SnapshotFileName> files = list_files(path);
+  const ProcessResult result = run_doctor({"--snapshot-directory", path});
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_EQ(list_files(path), files);
+  const std::filesystem::path file_path = path / format_file_name(*files.begin());
+  EXPECT_THAT(run_doctor({"--snapshot-directory", file_path / "snapshots"}).error_output,
+              HasSubstr("node 0: --snapshot-directory"));
 }
 
 TEST(Doctor, MeasuresTheLinksOfRealNodes) {

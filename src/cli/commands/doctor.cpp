@@ -235,6 +235,8 @@ JobDescription describe_trial_job(JobDescription job) {
   job.is_doctor = false;
   // The crash markers and the membership record of a real job must stay as they are.
   job.job_id += "-trial";
+  // The real job may resume from its directory.
+  job.snapshots.accepts_used_directory = true;
   job.unavailable_timeout_ms = std::min(job.unavailable_timeout_ms, job.start_timeout_ms);
   return job;
 }
