@@ -63,8 +63,10 @@ class Acceptor::Handshake : public std::enable_shared_from_this<Handshake> {
   void handle_read_failure() {
     // Peers also abandon connections, when another attempt succeeds first.
     if (socket_->get_error() == nullptr) return end_handshake();
-    reject_connection(fmt::format("authentication failed ({}); it is not a node of this job",
-                                  socket_->get_error()));
+    reject_connection(
+        fmt::format("authentication failed ({}); it is not a node of this job, or runs another "
+                    "Tidemark version",
+                    socket_->get_error()));
   }
 
   // Reserves a slot if it returns HelloStatus::accepted.
@@ -100,6 +102,11 @@ class Acceptor::Handshake : public std::enable_shared_from_this<Handshake> {
     if (status == HelloStatus::wrong_encryption) {
       return reject_connection(fmt::format("node {} {}", to_index(hello_.source_node),
                                            describe_encryption_mismatch(options)));
+    }
+    if (status == HelloStatus::wrong_version) {
+      return reject_connection(fmt::format("node {} uses protocol version {} instead of {}; {}",
+                                           to_index(hello_.source_node), hello_.version,
+                                           kProtocolVersion, kVersionMismatchAdvice));
     }
     if (status != HelloStatus::accepted) return end_handshake();
     socket_->receive_message(bind_weakly(this, &Handshake::handle_confirmation));

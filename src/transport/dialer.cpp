@@ -96,8 +96,10 @@ class Dialer::Attempt : public std::enable_shared_from_this<Attempt> {
   void handle_reply(const std::optional<std::string>& message) {
     if (const char* error = tls_socket_->get_error()) {
       ++context_.counters.rejected_connection_count;
-      return handle_error(fmt::format(
-          "failed authentication ({}); it may belong to another job or job secret", error));
+      return handle_error(
+          fmt::format("failed authentication ({}); it may belong to another job or job secret, or "
+                      "run another Tidemark version",
+                      error));
     }
     const auto reply = decode_handshake_message<HelloReply>(message.value_or(""));
     if (!reply) {
@@ -118,7 +120,8 @@ class Dialer::Attempt : public std::enable_shared_from_this<Attempt> {
       case HelloStatus::wrong_encryption:
         return report_and_fail(describe_encryption_mismatch(context_.options));
       default:
-        return report_and_fail(fmt::format("does not use protocol version {}", kProtocolVersion));
+        return report_and_fail(fmt::format("does not use protocol version {}; {}", kProtocolVersion,
+                                           kVersionMismatchAdvice));
     }
   }
 

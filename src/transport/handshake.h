@@ -16,7 +16,9 @@
 namespace tidemark::transport {
 
 // Changes with the format of the handshake, of frames or of any service's messages.
-inline constexpr uint32_t kProtocolVersion = 5;
+inline constexpr uint32_t kProtocolVersion = 6;
+inline constexpr const char* kVersionMismatchAdvice =
+    "install the same Tidemark version on all hosts";
 // See TlsContext.
 inline constexpr std::string_view kProtocolName = "transport";
 

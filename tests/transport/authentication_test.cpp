@@ -99,6 +99,15 @@ TEST_F(AuthenticationTest, AddressOfAnotherNodeIsLogged) {
   EXPECT_FALSE(sender.transport.get_stalled_links().at(0).is_gone);
 }
 
+TEST_F(AuthenticationTest, ReleaseWithOtherMessagesIsRejectedAndLogged) {
+  start_node(1);
+  Hello hello = kHello;
+  // That of release 0.2.0.
+  hello.version = 5;
+  send_hello(hello);
+  wait_for_log("node 0 uses protocol version 5");
+}
+
 TEST_F(AuthenticationTest, GarbageIsRejected) {
   TestNode& receiver = start_node(1);
   const FileDescriptor socket = connect_to_loopback(get_port(1));

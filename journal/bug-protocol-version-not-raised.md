@@ -1,0 +1,12 @@
+# Nodes of different releases were not told so
+
+A tester, a model, found that such nodes only reported "no contact".
+
+**Cause.** The messages had changed since 0.2.0, but `kProtocolVersion` was still 5.
+
+**Fix.** It is 6, and both ends of a connection log the mismatch and the remedy. The default job ID has changed too, so TLS can fail
+before the versions are compared. That message now also names another version as a cause.
+
+**Test.** `AuthenticationTest.ReleaseWithOtherMessagesIsRejectedAndLogged`.
+
+**Cost.** None.
