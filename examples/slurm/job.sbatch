@@ -64,11 +64,9 @@ watch_time_limit() {
   kill -USR1 $$
 }
 
-# Runs on other machines, and reads a heartbeat. With --no-kill, Slurm neither ends nor requeues a
-# job that has lost its batch script. Short timeouts are counted, since the job may be suspended.
-watch_batch_script() {
+# Returns after 30 s without a heartbeat. Short timeouts are counted, since the job may be suspended.
+read_heartbeats() {
   local missed_count=0
-  trap '' USR1 PIPE
   while ((missed_count++ < 6)); do
     if read -r -t 5; then
       missed_count=0
@@ -76,6 +74,22 @@ watch_batch_script() {
       sleep 5
     fi
   done
+}
+
+# An outage of this machine also stops the heartbeats, and their connection resumes late or never. So
+# a new step looks for the script. Its failure counts only if the controller answers before and after.
+has_batch_script_failed() {
+  exit_unless_running
+  ! timeout --kill-after=2 20 srun --overlap --mem=0 --cpu-bind=none --nodes=1 --ntasks=1 \
+    --nodelist="$batch_host" --job-name=probe bash -c "kill -0 $batch_process_id" &&
+    timeout 10 squeue --jobs="$job_selector"
+} </dev/null
+
+# Runs on other machines. With --no-kill, Slurm neither ends nor requeues a job that has lost its
+# batch script.
+watch_batch_script() {
+  trap '' USR1 PIPE
+  until read_heartbeats; has_batch_script_failed; do :; done
   requeue_job "the machine of the batch script has failed" 2>>"$run_directory/watchdog.log"
 }
 
@@ -123,9 +137,11 @@ for index in "${!hosts[@]}"; do
     tidemark node --node-index "$index" "${options[@]}" -- "$@" &
   step_process_ids+=($!)
 done
-watchdog_script="$(declare -p job_selector max_requeue_count run_directory)
-  $(declare -f exit_unless_running requeue_job watch_batch_script); watch_batch_script"
-for host in $(printf '%s\n' "${hosts[@]}" | grep -vxF "$SLURMD_NODENAME" | head -2); do
+batch_host=$SLURMD_NODENAME batch_process_id=$$
+watchdog_script="$(declare -p job_selector max_requeue_count run_directory batch_host batch_process_id)
+  $(declare -f exit_unless_running requeue_job read_heartbeats has_batch_script_failed watch_batch_script)
+  watch_batch_script"
+for host in $(printf '%s\n' "${hosts[@]}" | grep -vxF "$batch_host" | head -2); do
   while echo; do sleep 2; done |
     srun --overlap --mem=0 --nodes=1 --ntasks=1 --nodelist="$host" --job-name=watchdog \
       bash -c "$watchdog_script" &>/dev/null &
