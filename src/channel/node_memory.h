@@ -61,6 +61,10 @@ class NodeMemory {
 
   // Frees this process's page tables for `blocks` in every area.
   void free_page_tables(BlockRange blocks) const;
+  // The same for all blocks, which other threads may be using.
+  void remap_areas() const {
+    for (const auto& area : areas_) area->remap_chunks();
+  }
   // For the node: also frees the pages and the states of `blocks`.
   void free_blocks(BlockRange blocks) const;
 

@@ -36,6 +36,14 @@ std::byte* ChunkedMapping::map_chunk(size_t chunk_index) const {
   return entry = chunks_.emplace(chunk_index, std::move(chunk)).first->second.data();
 }
 
+void ChunkedMapping::remap_chunks() const {
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [chunk_index, chunk] : chunks_) {
+    remap_file(chunk.data(), layout_.chunk_size, layout_.protection, layout_.descriptor,
+               get_file_offset(chunk_index));
+  }
+}
+
 void ChunkedMapping::release_range(size_t offset, size_t size) const {
   const std::scoped_lock lock(mutex_);
   const size_t chunk_size = layout_.chunk_size;

@@ -45,6 +45,8 @@ class ChunkedMapping {
   // Unmaps the chunks within the range, which nothing may be using, and frees the kernel's page
   // tables of its rest. Private memory reads as zero afterwards; a file keeps its contents.
   void release_range(size_t offset, size_t size) const;
+  // Frees the kernel's page tables of all chunks of a file. Other threads may be using them.
+  void remap_chunks() const;
 
  private:
   std::atomic<std::byte*>& get_entry(size_t chunk_index) const {

@@ -22,6 +22,8 @@ constexpr int kSampleCostFactor = 200;
 constexpr int kTrimCostFactor = 20;
 // Diffs that wait for a background thread may take this fraction of the pool.
 constexpr uint64_t kMaxBacklogDivisor = 8;
+// The reserve covers page tables up to this fraction of the limit. The node's process keeps half.
+constexpr uint64_t kReservedTableDivisor = 32;
 constexpr unsigned kWarningSampleCount = 20;
 constexpr unsigned kWarningBarrierCount = 16;
 // The forecast waits this long for further regions, unless a barrier comes first.
@@ -184,14 +186,24 @@ void MemoryController::warn_if_evictions_persist() {
       to_index(options_.node), budget_.get_limit_bytes() >> 20, measure_available_memory() >> 20);
 }
 
+bool MemoryController::has_excess_page_tables() const {
+  return measure_page_tables(::getpid()) > budget_.get_limit_bytes() / kReservedTableDivisor / 2;
+}
+
 uint64_t MemoryController::sample_memory() {
   const Clock::time_point start = Clock::now();
   ledger_.publish_usage(MemoryLedger::kCacheAccount, {get_cache_bytes()});
   const uint64_t node_bytes =
       measure_anonymous_memory(::getpid()) + measure_file(memory_descriptor_);
   uint64_t child_bytes = 0;
-  const auto cost = measure_processor_time(
-      [&] { child_bytes = measure_memory(list_descendants(::getpid()), memory_descriptor_); });
+  const auto cost = measure_processor_time([&] {
+    const std::vector<pid_t> process_ids = list_descendants(::getpid());
+    uint64_t table_bytes = measure_page_tables(::getpid());
+    for (const pid_t process_id : process_ids) table_bytes += measure_page_tables(process_id);
+    child_bytes =
+        measure_memory(process_ids, memory_descriptor_) +
+        subtract_saturating(table_bytes, budget_.get_limit_bytes() / kReservedTableDivisor);
+  });
   const MemoryUsage usage = ledger_.get_total_usage();
   state_.untracked_child_bytes =
       subtract_saturating(child_bytes + usage.mirrored_bytes + get_cache_bytes(), usage.used_bytes);
@@ -201,7 +213,8 @@ uint64_t MemoryController::sample_memory() {
   const uint64_t total_bytes = node_bytes + child_bytes;
   if (total_bytes > budget_.get_limit_bytes() && ++exceeding_sample_count_ == kWarningSampleCount) {
     spdlog::warn(
-        "node {} and its workers use {} MiB, of which {} MiB are the program's private memory, but "
+        "node {} and its workers use {} MiB, of which {} MiB are the program's private memory and "
+        "page tables, but "
         "the limit is {} MiB (--memory-limit, or the cgroup or physical memory)",
         to_index(options_.node), total_bytes >> 20, state_.untracked_child_bytes >> 20,
         budget_.get_limit_bytes() >> 20);

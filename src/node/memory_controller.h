@@ -47,6 +47,8 @@ class MemoryController {
   const ShardLoad& get_load() const { return state_.load; }
 
   bool is_sample_due() const { return Clock::now() >= next_sample_time_; }
+  // Whether this process should free the page tables of its memory files.
+  bool has_excess_page_tables() const;
   // Measures the node with all its descendant processes, and returns their bytes.
   uint64_t sample_memory();
 

@@ -31,6 +31,15 @@ std::string read_command_line(pid_t process_id) {
   return text;
 }
 
+// Returns the bytes of the field `key`, which the file has in KiB.
+uint64_t read_size_field(const std::filesystem::path& path, std::string_view key) {
+  std::ifstream file(path);
+  for (std::string word; file >> word && word != key;) continue;
+  uint64_t size_kib = 0;
+  file >> size_kib;
+  return size_kib << 10;
+}
+
 }  // namespace
 
 std::vector<pid_t> list_descendants(pid_t root_id) {
@@ -56,13 +65,11 @@ uint64_t measure_anonymous_memory(pid_t process_id) {
   return (resident_pages - shared_pages) * kPageSize;
 }
 
-uint64_t measure_available_memory() {
-  std::ifstream file("/proc/meminfo");
-  for (std::string word; file >> word && word != "MemAvailable:";) continue;
-  uint64_t size_kib = 0;
-  file >> size_kib;
-  return size_kib << 10;
+uint64_t measure_page_tables(pid_t process_id) {
+  return read_size_field(get_process_directory(process_id) / "status", "VmPTE:");
 }
+
+uint64_t measure_available_memory() { return read_size_field("/proc/meminfo", "MemAvailable:"); }
 
 uint64_t measure_memory(const std::vector<pid_t>& process_ids, int excluded_descriptor) {
   uint64_t size_bytes = 0;

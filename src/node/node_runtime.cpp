@@ -331,6 +331,7 @@ void NodeRuntime::schedule_tick() {
 }
 
 void NodeRuntime::sample_memory() {
+  if (memory_.has_excess_page_tables()) store_.remap_files();
   const uint64_t size_bytes = memory_.sample_memory();
   if (options_.diagnosis.is_measuring_memory) metrics_.record_memory(size_bytes);
 }

@@ -31,6 +31,11 @@ class SharedPageStore final : public PageStore {
   void start_background_diffs();
   // Applies the pending diffs on the calling thread, and waits for those of background threads.
   void finish_pending_diffs() { changes_.finish_all_blocks(); }
+  // Frees the kernel's page tables of all areas and views.
+  void remap_files() const {
+    memory_.remap_areas();
+    for (const auto& [rank, view] : worker_views_) view->mapping.remap_chunks();
+  }
   int get_descriptor() const { return file_.get(); }
   SharedNodeState& get_node_state() const { return memory_.get_node_state(); }
 

@@ -52,6 +52,8 @@ class AddressSpace {
   void free_pages(PageRange range) const;
   // Makes `blocks` inaccessible, and frees their pages and the kernel's page tables.
   void free_blocks(BlockRange blocks) const;
+  // Frees the kernel's page tables of the alias, which other threads may be using.
+  void remap_alias() const { alias_.remap_chunks(); }
 
  private:
   FileDescriptor file_;

@@ -96,6 +96,8 @@ struct EvictionState {
   uint32_t invalidation_barrier;
   bool is_in_eviction_queue;
   bool is_in_invalid_list;
+  // In the first block of an extent: the owner's generation at the extent's last access.
+  uint16_t table_generation;
 };
 
 struct RecordingState {

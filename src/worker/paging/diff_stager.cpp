@@ -293,6 +293,7 @@ void DiffStager::restrict_diff(EncodedDiff& encoded, PageMask pages) {
 }
 
 void DiffStager::stage_block(BlockTask& task) {
+  evictor_.record_access(task.block);
   context_.twins.end_cleared_pins(task.block);
   StagingState& state = states_[task.block];
   const PageMask replaced_pages = context_.twins.take_replaced_pages(task.block);

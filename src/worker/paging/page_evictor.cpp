@@ -7,6 +7,11 @@ namespace {
 
 // Memory that stays unused for this many barriers is freed.
 constexpr uint32_t kIdleBarrierCount = 8;
+// An access to one page takes a page table for its extent in the alias, the replica and the cache.
+constexpr uint64_t kTableBytesPerExtent = 3 * kPageSize;
+// Those tables may take this fraction of the worker's memory, or else the minimum.
+constexpr uint64_t kMaxTableDivisor = 32;
+constexpr uint64_t kMinTableLimitBytes = uint64_t{6} << 20;
 
 }  // namespace
 
@@ -45,6 +50,24 @@ void PageEvictor::run_background_thread() {
 void PageEvictor::add_resident_block(BlockId block) {
   EvictionState& state = states_[block];
   if (!std::exchange(state.is_in_eviction_queue, true)) eviction_queue_.push_back(block);
+  record_access(block);
+  trim_page_tables();
+}
+
+void PageEvictor::record_access(BlockId block) {
+  EvictionState& state = states_[get_first_extent_block(block)];
+  if (std::exchange(state.table_generation, table_generation_) != table_generation_)
+    ++accessed_extent_count_;
+}
+
+void PageEvictor::trim_page_tables() {
+  const uint64_t limit_bytes = std::max(
+      context_.channel.get_settings().memory_limit_bytes / kMaxTableDivisor, kMinTableLimitBytes);
+  if (accessed_extent_count_ * kTableBytesPerExtent <= limit_bytes) return;
+  context_.space.remap_alias();
+  context_.channel.get_node_memory().remap_areas();
+  accessed_extent_count_ = 0;
+  table_generation_ = table_generation_ % UINT16_MAX + 1;
 }
 
 void PageEvictor::add_invalid_block(BlockId block) {
@@ -153,6 +176,7 @@ void PageEvictor::finish_interval() {
   context_.unpinned_staged_size = context_.superseded_size = context_.staged_page_count = 0;
   has_evicted_in_interval_ = false;
   dirty_page_count_ = eviction_threshold_bytes_ = 0;
+  trim_page_tables();
   publish_usage();
 }
 

@@ -21,6 +21,8 @@ class PageEvictor {
   ~PageEvictor();
 
   void add_resident_block(BlockId block);
+  // Notes that the library has accessed `block` through the alias or the node's memory.
+  void record_access(BlockId block);
   // Notes that `block` has invalid pages, which are dropped unless they are fetched again soon.
   void add_invalid_block(BlockId block);
   // Frees resident, clean pages and tells the node.
@@ -52,6 +54,8 @@ class PageEvictor {
   // Returns whether it has evicted all clean pages.
   bool evict_pages();
   void trim_buffers();
+  // Frees the kernel's page tables of the library's mappings if they exceed their bound.
+  void trim_page_tables();
 
   WorkerContext& context_;
   OwnedStates<EvictionState> states_{context_.table};
@@ -70,6 +74,9 @@ class PageEvictor {
   std::deque<BlockId> eviction_queue_;
   std::vector<BlockId> invalid_blocks_;
   uint32_t barrier_count_ = 0;
+  // Changes whenever the page tables are freed, and is never 0.
+  uint16_t table_generation_ = 1;
+  size_t accessed_extent_count_ = 0;
   std::atomic<bool> is_stopping_ = false;
   LibraryThread thread_;
 };

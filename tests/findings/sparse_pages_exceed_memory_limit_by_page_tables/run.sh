@@ -5,7 +5,7 @@
 source "$(dirname "$0")/../support/common.sh"
 stride_bytes=$((2 << 20))
 [ "${1:-}" = control ] && stride_bytes=4096
-limit_mebibytes=128
+limit_mebibytes=${LIMIT_MEBIBYTES:-128}
 compile_program cc -O2 "$source_directory/sparse_table.c" -o sparse_table
 : > output.log
 timeout -k 5 150 tidemark run --nodes 3 --memory-limit ${limit_mebibytes}M --failure-timeout 30 \
