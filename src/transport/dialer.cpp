@@ -96,7 +96,7 @@ class Dialer::Attempt : public std::enable_shared_from_this<Attempt> {
   void handle_reply(const std::optional<std::string>& message) {
     if (const char* error = tls_socket_->get_error()) {
       ++context_.counters.rejected_connection_count;
-      return handle_error(
+      return report_and_fail(
           fmt::format("failed authentication ({}); it may belong to another job or job secret, or "
                       "run another Tidemark version",
                       error));

@@ -133,6 +133,14 @@ TEST_P(BothModesTest, WrongKeyIsRejectedAndLoggedAtBothEnds) {
   check_real_peer_is_served(receiver);
 }
 
+// Before a job has formed, its nodes send only datagrams, for which the dialer does not retry.
+TEST_F(AuthenticationTest, WrongKeyIsLoggedByTheSenderOfADatagram) {
+  start_node(1);
+  options_.key = derive_job_key("secret", "other");
+  start_node(0).transport.send_datagram(kAcceptor.node, Service::protocol, create_payload(0, 8));
+  wait_for_log("or run another Tidemark version");
+}
+
 TEST_P(BothModesTest, DisagreementAboutEncryptionIsLoggedAtBothEnds) {
   TestNode& receiver = start_node(1);
   options_.is_encrypted = !GetParam();
