@@ -11,7 +11,8 @@ sent before the next logged call, by which the program could learn of the change
 at its offset or a file that ends before it lose the rank.
 
 **Cost.** A second round trip for each write over existing bytes, and one for each run of writes that a read or another logged
-call ends. Unlinked files pay neither.
+call ends. Unlinked files pay neither. On three nodes of one overloaded machine, a write of 64 bytes took 564 to 647 µs instead of 307
+to 367 µs, and an extension with a read 561 to 689 µs instead of 291 to 338 µs (three runs each).
 
 **Still open.** Another program truncates or zeroes an extension before the rank's next call. The file then looks as if the write
 had not happened. Only a round trip after every write would narrow that to the call itself, and buffered output would then wait

@@ -14,6 +14,7 @@ those. The segments that the dynamic loader maps over the whole file share its b
 contents only before the rank's own change of the file misses other programs' changes.
 
 **Cost.** A library that is loaded after `tdm_init_worker` goes to the backups once more, with a round trip per 16 MiB. The commit
-checkpoint after it has the same bytes.
+checkpoint after it has the same bytes. On three nodes of one overloaded machine, loading 31 MB and the next barrier took 397 to 490 ms
+instead of 288 to 328 ms (three runs each).
 
 **Tests.** The finding's script, and `OpenFileTest` with `overwrite_mapped_library`.

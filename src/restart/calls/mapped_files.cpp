@@ -96,9 +96,11 @@ bool log_library(const Call& call, MappedFile& file) {
 void record_mapping(const Call& call, MappedFile& file) {
   // A transfer reserves the rank's locks, so a replay must come this far.
   const bool is_binding = file.is_library && log_library(call, file);
-  append_record_with_attachment(
-      {.number = SYS_mmap, .finishes_output = is_binding, .checksum = compute_checksum(call)},
-      encode_value(file));
+  append_record_with_attachment({.number = SYS_mmap,
+                                 .descriptor = static_cast<int16_t>(call.arguments[4]),
+                                 .finishes_output = is_binding,
+                                 .checksum = compute_checksum(call)},
+                                encode_value(file));
   if (is_binding) replicate_synced_records();
 }
 

@@ -18,6 +18,10 @@ bool is_library_effect(const CallRecord& record) {
   return record.kind == CallRecordKind::hint && record.number == kEffectNumber;
 }
 
+bool returns_descriptor(const CallRecord& record) {
+  return record.effect == Effect::open || record.effect == Effect::duplicate;
+}
+
 bool is_tracked(int64_t descriptor) {
   return descriptor >= 0 && descriptor < kFirstLibraryDescriptor;
 }
@@ -138,10 +142,8 @@ void CallRecordReader::compute_outcomes() {
     const long index = is_tracked(record.descriptor) ? indices[record.descriptor] : -1;
     if (record.effect == Effect::close && index >= 0) indices[record.descriptor] = -1;
     if (record.result < 0) continue;
-    const bool returns_descriptor =
-        record.effect == Effect::open || record.effect == Effect::duplicate;
-    if (returns_descriptor && !is_tracked(record.result)) throw_malformed_record(position);
-    if (returns_descriptor && record.kind == CallRecordKind::call) {
+    if (returns_descriptor(record) && !is_tracked(record.result)) throw_malformed_record(position);
+    if (returns_descriptor(record) && record.kind == CallRecordKind::call) {
       open_end_positions_[record.result] = position + record.get_total_size();
     }
     if (record.effect == Effect::open && record.kind == CallRecordKind::call) {
@@ -169,6 +171,18 @@ std::vector<const CallRecord*> CallRecordReader::list_path_records() const {
     }
   }
   return records;
+}
+
+bool CallRecordReader::is_opened_before_use(int descriptor, bool skips_next_record) const {
+  size_t position = position_ + (skips_next_record ? get_record(position_).get_total_size() : 0);
+  for (; position < open_end_positions_[descriptor];
+       position += get_record(position).get_total_size()) {
+    const CallRecord& record = get_record(position);
+    if (record.kind != CallRecordKind::call || record.result == -EBADF) continue;
+    if (record.descriptor == descriptor) return false;
+    if (returns_descriptor(record) && record.result == descriptor) return true;
+  }
+  return false;
 }
 
 std::vector<const CallRecord*> CallRecordReader::list_hints(int number) const {

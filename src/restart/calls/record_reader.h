@@ -53,8 +53,9 @@ class CallRecordReader {
 
   // Whether the checkpoint's `descriptor` or a duplicate of it is open at the end.
   bool is_needed(int descriptor) const { return needed_descriptors_[descriptor]; }
-  // Whether a remaining record returns `descriptor`.
-  bool is_opened_later(int descriptor) const { return position_ < open_end_positions_[descriptor]; }
+  // Whether a remaining record returns `descriptor` before any uses it. Another thread has opened a
+  // descriptor that is used first. It ignores the next record if `skips_next_record`.
+  bool is_opened_before_use(int descriptor, bool skips_next_record) const;
   // Whether a record replaces that part of the checkpoint's state.
   bool has_lock_state() const { return last_lock_record_ != nullptr; }
   bool changes_directory() const { return last_directory_record_ != nullptr; }

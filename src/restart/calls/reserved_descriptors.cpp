@@ -33,7 +33,8 @@ bool reserve_descriptor(int descriptor) {
 
 void reserve_logged_descriptors() {
   for (int descriptor = 0; descriptor < kFirstLibraryDescriptor; ++descriptor) {
-    if (log_state.reader.is_opened_later(descriptor)) reserve_descriptor(descriptor);
+    if (log_state.reader.is_opened_before_use(descriptor, /*skips_next_record=*/false))
+      reserve_descriptor(descriptor);
   }
 }
 
@@ -53,7 +54,7 @@ void forget_reserved_descriptor(int descriptor) { is_reserved[descriptor] = fals
 void close_replayed_descriptor(int descriptor) {
   // The record is that of a close() which has failed with EBADF.
   if (is_reserved[descriptor]) return;
-  if (log_state.reader.is_opened_later(descriptor)) {
+  if (log_state.reader.is_opened_before_use(descriptor, /*skips_next_record=*/true)) {
     move_descriptor(open_reservation(), descriptor, O_CLOEXEC);
     is_reserved[descriptor] = true;
   } else {

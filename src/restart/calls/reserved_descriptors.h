@@ -1,5 +1,5 @@
 // The log has only the initial thread's descriptor numbers, and other threads get the lowest free
-// one. So an attached replay keeps each number occupied that a remaining record opens.
+// one. So an attached replay keeps each number occupied that the log will open before it uses it.
 #pragma once
 
 namespace tidemark {
