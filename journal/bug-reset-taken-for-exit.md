@@ -12,9 +12,10 @@ the firewall.
 **Fix.** Between hosts, an exit needs positive evidence: a FIN since the last handshake, or another incarnation. A running transport
 closes connections with a reset, so that its FIN means an exit. Every other refusing node is silent, with the timeout, the witnesses
 and the lease. Different nodes may hold the evidence for different replicas, so the proposer now concludes the loss from all requests.
+A random campaign with such firewalls then showed the same mistake in a node that waits to join, which now needs the same evidence.
 
 **Cost.** If no node has seen a FIN, an exited node is evicted after the timeout, and a true loss is reported only at
 `--unavailable-timeout`. Ring neighbours keep an idle connection, which an exit closes with a FIN. A proxy that turns a reset
 into a FIN, or a firewall between the nodes of one host, still looks like an exit.
 
-**Test.** `Failure.*RejectingFirewall*`, `FaultTest.ResetAndRefusalAreNoExit`, and both scripts. The first script is a race.
+**Test.** `Failure.*RejectingFirewall*`, `RandomFaults.WaitingNodeTakesNoRefusalForALoss`, `FaultTest.ResetAndRefusalAreNoExit`, and both scripts. The first script is a race.

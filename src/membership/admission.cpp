@@ -162,11 +162,12 @@ std::vector<NodeId> Admission::get_unreachable_nodes() const {
 }
 
 bool Admission::indicates_exit(const LinkStall& stall) const {
-  if (!stall.is_refused) return stall.is_gone;
+  const bool is_local = view_.is_on_same_host(stall.peer.node);
+  if (stall.has_exited) return true;
+  if (!stall.is_refused) return stall.is_gone && is_local;
   const NetworkFault fault = view_.options.network_fault;
   if (fault == NetworkFault::connection_reset) return false;
-  if (stall.is_gone) return true;
-  const bool is_local = view_.is_on_same_host(stall.peer.node);
+  if (stall.is_gone && is_local) return true;
   // Between hosts, a firewall may also have begun to refuse connections during a pause.
   return has_contact() && (is_local || (fault == NetworkFault::none &&
                                         stall.duration >= view_.options.start_timeout));

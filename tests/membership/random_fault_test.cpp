@@ -14,19 +14,19 @@ uint64_t get_seed_count() {
 }
 
 void inject_fault(Cluster& cluster, std::mt19937_64& random, uint32_t node_count,
-                  bool can_lose_nodes) {
+                  bool can_lose_nodes, bool is_rejecting) {
   const uint32_t index = random() % node_count;
   const uint32_t other = (index + 1 + random() % (node_count - 1)) % node_count;
   switch (random() % (can_lose_nodes ? 11 : 8)) {
     case 0:
       return cluster.pause_node(index, random() % 6000 * 1ms);
     case 1:
-      return cluster.isolate_nodes({index});
+      return cluster.isolate_nodes({index}, is_rejecting);
     case 2:
-      return cluster.isolate_nodes({index, other});
+      return cluster.isolate_nodes({index, other}, is_rejecting);
     case 3:
       cluster.require_link(index, other);
-      return cluster.block_link(index, other);
+      return cluster.block_link(index, other, is_rejecting);
     case 4:
       return cluster.set_store_state(std::array{StoreState::hung, StoreState::delaying_swaps,
                                                 StoreState::failing}[random() % 3]);
@@ -49,7 +49,8 @@ void inject_fault(Cluster& cluster, std::mt19937_64& random, uint32_t node_count
   }
 }
 
-void run_random_faults(uint64_t seed) {
+// With `is_rejecting`, each node has its own host, and blocked links refuse connections.
+void run_random_faults(uint64_t seed, bool is_rejecting = false) {
   SCOPED_TRACE("seed " + std::to_string(seed));
   std::mt19937_64 random(seed);
   const uint32_t node_count = 2 + random() % 14;
@@ -57,12 +58,13 @@ void run_random_faults(uint64_t seed) {
   const uint32_t replica_count = 2 + random() % 2;
   const uint32_t spare_count = random() % (node_count / 2);
   const bool can_lose_nodes = seed % 2 == 0;
-  Cluster cluster({.layout = create_layout(node_count, worker_count, replica_count, spare_count),
+  Cluster cluster({.layout = create_layout(node_count, worker_count, replica_count, spare_count,
+                                           is_rejecting ? 1 : node_count),
                    .seed = seed,
                    .start_timeout = 600s});
   cluster.start_job();
   for (int round = 0; round < 12; ++round) {
-    inject_fault(cluster, random, node_count, can_lose_nodes);
+    inject_fault(cluster, random, node_count, can_lose_nodes, is_rejecting);
     // With every third seed, one node also pauses repeatedly for less than the timeout.
     if (seed % 3 == 0) cluster.pause_node(seed / 3 % node_count, 700ms);
     cluster.run_for(random() % 3000 * 1ms);
@@ -98,6 +100,17 @@ void run_random_faults(uint64_t seed) {
 
 TEST(RandomFaults, JobRecoversAfterHealingOrReportsALostShard) {
   for (uint64_t seed = 0; seed < get_seed_count() && !HasFailure(); ++seed) run_random_faults(seed);
+}
+
+TEST(RandomFaults, RejectingFirewallsLoseNoShard) {
+  for (uint64_t index = 0; index < get_seed_count() / 2 && !HasFailure(); ++index) {
+    run_random_faults(2 * index + 1, /*is_rejecting=*/true);
+  }
+}
+
+// The firewall begins before the waiting node has an idle connection to the last copy.
+TEST(RandomFaults, WaitingNodeTakesNoRefusalForALoss) {
+  run_random_faults(427, /*is_rejecting=*/true);
 }
 
 // Two isolated nodes renew each other's leases until just before their common shard moves.
