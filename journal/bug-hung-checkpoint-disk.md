@@ -14,8 +14,8 @@ files and a worker's own calls had none.
 
 ## Fix
 
-The store counts the ticks in which tasks are queued and none ends. After 30 s it fails all its shards and waiting
-replays, until the disk completes a task. No signal interrupts a call on a frozen disk, so a worker leaves the `open`
+The store counts the ticks in which tasks are queued and none ends. After 30 s it fails all its shards,
+until the disk completes a task. No signal interrupts a call on a frozen disk, so a worker leaves the `open`
 and the writes of a checkpoint to a library thread, and abandons the call after 30 s. The rank is then unprotected.
 
 ## Cost
@@ -26,6 +26,13 @@ One more thread per worker, and two thread switches per 256 KiB of an image.
 
 Both scripts, which are slow, `CheckpointStoreTest.HungDiskFailsItsShardsAndWaitingReplaysUntilItReturns` and
 `DiskCallsDeathTest.CallsTimeOutUntilAHungOneReturns`.
+
+## Defects of the first fix
+
+The tester of these fixes, a model, found both.
+
+`frozen_backup_disk_ends_recovery`: waiting replays also failed after 30 s, which lost a rank whose only checkpoint was on a disk that
+then returned. They now wait for `--unavailable-timeout`. Tests: the script, and `CheckpointStoreTest.ReplayOutlastsTheWriteTimeout`.
 
 ## Not covered
 

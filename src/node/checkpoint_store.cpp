@@ -152,7 +152,7 @@ void CheckpointStore::run_task(ShardId shard, CheckpointId checkpoint,
 
 std::string CheckpointStore::describe_timeout() const {
   return fmt::format("the disk of {} has completed no write for {} s", options_.directory,
-                     options_.write_timeout.count());
+                     std::chrono::floor<std::chrono::seconds>(stall_time_).count());
 }
 
 void CheckpointStore::advance_time(Clock::duration tick) {
@@ -160,6 +160,7 @@ void CheckpointStore::advance_time(Clock::duration tick) {
   stall_time_ += tick;
   if (!is_write_overdue()) return;
   for (const auto& [shard, entry] : shards_) check_size(shard);
+  if (stall_time_ < options_.replay_timeout) return;
   // A callback may call open_replay_files().
   for (size_t index = 0, count = opening_callbacks_.size(); index < count; ++index) {
     if (const auto on_opened = std::exchange(opening_callbacks_[index], {}))

@@ -41,12 +41,14 @@ class CheckpointStore {
     uint64_t max_memory_bytes = UINT64_MAX;
     // A disk that completes no task for this long has failed.
     std::chrono::seconds write_timeout{30};
+    // A replay waits this long for such a disk, which may have the only copy of its checkpoint.
+    std::chrono::milliseconds replay_timeout = write_timeout;
   };
 
   CheckpointStore(asio::io_context& io_context, Options options,
                   std::function<void(ShardId)> on_error);
-  // Fails all shards and waiting replays once the disk has exceeded `write_timeout`. It counts
-  // ticks, so the time in which the whole node was stopped does not count.
+  // Fails all shards after `write_timeout`, and the waiting replays after `replay_timeout`. It
+  // counts ticks, so the time in which the whole node was stopped does not count.
   void advance_time(std::chrono::steady_clock::duration tick);
 
   void open_checkpoint(ShardId shard, CheckpointId checkpoint,

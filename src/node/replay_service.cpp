@@ -22,8 +22,10 @@ ReplayService::ReplayService(asio::io_context& io_context, const NodeOptions& op
       profiler_(profiler),
       statistics_(statistics),
       store_(io_context,
-             {options.restart.directory, compute_max_queued_bytes(options.memory_limit_bytes),
-              options.memory_limit_bytes / 4},
+             {.directory = options.restart.directory,
+              .max_queued_bytes = compute_max_queued_bytes(options.memory_limit_bytes),
+              .max_memory_bytes = options.memory_limit_bytes / 4,
+              .replay_timeout = options.unavailable_timeout},
              [this](ShardId shard) { protocol_.handle_storage_error(shard); }),
       timer_(std::chrono::milliseconds(options.restart.max_replay_time_ms)) {}
 

@@ -298,6 +298,20 @@ TEST_F(CheckpointStoreTest, HungDiskFailsItsShardsAndWaitingReplaysUntilItReturn
   EXPECT_EQ(open_files(kNewer).error, "");
 }
 
+TEST_F(CheckpointStoreTest, ReplayOutlastsTheWriteTimeout) {
+  CheckpointStore store(io_context_,
+                        {.directory = directory_, .replay_timeout = std::chrono::seconds(600)},
+                        [](ShardId) {});
+  store.open_checkpoint(kShard, kOlder);
+  store.store_part({kShard, kOlder}, to_bytes("image"), [] {});
+  std::optional<std::string> error;
+  store.open_replay_files(kShard, kOlder, [&](const ReplayFiles& files) { error = files.error; });
+  store.advance_time(std::chrono::seconds(599));
+  const auto work = asio::make_work_guard(io_context_);
+  while (!error) io_context_.run_one();
+  EXPECT_EQ(*error, "");
+}
+
 TEST_F(CheckpointStoreTest, ErrorNamesAMissingDirectory) {
   std::filesystem::remove(directory_);
   store_.open_checkpoint(kShard, kOlder);
