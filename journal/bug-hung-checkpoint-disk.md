@@ -34,6 +34,9 @@ The tester of these fixes, a model, found both.
 `frozen_backup_disk_ends_recovery`: waiting replays also failed after 30 s, which lost a rank whose only checkpoint was on a disk that
 then returned. They now wait for `--unavailable-timeout`. Tests: the script, and `CheckpointStoreTest.ReplayOutlastsTheWriteTimeout`.
 
+`hung_disk_timeouts_add_up`: each worker waited for its own 30 s, one after the other if they shared a lock. The node now publishes
+its store's timeout to its workers, whose calls then fail at once. Tests: the script, and the first call of `DiskCallsDeathTest`.
+
 ## Not covered
 
 `statfs` and `close` in a worker have no timeout. Neither blocked in the scripts, but both can on a network file system.

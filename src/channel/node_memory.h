@@ -26,6 +26,8 @@ struct SharedNodeState {
   std::atomic<DeltaEffort> delta_effort;
   // See enforce_lease().
   std::atomic<BootClock::time_point> lease_deadline;
+  // See start_disk_thread().
+  std::atomic<bool> is_disk_hung;
 };
 
 // The file has the MemoryLedger, the states, and then in turn one chunk of each area. It grows

@@ -134,6 +134,13 @@ void CheckpointStore::post_task(std::function<DiskThread::Continuation()> task) 
   });
 }
 
+void CheckpointStore::release_files(std::shared_ptr<void> files) {
+  post_task([files = std::move(files)]() mutable {
+    files.reset();
+    return DiskThread::Continuation();
+  });
+}
+
 void CheckpointStore::run_task(ShardId shard, CheckpointId checkpoint,
                                std::function<void(Files&)> task, std::function<void()> on_done) {
   post_task([=, this, files = shards_.at(shard).checkpoints.at(checkpoint).files,
@@ -372,7 +379,7 @@ void CheckpointStore::retain_checkpoints(ShardId shard,
   for (auto next = stored.begin(); next != stored.end();) {
     const auto candidate = next++;
     if (std::ranges::find(checkpoints, candidate->first) != checkpoints.end()) continue;
-    disk_thread_.post_task([files = std::move(stored.extract(candidate).mapped().files)] {});
+    release_files(std::move(stored.extract(candidate).mapped().files));
   }
   if (stored.empty()) shards_.erase(entry);
 }
@@ -406,8 +413,7 @@ void CheckpointStore::open_replay_files(ShardId shard, CheckpointId checkpoint,
 }
 
 void CheckpointStore::release_file(FileDescriptor file) {
-  if (file.get() >= 0)
-    disk_thread_.post_task([file = std::make_shared<FileDescriptor>(std::move(file))] {});
+  if (file.get() >= 0) release_files(std::make_shared<FileDescriptor>(std::move(file)));
 }
 
 uint64_t CheckpointStore::count_bytes() const {

@@ -63,6 +63,7 @@ class CheckpointStore {
   void record_commit(ShardId shard);
   // An event of `io_context` follows when the disk has reduced the backlog.
   bool has_input_backlog() const;
+  bool is_write_overdue() const { return stall_time_ >= options_.write_timeout; }
   void retain_checkpoints(ShardId shard, const std::vector<CheckpointId>& checkpoints);
   std::string get_error(ShardId shard) const;
 
@@ -101,6 +102,8 @@ class CheckpointStore {
 
   // Runs `task` on the disk thread, and then its result. `task` may outlive this object.
   void post_task(std::function<DiskThread::Continuation()> task);
+  // Drops `files` on the disk thread, because closing an unnamed file writes to its disk.
+  void release_files(std::shared_ptr<void> files);
   // Runs `task` on the disk thread, and then `on_done`, unless the checkpoint has had an error.
   void run_task(ShardId shard, CheckpointId checkpoint, std::function<void(Files&)> task,
                 std::function<void()> on_done = {});
@@ -116,7 +119,6 @@ class CheckpointStore {
   // Writes the buffered inputs, followed by `last_bytes`.
   void write_inputs(ShardId shard, const Bytes& last_bytes);
   bool is_queue_full() const { return queued_bytes_ >= options_.max_queued_bytes; }
-  bool is_write_overdue() const { return stall_time_ >= options_.write_timeout; }
   std::string describe_timeout() const;
 
   asio::io_context& io_context_;

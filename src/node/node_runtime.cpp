@@ -323,6 +323,7 @@ void NodeRuntime::schedule_tick() {
     if (memory_.is_sample_due()) sample_memory();
     if (!membership_.get_outage_reason()) workers_.advance_time(kTickInterval);
     replays_.handle_tick(kTickInterval);
+    store_.get_node_state().is_disk_hung = replays_.is_disk_hung();
     membership_.report_protection(!protocol_.has_unprotected_rank());
     membership_.report_load_cost(memory_.get_load_cost());
     status_.handle_tick(Clock::now(), barrier_count_, membership_.get_outage_reason().has_value());

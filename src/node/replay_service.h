@@ -30,6 +30,7 @@ class ReplayService final : public ReplayHost {
   // Opens the files from which the rank's next worker replays.
   void prepare_replay(const ReplayPlan& plan, std::function<void(ReplayFiles)> on_opened);
   void handle_tick(std::chrono::steady_clock::duration interval);
+  bool is_disk_hung() const { return store_.is_write_overdue(); }
 
   void open_checkpoint(ShardId shard, CheckpointId checkpoint,
                        const InputLogSummary& earlier_inputs) override;

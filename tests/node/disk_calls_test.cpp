@@ -13,8 +13,11 @@ namespace {
 // A read from an empty pipe stands for a call that the disk does not complete.
 [[noreturn]] void abandon_call_and_continue() {
   static char byte = 0;
-  start_disk_thread();
+  static std::atomic<bool> is_disk_hung = true;
+  start_disk_thread(is_disk_hung);
   const auto [reader, writer] = create_pipe();
+  TIDEMARK_CHECK(call_disk(SYS_write, writer.get(), "x", 1) == -ETIMEDOUT);
+  is_disk_hung = false;
   TIDEMARK_CHECK(call_disk(SYS_read, reader.get(), &byte, 1) == -ETIMEDOUT);
   TIDEMARK_CHECK(call_disk(SYS_write, writer.get(), "a", 1) == -ETIMEDOUT);
   TIDEMARK_CHECK(::write(writer.get(), "b", 1) == 1);

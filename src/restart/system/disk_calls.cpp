@@ -16,6 +16,7 @@ constexpr int kTimeoutSeconds = 30;
 enum class CallState : uint32_t { no_thread, idle, running, abandoned };
 
 constinit std::atomic<CallState> call_state = CallState::no_thread;
+constinit const std::atomic<bool>* hung_disk_flag = nullptr;
 constinit long call_number = 0;
 constinit SystemCallArguments call_arguments{};
 constinit long call_result = 0;
@@ -39,7 +40,8 @@ void wake_other_thread() { call_kernel(SYS_futex, &call_state, FUTEX_WAKE_PRIVAT
 
 }  // namespace
 
-void start_disk_thread() {
+void start_disk_thread(const std::atomic<bool>& is_disk_hung) {
+  hung_disk_flag = &is_disk_hung;
   if (call_state != CallState::no_thread) return;
   LibraryThread("tidemark-disk", [](const std::stop_token&) {
     while (call_state == CallState::no_thread) wait_for_change(CallState::no_thread, nullptr);
@@ -52,13 +54,14 @@ void abandon_disk_thread() { call_state = CallState::no_thread; }
 
 long invoke_disk_call(long number, const SystemCallArguments& arguments) {
   if (call_state == CallState::no_thread) return invoke_system_call(number, arguments);
-  if (call_state == CallState::abandoned) return -ETIMEDOUT;
+  if (call_state == CallState::abandoned || *hung_disk_flag) return -ETIMEDOUT;
   call_number = number;
   call_arguments = arguments;
   call_state = CallState::running;
   wake_other_thread();
   const timespec step{.tv_sec = 1};
-  for (int seconds = 0; seconds < kTimeoutSeconds && call_state == CallState::running;) {
+  for (int seconds = 0;
+       seconds < kTimeoutSeconds && call_state == CallState::running && !*hung_disk_flag;) {
     if (wait_for_change(CallState::running, &step) == -ETIMEDOUT) ++seconds;
   }
   CallState expected = CallState::running;

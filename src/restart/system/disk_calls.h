@@ -2,12 +2,16 @@
 // hung disk, so a library thread makes the call, and its caller can abandon it.
 #pragma once
 
+#include <atomic>
+
 #include "restart/system/raw_system_call.h"
 
 namespace tidemark {
 
-// Does nothing if the thread runs. See LibraryThread for when it may be called.
-void start_disk_thread();
+// Does nothing if the thread runs. See LibraryThread for when it may be called. While
+// `is_disk_hung` is set, calls time out early, so that the timeouts of a node's workers do not add
+// up.
+void start_disk_thread(const std::atomic<bool>& is_disk_hung);
 // For a restored process, in which the thread of the image does not exist.
 void abandon_disk_thread();
 

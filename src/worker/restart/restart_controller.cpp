@@ -78,7 +78,8 @@ Initialized RestartController::initialize_rank(bool is_restartable) {
     const SignalBlocker signal_blocker;
     link_->enforce_lease();
     start_lease_thread();
-    if (has_call_log_) start_disk_thread();
+    if (has_call_log_)
+      start_disk_thread(get_channel().get_node_memory().get_node_state().is_disk_hung);
   }
   InitializeRequest request = initialize_request_;
   if (is_restartable) request.code_hashes = hash_code_files();
@@ -240,7 +241,7 @@ void RestartController::finish_replay() {
   try {
     start_live_engine();
     start_lease_thread();
-    start_disk_thread();
+    start_disk_thread(get_channel().get_node_memory().get_node_state().is_disk_hung);
     checkpoint_ = {};
     log_ = {};
     auto& engine = static_cast<LiveEngine&>(*engine_);
