@@ -1,14 +1,15 @@
-# A resume with another worker count lost per-rank elements
+# A resume with another worker count does not detect per-rank elements
 
-Findings: `per_rank_elements_after_worker_count_change`. Found by the developers, who are models.
+Findings: `per_rank_elements_after_worker_count_change`, which stays open. Found by the developers, models, who had
+documented it as a limit.
 
 ## Symptom
 
-Four ranks kept partial sums in an array of fixed size. Resumed with three, the job printed a wrong total, with status 0.
+Four ranks keep partial sums in an array of 64 elements. Resumed with three, the program adds only three of them.
 
 ## Cause
 
-Only the sizes of regions and the positions were compared.
+The meaning of an index exists only in the program.
 
 ## Attempts
 
@@ -21,24 +22,17 @@ and accept the second, even if snapshots stored the writer of each byte.
 **Detect it after the resume**, by bytes that an absent rank wrote and nobody uses again (not built). Reads are known only
 per page, and both programs read that page. Bytes that nobody writes again are normal: terrain, or a cell that has dried.
 
-**Accept another count from every program with a position** (not built). Such a program can have the same mistake.
+**Refuse another worker count unless the program declares support**, or unless it has a position (not built). Either
+refuses programs that follow the manual of 0.2.0, and a program with a position can have the same mistake.
 
 **Always run the snapshot's worker count** (not built). That gives the right result, but ignores `--workers`.
 
-## Fix
-
-The manifest records the worker count, and `tdm_init_worker` refuses another one unless the program passes `TDM_ANY_WORKER_COUNT`.
-The message names the count with which the job resumes.
-
-## Cost
-
-A program that changes its worker count must add the flag, even if it follows the manual of 0.2.0.
-`tidemark-flood` and the tutorial's solvers have it.
-
-## Not covered
-
-Earlier snapshots have no worker count, and must keep resuming, so they are not checked.
-
 ## Test
 
-The script.
+The script, in the state `open`.
+
+## Built and undone
+
+720539c recorded the worker count in the manifest, and refused another one unless the program passed a new flag. The finding's script then
+passed. But every existing program that resumes correctly with another count was refused too, which weakens S4, so it was reverted.
+No check can tell the two kinds of program apart, because their snapshots can be equal.

@@ -289,7 +289,6 @@ contents at the last `fdatasync`, and requires the files of an undisturbed run.
 | `kill_during_setup_before_init` no longer accepts a notice | Yes. It passed while the bug showed | Yes. Its workload and timing are unchanged |
 | `filter_killed_with_last_output` and `nodes_share_input_offset` require status 0, and `wrapper_pipes_standard_input` does so for `read title` | No | Yes. They had also accepted a failed job |
 | `test_rank_stays_if_the_target_cannot_restore_it` enters an exited thread's directory in `/proc` instead of one beyond `PATH_MAX` | No, but a long path is now restored | Yes. Its assertions are unchanged |
-| The programs that tests resume with another worker count pass `TDM_ANY_WORKER_COUNT`, and the test of unknown flags uses 16 instead of 8 | No, but the flag is now required, and has the value 8 | Yes. Their assertions are unchanged |
 | The import into `tests/findings` moved the namespaces, the cleanup and shared code out of the scripts | No | Yes. Their limits, timing and workloads are unchanged, and each showed its bug afterwards. The outer timeout is 300 s instead of 600 s |
 | `hung_etcd_member_is_never_replaced` no longer accepts a warning in place of a recovery | Yes. A warning is no fix | Stricter |
 

@@ -25,10 +25,8 @@ struct WorkerSettings {
   bool has_other_hosts = true;
   // It is set for a process with kRestoreVariable.
   std::optional<ReplaySettings> replay;
-  // Manifest::worker_count of the snapshot from which the job has resumed, or 0.
-  uint64_t snapshot_worker_count = 0;
   TIDEMARK_FIELDS(rank, worker_count, base_address, memory_limit_bytes, cores_per_worker, restart,
-                  is_checking_races, has_other_hosts, replay, snapshot_worker_count)
+                  is_checking_races, has_other_hosts, replay)
 };
 
 }  // namespace tidemark

@@ -101,7 +101,7 @@ NodeRuntime::NodeRuntime(const NodeOptions& options, const FileDescriptor& liste
       snapshots_(io_context_, store_, resume_point,
                  {options.snapshots, options.node, options.base_address,
                   MemoryBudget(options.memory_limit_bytes).get_max_snapshot_bytes(), options.key,
-                  options.addresses.size(), options.start_timeout, options.layout.worker_count},
+                  options.addresses.size(), options.start_timeout},
                  {[this] { request_snapshot(); },
                   [this](std::string part) { protocol_.handle_snapshot_part(std::move(part)); }}),
       membership_(io_context_, listener, store,
@@ -181,8 +181,7 @@ WorkerSupervisor::Handlers NodeRuntime::build_worker_handlers() {
           std::bind_front(&SharedPageStore::attach_worker, &store_),
           [this](Rank rank) { return protocol_.has_input_backlog(rank); },
           [this] { return BootClock::now() < store_.get_node_state().lease_deadline.load(); },
-          [this] { return membership_.get_setup_time(); },
-          [this] { return resume_point_.get_id().worker_count; }};
+          [this] { return membership_.get_setup_time(); }};
 }
 
 void NodeRuntime::remove_worker(Rank rank) {

@@ -65,7 +65,6 @@ void WorkerSupervisor::start_worker(Rank rank, bool is_restart, const WorkerStar
   }
   if (!files.error.empty()) return fail_replay(rank, files.error);
   WorkerSettings settings = build_worker_settings(options_, rank);
-  settings.snapshot_worker_count = handlers_.get_snapshot_worker_count();
   if (start.replay) {
     settings.replay = {.commit_count = start.replay->commit_count, .log_size = files.log_size};
     const auto termination = delayed_terminations_.find(rank);

@@ -43,8 +43,6 @@ class WorkerSupervisor {
     std::function<std::optional<std::chrono::seconds>()> get_setup_time = [] {
       return std::nullopt;
     };
-    // See WorkerSettings::snapshot_worker_count.
-    std::function<uint64_t()> get_snapshot_worker_count = [] { return 0; };
   };
 
   WorkerSupervisor(asio::io_context& io_context, const NodeOptions& options,

@@ -149,7 +149,6 @@ std::string encode_manifest(const Manifest& manifest) {
   if (manifest.predecessor_checksum != 0) {
     json["predecessor_checksum"] = format_word(manifest.predecessor_checksum);
   }
-  if (manifest.worker_count != 0) json["worker_count"] = manifest.worker_count;
   if (manifest.is_directory_shared) json["shared_directory"] = true;
   for (const Region& region : manifest.header.regions) {
     json["regions"].push_back(encode_region(region));
@@ -176,7 +175,6 @@ Manifest decode_manifest(std::string_view text) {
   manifest.job_id = parse_word(json.value("job_id", "0"));
   manifest.lineage_id = parse_word(json.value("lineage_id", "0"));
   manifest.predecessor_checksum = parse_word(json.value("predecessor_checksum", "0"));
-  if (json.contains("worker_count")) manifest.worker_count = get_unsigned(json, "worker_count");
   manifest.is_directory_shared = json.value("shared_directory", false);
   for (const nlohmann::json& region : json.at("regions")) {
     manifest.header.regions.push_back(parse_region(region, manifest.header.regions));

@@ -42,8 +42,6 @@ struct Manifest {
   bool is_directory_shared = false;
   // Of the newest manifest in the other directory from which the lineage's first job resumed, or 0.
   uint64_t predecessor_checksum = 0;
-  // 0 if unknown.
-  uint64_t worker_count = 0;
 };
 
 enum class SnapshotFileKind : uint8_t { manifest, part, temporary };

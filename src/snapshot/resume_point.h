@@ -29,9 +29,7 @@ class ResumePoint {
     uint64_t newest_checksum = 0;
     // As in Manifest.
     uint64_t predecessor_checksum = 0;
-    uint64_t worker_count = 0;
-    TIDEMARK_FIELDS(barrier_count, checksum, lineage_id, newest_checksum, predecessor_checksum,
-                    worker_count)
+    TIDEMARK_FIELDS(barrier_count, checksum, lineage_id, newest_checksum, predecessor_checksum)
   };
 
   ResumePoint(const SnapshotOptions& options, uint64_t base_address)

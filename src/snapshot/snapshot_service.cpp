@@ -275,15 +275,9 @@ void SnapshotService::write_part(uint64_t barrier_count, std::vector<PageSet> pa
 void SnapshotService::complete_snapshot(SnapshotHeader header, std::vector<std::string> parts) {
   disk_thread_.post_task_with_continuation(
       [this, directory = get_directory(), header = std::move(header), parts = std::move(parts),
-       base_address = settings_.base_address, worker_count = settings_.worker_count,
-       epoch = epoch_]() -> DiskThread::Continuation {
-        const Publication publication = begin_publication(directory,
-                                                          {.header = header,
-                                                           .base_address = base_address,
-                                                           .job_id = directory.job_id,
-                                                           .lineage_id = directory.lineage_id,
-                                                           .worker_count = worker_count},
-                                                          parts);
+       base_address = settings_.base_address, epoch = epoch_]() -> DiskThread::Continuation {
+        const Publication publication = begin_publication(
+            directory, {header, base_address, {}, directory.job_id, directory.lineage_id}, parts);
         if (publication.lacks_parts() && !publication.has_error()) {
           return [this, publication, epoch] {
             if (epoch == epoch_) return publish_on_members(publication);

@@ -29,7 +29,6 @@ class SnapshotService final : public SnapshotHost {
     size_t node_count = 0;
     // How long a resume waits for a node that may have a part.
     std::chrono::milliseconds start_timeout{};
-    uint32_t worker_count = 0;
   };
   struct Handlers {
     std::function<void()> on_snapshot_due;

@@ -262,7 +262,7 @@ int solve_on_shared_memory(const Model& model, const Schedule& schedule,
                            const SolverOptions& options, const StepObserver& observe_step,
                            const ResultHandler& handle_result) {
   const int64_t start_time_ns = read_wall_clock_ns();
-  tdm_init_worker(options.is_plain ? 0 : TDM_RESTARTABLE | TDM_ANY_WORKER_COUNT);
+  tdm_init_worker(options.is_plain ? 0 : TDM_RESTARTABLE);
   Worker worker(model, schedule, options.layout);
   worker.initialize_grid(options.initializes_on_rank_zero, start_time_ns);
   worker.run_steps(observe_step);

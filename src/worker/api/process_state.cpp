@@ -107,18 +107,15 @@ void connect_worker() {
 tdm_status initialize_worker(unsigned flags) {
   if (phase != Phase::uninitialized) throw std::invalid_argument("called twice");
   should_return_errors = (flags & TDM_RETURN_ERRORS) != 0;
-  if ((flags & ~unsigned{TDM_RESTARTABLE | TDM_RETURN_ERRORS | TDM_RESUMABLE |
-                         TDM_ANY_WORKER_COUNT}) != 0) {
+  if ((flags & ~unsigned{TDM_RESTARTABLE | TDM_RETURN_ERRORS | TDM_RESUMABLE}) != 0) {
     throw std::invalid_argument(fmt::format(
-        "flags {:#x} has bits other than TDM_RESTARTABLE, TDM_RETURN_ERRORS, TDM_RESUMABLE and "
-        "TDM_ANY_WORKER_COUNT",
+        "flags {:#x} has bits other than TDM_RESTARTABLE, TDM_RETURN_ERRORS and TDM_RESUMABLE",
         flags));
   }
   if (worker != nullptr) throw std::invalid_argument("called again after it failed");
   restore_deferred_checkpoint();
   connect_worker();
-  worker.load()->initialize_rank((flags & TDM_RESTARTABLE) != 0, (flags & TDM_RESUMABLE) != 0,
-                                 (flags & TDM_ANY_WORKER_COUNT) != 0);
+  worker.load()->initialize_rank((flags & TDM_RESTARTABLE) != 0, (flags & TDM_RESUMABLE) != 0);
   phase = Phase::running;
   return TDM_OK;
 }

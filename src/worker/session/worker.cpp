@@ -18,8 +18,7 @@ uint64_t log_heap_value(uint64_t value) {
 
 }  // namespace
 
-void Worker::initialize_rank(bool is_restartable, bool is_resumable,
-                             bool accepts_any_worker_count) {
+void Worker::initialize_rank(bool is_restartable, bool is_resumable) {
   const Initialized reply = controller_.initialize_rank(is_restartable);
   // A rank that is not restartable starts after a barrier only if a snapshot has restored it.
   if (reply.barrier_count != 0 && !is_restartable && !is_resumable) {
@@ -28,16 +27,6 @@ void Worker::initialize_rank(bool is_restartable, bool is_resumable,
         "TDM_RESUMABLE, so the program would run from its start on that memory; see "
         "docs/snapshots.md",
         reply.barrier_count));
-  }
-  // Nothing in a snapshot tells an array that is indexed by rank from one that is indexed by cell.
-  const WorkerSettings& settings = get_settings();
-  if (settings.snapshot_worker_count != 0 &&
-      settings.snapshot_worker_count != settings.worker_count && !accepts_any_worker_count) {
-    reject_call(fmt::format(
-        "the snapshot of --resume was written by {0} workers, but the job has {1}; resume with "
-        "--workers {0}, or add TDM_ANY_WORKER_COUNT to flags if no shared state belongs to a rank; "
-        "see docs/snapshots.md",
-        settings.snapshot_worker_count, settings.worker_count));
   }
   if (is_restartable) positions_.enable_checks();
   barrier_count_ = reply.get_resumed_barrier_count();

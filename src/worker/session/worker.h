@@ -21,8 +21,7 @@ class Worker final : private HeapHost, private RegionHost {
   explicit Worker(const std::string& descriptor_list, ProcessOptions options = {})
       : controller_(descriptor_list, std::move(options), {mutex_, regions_}) {}
 
-  void initialize_rank(bool is_restartable, bool is_resumable = false,
-                       bool accepts_any_worker_count = false);
+  void initialize_rank(bool is_restartable, bool is_resumable = false);
   void* map_region(const std::string& name, size_t size) override {
     return map_array(name, size, std::nullopt);
   }
