@@ -10,11 +10,14 @@ ran the second library twice, and the job printed a wrong total with status 0. I
 **Fix.** Each mapping of a file on the initial thread has a record. For a library it follows the mapped bytes, and a replay maps
 those. The segments that the dynamic loader maps over the whole file share its bytes.
 
+The first fix logged every library, and the replay of one with 200 MiB exceeded the memory limit, as a tester of that fix, a model, showed in
+`replayed_library_exceeds_memory_limit`. Beyond 16 MiB per checkpoint, a library that is older than the program now has only a hash. The
+replay maps its file if that matches, and otherwise loses the rank with an error.
+
 **Rejected.** A check of the file's status would lose every rank that imports a module from its host's own disk. Logging the
 contents only before the rank's own change of the file misses other programs' changes.
 
-**Cost.** A library that is loaded after `tdm_init_worker` goes to the backups once more, with a round trip per 16 MiB. The commit
-checkpoint after it has the same bytes. On three nodes of one overloaded machine, loading 31 MB and the next barrier took 397 to 490 ms
-instead of 288 to 328 ms (three runs each).
+**Cost.** A library that is loaded after `tdm_init_worker` goes to the backups once more, with a round trip per 16 MiB, or is read for its
+hash. A replay keeps the logged ones in memory.
 
-**Tests.** The finding's script, and `OpenFileTest` with `overwrite_mapped_library`.
+**Tests.** The findings' scripts, `ALargeInstalledLibraryMustBeUnchanged`, and `OpenFileTest` with `overwrite_mapped_library`.

@@ -15,7 +15,10 @@ The same held for a closed file that the rank opened again. The log now has the 
 writes, through renames and removals. Opening such a path for reading on another host loses the rank, unless it has truncated or
 replaced the file there. `stat` is not refused, because caches and logs on local disks would then end jobs that do not need them.
 
+At first an `open` with `O_RDWR` was refused too, which HDF5 makes before it replaces a file. A tester of that fix, a model, showed this in
+`recreated_local_file_loses_rank`. Such a descriptor now fails at its first read. If the file is absent, the next output must replace it.
+
 **Cost.** About eight system calls per written local file and checkpoint. Up to two timer ticks at each start. A program that copies its inputs to local disks itself, and keeps them open, no longer
 continues on another host.
 
-**Tests.** The finding's script, and `AnotherHostRefusesALocalOutputFileButReadsALocalInput`.
+**Tests.** The findings' scripts, and `AnotherHostRefusesALocalOutputFileButReadsALocalInput`.

@@ -103,6 +103,15 @@ TEST_F(CallLogTest, AnotherHostRefusesALocalOutputFileButReadsALocalInput) {
     prefix_ = other_host;
     expect_failure(restore_process(), kReplayFailedStatus, path + " is on a local file system");
   }
+  for (const bool is_present : {true, false}) {
+    prefix_ = first_host;
+    fs::remove(directory_.get_path() / "path.txt");
+    ASSERT_EQ(record_scenario("reopen_scratch_files").exit_status, 0);
+    write_file(directory_.get_path() / "path.txt", "scratch.txt O_RDWR");
+    if (!is_present) fs::remove(files_ / "scratch.txt");
+    prefix_ = other_host;
+    expect_failure(restore_process(), kReplayFailedStatus, "scratch.txt is on a local file system");
+  }
 
   // A file that is open for writing is an input until the program writes to it.
   write_file(directory_.get_path() / "input.txt", "abcd");

@@ -201,6 +201,15 @@ TEST_F(CallLogTest, ACreationIsRepeatedAlthoughTheFileIsReadOnly) {
   expect_identical_files("create_read_only_files");
 }
 
+TEST_F(CallLogTest, ALargeInstalledLibraryMustBeUnchanged) {
+  const fs::path path = directory_.get_path() / "liblarge.so";
+  write_file(path, std::string(17 << 20, 'a'));
+  ASSERT_EQ(record_scenario("map_installed_library").exit_status, 0);
+  EXPECT_EQ(restore_process().exit_status, 0);
+  std::fstream(path).seekp(9 << 20) << 'b';
+  expect_failure(restore_process(), kReplayFailedStatus, "liblarge.so is absent or has changed");
+}
+
 TEST_F(CallLogTest, ARemovalIsNotRepeatedOnALaterFile) {
   for (const std::string scenario : {"remove_request", "rotate_log"}) {
     // After the call, and before its result.

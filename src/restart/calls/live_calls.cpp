@@ -355,6 +355,7 @@ bool is_unrecorded_effect_in_progress() { return unrecorded_effect_count != 0; }
 void defer_write_replication() { has_unreplicated_write = false; }
 
 void finish_interval_writes() {
+  check_probed_output();
   check_outputs_restored();
   sync_last_write();
   finish_interval_paths();

@@ -6,9 +6,12 @@
 
 namespace tidemark {
 
-// Precedes the records of each live call. It fails the replay if the call opens a file for reading
-// that is on an earlier host.
+// Precedes the records of each live call. It fails the replay if the call reads a file that is on
+// an earlier host, or opens it with O_RDONLY.
 void track_local_outputs(const Call& call);
+// Precedes each live commit. It fails the replay if the program has missed such a file, and has not
+// replaced it since.
+void check_probed_output();
 // Requires the loaded records.
 void restore_local_outputs();
 

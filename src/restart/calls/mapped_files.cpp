@@ -3,11 +3,16 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
 #include "restart/calls/attachment.h"
 #include "restart/calls/descriptor_table.h"
+#include "restart/calls/file_location.h"
 #include "restart/calls/file_repair.h"
 #include "restart/calls/hints.h"
 #include "restart/calls/live_calls.h"
+#include "restart/calls/local_outputs.h"
 #include "restart/calls/logged_contents.h"
 #include "restart/calls/replayed_calls.h"
 #include "restart/calls/saved_descriptors.h"
@@ -19,6 +24,11 @@
 namespace tidemark {
 namespace {
 
+// A replay keeps logged contents in memory. Beyond this size per checkpoint, a library that is
+// older than the program has only a hash.
+constexpr int64_t kMaxInstalledLibrarySize = int64_t{16} << 20;
+constexpr int64_t kHashedChunkSize = int64_t{1} << 20;
+
 // The attachment of the record that precedes the mapping of a file.
 struct MappedFile {
   std::string path;
@@ -28,8 +38,11 @@ struct MappedFile {
   // For a library: the preceding one's records have the contents.
   bool is_part_of_last_library = false;
   uint64_t contents_record_size = 0;
+  // For a library whose contents the log does not have.
+  std::optional<uint64_t> contents_hash;
 
-  TIDEMARK_FIELDS(path, is_library, is_read_only, is_part_of_last_library, contents_record_size)
+  TIDEMARK_FIELDS(path, is_library, is_read_only, is_part_of_last_library, contents_record_size,
+                  contents_hash)
 };
 
 // The dynamic loader maps a whole library, and then each segment over that.
@@ -41,7 +54,8 @@ struct LoggedLibrary {
 };
 
 constinit LoggedLibrary last_logged_library;
-// Never destroyed: exit handlers make system calls too.
+constinit int64_t installed_library_size = 0;
+// Null if that library has a hash. Never destroyed: exit handlers make system calls too.
 constinit ContentsRecords* last_replayed_library = nullptr;
 // Of the libraries that were logged since the last one that has waited for the backup.
 constinit size_t unreplicated_size = 0;
@@ -52,6 +66,21 @@ int64_t get_end_offset(int64_t offset, size_t size) {
 }
 
 uint64_t compute_checksum(const Call& call) { return call.arguments[1] ^ call.arguments[5] << 20; }
+
+// Of the file's bytes in the call's range. Nothing if they cannot be read.
+std::optional<uint64_t> hash_mapped_range(const Call& call) {
+  const auto descriptor = static_cast<int>(call.arguments[4]);
+  const int64_t end = get_end_offset(call.arguments[5], call.arguments[1]);
+  uint64_t hash = 0;
+  std::vector<std::byte> bytes;
+  for (int64_t offset = call.arguments[5]; offset < end; offset += kHashedChunkSize) {
+    if (read_bytes(descriptor, offset, std::min(end - offset, kHashedChunkSize), bytes) < 0) {
+      return std::nullopt;
+    }
+    hash = XXH3_64bits_withSeed(bytes.data(), bytes.size(), hash);
+  }
+  return hash;
+}
 
 int create_memory_file(const char* name, const std::string& path, const ContentsRecords& records,
                        int64_t offset, size_t size) {
@@ -75,6 +104,13 @@ bool log_library(const Call& call, MappedFile& file) {
       last.identity == get_identity(status) && last.begin <= begin && end <= last.end;
   if (file.is_part_of_last_library) return false;
   last = {descriptor, get_identity(status), begin, end};
+  if (locate_file(descriptor).is_unchanged_input) {
+    if (installed_library_size + (end - begin) > kMaxInstalledLibrarySize) {
+      file.contents_hash = hash_mapped_range(call);
+      if (file.contents_hash) return false;
+    }
+    installed_library_size += std::max<int64_t>(end - begin, 0);
+  }
   bool has_replicated = false;
   std::vector<std::byte> contents;
   for (int64_t offset = begin; offset < end && is_log_active(); offset += std::ssize(contents)) {
@@ -112,10 +148,17 @@ int replay_mapping(const Call& call, MappedFile& file) {
   const size_t size = call.arguments[1];
   const int64_t offset = call.arguments[5];
   if (!file.is_library) return copy_removed_file(file.path, offset, size);
-  if (!file.is_part_of_last_library) {
+  if (file.contents_hash) {
+    if (hash_mapped_range(call) != file.contents_hash) {
+      fail_replay(FixedMessage(
+          "the library {} is absent or has changed since the program loaded it", file.path));
+    }
+    delete std::exchange(last_replayed_library, nullptr);
+  } else if (!file.is_part_of_last_library) {
     delete std::exchange(last_replayed_library, new auto(log_state.reader.list_preceding_records(
                                                     record, file.contents_record_size)));
   }
+  if (last_replayed_library == nullptr) return -1;
   // With this prefix, a checkpoint does not take it for a data file.
   return create_memory_file("tidemark-library", file.path, *last_replayed_library, offset, size);
 }
@@ -147,6 +190,7 @@ int prepare_mapping(const Call& call) {
     if (is_replaying()) {
       copy = replay_mapping(call, file);
     } else {
+      track_local_outputs(call);
       record_mapping(call, file);
     }
     // In a replay, the descriptor may be a placeholder.
@@ -167,6 +211,9 @@ int copy_removed_file(const std::string& path, int64_t offset, size_t size) {
   return records != nullptr ? create_memory_file("mapping", path, *records, offset, size) : -1;
 }
 
-void forget_logged_library() { last_logged_library = {}; }
+void forget_logged_library() {
+  last_logged_library = {};
+  installed_library_size = 0;
+}
 
 }  // namespace tidemark

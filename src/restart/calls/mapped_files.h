@@ -1,5 +1,5 @@
-// The files that the program maps after a checkpoint. The log has the contents of libraries, so a
-// replay does not depend on their files. Any other file is an unlogged input.
+// The files that the program maps after a checkpoint. The log has the contents of a library, or a
+// hash of them. Any other file is an unlogged input.
 #pragma once
 
 #include <string>

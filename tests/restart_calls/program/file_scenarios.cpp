@@ -125,7 +125,7 @@ void read_input_file() {
 
 void read_provided_input() { copy_input_file("../input.txt"); }
 
-// The test provides path.txt, which names the file that it reads last.
+// The test provides path.txt, with the file that it reads last and an access mode.
 void reopen_scratch_files() {
   take_checkpoint();
   std::ofstream("rewritten.txt") << "old";
@@ -140,8 +140,12 @@ void reopen_scratch_files() {
   std::ofstream("rewritten.txt") << "new";
   REQUIRE(std::ifstream("rewritten.txt").get() == 'n');
   std::string path;
-  std::ifstream("../path.txt") >> path;
-  REQUIRE(std::ifstream(path).get() == 'o');
+  std::string access_mode;
+  std::ifstream("../path.txt") >> path >> access_mode;
+  const int file = ::open(path.c_str(), access_mode == "O_RDWR" ? O_RDWR : O_RDONLY);
+  char byte = 0;
+  REQUIRE(file < 0 || ::read(file, &byte, 1) == 1);
+  commit_interval();
 }
 
 // Like Fortran's OPEN without ACTION. The test provides the file.
@@ -374,6 +378,12 @@ void overwrite_mapped_library() {
   std::ofstream("result.txt") << text;
 }
 
+// The test provides the file.
+void map_installed_library() {
+  take_checkpoint();
+  std::ofstream("result.txt") << read_mapped_file("../liblarge.so", [] {});
+}
+
 void remove_mapped_files() {
   std::ofstream("data.bin") << std::string(100'000, 'a') << "z";
   std::string text = read_mapped_file("data.bin", [] {
@@ -504,6 +514,7 @@ Scenarios get_file_scenarios() {
           {"remove_request", remove_request},
           {"rotate_log", rotate_log},
           {"create_read_only_files", create_read_only_files},
+          {"map_installed_library", map_installed_library},
           {"print_steps", print_steps}};
 }
 
