@@ -25,7 +25,8 @@ of the host's processes, unless the same interval has created it. A private file
 grant can order that write before a read, so a restored copy now serves until the next grant, and a later live use loses the
 rank with an error. That also costs a rank which keeps reading an input that was replaced, in a job on several hosts. Refusing
 its checkpoints would have cost the ranks that never read the file again, too. A shared mapping of an unlinked file prevents
-checkpoints if another process of the host can write to the file, or another host may.
+checkpoints if another process of the host can write to the file, or another host may. That takes one scan of `/proc` per mapping,
+and another after each new shared mapping.
 
 The worker never learned whether its job has several hosts, so these rules applied to jobs on one host too. It now does.
 

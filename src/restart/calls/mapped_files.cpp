@@ -16,6 +16,7 @@
 #include "restart/calls/logged_contents.h"
 #include "restart/calls/replayed_calls.h"
 #include "restart/calls/saved_descriptors.h"
+#include "restart/calls/saved_mappings.h"
 #include "restart/calls/strict_mode.h"
 #include "restart/calls/unlogged_inputs.h"
 #include "restart/calls/write_run.h"
@@ -170,6 +171,7 @@ int prepare_mapping(const Call& call) {
   const bool is_shared = (flags & MAP_SHARED) != 0;
   const bool is_file = (flags & MAP_ANONYMOUS) == 0;
   if (!is_shared && !is_file) return -1;
+  if (is_shared) note_shared_mapping();
   FixedMessage name = is_file ? get_descriptor_path(static_cast<int>(descriptor))
                               : FixedMessage("anonymous memory");
   if (is_shared && (protection & PROT_WRITE) != 0) {

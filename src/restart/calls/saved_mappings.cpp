@@ -36,6 +36,10 @@ struct SavedMapping {
 // Never destroyed: exit handlers make system calls too.
 constinit std::vector<SavedMapping>* saved_mappings = nullptr;
 constinit std::vector<AddressRange>* exclusive_ranges = nullptr;
+// The shared mappings, by address and inode, whose files had no writer on this host. A file without
+// a name gets no new one.
+constinit std::set<std::pair<uintptr_t, uint64_t>>* unwritten_mappings = nullptr;
+constinit std::atomic<bool> has_new_shared_mapping = false;
 
 // Code is exempt, because Linux refuses writes to a running executable.
 std::vector<SavedMapping> list_data_mappings() {
@@ -89,6 +93,11 @@ std::optional<std::string> find_other_writer(const SavedMapping& mapping) {
     call_kernel(SYS_close, handle);
     if (handle >= 0 && !is_local) return "another host may write to it";
   }
+  if (unwritten_mappings == nullptr)
+    unwritten_mappings = new std::set<std::pair<uintptr_t, uint64_t>>;
+  if (has_new_shared_mapping.exchange(false)) unwritten_mappings->clear();
+  const std::pair key(mapping.range.begin, mapping.inode);
+  if (unwritten_mappings->contains(key)) return std::nullopt;
   int writer_id = 0;
   for_each_open_link(mapping.name.c_str(), [&](int process_id, const FixedMessage& link) {
     struct stat status {};
@@ -106,8 +115,9 @@ std::optional<std::string> find_other_writer(const SavedMapping& mapping) {
       if (parse_integer(take_word(line)) == mapping.inode) writer_id = process_id;
     });
   });
-  if (writer_id == 0) return std::nullopt;
-  return fmt::format("process {} can write to it", writer_id);
+  if (writer_id != 0) return fmt::format("process {} can write to it", writer_id);
+  unwritten_mappings->insert(key);
+  return std::nullopt;
 }
 
 int read_access_mode(AddressRange range) {
@@ -224,6 +234,8 @@ std::optional<std::string> find_mapping_writer(const std::string& path) {
   }
   return std::nullopt;
 }
+
+void note_shared_mapping() { has_new_shared_mapping = true; }
 
 void note_saved_mappings() {
   for (const SavedMapping& mapping : *saved_mappings) {
