@@ -1,7 +1,6 @@
 #include "restart/calls/call_log.h"
 
 #include <sys/time.h>
-#include <sys/wait.h>
 
 #include <cstring>
 
@@ -141,10 +140,6 @@ std::optional<std::string> find_unreproducible_event() {
   return get_unreplayable_reason();
 }
 
-bool has_child_process() {
-  siginfo_t info{};
-  return call_kernel(SYS_waitid, P_ALL, 0, &info, WEXITED | WNOHANG | WNOWAIT, nullptr) == 0;
-}
 
 std::optional<std::string> prepare_call_checkpoint() {
   if (is_replaying()) return "the replay has not ended";

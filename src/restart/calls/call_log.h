@@ -145,7 +145,8 @@ void repeat_termination_outputs_before_commit();
 
 // ---- Checkpoints ----
 
-// A child prevents checkpoints until the program has waited for it.
+// A child prevents checkpoints until the program has waited for it, and any other descendant
+// until it has exited; see descendants.h.
 bool has_child_process();
 // Precedes the suspension. Syncs the open files. Returns why no checkpoint is possible now.
 [[nodiscard]] std::optional<std::string> prepare_call_checkpoint();

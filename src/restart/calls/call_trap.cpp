@@ -5,6 +5,7 @@
 #include "restart/calls/call_filter.h"
 #include "restart/calls/cancellation.h"
 #include "restart/calls/deferred_signals.h"
+#include "restart/calls/descendants.h"
 #include "restart/calls/descriptor_table.h"
 #include "restart/calls/emulated_calls.h"
 #include "restart/calls/exclusive_mappings.h"
@@ -38,6 +39,7 @@ long get_clone_flags(const Call& call) {
 
 void note_clone(bool is_thread) {
   if (is_thread) return note_thread_start();
+  mark_future_descendants();
   const FixedMessage reason("the program started a subprocess");
   note_unreplayable_operation(reason);
   note_unreproducible_event(reason);

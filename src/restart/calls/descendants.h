@@ -1,0 +1,11 @@
+// Finds the processes that the program has started, also those whose parents have exited, as with
+// system("command &"). A failure of the host ends them, and no replay would start them again.
+#pragma once
+
+namespace tidemark {
+
+// Precedes the creation of a process. Thread-safe and async-signal-safe. The mark stays on this
+// process until has_child_process() returns false, so no image has it.
+void mark_future_descendants();
+
+}  // namespace tidemark
