@@ -46,7 +46,9 @@ struct ReplaySettings {
 // the process then writes to its standard output and error as a repetition of the bytes after the
 // checkpoint, and prints only those that the job has not printed.
 struct ReplayStarted {
-  TIDEMARK_FIELDS()
+  // See CheckpointRequest::output_transcript_size.
+  bool has_output_transcript = false;
+  TIDEMARK_FIELDS(has_output_transcript)
 };
 
 // The replay has repeated another commit. No reply.

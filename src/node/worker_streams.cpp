@@ -69,9 +69,14 @@ void WorkerStreams::seek_input(uint64_t offset) {
   start_input_(std::move(pipe), offset);
 }
 
-ino_t WorkerStreams::get_input_inode() const { return get_inode(input_read_end_.get()); }
+ino_t WorkerStreams::get_pipe_inode(int descriptor) const {
+  if (descriptor == STDIN_FILENO) return get_inode(input_read_end_.get());
+  return get_inode((descriptor == STDOUT_FILENO ? output_ : error_)->get_descriptor());
+}
 
 void WorkerStreams::record_filters(pid_t process_id) {
+  // For a program that prints before its first checkpoint.
+  if (!start_.replay) transcript_origin_ = get_offsets();
   filters_.record_pipes(process_id);
   for (const auto& pipe : {output_, error_})
     filters_.remove_pipe(get_inode(pipe->get_descriptor()));
@@ -130,7 +135,7 @@ StreamOffsets WorkerStreams::get_delivered_offsets() const {
   return offsets;
 }
 
-StreamOffsets WorkerStreams::get_checkpoint_offsets() const {
+StreamOffsets WorkerStreams::record_checkpoint(std::optional<uint64_t> output_transcript_size) {
   const auto take_line = [this](OutputPipe& pipe, uint64_t& offset) {
     std::string line = forwarder_.get_deliveries().get_incomplete_line(
         pipe.get_stream(), pipe.get_min_offset(), offset);
@@ -140,6 +145,10 @@ StreamOffsets WorkerStreams::get_checkpoint_offsets() const {
   StreamOffsets offsets = get_offsets();
   offsets.unwritten_output = take_line(*output_, offsets.output);
   offsets.unwritten_error = take_line(*error_, offsets.error);
+  if (!output_transcript_size) return offsets;
+  if (*output_transcript_size == 0) transcript_origin_ = offsets;
+  offsets.output = transcript_origin_.output;
+  offsets.unwritten_output = transcript_origin_.unwritten_output;
   return offsets;
 }
 

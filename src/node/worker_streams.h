@@ -23,8 +23,8 @@ class WorkerStreams {
   std::map<int, FileDescriptor> take_worker_ends() { return std::move(worker_ends_); }
   // Answers ReplayStarted. Until then the input has its first bytes, for a wrapper that reads them.
   void start_repetition();
-  // Returns 0 if the worker's standard input is not a pipe.
-  ino_t get_input_inode() const;
+  // Returns the inode of the pipe for the worker's `descriptor`, or 0 if it has none.
+  ino_t get_pipe_inode(int descriptor) const;
   // `process_id` is that of the initialized program. See OutputFilters.
   void record_filters(pid_t process_id);
   bool has_unfinished_filter() const { return filters_.has_unfinished_filter(); }
@@ -41,7 +41,8 @@ class WorkerStreams {
   // Like get_offsets(), but an output offset is that of the first byte which is not delivered.
   StreamOffsets get_delivered_offsets() const;
   // Like get_offsets(), but with the incomplete lines as bytes, which a replay writes first.
-  StreamOffsets get_checkpoint_offsets() const;
+  // For `output_transcript_size`, see CheckpointRequest.
+  StreamOffsets record_checkpoint(std::optional<uint64_t> output_transcript_size);
   // For a rank that has finished: has its incomplete lines written, or sends the launcher its end
   // markers. Returns the offsets whose delivery completes that.
   StreamOffsets finish_output();
@@ -56,6 +57,8 @@ class WorkerStreams {
   const bool has_launcher_;
   std::map<int, FileDescriptor> worker_ends_;
   OutputFilters filters_;
+  // The offsets at which the program had not yet written to a filter.
+  StreamOffsets transcript_origin_ = start_.checkpoint_streams;
   // Assigns `input_`, which must be empty.
   std::function<void(FileDescriptor write_end, uint64_t offset)> start_input_;
   std::unique_ptr<InputPipeWriter> input_;

@@ -74,12 +74,14 @@ void WorkerSupervisor::start_worker(Rank rank, bool is_restart, const WorkerStar
   }
   try {
     Worker worker{.start_time = std::chrono::steady_clock::now(), .is_restart = is_restart};
+    worker.streams = std::make_unique<WorkerStreams>(io_context_, options_, output_, rank, start,
+                                                     std::bind_front(handlers_.on_error, 1));
+    settings.output_inode = worker.streams->get_pipe_inode(STDOUT_FILENO);
+    settings.error_inode = worker.streams->get_pipe_inode(STDERR_FILENO);
     worker.channel = std::make_unique<NodeChannel>(
         io_context_, settings, node_memory_descriptor_,
         [this, rank](WorkerRequest request) { receive_request(rank, std::move(request)); },
         std::bind_front(&WorkerSupervisor::handle_replay_report, this, rank));
-    worker.streams = std::make_unique<WorkerStreams>(io_context_, options_, output_, rank, start,
-                                                     std::bind_front(handlers_.on_error, 1));
     SubprocessOptions process{.command = options_.command};
     worker.slot_index = find_free_slot();
     add_worker_environment(process, options_, rank, worker.slot_index, start.replay.has_value());
@@ -91,7 +93,7 @@ void WorkerSupervisor::start_worker(Rank rank, bool is_restart, const WorkerStar
     if (start.replay) {
       add_replay_files(process, files);
       process.environment.push_back(
-          fmt::format("{}={}", kInputInodeVariable, worker.streams->get_input_inode()));
+          fmt::format("{}={}", kInputInodeVariable, worker.streams->get_pipe_inode(STDIN_FILENO)));
       worker.has_replayed = true;
       worker.watchdog.emplace(options_.start_timeout, files.longest_input_gap,
                               handlers_.get_setup_time().value_or(0s));
@@ -213,7 +215,7 @@ void WorkerSupervisor::handle_request(Rank rank, WorkerRequest request) {
   }
   if (auto* checkpoint = std::get_if<CheckpointRequest>(&request)) {
     Worker& worker = workers_.at(rank);
-    checkpoint->streams = worker.streams->get_checkpoint_offsets();
+    checkpoint->streams = worker.streams->record_checkpoint(checkpoint->output_transcript_size);
     handlers_.on_checkpoint(rank, *checkpoint, worker.channel->take_checkpoint_file());
   }
   handlers_.on_request(rank, std::move(request));
@@ -229,8 +231,10 @@ void WorkerSupervisor::handle_replay_report(Rank rank, const ReplayReport& repor
   }
   if (std::holds_alternative<RestartRequested>(report)) return delay_termination(rank);
   if (worker.watchdog) worker.watchdog->record_progress();
-  if (!std::holds_alternative<ReplayStarted>(report)) return;
-  if (worker.streams->has_filter(worker.channel->get_connected_process().process_id)) {
+  const auto* started = std::get_if<ReplayStarted>(&report);
+  if (started == nullptr) return;
+  if (!started->has_output_transcript &&
+      worker.streams->has_filter(worker.channel->get_connected_process().process_id)) {
     spdlog::warn(
         "rank {} prints through a filter in its wrapper; if that buffers, as grep does without "
         "--line-buffered, lines from before this restart may be missing or repeated",

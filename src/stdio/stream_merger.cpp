@@ -1,12 +1,13 @@
 #include "stdio/stream_merger.h"
 
 #include <algorithm>
-#include <utility>
 
 namespace tidemark {
 namespace {
 
 constexpr size_t kTailSize = 4096;
+// A repetition that matches this many bytes of the tail is taken to have the right offsets.
+constexpr size_t kVerifiedSize = kTailSize / 2;
 // Later lines of a setup are repeated.
 constexpr size_t kMaxSetupLineCount = 4096;
 
@@ -17,11 +18,16 @@ LineMerger::SourceId get_source_id(Rank rank, uint32_t first_incarnation) {
 }  // namespace
 
 std::string StreamMerger::append_stream_text(const StreamText& piece, TimePoint now) {
-  if (piece.is_end_marker) return {};
   const SourceId source_id = get_source_id(piece.stream.rank, piece.stream.first_incarnation);
   std::string output = streams_.contains(source_id) ? "" : open_stream(piece.stream);
   Stream& stream = streams_[source_id];
   const uint64_t tail_offset = stream.end_offset - stream.tail.size();
+  if (piece.is_end_marker) {
+    has_divergence_ |= piece.offset < stream.end_offset && stream.has_unverified_repetition;
+    return output;
+  }
+  if (piece.offset < tail_offset) stream.has_unverified_repetition = true;
+  if (piece.offset >= stream.end_offset) stream.has_unverified_repetition = false;
   if (piece.offset > stream.end_offset) {
     output += close_source(source_id);
     stream.end_offset = piece.offset;
@@ -38,7 +44,12 @@ std::string StreamMerger::append_stream_text(const StreamText& piece, TimePoint 
         std::mismatch(stream.tail.begin() + static_cast<ptrdiff_t>(offset - tail_offset),
                       stream.tail.end(), text.begin(), text.end());
     text.remove_prefix(repeated - text.begin());
+    if (taken == stream.tail.end() ||
+        std::cmp_greater_equal(taken - stream.tail.begin(), kVerifiedSize)) {
+      stream.has_unverified_repetition = false;
+    }
     if (text.empty()) return output;
+    has_divergence_ |= std::exchange(stream.has_unverified_repetition, false);
     if (taken != stream.tail.end()) {
       // A wrapper has written after its program was killed, such as a shell's "Killed". Those bytes
       // are not the rank's, whose stream continues with the line that they have interrupted.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <utility>
 #include <vector>
 
 #include "common/fields.h"
@@ -44,6 +45,9 @@ class StreamMerger : public LineMerger {
   using LineMerger::LineMerger;
 
   [[nodiscard]] std::string append_stream_text(const StreamText& piece, TimePoint now);
+  // Returns whether a repetition has differed where it was first compared, so that the bytes which
+  // were dropped before may have been new. It resets that state.
+  bool take_divergence() { return std::exchange(has_divergence_, false); }
   std::string_view get_incomplete_line(const StreamId& stream) const;
   void discard_incomplete_line(const StreamId& stream);
   // While the rank has no process here, its incomplete line is not due: another node may write it.
@@ -57,6 +61,8 @@ class StreamMerger : public LineMerger {
     uint64_t end_offset = 0;
     // The last bytes before `end_offset`.
     std::string tail;
+    // A repetition has begun before `tail`, and has not yet matched its first bytes.
+    bool has_unverified_repetition = false;
     uint32_t setup_incarnation = 0;
     // The hashes of the first lines. Those from `line_count` on are from an earlier setup.
     std::vector<size_t> line_hashes;
@@ -70,6 +76,7 @@ class StreamMerger : public LineMerger {
   // The keys are the sources of the LineMerger. They are above the 32-bit ones of other text, and
   // ordered by rank and then by first incarnation.
   std::map<SourceId, Stream> streams_;
+  bool has_divergence_ = false;
 };
 
 }  // namespace tidemark

@@ -34,6 +34,22 @@ TEST_F(StreamMergerTest, LongRepetitionIsDropped) {
   EXPECT_EQ(append_text(0, text), text);
   EXPECT_EQ(append_text(0, text.substr(0, 1000)), "");
   EXPECT_EQ(append_text(1000, text.substr(1000) + "new\n"), "new\n");
+  EXPECT_FALSE(merger_.take_divergence());
+}
+
+TEST_F(StreamMergerTest, RepetitionAtOtherOffsetsIsADivergence) {
+  std::string text;
+  for (int line = 0; line < 20'000; ++line) text += std::to_string(line) + "\n";
+  append_text(0, text + "Killed\n");
+  EXPECT_EQ(append_text(0, text + "new\n"), "new\n");
+  EXPECT_FALSE(merger_.take_divergence());
+  append_text(0, text.substr(10) + "new\nnewer\n");
+  EXPECT_TRUE(merger_.take_divergence());
+
+  append_text(0, text, 1);
+  EXPECT_EQ(append_text(0, "short\n", 1), "");
+  EXPECT_EQ(merger_.append_stream_text({{Rank{1}, 0, STDOUT_FILENO}, 6, "", true}, {}), "");
+  EXPECT_TRUE(merger_.take_divergence());
 }
 
 TEST_F(StreamMergerTest, MessageOfAWrapperHidesNoOutputOfTheReplay) {

@@ -32,19 +32,25 @@ void JobOutput::append_text(int descriptor, NodeId node, std::string_view text) 
 
 void JobOutput::append_stream_text(const StreamText& piece) {
   const int descriptor = piece.stream.target;
+  const char* name = descriptor == STDOUT_FILENO ? "output" : "error";
   uint64_t& end_offset = end_offsets_[piece.stream];
   if (piece.offset > end_offset) {
     has_missing_output_ = true;
     print_message(
         fmt::format("{} bytes of the standard {} of rank {} have not reached the launcher; a node "
                     "that could not reach it has them in its node-I.log",
-                    piece.offset - end_offset, descriptor == STDOUT_FILENO ? "output" : "error",
-                    to_index(piece.stream.rank)));
+                    piece.offset - end_offset, name, to_index(piece.stream.rank)));
   }
   end_offset = std::max(end_offset, piece.offset + piece.text.size());
   if (piece.is_end_marker) ended_streams_.emplace(piece.stream.rank, descriptor);
-  queue_text(descriptor,
-             mergers_.at(descriptor).append_stream_text(piece, std::chrono::steady_clock::now()));
+  StreamMerger& merger = mergers_.at(descriptor);
+  queue_text(descriptor, merger.append_stream_text(piece, std::chrono::steady_clock::now()));
+  if (!merger.take_divergence()) return;
+  has_missing_output_ = true;
+  print_message(fmt::format(
+      "the standard {} of rank {} differs from that before its restart, so lines may be missing or "
+      "repeated; the cause is a filter or a background command of its wrapper",
+      name, to_index(piece.stream.rank)));
 }
 
 void JobOutput::check_end_markers(uint32_t worker_count) {

@@ -19,7 +19,7 @@ class JobOutput {
 
   // `descriptor` is STDOUT_FILENO or STDERR_FILENO.
   void append_text(int descriptor, NodeId node, std::string_view text);
-  // Prints a message if bytes before `piece` have not arrived.
+  // Prints a message if bytes before `piece` have not arrived, or may have been dropped.
   void append_stream_text(const StreamText& piece);
   // For a job that has succeeded. Prints a message if the end marker of a rank has not arrived.
   void check_end_markers(uint32_t worker_count);

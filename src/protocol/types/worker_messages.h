@@ -215,7 +215,10 @@ struct CheckpointRequest {
   // A *commit checkpoint* is valid only with the commit that directly follows it, and that commit
   // only with this checkpoint. It may follow stages and acquires, and has no shared pages.
   bool is_part_of_commit = false;
-  TIDEMARK_FIELDS(size_bytes, pause_ns, streams, is_part_of_commit)
+  // It is set if the image has all that the program has written to a filter of its standard output.
+  // A replay then repeats that stream from the program's initialization on.
+  std::optional<uint64_t> output_transcript_size;
+  TIDEMARK_FIELDS(size_bytes, pause_ns, streams, is_part_of_commit, output_transcript_size)
 };
 
 // The worker cannot take a checkpoint, or does something that a replay cannot repeat. It need not

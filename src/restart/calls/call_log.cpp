@@ -15,6 +15,7 @@
 #include "restart/calls/live_calls.h"
 #include "restart/calls/local_outputs.h"
 #include "restart/calls/mapped_files.h"
+#include "restart/calls/output_transcript.h"
 #include "restart/calls/path_changes.h"
 #include "restart/calls/process_attributes.h"
 #include "restart/calls/processor_usage.h"
@@ -68,6 +69,7 @@ std::optional<std::string> install_call_filter(const CallLogOptions& options) {
   log_state.writer.map_buffer(options.max_pending_size_bytes);
   identify_standard_streams();
   detect_own_seccomp_filters();
+  start_output_transcript();
   prepare_call_emulation();
   const unsigned long signals = to_signal_bit(SIGSYS);
   call_kernel(SYS_rt_sigprocmask, SIG_UNBLOCK, &signals, nullptr, sizeof signals);
@@ -139,7 +141,6 @@ std::optional<std::string> find_unreproducible_event() {
   if (auto reason = log_state.unreproducible_reason.get_reason()) return reason;
   return get_unreplayable_reason();
 }
-
 
 std::optional<std::string> prepare_call_checkpoint() {
   if (is_replaying()) return "the replay has not ended";

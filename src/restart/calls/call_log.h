@@ -49,6 +49,9 @@ struct CallLogOptions {
   size_t max_pending_size_bytes = size_t{256} << 20;
   // How long a restore waits for a file lock. NFS frees those of a failed host after 90 s.
   std::chrono::seconds file_lock_timeout{300};
+  // The inodes of the node's pipes for the standard output and error, or 0.
+  uint64_t node_output_inode = 0;
+  uint64_t node_error_inode = 0;
 };
 
 // Precedes prepare_images(), after which the library has descriptors from kFirstLibraryDescriptor.
@@ -166,6 +169,10 @@ std::vector<std::string> get_written_paths();
 // The bytes that the application has read from descriptor 0, and written to 1 and 2, since
 // install_call_filter(). Replayed calls count. Thread-safe.
 std::array<uint64_t, 3> get_stream_offsets();
+// The size of the transcript, unless there is no complete one; see output_transcript.h.
+std::optional<uint64_t> get_output_transcript_size();
+// Writes a complete transcript to the standard output. It precedes the calls of an attached replay.
+void repeat_output_transcript();
 
 // ---- Replay ----
 

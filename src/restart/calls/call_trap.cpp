@@ -12,6 +12,7 @@
 #include "restart/calls/high_descriptors.h"
 #include "restart/calls/hints.h"
 #include "restart/calls/live_calls.h"
+#include "restart/calls/output_transcript.h"
 #include "restart/calls/processor_usage.h"
 #include "restart/calls/replayed_calls.h"
 #include "restart/calls/termination_outputs.h"
@@ -40,6 +41,7 @@ long get_clone_flags(const Call& call) {
 void note_clone(bool is_thread) {
   if (is_thread) return note_thread_start();
   mark_future_descendants();
+  abandon_output_transcript();
   const FixedMessage reason("the program started a subprocess");
   note_unreplayable_operation(reason);
   note_unreproducible_event(reason);

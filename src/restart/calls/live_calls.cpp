@@ -13,6 +13,7 @@
 #include "restart/calls/hints.h"
 #include "restart/calls/local_outputs.h"
 #include "restart/calls/output_locks.h"
+#include "restart/calls/output_transcript.h"
 #include "restart/calls/path_changes.h"
 #include "restart/calls/saved_descriptors.h"
 #include "restart/calls/translated_calls.h"
@@ -242,7 +243,7 @@ long finish_record(const Call& call, CallRecord& record, const DescriptorStatus&
   }
   update_write_run(record, is_repetition);
   update_write_sample(call, record);
-  count_stream_bytes(descriptor.stream, result);
+  count_stream_bytes(call, descriptor.stream, result);
   if (record.has_output_lock) {
     sync_last_write();
     release_output_lock();
@@ -269,8 +270,10 @@ std::optional<struct stat> find_path_status(const Call& call) {
   return status;
 }
 
-void count_stream_bytes(int stream, long result) {
-  if (stream >= 0 && result > 0) log_state.stream_offsets[stream] += result;
+void count_stream_bytes(const Call& call, int stream, long result) {
+  if (stream < 0 || result <= 0) return;
+  log_state.stream_offsets[stream] += result;
+  if (call.effect == Effect::write) extend_output_transcript(call, stream, result);
 }
 
 long record_call(const Call& call) {
@@ -335,7 +338,7 @@ long execute_unrecorded_call(const Call& call) {
   note_unreplayable_operation(FixedMessage(
       "a signal handler, or a thread other than the initial one, called {}", call.name));
   const long result = execute_with_translation(call);
-  count_stream_bytes(descriptor.stream, result);
+  count_stream_bytes(call, descriptor.stream, result);
   return result;
 }
 

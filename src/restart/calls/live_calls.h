@@ -30,6 +30,6 @@ void finish_interval_writes();
 // The status of the call's path, if that exists.
 std::optional<struct stat> find_path_status(const Call& call);
 // `stream` may be -1, and `result` an error.
-void count_stream_bytes(int stream, long result);
+void count_stream_bytes(const Call& call, int stream, long result);
 
 }  // namespace tidemark

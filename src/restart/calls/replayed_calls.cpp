@@ -310,7 +310,7 @@ long replay_call(const Call& call) {
   }
   update_write_run(record, /*is_repetition=*/true);
   update_write_sample(call, record);
-  count_stream_bytes(record.stream, record.result);
+  count_stream_bytes(call, record.stream, record.result);
   log_state.reader.consume_record();
   return record.result;
 }

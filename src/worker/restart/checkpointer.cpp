@@ -273,7 +273,8 @@ std::optional<std::string> Checkpointer::take_checkpoint(CheckpointKind kind,
       context_.call_node<Acknowledged>(CheckpointRequest{result.size_bytes,
                                                          static_cast<uint64_t>(pause.count()),
                                                          {},
-                                                         kind == CheckpointKind::commit});
+                                                         kind == CheckpointKind::commit,
+                                                         get_output_transcript_size()});
     }
   } catch (const std::exception&) {
     context_.record_failure();
