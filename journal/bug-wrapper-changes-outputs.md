@@ -1,6 +1,6 @@
 # A wrapper that ran again destroyed the rank's outputs
 
-Findings: `k08_wrapper_runs_again`, which is partly open, and `other_rank_recreates_output_directory`. The testers of the
+Findings: `k08_wrapper_runs_again`, which is open, `python_code_before_import_runs_again` and `other_rank_recreates_output_directory`. The testers of the
 known issues and of the clients, both models, found them.
 
 **Symptoms.** `echo step >result.csv; exec ./solver` left 40 of 101 rows after a crash. With
@@ -17,14 +17,16 @@ which other ranks change files too: a check at its end had lost a rank to anothe
 - has new contents, and the wrapper's processes have written at least that many bytes;
 - under a wrapper, has been replaced although the program wrote it in place, or is missing from a directory that has changed.
 
-Without a wrapper or an interpreter nothing is checked, because nothing has run.
+Without a wrapper nothing is checked, because nothing has run. That now includes Python: if the interpreter is the job's command,
+its image has a label, and the node restores it in the program of detached replays. The check alone had missed a removal before the
+import, and had lost ranks to other ranks' changes during the interpreter's start. `/proc/self/exe` then names that program.
 
 Variables that the wrapper adds to the environment now name outputs as arguments do. A link replaces a file that the
 output begins with, such as a header.
 
-**Remaining.** The job does not continue after such a change. It is not detected if Python code removes a file before the
-import, if a renamed output is replaced without a write, or if the file server's clock lags by more than the wrapper's start
-takes. The rule for missing files would lose ordinary Python ranks whose parts another rank merges and removes.
+**Remaining.** The job does not continue after such a change. It is not detected if a renamed output is replaced without a
+write, or if the file server's clock lags by more than the wrapper's start
+takes.
 
 **Rejected.** Skipping a wrapper that ends in `exec` would break those that prepare the new machine, for example by copying
 inputs to its disk. Only tracing the wrapper would show which process has changed a file, and allow a copy first. `ptrace`

@@ -286,6 +286,7 @@ contents at the last `fdatasync`, and requires the files of an undisturbed run.
 | `AnotherHostRefusesALocalOutputFileButReadsALocalInput` provides its input, which the program used to write itself | Yes. It required the bug `written_local_file_taken_for_input` | Yes. The kill point and the assertions are unchanged, and the old case must now be refused |
 | The harness of `tests/restart_calls` imitates a shared file system from a constructor | No, but a filter of the program's own now prevents checkpoints | Yes. The filter is unchanged |
 | `file_that_another_program_has_removed_is_no_failure` of the wrapper tests removes the file itself | Yes. Its wrapper removed the file, so it asserted the silent loss of `k08_wrapper_runs_again` | Yes. The assertions are unchanged, and the old wrapper is now `closed_file_is_removed` |
+| `k08_wrapper_runs_again` no longer accepts a lost rank, and its Python case is `python_code_before_import_runs_again` | Yes. It accepted lost results with an error | Yes. The workloads are unchanged |
 | `wrapper_with_buffered_filter` no longer accepts an unprotected rank, and its control omits the kill | No | Yes. The trigger is unchanged |
 | `kill_during_setup_before_init` no longer accepts a notice | Yes. It passed while the bug showed | Yes. Its workload and timing are unchanged |
 | `filter_killed_with_last_output` and `nodes_share_input_offset` require status 0, and `wrapper_pipes_standard_input` does so for `read title` | No | Yes. They had also accepted a failed job |

@@ -2,6 +2,7 @@
 // never sees these messages.
 #pragma once
 
+#include <span>
 #include <string>
 #include <variant>
 #include <vector>
@@ -26,6 +27,17 @@ inline constexpr const char* kStartTimeVariable = "TIDEMARK_RESTORE_TIME";
 inline constexpr const char* kInheritedNamesVariable = "TIDEMARK_RESTORE_INHERITED";
 // The same, with the inode of the node's pipe for the standard input, or 0.
 inline constexpr const char* kInputInodeVariable = "TIDEMARK_RESTORE_INPUT";
+// Every worker has it, with hash_command() of the job's command.
+inline constexpr const char* kCommandHashVariable = "TIDEMARK_COMMAND_HASH";
+// The label of an image whose process is the job's command and a Python interpreter. The node has
+// another program restore it, because the script would repeat its code before `import tidemark`.
+inline constexpr uint64_t kUnwrappedScriptLabel = 1;
+
+inline std::string hash_command(std::span<const std::string> words) {
+  std::string text;
+  for (const std::string& word : words) text += word + '\0';
+  return std::to_string(std::hash<std::string>{}(text));
+}
 
 struct ReplaySettings {
   // The CommitRequests after the checkpoint that the replay repeats. The log may continue after

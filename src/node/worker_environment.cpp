@@ -117,6 +117,7 @@ void add_worker_environment(SubprocessOptions& process, const NodeOptions& optio
   variables.push_back(fmt::format("TIDEMARK_RANK={}", to_index(rank)));
   variables.push_back(fmt::format("TIDEMARK_WORKER_COUNT={}", options.layout.worker_count));
   variables.push_back(fmt::format("TIDEMARK_LOCAL_RANK={}", slot_index));
+  variables.push_back(fmt::format("{}={}", kCommandHashVariable, hash_command(options.command)));
   if (is_replay) add_restore_variables(variables, options);
   if (std::getenv("OMP_NUM_THREADS") == nullptr) {
     variables.push_back(fmt::format("OMP_NUM_THREADS={}", std::max(share.cores_per_worker, 1U)));

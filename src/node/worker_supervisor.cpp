@@ -12,6 +12,7 @@
 
 #include "common/memory_budget.h"
 #include "node/process_launcher.h"
+#include "restart/image/process_image.h"
 
 namespace tidemark {
 namespace {
@@ -91,6 +92,9 @@ void WorkerSupervisor::start_worker(Rank rank, bool is_restart, const WorkerStar
     // stopped.
     if (is_restart) process.environment.emplace_back("HDF5_USE_FILE_LOCKING=FALSE");
     if (start.replay) {
+      if (read_image_label(files.checkpoint.get()) == kUnwrappedScriptLabel) {
+        process.command = {get_trial_program()};
+      }
       add_replay_files(process, files);
       process.environment.push_back(
           fmt::format("{}={}", kInputInodeVariable, worker.streams->get_pipe_inode(STDIN_FILENO)));

@@ -43,7 +43,7 @@ struct RestoreMessage {
 constinit const Invocation* first_invocation = nullptr;
 constinit char** program_arguments = nullptr;
 constinit const PathVariables* first_variables = nullptr;
-// This process is the job's command itself, and none of its code has preceded the restore.
+// No code of the job's command has preceded the restore.
 constinit bool is_first_code = false;
 
 // Calls nothing that may allocate with malloc().
@@ -78,6 +78,25 @@ uint64_t hash_program_identity(const Invocation& invocation) {
   return std::hash<std::string>{}(
       fmt::format("{}/{}/{}", fs::read_symlink("/proc/self/exe", ignored_error).filename().string(),
                   script_name == nullptr ? "" : script_name, invocation.size()));
+}
+
+// See kUnwrappedScriptLabel.
+bool is_unwrapped_script() {
+  const char* command_hash = std::getenv(kCommandHashVariable);
+  std::error_code error;
+  // The node leads the process group. Only the script itself could merge its streams again.
+  if (command_hash == nullptr || std::getenv(kScriptVariable) == nullptr ||
+      ::getppid() != ::getpgrp() ||
+      fs::read_symlink("/proc/self/fd/1", error) == fs::read_symlink("/proc/self/fd/2", error)) {
+    return false;
+  }
+  std::vector<std::string> words;
+  for (char** word = program_arguments; *word != nullptr; ++word) words.emplace_back(*word);
+  // A line "#!" inserts the interpreter, and perhaps one option.
+  for (size_t index = 0; index < std::min<size_t>(words.size(), 3); ++index) {
+    if (hash_command(std::span(words).subspan(index)) == command_hash) return true;
+  }
+  return false;
 }
 
 bool is_restore_requested() {
@@ -198,13 +217,16 @@ void restore_checkpoint_if_requested(char** arguments, char** environment) {
   first_variables = new PathVariables(describe_path_variables(environ));
   first_invocation = new Invocation(describe_invocation(arguments));
   const uint64_t program_hash = hash_program_identity(*first_invocation);
-  set_image_label(program_hash);
+  set_image_label(is_unwrapped_script() ? kUnwrappedScriptLabel : program_hash);
   if (!is_restore_requested()) return;
   const char* command = std::getenv(kCommandVariable);
   if (command != nullptr && std::getenv(kPreloadVariable) == nullptr) {
-    is_first_code = is_first_constructor && std::string_view(command) == arguments[0];
     const int checkpoint = parse_descriptors(std::getenv(kRestoreVariable)).at(0);
-    if (read_image_label(checkpoint) != program_hash || is_channel_claimed()) return;
+    const std::optional<uint64_t> label = read_image_label(checkpoint);
+    const bool is_substitute = label == kUnwrappedScriptLabel;
+    is_first_code =
+        is_substitute || (is_first_constructor && std::string_view(command) == arguments[0]);
+    if ((!is_substitute && label != program_hash) || is_channel_claimed()) return;
   }
   // An interpreter may have started threads before it loaded this library.
   restore_checkpoint(/*needs_new_process=*/count_threads() > 1);

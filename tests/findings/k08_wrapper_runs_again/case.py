@@ -28,7 +28,8 @@ WRAPPERS = {
     ),
 }
 COMMANDS = {name: ["sh", "-c", script] for name, script in WRAPPERS.items()}
-COMMANDS["removal_before_import"] = ["/usr/bin/python3", os.path.dirname(__file__) + "/program.py"]
+if "SCRIPT_PATH" in os.environ:
+    COMMANDS = {"removal_before_import": ["/usr/bin/python3", os.environ["SCRIPT_PATH"]]}
 violations = []
 for name, command in COMMANDS.items():
     expected_rows = ([] if "removal" in name else ["step"]) + [str(step) for step in range(100)]
@@ -44,6 +45,6 @@ for name, command in COMMANDS.items():
     require_condition(status == 0 or (status and not IS_CONTROL), f"{name}: status {status}")
     rows = read_text(job.get_path("result-1.csv")).split()
     print(f"{name}: status {status}, {len(rows)} rows, beginning with {rows[:3]}")
-    if status == 0 and rows != expected_rows:
-        violations.append(f"{name} left {len(rows)} of {len(expected_rows)} rows")
-exit_with_verdict(int(bool(violations)), "; ".join(violations) or "no rows were lost with status 0")
+    if status != 0 or rows != expected_rows:
+        violations.append(f"{name} left {len(rows)} of {len(expected_rows)} rows, status {status}")
+exit_with_verdict(int(bool(violations)), "; ".join(violations) or "no rows were lost")

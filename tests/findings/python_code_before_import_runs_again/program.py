@@ -1,4 +1,4 @@
-"""Like program.c, but it removes the result of an earlier run before it imports tidemark."""
+"""Appends a row per step. It removes the result of an earlier run before it imports tidemark."""
 import os
 import time
 
