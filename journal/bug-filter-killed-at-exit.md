@@ -7,9 +7,11 @@ Finding: `filter_killed_with_last_output`. The tester of the operator's tools, a
 **Cause.** A shell does not wait for a process substitution, and a rank counted as finished when its wrapper had exited.
 
 **Fix.** The node records the pipes that the program has inherited for writing. It reports the rank's exit only when none of them
-has a reader without a writer.
+has a reader without a writer. The first version looked for writers only in the node's process group, and hung behind a background
+`timeout`. The tester of this fix, a model, found that as `background_command_blocks_filter_exit`. The node now polls the pipe for `POLLHUP`.
 
 **Remaining.** It does not wait if a background command of the wrapper keeps the pipe open, because that filter may never end.
+It also misses a filter in another process group.
 
 **Cost.** Such a rank's exit scans `/proc` every 100 ms until its filters have ended.
 

@@ -285,7 +285,8 @@ contents at the last `fdatasync`, and requires the files of an undisturbed run.
 | The harness of `restart_calls` calls `end_signal_deferral()` after its last replayed commit, as the worker does | No | Yes. No assertion has changed |
 | `AnotherHostRefusesALocalOutputFileButReadsALocalInput` provides its input, which the program used to write itself | Yes. It required the bug `written_local_file_taken_for_input` | Yes. The kill point and the assertions are unchanged, and the old case must now be refused |
 | The harness of `tests/restart_calls` imitates a shared file system from a constructor | No, but a filter of the program's own now prevents checkpoints | Yes. The filter is unchanged |
-| `file_that_another_program_has_removed_is_no_failure` of the wrapper tests removes the file itself | Yes. Its wrapper removed the file, so it asserted the silent loss of `k08_wrapper_runs_again` | Yes. The assertions are unchanged, and the old wrapper is now `closed_file_is_removed` |
+| `file_that_another_program_has_removed_is_no_failure` of the wrapper tests removes the file itself | Yes. Its wrapper removed the file, so it asserted the silent loss of `k08_wrapper_runs_again` | Yes. The assertions are unchanged, and the old wrapper is a case of that open finding |
+| The wrapper tests of a removed, a longer and a replaced file were deleted with their checks, which had lost correct jobs | No | No. The first two are cases of the open `k08_wrapper_runs_again` |
 | `k08_wrapper_runs_again` no longer accepts a lost rank, and its Python case is `python_code_before_import_runs_again` | Yes. It accepted lost results with an error | Yes. The workloads are unchanged |
 | `wrapper_with_buffered_filter` no longer accepts an unprotected rank, and its control omits the kill | No | Yes. The trigger is unchanged |
 | `kill_during_setup_before_init` no longer accepts a notice | Yes. It passed while the bug showed | Yes. Its workload and timing are unchanged |

@@ -180,8 +180,7 @@ bool is_same_file(const FileLocation& expected, const FileLocation& present) {
   if (expected.inode == 0) {
     // output_sizes.h judges a directory that the rank's own command has created again.
     return is_same_directory(expected.directory, present.directory) ||
-           (rerun_code.start_time_ns != 0 &&
-            present.directory.birth_time_ns >= rerun_code.start_time_ns);
+           (rerun_start_time_ns != 0 && present.directory.birth_time_ns >= rerun_start_time_ns);
   }
   if (is_on_other_host(expected) || expected.is_on_read_only_mount) {
     if (expected.size == present.size) return true;

@@ -34,6 +34,8 @@ struct OutputSizes {
   std::map<std::string, OutputFile> files;
   // The keys of `files` for the descriptors that are open for writing.
   std::map<int, std::string> open_paths;
+  // The files whose contents the checkpoint has, like FileLocation::path.
+  std::set<std::string> saved_paths;
   // From inspect_output_files() to check_output_sizes(): the paths that have changed, and the
   // targets of the log's renames. Both are like FileLocation::path.
   std::map<std::string, ChangedFile> changed_files;
@@ -116,24 +118,25 @@ struct statx find_directory_status(std::string path) {
   struct statx status {};
   do {
     path.resize(path.rfind('/'));
-  } while (!path.empty() && call_kernel(SYS_statx, AT_FDCWD, path.c_str(), 0,
-                                        STATX_BTIME | STATX_MTIME, &status) != 0);
+  } while (!path.empty() &&
+           call_kernel(SYS_statx, AT_FDCWD, path.c_str(), 0, STATX_BTIME, &status) != 0);
   return status;
 }
 
 // Another program may have moved old outputs away at any time, so a missing file counts only if its
-// directory is new, or has changed while a wrapper ran.
+// directory is new.
 void inspect_path(const std::string& path) {
   const auto is_recent = [](const statx_timestamp& time) {
-    return to_nanoseconds(time) >= rerun_code.start_time_ns;
+    return to_nanoseconds(time) >= rerun_start_time_ns;
   };
-  if (!path.starts_with('/')) return;
+  // A restore writes saved contents itself.
+  if (!path.starts_with('/') || output_sizes->saved_paths.contains(path)) return;
   struct statx status {};
   const long result = call_kernel(SYS_statx, AT_FDCWD, path.c_str(), 0, STATX_CTIME, &status);
   if (result == 0 ? !is_recent(status.stx_ctime) : result != -ENOENT) return;
   const struct statx directory = find_directory_status(path);
   const bool is_new = (directory.stx_mask & STATX_BTIME) != 0 && is_recent(directory.stx_btime);
-  if (result == 0 || is_new || (rerun_code.has_wrapper && is_recent(directory.stx_mtime))) {
+  if (result == 0 || is_new) {
     output_sizes->changed_files[path] = {locate_path(path), is_new};
   }
 }
@@ -146,15 +149,11 @@ bool is_damaged(const OutputFile& file) {
     return false;
   }
   const auto& [present, is_in_new_directory] = change->second;
-  if (present.size == 0 || is_in_new_directory) return true;
-  // Other ranks keep running, and may overwrite the file or rename their own version to its path.
-  // So new contents count only if the code that ran again has written that many bytes.
-  if (present.modification_time_ns >= rerun_code.start_time_ns &&
-      present.size <= rerun_code.written_size) {
-    return true;
-  }
-  if (is_same_file(expected, present)) return present.size < expected.size;
-  return !file.is_rename_target && (rerun_code.has_wrapper || present.size < expected.size);
+  // Other ranks keep running, and may rename their own version to the same path. That gives another
+  // file with contents, whereas a truncation keeps the inode.
+  const bool is_superseded =
+      file.is_rename_target && present.size != 0 && !is_same_file(expected, present);
+  return present.size < expected.size && (!is_superseded || is_in_new_directory);
 }
 
 }  // namespace
@@ -169,8 +168,9 @@ void measure_output_sizes(const std::vector<SavedDescriptor>& descriptors) {
   for (const auto& [path, is_rename_target] : paths) {
     store_file(path, locate_path(path), is_rename_target);
   }
+  output_sizes->saved_paths.clear();
   for (const SavedDescriptor& saved : descriptors) {
-    // A restore writes saved contents itself.
+    if (saved.contents) output_sizes->saved_paths.insert(saved.location.path);
     if (!is_writable(saved.flags) || saved.location.inode == 0 || saved.contents ||
         saved.is_unlinked)
       continue;
@@ -180,7 +180,7 @@ void measure_output_sizes(const std::vector<SavedDescriptor>& descriptors) {
 }
 
 void inspect_output_files(const std::vector<PathChange>& path_changes) {
-  if (rerun_code.start_time_ns == 0) return;
+  if (rerun_start_time_ns == 0) return;
   std::set<std::string> paths;
   for (const auto& [key, file] : output_sizes->files) paths.insert(file.location.path);
   for (CallRecordReader reader = log_state.reader; !reader.is_at_end(); reader.consume_record()) {
@@ -211,15 +211,15 @@ void update_output_sizes(const Call& call, const CallRecord& record) {
 }
 
 void check_output_sizes() {
-  if (rerun_code.start_time_ns == 0) return;
+  if (rerun_start_time_ns == 0) return;
   for (const auto& [path, file] : output_sizes->files) {
     if (!is_damaged(file)) continue;
     fail_replay(FixedMessage(
         "a wrapper, other code that ran again, or a concurrent writer has truncated or removed {}, "
-        "which had {} bytes, or has overwritten it",
+        "which had {} bytes",
         path, file.location.size));
   }
-  rerun_code = {};
+  rerun_start_time_ns = 0;
   output_sizes->changed_files.clear();
   output_sizes->rename_targets.clear();
 }

@@ -1,12 +1,10 @@
 // Detects output files that a wrapper, or other code that has run again before a restore, has
-// truncated, overwritten or removed. A replay repeats no finished write, so their contents
+// truncated or removed with their directory. A replay repeats no finished write, so their contents
 // would be missing. Only the initial thread calls these functions.
 #pragma once
 
 #include <cstdint>
 #include <vector>
-
-#include "common/fields.h"
 
 namespace tidemark {
 
@@ -15,17 +13,9 @@ struct CallRecord;
 struct PathChange;
 struct SavedDescriptor;
 
-// The code of a restored process's command that has run before the restore.
-struct RerunCode {
-  // The CLOCK_REALTIME at which the command started, or 0 if there is no such code.
-  int64_t start_time_ns = 0;
-  // The command is neither the program nor its interpreter.
-  bool has_wrapper = false;
-  // The bytes that it has written to any descriptor.
-  int64_t written_size = 0;
-  TIDEMARK_FIELDS(start_time_ns, has_wrapper, written_size)
-};
-inline constinit RerunCode rerun_code;
+// A restored process sets it to the CLOCK_REALTIME at which its command started, if any code of the
+// command has run before the restore. The check resets it to 0.
+inline constinit int64_t rerun_start_time_ns = 0;
 
 // For a checkpoint with the open files `descriptors`, while the other threads are suspended.
 void measure_output_sizes(const std::vector<SavedDescriptor>& descriptors);

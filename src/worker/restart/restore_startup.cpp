@@ -34,9 +34,9 @@ struct RestoreMessage {
   Invocation invocation;
   // Those that the wrapper has added to the node's environment.
   PathVariables variables;
-  RerunCode rerun_code;
+  int64_t rerun_start_time_ns = 0;
   bool is_input_from_wrapper = false;
-  TIDEMARK_FIELDS(descriptors, invocation, variables, rerun_code, is_input_from_wrapper)
+  TIDEMARK_FIELDS(descriptors, invocation, variables, rerun_start_time_ns, is_input_from_wrapper)
 };
 
 // That of the rank's first process, which images keep. Never destroyed.
@@ -125,35 +125,6 @@ bool is_channel_claimed() { return WorkerChannel::is_claimed(std::getenv(kChanne
   throw std::system_error(errno, std::generic_category(), "executing /proc/self/exe");
 }
 
-// The kernel starts the interpreter of a script with the script's path as an argument.
-bool has_wrapper() {
-  const char* command = std::getenv(kCommandVariable);
-  if (command == nullptr || std::string_view(command) == program_arguments[0]) return false;
-  return program_arguments[1] == nullptr ||
-         fs::path(program_arguments[1]).filename() != fs::path(command).filename();
-}
-
-long read_process_field(long process_id, const char* file_name, std::string_view key) {
-  long value = 0;
-  for_each_line(fmt::format("/proc/{}/{}", process_id, file_name).c_str(),
-                [&](std::string_view line) {
-                  if (take_word(line) == key) value = parse_integer<long>(take_word(line));
-                });
-  return value;
-}
-
-// Sums over this process and its ancestors below the node, which leads the process group. Each
-// count includes the children that have exited.
-int64_t count_written_bytes() {
-  const long node_id = ::getpgrp();
-  int64_t size = 0;
-  for (long id = ::getpid(); id > 1 && id != node_id;
-       id = read_process_field(id, "status", "PPid:")) {
-    size += read_process_field(id, "io", "wchar:");
-  }
-  return size;
-}
-
 bool has_input_from_wrapper() {
   const char* node_inode = std::getenv(kInputInodeVariable);
   struct stat status {};
@@ -168,10 +139,7 @@ RestoreMessage build_restore_message(const std::string& descriptors) {
   const char* start_time = std::getenv(kStartTimeVariable);
   const char* inherited_names = std::getenv(kInheritedNamesVariable);
   if (is_first_code || start_time == nullptr || inherited_names == nullptr) return message;
-  std::from_chars(start_time, start_time + std::strlen(start_time),
-                  message.rerun_code.start_time_ns);
-  message.rerun_code.has_wrapper = has_wrapper();
-  message.rerun_code.written_size = count_written_bytes();
+  std::from_chars(start_time, start_time + std::strlen(start_time), message.rerun_start_time_ns);
   for (const auto& [name, path] : *first_variables) {
     if (std::strstr(inherited_names, fmt::format("={}=", name).c_str()) == nullptr) {
       message.variables[name] = path;
@@ -240,7 +208,7 @@ void restore_deferred_checkpoint() {
 RestoreInputs decode_restore_inputs(const std::string& message) {
   auto decoded =
       decode_value<RestoreMessage>(Bytes(nullptr, std::as_bytes(std::span(message)))).value();
-  rerun_code = decoded.rerun_code;
+  rerun_start_time_ns = decoded.rerun_start_time_ns;
   is_input_position_lost = decoded.is_input_from_wrapper;
   for (const auto& [name, first_path] : *first_variables) {
     const auto variable = decoded.variables.find(name);

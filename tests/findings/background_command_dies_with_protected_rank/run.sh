@@ -12,6 +12,6 @@ touch continue
 wait_for_job
 grep -v '^step' job.log
 [[ $job_status == 0 && -e result ]] && finish_test 0 "PASS: the command's result exists"
-[[ $mode == trigger && $job_status == 1 ]] && grep -q 'rank 1 is lost.*child process' job.log ||
+[[ $mode == trigger && $job_status == 1 ]] && grep -qE 'rank 1 is lost.*(subprocess|child process)' job.log ||
   finish_test 1 "BUG: the command's result is missing, with status $job_status"
-finish_test 0 "PASS: the job has named the child process as the cause of its failure"
+finish_test 0 "PASS: the job has named the subprocess as the cause of its failure"

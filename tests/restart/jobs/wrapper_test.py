@@ -72,20 +72,6 @@ class WrapperTest(unittest.TestCase):
     def test_file_that_another_program_has_removed_is_no_failure(self) -> None:
         self.check_restart_continues('mkdir -p results; "$0" results', removed_name="first-1")
 
-    def test_closed_file_is_removed(self) -> None:
-        self.check_restart_fails(
-            'mkdir -p results; rm -f results/first-$TIDEMARK_RANK; "$0" results', "first-1")
-
-    def test_file_is_overwritten_with_more_bytes(self) -> None:
-        self.check_restart_fails(
-            'mkdir -p results; /bin/echo a header >results/first-$TIDEMARK_RANK; "$0" results',
-            "first-1")
-
-    def test_renamed_file_is_replaced_by_a_shorter_one(self) -> None:
-        self.check_restart_fails(
-            'mkdir -p results; echo >new-$TIDEMARK_RANK;'
-            ' mv new-$TIDEMARK_RANK results/status-$TIDEMARK_RANK; exec "$0" results', "status-1")
-
     def test_other_runs_of_the_executable_are_not_restored(self) -> None:
         self.check_restart_continues('mkdir -p results && "$0" && "$0" results && "$0"')
 
