@@ -312,6 +312,16 @@ commits below. The table's verdicts hold, except for the first two rows here.
 | df7dc4a, e678a10, 55ddb4c, 1966b9e | No | Yes. They add tests and move helpers, and remove no assertion |
 | c827872: the import of the findings | No | It changes no existing test. The scripts' originals are not in the history, and were not compared |
 
+## Ninth review: the last fixes
+
+Checked by another tester, a model, from the diffs alone.
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| 4b42004: `test_rank_stays_if_the_target_cannot_restore_it` | No, but its obstacle is gone | Yes. It still requires the refusal that names the working directory, and the remaining steps. `long_working_directory` covers long paths after a crash, but not in a move |
+| a4104e7: `k05_identical_append` | It had too few jobs | Yes. Each variant gets 12 jobs, and its time limit has doubled with their number. The assertions are unchanged |
+| ddec9d0: `SkippedGenerationDoesNotReplaceTheResumedOne` | No, but it lacked a new input | Yes. It passes the checksum that `SnapshotService` passes, and has the same assertion. The new rule covers only barrier 1, so generation 2 still depends on the old one |
+
 ## Remaining gaps
 
 - Since e08491c, the simulated node repeats an acquire after any `TDM_TIMED_OUT`, even without a
