@@ -321,6 +321,10 @@ Checked by another tester, a model, from the diffs alone.
 | 4b42004: `test_rank_stays_if_the_target_cannot_restore_it` | No, but its obstacle is gone | Yes. It still requires the refusal that names the working directory, and the remaining steps. `long_working_directory` covers long paths after a crash, but not in a move |
 | a4104e7: `k05_identical_append` | It had too few jobs | Yes. Each variant gets 12 jobs, and its time limit has doubled with their number. The assertions are unchanged |
 | ddec9d0: `SkippedGenerationDoesNotReplaceTheResumedOne` | No, but it lacked a new input | Yes. It passes the checksum that `SnapshotService` passes, and has the same assertion. The new rule covers only barrier 1, so generation 2 still depends on the old one |
+| d2a7810: `wrapper_with_buffered_filter` | Yes. It accepted an unprotected rank | Stricter, with the same trigger. Only its control is weaker: it no longer kills a node under a line-buffered filter |
+| ddab6ed: `k08_wrapper_runs_again`, `python_code_before_import_runs_again` | Yes | Stricter. All five commands remain, and each needs status 0 and all rows |
+| 01d7b78: three wrapper tests deleted | No | **No**, as its row says. Two are now cases of a test that is expected to fail, where the rows are lost with status 0. No test has the file that `mv` replaces |
+| 01d7b78: `background_command_dies_with_protected_rank`, which has no row above | No | Yes. It accepts a second wording of the same cause |
 
 ## Remaining gaps
 
