@@ -113,6 +113,13 @@ void ClusterState::record_contact(const NodeStatus& status) {
   }
 }
 
+bool ClusterState::has_hung_member(NodeId node) const {
+  const std::scoped_lock lock(mutex_);
+  if (node == status_.identity.node) return status_.is_member_hung;
+  const auto contact = contacts_.find(node);
+  return contact != contacts_.end() && contact->second.is_member_hung;
+}
+
 std::vector<NodeId> ClusterState::find_complete_logs() const {
   const std::scoped_lock lock(mutex_);
   std::vector<NodeId> nodes;

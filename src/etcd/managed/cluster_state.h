@@ -120,6 +120,8 @@ class ClusterState {
   std::set<NodeId> find_live_nodes(const ClusterView& view,
                                    const std::vector<NodeId>& job_members) const;
 
+  // Whether the latest status of `node`, which may be this one, has `is_member_hung`.
+  bool has_hung_member(NodeId node) const;
   // The nodes, including this one, whose latest status has `has_complete_log` and no hung member.
   std::vector<NodeId> find_complete_logs() const;
   // Has no effect if a promotion has been announced since `earlier_status`.

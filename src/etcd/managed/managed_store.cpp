@@ -93,7 +93,8 @@ class ManagedStore final : public MembershipStore {
       }
     }
     const NodeStatus status = state_.get_status();
-    if (status.is_member_hung) throw StoreUnavailable("its etcd member does not answer");
+    if (status.is_member_hung)
+      throw StoreUnavailable("its etcd member, or the disk of TMPDIR, does not answer");
     const std::vector<NodeId> nodes = status.view.get_nodes();
     const bool has_local_member = std::any_of(nodes.begin(), nodes.end(), [&](NodeId node) {
       return layout_.get_host(node) == layout_.get_host(layout_.get_self());
@@ -116,6 +117,8 @@ class ManagedStore final : public MembershipStore {
                                       (status.quartet.verified_voters.size() < kQuartetVoterCount ||
                                        !status.quartet.released_voters.empty());
     const std::set<NodeId> live_nodes = state_.find_live_nodes(view, nodes);
+    // Such a node cannot start a member until its disk answers.
+    std::erase_if(nodes, [&](NodeId node) { return state_.has_hung_member(node); });
     const std::vector<NodeId> complete_logs = state_.find_complete_logs();
     const bool is_restoring =
         layout_.has_voter_pair()
@@ -197,7 +200,7 @@ class ManagedStore final : public MembershipStore {
         waiting_reason_ = reason;
       }
       const bool has_failed = !update_member(member, pair, quartet);
-      member ? watchdog.check_member(member_identity_) : watchdog.reset_checks();
+      member ? watchdog.check_member(*member, member_identity_) : watchdog.reset_checks();
       if (has_failed) {
         interval = kRestartDelay;
       } else {

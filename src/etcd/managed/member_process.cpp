@@ -3,9 +3,11 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 
 #include <algorithm>
+#include <thread>
 
 namespace tidemark::etcd {
 namespace {
@@ -68,14 +70,19 @@ std::map<int, int> map_descriptors(const JobCertificates& certificates,
   return descriptors;
 }
 
+FileDescriptor create_file(const DataDirectory& directory, const char* name, int flags) {
+  return FileDescriptor(check_system_call(
+      ::open((directory.get_path() / name).c_str(), O_RDWR | O_CREAT | O_CLOEXEC | flags, 0600),
+      fmt::format("cannot create a {} file in {}", name, directory.get_path().string())));
+}
+
 }  // namespace
 
 MemberProcess::MemberProcess(const ClusterLayout& layout, const JobCertificates& certificates,
                              const MemberOptions& options)
     : directory_(options.state_directory),
-      log_file_(check_system_call(::open((directory_.get_path() / "log").c_str(),
-                                         O_RDWR | O_CREAT | O_APPEND | O_CLOEXEC, 0600),
-                                  "cannot create a log in " + directory_.get_path().string())),
+      log_file_(create_file(directory_, "log", O_APPEND)),
+      check_file_(std::make_shared<FileDescriptor>(create_file(directory_, "check", 0))),
       // The user's ETCD_* and proxy variables must not reach the member, and an inherited socket
       // would keep the node's port or connection open. etcd's JSON gateway dials the listen
       // address.
@@ -88,7 +95,10 @@ MemberProcess::MemberProcess(const ClusterLayout& layout, const JobCertificates&
 
 std::optional<std::string> MemberProcess::poll_exit_reason() {
   const std::optional<int> status = process_.poll_status();
-  const off_t log_size = ::lseek(log_file_.get(), 0, SEEK_END);
+  // lseek() would wait for a write of etcd that is blocked, because they share the file offset.
+  struct stat log_status {};
+  ::fstat(log_file_.get(), &log_status);
+  const off_t log_size = log_status.st_size;
   if (!status) {
     if (log_size > kMaxLogSize) check_system_call(::ftruncate(log_file_.get(), 0), "ftruncate");
     return std::nullopt;
@@ -99,6 +109,18 @@ std::optional<std::string> MemberProcess::poll_exit_reason() {
   std::replace(log.begin(), log.end(), '\n', ' ');
   return fmt::format("etcd ended with {} {}: {}", WIFEXITED(*status) ? "status" : "signal",
                      WIFEXITED(*status) ? WEXITSTATUS(*status) : WTERMSIG(*status), log);
+}
+
+bool MemberProcess::check_disk() {
+  if (disk_check_.valid() &&
+      disk_check_.wait_for(std::chrono::seconds(0)) != std::future_status::ready)
+    return false;
+  // After an error, etcd exits by itself.
+  std::packaged_task<void()> task(
+      [file = check_file_] { std::ignore = ::pwrite(file->get(), "", 1, 0); });
+  disk_check_ = task.get_future();
+  std::thread(std::move(task)).detach();
+  return true;
 }
 
 void check_member_ports(const ClusterLayout& layout) {

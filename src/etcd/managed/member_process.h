@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <future>
 #include <optional>
 #include <string>
 #include <vector>
@@ -36,10 +37,15 @@ class MemberProcess {
 
   // Nothing while the process runs; then its status and the end of its log.
   std::optional<std::string> poll_exit_reason();
+  // Returns false while the write of an earlier call is blocked, and otherwise starts another on a
+  // thread of its own. An idle etcd does not access its disk, so it answers although that hangs.
+  bool check_disk();
 
  private:
   DataDirectory directory_;
   FileDescriptor log_file_;
+  std::shared_ptr<FileDescriptor> check_file_;
+  std::future<void> disk_check_;
   Subprocess process_;
 };
 

@@ -1,7 +1,6 @@
 #include "etcd/managed/member_watchdog.h"
 
 #include "etcd/client/etcd_api.h"
-#include "etcd/managed/member_process.h"
 
 namespace tidemark::etcd {
 namespace {
@@ -19,7 +18,7 @@ MemberWatchdog::MemberWatchdog(const ClusterLayout& member_layout,
     : state_(state),
       client_(get_member_client_options(member_layout, member_layout.get_self(), credentials)) {}
 
-void MemberWatchdog::check_member(const MemberIdentity& identity) {
+void MemberWatchdog::check_member(MemberProcess& member, const MemberIdentity& identity) {
   const auto now = std::chrono::steady_clock::now();
   // A member serves no client before it has joined a cluster with a leader.
   if (now < next_check_time_ ||
@@ -30,10 +29,11 @@ void MemberWatchdog::check_member(const MemberIdentity& identity) {
   try {
     // This request needs no quorum.
     read_member_status(client_);
-    failure_count_ = 0;
     has_answered_ = true;
+    if (!member.check_disk()) throw StoreUnavailable("the disk of the etcd member hangs");
+    failure_count_ = 0;
     state_.set_member_hung(false);
-  } catch (const StoreUnavailable&) {
+  } catch (const std::runtime_error&) {
     if (++failure_count_ >= (has_answered_ ? kHungFailureCount : kHungStartFailureCount))
       state_.set_member_hung(true);
   }
