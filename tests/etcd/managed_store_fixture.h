@@ -34,12 +34,9 @@ class ManagedStoreTest : public testing::Test {
   }
 
   void start_node(unsigned node) {
-    std::vector<std::string> command = {STORE_NODE,
-                                        std::to_string(node),
-                                        std::to_string(options_.first_port),
-                                        std::to_string(options_.replica_count),
-                                        std::to_string(options_.failure_timeout.count()),
-                                        options_.executable};
+    std::vector<std::string> command = {
+        STORE_NODE, std::to_string(node), std::to_string(options_.first_port),
+        std::to_string(options_.failure_timeout.count()), options_.executable};
     for (const NodeAddress& address : options_.addresses) command.push_back(address.host);
     processes_[node] = std::make_unique<Process>(directory_, command);
     running_nodes_.insert(node);

@@ -113,48 +113,5 @@ TEST_P(PromotionTest, VoterIsRestoredAfterTheAnnouncement) {
   for (const unsigned node : running_nodes_) increment_version(node);
 }
 
-class QuartetTest : public MemberFailureTest {
- protected:
-  // As in a crash of both hosts at once, neither failure is noticed before the other.
-  void kill_nodes(const std::vector<unsigned>& nodes) {
-    for (const int signal_number : {SIGSTOP, SIGKILL}) {
-      for (const unsigned node : nodes) signal_node(node, signal_number);
-    }
-  }
-
-  void wait_for_quartet() {
-    wait_for_voters(4);
-    for (const unsigned node : running_nodes_) wait_for_redundancy(node);
-  }
-};
-
-TEST_F(QuartetTest, SurvivesTwoFailuresIfEitherNodeReturns) {
-  options_.replica_count = 3;
-  const LeaderStatus initial = start_cluster(4, 4);
-  for (const bool do_both_return : {true, false}) {
-    wait_for_quartet();
-    const unsigned leader = wait_for_voters(4).node;
-    const unsigned follower = (leader + 1) % 4;
-    increment_version(leader);
-    kill_nodes({leader, follower});
-    start_node(follower);
-    if (do_both_return) start_node(leader);
-    for (const unsigned node : running_nodes_) increment_version(node);
-  }
-  EXPECT_EQ(wait_for_voters(3).cluster_id, initial.cluster_id);
-}
-
-TEST_F(QuartetTest, TwoEmptyNodesAndOneSurvivorHaveNoQuorum) {
-  options_.replica_count = 3;
-  start_cluster(4, 4);
-  wait_for_quartet();
-  signal_node(3, SIGSTOP);
-  kill_nodes({0, 1});
-  for (const unsigned node : {0, 1}) start_node(node);
-  expect_no_cluster(0);
-  signal_node(3, SIGCONT);
-  for (const unsigned node : running_nodes_) increment_version(node);
-}
-
 }  // namespace
 }  // namespace tidemark::test

@@ -50,8 +50,7 @@ std::shared_ptr<MembershipStore> open_default_store(
                              .addresses = job.addresses,
                              .key = get_job_key(job),
                              .first_port = get_first_etcd_port(job),
-                             .network_address = find_node_network_address(job, node),
-                             .replica_count = job.replica_count};
+                             .network_address = find_node_network_address(job, node)};
   if (job.failure_timeout_ms != 0)
     options.failure_timeout = std::chrono::milliseconds(job.failure_timeout_ms);
   return start_managed_etcd(options);

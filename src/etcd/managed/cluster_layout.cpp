@@ -64,7 +64,6 @@ ClusterLayout::ClusterLayout(const ManagedEtcdOptions& options)
     first_ports_.push_back(first_port);
     if (index_on_host == 0) initial_nodes_.push_back(node);
   }
-  has_voter_quartet_ = initial_nodes_.size() == kQuartetVoterCount && options.replica_count > 2;
   initial_nodes_.resize(
       initial_nodes_.size() >= 5 ? 5 : std::min(initial_nodes_.size(), kMinRedundantVoterCount));
   listen_address_ =

@@ -21,8 +21,6 @@ struct MemberIdentity {
 inline constexpr size_t kMinRedundantVoterCount = 3;
 // See VoterPair.
 inline constexpr size_t kPairVoterCount = 2;
-// See VoterQuartet.
-inline constexpr size_t kQuartetVoterCount = 4;
 
 // With this address, etcd listens on all addresses of IPv4 and of IPv6.
 inline constexpr const char* kWildcardAddress = "0.0.0.0";
@@ -45,12 +43,7 @@ class ClusterLayout {
   // The nodes that may be initial members: the first node of each of the first 1, 2, 3 or 5
   // hosts.
   const std::vector<NodeId>& get_initial_nodes() const { return initial_nodes_; }
-  size_t get_target_voter_count() const {
-    return has_voter_quartet_ ? kQuartetVoterCount : initial_nodes_.size();
-  }
-  // The job has four hosts, and its data survives the loss of two. The cluster starts with three
-  // members, as Bootstrap requires, and adds a fourth. See VoterQuartet.
-  bool has_voter_quartet() const { return has_voter_quartet_; }
+  size_t get_target_voter_count() const { return initial_nodes_.size(); }
   // The job has two hosts. See VoterPair.
   bool has_voter_pair() const { return initial_nodes_.size() == kPairVoterCount; }
   // The layout of the node whose ports a member on this node uses: with a voter pair the initial
@@ -78,7 +71,6 @@ class ClusterLayout {
   std::vector<std::string> hosts_;
   std::vector<uint16_t> first_ports_;
   std::vector<NodeId> initial_nodes_;
-  bool has_voter_quartet_ = false;
   std::string network_address_;
   std::string listen_address_;
 };

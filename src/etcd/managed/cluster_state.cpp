@@ -179,32 +179,6 @@ std::set<NodeId> ClusterState::find_live_nodes(const ClusterView& view,
   return nodes;
 }
 
-void ClusterState::merge_quartet(const std::vector<MemberIdentity>& voters,
-                                 const QuartetStatus& quartet) {
-  const std::scoped_lock lock(mutex_);
-  if (status_.view.get_voters() != voters) return;
-  QuartetStatus& own = status_.quartet;
-  own.verified_voters.insert(quartet.verified_voters.begin(), quartet.verified_voters.end());
-  own.released_voters.insert(quartet.released_voters.begin(), quartet.released_voters.end());
-}
-
-void ClusterState::request_release(const std::vector<MemberIdentity>& voters, NodeId arbiter) {
-  const std::scoped_lock lock(mutex_);
-  if (status_.view.get_voters() == voters) status_.quartet.arbiter = {arbiter};
-}
-
-void ClusterState::grant_release(const NodeStatus& status) {
-  const std::scoped_lock lock(mutex_);
-  const std::vector<MemberIdentity> voters = status_.view.get_voters();
-  if (status.view.get_voters() != voters || !status_.quartet.released_voters.empty() ||
-      !contains_element(status.quartet.arbiter, status_.identity.node)) {
-    return;
-  }
-  for (const MemberIdentity& voter : voters) {
-    if (voter.node == status.identity.node) status_.quartet.released_voters.insert(voter);
-  }
-}
-
 void ClusterState::merge_view(const ClusterView& view) {
   const std::scoped_lock lock(mutex_);
   const ClusterView& current = status_.view;
@@ -216,7 +190,6 @@ void ClusterState::merge_view(const ClusterView& view) {
       !contains_element(view.get_identities(), status_.identity)) {
     replace_nonce(status_);
   }
-  if (view.get_voters() != current.get_voters()) status_.quartet = {};
   status_.view = view;
   std::erase_if(status_.pending_removals, [&](const MemberIdentity& voter) {
     return !contains_element(view.get_voters(), voter);

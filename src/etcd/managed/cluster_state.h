@@ -38,16 +38,6 @@ struct ClusterView {
   bool has_learner(uint64_t member_id) const;
 };
 
-// See VoterQuartet. It refers to the voters of a view, and is cleared when they change.
-struct QuartetStatus {
-  // The voters that have applied this member list.
-  std::set<MemberIdentity> verified_voters;
-  // The voters that may have been removed, or restarted empty.
-  std::set<MemberIdentity> released_voters;
-  // The node that the sender asks to release the sender's lost voter, or none.
-  std::vector<NodeId> arbiter;
-};
-
 struct NodeStatus {
   // Of the node's running etcd process, or of its next one.
   MemberIdentity identity;
@@ -72,7 +62,6 @@ struct NodeStatus {
   bool is_exiting = false;
   // The node's etcd process does not answer. See MemberWatchdog.
   bool is_member_hung = false;
-  QuartetStatus quartet;
 
   // The node has seen no sign of a cluster.
   bool is_fresh() const { return proposal.empty() && !view.is_known() && job_version == 0; }
@@ -131,14 +120,6 @@ class ClusterState {
   void merge_announced_learner(uint64_t member_id);
   // Adds `voter` to `pending_removals`. Returns false, without effect, if the view is a voter pair.
   bool record_pending_removal(const MemberIdentity& voter);
-
-  // These have no effect unless `voters` are those of the view.
-  // Adds the sets of `quartet` to this node's.
-  void merge_quartet(const std::vector<MemberIdentity>& voters, const QuartetStatus& quartet);
-  void request_release(const std::vector<MemberIdentity>& voters, NodeId arbiter);
-  // Releases the voter of the node that has sent `status`, if it asks this node and no other voter
-  // is released.
-  void grant_release(const NodeStatus& status);
 
   // Adopts `view` if it is the first, or a newer one of the same cluster. If it removes this node's
   // member, the identity is renewed in the same step, so that no leader adds the old one again.

@@ -18,11 +18,10 @@ namespace tidemark::etcd {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberIdentity, node, nonce)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterMember, identity, id, is_learner)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterView, cluster_id, raft_index, members)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(QuartetStatus, verified_voters, released_voters, arbiter)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeStatus, identity, proposal, view, job_version,
                                    has_complete_log, announced_learner_id, had_complete_log,
                                    pending_removals, live_evicted_members, is_exiting,
-                                   is_member_hung, quartet)
+                                   is_member_hung)
 
 namespace {
 
@@ -94,8 +93,6 @@ struct Discovery::Implementation {
     state.record_contact(status);
     if (!status.is_exiting || state.get_status().view.is_known()) state.merge_view(status.view);
     state.merge_announced_learner(status.announced_learner_id);
-    state.merge_quartet(status.view.get_voters(), status.quartet);
-    state.grant_release(status);
     state.merge_proposal(status.proposal);
     if (state.get_status().view.raft_index != gossiped_raft_index) accelerate_gossip();
     return status;

@@ -13,7 +13,6 @@
 #include "etcd/managed/member_watchdog.h"
 #include "etcd/managed/redundancy.h"
 #include "etcd/managed/voter_pair.h"
-#include "etcd/managed/voter_quartet.h"
 
 namespace tidemark {
 namespace etcd {
@@ -110,12 +109,7 @@ class ManagedStore final : public MembershipStore {
     std::vector<NodeId> nodes;
     nodes.reserve(members.size());
     for (const Member& member : members) nodes.push_back(member.node);
-    const NodeStatus status = state_.get_status();
-    const ClusterView& view = status.view;
-    const bool is_verifying_quartet = layout_.has_voter_quartet() &&
-                                      view.get_voters().size() == kQuartetVoterCount &&
-                                      (status.quartet.verified_voters.size() < kQuartetVoterCount ||
-                                       !status.quartet.released_voters.empty());
+    const ClusterView view = state_.get_status().view;
     const std::set<NodeId> live_nodes = state_.find_live_nodes(view, nodes);
     // Such a node cannot start a member until its disk answers.
     std::erase_if(nodes, [&](NodeId node) { return state_.has_hung_member(node); });
@@ -125,7 +119,7 @@ class ManagedStore final : public MembershipStore {
             ? count_hosts(layout_, complete_logs) < layout_.get_target_voter_count()
             : can_restore_redundancy(layout_, view, live_nodes, nodes) ||
                   is_forming_voter_pair(view, live_nodes, complete_logs);
-    if (!is_restoring && !is_verifying_quartet) return false;
+    if (!is_restoring) return false;
     discovery_.poll_nodes(view.get_nodes(), kUrgentInterval);
     discovery_.accelerate_gossip();
     return true;
@@ -189,7 +183,6 @@ class ManagedStore final : public MembershipStore {
                                   failure_timeout_);
     MemberWatchdog watchdog(member_layout_, get_credentials(), state_);
     VoterPair pair(member_layout_, get_credentials(), state_, discovery_);
-    VoterQuartet quartet(member_layout_, get_credentials(), state_, discovery_);
     std::unique_ptr<MemberProcess> member;
     std::condition_variable_any stop_requested;
     while (!token.stop_requested()) {
@@ -199,16 +192,13 @@ class ManagedStore final : public MembershipStore {
         const std::scoped_lock lock(mutex_);
         waiting_reason_ = reason;
       }
-      const bool has_failed = !update_member(member, pair, quartet);
+      const bool has_failed = !update_member(member, pair);
       member ? watchdog.check_member(*member, member_identity_) : watchdog.reset_checks();
       if (has_failed) {
         interval = kRestartDelay;
       } else {
         try {
-          if (member) {
-            pair.verify_log();
-            quartet.verify_member();
-          }
+          if (member) pair.verify_log();
           const bool is_urgent = member && replacement.advance_replacement();
           if (!is_urgent && state_.get_status().view.is_known()) interval = kIdleInterval;
         } catch (const std::exception& error) {
@@ -221,7 +211,7 @@ class ManagedStore final : public MembershipStore {
   }
 
   // Returns the options of the member that this node is to run, or nothing.
-  std::optional<MemberOptions> plan_member(VoterPair& pair, VoterQuartet& quartet) const {
+  std::optional<MemberOptions> plan_member(VoterPair& pair) const {
     const NodeStatus status = state_.get_status();
     MemberOptions options = member_options_;
     options.proxy_url = discovery_.get_proxy_url();
@@ -232,17 +222,14 @@ class ManagedStore final : public MembershipStore {
                                ? contains_element(status.view.get_identities(), status.identity)
                                : options.is_initial_member;
     if (is_listed) return options;
-    if (auto restart = quartet.plan_restart(options)) return restart;
     return pair.plan_restart(options);
   }
 
   // Runs `member` exactly while the cluster lists its identity. Returns false if it failed.
-  bool update_member(std::unique_ptr<MemberProcess>& member, VoterPair& pair,
-                     VoterQuartet& quartet) {
+  bool update_member(std::unique_ptr<MemberProcess>& member, VoterPair& pair) {
     // The list of a voter pair never changes.
     const bool is_permanent = member && layout_.has_voter_pair();
-    const std::optional<MemberOptions> options =
-        is_permanent ? std::nullopt : plan_member(pair, quartet);
+    const std::optional<MemberOptions> options = is_permanent ? std::nullopt : plan_member(pair);
     const bool is_listed =
         is_permanent || (options && (!member || options->identity == member_identity_));
 

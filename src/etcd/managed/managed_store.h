@@ -27,8 +27,6 @@ struct ManagedEtcdOptions {
   std::string executable = "etcd";
   // If not empty, the IP address at which other nodes reach this one after a first contact by name.
   std::string network_address;
-  // See JobLayout. The same on all nodes.
-  uint32_t replica_count = 2;
   // A member whose node has left the job is replaced after this much silence.
   std::chrono::milliseconds failure_timeout = kRestartableFailureTimeout;
 };

@@ -103,11 +103,6 @@ bool MemberReplacement::advance_replacement() {
       lost_voter = member;
     }
   }
-  const std::set<MemberIdentity> released_voters = state_.get_status().quartet.released_voters;
-  for (const ClusterMember& member : view->members) {
-    if (!lost_voter && released_voters.contains(member.identity)) lost_voter = member;
-  }
-  if (lost_voter && !announce_removal(*view, *lost_voter)) return true;
   const size_t voter_count = view->members.size() - (learner ? 1 : 0);
 
   // A removal leaves two voters or more, so one host never has a quorum. Bootstrap relies on it.
@@ -175,21 +170,6 @@ bool MemberReplacement::announce_promotion(const ClusterView& view, const Cluste
   std::erase_if(statuses,
                 [&](const auto& entry) { return entry.second.announced_learner_id != learner.id; });
   return statuses.size() == view.members.size();
-}
-
-bool MemberReplacement::announce_removal(const ClusterView& view, const ClusterMember& voter) {
-  const std::vector<MemberIdentity> voters = view.get_voters();
-  if (!layout_.has_voter_quartet() || voters.size() != kQuartetVoterCount) return true;
-  // This request throws if a second voter has failed, whose node may be the only one to return.
-  read_key(client_, "/");
-  state_.merge_quartet(voters, {.released_voters = {voter.identity}});
-  std::vector<NodeId> nodes = view.get_nodes();
-  std::erase(nodes, voter.identity.node);
-  StatusMap statuses = discovery_.exchange_statuses(nodes);
-  std::erase_if(statuses, [&](const auto& entry) {
-    return !entry.second.quartet.released_voters.contains(voter.identity);
-  });
-  return statuses.size() == nodes.size();
 }
 
 void MemberReplacement::advance_learner(const ClusterView& view, const ClusterMember& learner,

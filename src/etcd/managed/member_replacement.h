@@ -38,8 +38,6 @@ class MemberReplacement {
   std::optional<MemberIdentity> find_candidate(const std::vector<ClusterMember>& members);
   // Returns whether the nodes of all members have confirmed the announcement. See VoterPair.
   bool announce_promotion(const ClusterView& view, const ClusterMember& learner);
-  // Returns whether the removal of `voter` may be requested. See VoterQuartet.
-  bool announce_removal(const ClusterView& view, const ClusterMember& voter);
   void advance_learner(const ClusterView& view, const ClusterMember& learner, bool is_lost);
   void remove_member(const ClusterMember& member);
 

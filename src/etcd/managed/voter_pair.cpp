@@ -20,8 +20,8 @@ void check_removed_loopback_members(const ClusterLayout& layout, const ClusterVi
   }
 }
 
-}  // namespace
-
+// Returns the member list with which an empty process takes the identity of a lost voter of `view`.
+// Blocks. Throws std::exception if `survivor` does not answer, or a removed member may reach it.
 std::vector<MemberIdentity> list_members_for_restart(const ClusterLayout& layout,
                                                      const EtcdCredentials& credentials,
                                                      const ClusterView& view, NodeId survivor) {
@@ -34,6 +34,8 @@ std::vector<MemberIdentity> list_members_for_restart(const ClusterLayout& layout
   }
   return members;
 }
+
+}  // namespace
 
 VoterPair::VoterPair(const ClusterLayout& member_layout, const EtcdCredentials& credentials,
                      ClusterState& state, Discovery& discovery)

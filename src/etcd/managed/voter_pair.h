@@ -8,12 +8,6 @@
 
 namespace tidemark::etcd {
 
-// Returns the member list with which an empty process takes the identity of a lost voter of `view`.
-// Blocks. Throws std::exception if `survivor` does not answer, or a removed member may reach it.
-std::vector<MemberIdentity> list_members_for_restart(const ClusterLayout& layout,
-                                                     const EtcdCredentials& credentials,
-                                                     const ClusterView& view, NodeId survivor);
-
 // Restores a lost member of a cluster of two voters, which has no quorum to change its member list.
 //
 // The quorum of two voters is both, so the survivor holds every committed entry. Any node of the

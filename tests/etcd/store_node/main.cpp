@@ -1,5 +1,5 @@
 // A node that consists of a managed store only, for tests that kill and pause nodes.
-// Usage: etcd_store_node INDEX FIRST_PORT REPLICA_COUNT FAILURE_TIMEOUT_MS ETCD HOST...
+// Usage: etcd_store_node INDEX FIRST_PORT FAILURE_TIMEOUT_MS ETCD HOST...
 // Answers each JSON file "request-<index>" in the working directory with "response-<index>".
 #include <spdlog/spdlog.h>
 
@@ -41,10 +41,9 @@ int main(int argc, char** argv) {
   const std::string index = argv[1];
   tidemark::ManagedEtcdOptions options{.node = static_cast<tidemark::NodeId>(std::stoul(index)),
                                        .first_port = static_cast<uint16_t>(std::stoul(argv[2]))};
-  options.replica_count = std::stoul(argv[3]);
-  options.failure_timeout = std::chrono::milliseconds(std::stoul(argv[4]));
-  options.executable = argv[5];
-  for (int host = 6; host < argc; ++host) options.addresses.push_back({argv[host]});
+  options.failure_timeout = std::chrono::milliseconds(std::stoul(argv[3]));
+  options.executable = argv[4];
+  for (int host = 5; host < argc; ++host) options.addresses.push_back({argv[host]});
   const auto store = tidemark::start_managed_etcd(options);
 
   while (true) {
