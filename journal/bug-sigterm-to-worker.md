@@ -18,3 +18,5 @@ bugs and of the restart fixes (models).
 - **Tests.** The findings' scripts, `sigterm_flag_before_event` and `raised_sigterm_is_no_failure`.
 - **Open.** `sigterm_effect_outlives_worker`. Omitting a handler's write to a file would leave its bytes there without an error, so that replay still fails.
   So does one whose handler has printed inside another logged call.
+- **A bug of the replayed messages, open** (`sigterm_flush_repeats_output`, by a tester of the fixes, a model). The flush of an exit after the
+  signal counts as a message, so the successor prints those bytes again. The fix stays, because the same shutdown lost the job without it.
