@@ -110,9 +110,10 @@ bool inspect_threads() {
              are_calls_idle() && are_threads_unchanged() && list_other_threads() == thread_ids;
 }
 
-bool wait_for_idle_threads(Clock::time_point deadline) {
+// `blocks_faults`: the caller holds a mutex of the fault handler, so a thread in it stays there.
+bool wait_for_idle_threads(Clock::time_point deadline, bool blocks_faults = false) {
   while (!inspect_threads()) {
-    if (Clock::now() >= deadline) return false;
+    if (Clock::now() >= deadline || (blocks_faults && faulting_thread_count != 0)) return false;
     call_kernel(SYS_nanosleep, &kPollInterval, nullptr);
   }
   return true;
@@ -159,7 +160,7 @@ void start_thread_checks() {
   if (idle_threads->empty()) return;
   // The suspension has made the threads run. Only a signal handler can have run any other code.
   const std::multiset<std::string> blocking_calls = get_blocking_calls();
-  if (!wait_for_idle_threads(Clock::now() + kReleaseTimeout) ||
+  if (!wait_for_idle_threads(Clock::now() + kReleaseTimeout, /*blocks_faults=*/true) ||
       get_blocking_calls() != blocking_calls) {
     note_thread_activity();
   }
