@@ -20,3 +20,5 @@ bugs and of the restart fixes (models).
   So does one whose handler has printed inside another logged call.
 - **A bug of the replayed messages, open** (`sigterm_flush_repeats_output`, by a tester of the fixes, a model). The flush of an exit after the
   signal counts as a message, so the successor prints those bytes again. The fix stays, because the same shutdown lost the job without it.
+- **A gap of the replayed messages, open** (`sigterm_traceback_loses_rank`, by the same tester). A read between the signal and the message, as in a
+  Python traceback, is not repeated, so the rank is lost. No fix was tried.
