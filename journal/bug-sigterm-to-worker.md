@@ -8,7 +8,7 @@ bugs and of the restart fixes (models).
 - **Fix.** A handled `SIGTERM` from outside belongs to the process, not to the rank. Any exit after it without finalizing is a kill. Instead of a
   commit checkpoint with its effect, the rank restarts, and gets the signal again after that commit.
 - **Messages.** The fixer (a model) found that a handler's message made the replay diverge, also in a shutdown (`sigterm_handler_prints_and_exits`).
-  Until the next checkpoint, the log has the bytes of each `write` of up to 64 KiB to a standard stream, and a replay prints those that the program omits.
+  The log got the bytes of each `write` to a standard stream, and a replay printed those that the program omitted.
 - **Regression.** A write that continued a run did not tell the worker that an output had followed the signal, so the restart diverged
   (`sigterm_restart_after_write_run`, by the tester of the fixes of the core, a model). After `SIGTERM`, no write continues a run.
 - **Failed attempt.** Without that second delivery, ranks that agree to stop after `SIGTERM` never stopped. They need a commit with the flag, so
@@ -16,9 +16,14 @@ bugs and of the restart fixes (models).
 - **Cost.** Such ranks restart three times before they stop, if each of their commits has a checkpoint. Each restart replays the outputs since the
   last commit, and loses the rank if those are not deterministic.
 - **Tests.** The findings' scripts, `sigterm_flag_before_event` and `raised_sigterm_is_no_failure`.
-- **Open.** `sigterm_effect_outlives_worker`. Omitting a handler's write to a file would leave its bytes there without an error, so that replay still fails.
-  So does one whose handler has printed inside another logged call.
-- **A bug of the replayed messages, open** (`sigterm_flush_repeats_output`, by a tester of the fixes, a model). The flush of an exit after the
-  signal counts as a message, so the successor prints those bytes again. The fix stays, because the same shutdown lost the job without it.
-- **A gap of the replayed messages, open** (`sigterm_traceback_loses_rank`, by the same tester). A read between the signal and the message, as in a
-  Python traceback, is not repeated, so the rank is lost. No fix was tried.
+- **Two faults of the replayed messages**, by a tester of the fixes (a model). The flush of an exit counted as a message, so the successor printed
+  those bytes again (`sigterm_flush_repeats_output`). A read before the message, as in a Python traceback, lost the rank (`sigterm_traceback_loses_rank`).
+- **One rule replaces the messages.** Every record after the signal is marked as optional, and a replay skips those that the program does not repeat.
+  Skipped writes to streams are printed, and the successor's lines that repeat them are dropped. Whole lines are compared, because a common prefix of
+  bytes would cut "step" after "stopping". Skipped extensions of open files are truncated under the append lock: keeping them would leave a trailer, as that of
+  gzip, inside the file. A last record tells later successors that this has happened. Tests: those two and `sigterm_exit_calls_are_skipped`.
+- **Its limits, from reading.** Until the next checkpoint the log has the bytes of each write of up to 1 MiB. An unfinished line that the exit continues with
+  other text appears again. A line of the exit that equals the successor's next one appears once. A rank that extends the same file without `O_APPEND`,
+  between the check of the size and the truncation, would lose those bytes; writes with `pwrite` are never undone for that reason.
+- **Open.** `sigterm_effect_outlives_worker`. The log lacks the old bytes of an overwritten file, and other ranks may have seen a rename or taken a lock.
+  A flag that survives four commit checkpoints cannot be told from one on which the ranks are about to agree.

@@ -15,6 +15,7 @@
 #include "restart/calls/output_transcript.h"
 #include "restart/calls/processor_usage.h"
 #include "restart/calls/replayed_calls.h"
+#include "restart/calls/skipped_lines.h"
 #include "restart/calls/termination_outputs.h"
 #include "restart/calls/thread_checks.h"
 #include "restart/calls/translated_calls.h"
@@ -66,14 +67,20 @@ void redirect_clone(const Call& call, greg_t* registers) {
       static_cast<greg_t>(get_clone_stub(call.number, is_thread, registers[REG_RIP]));
 }
 
-long run_logged_call(const Call& call) {
-  if (!is_recorded_thread && call.treatment == Treatment::input) note_unrecorded_input(call);
-  if (!is_recorded_thread || !is_log_active()) return execute_unrecorded_call(call);
+long record_or_replay_call(const Call& call) {
+  if (!is_log_active()) return execute_unrecorded_call(call);
   const RecordingScope scope;
-  repeat_termination_outputs(&call);
   if (call.treatment == Treatment::output) check_unlogged_inputs(call);
   skip_optional_hints();
   return is_replaying() ? replay_call(call) : record_call_with_termination_output(call);
+}
+
+long run_logged_call(const Call& call) {
+  if (!is_recorded_thread && call.treatment == Treatment::input) note_unrecorded_input(call);
+  if (!is_recorded_thread) return execute_unrecorded_call(call);
+  if (skip_termination_records(&call)) return note_new_lines(call), record_or_replay_call(call);
+  const std::optional<long> result = write_without_skipped_lines(call, record_or_replay_call);
+  return result ? *result : record_or_replay_call(call);
 }
 
 // sendfile() and copy_file_range() become reads and writes, because the log needs the bytes.

@@ -223,6 +223,7 @@ CallRecord begin_record(const Call& call, const DescriptorStatus& descriptor) {
           .effect = call.effect,
           .descriptor = static_cast<int16_t>(std::max(call.get_descriptor(), -1)),
           .stream = static_cast<int8_t>(descriptor.stream),
+          .follows_termination = log_state.is_terminating,
           .checksum = call.compute_checksum()};
 }
 

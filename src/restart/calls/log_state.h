@@ -56,6 +56,8 @@ struct LogState {
   bool has_started = false;
   bool is_restored = false;
   bool is_detached = false;
+  // See set_terminating().
+  std::atomic<bool> is_terminating = false;
   RecordWriter writer;
   CallRecordReader reader;
   FirstReason unreplayable_reason;

@@ -37,7 +37,8 @@ constexpr uint16_t kAcquireNumber = 0xfff1;
 constexpr uint16_t kInputFileNumber = 0xfff2;
 // The bytes at `offset` of the file that the next call maps or removes.
 constexpr uint16_t kFileContentsNumber = 0xfff3;
-// The bytes of the write that follows; see termination_outputs.h.
+// The bytes of the write that follows; see termination_outputs.h. With the kind `call`, it ends the
+// records that a successor has skipped.
 constexpr uint16_t kTerminationOutputNumber = 0xfff7;
 // The data is a path, and the checksum the host on whose own disk the rank has written that file.
 constexpr uint16_t kLocalOutputNumber = 0xfff6;
@@ -66,6 +67,8 @@ struct CallRecord {
   // CallRecordReader sets it. For open: the file is open at the end of the log. Otherwise this is
   // the last record with `has_lock_state`, or with `changes_directory`.
   bool is_needed : 1 = false;
+  // A replay may skip it; see termination_outputs.h.
+  bool follows_termination : 1 = false;
   uint64_t data_size = 0;
   // Of the arguments that select the call's object, and of the bytes that it writes.
   uint64_t checksum = 0;

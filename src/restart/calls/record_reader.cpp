@@ -131,6 +131,10 @@ void CallRecordReader::compute_outcomes() {
   std::vector<CallRecord*> open_records(kFirstLibraryDescriptor);
   std::vector<long> indices(kFirstLibraryDescriptor);
   std::iota(indices.begin(), indices.end(), 0);
+  const auto mark_needed = [&](long index) {
+    if (is_tracked(index)) needed_descriptors_[index] = true;
+    if (index >= kFirstLibraryDescriptor) open_records[index]->is_needed = true;
+  };
   for (size_t position = 0; position < end_; position += get_record(position).get_total_size()) {
     CallRecord& record = get_record(position);
     if (record.kind == CallRecordKind::unreplayable && unreplayable_record_ == nullptr) {
@@ -140,7 +144,10 @@ void CallRecordReader::compute_outcomes() {
     if (record.has_lock_state) last_lock_record_ = &record;
     if (record.changes_directory) last_directory_record_ = &record;
     const long index = is_tracked(record.descriptor) ? indices[record.descriptor] : -1;
-    if (record.effect == Effect::close && index >= 0) indices[record.descriptor] = -1;
+    if (record.effect == Effect::close && index >= 0) {
+      indices[record.descriptor] = -1;
+      if (record.follows_termination && position >= committed_size_) mark_needed(index);
+    }
     if (record.result < 0) continue;
     if (returns_descriptor(record) && !is_tracked(record.result)) throw_malformed_record(position);
     if (returns_descriptor(record) && record.kind == CallRecordKind::call) {
@@ -152,10 +159,7 @@ void CallRecordReader::compute_outcomes() {
     }
     if (record.effect == Effect::duplicate) indices[record.result] = index;
   }
-  for (const long index : indices) {
-    if (is_tracked(index)) needed_descriptors_[index] = true;
-    if (index >= kFirstLibraryDescriptor) open_records[index]->is_needed = true;
-  }
+  std::ranges::for_each(indices, mark_needed);
   for (CallRecord* record : {last_lock_record_, last_directory_record_}) {
     if (record != nullptr) record->is_needed = true;
   }
@@ -203,6 +207,14 @@ std::vector<const CallRecord*> CallRecordReader::list_preceding_records(const Ca
     records.push_back(&get_record(position));
   }
   return records;
+}
+
+const CallRecord* CallRecordReader::peek_record_after_hints() const {
+  for (size_t position = position_; position < end_;
+       position += get_record(position).get_total_size()) {
+    if (get_record(position).kind != CallRecordKind::hint) return &get_record(position);
+  }
+  return nullptr;
 }
 
 void CallRecordReader::skip_hints() {

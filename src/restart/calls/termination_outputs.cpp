@@ -1,75 +1,246 @@
 #include "restart/calls/termination_outputs.h"
 
+#include <map>
+#include <set>
+
+#include "restart/calls/attachment.h"
 #include "restart/calls/deferred_signals.h"
 #include "restart/calls/descriptor_table.h"
+#include "restart/calls/file_repair.h"
 #include "restart/calls/live_calls.h"
-#include "restart/calls/replayed_calls.h"
-#include "restart/calls/unlogged_inputs.h"
+#include "restart/calls/output_locks.h"
+#include "restart/calls/reserved_descriptors.h"
+#include "restart/calls/saved_descriptors.h"
+#include "restart/calls/skipped_lines.h"
 #include "restart/calls/write_run.h"
 
 namespace tidemark {
 namespace {
 
-constexpr size_t kMaxOutputSizeBytes = size_t{64} << 10;
+constexpr size_t kMaxOutputSizeBytes = size_t{1} << 20;
 
-constinit std::atomic<bool> has_termination = false;
 constinit thread_local bool is_in_output [[gnu::tls_model("initial-exec")]] = false;
 
-// Returns null if a record other than a hint comes first.
-const CallRecord* find_next_output() {
-  for (CallRecordReader reader = log_state.reader;
-       !reader.is_at_end() && reader.peek_record()->kind == CallRecordKind::hint;
-       reader.consume_record()) {
-    if (reader.peek_record()->number == kTerminationOutputNumber) return reader.peek_record();
-  }
-  return nullptr;
+// The signal or its sender may have caused these errors.
+bool is_record_of_call(const CallRecord& record, const Call* call) {
+  return call != nullptr && record.number == call->number && record.result != -EINTR &&
+         record.result != -EPIPE && record.checksum == call->compute_checksum();
 }
+
+bool is_next_record_optional() {
+  const CallRecord* const record = log_state.reader.peek_record_after_hints();
+  return record != nullptr && record->follows_termination;
+}
+
+[[noreturn]] void report_lasting_effect(const CallRecord& record) {
+  const CallDescription* const description = find_call_description(record.number);
+  fail_replay(FixedMessage("the program called {} after SIGTERM, and a restart cannot undo that",
+                           description != nullptr ? description->name : "a function"));
+}
+
+Call build_write(const CallRecord& output, size_t size) {
+  return Call(
+      *find_call_description(SYS_write),
+      {output.descriptor, reinterpret_cast<long>(output.get_data()), static_cast<long>(size)});
+}
+
+void print_skipped_write(const CallRecord& output, size_t size) {
+  const Call write = build_write(output, size);
+  const int8_t stream = output.stream;
+  if (write_segments(get_stream_copy(stream), write.get_segments(), size, -1) < 0) {
+    fail_replay(FixedMessage("a write to stream {} cannot be repeated", stream));
+  }
+  count_stream_bytes(write, stream, static_cast<long>(size));
+  add_skipped_lines(stream, write, output.result);
+}
+
+void undo_extension(const Call& write, int64_t offset) {
+  const int descriptor = write.get_descriptor();
+  const size_t size = write.get_buffer_size();
+  DescriptorStatus status = get_descriptor_status(descriptor);
+  // It excludes the appends of other ranks, and updates the size.
+  acquire_output_lock(write, status);
+  if (status.kind != DescriptorKind::file ||
+      (status.status.st_size > offset &&
+       (std::cmp_greater(status.status.st_size - offset, size) ||
+        get_descriptor_state(descriptor).is_host_copy ||
+        has_other_bytes(descriptor, write.get_segments(), size, offset) ||
+        call_kernel(SYS_ftruncate, descriptor, offset) != 0))) {
+    fail_replay(
+        FixedMessage("the program's write after SIGTERM at offset {} of {} cannot be undone",
+                     offset, get_descriptor_path(descriptor).get_text()));
+  }
+  release_output_lock();
+}
+
+// Skips optional records of one process.
+class RecordSkipper {
+ public:
+  // Returns whether it has stopped at the record of `next_call`.
+  bool skip_records(const Call* next_call) {
+    while (is_next_record_optional()) {
+      const CallRecord& record = *reader_.peek_record_after_hints();
+      if (first_change_ == nullptr && opened_descriptors_.empty() &&
+          is_record_of_call(record, next_call)) {
+        return true;
+      }
+      end_write_run();
+      // The log lacks the hints that the program has requested meanwhile.
+      if (reader_.is_in_tail()) note_unreproducible_event(FixedMessage("a replay omitted SIGTERM"));
+      const CallRecord* const output = consume_hints();
+      if (record.number == kTerminationOutputNumber) {
+        // This record has replaced the intent of `output`.
+        if (output != nullptr && output->stream >= 0) {
+          print_skipped_write(*output, output->data_size);
+        }
+        reader_.consume_record();
+        release_descriptors();
+        return false;
+      }
+      if (record.result >= 0 && !try_skip_call(record, output)) report_lasting_effect(record);
+      reader_.consume_record();
+    }
+    release_descriptors();
+    if (reader_.is_at_end()) {
+      finish_log();
+    } else if (first_change_ != nullptr) {
+      report_lasting_effect(*first_change_);
+    }
+    return false;
+  }
+
+ private:
+  // Returns the hint with the bytes of the next record, or null.
+  const CallRecord* consume_hints() {
+    const CallRecord* output = nullptr;
+    for (; reader_.peek_record()->kind == CallRecordKind::hint; reader_.consume_record()) {
+      if (reader_.peek_record()->number == kTerminationOutputNumber) output = reader_.peek_record();
+    }
+    return output;
+  }
+
+  bool try_skip_call(const CallRecord& record, const CallRecord* output) {
+    if (record.effect == Effect::write) return try_skip_write(record, output);
+    const CallDescription* const description = find_call_description(record.number);
+    if (description == nullptr || description->treatment != Treatment::input ||
+        record.kind == CallRecordKind::intent || record.has_output_lock || record.has_lock_state ||
+        record.changes_directory || record.stream >= 0 || record.number == SYS_dup2 ||
+        record.number == SYS_dup3) {
+      return false;
+    }
+    const auto opened = opened_descriptors_.find(record.descriptor);
+    const bool is_opened = opened != opened_descriptors_.end();
+    if (record.effect == Effect::open) return try_skip_open(record);
+    if (record.effect != Effect::none && !is_opened) note_change(record);
+    if (record.effect == Effect::duplicate) add_descriptor(record, is_opened && opened->second);
+    if (record.effect != Effect::close) return true;
+    if (!is_opened) closed_descriptors_.insert(record.descriptor);
+    opened_descriptors_.erase(record.descriptor);
+    if (!closed_descriptors_.contains(record.descriptor)) {
+      close_replayed_descriptor(record.descriptor);
+    }
+    return true;
+  }
+
+  bool try_skip_open(const CallRecord& record) {
+    const auto location =
+        record.number == SYS_openat ? decode_attachment<FileLocation>(record) : FileLocation{};
+    add_descriptor(record, location.size == 0);
+    // The program would repeat a read and an update of one file with another result.
+    return opened_paths_.insert(location.path).second || !location.is_open_for_writing;
+  }
+
+  bool try_skip_write(const CallRecord& record, const CallRecord* output) {
+    if (record.stream < 0 && record.offset < 0) return true;
+    if (record.stream < 0 && opened_descriptors_.contains(record.descriptor)) {
+      return opened_descriptors_[record.descriptor] && !record.has_output_lock;
+    }
+    if (output == nullptr) return false;
+    const size_t size = record.kind == CallRecordKind::intent ? output->data_size : record.result;
+    if (record.stream >= 0) return print_skipped_write(*output, size), true;
+    note_change(record);
+    extensions_.emplace_back(build_write(*output, size), record.offset);
+    return record.extends_file || record.has_output_lock;
+  }
+
+  void note_change(const CallRecord& record) {
+    if (first_change_ == nullptr) first_change_ = &record;
+  }
+
+  void add_descriptor(const CallRecord& record, bool was_empty) {
+    const auto descriptor = static_cast<int>(record.result);
+    if (!closed_descriptors_.contains(descriptor)) take_reserved_descriptor(descriptor);
+    opened_descriptors_[descriptor] = was_empty;
+  }
+
+  void release_descriptors() {
+    for (const auto& [descriptor, was_empty] : opened_descriptors_) {
+      if (!closed_descriptors_.contains(descriptor)) call_kernel(SYS_close, descriptor);
+    }
+  }
+
+  // A later replay must not undo the extensions again.
+  void finish_log() {
+    for (; !extensions_.empty(); extensions_.pop_back()) {
+      undo_extension(extensions_.back().first, extensions_.back().second);
+    }
+    append_record(
+        {.number = kTerminationOutputNumber, .finishes_output = true, .follows_termination = true});
+    replicate_synced_records();
+  }
+
+  CallRecordReader& reader_ = log_state.reader;
+  // Those of skipped calls, and whether their files were empty.
+  std::map<int, bool> opened_descriptors_;
+  std::set<std::string> opened_paths_;
+  // Those of the program, which stay open.
+  std::set<int> closed_descriptors_;
+  // The first skipped call that has changed a descriptor of the program. No later result is valid.
+  const CallRecord* first_change_ = nullptr;
+  // With their offsets.
+  std::vector<std::pair<Call, int64_t>> extensions_;
+};
 
 }  // namespace
 
-void set_terminating(bool is_terminating) { has_termination = is_terminating; }
+void set_terminating(bool is_terminating) { log_state.is_terminating = is_terminating; }
 
 bool is_in_termination_output() { return is_in_output; }
 
 long record_call_with_termination_output(const Call& call) {
-  // The worker must learn of each output that may depend on the signal.
-  if (has_termination) end_write_run();
-  if (!has_termination || call.number != SYS_write ||
-      call.get_buffer_size() > kMaxOutputSizeBytes ||
-      get_descriptor_status(call.get_descriptor()).stream <= STDIN_FILENO) {
+  if (!log_state.is_terminating) return record_call(call);
+  // The log must have each output that may depend on the signal.
+  end_write_run();
+  // Ranks that write at offsets may share the file, so a truncation could remove another's bytes.
+  if (call.effect != Effect::write || call.has_offset() ||
+      call.get_buffer_size() > kMaxOutputSizeBytes) {
     return record_call(call);
   }
+  const int stream = get_descriptor_status(call.get_descriptor()).stream;
   append_record({.number = kTerminationOutputNumber,
                  .kind = CallRecordKind::hint,
                  .descriptor = static_cast<int16_t>(call.get_descriptor()),
+                 .stream = static_cast<int8_t>(stream),
                  .data_size = call.get_buffer_size(),
-                 .checksum = call.compute_checksum()},
+                 .result = get_buffer_address(call)},
                 call.get_segments());
-  is_in_output = true;
+  is_in_output = stream > STDIN_FILENO;
   const long result = record_call(call);
   is_in_output = false;
   return result;
 }
 
-void repeat_termination_outputs(const Call* next_call) {
-  if (log_state.is_detached || !is_replaying()) return;
-  while (const CallRecord* output = find_next_output()) {
-    if (next_call != nullptr && next_call->number == SYS_write &&
-        next_call->compute_checksum() == output->checksum) {
-      return;
-    }
-    const Call call(*find_call_description(SYS_write),
-                    {output->descriptor, reinterpret_cast<long>(output->get_data()),
-                     static_cast<long>(output->data_size)});
-    // This consumes the hints.
-    check_unlogged_inputs(call);
-    replay_call(call);
+bool skip_termination_records(const Call* next_call) {
+  while (!log_state.is_detached && is_next_record_optional()) {
+    const RecordingScope scope;
+    if (RecordSkipper().skip_records(next_call)) return true;
   }
+  return false;
 }
 
 void repeat_termination_outputs_before_commit() {
   if (!is_recorded_thread || !is_log_active()) return;
-  repeat_termination_outputs(nullptr);
+  skip_termination_records(nullptr);
   release_signals_after_replay();
 }
 

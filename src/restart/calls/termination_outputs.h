@@ -1,16 +1,20 @@
-// A replay omits a SIGTERM from outside, and with it the messages that the program has printed in
-// response. The log therefore has the bytes of each write to a standard stream after that signal,
-// and the replay prints those that the program does not.
+// A replay omits a SIGTERM from outside, so the program does not repeat the calls that it has made
+// in response. Each record after that signal is therefore optional. If the program makes another
+// call, the replay skips the record:
+//   - A write to a standard stream is printed; see skipped_lines.h.
+//   - A write that has extended one of the program's open files is undone.
+//   - A file that skipped calls have opened and written from its start remains.
+//   - Any other effect, such as a rename or a lock, fails the replay.
 #pragma once
 
 #include "restart/calls/call.h"
 
 namespace tidemark {
 
-// record_call() that also logs the bytes of such a write.
+// record_call() that also logs the bytes of a write after SIGTERM.
 long record_call_with_termination_output(const Call& call);
-// Replays the next records if they are such writes, until one equals `next_call`, which may be
-// null.
-void repeat_termination_outputs(const Call* next_call);
+// Skips the optional records up to that of `next_call`, which is null for a commit. Returns whether
+// the next record is an optional one of `next_call`.
+bool skip_termination_records(const Call* next_call);
 
 }  // namespace tidemark

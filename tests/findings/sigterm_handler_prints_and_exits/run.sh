@@ -6,12 +6,13 @@ source "$support_directory/termination_scenarios.sh"
 run_scenario 0 program print_exit
 run_scenario 0 program print
 run_scenario 0 program print_event
+run_scenario 0 program write_exit
 inject_fault() {
   kill -TERM "$(cat "$1/run/node-1.pid")"
   sleep 0.5
 }
 run_scenario 0 program print_exit
-for job in 1 4; do
+for job in 1 5; do
   [ "$mode" = control ] || diff <(printf 'ready\nterminating\nresult: 0\n') job-$job/output || ((++failure_count))
 done
 finish_scenarios "one SIGTERM to a worker has ended the job, or changed its output"

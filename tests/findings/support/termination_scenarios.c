@@ -1,6 +1,7 @@
 /* Rank 1 gets SIGTERM, whose handler sets a flag. The words in the argument select the rest:
  *   print:  the handler prints a message.
  *   write:  the handler writes to a file.
+ *   rename: the handler renames that file.
  *   exit:   the handler exits.
  *   agree:  the ranks agree on the flag, and finalize. Otherwise the rank exits at its step's end.
  *   event:  each commit has a checkpoint.
@@ -23,6 +24,7 @@ static int has_word(const char* word) { return strstr(scenario, word) != NULL; }
 static void handle_termination(int signal_number) {
   if (has_word("print") && write(STDOUT_FILENO, "terminating\n", 12) != 12) abort();
   if (has_word("write") && write(descriptor, "terminating\n", 12) != 12) abort();
+  if (has_word("rename") && rename("messages.txt", "final.txt") != 0) abort();
   if (has_word("exit")) _exit(1);
   is_stopping = signal_number;
 }
