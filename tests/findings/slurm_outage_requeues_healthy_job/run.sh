@@ -4,18 +4,7 @@
 source "$(dirname "$0")/../support/common.sh"
 source "$support_directory/slurm.sh"
 build_program "$support_directory/restartable_steps.c"
-ip link add bridge0 type bridge && ip address add 10.77.0.1/24 dev bridge0 && ip link set bridge0 up || exit 2
-
-# These wrap the commands of start_slurm.
-slurmctld() { sed -i 's/127\.0\.0\./10.77.0./g' slurm.conf && command slurmctld; }
-slurmd() {
-  local index=${2##*.}
-  unshare --net sleep 300 &
-  wait_until 10 eval "[[ \$(readlink /proc/$!/ns/net) != \$(readlink /proc/self/ns/net) ]]"
-  ip link add "port$index" type veth peer name eth0 netns $! && ip link set "port$index" master bridge0 up
-  nsenter --net=/proc/$!/ns/net sh -c \
-    "ip link set lo up; ip address add 10.77.0.$index/24 dev eth0; ip link set eth0 up; slurmd -N 10.77.0.$index"
-}
+source "$support_directory/slurm_network.sh"
 start_slurm || finish_test 2 "NOT REACHED: Slurm does not start"
 job=$(sbatch --parsable --nodes=3 --time=60 --output=job.out "$batch_script" ./program)
 wait_until 30 grep -q starting job.out || { cat job.out; finish_test 2 "NOT REACHED: the job did not start"; }
