@@ -15,9 +15,6 @@ The kernel's locks do not, a lock file would appear in the program's directories
 result. The shard's log records it, so it stays with a rank that replays. The successor takes its `flock` and `fcntl` locks only
 after that output, because their present holder may be waiting for the token.
 
-A successor inside a split barrier continues only when that barrier completes, which a waiter for the token would prevent. It
-therefore loses a contended token, and is lost with a message if the file may have its bytes.
-
 **Cost.** An append waits for the token and for two round trips, and the ranks' appends to one file no longer overlap.
 The finding's job without failures (12,000 appends, 4 nodes) took 0.9, 1.0, 1.1 s before and 5.9, 7.2, 6.9 s after, run alternately on a shared machine.
 

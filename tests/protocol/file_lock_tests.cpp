@@ -16,6 +16,7 @@ class FileLocks : public testing::Test {
     enable_checkpoints(scenario_);
     ON_CALL(host_, send_reply).WillByDefault([this](Rank rank, const WorkerReply& reply) {
       if (rank == kOtherRank) is_other_waiting_ = false;
+      if (rank == kFailingRank && std::holds_alternative<Granted>(reply)) ++grant_count_;
       const auto* initialized = std::get_if<Initialized>(&reply);
       if (initialized != nullptr) has_inherited_lock_ = initialized->has_file_lock;
     });
@@ -42,11 +43,12 @@ class FileLocks : public testing::Test {
     protocol_.handle_request(kOtherRank, FileLockRequest{kLock});
   }
 
-  void restart_rank(bool needs_file_lock) {
+  void restart_rank(bool needs_file_lock, bool is_in_barrier = false) {
     has_inherited_lock_.reset();
     enter_epoch(protocol_.handle_worker_failure(kFailingRank) + 1);
     protocol_.handle_request(kFailingRank, InitializeRequest{.takes_checkpoints = true,
-                                                             .needs_file_lock = needs_file_lock});
+                                                             .needs_file_lock = needs_file_lock,
+                                                             .is_in_barrier = is_in_barrier});
   }
 
   EventLoop loop_{1, nullptr};
@@ -57,6 +59,7 @@ class FileLocks : public testing::Test {
   testing::NiceMock<MockHost> host_;
   NodeProtocol protocol_{NodeId{0}, {}, host_, store_, nullptr, &replay_host_};
   bool is_other_waiting_ = false;
+  int grant_count_ = 0;
   std::optional<bool> has_inherited_lock_;
 };
 
@@ -83,27 +86,34 @@ TEST_F(FileLocks, FailedReplayFreesTheLock) {
   EXPECT_FALSE(is_other_waiting_);
 }
 
-TEST_F(FileLocks, SuccessorInASplitBarrierKeepsAnUncontendedLock) {
+TEST_F(FileLocks, SuccessorInASplitBarrierFinishesItsOutputBeforeTheWaiterArrives) {
   protocol_.handle_request(kFailingRank, CommitRequest{CommitKind::barrier});
-  restart_rank(/*needs_file_lock=*/true);
-  protocol_.handle_request(kOtherRank, CommitRequest{CommitKind::barrier});
+  request_lock();
+  restart_rank(/*needs_file_lock=*/true, /*is_in_barrier=*/true);
   EXPECT_EQ(has_inherited_lock_, true);
-}
-
-TEST_F(FileLocks, SuccessorInASplitBarrierLosesTheLockToAnEarlierWaiter) {
-  protocol_.handle_request(kFailingRank, CommitRequest{CommitKind::barrier});
-  request_lock();
-  restart_rank(/*needs_file_lock=*/true);
+  EXPECT_TRUE(is_other_waiting_);
+  protocol_.handle_request(kFailingRank, FileLockRequest{});
   EXPECT_FALSE(is_other_waiting_);
-}
-
-TEST_F(FileLocks, SuccessorInASplitBarrierLosesTheLockToALaterWaiter) {
-  protocol_.handle_request(kFailingRank, CommitRequest{CommitKind::barrier});
-  restart_rank(/*needs_file_lock=*/true);
-  request_lock();
-  EXPECT_FALSE(is_other_waiting_);
+  EXPECT_EQ(grant_count_, 0);
   protocol_.handle_request(kOtherRank, CommitRequest{CommitKind::barrier});
-  EXPECT_EQ(has_inherited_lock_, false);
+  EXPECT_EQ(grant_count_, 1);
+}
+
+TEST_F(FileLocks, SuccessorInASplitBarrierKeepsTheLockFromALaterWaiter) {
+  protocol_.handle_request(kFailingRank, CommitRequest{CommitKind::barrier});
+  restart_rank(/*needs_file_lock=*/true, /*is_in_barrier=*/true);
+  request_lock();
+  EXPECT_EQ(has_inherited_lock_, true);
+  EXPECT_TRUE(is_other_waiting_);
+}
+
+TEST_F(FileLocks, SuccessorInACompletedBarrierGetsTheLockAndTheGrant) {
+  protocol_.handle_request(kFailingRank, CommitRequest{CommitKind::barrier});
+  protocol_.handle_request(kOtherRank, CommitRequest{CommitKind::barrier});
+  grant_count_ = 0;
+  restart_rank(/*needs_file_lock=*/true, /*is_in_barrier=*/true);
+  EXPECT_EQ(has_inherited_lock_, true);
+  EXPECT_EQ(grant_count_, 1);
 }
 
 }  // namespace

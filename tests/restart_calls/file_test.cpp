@@ -100,19 +100,6 @@ TEST_F(CallLogTest, AnAppendIsNotConfusedWithEqualOnesOfOtherProcesses) {
   EXPECT_EQ(ambiguous_point_count, 2);
 }
 
-TEST_F(CallLogTest, AnAppendThatHasLostItsLockIsRepeatedOrNamed) {
-  write_file(directory_.get_path() / "lost_output_lock", "");
-  // After the first intent, and after the write.
-  ASSERT_EQ(record_scenario("append_to_shared_file", 2).exit_status, kKilledStatus);
-  expect_failure(restore_process(), kReplayFailedStatus, "shared.txt during a split barrier");
-  ASSERT_EQ(record_scenario("append_to_shared_file", 1).exit_status, kKilledStatus);
-  std::ofstream(files_ / "shared.txt", std::ios::app) << "other\nstep 0\n";
-  // Its successor has logged the cancellation of that intent.
-  ASSERT_EQ(restore_process(1).exit_status, kKilledStatus);
-  ASSERT_EQ(restore_process().exit_status, 0);
-  EXPECT_EQ(read_file(files_ / "shared.txt"), "other\nstep 0\nstep 0\nstep 1\nstep 2\nstep 3\n");
-}
-
 TEST_F(CallLogTest, ARestoreDoesNotContinueWithoutARecordLock) {
   ASSERT_EQ(record_scenario("lock_file_ranges", 0).exit_status, kKilledStatus);
   // /proc/locks names no process for such a lock, as for one of another host.

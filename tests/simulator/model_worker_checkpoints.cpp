@@ -13,6 +13,8 @@ void ModelWorker::continue_replay(ReplayPoint point) {
   if (!state.position) return;
   position_ = *state.position;
   has_position_ = true;
+  is_awaiting_barrier_ = rank_program_.instructions.at(position_ - 1).opcode != Opcode::release;
+  awaits_granted_ = is_awaiting_barrier_;
 }
 
 void ModelWorker::start_log() {
@@ -22,9 +24,8 @@ void ModelWorker::start_log() {
     return;
   }
   send_request(log_->record_restart());
-  // Initialized completes the final barrier.
-  has_finished_ = has_position_ && position_ == rank_program_.instructions.size();
-  if (has_finished_) checker_.record_exit(process_);
+  // No second thread runs in the final barrier.
+  if (is_awaiting_barrier_ && position_ < rank_program_.instructions.size()) await_granted();
 }
 
 uint64_t ModelWorker::add_commit_state(CommitState state) {

@@ -32,19 +32,4 @@ void RequestHandler::release_file_lock(Rank rank) {
   log_.await_replication({to_shard(rank)}, [this, lock] { locks_.release_token(*lock); });
 }
 
-// A rank that has failed inside a split barrier continues only after that barrier, at which the
-// lock's waiter may not have arrived.
-void RequestHandler::release_blocking_file_lock(Rank rank) {
-  const auto& barrier = sessions_.get_session(rank).awaited_barrier;
-  const std::optional<LockId> lock = get_file_lock(rank);
-  if (lock && barrier && barrier->is_restart && barrier->barrier_count > node_.barrier_count &&
-      locks_.is_contended(*lock)) {
-    release_file_lock(rank);
-  }
-}
-
-void RequestHandler::handle_lock_contention() {
-  for (const auto& [rank, session] : sessions_.get_sessions()) release_blocking_file_lock(rank);
-}
-
 }  // namespace tidemark

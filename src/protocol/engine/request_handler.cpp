@@ -137,13 +137,13 @@ void RequestHandler::handle_request(Rank rank, const InitializeRequest& request)
                                                     request.takes_checkpoints});
   if (!request.needs_file_lock) release_file_lock(rank);
   request_needed_checkpoint(rank);
-  log_.await_replication({to_shard(rank)}, [this, rank] {
+  log_.await_replication({to_shard(rank)}, [this, rank, is_in_barrier = request.is_in_barrier] {
     WorkerSession& session = sessions_.get_session(rank);
     session.open_request.reset();
     session.is_initialized = true;
-    session.awaited_barrier = {replicas_.get_record(rank).barrier_count, true};
+    session.awaited_barrier = {replicas_.get_record(rank).barrier_count, true, !is_in_barrier};
+    if (is_in_barrier) send_initialized(rank, {});
     finish_barrier_if_passed(rank);
-    release_blocking_file_lock(rank);
   });
 }
 
@@ -383,19 +383,23 @@ void RequestHandler::finish_barrier_if_passed(Rank rank) {
     granted.error_message =
         fmt::format("rank {} was lost, and is not restartable", to_index(state.lost_rank->rank));
   }
-  if (!wait.is_restart) return send_grant(rank, true, std::move(granted));
+  if (wait.is_initialization) return send_initialized(rank, granted);
+  send_grant(rank, true, std::move(granted));
+}
+
+void RequestHandler::send_initialized(Rank rank, const Granted& last_barrier) {
+  const WorkerSession& session = sessions_.get_session(rank);
   const bool is_finalized = replicas_.get_record(rank).is_finalized;
   const bool repeats_finalize = is_finalized && !session.is_restored;
   sessions_.send_reply(
-      rank,
-      Initialized{.restart_count = session.incarnation,
-                  .barrier_count = wait.barrier_count,
-                  .barrier_results = repeats_finalize ? state.previous_results : state.results,
-                  .is_finalized = is_finalized,
-                  .repeats_finalize = repeats_finalize,
-                  .barrier_status = granted.status,
-                  .error_message = granted.error_message,
-                  .has_file_lock = get_file_lock(rank).has_value()});
+      rank, Initialized{.restart_count = session.incarnation,
+                        .barrier_count = replicas_.get_record(rank).barrier_count,
+                        .barrier_results = repeats_finalize ? barrier_.get_state().previous_results
+                                                            : last_barrier.barrier_results,
+                        .is_finalized = is_finalized,
+                        .repeats_finalize = repeats_finalize,
+                        .barrier_status = last_barrier.status,
+                        .has_file_lock = get_file_lock(rank).has_value()});
 }
 
 void RequestHandler::handle_exit(Rank rank) {

@@ -41,7 +41,6 @@ class RequestHandler final : public SyncListener {
   void report_replay_failure(Rank rank);
 
   void handle_lock_granted(Rank rank, LockId lock, std::vector<Rank> dead_owners) override;
-  void handle_lock_contention() override;
   void handle_wait_queued(Rank rank) override;
   void handle_signal(Rank rank) override { finish_wait(rank, TDM_OK); }
   void handle_barrier_passed() override;
@@ -92,7 +91,7 @@ class RequestHandler final : public SyncListener {
   // Returns false unless the rank awaits `lock` as a file lock.
   bool grant_file_lock(Rank rank, LockId lock);
   void release_file_lock(Rank rank);
-  void release_blocking_file_lock(Rank rank);
+  void send_initialized(Rank rank, const Granted& last_barrier);
   void report_dead_owners(Rank rank);
   void grant_lock(Rank rank, tdm_status status);
   void cancel_acquire(Rank rank, LockId lock);

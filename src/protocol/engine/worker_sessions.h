@@ -16,8 +16,10 @@ enum class CheckpointDemand : uint8_t { none, due, announced };
 struct WorkerSession {
   struct BarrierWait {
     uint64_t barrier_count = 0;
-    // The reply is Initialized instead of Granted.
+    // An earlier worker of the rank has arrived.
     bool is_restart = false;
+    // The reply is Initialized instead of Granted.
+    bool is_initialization = false;
   };
 
   uint32_t incarnation = 0;

@@ -42,11 +42,6 @@ void LockTokens::release_token(LockId lock) {
   advance_queue(lock);
 }
 
-bool LockTokens::is_contended(LockId lock) const {
-  const TokenState& token = locks_.at(lock);
-  return token.is_held && (token.successor || !token.waiters.empty());
-}
-
 void LockTokens::restore_lock(LockId lock) { locks_[lock] = {0, true, true}; }
 
 void LockTokens::request_token(LockId lock, TokenState& token) {
@@ -57,7 +52,6 @@ void LockTokens::request_token(LockId lock, TokenState& token) {
 
 void LockTokens::advance_queue(LockId lock) {
   TokenState& token = locks_.at(lock);
-  if (is_contended(lock)) return listener_.handle_lock_contention();
   if (!token.has_token || token.is_held) return;
   if (!token.waiters.empty() &&
       (!token.successor || token.handover_count < node_.options.max_local_handover_count)) {

@@ -27,8 +27,6 @@ class LockTokens {
   void release_lock(Rank rank, LockId lock);
   // Likewise, for a lock that orders nothing for the race check.
   void release_token(LockId lock);
-  // Whether another worker is known to wait for `lock`, which a local worker holds or awaits.
-  bool is_contended(LockId lock) const;
   // During recovery: a local worker holds the lock.
   void restore_lock(LockId lock);
 

@@ -13,8 +13,6 @@ class SyncListener {
 
   // `dead_owners` lists the ranks that died with the lock.
   virtual void handle_lock_granted(Rank rank, LockId lock, std::vector<Rank> dead_owners) = 0;
-  // A local worker holds a lock for which another worker waits. This may repeat.
-  virtual void handle_lock_contention() = 0;
   virtual void handle_wait_queued(Rank rank) = 0;
   virtual void handle_signal(Rank rank) = 0;
   virtual void handle_barrier_passed() = 0;

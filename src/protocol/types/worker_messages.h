@@ -37,7 +37,8 @@ namespace tidemark {
 inline constexpr size_t kMaxRegionNameSize = 255;
 inline constexpr size_t kMaxFetchBlockCount = 4096;
 
-// The first request. Reply: Initialized, once the rank's last barrier arrival has completed.
+// The first request. Reply: Initialized, once the rank's last barrier has completed, or at once if
+// `is_in_barrier`.
 struct InitializeRequest {
   bool is_restartable = false;
   // The worker answers `is_checkpoint_due` with a CheckpointRequest or an UnprotectRequest.
@@ -47,7 +48,10 @@ struct InitializeRequest {
   // Its log ends inside an output under the lock of a FileLockRequest. Otherwise that lock is
   // freed.
   bool needs_file_lock = false;
-  TIDEMARK_FIELDS(is_restartable, takes_checkpoints, code_hashes, needs_file_lock)
+  // Its replay has ended between the halves of a barrier, so Granted follows. Another rank's
+  // arrival may depend on what it does until then.
+  bool is_in_barrier = false;
+  TIDEMARK_FIELDS(is_restartable, takes_checkpoints, code_hashes, needs_file_lock, is_in_barrier)
 };
 
 // Reply: RegionMapped.
@@ -253,7 +257,7 @@ struct PageSource {
 struct Initialized {
   uint32_t restart_count = 0;
   uint64_t barrier_count = 0;
-  // The results of barrier get_resumed_barrier_count().
+  // The results of barrier get_resumed_barrier_count(), unless Granted follows for it.
   BarrierResults barrier_results;
   // Whether barrier `barrier_count` was the final one.
   bool is_finalized = false;
@@ -264,13 +268,12 @@ struct Initialized {
   bool is_checkpoint_due = false;
   // What Granted would report for that barrier.
   tdm_status barrier_status = TDM_OK;
-  std::string error_message;
   // The rank has held the lock of its last FileLockRequest without interruption.
   bool has_file_lock = false;
 
   uint64_t get_resumed_barrier_count() const { return barrier_count - (repeats_finalize ? 1 : 0); }
   TIDEMARK_FIELDS(restart_count, barrier_count, barrier_results, is_finalized, repeats_finalize,
-                  is_checkpoint_due, barrier_status, error_message, has_file_lock)
+                  is_checkpoint_due, barrier_status, has_file_lock)
 };
 
 struct RegionMapped {

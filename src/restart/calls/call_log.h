@@ -195,8 +195,6 @@ void restore_call_state(std::span<const std::byte> committed_records,
                         std::span<const std::byte> tail_records, ReplayMode mode);
 // Whether the remaining records end inside an output under acquire_output_lock().
 bool ends_in_locked_output();
-// Another rank may have held that lock since.
-void note_lost_output_lock();
 // Follows the last commit of an attached replay, before which no asynchronous handler runs.
 void end_signal_deferral();
 // No checkpoint is possible while this holds.

@@ -56,6 +56,4 @@ void release_output_lock() {
 
 bool ends_in_locked_output() { return log_state.reader.ends_in_locked_output(); }
 
-void note_lost_output_lock() { log_state.reader.note_lost_output_lock(); }
-
 }  // namespace tidemark

@@ -46,9 +46,6 @@ class CallRecordReader {
 
   // Whether an intent with `has_output_lock` remains.
   bool ends_in_locked_output() const { return has_locked_intent_ && !is_at_end(); }
-  // Whether that lock was held until now.
-  bool has_output_lock() const { return has_output_lock_; }
-  void note_lost_output_lock() { has_output_lock_ = false; }
 
   // The first record of the kind `unreplayable`, or null.
   const CallRecord* get_unreplayable_record() const { return unreplayable_record_; }
@@ -81,7 +78,6 @@ class CallRecordReader {
   size_t committed_size_ = 0;
   const CallRecord* unreplayable_record_ = nullptr;
   bool has_locked_intent_ = false;
-  bool has_output_lock_ = true;
   CallRecord* last_lock_record_ = nullptr;
   CallRecord* last_directory_record_ = nullptr;
   std::array<bool, kFirstLibraryDescriptor> needed_descriptors_{};

@@ -224,30 +224,7 @@ long execute_intent(Call call, const CallRecord& intent) {
   return result == -EACCES && is_creation ? reopen_created_file(call) : result;
 }
 
-// The rank has lost the lock of `intent`, so a visible effect may be that of another rank.
-long repeat_unlocked_intent(const Call& call, const CallRecord& intent) {
-  const bool is_write = call.effect == Effect::write;
-  if (is_write ? has_equal_bytes(call.get_descriptor(), call.get_segments(), call.get_buffer_size(),
-                                 intent.offset)
-               : find_path_status(call).has_value() != intent.did_path_exist) {
-    fail_replay(FixedMessage(
-        "it failed inside {} on {} during a split barrier, and that call may be the one that has "
-        "taken effect, or another rank's",
-        call.name,
-        is_write ? get_descriptor_path(call.get_descriptor()).get_text() : call.get_path()));
-  }
-  log_state.reader.consume_record();
-  // No later successor may have this intent together with the new lock.
-  append_record(
-      {.kind = CallRecordKind::discard, .result = static_cast<int64_t>(intent.get_total_size())});
-  replicate_synced_records();
-  return record_call(call);
-}
-
 long repeat_intent(const Call& call, const CallRecord& intent) {
-  if (intent.has_output_lock && !log_state.reader.has_output_lock()) {
-    return repeat_unlocked_intent(call, intent);
-  }
   const long result = execute_intent(call, intent);
   const Bytes attachment = result >= 0 ? repeat_path_call(intent) : Bytes();
   log_state.reader.consume_record();

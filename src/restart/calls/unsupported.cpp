@@ -15,7 +15,6 @@ std::vector<std::byte> take_records() { return {}; }
 void announce_fork() {}
 void track_initial_high_descriptors() {}
 bool ends_in_locked_output() { return false; }
-void note_lost_output_lock() {}
 void note_timer_interruption(const void*) {}
 long log_library_value(long value) { return value; }
 void announce_library_effect(bool) {}

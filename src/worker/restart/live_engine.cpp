@@ -55,33 +55,20 @@ Initialized LiveEngine::initialize_rank(const InitializeRequest& request) {
   return reply;
 }
 
-Initialized LiveEngine::resume_rank(const InitializeRequest& request, const RegionMap& regions,
+Initialized LiveEngine::resume_rank(InitializeRequest request, const RegionMap& regions,
                                     const StateAfterReplay& replay_end) {
-  // The reply follows the completion of the rank's last barrier, and has its results.
+  request.is_in_barrier = replay_end.awaited_grant == AwaitedGrant::barrier;
   Initialized reply = initialize_rank(request);
-  const bool is_in_barrier = replay_end.awaited_grant == AwaitedGrant::barrier;
-  // The node has no WaitRequest of this process, so a condition wait ends spuriously.
+  if (request.needs_file_lock && !reply.has_file_lock) {
+    throw std::runtime_error("the node has not reserved the lock of its unfinished output");
+  }
+  if (request.is_in_barrier) checkpointer_.record_resumed_barrier();
+  // The node has no WaitRequest of this process, so a condition wait ends spuriously. An output of
+  // the failed process may depend on the status that it got.
   is_awaiting_condition_ = replay_end.awaited_grant == AwaitedGrant::condition;
-  if (is_awaiting_condition_) resumed_grant_.emplace();
-  if (is_in_barrier) {
-    resumed_grant_ = {.status = reply.barrier_status,
-                      .error_message = reply.error_message,
-                      .barrier_count = reply.barrier_count,
-                      .barrier_results = reply.barrier_results};
-  }
-  // An output of the failed process may depend on the status that it got.
-  if (resumed_grant_ && replay_end.logged_grant) resumed_grant_ = replay_end.logged_grant;
-  if (is_in_barrier) checkpointer_.record_resumed_barrier();
+  if (is_awaiting_condition_) resumed_grant_ = replay_end.logged_grant.value_or(Granted{});
+  // Recovery has given the node all regions. A request could create a freed one again.
   if (!regions.empty()) context_.space.reserve_pages(regions.rbegin()->first);
-  for (const auto& [end_page, region] : regions) {
-    const BlockId first_block = to_block(region.pages.begin);
-    // A request for a region that this barrier has freed would create it again.
-    if (is_in_barrier && reply.barrier_results.freed_regions.contains(first_block)) continue;
-    const RegionMapped mapped = map_region({region.name, region.size});
-    if (mapped.status == TDM_OK && mapped.first_block == first_block) continue;
-    throw std::runtime_error(fmt::format("region \"{}\" cannot be mapped at its address again: {}",
-                                         region.name, mapped.error_message));
-  }
   run_locked([&](WorkerLock&) {
     context_.recorder.get_policy() = replay_end.page_log_policy;
     context_.recorder.get_policy().record_commit(0);

@@ -27,7 +27,7 @@ class LiveEngine final : public Engine {
 
   // A process calls one of these two first.
   Initialized initialize_rank(const InitializeRequest& request);
-  Initialized resume_rank(const InitializeRequest& request, const RegionMap& regions,
+  Initialized resume_rank(InitializeRequest request, const RegionMap& regions,
                           const StateAfterReplay& replay_end);
 
   // Logs and returns a TDM_TIMED_OUT that the failed process got after its last commit.
@@ -92,8 +92,8 @@ class LiveEngine final : public Engine {
   DiffStager stager_{context_, evictor_};
   WriteTracker tracker_{context_, stager_};
   Checkpointer checkpointer_{context_, tracker_};
-  // It takes the place of the node's next grant: for the barrier or the condition wait in which a
-  // replay has ended, or for a repeated timeout.
+  // It takes the place of the node's next grant: for the condition wait in which a replay has
+  // ended, or for a repeated timeout.
   std::optional<Granted> resumed_grant_;
   // It is set from start_wait() to the end of that wait.
   bool is_awaiting_condition_ = false;

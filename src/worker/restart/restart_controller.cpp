@@ -252,7 +252,6 @@ void RestartController::finish_replay() {
     request.needs_file_lock = ends_in_locked_output();
     const Initialized reply = engine.resume_rank(request, session_.regions, replay_end);
     restart_count_ = reply.restart_count;
-    if (!reply.has_file_lock) note_lost_output_lock();
     live_engine_ = &engine;
     end_signal_deferral();
   } catch (const std::exception& error) {

@@ -73,7 +73,6 @@ void start_replay(const std::string& message) {
   const std::span<const std::byte> all_records(records);
   restore_call_state(all_records.first(committed_size), all_records.subspan(committed_size),
                      is_audit ? ReplayMode::detached : ReplayMode::attached);
-  if (::faccessat(kDirectoryDescriptor, "lost_output_lock", F_OK, 0) == 0) note_lost_output_lock();
   if (!is_audit && logged_hashes.empty()) end_signal_deferral();
 }
 
