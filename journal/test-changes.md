@@ -327,6 +327,14 @@ Checked by another tester, a model, from the diffs alone.
 | 01d7b78: three wrapper tests deleted | No | **No**, as its row says. Two are now cases of a test that is expected to fail, where the rows are lost with status 0. No test has the file that `mv` replaces |
 | 01d7b78: `background_command_dies_with_protected_rank`, which has no row above | No | Yes. It accepts a second wording of the same cause |
 
+## A restart inside a split barrier
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| `FileLocks.SuccessorInASplitBarrier*` | Yes. Two of them required that the successor loses its token | Stricter. It must keep the token, and get the barrier's grant |
+| `AnAppendThatHasLostItsLockIsRepeatedOrNamed` deleted | No, but no successor lacks its token any more | The tests above cover that |
+| The simulator's check of P5 exempts the `Granted` for a predecessor's arrival | No, but that reply was part of `Initialized`, which it did not cover | Yes. The history checker still checks that barrier's completion |
+
 ## Remaining gaps
 
 - Since e08491c, the simulated node repeats an acquire after any `TDM_TIMED_OUT`, even without a

@@ -145,6 +145,8 @@ std::optional<std::string> find_unreproducible_event() {
 std::optional<std::string> prepare_call_checkpoint() {
   if (is_replaying()) return "the replay has not ended";
   if (has_child_process()) return "the program has a child process";
+  // A failure cannot be reported inside save_call_state(), whose caller holds the worker's mutex.
+  check_outputs_restored();
   finish_replay();
   sync_open_files();
   if (log_state.options.is_strict) scan_loaded_code();

@@ -160,7 +160,6 @@ bool is_damaged(const OutputFile& file) {
 
 void measure_output_sizes(const std::vector<SavedDescriptor>& descriptors) {
   if (output_sizes == nullptr) output_sizes = new OutputSizes;
-  check_output_sizes();
   std::map<std::string, bool> paths = take_changed_paths();
   for (const auto& [descriptor, path] : std::exchange(output_sizes->open_paths, {})) {
     paths.emplace(path, false);
