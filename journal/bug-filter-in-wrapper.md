@@ -13,12 +13,21 @@ in no checkpoint.
 one. The checkpoint has the stream's offset at the transcript's start, so the launcher drops the repetition. If the repetition
 differs at the first bytes that the launcher can compare, it may have dropped new lines. It then says so, and exits with 1.
 
+**Second fix** (`buffered_filter_after_subprocess`, `filter_loss_exits_with_0`). Every subprocess had ended the transcript, and the job
+only warned. Now inotify watches the filter's pipe before `tdm_init_worker`, and from a `clone` to the program's next own transfer or
+checkpoint. A subprocess that has not printed leaves the transcript complete. After a real gap, the launcher requires that the new
+filter's output overlaps and matches the old one, which shows that nothing was buffered at the checkpoint. The node finds the filters'
+files in `/proc`. Each loss or repetition is named and gives status 1, and such ranks are not moved.
+
+That costs about 13 ms per subprocess under a filter, to close the inotify instance. A filter that has lost nothing also gives status 1
+after a gap if it has printed nothing since the checkpoint, or under `tidemark node`.
+
 **Remaining.**
 
-- `buffered_filter_after_subprocess`: the transcript lacks a subprocess's output, so it is abandoned then, and at 64 MiB. Failing
-  such jobs would break those whose filters do not buffer, which the node cannot tell from outside.
-- `appending_filter_repeats_output`: `tee -a` now repeats all earlier lines, instead of those since the checkpoint. The filter's
-  writes are not logged, and the loss under `tee` was worse.
+- `filter_lacks_unlogged_output`: inotify has no bytes. A relay between the program and its filter would have them, but could reorder
+  them with the wrapper's own lines.
+- `appending_filter_repeats_output`: `tee -a` repeats all earlier lines. Nothing records how much the first filter had written, and
+  the file does not show it if several ranks append to it. A filter that opens its file for each line is not even reported.
 - `wrapper_background_output_repeats_lines`: bytes that no replay repeats shift the offsets. A pipe for the program alone would
   avoid that, but would repeat the wrapper's own last lines.
 

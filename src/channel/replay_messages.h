@@ -25,8 +25,8 @@ inline constexpr const char* kCommandVariable = "TIDEMARK_RESTORE_COMMAND";
 inline constexpr const char* kStartTimeVariable = "TIDEMARK_RESTORE_TIME";
 // The same, with the names of the node's environment variables, each between two equals signs.
 inline constexpr const char* kInheritedNamesVariable = "TIDEMARK_RESTORE_INHERITED";
-// The same, with the inode of the node's pipe for the standard input, or 0.
-inline constexpr const char* kInputInodeVariable = "TIDEMARK_RESTORE_INPUT";
+// Every worker has it, with the inodes of the node's three standard pipes. 0 stands for no pipe.
+inline constexpr const char* kPipeInodesVariable = "TIDEMARK_PIPE_INODES";
 // Every worker has it, with hash_command() of the job's command.
 inline constexpr const char* kCommandHashVariable = "TIDEMARK_COMMAND_HASH";
 // The label of an image whose process is the job's command and a Python interpreter. The node has
@@ -58,9 +58,11 @@ struct ReplaySettings {
 // the process then writes to its standard output and error as a repetition of the bytes after the
 // checkpoint, and prints only those that the job has not printed.
 struct ReplayStarted {
-  // See CheckpointRequest::output_transcript_size.
-  bool has_output_transcript = false;
-  TIDEMARK_FIELDS(has_output_transcript)
+  // The process will write bytes to a filter of its wrapper that the previous filter has received.
+  bool repeats_filter_input = false;
+  // The standard input is a pipe from a process of the wrapper, which may be reading the node's.
+  bool is_input_from_wrapper = false;
+  TIDEMARK_FIELDS(repeats_filter_input, is_input_from_wrapper)
 };
 
 // The replay has repeated another commit. No reply.
@@ -97,7 +99,14 @@ struct RestartRequested {
   TIDEMARK_FIELDS()
 };
 
-using ReplayReport = std::variant<ReplayStarted, ReplayProgress, ReplayFailed, ReplayedPages,
-                                  ReplayFinished, HostLocalOutput, RestartRequested>;
+// Precedes a CheckpointRequest or ReplayStarted if a filter of the wrapper has received bytes that
+// a restore of that checkpoint does not repeat. No reply.
+struct FilterInputGap {
+  TIDEMARK_FIELDS()
+};
+
+using ReplayReport =
+    std::variant<ReplayStarted, ReplayProgress, ReplayFailed, ReplayedPages, ReplayFinished,
+                 HostLocalOutput, RestartRequested, FilterInputGap>;
 
 }  // namespace tidemark

@@ -25,11 +25,8 @@ struct WorkerSettings {
   bool has_other_hosts = true;
   // It is set for a process with kRestoreVariable.
   std::optional<ReplaySettings> replay;
-  // The inodes of the node's pipes for the standard output and error, or 0.
-  uint64_t output_inode = 0;
-  uint64_t error_inode = 0;
   TIDEMARK_FIELDS(rank, worker_count, base_address, memory_limit_bytes, cores_per_worker, restart,
-                  is_checking_races, has_other_hosts, replay, output_inode, error_inode)
+                  is_checking_races, has_other_hosts, replay)
 };
 
 }  // namespace tidemark

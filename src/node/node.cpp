@@ -44,9 +44,11 @@ NodeResult run_node(const NodeOptions& options, const FileDescriptor& listener,
                          options.send_stream_text ? *options.launcher_deliveries : own_deliveries,
                          options.send_stream_text);
   NodeResult result = run_incarnations(options, listener, store, output);
-  if (const int error = output.finish_output(result.exit_status == 0)) {
-    const std::string message =
-        "writing the job's output: " + std::generic_category().message(error);
+  const int error = output.finish_output(result.exit_status == 0);
+  const std::string message =
+      error != 0 ? "writing the job's output: " + std::generic_category().message(error)
+                 : output.get_stream_error();
+  if (!message.empty()) {
     result.reason = result.exit_status == 0 ? message : result.reason + "; " + message;
     if (result.exit_status == 0) result.exit_status = 1;
   }

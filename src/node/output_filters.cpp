@@ -2,8 +2,10 @@
 
 #include <fmt/format.h>
 #include <poll.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <filesystem>
 #include <vector>
 
@@ -13,36 +15,73 @@
 namespace tidemark {
 namespace {
 
-struct PipeEnd {
+struct OpenDescriptor {
+  int number = 0;
+  // Zero unless it is a pipe.
   ino_t inode = 0;
   int flags = 0;
   // In /proc/PID/fd.
   std::string link_path;
+  std::string target;
 
   bool is_writable() const { return (flags & O_ACCMODE) != O_RDONLY; }
 };
 
 // It reads the links, because stat() of an unrelated file could wait for a failed server.
-std::vector<PipeEnd> list_pipe_ends(pid_t process_id) {
+std::vector<OpenDescriptor> list_descriptors(pid_t process_id) {
   constexpr std::string_view kPrefix = "pipe:[";
-  std::vector<PipeEnd> ends;
+  std::vector<OpenDescriptor> descriptors;
   const std::string directory = fmt::format("/proc/{}/fd", process_id);
-  for_each_numeric_entry(directory.c_str(), [&](int descriptor) {
+  for_each_numeric_entry(directory.c_str(), [&](int number) {
     std::error_code error;
-    const std::string link_path = fmt::format("{}/{}", directory, descriptor);
+    const std::string link_path = fmt::format("{}/{}", directory, number);
     const std::string target = std::filesystem::read_symlink(link_path, error);
-    if (!target.starts_with(kPrefix)) return;
-    const auto inode = parse_integer<ino_t>(target.substr(kPrefix.size()));
+    const auto inode =
+        target.starts_with(kPrefix) ? parse_integer<ino_t>(target.substr(kPrefix.size())) : 0;
     const auto parse_flags = [&](std::string_view line) {
-      if (take_word(line) == "flags:")
-        ends.push_back({inode, parse_integer<int>(take_word(line), 8), link_path});
+      if (take_word(line) != "flags:") return;
+      descriptors.push_back(
+          {number, inode, parse_integer<int>(take_word(line), 8), link_path, target});
     };
-    for_each_line(fmt::format("{}info/{}", directory, descriptor).c_str(), parse_flags);
+    for_each_line(fmt::format("{}info/{}", directory, number).c_str(), parse_flags);
   });
-  return ends;
+  return descriptors;
 }
 
-bool has_writer(const PipeEnd& end) {
+// Has one element for each other process of this process group.
+std::vector<std::vector<OpenDescriptor>> list_group_descriptors() {
+  std::vector<std::vector<OpenDescriptor>> processes;
+  for_each_numeric_entry("/proc", [&](pid_t process_id) {
+    if (process_id > 0 && process_id != ::getpid() && ::getpgid(process_id) == ::getpgrp())
+      processes.push_back(list_descriptors(process_id));
+  });
+  return processes;
+}
+
+// Returns the writable descriptors of the readers of `pipe_inodes`, and of the later commands of
+// their pipelines.
+std::vector<OpenDescriptor> list_filter_outputs(std::set<ino_t> pipe_inodes) {
+  std::vector<OpenDescriptor> outputs;
+  if (pipe_inodes.empty()) return outputs;
+  auto processes = list_group_descriptors();
+  const auto is_filter = [&](const std::vector<OpenDescriptor>& descriptors) {
+    return std::ranges::any_of(descriptors, [&](const OpenDescriptor& descriptor) {
+      return !descriptor.is_writable() && pipe_inodes.contains(descriptor.inode);
+    });
+  };
+  for (;;) {
+    const auto filter = std::ranges::find_if(processes, is_filter);
+    if (filter == processes.end()) return outputs;
+    for (const OpenDescriptor& descriptor : *filter) {
+      if (!descriptor.is_writable()) continue;
+      outputs.push_back(descriptor);
+      if (descriptor.inode != 0) pipe_inodes.insert(descriptor.inode);
+    }
+    processes.erase(filter);
+  }
+}
+
+bool has_writer(const OpenDescriptor& end) {
   const FileDescriptor reader(::open(end.link_path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
   pollfd request{.fd = reader.get()};
   ::poll(&request, 1, 0);
@@ -51,22 +90,45 @@ bool has_writer(const PipeEnd& end) {
 
 }  // namespace
 
-void OutputFilters::record_pipes(pid_t process_id) {
-  for (const PipeEnd& end : list_pipe_ends(process_id)) {
-    if (end.is_writable() && (end.flags & O_CLOEXEC) == 0) pipe_inodes_.insert(end.inode);
+void OutputFilters::record_pipes(pid_t process_id, const std::set<ino_t>& node_inodes) {
+  for (const OpenDescriptor& end : list_descriptors(process_id)) {
+    if (end.inode == 0) {
+      program_paths_.insert(end.target);
+    } else if (end.is_writable() && (end.flags & O_CLOEXEC) == 0 &&
+               !node_inodes.contains(end.inode)) {
+      pipe_inodes_.insert(end.inode);
+    }
   }
+}
+
+std::vector<OutputFilters::File> OutputFilters::list_files() const {
+  std::vector<File> files;
+  for (const OpenDescriptor& output : list_filter_outputs(pipe_inodes_)) {
+    struct statx status {};
+    if (!program_paths_.contains(output.target) &&
+        ::statx(AT_FDCWD, output.link_path.c_str(), AT_STATX_DONT_SYNC,
+                STATX_TYPE | STATX_NLINK | STATX_SIZE, &status) == 0 &&
+        S_ISREG(status.stx_mode) && status.stx_nlink != 0) {
+      files.push_back({output.target, (output.flags & O_APPEND) != 0, status.stx_size == 0});
+    }
+  }
+  return files;
+}
+
+bool OutputFilters::is_filter_output(ino_t inode) const {
+  return std::ranges::any_of(list_filter_outputs(pipe_inodes_), [&](const OpenDescriptor& output) {
+    return output.number == STDOUT_FILENO && output.inode == inode;
+  });
 }
 
 bool OutputFilters::has_unfinished_filter() const {
   if (pipe_inodes_.empty()) return false;
-  bool is_found = false;
-  for_each_numeric_entry("/proc", [&](pid_t process_id) {
-    if (is_found || process_id <= 0 || ::getpgid(process_id) != ::getpgrp()) return;
-    for (const PipeEnd& end : list_pipe_ends(process_id)) {
-      is_found = is_found || (pipe_inodes_.contains(end.inode) && !has_writer(end));
+  for (const std::vector<OpenDescriptor>& descriptors : list_group_descriptors()) {
+    for (const OpenDescriptor& end : descriptors) {
+      if (pipe_inodes_.contains(end.inode) && !has_writer(end)) return true;
     }
-  });
-  return is_found;
+  }
+  return false;
 }
 
 }  // namespace tidemark

@@ -3,6 +3,8 @@
 #include <sys/types.h>
 
 #include <set>
+#include <string>
+#include <vector>
 
 namespace tidemark {
 
@@ -10,15 +12,26 @@ namespace tidemark {
 // process substitution, such as `exec > >(FILTER)`.
 class OutputFilters {
  public:
-  // Records the pipes whose write ends the process has inherited.
-  void record_pipes(pid_t process_id);
-  void remove_pipe(ino_t inode) { pipe_inodes_.erase(inode); }
+  // A regular file that a filter has open for writing, and that the program has not inherited.
+  struct File {
+    std::string path;
+    bool is_appended = false;
+    bool is_empty = false;
+  };
+
+  // Records the pipes whose write ends the process has inherited, except for `node_inodes`.
+  void record_pipes(pid_t process_id, const std::set<ino_t>& node_inodes);
+  std::vector<File> list_files() const;
+  // Returns whether the pipe with `inode` is the standard output of a filter.
+  bool is_filter_output(ino_t inode) const;
   // Returns whether a process of this process group reads a recorded pipe that has no writer left.
   // The reader of any other pipe may never get an end of file.
   bool has_unfinished_filter() const;
 
  private:
   std::set<ino_t> pipe_inodes_;
+  // The files that the program had open in record_pipes().
+  std::set<std::string> program_paths_;
 };
 
 }  // namespace tidemark

@@ -69,21 +69,49 @@ void WorkerStreams::seek_input(uint64_t offset) {
   start_input_(std::move(pipe), offset);
 }
 
-ino_t WorkerStreams::get_pipe_inode(int descriptor) const {
-  if (descriptor == STDIN_FILENO) return get_inode(input_read_end_.get());
-  return get_inode((descriptor == STDOUT_FILENO ? output_ : error_)->get_descriptor());
+std::string WorkerStreams::get_environment_entry() const {
+  return fmt::format("{}={} {} {}", kPipeInodesVariable, get_inode(input_read_end_.get()),
+                     get_inode(output_->get_descriptor()), get_inode(error_->get_descriptor()));
 }
 
 void WorkerStreams::record_filters(pid_t process_id) {
   // For a program that prints before its first checkpoint.
   if (!start_.replay) transcript_origin_ = get_offsets();
-  filters_.record_pipes(process_id);
-  for (const auto& pipe : {output_, error_})
-    filters_.remove_pipe(get_inode(pipe->get_descriptor()));
+  filters_.record_pipes(
+      process_id, {get_inode(output_->get_descriptor()), get_inode(error_->get_descriptor())});
+  check_filter_files();
 }
 
-void WorkerStreams::start_repetition() {
-  if (input_) seek_input(start_.logged_streams.input);
+void WorkerStreams::check_filter_files() {
+  if (!lacks_filter_input_ && !repeats_filter_input_) return;
+  for (const OutputFilters::File& file : filters_.list_files()) {
+    const bool is_damaged =
+        file.is_appended ? repeats_filter_input_ && !file.is_empty : lacks_filter_input_;
+    if (!checked_paths_.insert(file.path).second || !is_damaged) continue;
+    forwarder_.add_stream_text(
+        {.stream = output_->get_stream(),
+         .error = fmt::format("{}, which a filter of rank {} writes, {} output from before the "
+                              "rank's restart",
+                              file.path, to_index(output_->get_stream().rank),
+                              file.is_appended ? "repeats" : "lacks")});
+  }
+}
+
+bool WorkerStreams::can_restart_filters() const {
+  return !has_filter_input_gap_ &&
+         std::ranges::none_of(filters_.list_files(), &OutputFilters::File::is_appended);
+}
+
+void WorkerStreams::start_repetition(const ReplayStarted& report, pid_t process_id) {
+  if (input_ && !report.is_input_from_wrapper) seek_input(start_.logged_streams.input);
+  lacks_filter_input_ = has_filter_input_gap_;
+  repeats_filter_input_ = report.repeats_filter_input;
+  record_filters(process_id);
+  for (const auto& pipe : {output_, error_}) {
+    if (lacks_filter_input_ && filters_.is_filter_output(get_inode(pipe->get_descriptor()))) {
+      forwarder_.add_stream_text({.stream = pipe->get_stream(), .requires_overlap = true});
+    }
+  }
   const StreamOffsets printed = has_launcher_ ? StreamOffsets{} : start_.logged_streams;
   const auto start_output = [this](OutputPipe& pipe, uint64_t offset,
                                    const std::string& unwritten_text, uint64_t printed_offset) {
@@ -97,17 +125,6 @@ void WorkerStreams::start_repetition() {
   const StreamOffsets& checkpoint = start_.checkpoint_streams;
   start_output(*output_, checkpoint.output, checkpoint.unwritten_output, printed.output);
   start_output(*error_, checkpoint.error, checkpoint.unwritten_error, printed.error);
-}
-
-bool WorkerStreams::has_filter(pid_t process_id) const {
-  return std::ranges::any_of(std::array{STDOUT_FILENO, STDERR_FILENO}, [&](int descriptor) {
-    struct stat target {};
-    const auto is_target = [&target](const auto& pipe) {
-      return get_inode(pipe->get_descriptor()) == target.st_ino;
-    };
-    return ::stat(fmt::format("/proc/{}/fd/{}", process_id, descriptor).c_str(), &target) == 0 &&
-           S_ISFIFO(target.st_mode) && !is_target(output_) && !is_target(error_);
-  });
 }
 
 StreamOffsets WorkerStreams::get_offsets() const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "channel/replay_messages.h"
 #include "common/subprocess.h"
 #include "node/node.h"
 #include "node/output_filters.h"
@@ -22,14 +23,18 @@ class WorkerStreams {
   // Returns the process's ends of the pipes, by their numbers in the process.
   std::map<int, FileDescriptor> take_worker_ends() { return std::move(worker_ends_); }
   // Answers ReplayStarted. Until then the input has its first bytes, for a wrapper that reads them.
-  void start_repetition();
-  // Returns the inode of the pipe for the worker's `descriptor`, or 0 if it has none.
-  ino_t get_pipe_inode(int descriptor) const;
+  void start_repetition(const ReplayStarted& report, pid_t process_id);
+  // See kPipeInodesVariable.
+  std::string get_environment_entry() const;
   // `process_id` is that of the initialized program. See OutputFilters.
   void record_filters(pid_t process_id);
   bool has_unfinished_filter() const { return filters_.has_unfinished_filter(); }
-  // Returns whether the process's standard output or error is a pipe to another process.
-  bool has_filter(pid_t process_id) const;
+  // See FilterInputGap.
+  void record_filter_input_gap() { has_filter_input_gap_ = true; }
+  // Reports each file of a filter in which this restart loses or repeats output, once.
+  void check_filter_files();
+  // Returns false if a restart could have that effect.
+  bool can_restart_filters() const;
   // The positions of the worker's next read and writes.
   StreamOffsets get_offsets() const;
   // Whether the process has received input that the other nodes lack.
@@ -57,6 +62,11 @@ class WorkerStreams {
   const bool has_launcher_;
   std::map<int, FileDescriptor> worker_ends_;
   OutputFilters filters_;
+  bool has_filter_input_gap_ = false;
+  // How the input of this process's filters relates to that of its predecessor's.
+  bool lacks_filter_input_ = false;
+  bool repeats_filter_input_ = false;
+  std::set<std::string> checked_paths_;
   // The offsets at which the program had not yet written to a filter.
   StreamOffsets transcript_origin_ = start_.checkpoint_streams;
   // Assigns `input_`, which must be empty.

@@ -77,8 +77,6 @@ void WorkerSupervisor::start_worker(Rank rank, bool is_restart, const WorkerStar
     Worker worker{.start_time = std::chrono::steady_clock::now(), .is_restart = is_restart};
     worker.streams = std::make_unique<WorkerStreams>(io_context_, options_, output_, rank, start,
                                                      std::bind_front(handlers_.on_error, 1));
-    settings.output_inode = worker.streams->get_pipe_inode(STDOUT_FILENO);
-    settings.error_inode = worker.streams->get_pipe_inode(STDERR_FILENO);
     worker.channel = std::make_unique<NodeChannel>(
         io_context_, settings, node_memory_descriptor_,
         [this, rank](WorkerRequest request) { receive_request(rank, std::move(request)); },
@@ -88,6 +86,7 @@ void WorkerSupervisor::start_worker(Rank rank, bool is_restart, const WorkerStar
     add_worker_environment(process, options_, rank, worker.slot_index, start.replay.has_value());
     const std::map<int, FileDescriptor> pipe_ends = worker.streams->take_worker_ends();
     for (const auto& [number, pipe_end] : pipe_ends) process.descriptors[number] = pipe_end.get();
+    process.environment.push_back(worker.streams->get_environment_entry());
     // The rank's previous process can no longer write, but keeps its file locks while it is
     // stopped.
     if (is_restart) process.environment.emplace_back("HDF5_USE_FILE_LOCKING=FALSE");
@@ -96,8 +95,6 @@ void WorkerSupervisor::start_worker(Rank rank, bool is_restart, const WorkerStar
         process.command = {get_trial_program()};
       }
       add_replay_files(process, files);
-      process.environment.push_back(
-          fmt::format("{}={}", kInputInodeVariable, worker.streams->get_pipe_inode(STDIN_FILENO)));
       worker.has_replayed = true;
       worker.watchdog.emplace(options_.start_timeout, files.longest_input_gap,
                               handlers_.get_setup_time().value_or(0s));
@@ -201,6 +198,7 @@ void WorkerSupervisor::handle_request(Rank rank, WorkerRequest request) {
     if (commit_refusal_ && (!refuses_only_finalization_ || commit->kind == CommitKind::finalize)) {
       return worker.refuse_requests(*commit_refusal_);
     }
+    if (commit->kind == CommitKind::finalize) worker.streams->check_filter_files();
     worker.is_finalized |= commit->kind == CommitKind::finalize;
   }
   if (std::holds_alternative<OutputRequest>(request) ||
@@ -234,18 +232,12 @@ void WorkerSupervisor::handle_replay_report(Rank rank, const ReplayReport& repor
     warn_of_local_file(rank, output->path);
   }
   if (std::holds_alternative<RestartRequested>(report)) return delay_termination(rank);
+  if (std::holds_alternative<FilterInputGap>(report)) worker.streams->record_filter_input_gap();
   if (worker.watchdog) worker.watchdog->record_progress();
   const auto* started = std::get_if<ReplayStarted>(&report);
   if (started == nullptr) return;
-  if (!started->has_output_transcript &&
-      worker.streams->has_filter(worker.channel->get_connected_process().process_id)) {
-    spdlog::warn(
-        "rank {} prints through a filter in its wrapper; if that buffers, as grep does without "
-        "--line-buffered, lines from before this restart may be missing or repeated",
-        to_index(rank));
-  }
   try {
-    worker.streams->start_repetition();
+    worker.streams->start_repetition(*started, worker.channel->get_connected_process().process_id);
   } catch (const std::system_error& error) {
     return fail_replay(rank, error.what());
   }
@@ -461,6 +453,9 @@ MoveRequirements WorkerSupervisor::get_move_requirements(Rank rank) const {
   }
   if (worker.streams->has_unreplicated_input()) {
     requirements.start_error = "it could not read its standard input again";
+  }
+  if (!worker.streams->can_restart_filters()) {
+    requirements.start_error = "a filter of its wrapper would lose or repeat output";
   }
   return requirements;
 }

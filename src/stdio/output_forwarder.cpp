@@ -147,6 +147,8 @@ void OutputForwarder::forward_stream_text(const StreamText& piece) {
   }
   print_text(piece.stream.target,
              merger.append_stream_text(piece, std::chrono::steady_clock::now()));
+  if (std::string error = merger.take_error(piece); !error.empty())
+    stream_error_ = std::move(error);
   open_streams_.insert(piece.stream);
   record_delivery(piece.stream, piece.get_end_offset());
 }

@@ -33,6 +33,8 @@ class OutputForwarder {
   // to a closed pipe, or 0. If the job has succeeded, other nodes have written the incomplete lines
   // of the streams that have not finished here.
   int finish_output(bool has_job_succeeded);
+  // Follows finish_output(). Returns the last result of StreamMerger::take_error(), or "".
+  const std::string& get_stream_error() const { return stream_error_; }
 
   // Copies the pipe until its writers have closed it.
   void add_pipe(std::shared_ptr<OutputPipe> pipe);
@@ -71,6 +73,7 @@ class OutputForwarder {
   asio::steady_timer flush_timer_{io_context_};
   bool is_flush_scheduled_ = false;
   int write_error_ = 0;
+  std::string stream_error_;
   std::thread thread_;
 };
 

@@ -1,5 +1,8 @@
 #include "stdio/stream_merger.h"
 
+#include <fmt/format.h>
+#include <unistd.h>
+
 #include <algorithm>
 
 namespace tidemark {
@@ -22,7 +25,10 @@ std::string StreamMerger::append_stream_text(const StreamText& piece, TimePoint 
   std::string output = streams_.contains(source_id) ? "" : open_stream(piece.stream);
   Stream& stream = streams_[source_id];
   const uint64_t tail_offset = stream.end_offset - stream.tail.size();
+  stream.requires_overlap |= piece.requires_overlap;
+  if (piece.requires_overlap || !piece.error.empty()) return output;
   if (piece.is_end_marker) {
+    has_divergence_ |= std::exchange(stream.requires_overlap, false);
     has_divergence_ |= piece.offset < stream.end_offset && stream.has_unverified_repetition;
     return output;
   }
@@ -48,6 +54,7 @@ std::string StreamMerger::append_stream_text(const StreamText& piece, TimePoint 
         std::cmp_greater_equal(taken - stream.tail.begin(), kVerifiedSize)) {
       stream.has_unverified_repetition = false;
     }
+    if (taken == stream.tail.end()) stream.requires_overlap = false;
     if (text.empty()) return output;
     has_divergence_ |= std::exchange(stream.has_unverified_repetition, false);
     if (taken != stream.tail.end()) {
@@ -59,10 +66,20 @@ std::string StreamMerger::append_stream_text(const StreamText& piece, TimePoint 
       output += close_source(source_id);
     }
   }
+  has_divergence_ |= std::exchange(stream.requires_overlap, false);
   stream.end_offset += text.size();
   stream.tail += text;
   if (stream.tail.size() > 2 * kTailSize) stream.tail.erase(0, stream.tail.size() - kTailSize);
   return output + append_new_lines(source_id, line_start.append(text), now);
+}
+
+std::string StreamMerger::take_error(const StreamText& piece) {
+  if (!take_divergence()) return piece.error;
+  return fmt::format(
+      "the standard {} of rank {} does not repeat that before its restart, so lines may be missing "
+      "or "
+      "repeated; the cause is a filter or a background command of its wrapper",
+      piece.stream.target == STDOUT_FILENO ? "output" : "error", to_index(piece.stream.rank));
 }
 
 std::string StreamMerger::open_stream(const StreamId& stream) {

@@ -29,7 +29,12 @@ struct StreamText {
   std::string text;
   // The rank has finished, and the stream ends at `offset`. This piece has no text.
   bool is_end_marker = false;
-  TIDEMARK_FIELDS(stream, offset, text, is_end_marker)
+  // A restarted filter lacks earlier input. Its predecessor may have buffered that, unless the next
+  // pieces repeat bytes that have already arrived.
+  bool requires_overlap = false;
+  // Describes output that a restart has lost or repeated. The job must not exit with status 0.
+  std::string error;
+  TIDEMARK_FIELDS(stream, offset, text, is_end_marker, requires_overlap, error)
 
   // An end marker counts as one byte, so that it has an acknowledgement of its own.
   uint64_t get_end_offset() const { return offset + (is_end_marker ? 1 : text.size()); }
@@ -46,8 +51,10 @@ class StreamMerger : public LineMerger {
 
   [[nodiscard]] std::string append_stream_text(const StreamText& piece, TimePoint now);
   // Returns whether a repetition has differed where it was first compared, so that the bytes which
-  // were dropped before may have been new. It resets that state.
+  // were dropped before may have been new, or lacks a required overlap. It resets that state.
   bool take_divergence() { return std::exchange(has_divergence_, false); }
+  // Follows append_stream_text(piece). Returns the message for its error or a divergence, or "".
+  std::string take_error(const StreamText& piece);
   std::string_view get_incomplete_line(const StreamId& stream) const;
   void discard_incomplete_line(const StreamId& stream);
   // While the rank has no process here, its incomplete line is not due: another node may write it.
@@ -63,6 +70,8 @@ class StreamMerger : public LineMerger {
     std::string tail;
     // A repetition has begun before `tail`, and has not yet matched its first bytes.
     bool has_unverified_repetition = false;
+    // See StreamText.
+    bool requires_overlap = false;
     uint32_t setup_incarnation = 0;
     // The hashes of the first lines. Those from `line_count` on are from an earlier setup.
     std::vector<size_t> line_hashes;

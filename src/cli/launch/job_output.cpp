@@ -45,12 +45,10 @@ void JobOutput::append_stream_text(const StreamText& piece) {
   if (piece.is_end_marker) ended_streams_.emplace(piece.stream.rank, descriptor);
   StreamMerger& merger = mergers_.at(descriptor);
   queue_text(descriptor, merger.append_stream_text(piece, std::chrono::steady_clock::now()));
-  if (!merger.take_divergence()) return;
+  const std::string error = merger.take_error(piece);
+  if (error.empty()) return;
   has_missing_output_ = true;
-  print_message(fmt::format(
-      "the standard {} of rank {} differs from that before its restart, so lines may be missing or "
-      "repeated; the cause is a filter or a background command of its wrapper",
-      name, to_index(piece.stream.rank)));
+  print_message(error);
 }
 
 void JobOutput::check_end_markers(uint32_t worker_count) {

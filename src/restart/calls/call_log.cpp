@@ -147,6 +147,7 @@ std::optional<std::string> prepare_call_checkpoint() {
   if (has_child_process()) return "the program has a child process";
   // A failure cannot be reported inside save_call_state(), whose caller holds the worker's mutex.
   check_outputs_restored();
+  check_subprocess_output();
   finish_replay();
   sync_open_files();
   if (log_state.options.is_strict) scan_loaded_code();

@@ -49,9 +49,6 @@ struct CallLogOptions {
   size_t max_pending_size_bytes = size_t{256} << 20;
   // How long a restore waits for a file lock. NFS frees those of a failed host after 90 s.
   std::chrono::seconds file_lock_timeout{300};
-  // The inodes of the node's pipes for the standard output and error, or 0.
-  uint64_t node_output_inode = 0;
-  uint64_t node_error_inode = 0;
 };
 
 // Precedes prepare_images(), after which the library has descriptors from kFirstLibraryDescriptor.
@@ -171,6 +168,14 @@ std::vector<std::string> get_written_paths();
 std::array<uint64_t, 3> get_stream_offsets();
 // The size of the transcript, unless there is no complete one; see output_transcript.h.
 std::optional<uint64_t> get_output_transcript_size();
+// Whether a filter has received bytes that the transcript lacks.
+bool has_output_transcript_gap();
+// Whether the transcript or the loaded records have bytes for a filter.
+bool repeats_filter_input();
+// `streams` says which standard streams are pipes of a wrapper; see wrapper_pipes.h. The first is
+// for the library's constructor, and the second for a restored process.
+void start_pipe_watch(std::array<bool, 3> streams);
+void restore_wrapper_pipes(std::array<bool, 3> streams);
 // Writes a complete transcript to the standard output. It precedes the calls of an attached replay.
 void repeat_output_transcript();
 

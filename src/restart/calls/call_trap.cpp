@@ -12,7 +12,6 @@
 #include "restart/calls/high_descriptors.h"
 #include "restart/calls/hints.h"
 #include "restart/calls/live_calls.h"
-#include "restart/calls/output_transcript.h"
 #include "restart/calls/processor_usage.h"
 #include "restart/calls/replayed_calls.h"
 #include "restart/calls/skipped_lines.h"
@@ -20,6 +19,7 @@
 #include "restart/calls/thread_checks.h"
 #include "restart/calls/translated_calls.h"
 #include "restart/calls/unlogged_inputs.h"
+#include "restart/calls/wrapper_pipes.h"
 #include "restart/calls/written_paths.h"
 #include "restart/image/clone_stubs.h"
 
@@ -42,7 +42,7 @@ long get_clone_flags(const Call& call) {
 void note_clone(bool is_thread) {
   if (is_thread) return note_thread_start();
   mark_future_descendants();
-  abandon_output_transcript();
+  watch_wrapper_pipes();
   const FixedMessage reason("the program started a subprocess");
   note_unreplayable_operation(reason);
   note_unreproducible_event(reason);

@@ -18,6 +18,7 @@
 #include "restart/calls/saved_descriptors.h"
 #include "restart/calls/translated_calls.h"
 #include "restart/calls/wrapper_descriptors.h"
+#include "restart/calls/wrapper_pipes.h"
 #include "restart/calls/write_run.h"
 #include "restart/calls/write_samples.h"
 
@@ -44,7 +45,8 @@ DescriptorStatus inspect_descriptor(const Call& call) {
   if (call.effect != Effect::close && !is_independent) check_copy_valid(call.get_descriptor());
   if (!transfers_data(call)) return {};
   const DescriptorStatus descriptor = get_descriptor_status(call.get_descriptor());
-  if (descriptor.stream == STDIN_FILENO) check_input_position();
+  if (descriptor.stream >= 0 && is_wrapper_pipe(descriptor.stream)) finish_pipe_watch();
+  if (descriptor.stream == STDIN_FILENO) restore_input_position(call.get_descriptor());
   if (descriptor.kind == DescriptorKind::other) {
     note_unreplayable_operation(
         FixedMessage("the program called {} on descriptor {} ({})", call.name,
@@ -275,6 +277,7 @@ void count_stream_bytes(const Call& call, int stream, long result) {
   if (stream < 0 || result <= 0) return;
   log_state.stream_offsets[stream] += result;
   if (call.effect == Effect::write) extend_output_transcript(call, stream, result);
+  if (stream == STDIN_FILENO) hash_wrapper_input(call, result);
 }
 
 long record_call(const Call& call) {

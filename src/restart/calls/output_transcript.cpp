@@ -6,6 +6,7 @@
 #include "restart/calls/descriptor_table.h"
 #include "restart/calls/file_repair.h"
 #include "restart/calls/saved_descriptors.h"
+#include "restart/calls/wrapper_pipes.h"
 
 namespace tidemark {
 namespace {
@@ -24,6 +25,12 @@ struct Transcript {
 constinit Transcript* transcript = nullptr;
 constinit std::atomic<bool> is_complete = false;
 constinit std::atomic<bool> is_being_extended = false;
+constinit std::atomic<bool> has_gap = false;
+
+void abandon_output_transcript() {
+  is_complete = false;
+  has_gap = true;
+}
 
 // Returns 0 unless `descriptor` is a pipe.
 ino_t get_pipe_inode(int descriptor) {
@@ -45,21 +52,20 @@ void append_bytes(const std::byte* data, size_t size) {
 }  // namespace
 
 void start_output_transcript() {
-  const ino_t output = get_pipe_inode(STDOUT_FILENO);
-  const ino_t error = get_pipe_inode(STDERR_FILENO);
-  const CallLogOptions& options = log_state.options;
-  const bool has_filter = options.node_output_inode != 0 && output != 0 &&
-                          output != options.node_output_inode && output != options.node_error_inode;
-  // Any other pipe may lead to the node's standard output too.
-  if (!has_filter || (error != 0 && error != output && error != options.node_error_inode)) return;
-  transcript = new Transcript{.has_error_stream = error == output};
+  finish_pipe_watch();
+  // The later output is still repeated, because a filter's file would otherwise lose that too.
+  has_gap = take_unlogged_output();
+  if (!is_wrapper_pipe(STDOUT_FILENO)) return;
+  transcript = new Transcript{.has_error_stream =
+                                  get_pipe_inode(STDERR_FILENO) == get_pipe_inode(STDOUT_FILENO)};
   is_complete = true;
 }
 
 void extend_output_transcript(const Call& call, int stream, size_t size) {
-  if (!is_complete || stream == STDIN_FILENO ||
-      (stream == STDERR_FILENO && !transcript->has_error_stream)) {
-    return;
+  if (stream == STDIN_FILENO || !is_wrapper_pipe(stream)) return;
+  // Another filter may write to the node's standard output too.
+  if (!is_complete || (stream == STDERR_FILENO && !transcript->has_error_stream)) {
+    return abandon_output_transcript();
   }
   // The order of concurrent writes is unknown.
   if (is_being_extended.exchange(true)) return abandon_output_transcript();
@@ -72,10 +78,24 @@ void extend_output_transcript(const Call& call, int stream, size_t size) {
   is_being_extended = false;
 }
 
-void abandon_output_transcript() { is_complete = false; }
+void check_subprocess_output() {
+  finish_pipe_watch();
+  if (take_unlogged_output()) abandon_output_transcript();
+}
+
+bool has_output_transcript_gap() { return has_gap; }
 
 std::optional<uint64_t> get_output_transcript_size() {
   return is_complete ? std::optional(transcript->size) : std::nullopt;
+}
+
+bool repeats_filter_input() {
+  if (get_output_transcript_size().value_or(0) != 0) return true;
+  for (CallRecordReader reader = log_state.reader; !reader.is_at_end(); reader.consume_record()) {
+    const CallRecord& record = *reader.peek_record();
+    if (record.stream > STDIN_FILENO && is_wrapper_pipe(record.stream)) return true;
+  }
+  return false;
 }
 
 void repeat_output_transcript() {

@@ -9,11 +9,11 @@ namespace tidemark {
 
 class Call;
 
-// Starts the transcript if the standard output is a pipe to a filter. Requires `log_state.options`.
+// Starts the transcript if the standard output is a pipe to a filter.
 void start_output_transcript();
 // Follows a call that has transferred `size` bytes on the standard stream `stream`. Thread-safe.
 void extend_output_transcript(const Call& call, int stream, size_t size);
-// For output that the transcript cannot have, such as a subprocess's. Thread-safe.
-void abandon_output_transcript();
+// Precedes a checkpoint, and abandons the transcript if a subprocess has written to a filter.
+void check_subprocess_output();
 
 }  // namespace tidemark

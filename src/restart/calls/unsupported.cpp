@@ -44,6 +44,10 @@ std::optional<std::string> find_host_local_file() { return std::nullopt; }
 std::vector<std::string> get_written_paths() { return {}; }
 std::array<uint64_t, 3> get_stream_offsets() { return {}; }
 std::optional<uint64_t> get_output_transcript_size() { return std::nullopt; }
+bool has_output_transcript_gap() { return false; }
+bool repeats_filter_input() { return false; }
+void start_pipe_watch(std::array<bool, 3>) {}
+void restore_wrapper_pipes(std::array<bool, 3>) {}
 void repeat_output_transcript() {}
 void restore_call_state(std::span<const std::byte>, std::span<const std::byte>, ReplayMode) {}
 bool has_unconsumed_records() { return false; }

@@ -5,13 +5,6 @@
 
 namespace tidemark {
 
-void check_input_position() {
-  if (!is_input_position_lost) return;
-  fail_replay(
-      FixedMessage("its standard input is a pipe from its wrapper, whose position cannot be "
-                   "restored; redirect a file instead"));
-}
-
 void check_descriptor_path(const char* path, long open_flags) {
   for (const std::string_view prefix : {"/dev/fd/", "/proc/self/fd/"}) {
     if (!std::string_view(path).starts_with(prefix)) continue;

@@ -3,11 +3,6 @@
 
 namespace tidemark {
 
-// A restored process sets it if its standard input is a pipe from a new process of the wrapper.
-inline constinit bool is_input_position_lost = false;
-
-// Precedes a live read of the standard input, and fails the replay if `is_input_position_lost`.
-void check_input_position();
 // Fails the replay if `path`, such as /dev/fd/63, names a placeholder. It would open /dev/null.
 // An open for writing counts as a use of the named descriptor, whose next reader would lack the
 // bytes.

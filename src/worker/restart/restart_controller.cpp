@@ -59,9 +59,7 @@ void RestartController::install_call_log() {
        .report_replay_failure = [](const char* reason) { fail_replay(reason); },
        .report_progress = [] { recording_controller->report_progress(); },
        .is_strict = settings_.restart.replication == ReplicationMode::replay,
-       .has_other_hosts = settings_.has_other_hosts,
-       .node_output_inode = settings_.output_inode,
-       .node_error_inode = settings_.error_inode});
+       .has_other_hosts = settings_.has_other_hosts});
   has_call_log_ = !options_.unsupported_reason;
   // Prepare handlers run in the reverse order of their registration.
   if (has_call_log_) ::pthread_atfork(announce_fork, nullptr, nullptr);
@@ -216,7 +214,9 @@ void RestartController::start_replay(const std::string& restore_message) {
     }
     restore_call_state(calls.committed_records, calls.tail_records,
                        replay.is_detached ? ReplayMode::detached : ReplayMode::attached);
-    get_channel().send_replay_report(ReplayStarted{get_output_transcript_size().has_value()});
+    if (has_output_transcript_gap()) get_channel().send_replay_report(FilterInputGap{});
+    get_channel().send_replay_report(
+        ReplayStarted{repeats_filter_input(), inputs.is_input_from_wrapper});
     unwrap_reply<Acknowledged>(get_channel().receive_reply());
     if (!replay.is_detached) repeat_output_transcript();
   } catch (const std::exception& error) {

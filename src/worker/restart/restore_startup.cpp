@@ -7,14 +7,15 @@
 #include <gnu/lib-names.h>
 #include <sys/stat.h>
 
+#include <cereal/types/array.hpp>
 #include <charconv>
 #include <cstdlib>
 #include <cstring>
 #include <filesystem>
 
 #include "channel/worker_channel.h"
+#include "restart/calls/call_log.h"
 #include "restart/calls/output_sizes.h"
-#include "restart/calls/wrapper_descriptors.h"
 #include "restart/image/process_image.h"
 #include "restart/system/proc_files.h"
 
@@ -35,8 +36,8 @@ struct RestoreMessage {
   // Those that the wrapper has added to the node's environment.
   PathVariables variables;
   int64_t rerun_start_time_ns = 0;
-  bool is_input_from_wrapper = false;
-  TIDEMARK_FIELDS(descriptors, invocation, variables, rerun_start_time_ns, is_input_from_wrapper)
+  std::array<bool, 3> wrapper_pipes{};
+  TIDEMARK_FIELDS(descriptors, invocation, variables, rerun_start_time_ns, wrapper_pipes)
 };
 
 // That of the rank's first process, which images keep. Never destroyed.
@@ -125,17 +126,27 @@ bool is_channel_claimed() { return WorkerChannel::is_claimed(std::getenv(kChanne
   throw std::system_error(errno, std::generic_category(), "executing /proc/self/exe");
 }
 
-bool has_input_from_wrapper() {
-  const char* node_inode = std::getenv(kInputInodeVariable);
-  struct stat status {};
-  return node_inode != nullptr && ::fstat(STDIN_FILENO, &status) == 0 &&
-         (S_ISFIFO(status.st_mode) || S_ISSOCK(status.st_mode)) &&
-         status.st_ino != parse_integer<ino_t>(node_inode);
+// Returns which standard streams lead to another process than the node.
+std::array<bool, 3> find_wrapper_pipes() {
+  std::array<bool, 3> streams{};
+  const char* variable = std::getenv(kPipeInodesVariable);
+  if (variable == nullptr) return streams;
+  std::array<ino_t, 3> node_inodes{};
+  std::string_view words = variable;
+  for (ino_t& inode : node_inodes) inode = parse_integer<ino_t>(take_word(words));
+  for (int stream = 0; stream < 3; ++stream) {
+    struct stat status {};
+    streams[stream] =
+        ::fstat(stream, &status) == 0 &&
+        (S_ISFIFO(status.st_mode) || (stream == STDIN_FILENO && S_ISSOCK(status.st_mode))) &&
+        std::ranges::count(node_inodes, status.st_ino) == 0;
+  }
+  return streams;
 }
 
 RestoreMessage build_restore_message(const std::string& descriptors) {
   RestoreMessage message{descriptors, *first_invocation};
-  message.is_input_from_wrapper = has_input_from_wrapper();
+  message.wrapper_pipes = find_wrapper_pipes();
   const char* start_time = std::getenv(kStartTimeVariable);
   const char* inherited_names = std::getenv(kInheritedNamesVariable);
   if (is_first_code || start_time == nullptr || inherited_names == nullptr) return message;
@@ -186,7 +197,7 @@ void restore_checkpoint_if_requested(char** arguments, char** environment) {
   first_invocation = new Invocation(describe_invocation(arguments));
   const uint64_t program_hash = hash_program_identity(*first_invocation);
   set_image_label(is_unwrapped_script() ? kUnwrappedScriptLabel : program_hash);
-  if (!is_restore_requested()) return;
+  if (!is_restore_requested()) return start_pipe_watch(find_wrapper_pipes());
   const char* command = std::getenv(kCommandVariable);
   if (command != nullptr && std::getenv(kPreloadVariable) == nullptr) {
     const int checkpoint = parse_descriptors(std::getenv(kRestoreVariable)).at(0);
@@ -209,7 +220,7 @@ RestoreInputs decode_restore_inputs(const std::string& message) {
   auto decoded =
       decode_value<RestoreMessage>(Bytes(nullptr, std::as_bytes(std::span(message)))).value();
   rerun_start_time_ns = decoded.rerun_start_time_ns;
-  is_input_position_lost = decoded.is_input_from_wrapper;
+  restore_wrapper_pipes(decoded.wrapper_pipes);
   for (const auto& [name, first_path] : *first_variables) {
     const auto variable = decoded.variables.find(name);
     decoded.invocation.push_back(variable == decoded.variables.end() ? first_path
@@ -219,7 +230,7 @@ RestoreInputs decode_restore_inputs(const std::string& message) {
   return {fmt::to_string(fmt::join(std::span(descriptors).first(kChannelDescriptorCount), ",")),
           FileDescriptor(descriptors.at(kChannelDescriptorCount)),
           FileDescriptor(descriptors.at(kChannelDescriptorCount + 1)),
-          std::move(decoded.invocation)};
+          std::move(decoded.invocation), decoded.wrapper_pipes[STDIN_FILENO]};
 }
 
 Invocation get_first_invocation() {

@@ -15,6 +15,7 @@ struct RestoreInputs {
   FileDescriptor checkpoint;
   FileDescriptor log;
   Invocation invocation;
+  bool is_input_from_wrapper = false;
 };
 
 // For a constructor of the library, which passes the arguments of main(). If kRestoreVariable is

@@ -7,6 +7,6 @@ wait_until 30 grep -q '^step 50' job.log || finish_test 2 "NOT REACHED: the job 
 [ "$mode" = control ] || kill_node 0
 wait_for_job
 grep -v '^step' job.log
-grep -qx 'count 100000 sum 5000050000' job.log || grep -q 'rank 0 is not protected' job.log ||
+grep -qx 'count 100000 sum 5000050000' job.log && ((job_status == 0)) ||
   finish_test 1 "BUG: a rank that counted as protected was lost, with status $job_status"
-finish_test 0 "PASS: the rank continued, or was reported as unprotected"
+finish_test 0 "PASS: the rank continued"

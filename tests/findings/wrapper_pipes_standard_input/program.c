@@ -1,9 +1,12 @@
-/* Rank 0 reads 1,000 numbers of its standard input in each step, and prints their sum. */
+/* Rank 0 reads 1,000 numbers of its standard input in each step, and prints their sum. With the
+ * argument "peek", it fills its buffer before it initializes. */
 #include <stdio.h>
+#include <string.h>
 #include <tidemark/tidemark.h>
 #include <unistd.h>
 
-int main(void) {
+int main(int argument_count, char** arguments) {
+  if (argument_count > 1 && strcmp(arguments[1], "peek") == 0) ungetc(getchar(), stdin);
   tdm_init_worker(0);
   long* sum;
   tdm_map_region("sum", sizeof(long), (void**)&sum);

@@ -22,7 +22,9 @@ run_wrapper() {
 echo "expected: count 100000 sum 5000050000"
 run_wrapper /dev/null 'zcat numbers.gz | ./program'
 run_wrapper numbers 'grep -v "^#" | ./program'
+[ "$job_status" = 0 ] || finish_test 1 "BUG: the rank whose wrapper filters the node's input was lost"
+run_wrapper /dev/null 'shuf numbers | ./program'
 run_wrapper titled_numbers 'read title; exec ./program'
-((wrong_count == 0)) || finish_test 1 "BUG: $wrong_count of 3 jobs read other input, and exited with 0"
+((wrong_count == 0)) || finish_test 1 "BUG: $wrong_count of 4 jobs read other input, and exited with 0"
 [ "$job_status" = 0 ] || finish_test 1 "BUG: the rank whose wrapper reads a title was lost"
 finish_test 0 "PASS: no job succeeded with a wrong sum"

@@ -1,5 +1,6 @@
 /* Rank 1 prints one line in each of 300 steps. Rank 0 waits in step 200 until the file "continue"
- * exists. Each rank first runs the optional argument with system(). */
+ * exists. Each rank first runs the optional argument with system(). It prints the optional
+ * variable BANNER before it initializes. */
 #include <fcntl.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -7,6 +8,7 @@
 #include <unistd.h>
 
 int main(int argument_count, char** arguments) {
+  if (getenv("BANNER") != NULL) puts(getenv("BANNER")), fflush(stdout);
   tdm_init_worker(0);
   if (argument_count > 1 && system(arguments[1]) != 0) return 3;
   for (int step = 0; step < 300; ++step) {
