@@ -26,5 +26,5 @@ a truncation of the version that another rank has renamed to that path.
 **Tests.** The finding's script, and `test_renamed_file_is_superseded_by_a_concurrent_writer` in
 `tests/restart/jobs/wrapper_test.py`. Two more tests there check that the exception covers neither a truncation nor an appended file.
 
-`file_shortened_during_restart` is the open case of this kind: a file that another rank has shortened looks like one that the wrapper has
-truncated. No fix was tried.
+`file_shortened_during_restart` was the remaining case. [The guard](bug-wrapper-changes-outputs.md) has since fixed it, except for
+wrappers with unguarded programs.

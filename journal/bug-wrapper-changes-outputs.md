@@ -1,6 +1,6 @@
 # A wrapper that ran again destroyed the rank's outputs
 
-Findings: `k08_wrapper_runs_again`, which is open, `python_code_before_import_runs_again` and `other_rank_recreates_output_directory`. The testers of the
+Findings: `k08_wrapper_runs_again`, `file_shortened_during_restart`, the open `wrapper_truncates_unknown_output`, `python_code_before_import_runs_again` and `other_rank_recreates_output_directory`. The testers of the
 known issues and of the clients, both models, found them.
 
 **Symptoms.** `echo step >result.csv; exec ./solver` left 40 of 101 rows after a crash. With
@@ -21,9 +21,13 @@ import, and had lost ranks to other ranks' changes during the interpreter's star
 Variables that the wrapper adds to the environment now name outputs as arguments do. A link replaces a file that the
 output begins with, such as a header.
 
-**Remaining.** The job does not continue after such a change. It is not detected if the wrapper removes a closed file but
-not its directory, or overwrites one with at least as many bytes, or if the file server's clock lags by more than the wrapper's start
-takes.
+**Second fix.** The check ended the job, missed removals and longer contents, and blamed other ranks' changes. A repeated wrapper now runs
+under `src/output_guard`, which neutralizes its destructive calls until the restore. The node first starts the trial program, whose child
+restores the image to list the rank's outputs, and which then executes the wrapper. The guard also notes each program that is executed and
+does not load it. Only then, or for a file that the wrapper has really opened for writing, does the old check apply.
+
+**Remaining.** A truncation of a file that the rank's log does not name looks like that of a PID file, which must happen. Other ranks would
+have to report their paths. A program that loads the guard but makes raw system calls escapes both the guard and the check.
 
 **Failed attempt.** Two further rules blamed the wrapper for a file that was missing from a changed directory, and for new contents
 no larger than all that the wrapper had written. Correct jobs meet both conditions. The tester of that fix, a model, lost ranks
@@ -33,9 +37,10 @@ files are now skipped.
 
 **Rejected.** Skipping a wrapper that ends in `exec` would break those that prepare the new machine, for example by copying
 inputs to its disk. Only tracing the wrapper would show which process has changed a file, and allow a copy first. `ptrace`
-and seccomp notifications disable its setuid programs, and a preloaded library misses static ones. None was built.
+and seccomp notifications disable its setuid programs, and a preloaded library misses static ones. The library was chosen, because a container runtime may be
+setuid. Undoing the changes at the restore would lose the files in a second failure.
 
-**Cost.** A checkpoint makes a few system calls per changed file. A rank under a wrapper is lost if another rank shortens
-one of its files in place while the wrapper runs; see [the bug of the status file](bug-status-file-replaced-during-restart.md).
+**Cost.** A checkpoint makes a few system calls per changed file. A restart under a wrapper restores the image twice, and the node keeps a
+table of 4 MiB for the rank.
 
 **Tests.** The finding's script, and `tests/restart/jobs/wrapper_test.py`.

@@ -13,6 +13,7 @@ not write the change checks it. The simulator's changes were reviewed by reading
 | e08491c: reductions and timed acquires | No; it adds checks | Except for the first gap below |
 | a1772bb: 2,500 seeds for coverage instead of 500 | Yes. 500 seeds miss a branch that one in 160 reaches with a probability of 4% | Yes. It has the same assertions and includes the old seeds |
 | `TDM_OWNER_DIED` may repeat once per epoch | Yes. The API says that a worker failed while holding or awaiting the lock, not that this is reported once | Yes, for what is promised. A missing report, one without a failure on that lock, and a repetition within an epoch after an acknowledged release are violations |
+| `wrapper_test.py`: the tests of the size check run under `env -u LD_PRELOAD` | Yes. A guarded wrapper no longer damages the files, so the job must continue | Yes. They keep their assertions, and new tests require the exact files under the guard. Not yet checked by someone else |
 
 ## Added tests
 

@@ -11,7 +11,9 @@
 #include <thread>
 
 #include "common/memory_budget.h"
+#include "node/output_guard.h"
 #include "node/process_launcher.h"
+#include "output_guard/guard_table.h"
 #include "restart/image/process_image.h"
 
 namespace tidemark {
@@ -91,8 +93,10 @@ void WorkerSupervisor::start_worker(Rank rank, bool is_restart, const WorkerStar
     // stopped.
     if (is_restart) process.environment.emplace_back("HDF5_USE_FILE_LOCKING=FALSE");
     if (start.replay) {
-      if (read_image_label(files.checkpoint.get()) == kUnwrappedScriptLabel) {
-        process.command = {get_trial_program()};
+      const uint64_t label = read_image_label(files.checkpoint.get()).value_or(0);
+      if (label == kUnwrappedScriptLabel) process.command = {get_trial_program()};
+      if ((label & kWrappedLabelBit) != 0) {
+        worker.guard_table = add_output_guard(process, *settings.replay);
       }
       add_replay_files(process, files);
       worker.has_replayed = true;

@@ -246,8 +246,8 @@ bool is_on_other_host(const FileLocation& location) {
 }
 
 void prepare_file_search(std::vector<PathChange> changes) {
-  inspect_output_files(changes);
   cached_host_id = 0;
+  inspect_output_files(changes);
   device_count = 0;
   delete std::exchange(path_changes, new std::vector(std::move(changes)));
 }

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "restart/calls/attachment.h"
+#include "restart/calls/guarded_outputs.h"
 #include "restart/calls/log_state.h"
 #include "restart/calls/saved_descriptors.h"
 #include "restart/calls/written_paths.h"
@@ -178,21 +179,34 @@ void measure_output_sizes(const std::vector<SavedDescriptor>& descriptors) {
   }
 }
 
-void inspect_output_files(const std::vector<PathChange>& path_changes) {
-  if (rerun_start_time_ns == 0) return;
+std::set<std::string> list_output_paths(const std::vector<PathChange>& path_changes) {
   std::set<std::string> paths;
-  for (const auto& [key, file] : output_sizes->files) paths.insert(file.location.path);
+  const auto add_file = [&](const FileLocation& location) {
+    if (location.inode != 0 && !is_on_other_host(location)) paths.insert(location.path);
+  };
+  for (const auto& [key, file] : output_sizes->files) add_file(file.location);
   for (CallRecordReader reader = log_state.reader; !reader.is_at_end(); reader.consume_record()) {
     const CallRecord* record = reader.peek_record();
     if (record->kind != CallRecordKind::call || record->effect != Effect::open ||
         record->number != SYS_openat || record->result < 0)
       continue;
     const auto location = decode_attachment<FileLocation>(*record);
-    if (location.is_open_for_writing) paths.insert(location.path);
+    if (location.is_open_for_writing) add_file(location);
   }
+  for (const PathChange& change : path_changes) {
+    if (paths.contains(change.source)) paths.insert(change.target);
+  }
+  return paths;
+}
+
+void inspect_output_files(const std::vector<PathChange>& path_changes) {
+  if (rerun_start_time_ns == 0) return;
+  check_substitutes_closed();
+  std::set<std::string> paths = list_output_paths(path_changes);
   for (const PathChange& change : path_changes) {
     paths.insert(output_sizes->rename_targets[change.record] = change.target);
   }
+  erase_guarded_outputs(paths);
   for (const std::string& path : paths) inspect_path(path);
 }
 

@@ -1,9 +1,12 @@
 // Detects output files that a wrapper, or other code that has run again before a restore, has
 // truncated or removed with their directory. A replay repeats no finished write, so their contents
-// would be missing. Only the initial thread calls these functions.
+// would be missing. It skips the files that guarded_outputs.h vouches for. Only the initial thread
+// calls these functions.
 #pragma once
 
 #include <cstdint>
+#include <set>
+#include <string>
 #include <vector>
 
 namespace tidemark {
@@ -19,6 +22,9 @@ inline constinit int64_t rerun_start_time_ns = 0;
 
 // For a checkpoint with the open files `descriptors`, while the other threads are suspended.
 void measure_output_sizes(const std::vector<SavedDescriptor>& descriptors);
+// The canonical paths of the files that the rank has written, except on other hosts' own disks. It
+// requires the loaded records.
+std::set<std::string> list_output_paths(const std::vector<PathChange>& path_changes);
 // Notes which files have changed since the command's start. It requires the loaded records, and
 // precedes the replay, during which other ranks may change the same files.
 void inspect_output_files(const std::vector<PathChange>& path_changes);

@@ -1,5 +1,6 @@
 // The call log of a build without process images: it is never installed.
 #include "restart/calls/call_log.h"
+#include "restart/calls/guarded_outputs.h"
 
 namespace tidemark {
 namespace {
@@ -48,6 +49,10 @@ bool has_output_transcript_gap() { return false; }
 bool repeats_filter_input() { return false; }
 void start_pipe_watch(std::array<bool, 3>) {}
 void restore_wrapper_pipes(std::array<bool, 3>) {}
+void note_inherited_files() {}
+void activate_output_guard(const std::string&, std::span<const std::byte>,
+                           std::span<const std::byte>) {}
+void set_guard_locator(const std::string&) {}
 void repeat_output_transcript() {}
 void restore_call_state(std::span<const std::byte>, std::span<const std::byte>, ReplayMode) {}
 bool has_unconsumed_records() { return false; }

@@ -5,7 +5,9 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 #include <gnu/lib-names.h>
+#include <sys/prctl.h>
 #include <sys/stat.h>
+#include <sys/wait.h>
 
 #include <cereal/types/array.hpp>
 #include <charconv>
@@ -14,10 +16,13 @@
 #include <filesystem>
 
 #include "channel/worker_channel.h"
+#include "output_guard/guard_table.h"
 #include "restart/calls/call_log.h"
+#include "restart/calls/guarded_outputs.h"
 #include "restart/calls/output_sizes.h"
 #include "restart/image/process_image.h"
 #include "restart/system/proc_files.h"
+#include "worker/restart/log_reader.h"
 
 namespace tidemark {
 namespace {
@@ -37,7 +42,12 @@ struct RestoreMessage {
   PathVariables variables;
   int64_t rerun_start_time_ns = 0;
   std::array<bool, 3> wrapper_pipes{};
-  TIDEMARK_FIELDS(descriptors, invocation, variables, rerun_start_time_ns, wrapper_pipes)
+  // See kGuardTableVariable and kGuardStartVariable. With the second, the image only fills the
+  // table.
+  std::string guard_locator;
+  std::string guard_start;
+  TIDEMARK_FIELDS(descriptors, invocation, variables, rerun_start_time_ns, wrapper_pipes,
+                  guard_locator, guard_start)
 };
 
 // That of the rank's first process, which images keep. Never destroyed.
@@ -46,6 +56,7 @@ constinit char** program_arguments = nullptr;
 constinit const PathVariables* first_variables = nullptr;
 // No code of the job's command has preceded the restore.
 constinit bool is_first_code = false;
+constinit bool is_in_first_constructor = false;
 
 // Calls nothing that may allocate with malloc().
 std::vector<int> parse_descriptors(const std::string& list) {
@@ -81,23 +92,28 @@ uint64_t hash_program_identity(const Invocation& invocation) {
                   script_name == nullptr ? "" : script_name, invocation.size()));
 }
 
+// Whether the arguments are the job's command, after at most `max_prefix_count` of them.
+bool is_job_command(size_t max_prefix_count) {
+  const char* command_hash = std::getenv(kCommandHashVariable);
+  std::vector<std::string> words;
+  for (char** word = program_arguments; *word != nullptr; ++word) words.emplace_back(*word);
+  for (size_t index = 0; index < std::min(words.size(), max_prefix_count + 1); ++index) {
+    if (command_hash != nullptr && hash_command(std::span(words).subspan(index)) == command_hash)
+      return true;
+  }
+  return false;
+}
+
 // See kUnwrappedScriptLabel.
 bool is_unwrapped_script() {
-  const char* command_hash = std::getenv(kCommandHashVariable);
   std::error_code error;
   // The node leads the process group. Only the script itself could merge its streams again.
-  if (command_hash == nullptr || std::getenv(kScriptVariable) == nullptr ||
-      ::getppid() != ::getpgrp() ||
+  if (std::getenv(kScriptVariable) == nullptr || ::getppid() != ::getpgrp() ||
       fs::read_symlink("/proc/self/fd/1", error) == fs::read_symlink("/proc/self/fd/2", error)) {
     return false;
   }
-  std::vector<std::string> words;
-  for (char** word = program_arguments; *word != nullptr; ++word) words.emplace_back(*word);
   // A line "#!" inserts the interpreter, and perhaps one option.
-  for (size_t index = 0; index < std::min<size_t>(words.size(), 3); ++index) {
-    if (hash_command(std::span(words).subspan(index)) == command_hash) return true;
-  }
-  return false;
+  return is_job_command(2);
 }
 
 bool is_restore_requested() {
@@ -147,6 +163,11 @@ std::array<bool, 3> find_wrapper_pipes() {
 RestoreMessage build_restore_message(const std::string& descriptors) {
   RestoreMessage message{descriptors, *first_invocation};
   message.wrapper_pipes = find_wrapper_pipes();
+  if (const char* locator = std::getenv(kGuardTableVariable)) message.guard_locator = locator;
+  if (const char* guard_start = std::getenv(kGuardStartVariable)) {
+    message.guard_start = guard_start;
+    return message;
+  }
   const char* start_time = std::getenv(kStartTimeVariable);
   const char* inherited_names = std::getenv(kInheritedNamesVariable);
   if (is_first_code || start_time == nullptr || inherited_names == nullptr) return message;
@@ -159,20 +180,79 @@ RestoreMessage build_restore_message(const std::string& descriptors) {
   return message;
 }
 
+// Updates `channel_descriptors` when it moves them.
+[[noreturn]] void replace_process(std::string& channel_descriptors) {
+  const std::string files = move_descriptors(std::getenv(kRestoreVariable));
+  channel_descriptors = move_descriptors(channel_descriptors);
+  const Bytes bytes = encode_value(build_restore_message(channel_descriptors + "," + files));
+  const char* size = std::getenv(kCheckpointSizeVariable);
+  if (size == nullptr)
+    throw std::runtime_error(fmt::format("{} is unset", kCheckpointSizeVariable));
+  restore_image(parse_descriptors(files).at(0), 0,
+                {reinterpret_cast<const char*>(bytes.data()), bytes.size()},
+                std::strtoull(size, nullptr, 10));
+}
+
+// Only the image knows the rank's outputs, so a child restores it to fill the guard's table.
+[[noreturn]] void execute_guarded_command(std::string& channel_descriptors) {
+  const pid_t child_id = check_system_call(::fork(), "fork");
+  if (child_id == 0) {
+    ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+    replace_process(channel_descriptors);
+  }
+  int wait_status = 0;
+  TEMP_FAILURE_RETRY(::waitpid(child_id, &wait_status, 0));
+  // The node restarts a rank whose process is killed.
+  if (WIFSIGNALED(wait_status)) ::kill(::getpid(), WTERMSIG(wait_status));
+  GuardTable table;
+  if (!table.map_file(std::getenv(kGuardTableVariable)) || !table.is_active()) {
+    throw std::runtime_error("its output files cannot be listed for the wrapper's guard");
+  }
+  const char* libraries = std::getenv("LD_PRELOAD");
+  const char* guard_library = std::strrchr(std::getenv(kGuardStartVariable), ' ');
+  ::setenv("LD_PRELOAD",
+           fmt::format("{}{}", libraries == nullptr ? "" : libraries, guard_library).c_str(), 1);
+  ::unsetenv(kGuardStartVariable);
+  char** const command = program_arguments + 1;
+  table.update_flags(GuardTable::get_program_key(::getpid(), command[0]), GuardTable::started);
+  ::execvp(command[0], command);
+  throw std::system_error(errno, std::generic_category(),
+                          fmt::format("cannot execute \"{}\"", command[0]));
+}
+
+// For the child of execute_guarded_command(), which now is the image.
+[[noreturn]] void fill_guard_table(const RestoreMessage& message, int log_descriptor) {
+  std::string_view words = message.guard_start;
+  const auto commit_count = parse_integer<uint64_t>(take_word(words));
+  const auto log_size = parse_integer<size_t>(take_word(words));
+  try {
+    const Mapping log =
+        log_size == 0 ? Mapping() : Mapping(log_size, PROT_READ, MAP_SHARED, log_descriptor);
+    const auto calls = LogReader({log.data(), log.size()}, commit_count).collect_system_calls();
+    activate_output_guard(message.guard_locator, calls.committed_records, calls.tail_records);
+  } catch (const std::exception&) {
+    // The parent reports the inactive table.
+  }
+  for (;;) call_kernel(SYS_exit_group, 0);
+}
+
+// The wrapper's commands after the program run for the first time.
+void deactivate_output_guard() {
+  GuardTable table;
+  if (!table.map_file(std::getenv(kGuardTableVariable))) return;
+  // No code of this program has run then, not even the constructor of the guard.
+  if (is_in_first_constructor) table.mark_own_program_loaded();
+  table.set_active(false);
+}
+
 [[noreturn]] void restore_checkpoint(bool needs_new_process) {
   std::string channel_descriptors = std::getenv(kChannelVariable);
   std::string reason;
   try {
+    if (std::getenv(kGuardStartVariable) != nullptr) execute_guarded_command(channel_descriptors);
+    deactivate_output_guard();
     if (needs_new_process) execute_with_library_preloaded();
-    const std::string files = move_descriptors(std::getenv(kRestoreVariable));
-    channel_descriptors = move_descriptors(channel_descriptors);
-    const Bytes bytes = encode_value(build_restore_message(channel_descriptors + "," + files));
-    const char* size = std::getenv(kCheckpointSizeVariable);
-    if (size == nullptr)
-      throw std::runtime_error(fmt::format("{} is unset", kCheckpointSizeVariable));
-    restore_image(parse_descriptors(files).at(0), 0,
-                  {reinterpret_cast<const char*>(bytes.data()), bytes.size()},
-                  std::strtoull(size, nullptr, 10));
+    replace_process(channel_descriptors);
   } catch (const std::exception& error) {
     reason = fmt::format("its checkpoint cannot be restored: {}", error.what());
   }
@@ -195,11 +275,16 @@ void restore_checkpoint_if_requested(char** arguments, char** environment) {
   program_arguments = arguments;
   first_variables = new PathVariables(describe_path_variables(environ));
   first_invocation = new Invocation(describe_invocation(arguments));
-  const uint64_t program_hash = hash_program_identity(*first_invocation);
+  const uint64_t program_hash = (hash_program_identity(*first_invocation) & ~kWrappedLabelBit) |
+                                (is_job_command(0) ? 0 : kWrappedLabelBit);
   set_image_label(is_unwrapped_script() ? kUnwrappedScriptLabel : program_hash);
-  if (!is_restore_requested()) return start_pipe_watch(find_wrapper_pipes());
+  if (!is_restore_requested()) {
+    note_inherited_files();
+    return start_pipe_watch(find_wrapper_pipes());
+  }
   const char* command = std::getenv(kCommandVariable);
-  if (command != nullptr && std::getenv(kPreloadVariable) == nullptr) {
+  if (command != nullptr && std::getenv(kPreloadVariable) == nullptr &&
+      std::getenv(kGuardStartVariable) == nullptr) {
     const int checkpoint = parse_descriptors(std::getenv(kRestoreVariable)).at(0);
     const std::optional<uint64_t> label = read_image_label(checkpoint);
     const bool is_substitute = label == kUnwrappedScriptLabel;
@@ -207,6 +292,7 @@ void restore_checkpoint_if_requested(char** arguments, char** environment) {
         is_substitute || (is_first_constructor && std::string_view(command) == arguments[0]);
     if ((!is_substitute && label != program_hash) || is_channel_claimed()) return;
   }
+  is_in_first_constructor = is_first_constructor;
   // An interpreter may have started threads before it loaded this library.
   restore_checkpoint(/*needs_new_process=*/count_threads() > 1);
 }
@@ -227,6 +313,10 @@ RestoreInputs decode_restore_inputs(const std::string& message) {
                                                                      : variable->second);
   }
   const std::vector<int> descriptors = parse_descriptors(decoded.descriptors);
+  if (!decoded.guard_start.empty()) {
+    fill_guard_table(decoded, descriptors.at(kChannelDescriptorCount + 1));
+  }
+  set_guard_locator(decoded.guard_locator);
   return {fmt::to_string(fmt::join(std::span(descriptors).first(kChannelDescriptorCount), ",")),
           FileDescriptor(descriptors.at(kChannelDescriptorCount)),
           FileDescriptor(descriptors.at(kChannelDescriptorCount + 1)),

@@ -7,8 +7,10 @@ from restart_jobs import RestartJob
 
 
 class WrapperTest(unittest.TestCase):
-    def start_job(self, script: str) -> RestartJob:
+    def start_job(self, script: str, is_guarded: bool = True) -> RestartJob:
         command = ["sh", "-c", script, get_program("restart_appended_rows")]
+        if not is_guarded:
+            command = ["env", "-u", "LD_PRELOAD", *command]
         return self.enterContext(RestartJob(command))
 
     def wait_for_checkpoints(self, job: RestartJob) -> None:
@@ -31,12 +33,51 @@ class WrapperTest(unittest.TestCase):
         self.assertIn("rank 1 has restart_count=1\n", job.read_messages())
         self.assertEqual((job.path / "results/rows-1").read_text(),
                          "".join(f"{step}\n" for step in range(job.get_step())))
+        for name, text in {"first-1": "0\n", "status-1": "1000000\n"}.items():
+            if name != removed_name:
+                self.assertTrue((job.path / "results" / name).read_text().endswith(text), name)
+        self.assertEqual(list(job.path.glob("scratch*")), [])
 
     def check_restart_fails(self, script: str, file_name: str) -> None:
-        job = self.start_job(script)
+        job = self.start_job(script, is_guarded=False)
         self.kill_after_checkpoints(job)
         self.assertNotEqual(job.wait_for_exit(), {0})
         self.assertRegex(job.read_messages(), f"has truncated or removed .*/{file_name}, which had")
+
+    def check_setup_is_harmless(self, commands: str) -> None:
+        """Only rank 1 runs `commands`. The other ranks start after their first run."""
+        self.check_restart_continues(
+            f'set -e; if [ $TIDEMARK_RANK = 1 ]; then mkdir -p results; {commands}; : >ready; fi;'
+            ' until [ -e ready ]; do sleep 0.01; done; "$0" results; test -s results/first-0')
+
+    def test_guard_ignores_truncations_and_replacements(self) -> None:
+        self.check_setup_is_harmless(
+            "truncate -s 0 results/rows-1; echo a >results/first-1; echo b >>results/first-1;"
+            " sed -i s/0/1/ results/first-1; echo x >scratch; cp scratch results/status-1;"
+            " ln -f scratch results/first-1; echo y >scratch2; mv scratch2 results/status-1;"
+            " rm scratch")
+
+    def test_guard_keeps_the_files_of_all_ranks_in_a_removed_directory(self) -> None:
+        self.check_setup_is_harmless("rm -r results; test ! -e results; mkdir results")
+
+    def test_guard_ignores_a_rotation_of_the_output_directory(self) -> None:
+        self.check_setup_is_harmless("rm -rf previous; mv results previous; mkdir results")
+
+    def test_guard_lets_the_wrapper_replace_its_own_files(self) -> None:
+        self.check_setup_is_harmless(
+            'rm -rf input; mkdir input; echo $$ | gzip >input/a.gz; gunzip input/a.gz;'
+            ' test $(cat input/a) = $$; cp -r input $(mktemp -d scratchXXX); rm -r scratch*')
+
+    def test_guard_ends_at_the_restore(self) -> None:
+        self.check_restart_continues(
+            'mkdir -p results; : >scratch$TIDEMARK_RANK; "$0" results && rm scratch$TIDEMARK_RANK')
+
+    def test_open_substitute_of_an_output_fails_the_replay(self) -> None:
+        job = self.start_job(
+            'mkdir -p results; exec 3>results/first-$TIDEMARK_RANK; "$0" results 3>&-; true')
+        self.kill_after_checkpoints(job)
+        self.assertNotEqual(job.wait_for_exit(), {0})
+        self.assertIn("tries to replace a file of the program", job.read_messages())
 
     def test_file_closed_before_the_checkpoint_is_truncated(self) -> None:
         self.check_restart_fails(
@@ -54,7 +95,7 @@ class WrapperTest(unittest.TestCase):
     def test_renamed_file_is_superseded_by_a_concurrent_writer(self) -> None:
         job = self.start_job(
             'mkdir -p results; while [ -e results/status-$TIDEMARK_RANK ] && [ ! -e replaced ];'
-            ' do : >restarting; sleep 0.01; done; exec "$0" results')
+            ' do : >restarting; sleep 0.01; done; exec "$0" results', is_guarded=False)
         self.kill_after_checkpoints(job)
         job.wait_until((job.path / "restarting").exists, "the wrapper's second run")
         (job.path / "new-status").write_text("1\n")

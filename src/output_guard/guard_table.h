@@ -1,0 +1,134 @@
+// A restart runs the rank's wrapper again, whose commands have had their effects already. Until the
+// restore, a preloaded library keeps them from destroying the job's files; see interposers.cpp.
+// This is the state that the wrapper's processes share. It must not need the C++ runtime library.
+#pragma once
+
+#include <fcntl.h>
+#include <sys/auxv.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+
+#include <cstdint>
+#include <cstring>
+
+#include "restart/system/raw_system_call.h"
+
+namespace tidemark {
+
+// Has the table's locator: its inode in decimal, directly followed by its absolute path.
+inline constexpr const char* kGuardTableVariable = "TIDEMARK_GUARD_TABLE";
+// Marks the process that fills the table and then executes its arguments. It has the words
+// ReplaySettings::commit_count, ReplaySettings::log_size and the path of the library.
+inline constexpr const char* kGuardStartVariable = "TIDEMARK_GUARD_START";
+
+// The label of an image has this bit if the job's command is not the program itself.
+inline constexpr uint64_t kWrappedLabelBit = uint64_t{1} << 63;
+
+// A lock-free hash table in a memory file of the node, from keys to flags.
+class GuardTable {
+ public:
+  enum Flag : uint64_t {
+    // For canonical paths. The rank has written the file, or a file below the directory.
+    output = 1,
+    output_directory = 2,
+    // This run of the wrapper has created the file.
+    created = 4,
+    // The wrapper takes the file for removed.
+    hidden = 8,
+    // The wrapper takes the output for a new or truncated file.
+    replaced = 16,
+    // The wrapper has really opened the output for writing.
+    written = 32,
+    // For get_program_key(): a process has executed the program, and that has loaded the library.
+    started = 64,
+    loaded = 128,
+  };
+  static constexpr size_t kSlotCount = size_t{1} << 19;
+  // The last word says whether the guard is active.
+  static constexpr size_t kFileSize = (kSlotCount + 1) * sizeof(uint64_t);
+
+  static uint64_t get_key(const char* text, uint64_t number = 0) {
+    constexpr uint64_t kMultiplier = 0x9e3779b97f4a7c15;
+    uint64_t hash = (number + 1) * kMultiplier;
+    for (; *text != '\0'; ++text) {
+      hash = (hash ^ hash >> 32 ^ static_cast<unsigned char>(*text)) * kMultiplier;
+    }
+    return (hash | 1ULL << 63) & ~kFlagMask;
+  }
+  // A file system has the flag `output` if the wrapper's earlier run has seen it too.
+  static uint64_t get_device_key(dev_t device) { return get_key("", device); }
+  static uint64_t get_program_key(int process_id, const char* path) {
+    const char* separator = std::strrchr(path, '/');
+    return get_key(separator == nullptr ? path : separator + 1, process_id);
+  }
+
+  // Returns false if `locator` is null, or names a table that the node has closed.
+  bool map_file(const char* locator) {
+    if (locator == nullptr) return false;
+    ino_t inode = 0;
+    for (; *locator >= '0' && *locator <= '9'; ++locator) inode = 10 * inode + (*locator - '0');
+    struct stat status {};
+    if (call_kernel(SYS_newfstatat, AT_FDCWD, locator, &status, 0) != 0 || status.st_ino != inode ||
+        status.st_size != kFileSize) {
+      return false;
+    }
+    const long descriptor = call_kernel(SYS_openat, AT_FDCWD, locator, O_RDWR | O_CLOEXEC);
+    const long address =
+        call_kernel(SYS_mmap, 0, kFileSize, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor, 0);
+    call_kernel(SYS_close, descriptor);
+    if (address >= 0) slots_ = reinterpret_cast<uint64_t*>(address);
+    return address >= 0;
+  }
+  void unmap_file() {
+    if (slots_ != nullptr) call_kernel(SYS_munmap, slots_, kFileSize);
+    slots_ = nullptr;
+  }
+
+  bool is_active() const { return slots_ != nullptr && load_slot(kSlotCount) != 0; }
+  // The remaining functions require a mapped file.
+  void set_active(bool is_active) {
+    __atomic_store_n(&slots_[kSlotCount], is_active ? 1 : 0, __ATOMIC_SEQ_CST);
+  }
+
+  uint64_t get_flags(uint64_t key) { return update_flags(key, 0); }
+  // Returns the previous flags. A full table ignores new keys.
+  uint64_t update_flags(uint64_t key, uint64_t added_flags, uint64_t removed_flags = 0) {
+    for (size_t probe_count = 0; probe_count < kMaxProbeCount; ++probe_count) {
+      const size_t index = ((key >> 40) + probe_count) % kSlotCount;
+      uint64_t slot = load_slot(index);
+      if (slot == 0 && added_flags == 0) return 0;
+      while (slot == 0 || (slot & ~kFlagMask) == key) {
+        if (__atomic_compare_exchange_n(&slots_[index], &slot,
+                                        (slot & ~removed_flags) | key | added_flags, false,
+                                        __ATOMIC_SEQ_CST, __ATOMIC_SEQ_CST)) {
+          return slot & kFlagMask;
+        }
+      }
+    }
+    return 0;
+  }
+
+  void mark_own_program_loaded() {
+    const auto* path = reinterpret_cast<const char*>(::getauxval(AT_EXECFN));
+    update_flags(get_program_key(get_real_process_id(), path), loaded);
+  }
+  // Such a program is static or setuid, or has another LD_PRELOAD.
+  bool has_unguarded_program() const {
+    for (size_t index = 0; index < kSlotCount; ++index) {
+      if ((load_slot(index) & (started | loaded)) == started) return true;
+    }
+    return false;
+  }
+
+ private:
+  static constexpr uint64_t kFlagMask = 0xff;
+  static constexpr size_t kMaxProbeCount = 4096;
+
+  uint64_t load_slot(size_t index) const {
+    return __atomic_load_n(&slots_[index], __ATOMIC_SEQ_CST);
+  }
+
+  uint64_t* slots_ = nullptr;
+};
+
+}  // namespace tidemark

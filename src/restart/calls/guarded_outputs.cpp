@@ -1,0 +1,91 @@
+#include "restart/calls/guarded_outputs.h"
+
+#include <utility>
+
+#include "output_guard/guard_table.h"
+#include "restart/calls/descriptor_table.h"
+#include "restart/calls/file_location.h"
+#include "restart/calls/output_sizes.h"
+#include "restart/calls/path_changes.h"
+#include "restart/system/proc_files.h"
+
+namespace tidemark {
+namespace {
+
+// Never destroyed, because images keep them.
+constinit std::set<std::string>* inherited_paths = nullptr;
+constinit const std::string* guard_locator = nullptr;
+
+void add_file_system(GuardTable& table, const char* path) {
+  struct stat status {};
+  if (call_kernel(SYS_stat, path, &status) != 0) return;
+  table.update_flags(GuardTable::get_device_key(status.st_dev), GuardTable::output);
+}
+
+void add_output(GuardTable& table, std::string path) {
+  if (call_kernel(SYS_access, path.c_str(), F_OK) != 0) return;
+  add_file_system(table, path.c_str());
+  if (!inherited_paths->contains(path)) {
+    table.update_flags(GuardTable::get_key(path.c_str()), GuardTable::output);
+  }
+  while (path.starts_with('/')) {
+    path.resize(path.rfind('/'));
+    table.update_flags(GuardTable::get_key(path.c_str()), GuardTable::output_directory);
+  }
+}
+
+bool has_guard() { return guard_locator != nullptr && !guard_locator->empty(); }
+
+}  // namespace
+
+void note_inherited_files() {
+  inherited_paths = new std::set<std::string>;
+  for (const int descriptor : list_application_descriptors()) {
+    if (call_kernel(SYS_fcntl, descriptor, F_GETFD) == 0) {
+      inherited_paths->insert(read_descriptor_path(descriptor));
+    }
+  }
+}
+
+void activate_output_guard(const std::string& locator, std::span<const std::byte> committed_records,
+                           std::span<const std::byte> tail_records) {
+  GuardTable table;
+  if (!table.map_file(locator.c_str())) return;
+  log_state.reader.load_records(committed_records, tail_records);
+  prepare_file_search({});
+  for (const std::string& path : list_output_paths(list_path_changes())) add_output(table, path);
+  // Other ranks may write there although this one does not.
+  if (!log_state.options.has_other_hosts ||
+      !is_on_host_local_file_system(static_cast<int>(RawFile(".").get()))) {
+    add_file_system(table, ".");
+  }
+  table.set_active(true);
+}
+
+void set_guard_locator(const std::string& locator) {
+  delete std::exchange(guard_locator, new std::string(locator));
+}
+
+void check_substitutes_closed() {
+  if (!has_guard()) return;
+  const FixedMessage target("/memfd:{} (deleted)", *guard_locator);
+  for_each_open_link(target.get_text(), [](int process_id, const FixedMessage&) {
+    fail_replay(FixedMessage(
+        "process {} of its wrapper tries to replace a file of the program, and keeps it open",
+        process_id));
+  });
+}
+
+void erase_guarded_outputs(std::set<std::string>& paths) {
+  GuardTable table;
+  if (!has_guard() || !table.map_file(guard_locator->c_str())) return;
+  if (!table.has_unguarded_program()) {
+    std::erase_if(paths, [&](const std::string& path) {
+      const uint64_t flags = table.get_flags(GuardTable::get_key(path.c_str()));
+      return (flags & (GuardTable::output | GuardTable::written)) == GuardTable::output;
+    });
+  }
+  table.unmap_file();
+}
+
+}  // namespace tidemark
