@@ -6,7 +6,7 @@ Finding: `purged_tmpdir_one_host`. Found by the author of an acceptance case, a 
 
 **Cause.** A member's directory was created inside the job's scratch directory, which no longer existed.
 
-**Fix.** It is created in `TMPDIR` itself. The directory store of a job on one host (`k19_purged_tmpdir`) is not fixed.
+**Fix.** It is created in `TMPDIR` itself. The store of a job on one host is [another bug](bug-purged-tmpdir-store.md).
 
 **Cost.** None.
 

@@ -130,12 +130,32 @@ bool install_next_record(const fs::path& directory, const Record& current, const
   return true;
 }
 
+uint64_t create_random_id() {
+  std::random_device random;
+  return std::uniform_int_distribution<uint64_t>()(random);
+}
+
+// Returns the random number of the directory's first user, or 0 if it cannot be read.
+uint64_t read_or_create_identity(const fs::path& directory) try {
+  const fs::path path = directory / "identity";
+  if (!fs::exists(path))
+    publish_file(path, std::to_string(create_random_id()), {.can_replace = false});
+  revalidate_directory(directory);
+  uint64_t identity = 0;
+  std::ifstream(path) >> identity;
+  return identity;
+} catch (const std::system_error&) {
+  // A node may take part in a job without a working store. Its checks of the store report that.
+  return 0;
+}
+
 }  // namespace
 
 DirectoryStore::DirectoryStore(const fs::path& directory) : path_(fs::absolute(directory)) {
   if (!path_.has_filename()) path_ = path_.parent_path();
   fs::create_directories(path_.parent_path());
   open_directory();
+  identity_ = read_or_create_identity(directory_);
 }
 
 void DirectoryStore::open_directory() {
@@ -173,8 +193,7 @@ bool DirectoryStore::compare_and_swap(uint64_t expected_version, const std::stri
     if (current.version != expected_version) return false;
     Record record{expected_version + 1, current.swap_ids, value};
     if (record.swap_ids.size() >= kHistoryLength) record.swap_ids.erase(record.swap_ids.begin());
-    std::random_device random;
-    record.swap_ids.push_back(std::uniform_int_distribution<uint64_t>()(random));
+    record.swap_ids.push_back(create_random_id());
     return expected_version == 0 ? install_first_record(directory_, record)
                                  : install_next_record(directory_, current, record);
   });

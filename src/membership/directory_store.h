@@ -19,6 +19,7 @@ class DirectoryStore final : public MembershipStore {
   std::optional<StoredValue> read_value() override;
   [[nodiscard]] bool compare_and_swap(uint64_t expected_version, const std::string& value) override;
   void verify_storage() override;
+  uint64_t get_identity() const override { return identity_; }
 
  private:
   // Calls `function`, and converts its errors to StoreUnavailable with `path_` in the message.
@@ -31,6 +32,7 @@ class DirectoryStore final : public MembershipStore {
   // `directory_`, the path of this descriptor. It is replaced only if its mount has failed.
   FileDescriptor descriptor_;
   std::filesystem::path directory_;
+  uint64_t identity_ = 0;
 };
 
 }  // namespace tidemark

@@ -104,12 +104,19 @@ void Formation::delegate_proposal() {
 }
 
 void Formation::send_announcement(NodeId destination) const {
-  view_.send_datagram(destination, Announcement{get_present_members(),
-                                                to_milliseconds(view_.now - first_start_time_),
-                                                restarted_nodes_, finished_nodes_});
+  view_.send_datagram(
+      destination,
+      Announcement{get_present_members(), to_milliseconds(view_.now - first_start_time_),
+                   restarted_nodes_, finished_nodes_, view_.options.store_identity});
 }
 
 void Formation::handle_announcement(NodeId source, const Announcement& announcement) {
+  const uint64_t own_identity = view_.options.store_identity;
+  if (own_identity != 0 && announcement.store_identity != 0 &&
+      announcement.store_identity != own_identity) {
+    node_with_other_store_ = source;
+    return;
+  }
   for (const Member& member : announcement.members) {
     if (member.node == view_.get_node() || to_index(member.node) >= view_.get_node_count())
       continue;
@@ -199,6 +206,12 @@ bool Formation::is_late() const {
 }
 
 std::optional<JobResult> Formation::get_start_result() const {
+  if (node_with_other_store_) {
+    return JobResult{1,
+                     fmt::format("the job could not start: --membership-directory is not the same "
+                                 "directory for nodes {} and {}; all hosts must share it",
+                                 to_index(view_.get_node()), to_index(*node_with_other_store_))};
+  }
   if (has_restarted() && ended_record_ && is_lost_job_reason(ended_record_->configuration.reason)) {
     return JobResult{1, ended_record_->configuration.reason};
   }

@@ -58,6 +58,7 @@ class Formation {
   std::map<NodeId, uint64_t> present_;
   std::set<NodeId> restarted_nodes_;
   std::set<NodeId> finished_nodes_;
+  std::optional<NodeId> node_with_other_store_;
   std::shared_ptr<const JobRecord> ended_record_;
   // The version of the record that handle_lost_record() has received, or 0.
   uint64_t lost_version_ = 0;

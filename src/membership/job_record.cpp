@@ -19,6 +19,16 @@ std::string describe_shape(const JobShape& shape) {
                      shape.worker_count, shape.replica_count, shape.spare_count);
 }
 
+size_t compute_max_record_size(const JobShape& shape) {
+  // The reason may have a clause for each node and rank, and a moving shard has twice its replicas.
+  constexpr size_t kFixedSize = 16384;
+  constexpr size_t kSizePerNode = 192;
+  constexpr size_t kSizePerShard = 96;
+  constexpr size_t kSizePerReplica = 16;
+  return kFixedSize + kSizePerNode * shape.node_count +
+         (kSizePerShard + kSizePerReplica * shape.replica_count) * (shape.worker_count + 1);
+}
+
 std::string describe_nodes(const std::vector<NodeId>& nodes) {
   constexpr size_t kMaxListedCount = 32;
   std::string text = nodes.size() == 1 ? "node" : "nodes";

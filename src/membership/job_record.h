@@ -69,6 +69,8 @@ struct JobRecord {
 
 JobShape get_job_shape(const JobLayout& layout);
 std::string describe_shape(const JobShape& shape);
+// Returns an upper bound on the encoded size of the job's records.
+size_t compute_max_record_size(const JobShape& shape);
 
 // "node 3" or "nodes 1, 2, 5". Long lists are shortened.
 std::string describe_nodes(const std::vector<NodeId>& nodes);

@@ -40,6 +40,8 @@ struct MembershipOptions {
   bool has_finished_job = false;
   // The job starts from a snapshot, so it may replace one whose nodes have all stopped.
   bool is_resuming = false;
+  // MembershipService sets this to MembershipStore::get_identity().
+  uint64_t store_identity = 0;
 };
 
 }  // namespace tidemark

@@ -158,6 +158,7 @@ MembershipService::MembershipService(asio::io_context& io_context, Transport& tr
                                      MembershipOptions options, MembershipHandlers handlers,
                                      ProtocolHost& protocol) {
   options.is_restarted = store->has_unfinished_job();
+  options.store_identity = store->get_identity();
   options.has_finished_job = store->has_finished_job();
   implementation_ = std::make_unique<Implementation>(
       io_context, transport, std::move(store), std::move(options), std::move(handlers), protocol);

@@ -40,6 +40,9 @@ class MembershipStore {
 
   // The following calls are thread-safe, and neither block nor throw.
 
+  // Returns a value that differs between nodes which have opened different stores, or 0 if that is
+  // unknown.
+  virtual uint64_t get_identity() const { return 0; }
   // Tells a store that runs on the job's nodes which of them are members in the value of `version`.
   virtual void set_members(uint64_t /*version*/, const std::vector<NodeId>& /*members*/) {}
   // Whether the store would not survive the loss of one of `members`, but is about to replace a

@@ -40,7 +40,9 @@ struct Announcement {
   std::set<NodeId> restarted_nodes;
   // Those of them with MembershipOptions::has_finished_job.
   std::set<NodeId> finished_nodes;
-  TIDEMARK_FIELDS(members, waited_ms, restarted_nodes, finished_nodes)
+  // The sender's MembershipOptions::store_identity.
+  uint64_t store_identity = 0;
+  TIDEMARK_FIELDS(members, waited_ms, restarted_nodes, finished_nodes, store_identity)
 };
 struct AnnouncementReply {};
 

@@ -20,8 +20,8 @@ std::optional<std::string> find_store_fault(MembershipStore& store, uint64_t ver
   const uint64_t stored_version = store.read_value().value_or(StoredValue{}).version;
   if (stored_version < version) {
     return fmt::format(
-        "it holds version {} of the job's record instead of {}; its files were deleted (see "
-        "TMPDIR), or not all hosts share --membership-directory",
+        "it holds version {} of the job's record instead of {}; its files were deleted, "
+        "or not all hosts share --membership-directory",
         stored_version, version);
   }
   store.verify_storage();

@@ -357,6 +357,7 @@ StoreResult Cluster::execute_store_call(const std::shared_ptr<const JobRecord>& 
       EXPECT_TRUE(get_configuration().state == JobState::ended ||
                   find_confined_shard(get_configuration(), exited_nodes));
     }
+    EXPECT_LE(encode_value(*proposal).size(), compute_max_record_size(proposal->shape));
     records_.push_back({now_, proposal});
     result.record = proposal;
     verify_fencing();

@@ -37,8 +37,9 @@ class DirectoryStoreTest : public DirectoryTest {
     }
   }
 
+  // Omits the file that the constructor creates.
   size_t count_files() const {
-    return std::distance(fs::recursive_directory_iterator(get_store_directory()), {});
+    return std::distance(fs::recursive_directory_iterator(get_store_directory()), {}) - 1;
   }
 
   DirectoryStore store_{get_store_directory()};
@@ -55,6 +56,12 @@ TEST_F(DirectoryStoreTest, SwapsOnlyTheExpectedVersion) {
   const StoredValue stored = DirectoryStore(get_store_directory()).read_value().value();
   EXPECT_EQ(stored.version, 2);
   EXPECT_EQ(stored.value, binary_value);
+}
+
+TEST_F(DirectoryStoreTest, IdentityIsEqualOnlyInTheSameDirectory) {
+  EXPECT_EQ(DirectoryStore(get_store_directory()).get_identity(), store_.get_identity());
+  EXPECT_NE(DirectoryStore(get_store_directory().replace_filename("other")).get_identity(),
+            store_.get_identity());
 }
 
 TEST_F(DirectoryStoreTest, DirectoryThatOtherUsersCanChangeIsRefused) {

@@ -10,10 +10,14 @@
 #include "cli/job/secret.h"
 #include "etcd/managed/managed_store.h"
 #include "membership/directory_store.h"
+#include "membership/job_record.h"
+#include "membership/local_store.h"
 #include "membership/marked_store.h"
 
 namespace tidemark {
 namespace {
+
+constexpr uint32_t kMaxConcurrentSwapCount = 8;
 
 bool has_external_store(const JobDescription& job) {
   return !job.membership_directory.empty() || !job.etcd_endpoints.empty();
@@ -36,7 +40,11 @@ uint16_t get_first_etcd_port(const JobDescription& job) {
 std::shared_ptr<MembershipStore> open_default_store(
     const JobDescription& job, NodeId node, const std::filesystem::path& scratch_directory) {
   if (!has_several_hosts(job.addresses)) {
-    return std::make_shared<DirectoryStore>(scratch_directory / "membership");
+    const auto node_count = static_cast<uint32_t>(job.addresses.size());
+    const LocalStore::Capacity capacity{
+        membership::compute_max_record_size({node_count, job.worker_count, job.replica_count}),
+        std::min(node_count, kMaxConcurrentSwapCount) + 1};
+    return std::make_shared<LocalStore>(scratch_directory / "membership", capacity);
   }
   for (const NodeAddress& address : job.addresses) {
     if (address.host.find('%') == std::string::npos) continue;

@@ -30,6 +30,8 @@ for scenario in ("one_host_purged", "one_host_full", "unshared_directory"):
     if not job.find_line("step 50"):
         job.print_messages(3)
         print(f"{scenario}: the job did not start")
+        if not job.find_line("--membership-directory is not the same directory"):
+            lost_jobs.append(scenario)
         job.stop_job()
         continue
     if not IS_CONTROL and scenario.endswith("purged"):

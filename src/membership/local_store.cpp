@@ -1,0 +1,165 @@
+// The file begins with the head, one word with the version and the index of the value's slot. A
+// slot holds a size and a value. A swap locks another slot, fills it, and replaces the head with an
+// atomic instruction. The kernel frees the lock of a killed process.
+#include "membership/local_store.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "common/files.h"
+
+namespace tidemark {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr uint64_t kMaxSlotCount = 256;
+
+FileDescriptor open_file(const fs::path& path) {
+  return FileDescriptor(::open(path.c_str(), O_RDWR | O_CLOEXEC));
+}
+
+// Returns the entries that could be read. The process of a directory in /proc may exit.
+std::vector<fs::path> list_entries(const fs::path& directory) {
+  std::vector<fs::path> paths;
+  std::error_code error;
+  for (fs::directory_iterator entry(directory, error); !error && entry != fs::directory_iterator();
+       entry.increment(error)) {
+    paths.push_back(entry->path());
+  }
+  return paths;
+}
+
+// Returns whether `link` in /proc leads to a file of this user that was deleted at `path`.
+bool is_link_to_deleted_file(const fs::path& link, const fs::path& path) {
+  std::error_code ignored;
+  struct stat status {};
+  return fs::read_symlink(link, ignored) == path.string() + " (deleted)" &&
+         ::stat(link.c_str(), &status) == 0 && status.st_uid == ::geteuid();
+}
+
+std::optional<FileDescriptor> open_deleted_file(const fs::path& path) {
+  for (const fs::path& process : list_entries("/proc")) {
+    for (const fs::path& link : list_entries(process / "fd")) {
+      if (!is_link_to_deleted_file(link, path)) continue;
+      FileDescriptor file = open_file(link);
+      // The process may have reused its descriptor meanwhile.
+      if (is_link_to_deleted_file(fmt::format("/proc/self/fd/{}", file.get()), path)) return file;
+    }
+    // Another process has completed this search without a result.
+    if (fs::exists(path)) break;
+  }
+  return std::nullopt;
+}
+
+FileDescriptor open_or_create_file(const fs::path& path, size_t size) {
+  if (std::optional<FileDescriptor> file = open_deleted_file(path)) return std::move(*file);
+  if (!fs::exists(path)) {
+    check_file_size_limit(size);
+    const auto allocate_blocks = [&](int descriptor) {
+      const int error = ::posix_fallocate(descriptor, 0, static_cast<off_t>(size));
+      if (error == 0 || fs::exists(path)) return;
+      throw std::system_error(
+          error, std::generic_category(),
+          fmt::format("allocating {} bytes for {} (see TMPDIR)", size, path.string()));
+    };
+    publish_file(path, allocate_blocks, {.can_replace = false});
+  }
+  FileDescriptor file = open_file(path);
+  check_system_call(file.get(), path);
+  return file;
+}
+
+class SlotLock {
+ public:
+  SlotLock(int descriptor, size_t slot_index)
+      : descriptor_(descriptor), slot_index_(slot_index), is_held_(set_lock(F_WRLCK)) {}
+  SlotLock(const SlotLock&) = delete;
+  ~SlotLock() { set_lock(F_UNLCK); }
+
+  bool is_held() const { return is_held_; }
+
+ private:
+  bool set_lock(int16_t type) const {
+    struct flock range {};
+    range.l_type = type;
+    range.l_start = static_cast<off_t>(slot_index_);
+    range.l_len = 1;
+    return ::fcntl(descriptor_, F_OFD_SETLK, &range) == 0;
+  }
+
+  const int descriptor_;
+  const size_t slot_index_;
+  const bool is_held_;
+};
+
+}  // namespace
+
+LocalStore::LocalStore(const fs::path& path, Capacity capacity)
+    : path_(fs::weakly_canonical(path)),
+      capacity_(capacity),
+      file_(open_or_create_file(path_, get_slot_offset(capacity.slot_count))),
+      head_mapping_(sizeof(uint64_t), PROT_READ | PROT_WRITE, MAP_SHARED, file_.get()) {}
+
+size_t LocalStore::get_slot_offset(size_t slot_index) const {
+  return sizeof(uint64_t) + slot_index * (sizeof(uint64_t) + capacity_.max_value_size);
+}
+
+void LocalStore::check_transfer(ssize_t result, size_t expected_size) const {
+  if (std::cmp_equal(result, expected_size)) return;
+  throw StoreUnavailable(fmt::format("{} (see TMPDIR): {}", path_.string(),
+                                     std::generic_category().message(result < 0 ? errno : EIO)));
+}
+
+void LocalStore::read_range(size_t offset, void* data, size_t size) const {
+  check_transfer(::pread(file_.get(), data, size, static_cast<off_t>(offset)), size);
+}
+
+void LocalStore::write_range(size_t offset, const void* data, size_t size) const {
+  check_transfer(::pwrite(file_.get(), data, size, static_cast<off_t>(offset)), size);
+}
+
+std::atomic_ref<uint64_t> LocalStore::get_head() const {
+  // With a truncated or stale file this throws, whereas the mapping would raise SIGBUS.
+  char last_byte = 0;
+  read_range(get_slot_offset(capacity_.slot_count) - 1, &last_byte, 1);
+  return std::atomic_ref(*reinterpret_cast<uint64_t*>(head_mapping_.data()));
+}
+
+std::optional<StoredValue> LocalStore::read_value() {
+  while (const uint64_t head = get_head().load()) {
+    const size_t offset = get_slot_offset(head % kMaxSlotCount);
+    uint64_t size = 0;
+    read_range(offset, &size, sizeof size);
+    std::string value(std::min<uint64_t>(size, capacity_.max_value_size), '\0');
+    read_range(offset + sizeof size, value.data(), value.size());
+    // A slot changes only after the head has left it, and no head occurs twice.
+    if (get_head().load() == head) return StoredValue{head / kMaxSlotCount, std::move(value)};
+  }
+  return std::nullopt;
+}
+
+bool LocalStore::compare_and_swap(uint64_t expected_version, const std::string& value) {
+  const uint64_t size = value.size();
+  if (size > capacity_.max_value_size) {
+    throw StoreUnavailable(fmt::format("a value of {} bytes exceeds the limit of {} bytes in {}",
+                                       size, capacity_.max_value_size, path_.string()));
+  }
+  for (size_t slot_index = 0; slot_index < capacity_.slot_count; ++slot_index) {
+    const SlotLock lock(file_.get(), slot_index);
+    uint64_t head = get_head().load();
+    if (head / kMaxSlotCount != expected_version) return false;
+    if (!lock.is_held() || head % kMaxSlotCount == slot_index) continue;
+    write_range(get_slot_offset(slot_index), &size, sizeof size);
+    write_range(get_slot_offset(slot_index) + sizeof size, value.data(), size);
+    return get_head().compare_exchange_strong(head,
+                                              (expected_version + 1) * kMaxSlotCount + slot_index);
+  }
+  throw StoreUnavailable(fmt::format("none of the {} slots of {} can be locked",
+                                     capacity_.slot_count, path_.string()));
+}
+
+}  // namespace tidemark
