@@ -56,6 +56,8 @@ enum class ControlKind : char {
   // These two report changes of NodeSet::is_node_active().
   activated = '+',
   deactivated = '-',
+  // The node's agent has executed start_job.
+  started = 'b',
   // The node's agent has executed detach_job.
   detached = 'd',
 

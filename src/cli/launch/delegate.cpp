@@ -111,6 +111,7 @@ class Delegate {
     options_.job = std::move(job);
     nodes_ = start_node_group(loop_.get_io_context(), options_, node_ids_,
                               [this](const ControlMessage& event) { forward_event(event); });
+    if (is_agent_) send_event({ControlKind::started, node_ids_.front()});
   }
 
   void handle_tick() {

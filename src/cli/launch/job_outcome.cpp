@@ -6,6 +6,7 @@
 #include <csignal>
 
 #include "common/subprocess.h"
+#include "membership/job_record.h"
 
 namespace tidemark {
 namespace {
@@ -17,10 +18,12 @@ constexpr int kTerminatedStatus = kSignalStatusOffset + SIGTERM;
 JobOutcome::JobOutcome(const JobDescription& job, JobOutput& output, Clock::duration login_timeout)
     : job_(job), output_(output), login_deadline_(Clock::now() + login_timeout) {
   for (const NodeId node : list_nodes(0, job.addresses.size())) running_nodes_.insert(node);
+  if (login_timeout != Clock::duration::zero()) pending_logins_ = running_nodes_;
 }
 
 void JobOutcome::record_event(const ControlMessage& event) {
-  if (event.kind == ControlKind::restarted) {
+  pending_logins_.erase(event.node);
+  if (event.kind == ControlKind::started || event.kind == ControlKind::restarted) {
     running_nodes_.insert(event.node);
     return;
   }
@@ -65,6 +68,13 @@ bool JobOutcome::check_job_end(const NodeSet& nodes) {
   const bool has_failure = (has_unchecked_failure_ && Clock::now() >= login_deadline_) ||
                            !failure_counts_.empty() || signal_number_ != 0;
   has_job_ended_ |= has_succeeded_ || running_nodes_.empty() || (has_failure && !has_active_node);
+  if (!has_job_ended_ && !has_active_node && pending_logins_ == running_nodes_ &&
+      Clock::now() >= login_deadline_) {
+    output_.print_message(
+        fmt::format("the ssh login of {} did not complete within --start-timeout",
+                    membership::describe_nodes({pending_logins_.begin(), pending_logins_.end()})));
+    has_job_ended_ = true;
+  }
   return has_job_ended_;
 }
 

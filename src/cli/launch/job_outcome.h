@@ -14,7 +14,7 @@ class JobOutcome {
   // `job` and `output` must outlive this object. Nodes may be silent for the first `login_timeout`.
   JobOutcome(const JobDescription& job, JobOutput& output, Clock::duration login_timeout);
 
-  // Records the events `result`, `exited`, `restarted` and `detached`.
+  // Records the events `started`, `result`, `exited`, `restarted` and `detached`.
   void record_event(const ControlMessage& event);
   // Records that the launcher has received a signal. Later failures are its consequences.
   void record_signal(int signal_number) { signal_number_ = signal_number; }
@@ -33,6 +33,8 @@ class JobOutcome {
   JobOutput& output_;
   const Clock::time_point login_deadline_;
   std::set<NodeId> running_nodes_;
+  // Those of `running_nodes_` whose ssh login has not completed.
+  std::set<NodeId> pending_logins_;
   std::map<NodeId, nlohmann::json> node_reports_;
   // The key is a non-zero exit status, and the value is the number of nodes that reported it as the
   // job's.
