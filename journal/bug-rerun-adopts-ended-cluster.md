@@ -16,7 +16,7 @@ on. A node never drops such a list.
 From the moment it knows its result, also that of a failed start, a node marks its status as exiting. A node
 without a list takes none from it, and the bootstrap waits until it has gone.
 
-A node that was paused while its job ended can still offer the list to one later run.
+A node that was paused while its job ended is [another bug](bug-paused-node-disturbs-rerun.md).
 
 ## Test
 

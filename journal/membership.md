@@ -51,7 +51,7 @@ rejected: with clock skew, a new job would exit with the old job's status 0.
 
 ## Known limits
 
-- If the store is unavailable, and the coordinator fails or is cut off while two nodes report different
+- If the store is unavailable, and a node is cut off while two nodes report different
   results, nodes may exit with different statuses.
 - A result that could not be recorded leaves a running job in the store, so its name cannot be reused.
 

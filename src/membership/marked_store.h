@@ -38,6 +38,10 @@ class MarkedStore final : public MembershipStore {
   bool has_finished_job() const override { return had_finished_marker_; }
   void announce_exit() override { store_->announce_exit(); }
   void finish_job() override;
+  void save_job_end(const RecordedEnd& end) override { store_->save_job_end(end); }
+  std::optional<int> find_missed_exit_status() const override {
+    return store_->find_missed_exit_status();
+  }
 
  private:
   bool has_marker(const std::filesystem::path& path) const;

@@ -89,7 +89,7 @@ void MembershipMachine::handle_message(Member source, const Message& message) {
   const MessageHeader& header = message.header;
   if (is_finished_ || to_index(source.node) >= view_.get_node_count()) return;
   if (view_.record && header.job_id != 0 && header.job_id != view_.record->job_id) return;
-  if (termination_) return termination_->handle_message(source.node, message.body);
+  if (termination_) return termination_->handle_message(source, message.body);
   if (!process_termination(source, message) || !process_header(source, message)) return;
   process_body(source, message);
   if (!std::holds_alternative<Heartbeat>(message.body)) advance_state();
@@ -106,7 +106,7 @@ bool MembershipMachine::process_termination(Member source, const Message& messag
                                message.header.version > view_.get_version();
     if (is_this_job && is_authorized) {
       termination_.emplace(view_, JobEnd{end->result, end->record_version});
-      termination_->handle_message(source.node, message.body);
+      termination_->handle_message(source, message.body);
     }
   } else if (std::holds_alternative<StartResult>(message.body)) {
     const bool is_same_state = message.header.version == view_.get_version();

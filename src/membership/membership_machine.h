@@ -30,6 +30,10 @@ class MembershipMachine {
   void set_protocol_busy(bool is_busy) { is_protocol_busy_ = is_busy; }
   void handle_message(Member source, const Message& message);
   void handle_store_result(const StoreResult& result);
+  // The job and its store have ended without this node.
+  void handle_missed_end(int exit_status) {
+    if (is_active()) finish_locally({exit_status, "the job ended while this node was unreachable"});
+  }
 
   void report_worker_mode(bool is_restartable, std::chrono::seconds setup_time = {});
   void report_protection(bool is_protected);
@@ -48,6 +52,9 @@ class MembershipMachine {
   bool is_finished() const { return is_finished_; }
   // Whether the result is known, and is being passed on.
   bool is_terminating() const { return termination_.has_value(); }
+  std::optional<RecordedEnd> get_recorded_end() const {
+    return termination_ ? termination_->get_recorded_end() : std::nullopt;
+  }
   std::optional<std::chrono::seconds> get_setup_time() const {
     if (view_.modes == WorkerModes{}) return std::nullopt;
     return std::chrono::seconds(view_.modes.setup_seconds);

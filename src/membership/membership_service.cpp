@@ -43,6 +43,8 @@ struct MembershipService::Implementation final : membership::MachineHost {
   }
 
   void run_tick() {
+    if (const auto exit_status = store->find_missed_exit_status())
+      machine.handle_missed_end(*exit_status);
     const ProtocolStatus status = protocol.poll_protocol();
     machine.set_protocol_busy(status.is_busy);
     std::vector<membership::LinkStall> stalls;
@@ -132,6 +134,7 @@ struct MembershipService::Implementation final : membership::MachineHost {
     store->announce_exit();
     // A node that could not start knows nothing about the job of its previous process.
     if (record_version != 0 || membership::is_lost_job_reason(result.reason)) store->finish_job();
+    if (const auto end = machine.get_recorded_end()) store->save_job_end(*end);
     asio::post(io_context,
                [this, result] { handlers.on_job_ended(result.exit_status, result.reason); });
   }

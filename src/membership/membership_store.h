@@ -21,6 +21,14 @@ struct StoredValue {
   std::string value;
 };
 
+// The record that has ended a job.
+struct RecordedEnd {
+  uint64_t version = 0;
+  int exit_status = 0;
+  // Whether a paused node may not have learned of it.
+  bool may_be_missed = false;
+};
+
 // A compare-and-swap register that belongs to one job. One thread at a time calls it. Calls block,
 // and throw StoreUnavailable.
 class MembershipStore {
@@ -37,6 +45,8 @@ class MembershipStore {
   virtual void verify_storage() {}
   // Called when this node has learned the result of the job. Thread-safe. Does not throw.
   virtual void finish_job() {}
+  // Called after finish_job() if the store holds that result. Thread-safe. Does not throw.
+  virtual void save_job_end(const RecordedEnd& /*end*/) {}
 
   // The following calls are thread-safe, and neither block nor throw.
 
@@ -53,6 +63,8 @@ class MembershipStore {
   virtual bool has_unfinished_job() const { return false; }
   // Whether the previous process of this node learned the result of a job that had absent nodes.
   virtual bool has_finished_job() const { return false; }
+  // Returns the job's exit status if a node of a later run has reported that it has ended.
+  virtual std::optional<int> find_missed_exit_status() const { return std::nullopt; }
   // This node is about to exit. A store that ends with it must not be offered to the next run.
   virtual void announce_exit() {}
 };

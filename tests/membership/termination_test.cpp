@@ -66,6 +66,22 @@ TEST(Termination, FailedCoordinatorAndHungStoreOnlyDelayTheResult) {
   expect_result(cluster, 1, 20, {3, "failed"});
 }
 
+TEST(Termination, CompetingResultsAgreeWithoutStoreAndCoordinator) {
+  for (const int node_count : {3, 5, 20, 50}) {
+    for (uint64_t seed = 0; seed < 10; ++seed) {
+      Cluster cluster({create_layout(node_count, node_count), seed});
+      cluster.start_job();
+      cluster.set_store_state(StoreState::hung);
+      for (int index = 1; index < node_count; ++index)
+        cluster.get_machine(index).end_job({index, "failed"});
+      cluster.run_for(static_cast<int>(seed) * 200ms);
+      cluster.destroy_node(0);
+      cluster.run_for(6s);
+      expect_result(cluster, 1, node_count, cluster.get_history(1).result.value());
+    }
+  }
+}
+
 TEST(Termination, PausedNodeReadsTheResultAfterTheOthersHaveExited) {
   for (const Duration delay : {0s, 3s}) {
     Cluster cluster({create_layout(4, 4)});

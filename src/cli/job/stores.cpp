@@ -61,6 +61,12 @@ std::shared_ptr<MembershipStore> open_default_store(
                              .network_address = find_node_network_address(job, node)};
   if (job.failure_timeout_ms != 0)
     options.failure_timeout = std::chrono::milliseconds(job.failure_timeout_ms);
+  // Each run of a launcher has its own key.
+  if (!job.has_launcher) {
+    options.ended_job_path = get_node_file_path(
+        job.run_directory.empty() ? get_state_directory().string() : job.run_directory, node,
+        "ended");
+  }
   return start_managed_etcd(options);
 }
 

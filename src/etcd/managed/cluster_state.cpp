@@ -43,7 +43,8 @@ bool ClusterView::has_learner(uint64_t member_id) const {
   });
 }
 
-ClusterState::ClusterState(NodeId self) : status_{.identity = {self, create_nonce()}} {}
+ClusterState::ClusterState(NodeId self, EndedJob previous_job)
+    : status_{.identity = {self, create_nonce()}, .previous_job = std::move(previous_job)} {}
 
 NodeStatus ClusterState::get_status() const {
   const std::scoped_lock lock(mutex_);
@@ -62,6 +63,21 @@ void ClusterState::set_job_members(uint64_t version, std::vector<NodeId> members
   status_.job_version = version;
   status_.live_evicted_members.clear();
   for (auto& [node, contact] : contacts_) contact.is_outside_job = false;
+}
+
+bool ClusterState::check_same_run(const NodeStatus& status) {
+  const std::scoped_lock lock(mutex_);
+  if (status.view.cluster_id == status_.view.cluster_id) return true;
+  if (status_.job_version != 0 && status_.belongs_to_job(status.previous_job)) {
+    missed_exit_status_ = status.previous_job.exit_status;
+  }
+  // Bootstrap waits for an exiting node, whose successor can then be an initial member.
+  return status.is_exiting || !status.belongs_to_job(status_.previous_job);
+}
+
+std::optional<int> ClusterState::find_missed_exit_status() const {
+  const std::scoped_lock lock(mutex_);
+  return missed_exit_status_;
 }
 
 void ClusterState::announce_exit() {

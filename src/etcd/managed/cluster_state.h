@@ -38,6 +38,14 @@ struct ClusterView {
   bool has_learner(uint64_t member_id) const;
 };
 
+// The last job whose recorded result an earlier process of a node has learned.
+struct EndedJob {
+  // Empty if there is none.
+  std::string cluster_id;
+  uint64_t version = 0;
+  int exit_status = 0;
+};
+
 struct NodeStatus {
   // Of the node's running etcd process, or of its next one.
   MemberIdentity identity;
@@ -62,7 +70,12 @@ struct NodeStatus {
   bool is_exiting = false;
   // The node's etcd process does not answer. See MemberWatchdog.
   bool is_member_hung = false;
+  EndedJob previous_job;
 
+  // Returns whether the node's process belongs to `job`, and not to a later one in its cluster.
+  bool belongs_to_job(const EndedJob& job) const {
+    return view.cluster_id == job.cluster_id && job_version < job.version;
+  }
   // The node has seen no sign of a cluster.
   bool is_fresh() const { return proposal.empty() && !view.is_known() && job_version == 0; }
 };
@@ -85,13 +98,19 @@ struct Probe {
 // The status of this node. Thread-safe.
 class ClusterState {
  public:
-  explicit ClusterState(NodeId self);
+  explicit ClusterState(NodeId self, EndedJob previous_job = {});
 
   NodeStatus get_status() const;
   // The members of the job's latest configuration, or nothing before the first.
   std::optional<std::vector<NodeId>> get_job_members() const;
   // Has no effect unless `version` is higher than that of the previous call.
   void set_job_members(uint64_t version, std::vector<NodeId> members);
+
+  // Called for each status that another node sends. Records whether this node has missed the end
+  // of its job. Returns false if the sender has missed the end of this node's previous job.
+  bool check_same_run(const NodeStatus& status);
+  // See MembershipStore.
+  std::optional<int> find_missed_exit_status() const;
 
   void announce_exit();
   void set_member_hung(bool is_hung);
@@ -148,6 +167,7 @@ class ClusterState {
   mutable std::mutex mutex_;
   mutable std::condition_variable view_changed_;
   NodeStatus status_;
+  std::optional<int> missed_exit_status_;
   std::optional<std::vector<NodeId>> job_members_;
   std::map<NodeId, Contact> contacts_;
   std::map<NodeId, Probe> probes_;

@@ -18,10 +18,11 @@ namespace tidemark::etcd {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberIdentity, node, nonce)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterMember, identity, id, is_learner)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterView, cluster_id, raft_index, members)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EndedJob, cluster_id, version, exit_status)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeStatus, identity, proposal, view, job_version,
                                    has_complete_log, announced_learner_id, had_complete_log,
                                    pending_removals, live_evicted_members, is_exiting,
-                                   is_member_hung)
+                                   is_member_hung, previous_job)
 
 namespace {
 
@@ -89,6 +90,7 @@ struct Discovery::Implementation {
         if (to_index(identity.node) >= layout.get_nodes().size()) return std::nullopt;
       }
     }
+    if (!state.check_same_run(status)) return std::nullopt;
     connector.set_network_address(layout.get_host(status.identity.node), network_address);
     state.record_contact(status);
     if (!status.is_exiting || state.get_status().view.is_known()) state.merge_view(status.view);

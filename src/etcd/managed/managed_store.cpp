@@ -3,8 +3,10 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <fstream>
 #include <thread>
 
+#include "common/files.h"
 #include "etcd/client/crypto.h"
 #include "etcd/client/etcd_store.h"
 #include "etcd/managed/bootstrap.h"
@@ -56,6 +58,12 @@ void wait_for_member_resources(const ClusterLayout& layout,
   }
 }
 
+EndedJob read_ended_job(const std::filesystem::path& path) {
+  EndedJob job;
+  std::ifstream file(path);
+  return file >> job.cluster_id >> job.version >> job.exit_status ? job : EndedJob{};
+}
+
 class ManagedStore final : public MembershipStore {
  public:
   ManagedStore(const ManagedEtcdOptions& options, MemberOptions member_options)
@@ -63,8 +71,9 @@ class ManagedStore final : public MembershipStore {
         member_layout_(layout_.create_member_layout()),
         member_options_(std::move(member_options)),
         failure_timeout_(options.failure_timeout),
+        ended_job_path_(options.ended_job_path),
         certificates_(options.key, layout_.get_host(options.node)),
-        state_(options.node),
+        state_(options.node, read_ended_job(ended_job_path_)),
         discovery_(layout_, options.key, state_) {
     wait_for_member_resources(layout_, member_options_.state_directory);
     supervisor_ = std::jthread([this](const std::stop_token& token) { supervise_member(token); });
@@ -104,6 +113,20 @@ class ManagedStore final : public MembershipStore {
     state_.set_job_members(version, members);
   }
   void announce_exit() override { state_.announce_exit(); }
+  void save_job_end(const RecordedEnd& end) override try {
+    const ClusterView view = state_.get_status().view;
+    if (ended_job_path_.empty() || !view.is_known()) return;
+    std::filesystem::remove(ended_job_path_);
+    if (!end.may_be_missed) return;
+    publish_file(ended_job_path_,
+                 fmt::format("{} {} {}\n", view.cluster_id, end.version, end.exit_status));
+  } catch (const std::system_error& error) {
+    // MarkedStore warns about the same directory.
+    spdlog::debug("{}", error.what());
+  }
+  std::optional<int> find_missed_exit_status() const override {
+    return state_.find_missed_exit_status();
+  }
 
   bool is_restoring_redundancy(const std::vector<Member>& members) override {
     std::vector<NodeId> nodes;
@@ -274,6 +297,7 @@ class ManagedStore final : public MembershipStore {
   const ClusterLayout member_layout_;
   const MemberOptions member_options_;
   const milliseconds failure_timeout_;
+  const std::filesystem::path ended_job_path_;
   const JobCertificates certificates_;
   ClusterState state_;
   Discovery discovery_;

@@ -29,6 +29,8 @@ struct ManagedEtcdOptions {
   std::string network_address;
   // A member whose node has left the job is replaced after this much silence.
   std::chrono::milliseconds failure_timeout = kRestartableFailureTimeout;
+  // If not empty, the file that tells this node's next process which job has ended.
+  std::filesystem::path ended_job_path;
 };
 
 // Runs etcd members on the job's nodes and replaces lost ones. Every node calls this once per
