@@ -18,7 +18,15 @@ The tester of the fixes of the core (a model) found four faults in these fixes.
 | `deferred_signal_is_never_sent` | Only a trapped call noticed the end of the log | Each commit does too |
 | `checkpoint_loses_timer_overruns` | Taking a timer's signal in a checkpoint ended its count of overruns | Signals that a POSIX timer uses stay queued. A restore sends one of each, without overruns |
 
-**Cost.** A rank that had waited for another process's signal and then made an output, without a commit, waits for ever in its replay, even if the signal is sent again.
+The same testers, and the fixers by reading (models), found these.
 
-**Open.** `output_after_handled_signal`; its `FINDING.md` has the rejected fixes. `signal_before_restore_loses_rank`: starting the new process
-with blocked signals was not built, because a wrapper script and its other programs would inherit that mask.
+| Finding | Symptom and cause | Fix |
+|---|---|---|
+| `signal_before_restore_loses_rank`, `signal_before_restore_under_wrapper` | The new process had the default actions until its restore | The node starts it with blocked signals if the image says that no wrapper would inherit them. Under a wrapper, the restore blocks them first, and an earlier death by one counts as a kill |
+| `output_after_handled_signal`, `output_after_wait_for_signal` | A replay lacked the signal that had ended a wait, so it printed other data or waited for ever | The log has the signal, the rest of the sleep and the wait's number since the last call. The replay sends it there |
+| `queued_signal_shares_timer_number` | Any pending signal with a timer's number was restored as that timer's | Only those of a periodic timer that may have expired stay queued |
+
+**Cost.** A signal that kills a wrapper is lost, and more than eight in a row end the job. A one-shot timer that expires again after a checkpoint, while its
+signal is blocked, queues a second real-time signal instead of an overrun.
+
+**Open.** `output_after_signal_outside_wait` and `queued_signal_shares_periodic_timer_number`; each `FINDING.md` says why.

@@ -25,5 +25,7 @@ bugs and of the restart fixes (models).
 - **Its limits, from reading.** Until the next checkpoint the log has the bytes of each write of up to 1 MiB. An unfinished line that the exit continues with
   other text appears again. A line of the exit that equals the successor's next one appears once. A rank that extends the same file without `O_APPEND`,
   between the check of the size and the truncation, would lose those bytes; writes with `pwrite` are never undone for that reason.
+- **A handler inside a logged call** could not be recorded, so its message left the rank unprotected just before its exit (`sigterm_inside_logged_call`, by the
+  fixer, a model). It now runs after the call, or as recorded code inside a read or a lock, which may wait without limit. A write that blocks still runs it unrecorded.
 - **Open.** `sigterm_effect_outlives_worker`. The log lacks the old bytes of an overwritten file, and other ranks may have seen a rename or taken a lock.
   A flag that survives four commit checkpoints cannot be told from one on which the ranks are about to agree.

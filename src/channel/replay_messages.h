@@ -2,6 +2,7 @@
 // never sees these messages.
 #pragma once
 
+#include <csignal>
 #include <span>
 #include <string>
 #include <variant>
@@ -32,6 +33,19 @@ inline constexpr const char* kCommandHashVariable = "TIDEMARK_COMMAND_HASH";
 // The label of an image whose process is the job's command and a Python interpreter. The node has
 // another program restore it, because the script would repeat its code before `import tidemark`.
 inline constexpr uint64_t kUnwrappedScriptLabel = 1;
+
+// Other processes may send these signals to a program that handles them. They stay blocked until
+// the restore has installed its handlers. A wrapper must not inherit that mask.
+inline sigset_t get_signals_blocked_for_restore() {
+  sigset_t signals;
+  ::sigemptyset(&signals);
+  for (const int signal : {SIGHUP, SIGINT, SIGQUIT, SIGUSR1, SIGUSR2, SIGALRM, SIGXCPU, SIGVTALRM,
+                           SIGPROF, SIGWINCH, SIGIO, SIGPWR}) {
+    ::sigaddset(&signals, signal);
+  }
+  for (int signal = SIGRTMIN; signal <= SIGRTMAX; ++signal) ::sigaddset(&signals, signal);
+  return signals;
+}
 
 inline std::string hash_command(std::span<const std::string> words) {
   std::string text;

@@ -72,9 +72,7 @@ int execute_command(const SubprocessOptions& options, pid_t parent_id, char** ar
     if (::open("/dev/null", number == STDIN_FILENO ? O_RDONLY : O_WRONLY) < 0) return errno;
   }
   for (const int signal : {SIGPIPE, SIGINT, SIGTERM}) std::signal(signal, SIG_DFL);
-  sigset_t no_signals;
-  ::sigemptyset(&no_signals);
-  ::sigprocmask(SIG_SETMASK, &no_signals, nullptr);
+  ::sigprocmask(SIG_SETMASK, &options.blocked_signals, nullptr);
   ::execvpe(arguments[0], arguments, environment);
   return errno;
 }

@@ -51,10 +51,11 @@ struct SubprocessOptions {
   ProcessScope scope = ProcessScope::thread;
   // Without a value the child inherits the mask.
   std::optional<cpu_set_t> affinity_mask;
+  sigset_t blocked_signals{};
 };
 
-// Owns a child process, which starts with no signal blocked, and with the default actions for
-// SIGINT, SIGTERM and SIGPIPE. The destructor kills it and waits for it.
+// Owns a child process, which starts with the default actions for SIGINT, SIGTERM and SIGPIPE. The
+// destructor kills it and waits for it.
 class Subprocess {
  public:
   // Throws std::system_error, also if the command cannot be executed.

@@ -6,6 +6,7 @@
 #include <csignal>
 #include <cstring>
 
+#include "channel/replay_messages.h"
 #include "common/subprocess.h"
 
 namespace tidemark {
@@ -26,6 +27,13 @@ std::string describe_wait_status(int wait_status) {
   if (WIFEXITED(wait_status)) return fmt::format("exited with status {}", WEXITSTATUS(wait_status));
   return fmt::format("was killed by signal {} ({})", WTERMSIG(wait_status),
                      ::strsignal(WTERMSIG(wait_status)));
+}
+
+bool has_ended_by_blockable_signal(int wait_status) {
+  const sigset_t signals = get_signals_blocked_for_restore();
+  const int number = WIFSIGNALED(wait_status) ? WTERMSIG(wait_status)
+                                              : WEXITSTATUS(wait_status) - kSignalStatusOffset;
+  return ::sigismember(&signals, number) == 1;
 }
 
 WorkerExit classify_worker_exit(Rank rank, int wait_status, bool has_wrapped_program_vanished) {

@@ -295,6 +295,11 @@ void WorkerSupervisor::handle_exit(Rank rank, int wait_status) {
     wait_status = program.wait_status.value_or(0);
   }
   if (program.wait_status == W_EXITCODE(0, SIGTERM)) wait_status = *program.wait_status;
+  // The program's handlers were not restored yet, so another attempt can succeed.
+  if (worker.has_replayed && program.process_id == 0 &&
+      has_ended_by_blockable_signal(wait_status)) {
+    wait_status = W_EXITCODE(0, SIGKILL);
+  }
   const WorkerExit exit =
       classify_worker_exit(rank, wait_status, is_wrapped && !program.wait_status);
   const bool has_succeeded = exit.kind == WorkerExit::Kind::succeeded;

@@ -19,6 +19,7 @@
 #include "restart/calls/thread_checks.h"
 #include "restart/calls/translated_calls.h"
 #include "restart/calls/unlogged_inputs.h"
+#include "restart/calls/wait_signals.h"
 #include "restart/calls/wrapper_pipes.h"
 #include "restart/calls/written_paths.h"
 #include "restart/image/clone_stubs.h"
@@ -78,6 +79,7 @@ long record_or_replay_call(const Call& call) {
 long run_logged_call(const Call& call) {
   if (!is_recorded_thread && call.treatment == Treatment::input) note_unrecorded_input(call);
   if (!is_recorded_thread) return execute_unrecorded_call(call);
+  reset_wait_count();
   if (skip_termination_records(&call)) return note_new_lines(call), record_or_replay_call(call);
   const std::optional<long> result = write_without_skipped_lines(call, record_or_replay_call);
   return result ? *result : record_or_replay_call(call);
@@ -146,7 +148,8 @@ long run_unlisted_call(int number, const SystemCallArguments& arguments) {
   if (is_application_code()) {
     const FixedMessage reason("the program made the system call with number {}", number);
     is_process_local_call(number) ? note_unreproducible_event(reason) : note_unlogged_input(reason);
-    return execute_translated_call(number, arguments);
+    const auto execute = [&] { return execute_translated_call(number, arguments); };
+    return number == SYS_pause ? SignalWait(nullptr).run_wait(execute) : execute();
   }
   return invoke_system_call(number, arguments);
 }

@@ -7,8 +7,6 @@
 namespace tidemark {
 namespace {
 
-constexpr greg_t kSystemCallInstructionSize = 2;
-
 // The address of the instruction whose trap the thread is handling, or 0.
 [[gnu::tls_model("initial-exec")]] constinit thread_local std::atomic<greg_t> call_address = 0;
 // The signal may have arrived between a trap and its TrapScope.

@@ -10,6 +10,7 @@
 namespace tidemark {
 
 constexpr int kCancelSignal = 32;
+constexpr greg_t kSystemCallInstructionSize = 2;
 
 // Covers the handling of one trapped call, whose context is `trap_context`. Async-signal-safe.
 class TrapScope {

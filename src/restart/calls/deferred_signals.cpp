@@ -45,16 +45,6 @@ void send_signal(DeferredSignal& signal) {
   }
 }
 
-bool is_timer_signal(const siginfo_t& info) {
-  return info.si_code == SI_TIMER || info.si_code == SI_KERNEL;
-}
-
-// The sender may wait for the handler. sigqueue() reports the result of getpid().
-bool is_own_signal(const siginfo_t& info) {
-  return (info.si_code == SI_USER || info.si_code == SI_TKILL || info.si_code == SI_QUEUE) &&
-         translate_thread_id(info.si_pid) == log_state.process_id;
-}
-
 bool must_defer_signal(const siginfo_t& info) {
   const Deferral current = deferral;
   return current == Deferral::all ||
@@ -63,12 +53,23 @@ bool must_defer_signal(const siginfo_t& info) {
 
 }  // namespace
 
+bool is_timer_signal(const siginfo_t& info) {
+  return info.si_code == SI_TIMER || info.si_code == SI_KERNEL;
+}
+
+// sigqueue() reports the result of getpid().
+bool is_own_signal(const siginfo_t& info) {
+  return (info.si_code == SI_USER || info.si_code == SI_TKILL || info.si_code == SI_QUEUE) &&
+         translate_thread_id(info.si_pid) == log_state.process_id;
+}
+
 void begin_signal_deferral() {
   signal_count = 0;
   deferral = Deferral::all;
 }
 
 bool try_defer_signal(const siginfo_t& info) {
+  // The sender of an own signal may wait for the handler.
   if (!must_defer_signal(info) || is_own_signal(info)) return false;
   const int thread_id =
       info.si_code == SI_TKILL || info.si_code == SI_TIMER ? get_real_thread_id() : 0;

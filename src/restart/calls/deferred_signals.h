@@ -5,6 +5,10 @@
 
 namespace tidemark {
 
+bool is_timer_signal(const siginfo_t& info);
+// Whether this process has sent the signal.
+bool is_own_signal(const siginfo_t& info);
+
 // Call in a restored process before its threads run. end_signal_deferral() follows the last commit.
 void begin_signal_deferral();
 // Returns whether the signal will be sent again, in which case its handler must not run now.

@@ -12,8 +12,10 @@
 #include "restart/calls/process_attributes.h"
 #include "restart/calls/signal_stacks.h"
 #include "restart/calls/strict_mode.h"
+#include "restart/calls/termination_deferral.h"
 #include "restart/calls/thread_checks.h"
 #include "restart/calls/translated_calls.h"
+#include "restart/calls/wait_signals.h"
 #include "restart/image/process_image.h"
 
 namespace tidemark {
@@ -141,13 +143,16 @@ void run_wrapped_handler(int signal, siginfo_t* info, void* context) {
     if (log_state.is_detached) return;
     if (signal != SIGURG || !is_library_timer_signal(*info)) {
       if (!is_replayable_signal(signal) && (kThreadingSignals & to_signal_bit(signal)) == 0 &&
-          try_defer_signal(*info)) {
+          !take_repeated_signal(signal) && try_defer_signal(*info)) {
         return revert_delivery(signal);
       }
+      if (try_defer_termination(*info, context)) return revert_delivery(signal);
+      log_wait_interruption(*info, context);
       note_handled_signal(signal);
     }
   }
   const auto handler = reinterpret_cast<SignalHandler>(wrapped_handlers[signal].load());
+  const HandlerScope scope(signal);
   handler(signal, info, context);
   if (signal == kCancelSignal) cancel_trapped_call(handler, info);
 }
@@ -205,6 +210,15 @@ long change_signal_action(int signal, const KernelSignalAction* requested_action
   return result;
 }
 
+long accept_signal(Call call) {
+  siginfo_t info{};
+  if (call.arguments[1] == 0) call.arguments[1] = reinterpret_cast<long>(&info);
+  SignalWait wait(nullptr);
+  const long result = wait.run_wait([&] { return call.execute_call(); });
+  if (result > 0) wait.log_signal(*reinterpret_cast<siginfo_t*>(call.arguments[1]));
+  return result;
+}
+
 long wait_with_mask(Call& call) {
   // pselect6() takes the address of a pointer and a size.
   std::array<long, 2> indirect_mask{};
@@ -225,9 +239,16 @@ long wait_with_mask(Call& call) {
       (call.number == SYS_rt_sigtimedwait && call.arguments[2] == 0 && is_second_thread());
   if (!is_application_code()) return call.execute_call();
   // The kernel leaves the remaining time in the argument.
-  if (is_sleep) return execute_sleep([&] { return call.execute_call(); });
+  const long timeout_address = call.arguments[call.number == SYS_pselect6 ? 4 : 2];
+  const auto execute = [&] { return call.execute_call(); };
+  if (is_sleep) {
+    return SignalWait(reinterpret_cast<timespec*>(timeout_address)).run_wait([&] {
+      return execute_sleep(execute);
+    });
+  }
   note_unreproducible_event(FixedMessage("the program called {}", call.name));
-  return call.execute_call();
+  if (call.number == SYS_rt_sigtimedwait) return accept_signal(call);
+  return call.number == SYS_rt_sigsuspend ? SignalWait(nullptr).run_wait(execute) : execute();
 }
 
 long send_signal(Call& call) {
@@ -255,6 +276,8 @@ long send_signal(Call& call) {
 }
 
 long run_sleep(Call& call) {
+  timespec time{};
+  SignalWait wait(&time);
   if (is_recorded_thread && is_replaying() &&
       (log_state.is_detached || !log_state.reader.is_in_tail())) {
     return 0;
@@ -264,13 +287,14 @@ long run_sleep(Call& call) {
   const auto* requested_time = reinterpret_cast<const timespec*>(call.arguments[time_index]);
   auto* remaining_time = reinterpret_cast<timespec*>(call.arguments[time_index + 1]);
   if (requested_time == nullptr) return -EFAULT;
-  timespec time = *requested_time;
+  time = *requested_time;
   call.arguments[time_index] = call.arguments[time_index + 1] = reinterpret_cast<long>(&time);
-  const long result = execute_sleep([&] {
+  const auto execute = [&] {
     if (is_absolute)
       time = to_kernel_time(static_cast<clockid_t>(call.arguments[0]), *requested_time);
     return call.execute_call();
-  });
+  };
+  const long result = wait.run_wait([&] { return execute_sleep(execute); });
   if (result == -EINTR && !is_absolute && remaining_time != nullptr) *remaining_time = time;
   return result;
 }

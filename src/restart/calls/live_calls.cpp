@@ -16,6 +16,7 @@
 #include "restart/calls/output_transcript.h"
 #include "restart/calls/path_changes.h"
 #include "restart/calls/saved_descriptors.h"
+#include "restart/calls/termination_deferral.h"
 #include "restart/calls/translated_calls.h"
 #include "restart/calls/wrapper_descriptors.h"
 #include "restart/calls/wrapper_pipes.h"
@@ -200,6 +201,7 @@ long execute_with_translation(Call call) {
 }
 
 long execute_with_sync(const Call& call) {
+  const ExecutionScope scope(call);
   const int descriptor = call.get_descriptor();
   if (call.effect == Effect::lock) return execute_lock_call(call);
   const bool is_sync = call.number == SYS_fsync || call.number == SYS_fdatasync;
@@ -233,6 +235,7 @@ long finish_record(const Call& call, CallRecord& record, const DescriptorStatus&
                    long result, Bytes attachment, bool is_repetition) {
   record.kind = CallRecordKind::call;
   record.result = result;
+  record.follows_termination |= log_state.is_terminating;
   record.data_size = call.get_result_size(result);
   if (call.number == SYS_connect && (result == 0 || result == -EINPROGRESS || result == -EINTR)) {
     note_unreplayable_operation(FixedMessage("the program connected a socket"));

@@ -76,14 +76,26 @@ inline constinit LogState log_state;
 // Set on the initial thread, except while it is inside a RecordingScope.
 inline constinit thread_local bool is_recorded_thread [[gnu::tls_model("initial-exec")]] = false;
 
+// See termination_deferral.h.
+inline constinit thread_local bool is_deferring_termination [[gnu::tls_model("initial-exec")]] =
+    false;
+void send_deferred_termination();
+
 // Covers the recording or replay of one call. A signal handler that interrupts it is treated like
 // another thread.
 class RecordingScope {
  public:
-  RecordingScope() { set_recorded_thread(false); }
+  RecordingScope() {
+    is_deferring_termination = true;
+    set_recorded_thread(false);
+  }
   RecordingScope(const RecordingScope&) = delete;
   RecordingScope& operator=(const RecordingScope&) = delete;
-  ~RecordingScope() { set_recorded_thread(true); }
+  ~RecordingScope() {
+    set_recorded_thread(true);
+    is_deferring_termination = false;
+    send_deferred_termination();
+  }
 
  private:
   static void set_recorded_thread(bool is_recorded) {

@@ -42,6 +42,8 @@ constexpr uint16_t kFileContentsNumber = 0xfff3;
 constexpr uint16_t kTerminationOutputNumber = 0xfff7;
 // The data is a path, and the checksum the host on whose own disk the rank has written that file.
 constexpr uint16_t kLocalOutputNumber = 0xfff6;
+// A signal that has ended a wait; see wait_signals.h.
+constexpr uint16_t kWaitSignalNumber = 0xffe0;
 // An effect of the library follows.
 constexpr uint16_t kEffectNumber = 0xfff8;
 

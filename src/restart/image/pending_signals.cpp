@@ -14,7 +14,16 @@ constexpr unsigned long kUnsavedSignals = to_signal_bit(SIGKILL) | to_signal_bit
 // The kernel merges the instances of a lower signal.
 constexpr int kFirstRealTimeSignal = 32;
 
-// The signals that the program's POSIX timers send. The lines are "ID: 0" and "signal: 14/VALUE".
+// Whether the timer repeats, and may have expired.
+bool may_count_overruns(int timer_id) {
+  itimerspec setting{};
+  call_kernel(SYS_timer_gettime, timer_id, &setting);
+  const auto interval = std::pair(setting.it_interval.tv_sec, setting.it_interval.tv_nsec);
+  return interval != decltype(interval){} &&
+         std::pair(setting.it_value.tv_sec, setting.it_value.tv_nsec) <= interval;
+}
+
+// The signals that such POSIX timers send. The lines are "ID: 0" and "signal: 14/VALUE".
 std::vector<siginfo_t> list_timer_signals() {
   std::vector<siginfo_t> signals;
   siginfo_t info{};
@@ -25,7 +34,8 @@ std::vector<siginfo_t> list_timer_signals() {
     if (key != "signal:") return;
     info.si_signo = parse_integer<int>(take_word(line, " /"));
     info.si_ptr = reinterpret_cast<void*>(parse_integer(line, 16));
-    if (info.si_signo > 0 && info.si_signo < NSIG && !is_library_timer_signal(info)) {
+    if (info.si_signo > 0 && info.si_signo < NSIG && !is_library_timer_signal(info) &&
+        may_count_overruns(info.si_timerid)) {
       signals.push_back(info);
     }
   });

@@ -250,6 +250,8 @@ void deactivate_output_guard() {
   std::string reason;
   try {
     if (std::getenv(kGuardStartVariable) != nullptr) execute_guarded_command(channel_descriptors);
+    const sigset_t signals = get_signals_blocked_for_restore();
+    ::sigprocmask(SIG_BLOCK, &signals, nullptr);
     deactivate_output_guard();
     if (needs_new_process) execute_with_library_preloaded();
     replace_process(channel_descriptors);

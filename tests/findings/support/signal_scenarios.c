@@ -1,6 +1,7 @@
 /* Scenarios of scenarios.sh with signals, timers and children. Rank 1 prints the result. */
 #include <signal.h>
 #include <string.h>
+#include <sys/syscall.h>
 #include <sys/time.h>
 #include <sys/wait.h>
 #include <tidemark/tidemark.h>
@@ -28,18 +29,30 @@ static void wait_for_restart(void) {
   tdm_wait_barrier();
 }
 
-static void signal_rank_one(int signal_number) {
+static int read_current_call(long process_id) {
+  char path[64];
+  snprintf(path, sizeof path, "/proc/%ld/syscall", process_id);
+  FILE* const file = fopen(path, "r");
+  char line[16];
+  if (file == NULL || fgets(line, sizeof line, file) == NULL) abort();
+  fclose(file);
+  return atoi(line);
+}
+
+/* Unless `call_number` is 0, the signal arrives inside that system call. */
+static void signal_rank_one(int signal_number, int call_number) {
   signal(signal_number, count_signal);
   values[rank] = getpid();
   tdm_wait_barrier();
   if (rank != 0) return;
   usleep(200000);
+  while (call_number != 0 && read_current_call(values[1]) != call_number) usleep(10000);
   kill((pid_t)values[1], signal_number);
 }
 
 static long run_handled_signal(int signal_number) {
   start_worker();
-  signal_rank_one(signal_number);
+  signal_rank_one(signal_number, 0);
   tdm_wait_barrier();
   wait_for_restart();
   return signal_count;
@@ -47,12 +60,40 @@ static long run_handled_signal(int signal_number) {
 
 static long run_output_after_signal(void) {
   start_worker();
-  signal_rank_one(SIGUSR1);
+  signal_rank_one(SIGUSR1, SYS_clock_nanosleep);
   if (rank == 0) tdm_acquire_lock(0), tdm_release_lock(0);
   if (rank == 1) printf("%u s remain\n", sleep(3));
   wait_for_script(rank == 1);
   tdm_wait_barrier();
   return signal_count;
+}
+
+/* Waits for the signal in that system call. With 0, it computes until the signal arrives. */
+static long run_output_after_wait(int call_number) {
+  sigset_t signals, previous_signals;
+  sigemptyset(&signals);
+  if (call_number != 0 && call_number != SYS_pause) sigaddset(&signals, SIGUSR1);
+  sigprocmask(SIG_BLOCK, &signals, &previous_signals);
+  start_worker();
+  signal_rank_one(SIGUSR1, call_number);
+  if (rank == 0) tdm_acquire_lock(0), tdm_release_lock(0);
+  while (rank == 1 && signal_count == 0) {
+    if (call_number == SYS_pause) pause();
+    if (call_number == SYS_rt_sigsuspend) sigsuspend(&previous_signals);
+    if (call_number == SYS_rt_sigtimedwait) signal_count += sigwaitinfo(&signals, NULL) == SIGUSR1;
+  }
+  sigprocmask(SIG_SETMASK, &previous_signals, NULL);
+  wait_for_script(rank == 1);
+  tdm_wait_barrier();
+  return signal_count;
+}
+
+/* A timer that has not expired has the number of the signals that run_queued_signals() sends. */
+static void start_real_time_timer(time_t interval_seconds) {
+  timer_t timer;
+  struct sigevent event = {.sigev_notify = SIGEV_SIGNAL, .sigev_signo = SIGRTMIN};
+  timer_create(CLOCK_MONOTONIC, &event, &timer);
+  timer_settime(timer, 0, &(struct itimerspec){{interval_seconds}, {kTimerSeconds}}, NULL);
 }
 
 static long run_queued_signals(void) {
@@ -145,7 +186,13 @@ static long run_scenario(const char* name) {
   if (strcmp(name, "sigtrap") == 0) return run_handled_signal(SIGTRAP);
   if (strcmp(name, "sigsegv") == 0) return run_handled_signal(SIGSEGV);
   if (strcmp(name, "output") == 0) return run_output_after_signal();
-  if (strcmp(name, "queued") == 0) return run_queued_signals();
+  if (strcmp(name, "wait_pause") == 0) return run_output_after_wait(SYS_pause);
+  if (strcmp(name, "wait_sigsuspend") == 0) return run_output_after_wait(SYS_rt_sigsuspend);
+  if (strcmp(name, "wait_sigwaitinfo") == 0) return run_output_after_wait(SYS_rt_sigtimedwait);
+  if (strcmp(name, "wait_busy") == 0) return run_output_after_wait(0);
+  if (strcmp(name, "queued_with_timer") == 0) start_real_time_timer(0);
+  if (strcmp(name, "queued_with_periodic_timer") == 0) start_real_time_timer(kTimerSeconds);
+  if (strncmp(name, "queued", 6) == 0) return run_queued_signals();
   if (strcmp(name, "timers") == 0) return run_timers();
   if (strcmp(name, "long_replay") == 0) return run_long_replay();
   if (strcmp(name, "ended_child") == 0) return run_ended_child();

@@ -5,10 +5,13 @@
  *   exit:   the handler exits.
  *   agree:  the ranks agree on the flag, and finalize. Otherwise the rank exits at its step's end.
  *   event:  each commit has a checkpoint.
+ *   flock, chmod:  the signal interrupts that call.
  *   double, long:  a step has 2 or 8 barriers. */
 #include <fcntl.h>
 #include <signal.h>
 #include <string.h>
+#include <sys/file.h>
+#include <sys/stat.h>
 #include <tidemark/tidemark.h>
 
 #include "scenarios.h"
@@ -29,12 +32,17 @@ static void handle_termination(int signal_number) {
   is_stopping = signal_number;
 }
 
-/* Like wait_for_script(), but the signal interrupts no logged call. */
+static void wait_in_logged_call(void) {
+  if (has_word("flock") && flock(open("../held.lock", O_RDONLY), LOCK_EX) != 0) abort();
+  while (has_word("chmod") && chmod(getenv("CONTINUE_PATH"), 0600) != 0) continue;
+}
+
+/* Like wait_for_script(), but the signal interrupts no other logged call. */
 static void wait_for_signal(void) {
   sigset_t signals;
   sigemptyset(&signals);
   sigaddset(&signals, SIGTERM);
-  if (tdm_get_rank() == 1) puts("ready");
+  if (tdm_get_rank() == 1) puts("ready"), wait_in_logged_call();
   for (int is_finished = 0; !is_finished; usleep(10000)) {
     sigprocmask(SIG_BLOCK, &signals, NULL);
     is_finished = access(getenv("CONTINUE_PATH"), F_OK) == 0;

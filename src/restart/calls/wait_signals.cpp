@@ -1,0 +1,82 @@
+#include "restart/calls/wait_signals.h"
+
+#include <ucontext.h>
+
+#include "restart/calls/deferred_signals.h"
+#include "restart/calls/hints.h"
+#include "restart/calls/write_run.h"
+
+namespace tidemark {
+namespace {
+
+// The data of a hint with kWaitSignalNumber, whose checksum is `wait_count`.
+struct LoggedSignal {
+  siginfo_t info;
+  timespec remaining_time;
+};
+
+constinit uint64_t wait_count = 0;
+constinit thread_local const SignalWait* current_wait [[gnu::tls_model("initial-exec")]] = nullptr;
+constinit thread_local std::atomic<int> repeated_signal [[gnu::tls_model("initial-exec")]] = 0;
+
+}  // namespace
+
+SignalWait::SignalWait(timespec* remaining_time)
+    : remaining_time_(remaining_time),
+      is_logged_(is_recorded_thread && is_log_active() && !log_state.is_detached) {
+  if (!is_logged_) return;
+  ++wait_count;
+  current_wait = this;
+}
+
+SignalWait::~SignalWait() {
+  current_wait = nullptr;
+  repeated_signal = 0;
+}
+
+void SignalWait::log_signal(const siginfo_t& info) const {
+  // A restored process has the same timers, and sends its own signals again.
+  if (!is_logged_ || info.si_signo == SIGTERM || is_timer_signal(info) || is_own_signal(info))
+    return;
+  const RecordingScope scope;
+  end_write_run();
+  LoggedSignal signal{info, remaining_time_ != nullptr ? *remaining_time_ : timespec{}};
+  append_hint(kWaitSignalNumber, wait_count, 0, {&signal, sizeof signal});
+}
+
+bool SignalWait::try_repeat_interruption() {
+  const CallRecord* const record =
+      is_logged_ ? log_state.reader.seek_hint(kWaitSignalNumber, wait_count) : nullptr;
+  if (record == nullptr || record->data_size != sizeof(LoggedSignal)) return false;
+  LoggedSignal signal{};
+  std::memcpy(&signal, record->get_data(), sizeof signal);
+  log_state.reader.consume_record();
+  end_write_run();
+  if (remaining_time_ != nullptr) *remaining_time_ = signal.remaining_time;
+  const int number = signal.info.si_signo;
+  repeated_signal = number;
+  unsigned long pending_mask = 0;
+  call_kernel(SYS_rt_sigpending, &pending_mask, sizeof pending_mask);
+  // The checkpoint may have it.
+  if ((pending_mask & to_signal_bit(number)) == 0) {
+    call_kernel(SYS_rt_tgsigqueueinfo, log_state.process_id, log_state.process_id, number,
+                &signal.info);
+  }
+  // A blocked signal is left to the wait.
+  return repeated_signal == 0;
+}
+
+void reset_wait_count() { wait_count = 0; }
+
+bool take_repeated_signal(int signal) { return repeated_signal.compare_exchange_strong(signal, 0); }
+
+void log_wait_interruption(const siginfo_t& info, const void* context) {
+  // The handler may leave the wait with longjmp().
+  const SignalWait* const wait = std::exchange(current_wait, nullptr);
+  if (wait != nullptr &&
+      static_cast<const ucontext_t*>(context)->uc_mcontext.gregs[REG_RAX] == -EINTR) {
+    wait->log_signal(info);
+  }
+}
+
+}  // namespace tidemark
