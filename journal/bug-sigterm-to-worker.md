@@ -27,5 +27,8 @@ bugs and of the restart fixes (models).
   between the check of the size and the truncation, would lose those bytes; writes with `pwrite` are never undone for that reason.
 - **A handler inside a logged call** could not be recorded, so its message left the rank unprotected just before its exit (`sigterm_inside_logged_call`, by the
   fixer, a model). It now runs after the call, or as recorded code inside a read or a lock, which may wait without limit. A write that blocks still runs it unrecorded.
+- **A handler inside a barrier or an acquire** ran as library code, so the log lacked its calls. The flush of its exit was appended again, with exit status 0
+  (`sigterm_in_barrier_repeats_append`, by the fixer, a model). It now runs as application code. One that renames or overwrites a file there now loses the rank, as elsewhere.
+  Handlers of other signals still run unlogged there.
 - **Open.** `sigterm_effect_outlives_worker`. The log lacks the old bytes of an overwritten file, and other ranks may have seen a rename or taken a lock.
   A flag that survives four commit checkpoints cannot be told from one on which the ranks are about to agree.

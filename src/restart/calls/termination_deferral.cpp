@@ -4,6 +4,7 @@
 
 #include "restart/calls/cancellation.h"
 #include "restart/calls/log_state.h"
+#include "restart/system/library_heap.h"
 
 namespace tidemark {
 namespace {
@@ -38,6 +39,10 @@ HandlerScope::HandlerScope(int signal)
       was_deferring_(std::exchange(is_deferring_termination, false)),
       is_recorded_(signal == SIGTERM && allows_nested_records(interrupted_call_)) {
   if (is_recorded_) is_recorded_thread = true;
+  // The signal may have interrupted a barrier or an acquire.
+  if (signal == SIGTERM && is_recorded_thread && !is_inside_library_heap()) {
+    application_scope_.emplace();
+  }
 }
 
 HandlerScope::~HandlerScope() {

@@ -4,8 +4,10 @@
 #pragma once
 
 #include <csignal>
+#include <optional>
 
 #include "restart/calls/call.h"
+#include "restart/calls/library_scope.h"
 
 namespace tidemark {
 
@@ -30,6 +32,7 @@ class HandlerScope {
   const Call* interrupted_call_;
   bool was_deferring_;
   bool is_recorded_;
+  std::optional<ApplicationScope> application_scope_;
 };
 
 // Returns whether the signal is a SIGTERM that send_deferred_termination() will send again.
