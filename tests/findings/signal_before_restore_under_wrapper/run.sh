@@ -6,14 +6,14 @@ compile_program cc -O1 "$support_directory/signal_scenarios.c" -o program -lrt
 
 cat >wrapper <<EOF
 #!/bin/sh
-if [ -e failed ]; then rm failed; kill -USR1 \$\$; fi
+if [ -e failed ] && [ ! -e signalled ]; then touch signalled; kill -USR1 \$\$; fi
 exec "$work_directory/program" "\$@"
 EOF
 chmod +x wrapper
 inject_fault() {
   touch data-1/failed
   kill -KILL -- "-$(cat "$1/run/node-1.pid")"
-  wait_until 30 test ! -e data-1/failed || finish_test 2 "NOT REACHED: the wrapper did not run again"
+  wait_until 30 test -e data-1/signalled || finish_test 2 "NOT REACHED: the wrapper did not run again"
 }
 
 run_scenario 0 wrapper long_replay
