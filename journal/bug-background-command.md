@@ -19,3 +19,6 @@ the program's `wait` would see the orphans. Daemons drop descriptors, process gr
 unprotected while that runs.
 
 **Tests.** The findings' scripts.
+
+`background_command_before_init_dies_silently`, found by the tester of the clients, a model, showed that a command from before
+`tdm_init_worker` had no mark. The library's constructor now sets it. Its script is the test.

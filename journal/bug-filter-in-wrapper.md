@@ -28,8 +28,9 @@ after a gap if it has printed nothing since the checkpoint, or under `tidemark n
   them with the wrapper's own lines.
 - `appending_filter_repeats_output`: `tee -a` repeats all earlier lines. Nothing records how much the first filter had written, and
   the file does not show it if several ranks append to it. A filter that opens its file for each line is not even reported.
-- `wrapper_background_output_repeats_lines`: bytes that no replay repeats shift the offsets. A pipe for the program alone would
-  avoid that, but would repeat the wrapper's own last lines.
+- `filter_loses_output_before_init` is the first case for the setup's output. A relay process from the library's constructor to
+  `tdm_init_worker` could capture that, if the node also noted the stream's offset at the constructor. It was not built.
+- `filter_with_times_repeats_lines`: a repetition with other bytes cannot be told from new output.
 
 **Cost.** Up to 64 MiB of private memory and checkpoint per filtered rank, and the filter's time for them in a restart. A filter that
 adds times can now give status 1 after a restart.

@@ -26,6 +26,9 @@ under `src/output_guard`, which neutralizes its destructive calls until the rest
 restores the image to list the rank's outputs, and which then executes the wrapper. The guard also notes each program that is executed and
 does not load it. Only then, or for a file that the wrapper has really opened for writing, does the old check apply.
 
+A Python script that is found through `PATH`, or merges its streams before the import, also runs again, under the guard
+(`unwrapped_python_script_runs_again`, found by the tester of the clients).
+
 **Remaining.** A truncation of a file that the rank's log does not name looks like that of a PID file, which must happen. Other ranks would
 have to report their paths. A program that loads the guard but makes raw system calls escapes both the guard and the check.
 

@@ -7,6 +7,8 @@
 #include <algorithm>
 #include <array>
 
+#include "channel/program_pipes.h"
+
 namespace tidemark {
 namespace {
 
@@ -69,16 +71,24 @@ void WorkerStreams::seek_input(uint64_t offset) {
   start_input_(std::move(pipe), offset);
 }
 
-std::string WorkerStreams::get_environment_entry() const {
-  return fmt::format("{}={} {} {}", kPipeInodesVariable, get_inode(input_read_end_.get()),
-                     get_inode(output_->get_descriptor()), get_inode(error_->get_descriptor()));
+void WorkerStreams::add_environment_entries(std::vector<std::string>& entries) const {
+  entries.push_back(
+      fmt::format("{}={} {} {}", kPipeInodesVariable, get_inode(input_read_end_.get()),
+                  get_inode(output_->get_descriptor()), get_inode(error_->get_descriptor())));
+  entries.push_back(fmt::format("{0}={1}/{2} {4} {1}/{3} {5}", kProgramPipesVariable,
+                                std::filesystem::canonical("/proc/self/fd").string(),
+                                output_->get_program_descriptor(), error_->get_program_descriptor(),
+                                get_inode(output_->get_program_descriptor()),
+                                get_inode(error_->get_program_descriptor())));
 }
 
 void WorkerStreams::record_filters(pid_t process_id) {
   // For a program that prints before its first checkpoint.
   if (!start_.replay) transcript_origin_ = get_offsets();
   filters_.record_pipes(
-      process_id, {get_inode(output_->get_descriptor()), get_inode(error_->get_descriptor())});
+      process_id,
+      {get_inode(output_->get_descriptor()), get_inode(error_->get_descriptor()),
+       get_inode(output_->get_program_descriptor()), get_inode(error_->get_program_descriptor())});
   check_filter_files();
 }
 

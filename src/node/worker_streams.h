@@ -24,8 +24,8 @@ class WorkerStreams {
   std::map<int, FileDescriptor> take_worker_ends() { return std::move(worker_ends_); }
   // Answers ReplayStarted. Until then the input has its first bytes, for a wrapper that reads them.
   void start_repetition(const ReplayStarted& report, pid_t process_id);
-  // See kPipeInodesVariable.
-  std::string get_environment_entry() const;
+  // See kPipeInodesVariable and kProgramPipesVariable.
+  void add_environment_entries(std::vector<std::string>& entries) const;
   // `process_id` is that of the initialized program. See OutputFilters.
   void record_filters(pid_t process_id);
   bool has_unfinished_filter() const { return filters_.has_unfinished_filter(); }

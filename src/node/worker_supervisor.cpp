@@ -88,7 +88,7 @@ void WorkerSupervisor::start_worker(Rank rank, bool is_restart, const WorkerStar
     add_worker_environment(process, options_, rank, worker.slot_index, start.replay.has_value());
     const std::map<int, FileDescriptor> pipe_ends = worker.streams->take_worker_ends();
     for (const auto& [number, pipe_end] : pipe_ends) process.descriptors[number] = pipe_end.get();
-    process.environment.push_back(worker.streams->get_environment_entry());
+    worker.streams->add_environment_entries(process.environment);
     // The rank's previous process can no longer write, but keeps its file locks while it is
     // stopped.
     if (is_restart) process.environment.emplace_back("HDF5_USE_FILE_LOCKING=FALSE");

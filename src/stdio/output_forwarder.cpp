@@ -36,7 +36,7 @@ int write_output(int descriptor, std::string_view text) {
 // The number of the pipe's descriptor identifies the source to its LineMerger.
 struct OutputForwarder::Source {
   Source(asio::io_context& io_context, std::shared_ptr<OutputPipe> output_pipe)
-      : pipe(std::move(output_pipe)), waiter(io_context, pipe->get_descriptor()) {}
+      : pipe(std::move(output_pipe)), waiter(io_context, pipe->get_poll_descriptor()) {}
   Source(const Source&) = delete;
   ~Source() { waiter.release(); }
 

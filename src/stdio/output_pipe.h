@@ -10,6 +10,9 @@ namespace tidemark {
 
 // The read end of a worker's standard output or error, which knows the offsets of its bytes in the
 // rank's stream. It is thread-safe.
+//
+// A program under a wrapper changes to a second pipe. While that has a writer, it alone continues
+// the stream, and the first one's bytes are unnumbered: no replay repeats a background command's.
 class OutputPipe {
  public:
   enum class Kind : uint8_t {
@@ -42,14 +45,26 @@ class OutputPipe {
   uint64_t get_min_offset();
   int get_target() const { return stream_.target; }
   int get_descriptor() const { return read_end_.get(); }
+  int get_program_descriptor() const { return program_end_.get(); }
+  // It is readable whenever read_piece() has a new result.
+  int get_poll_descriptor() const { return epoll_.get(); }
 
  private:
-  uint64_t count_written_bytes() const;
+  void arm_events(int operation);
+  // Updates `backlog_size_`. Returns whether the program's pipe has a writer or unread bytes.
+  bool check_program_pipe();
+  uint64_t count_written_bytes();
 
   const FileDescriptor read_end_;
+  const FileDescriptor program_end_;
+  const FileDescriptor epoll_;
   const StreamId stream_;
   const Kind kind_;
   std::mutex mutex_;
+  bool is_program_pipe_active_ = false;
+  // The unread bytes of the first pipe that precede those of the program's.
+  size_t backlog_size_ = 0;
+  // It omits the bytes that were written beside the program's pipe.
   uint64_t read_size_ = 0;
   // The byte at this position of the pipe is the one at `start_offset_` of the stream.
   uint64_t start_position_;

@@ -1,5 +1,6 @@
 // The call log of a build without process images: it is never installed.
 #include "restart/calls/call_log.h"
+#include "restart/calls/descendants.h"
 #include "restart/calls/guarded_outputs.h"
 
 namespace tidemark {
@@ -49,6 +50,7 @@ bool has_output_transcript_gap() { return false; }
 bool repeats_filter_input() { return false; }
 void start_pipe_watch(std::array<bool, 3>) {}
 void restore_wrapper_pipes(std::array<bool, 3>) {}
+void mark_future_descendants() {}
 void note_inherited_files() {}
 void activate_output_guard(const std::string&, std::span<const std::byte>,
                            std::span<const std::byte>) {}

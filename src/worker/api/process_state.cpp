@@ -114,6 +114,7 @@ tdm_status initialize_worker(unsigned flags) {
   }
   if (worker != nullptr) throw std::invalid_argument("called again after it failed");
   restore_deferred_checkpoint();
+  prepare_standard_streams();
   connect_worker();
   worker.load()->initialize_rank((flags & TDM_RESTARTABLE) != 0, (flags & TDM_RESUMABLE) != 0);
   phase = Phase::running;

@@ -18,11 +18,13 @@
 #include "channel/worker_channel.h"
 #include "output_guard/guard_table.h"
 #include "restart/calls/call_log.h"
+#include "restart/calls/descendants.h"
 #include "restart/calls/guarded_outputs.h"
 #include "restart/calls/output_sizes.h"
 #include "restart/image/process_image.h"
 #include "restart/system/proc_files.h"
 #include "worker/restart/log_reader.h"
+#include "worker/restart/standard_streams.h"
 
 namespace tidemark {
 namespace {
@@ -142,24 +144,6 @@ bool is_channel_claimed() { return WorkerChannel::is_claimed(std::getenv(kChanne
   throw std::system_error(errno, std::generic_category(), "executing /proc/self/exe");
 }
 
-// Returns which standard streams lead to another process than the node.
-std::array<bool, 3> find_wrapper_pipes() {
-  std::array<bool, 3> streams{};
-  const char* variable = std::getenv(kPipeInodesVariable);
-  if (variable == nullptr) return streams;
-  std::array<ino_t, 3> node_inodes{};
-  std::string_view words = variable;
-  for (ino_t& inode : node_inodes) inode = parse_integer<ino_t>(take_word(words));
-  for (int stream = 0; stream < 3; ++stream) {
-    struct stat status {};
-    streams[stream] =
-        ::fstat(stream, &status) == 0 &&
-        (S_ISFIFO(status.st_mode) || (stream == STDIN_FILENO && S_ISSOCK(status.st_mode))) &&
-        std::ranges::count(node_inodes, status.st_ino) == 0;
-  }
-  return streams;
-}
-
 RestoreMessage build_restore_message(const std::string& descriptors) {
   RestoreMessage message{descriptors, *first_invocation};
   message.wrapper_pipes = find_wrapper_pipes();
@@ -185,6 +169,7 @@ RestoreMessage build_restore_message(const std::string& descriptors) {
   const std::string files = move_descriptors(std::getenv(kRestoreVariable));
   channel_descriptors = move_descriptors(channel_descriptors);
   const Bytes bytes = encode_value(build_restore_message(channel_descriptors + "," + files));
+  if (!is_first_code && std::getenv(kGuardStartVariable) == nullptr) open_program_pipes();
   const char* size = std::getenv(kCheckpointSizeVariable);
   if (size == nullptr)
     throw std::runtime_error(fmt::format("{} is unset", kCheckpointSizeVariable));
@@ -277,11 +262,14 @@ void restore_checkpoint_if_requested(char** arguments, char** environment) {
   program_arguments = arguments;
   first_variables = new PathVariables(describe_path_variables(environ));
   first_invocation = new Invocation(describe_invocation(arguments));
-  const uint64_t program_hash = (hash_program_identity(*first_invocation) & ~kWrappedLabelBit) |
-                                (is_job_command(0) ? 0 : kWrappedLabelBit);
+  const uint64_t program_hash =
+      (hash_program_identity(*first_invocation) & ~kWrappedLabelBit) |
+      (is_job_command(0) && std::getenv(kScriptVariable) == nullptr ? 0 : kWrappedLabelBit);
   set_image_label(is_unwrapped_script() ? kUnwrappedScriptLabel : program_hash);
   if (!is_restore_requested()) {
     note_inherited_files();
+    record_initial_streams();
+    if (std::getenv(kChannelVariable) != nullptr) mark_future_descendants();
     return start_pipe_watch(find_wrapper_pipes());
   }
   const char* command = std::getenv(kCommandVariable);
@@ -304,10 +292,18 @@ void restore_deferred_checkpoint() {
     restore_checkpoint(/*needs_new_process=*/true);
 }
 
+void prepare_standard_streams() {
+  if (std::getenv(kChannelVariable) == nullptr || is_restore_requested()) return;
+  record_stream_duplicates();
+  start_pipe_watch(find_wrapper_pipes());
+  if (!is_job_command(0)) open_program_pipes();
+}
+
 RestoreInputs decode_restore_inputs(const std::string& message) {
   auto decoded =
       decode_value<RestoreMessage>(Bytes(nullptr, std::as_bytes(std::span(message)))).value();
   rerun_start_time_ns = decoded.rerun_start_time_ns;
+  repeat_stream_duplicates(decoded.wrapper_pipes);
   restore_wrapper_pipes(decoded.wrapper_pipes);
   for (const auto& [name, first_path] : *first_variables) {
     const auto variable = decoded.variables.find(name);

@@ -24,6 +24,8 @@ struct RestoreInputs {
 void restore_checkpoint_if_requested(char** arguments, char** environment);
 // For tdm_init_worker. It does the same for a program that the constructor has not recognized.
 void restore_deferred_checkpoint();
+// Follows it, and precedes the connection to the node. See standard_streams.h.
+void prepare_standard_streams();
 
 // Decodes the message with which save_image() returns in the restored process.
 RestoreInputs decode_restore_inputs(const std::string& message);
