@@ -22,8 +22,8 @@ Findings: `short_pauses_move_unreplayable_rank`, `short_pauses_exhaust_memory`, 
   without a checkpoint was moved although its executable had been rebuilt (`move_after_rebuild_ends_job`) or its input was gone
   (`move_loses_standard_input`). It now stays.
 - **Remaining.** If the membership store executes the move over 30 s late, the ranks replay as after a failure. A wrapper is not
-  run on trial, because it may have effects (`returning_host_fails_in_wrapper`). No log shows the local files of a rank's setup,
-  children and other threads (`move_leaves_setup_file_behind`, by a tester of the fixes, a model), or any under `--restart phases`.
+  run on trial, because it may have effects (`returning_host_fails_in_wrapper`). No log shows local files under `--restart phases`; for others see
+  [local paths](bug-move-leaves-local-paths.md).
   Two moving ranks can keep each other from their checkpoints (`held_rank_blocks_barrier_of_moving_rank`, by a tester of the core, a model).
   No fix was tried for these.
 - **Tests.** The scripts, `restart_jobs.move.*`, `MoveRequirements.*`, and the last four tests of `withdrawal_test.cpp`.

@@ -107,6 +107,12 @@ struct HostLocalOutput {
   TIDEMARK_FIELDS(path)
 };
 
+// Precedes a CheckpointRequest: the rank must not move to another host, for `reason`. No reply.
+struct HostDependency {
+  std::string reason;
+  TIDEMARK_FIELDS(reason)
+};
+
 // From a live worker whose next checkpoint would preserve the effect of a handler of SIGTERM. The
 // node restarts the rank, which gets the signal again after that commit, or replies Acknowledged.
 struct RestartRequested {
@@ -121,6 +127,6 @@ struct FilterInputGap {
 
 using ReplayReport =
     std::variant<ReplayStarted, ReplayProgress, ReplayFailed, ReplayedPages, ReplayFinished,
-                 HostLocalOutput, RestartRequested, FilterInputGap>;
+                 HostLocalOutput, RestartRequested, FilterInputGap, HostDependency>;
 
 }  // namespace tidemark

@@ -2,6 +2,8 @@
 // memory goes through local buffers. docs/system-calls.md states the semantics.
 #pragma once
 
+#include <fcntl.h>
+
 #include <cstdint>
 
 namespace tidemark {
@@ -9,5 +11,19 @@ namespace tidemark {
 // Redirects the C library's I/O functions; see redirect_functions(). Call once, with the start of
 // the shared address range. Throws std::system_error.
 void interpose_system_calls(uint64_t base_address);
+
+// What a call may change: the file to which its path resolves, or the last name of that path.
+enum class PathUse { file, directory_entry };
+// `path` is relative to the descriptor `directory`, which may be AT_FDCWD. It must preserve errno.
+using PathObserver = void (*)(int directory, const char* path, PathUse use);
+// `observer`, unless it is null, follows each successful call of a function of the C library that
+// creates or removes a path, or opens one for writing. It may precede interpose_system_calls(), and
+// has the same requirements.
+void set_path_observer(PathObserver observer);
+
+// Whether open() with `flags` allows a change of a file that has a name.
+inline bool is_modifying_open(int flags) {
+  return (flags & (O_ACCMODE | O_CREAT | O_TRUNC)) != 0 && (flags & O_TMPFILE) != O_TMPFILE;
+}
 
 }  // namespace tidemark

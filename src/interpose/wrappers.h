@@ -5,14 +5,16 @@
 
 #include "common/pages.h"
 #include "interpose/redirection.h"
+#include "interpose/system_calls.h"
 
 // Ends the process with the report of _FORTIFY_SOURCE.
 extern "C" [[noreturn]] void fail_fortify_check() __asm__("__chk_fail");
 
 namespace tidemark {
 
-// Set before any wrapper can run.
-inline std::atomic<uintptr_t> shared_base_address = 0;
+// No address of the process is shared before interpose_system_calls().
+inline std::atomic<uintptr_t> shared_base_address = uintptr_t{1} << 63;
+inline std::atomic<PathObserver> path_observer = nullptr;
 
 inline bool is_shared(const void* address) {
   return reinterpret_cast<uintptr_t>(address) -

@@ -67,6 +67,10 @@ std::string find_unmet_requirement(const MoveRequirements& requirements, const s
       identify_parent_directory(requirements.local_path) != requirements.local_directory_id) {
     return fmt::format("it has written {} on this host's disk", requirements.local_path);
   }
+  if (!requirements.host_dependency.empty() &&
+      identify_parent_directory("/") != requirements.root_directory_id) {
+    return requirements.host_dependency;
+  }
   const LoadCost cost{available_bytes, requirements.shard_bytes, requirements.rank_bytes};
   if (cost.get_missing_bytes(load) <= requirements.missing_bytes) return {};
   return fmt::format("that node would lack {} MiB for {} ranks and {} shards (--memory-limit)",

@@ -235,6 +235,8 @@ void WorkerSupervisor::handle_replay_report(Rank rank, const ReplayReport& repor
     worker.local_output_path = output->path;
     warn_of_local_file(rank, output->path);
   }
+  if (const auto* dependency = std::get_if<HostDependency>(&report))
+    worker.host_dependency = dependency->reason;
   if (std::holds_alternative<RestartRequested>(report)) return delay_termination(rank);
   if (std::holds_alternative<FilterInputGap>(report)) worker.streams->record_filter_input_gap();
   if (worker.watchdog) worker.watchdog->record_progress();
@@ -453,6 +455,8 @@ MoveRequirements WorkerSupervisor::get_move_requirements(Rank rank) const {
   std::ranges::copy(
       select_regular_files(list_code_paths(worker.channel->get_connected_process().process_id)),
       std::back_inserter(requirements.paths));
+  requirements.host_dependency = worker.host_dependency;
+  requirements.root_directory_id = identify_parent_directory("/");
   requirements.local_path = worker.local_output_path;
   requirements.local_directory_id = identify_parent_directory(worker.local_output_path);
   const auto start_time =

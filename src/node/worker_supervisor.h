@@ -118,6 +118,8 @@ class WorkerSupervisor {
     bool has_replayed = false;
     // From its HostLocalOutput.
     std::string local_output_path;
+    // From its HostDependency.
+    std::string host_dependency;
     // Those of InitializeRequest::code_hashes.
     std::vector<std::string> code_paths;
     // It is set while the worker replays.

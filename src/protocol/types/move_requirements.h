@@ -19,10 +19,13 @@ struct MoveRequirements {
   // A file that it has written on a local disk, and identify_parent_directory() of that path.
   std::string local_path;
   std::string local_directory_id;
+  // Why it must stay on its host, if that is so, and identify_parent_directory() of "/" there.
+  std::string host_dependency;
+  std::string root_directory_id;
   // Why no node can start it again in main(), if that is so.
   std::string start_error;
   TIDEMARK_FIELDS(paths, shard_bytes, rank_bytes, missing_bytes, local_path, local_directory_id,
-                  start_error)
+                  host_dependency, root_directory_id, start_error)
 };
 
 }  // namespace tidemark

@@ -51,6 +51,10 @@ struct CallLogOptions {
   std::chrono::seconds file_lock_timeout{300};
 };
 
+// These enclose the program's code before install_call_filter(), for find_host_dependency().
+// `has_earlier_code` means that code has already run which no restart runs again.
+void begin_setup_tracking(bool has_earlier_code);
+void end_setup_tracking();
 // Precedes prepare_images(), after which the library has descriptors from kFirstLibraryDescriptor.
 void track_initial_high_descriptors();
 
@@ -159,6 +163,8 @@ std::span<const AddressRange> get_exclusive_mappings();
 void start_call_log();
 // The first file that the program has written on a file system local to this host. Thread-safe.
 std::optional<std::string> find_host_local_file();
+// Returns why another host may lack a file or a directory of the program. Thread-safe.
+std::optional<std::string> find_host_dependency();
 // The first 65,536 absolute paths that the program has opened for writing or renamed a file to,
 // since install_call_filter() or with a descriptor that a checkpoint has saved. Thread-safe.
 std::vector<std::string> get_written_paths();

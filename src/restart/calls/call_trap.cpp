@@ -11,6 +11,7 @@
 #include "restart/calls/exclusive_mappings.h"
 #include "restart/calls/high_descriptors.h"
 #include "restart/calls/hints.h"
+#include "restart/calls/host_dependency.h"
 #include "restart/calls/live_calls.h"
 #include "restart/calls/processor_usage.h"
 #include "restart/calls/replayed_calls.h"
@@ -43,6 +44,7 @@ long get_clone_flags(const Call& call) {
 void note_clone(bool is_thread) {
   if (is_thread) return note_thread_start();
   mark_future_descendants();
+  add_subprocess_dependency();
   watch_wrapper_pipes();
   const FixedMessage reason("the program started a subprocess");
   note_unreplayable_operation(reason);
@@ -181,6 +183,7 @@ bool handle_call_trap(const siginfo_t& info, void* context) {
     registers[REG_RAX] = run_application_call(call);
     if (registers[REG_RAX] >= 0) {
       track_written_path(call);
+      track_host_dependency(call);
       track_high_descriptors(call, registers[REG_RAX]);
     }
     if (is_recorded_thread) release_signals_after_replay();

@@ -76,10 +76,14 @@ FixedMessage get_descriptor_path(int descriptor) {
   return FixedMessage("{}", path.data());
 }
 
+bool is_host_local_file_system(long type) {
+  return std::ranges::count(kHostLocalFileSystems, type) != 0;
+}
+
 bool is_on_host_local_file_system(int descriptor) {
   struct statfs status {};
   call_kernel(SYS_fstatfs, descriptor, &status);
-  return std::ranges::count(kHostLocalFileSystems, status.f_type) != 0;
+  return is_host_local_file_system(status.f_type);
 }
 
 bool is_unlinked_nfs_path(std::string_view path) {

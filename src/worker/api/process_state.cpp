@@ -81,6 +81,7 @@ void connect_worker() {
   const std::string descriptors = descriptor_list ? descriptor_list : start_singleton_job();
   // A program that this worker starts is not a worker.
   ::unsetenv(kChannelVariable);
+  end_setup_tracking();
   track_initial_high_descriptors();
   ProcessOptions options{[] { exit_immediately(ChannelClosed().what()); }, prepare_images()};
   // The blocker restores this mask, and a trap is fatal while SIGSYS is blocked.

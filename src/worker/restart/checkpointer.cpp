@@ -312,6 +312,10 @@ SaveResult Checkpointer::write_checkpoint(CheckpointKind kind, const RegionMap& 
   // The next commit does not wait for the selection of a regular checkpoint.
   if (kind == CheckpointKind::commit || !context_.log.is_recording()) clear_replay_events();
   if (auto reason = save_call_state()) return {.message = std::move(*reason)};
+  if (auto reason = has_reported_host_dependency_ ? std::nullopt : find_host_dependency()) {
+    has_reported_host_dependency_ = true;
+    context_.channel.send_replay_report(HostDependency{std::move(*reason)});
+  }
   PageLogPolicy& policy = context_.recorder.get_policy();
   // An unprotected rank has no unsent pages, which a replay would have to rebuild from the view.
   const bool has_view =

@@ -98,6 +98,7 @@ class Checkpointer {
   std::set<LockId> later_locks_;
   uint64_t binding_record_count_ = 0;
   bool has_reported_local_file_ = false;
+  bool has_reported_host_dependency_ = false;
   // An operation has ended the protection, and no checkpoint was attempted since.
   bool should_retry_at_commit_ = false;
   // Such a commit cannot have a checkpoint.

@@ -267,6 +267,7 @@ void restore_checkpoint_if_requested(char** arguments, char** environment) {
       (is_job_command(0) && std::getenv(kScriptVariable) == nullptr ? 0 : kWrappedLabelBit);
   set_image_label(is_unwrapped_script() ? kUnwrappedScriptLabel : program_hash);
   if (!is_restore_requested()) {
+    if (std::getenv(kChannelVariable) != nullptr) begin_setup_tracking(is_unwrapped_script());
     note_inherited_files();
     record_initial_streams();
     if (std::getenv(kChannelVariable) != nullptr) mark_future_descendants();

@@ -17,10 +17,14 @@ static void* write_file(void* unused) {
 int main(int argc, char** argv) {
   const char* method = atoi(getenv("TIDEMARK_RANK")) == 1 ? argv[argc - 1] : "";
   if (strcmp(method, "before_init") == 0) write_file(NULL);
+  if (strcmp(method, "mkdir_before_init") == 0 && mkdir("local/scratch", 0700) != 0) return 4;
+  if (strcmp(method, "child_before_init") == 0 && system(": >local/scratch") != 0) return 4;
+  if (strcmp(method, "device") == 0 && (puts("setup") < 0 || !fopen("/dev/null", "w"))) return 4;
   tdm_init_worker(0);
   tdm_wait_barrier();
   if (strcmp(method, "after_init") == 0) write_file(NULL);
   if (strcmp(method, "mkdir") == 0 && mkdir("local/scratch", 0700) != 0) return 4;
+  if (strcmp(method, "child") == 0 && system(": >local/scratch") != 0) return 4;
   pthread_t thread;
   if (strcmp(method, "thread") == 0 && pthread_create(&thread, NULL, write_file, NULL) == 0)
     pthread_join(thread, NULL);

@@ -1,13 +1,14 @@
 #!/bin/bash
 # Each node has its own boot ID and its own directory "local". Rank 1 creates a path there: before tdm_init_worker, with
-# mkdir, or on another thread. Node 1 then pauses for 0.5 s of every second. No process is killed.
+# mkdir, in a child or on another thread. Node 1 then pauses for 0.5 s of every second. No process is killed.
+# A rank that has only printed and opened a device must still move.
 # The control writes the file on the initial thread, after tdm_init_worker.
 source "$(dirname "$0")/../support/common.sh"
 compile_program cc -O1 -pthread "$source_directory/local_file.c" -o program
 export TIDEMARK_SECRET=0123456789abcdef0123456789abcdef
 health_deadline_seconds=120
 unshare --mount true || finish_test 2 "NOT REACHED: no mount namespaces"
-if [[ $mode == control ]]; then methods=(after_init); else methods=(before_init mkdir thread); fi
+if [[ $mode == control ]]; then methods=(after_init); else methods=(before_init mkdir thread mkdir_before_init child_before_init child device); fi
 mkdir local
 for method in "${methods[@]}"; do
   rm -rf stop run job.log
@@ -31,6 +32,10 @@ for method in "${methods[@]}"; do
   wait
   cut -c 1-250 job.log
   grep -q 'evicted node' job.log && finish_test 2 "NOT REACHED: a pause exceeded the failure timeout"
+  if [[ $method == device ]]; then
+    grep -q 'stays on.*disk' job.log && finish_test 1 "BUG: rank 1 stays although it has no local path"
+    continue
+  fi
   grep -q '^result: present' job.log || finish_test 1 "BUG: short pauses moved rank 1 away from its path ($method)"
 done
 finish_test 0 "PASS: the pauses only stalled the job"

@@ -1,0 +1,14 @@
+// Collects the result of find_host_dependency(). Any thread may call these, also in a signal
+// handler.
+#pragma once
+
+#include "restart/calls/call.h"
+
+namespace tidemark {
+
+// Follows each successful call of the application, live or replayed.
+void track_host_dependency(const Call& call);
+// No log shows what a subprocess changes.
+void add_subprocess_dependency();
+
+}  // namespace tidemark
