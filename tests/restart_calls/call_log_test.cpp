@@ -217,10 +217,10 @@ TEST_F(CallLogTest, DifferentOutputIsADivergence) {
   EXPECT_EQ(read_files(), files);
 }
 
-TEST_F(CallLogTest, OnlyTheFirstWriteOfARunWaitsForTheBackup) {
-  // Two commits, the open, its result and the first write each have two execution points.
-  EXPECT_EQ(record_scenario("write_untrapped_run", 10).exit_status, 0);
-  ASSERT_EQ(record_scenario("write_untrapped_run", 8).exit_status, kKilledStatus);
+TEST_F(CallLogTest, OnlyTheFirstWriteOfARunHasAnIntent) {
+  // Two commits, two intents and the results of the open and 101 writes each have two points.
+  EXPECT_EQ(record_scenario("write_untrapped_run", 212).exit_status, 0);
+  ASSERT_EQ(record_scenario("write_untrapped_run", 208).exit_status, kKilledStatus);
   expect_failure(restore_process(), kDivergedStatus, "other data than the failed process wrote");
 }
 

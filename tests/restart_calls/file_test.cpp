@@ -163,7 +163,7 @@ TEST_F(CallLogTest, RemovingAMappedFileThatTheProgramCanWriteEndsTheProtection) 
 }
 
 TEST_F(CallLogTest, AReplayKeepsAnotherProgramsChangeOfTheLastWrite) {
-  for (const char* scenario : {"overwrite_flag", "extend_flag_and_poll"}) {
+  for (const char* scenario : {"overwrite_flag", "extend_flag", "extend_flag_and_poll"}) {
     for (const char* contents : {"0", ""}) {
       ASSERT_EQ(record_scenario(scenario).exit_status, 0);
       write_file(files_ / "flag.txt", contents);
@@ -174,7 +174,7 @@ TEST_F(CallLogTest, AReplayKeepsAnotherProgramsChangeOfTheLastWrite) {
 }
 
 TEST_F(CallLogTest, AWriteWithoutAResultIsNotRepeatedOverOtherBytes) {
-  ASSERT_EQ(record_scenario("extend_flag").exit_status, 0);
+  ASSERT_EQ(record_scenario("extend_flag", 2).exit_status, kKilledStatus);
   write_file(files_ / "flag.txt", "2");
   expect_failure(restore_process(), kReplayFailedStatus, "another program has changed");
   EXPECT_EQ(read_file(files_ / "flag.txt"), "2");

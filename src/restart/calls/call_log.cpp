@@ -99,7 +99,6 @@ uint64_t get_binding_record_count() { return log_state.binding_record_count; }
 
 void mark_grant() {
   end_write_run();
-  defer_write_replication();
   invalidate_shared_copies();
 }
 

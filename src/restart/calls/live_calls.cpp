@@ -28,8 +28,6 @@ namespace {
 
 // The only descriptor that can have writes that are not synced, or -1.
 constinit std::atomic<int> last_written_descriptor = -1;
-// The backup lacks the result of a write to a file with a name, and no grant has followed it.
-constinit std::atomic<bool> has_unreplicated_write = false;
 constinit std::atomic<int> unrecorded_effect_count = 0;
 constinit FirstReason host_local_output;
 
@@ -72,16 +70,9 @@ bool finishes_output(const Call& call) {
   return call.treatment == Treatment::output && call.effect != Effect::write;
 }
 
-// Whether the program could learn by `call` that another program has changed what it last wrote.
-bool may_observe_last_write(const Call& call, const CallRecord& record) {
-  return call.treatment == Treatment::input && call.effect != Effect::seek &&
-         !record.finishes_output && has_unreplicated_write;
-}
-
 // Precedes each transfer of records to the backup. A replay repeats no write whose result it has,
 // because other descriptors and other ranks may have changed the same bytes since.
 void sync_last_write() {
-  has_unreplicated_write = false;
   const int descriptor = last_written_descriptor.exchange(-1);
   if (descriptor < 0 || sync_descriptor(descriptor)) return;
   // Only a checkpoint has DescriptorState::sync_error.
@@ -108,7 +99,7 @@ bool add_write_precondition(const Call& call, CallRecord& record,
   const bool is_continuation = continues_write_run(call, record, file_size);
   record.extends_file = is_continuation || record.offset == file_size;
   // The file would not show a successor whether another program has changed these bytes since.
-  record.finishes_output = !record.extends_file && descriptor.status.st_nlink != 0;
+  record.finishes_output = descriptor.status.st_nlink != 0;
   return is_continuation;
 }
 
@@ -120,7 +111,6 @@ void track_write(const Call& call, CallRecord& record, const DescriptorStatus& d
     record.offset = call_kernel(SYS_lseek, call.get_descriptor(), 0, SEEK_CUR) - record.result;
   }
   mark_descriptor_dirty(call.get_descriptor());
-  has_unreplicated_write = descriptor.status.st_nlink != 0;
   if (state.is_host_local && descriptor.status.st_nlink != 0 && !host_local_output.is_set()) {
     host_local_output.set_reason(get_descriptor_path(call.get_descriptor()));
   }
@@ -291,10 +281,7 @@ long record_call(const Call& call) {
   record.has_lock_state = affects_file_locks(call);
   record.finishes_output = finishes_output(call);
   // A successor must not repeat a write that the next holder of the lock has replaced.
-  if ((record.has_lock_state && last_written_descriptor >= 0) ||
-      may_observe_last_write(call, record)) {
-    replicate_synced_records();
-  }
+  if (record.has_lock_state && last_written_descriptor >= 0) replicate_synced_records();
   // The request for the lock takes the records.
   if (needs_output_lock(call, descriptor)) {
     sync_last_write();
@@ -360,9 +347,6 @@ void announce_library_effect(bool has_effect) {
 }
 
 bool is_unrecorded_effect_in_progress() { return unrecorded_effect_count != 0; }
-
-// A transfer would now reserve a lock that the log's last binding record precedes.
-void defer_write_replication() { has_unreplicated_write = false; }
 
 void finish_interval_writes() {
   check_probed_output();

@@ -22,8 +22,6 @@ bool is_unrecorded_effect_in_progress();
 
 // Syncs the last write, and returns once the backup has all records.
 void replicate_synced_records();
-// Follows each grant. Thread-safe.
-void defer_write_replication();
 // Precedes the record of a live commit. Syncs the last write.
 void finish_interval_writes();
 
