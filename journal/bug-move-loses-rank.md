@@ -22,7 +22,7 @@ Findings: `short_pauses_move_unreplayable_rank`, `short_pauses_exhaust_memory`, 
   without a checkpoint was moved although its executable had been rebuilt (`move_after_rebuild_ends_job`) or its input was gone
   (`move_loses_standard_input`). It now stays.
 - **Remaining.** If the membership store executes the move over 30 s late, the ranks replay as after a failure. A wrapper is not
-  run on trial, because it may have effects (`returning_host_fails_in_wrapper`). No log shows local files under `--restart phases`; for others see
+  run on trial, because it may have effects ([its failure undoes the move](bug-wrapper-fails-after-move.md)). No log shows local files under `--restart phases`; for others see
   [local paths](bug-move-leaves-local-paths.md).
   Two moving ranks can keep each other from their checkpoints (`held_rank_blocks_barrier_of_moving_rank`, by a tester of the core, a model).
   No fix was tried for these.

@@ -16,6 +16,7 @@ NodeResult run_incarnations(const NodeOptions& options, const FileDescriptor& li
   NodeMetrics metrics;
   Profiler profiler(options.diagnosis, options.addresses.size());
   NetworkFault network_fault = NetworkFault::none;
+  std::string move_refusal;
   // An eviction stops the runtime's event loop, which may not have dispatched a signal yet.
   asio::io_context signal_context;
   int stop_signal = 0;
@@ -23,7 +24,7 @@ NodeResult run_incarnations(const NodeOptions& options, const FileDescriptor& li
                               [&](int signal_number) { stop_signal = signal_number; });
   for (unsigned eviction_count = 0;; ++eviction_count) {
     NodeRuntime runtime(options, listener, store, eviction_count, network_fault, output, metrics,
-                        profiler, resume_point);
+                        profiler, resume_point, move_refusal);
     signal_context.poll();
     if (stop_signal != 0) std::raise(stop_signal);
     if (std::optional<NodeResult> result = runtime.run_event_loop()) {

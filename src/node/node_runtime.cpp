@@ -90,8 +90,9 @@ void NodeRuntime::connect_service(Service service, Handler handle_message) {
 NodeRuntime::NodeRuntime(const NodeOptions& options, const FileDescriptor& listener,
                          const std::shared_ptr<MembershipStore>& store, unsigned eviction_count,
                          NetworkFault network_fault, OutputForwarder& output, NodeMetrics& metrics,
-                         Profiler& profiler, ResumePoint& resume_point)
+                         Profiler& profiler, ResumePoint& resume_point, std::string& move_refusal)
     : options_(options),
+      move_refusal_(move_refusal),
       metrics_(metrics),
       profiler_(profiler),
       share_(compute_host_share(options)),
@@ -181,7 +182,21 @@ WorkerSupervisor::Handlers NodeRuntime::build_worker_handlers() {
           std::bind_front(&SharedPageStore::attach_worker, &store_),
           [this](Rank rank) { return protocol_.has_input_backlog(rank); },
           [this] { return BootClock::now() < store_.get_node_state().lease_deadline.load(); },
-          [this] { return membership_.get_setup_time(); }};
+          [this] { return membership_.get_setup_time(); },
+          std::bind_front(&NodeRuntime::undo_move, this)};
+}
+
+// A trial restore cannot run the job's wrapper, which may have effects. The job survives the end of
+// this incarnation like any failure, and the rank's backup continues it.
+bool NodeRuntime::undo_move(Rank rank, const std::string& reason) {
+  const ShardPlacement& placement = configuration_->get_placement(to_shard(rank));
+  if (!placement.has_moved || options_.layout.replica_count < 2 || configuration_->is_degraded)
+    return false;
+  move_refusal_ = fmt::format("rank {} failed to start on node {} ({})", to_index(rank),
+                              to_index(self_.node), reason);
+  spdlog::warn("{}; that node leaves, and joins again without ranks", move_refusal_);
+  io_context_.stop();
+  return true;
 }
 
 void NodeRuntime::remove_worker(Rank rank) {
@@ -446,6 +461,7 @@ MoveRequirements NodeRuntime::get_move_requirements(Rank rank) {
 }
 
 std::string NodeRuntime::check_move_requirements(const MoveRequirements& requirements) {
+  if (!move_refusal_.empty()) return move_refusal_;
   return find_unmet_requirement(
       requirements, options_.command.front(), memory_.get_load_cost().available_bytes,
       count_loads_after_moves(options_.layout, *configuration_)[to_index(self_.node)]);

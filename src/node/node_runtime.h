@@ -23,7 +23,7 @@ class NodeRuntime final : private NodeHost {
   NodeRuntime(const NodeOptions& options, const FileDescriptor& listener,
               const std::shared_ptr<MembershipStore>& store, unsigned eviction_count,
               NetworkFault network_fault, OutputForwarder& output, NodeMetrics& metrics,
-              Profiler& profiler, ResumePoint& resume_point);
+              Profiler& profiler, ResumePoint& resume_point, std::string& move_refusal);
 
   // Returns the job's result, or nothing after an eviction.
   std::optional<NodeResult> run_event_loop();
@@ -68,6 +68,7 @@ class NodeRuntime final : private NodeHost {
                    std::vector<Bytes> pieces, bool is_bulk);
   void handle_request(Rank rank, WorkerRequest request);
   // Ends the accounts of a worker whose process has ended.
+  bool undo_move(Rank rank, const std::string& reason);
   void remove_worker(Rank rank);
 
   // Sends what the last event has produced.
@@ -79,6 +80,8 @@ class NodeRuntime final : private NodeHost {
   nlohmann::json get_node_status() const;
 
   const NodeOptions& options_;
+  // Why no rank may move to this node, if that is so. It outlives the incarnation.
+  std::string& move_refusal_;
   NetworkFault network_fault_ = NetworkFault::none;
   NodeMetrics& metrics_;
   Profiler& profiler_;

@@ -272,7 +272,15 @@ void WorkerSupervisor::warn_of_local_file(Rank rank, const std::string& path) {
       to_index(rank), path);
 }
 
+bool WorkerSupervisor::try_undo_move(Rank rank, const std::string& reason) {
+  if (workers_.contains(rank) && workers_.at(rank).is_initialized) return false;
+  if (grace_deadline_ || !handlers_.undo_move(rank, reason)) return false;
+  workers_.erase(rank);
+  return true;
+}
+
 void WorkerSupervisor::fail_replay(Rank rank, const std::string& reason) {
+  if (try_undo_move(rank, reason)) return;
   workers_.erase(rank);
   handlers_.on_replay_failure(rank, "its replay failed: " + reason);
 }
@@ -347,6 +355,7 @@ void WorkerSupervisor::report_exit(Rank rank, const WorkerExit& exit) {
     worker.awaited_offsets = worker.streams->finish_output();
     return handle_deferred_events(rank);
   }
+  if (exit.kind != WorkerExit::Kind::killed && try_undo_move(rank, exit.reason)) return;
   workers_.erase(rank);
   if (exit.kind == WorkerExit::Kind::killed) return handlers_.on_failure(rank);
   handlers_.on_error(exit.exit_status, exit.reason);

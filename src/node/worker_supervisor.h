@@ -43,6 +43,11 @@ class WorkerSupervisor {
     std::function<std::optional<std::chrono::seconds>()> get_setup_time = [] {
       return std::nullopt;
     };
+    // The worker has failed for `reason` before its InitializeRequest. Returns true if another node
+    // will continue the rank, in which case no other handler is called.
+    std::function<bool(Rank, const std::string& reason)> undo_move = [](Rank, const std::string&) {
+      return false;
+    };
   };
 
   WorkerSupervisor(asio::io_context& io_context, const NodeOptions& options,
@@ -150,6 +155,7 @@ class WorkerSupervisor {
   void delay_termination(Rank rank);
   void handle_replay_report(Rank rank, const ReplayReport& report);
   void warn_of_local_file(Rank rank, const std::string& path);
+  bool try_undo_move(Rank rank, const std::string& reason);
   void fail_replay(Rank rank, const std::string& reason);
   void receive_request(Rank rank, WorkerRequest request);
   bool requires_delivery(const WorkerRequest& request) const;
