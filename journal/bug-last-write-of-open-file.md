@@ -14,8 +14,11 @@ at its offset or a file that ends before it lose the rank.
 call ends. Unlinked files pay neither. On three nodes of one overloaded machine, a write of 64 bytes took 564 to 647 µs instead of 307
 to 367 µs, and an extension with a read 561 to 689 µs instead of 291 to 338 µs (three runs each).
 
-**Still open.** Another program truncates or zeroes an extension before the rank's next call. The file then looks as if the write
-had not happened. Only a round trip after every write would narrow that to the call itself, and buffered output would then wait
-for the backup and for `fdatasync` every 4 KiB. `truncated_extension_is_repeated` shows it.
+**Second fix.** Another program could truncate or zero an extension before the rank's next call, and the file then looked as if the
+write had not happened (`truncated_extension_is_repeated`). Every write to a file with a name now returns only when the backup has its
+result. So buffered output waits for one round trip, and on a shared file system for `fdatasync`, every 4 KiB. The `close` after such a write
+still reaches the backup, or a successor would need the file: `last_write_repeated_after_close` caught a first attempt without that.
+
+**Still open.** The rank fails inside the write, and those bytes are truncated or zeroed before its restart. The file cannot show that.
 
 **Tests.** `AReplayKeepsAnotherProgramsChangeOfTheLastWrite` and `AWriteWithoutAResultIsNotRepeatedOverOtherBytes`.

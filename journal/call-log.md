@@ -36,7 +36,8 @@ whether the path existed), so a successor can execute the last intent idempotent
 
 stdio writes 4 KiB at a time, so a file of 100 MB would cost 25,000 round trips. Writes that extend one file,
 with no input between them, therefore need only their first intent: a successor computes the same bytes from
-the same state. It compares them with what the file has, so a nondeterministic program still gets an error.
+the same state. It compares them with what the file has, so a nondeterministic program still gets an error. Each write
+waits for the backup to have [its result](bug-last-write-of-open-file.md), so a run halves the round trips.
 
 The failed host's cache may have lost earlier writes. Repeating them reverts later changes of the same bytes, and the file's
 contents do not tell the two cases apart ([the bug](bug-file-repair-by-contents.md)). So each write is synced before the

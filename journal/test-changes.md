@@ -337,6 +337,15 @@ Checked by another tester, a model, from the diffs alone.
 | `AnAppendThatHasLostItsLockIsRepeatedOrNamed` deleted | No, but no successor lacks its token any more | The tests above cover that |
 | The simulator's check of P5 exempts the `Granted` for a predecessor's arrival | No, but that reply was part of `Initialized`, which it did not cover | Yes. The history checker still checks that barrier's completion |
 
+## Changes for the replicated result of each write
+
+These have not been reviewed yet.
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| `OnlyTheFirstWriteOfARunHasAnIntent` replaces `...WaitsForTheBackup` | Yes. It required the omission that repeated a write | It bounds the transfers, and requires the same divergence inside the last write |
+| `AWriteWithoutAResultIsNotRepeatedOverOtherBytes` kills inside the write | No, but a finished write now has its result | Yes, with the same assertions |
+
 ## Remaining gaps
 
 - Since e08491c, the simulated node repeats an acquire after any `TDM_TIMED_OUT`, even without a

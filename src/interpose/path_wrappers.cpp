@@ -91,9 +91,11 @@ int wrap_creat(const char* path, mode_t mode) {
 }
 
 // For a function that changes the name `path` in `directory`.
+// NOLINTBEGIN(bugprone-macro-parentheses): both lists have their parentheses.
 #define TIDEMARK_ENTRY_WRAPPER(name, parameters, arguments, directory) \
   Redirection(                                                         \
       #name, +[] parameters { return report_change(::name arguments, directory, path); })
+// NOLINTEND(bugprone-macro-parentheses)
 
 }  // namespace
 

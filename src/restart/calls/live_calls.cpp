@@ -28,6 +28,8 @@ namespace {
 
 // The only descriptor that can have writes that are not synced, or -1.
 constinit std::atomic<int> last_written_descriptor = -1;
+// That of the last write since the last commit, or -1.
+constinit std::atomic<int> last_output_descriptor = -1;
 constinit std::atomic<int> unrecorded_effect_count = 0;
 constinit FirstReason host_local_output;
 
@@ -58,14 +60,14 @@ bool has_external_effect(const Call& call, const DescriptorStatus& descriptor) {
   return call.treatment == Treatment::output && descriptor.kind != DescriptorKind::device;
 }
 
-// Whether another program may take the file over after the call. A repetition of the last output
-// would then undo that program's changes.
+// Whether another program may take the file over after the call. A successor must then neither
+// repeat the last output nor need the file.
 bool finishes_output(const Call& call) {
   const bool is_replacement = call.number == SYS_dup2 || call.number == SYS_dup3;
   if (is_replacement || call.effect == Effect::close || call.number == SYS_fsync ||
       call.number == SYS_fdatasync) {
     const long descriptor = is_replacement ? call.arguments[1] : call.get_descriptor();
-    return descriptor >= 0 && descriptor == last_written_descriptor;
+    return descriptor >= 0 && descriptor == last_output_descriptor;
   }
   return call.treatment == Treatment::output && call.effect != Effect::write;
 }
@@ -82,7 +84,7 @@ void sync_last_write() {
 
 void mark_descriptor_dirty(int descriptor) {
   get_descriptor_state(descriptor).is_dirty = true;
-  last_written_descriptor = descriptor;
+  last_output_descriptor = last_written_descriptor = descriptor;
 }
 
 // Returns whether the write continues a run.
@@ -352,6 +354,7 @@ void finish_interval_writes() {
   check_probed_output();
   check_outputs_restored();
   sync_last_write();
+  last_output_descriptor = -1;
   finish_interval_paths();
 }
 
