@@ -19,6 +19,9 @@ write had not happened (`truncated_extension_is_repeated`). Every write to a fil
 result. So buffered output waits for one round trip, and on a shared file system for `fdatasync`, every 4 KiB. The `close` after such a write
 still reaches the backup, or a successor would need the file: `last_write_repeated_after_close` caught a first attempt without that.
 
+On three nodes of one overloaded machine, 8 MiB of 64-byte `fwrite` calls to a local disk took 1.6 to 1.9 s instead of 33 to 51 ms (three
+runs each). A shared file system was not measured.
+
 **Still open.** The rank fails inside the write, and those bytes are truncated or zeroed before its restart. The file cannot show that.
 
 **Tests.** `AReplayKeepsAnotherProgramsChangeOfTheLastWrite` and `AWriteWithoutAResultIsNotRepeatedOverOtherBytes`.
