@@ -15,6 +15,7 @@ threads, and refuses checkpoints while one is open.
 **Cost.** Such a rank is unprotected until it closes them. Restoring them would need a filter that tells the library's
 descriptors by other means than their numbers.
 
-**Still open.** A pipe or socket with such a number is not noticed if it is older than `tdm_init_worker`.
+**Second fix.** A pipe, socket or memory file from before `tdm_init_worker` was taken for the channel to the node (from reading, by a model).
+Only the channel's own numbers are exempt now. `high_pipe_from_setup_is_lost` shows it.
 
 **Test.** The finding's script.

@@ -56,7 +56,8 @@ struct CallLogOptions {
 void begin_setup_tracking(bool has_earlier_code);
 void end_setup_tracking();
 // Precedes prepare_images(), after which the library has descriptors from kFirstLibraryDescriptor.
-void track_initial_high_descriptors();
+// `channel_descriptors` is the list of kChannelVariable.
+void track_initial_high_descriptors(const std::string& channel_descriptors);
 
 // Call once, before the library starts threads, with handle_call_trap() installed. Returns why
 // calls cannot be recorded, in which case nothing was changed. Recording begins with the first

@@ -34,13 +34,11 @@ bool is_high_descriptor(int descriptor) {
 
 }  // namespace
 
-void track_initial_high_descriptors() {
-  for_each_numeric_entry("/proc/self/fd", [](int descriptor) {
-    // The channel to the node may have such numbers too.
-    if (get_descriptor_status(descriptor).kind == DescriptorKind::file &&
-        !std::string_view(get_descriptor_path(descriptor).get_text()).starts_with("/memfd:")) {
+void track_initial_high_descriptors(const std::string& channel_descriptors) {
+  const std::string channel_list = fmt::format(",{},", channel_descriptors);
+  for_each_numeric_entry("/proc/self/fd", [&](int descriptor) {
+    if (channel_list.find(fmt::format(",{},", descriptor)) == std::string::npos)
       track_high_descriptor(descriptor);
-    }
   });
 }
 

@@ -18,7 +18,7 @@ void announce_fork() {}
 void begin_setup_tracking(bool) {}
 void end_setup_tracking() {}
 std::optional<std::string> find_host_dependency() { return std::nullopt; }
-void track_initial_high_descriptors() {}
+void track_initial_high_descriptors(const std::string&) {}
 bool ends_in_locked_output() { return false; }
 void note_timer_interruption(const void*) {}
 long log_library_value(long value) { return value; }

@@ -82,7 +82,7 @@ void connect_worker() {
   // A program that this worker starts is not a worker.
   ::unsetenv(kChannelVariable);
   end_setup_tracking();
-  track_initial_high_descriptors();
+  track_initial_high_descriptors(descriptors);
   ProcessOptions options{[] { exit_immediately(ChannelClosed().what()); }, prepare_images()};
   // The blocker restores this mask, and a trap is fatal while SIGSYS is blocked.
   const unsigned long trap_signal = to_signal_bit(SIGSYS);
