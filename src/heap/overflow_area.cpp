@@ -8,10 +8,12 @@
 
 namespace tidemark {
 
-OverflowArea::OverflowArea(RegionHost& host, size_t arena_size, Rank rank, uint32_t worker_count)
+OverflowArea::OverflowArea(RegionHost& host, size_t arena_size, Rank rank, uint32_t worker_count,
+                           ValueLogger log_value)
     : host_(host),
       arena_size_(arena_size),
       rank_(rank),
+      log_value_(std::move(log_value)),
       regions_(map_series(host, std::string(kHeapOverflowRegionName),
                           get_overflow_size(arena_size * worker_count, worker_count))) {
   if (!regions_.empty()) read_claims();
@@ -34,9 +36,14 @@ std::string OverflowArea::get_next_claim_name() const {
   return fmt::format("{}.claim#{}", kHeapRegionName, owners_.size());
 }
 
+size_t OverflowArea::find_next_claim_size() {
+  const std::string name = get_next_claim_name();
+  return log_value_(name, host_.find_region_size(name));
+}
+
 bool OverflowArea::read_claims() {
   const size_t previous_count = owners_.size();
-  while (const size_t size = host_.find_region_size(get_next_claim_name())) {
+  while (const size_t size = find_next_claim_size()) {
     const auto owner = static_cast<Rank>(size % kOverflowUnitSize);
     const size_t part_size = size - to_index(owner);
     const FreeSpace space = find_free_space(part_size);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <utility>
@@ -17,8 +18,12 @@ namespace tidemark {
 // these regions. Not thread-safe.
 class OverflowArea {
  public:
+  // Returns `value`, or in a replay the one that the failed process has passed with `label`.
+  using ValueLogger = std::function<uint64_t(std::string_view label, uint64_t value)>;
+
   // The area is a series of regions with the size of all arenas. A part lies within one region.
-  OverflowArea(RegionHost& host, size_t arena_size, Rank rank, uint32_t worker_count);
+  OverflowArea(RegionHost& host, size_t arena_size, Rank rank, uint32_t worker_count,
+               ValueLogger log_value);
 
   // Claims a part for an allocation of `size_bytes`, unless too little of the area is left. Passes
   // on the exception of RegionHost::map_region() if the part exceeds the memory limit.
@@ -40,12 +45,15 @@ class OverflowArea {
   // The first unclaimed space of at least `min_size`, or an empty one.
   FreeSpace find_free_space(size_t min_size) const;
   std::string get_next_claim_name() const;
+  // Claims outlive a failure, so a successor must not see later ones than the failed process did.
+  size_t find_next_claim_size();
   // Returns whether there were new ones.
   bool read_claims();
 
   RegionHost& host_;
   size_t arena_size_;
   Rank rank_;
+  ValueLogger log_value_;
   std::vector<std::span<std::byte>> regions_;
   // By the offset of the part's end.
   std::map<size_t, Rank> owners_;

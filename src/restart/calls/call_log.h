@@ -83,9 +83,9 @@ void note_timer_interruption(const void* context);
 // because replicate_records allocates. Call it outside any LibraryScope, on any thread.
 void announce_fork();
 
-// Logs and returns `value`, which is not negative. A replay gets the logged value instead, on the
-// initial thread. Call it outside any LibraryScope.
-long log_library_value(long value);
+// Logs and returns `value`, which is not negative. A replay gets the value that was logged with
+// `label` instead, on the initial thread. Call it outside any LibraryScope.
+long log_library_value(std::string_view label, long value);
 // Precedes an operation of the library that a failure does not undo if `has_effect`. It then counts
 // as an output. Call it outside any LibraryScope, on any thread.
 void announce_library_effect(bool has_effect);

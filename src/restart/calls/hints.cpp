@@ -59,8 +59,9 @@ long map_memory(const Call& call) {
 
 }  // namespace
 
-long log_library_value(long value) {
-  return run_hint(kQueryNumber, 0, "a query of the library", {}, [&] { return value; });
+long log_library_value(std::string_view label, long value) {
+  return run_hint(kQueryNumber, std::hash<std::string_view>()(label), "a query of the library", {},
+                  [&] { return value; });
 }
 
 std::optional<int> take_acquire_status(uint64_t lock_id) {

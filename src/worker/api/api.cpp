@@ -148,7 +148,7 @@ int tdm_get_worker_count(void) {
 
 int tdm_get_restart_count(void) {
   if (!check_initialized(__func__)) return -1;
-  return static_cast<int>(log_library_value(get_worker().get_restart_count()));
+  return static_cast<int>(log_library_value(__func__, get_worker().get_restart_count()));
 }
 
 uint64_t tdm_get_barrier_count(void) {

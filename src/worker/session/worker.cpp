@@ -11,9 +11,9 @@ namespace {
 constexpr size_t kMaxReadSampleCount = size_t{1} << 16;
 
 // The call log, unlike the log of pages, is also replayed after the last commit.
-uint64_t log_heap_value(uint64_t value) {
+uint64_t log_heap_value(std::string_view label, uint64_t value) {
   const ApplicationScope scope;
-  return log_library_value(static_cast<long>(value));
+  return log_library_value(label, static_cast<long>(value));
 }
 
 }  // namespace
@@ -138,9 +138,10 @@ void Worker::map_heap(size_t arena_size) {
   const auto regions = map_arenas(*this, arena_size, settings.worker_count);
   if (heap_) return;
   HeapHost& host = *this;
-  heap_.emplace(host, regions, arena_size, settings.rank,
-                OverflowArea(*this, arena_size, settings.rank, settings.worker_count),
-                log_heap_value);
+  heap_.emplace(
+      host, regions, arena_size, settings.rank,
+      OverflowArea(*this, arena_size, settings.rank, settings.worker_count, log_heap_value),
+      std::bind_front(log_heap_value, "release ticket"));
 }
 
 SharedHeap& Worker::get_heap() {
