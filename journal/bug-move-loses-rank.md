@@ -24,6 +24,4 @@ Findings: `short_pauses_move_unreplayable_rank`, `short_pauses_exhaust_memory`, 
 - **Remaining.** If the membership store executes the move over 30 s late, the ranks replay as after a failure. A wrapper is not
   run on trial, because it may have effects ([its failure undoes the move](bug-wrapper-fails-after-move.md)). No log shows local files under `--restart phases`; for others see
   [local paths](bug-move-leaves-local-paths.md).
-  Two moving ranks can keep each other from their checkpoints (`held_rank_blocks_barrier_of_moving_rank`, by a tester of the core, a model).
-  No fix was tried for these.
 - **Tests.** The scripts, `restart_jobs.move.*`, `MoveRequirements.*`, and the last four tests of `withdrawal_test.cpp`.

@@ -77,7 +77,7 @@ void Profiler::record_reply(Rank rank, const WorkerReply& reply, Clock::time_poi
     timeline.phase = timeline.base_phase = Phase::compute;
     timeline.phase_start = now;
   } else if (const auto* granted = std::get_if<Granted>(&reply)) {
-    record_grant(timeline, *granted, now);
+    if (!granted->is_interruption) record_grant(timeline, *granted, now);
   } else if (const auto* fetched = std::get_if<Fetched>(&reply)) {
     if (options_.is_profiling) hot_spots_.record_copies(fetched->sources);
   }

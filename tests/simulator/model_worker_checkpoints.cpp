@@ -34,6 +34,12 @@ uint64_t ModelWorker::add_commit_state(CommitState state) {
   return states.size() - 1;
 }
 
+void ModelWorker::take_regular_checkpoint() {
+  is_checkpoint_due_ = false;
+  checkpoint_ = log_->create_checkpoint();
+  send_request(CheckpointRequest{checkpoint_.size()});
+}
+
 bool ModelWorker::take_commit_checkpoint() {
   if (!log_ || has_commit_checkpoint_ || checkpoints_->unlogged_interval_percent == 0 ||
       !loop_.get_random().draw_chance(checkpoints_->unlogged_interval_percent)) {
@@ -74,9 +80,7 @@ bool ModelWorker::run_checkpoint_actions() {
     is_checkpoint_due_ = false;
     send_request(UnprotectRequest{"it has called fork"});
   } else if (can_checkpoint) {
-    is_checkpoint_due_ = false;
-    checkpoint_ = log_->create_checkpoint();
-    send_request(CheckpointRequest{checkpoint_.size()});
+    take_regular_checkpoint();
   } else if (random.draw_chance(checkpoints_->output_percent)) {
     send_request(log_->record_input());
     if (checkpoints_->file_lock_percent != 0 &&

@@ -144,6 +144,7 @@ void RequestHandler::handle_request(Rank rank, const InitializeRequest& request)
     session.awaited_barrier = {replicas_.get_record(rank).barrier_count, true, !is_in_barrier};
     if (is_in_barrier) send_initialized(rank, {});
     finish_barrier_if_passed(rank);
+    interrupt_wait_for_move(rank);
   });
 }
 
@@ -282,6 +283,7 @@ void RequestHandler::handle_wait_queued(Rank rank) {
   session.open_request.reset();
   session.is_awaiting_condition = true;
   sessions_.send_reply(rank, Committed{});
+  interrupt_wait_for_move(rank);
 }
 
 void RequestHandler::finish_wait(Rank rank, tdm_status status) {
@@ -362,6 +364,7 @@ void RequestHandler::finish_commit(Rank rank) {
   if (is_release) return;
   session.awaited_barrier = {replicas_.get_record(rank).barrier_count, false};
   finish_barrier_if_passed(rank);
+  interrupt_wait_for_move(rank);
 }
 
 void RequestHandler::handle_barrier_passed() {

@@ -36,6 +36,8 @@ class RequestHandler final : public SyncListener {
   void process_requests(Rank rank);
 
   void request_checkpoint(Rank rank);
+  // Whether the rank waits at a barrier or for a condition, and a hold delays none of its requests.
+  bool is_only_waiting(Rank rank);
   void handle_checkpoint_change(Rank rank);
   // Acts on the session's `replay_failure`, if it has one.
   void report_replay_failure(Rank rank);
@@ -91,6 +93,7 @@ class RequestHandler final : public SyncListener {
   // Returns false unless the rank awaits `lock` as a file lock.
   bool grant_file_lock(Rank rank, LockId lock);
   void release_file_lock(Rank rank);
+  void interrupt_wait_for_move(Rank rank);
   void send_initialized(Rank rank, const Granted& last_barrier);
   void report_dead_owners(Rank rank);
   void grant_lock(Rank rank, tdm_status status);

@@ -21,7 +21,9 @@ void RequestHandler::handle_request(Rank rank, const OutputRequest& request) {
 }
 
 void RequestHandler::handle_request(Rank rank, const CheckpointRequest& request) {
-  sessions_.get_session(rank).checkpoint_demand = CheckpointDemand::none;
+  WorkerSession& session = sessions_.get_session(rank);
+  session.checkpoint_demand = CheckpointDemand::none;
+  session.is_wait_interrupted = false;
   checkpoints_.add_checkpoint(rank, request);
   sessions_.send_reply(rank, Acknowledged{});
 }
@@ -45,7 +47,23 @@ void RequestHandler::acknowledge_request(Rank rank) {
 void RequestHandler::request_checkpoint(Rank rank) {
   if (sessions_.get_sessions().contains(rank) && !checkpoints_.is_transferring(rank)) {
     sessions_.request_checkpoint(rank);
+    interrupt_wait_for_move(rank);
   }
+}
+
+// The wait may outlast the move, or end only after a rank that is held has continued.
+void RequestHandler::interrupt_wait_for_move(Rank rank) {
+  const WorkerSession& session = sessions_.get_session(rank);
+  if (checkpoints_.is_hold_requested(rank) && !checkpoints_.is_transferring(rank) &&
+      session.is_in_interruptible_wait() && !session.is_wait_interrupted) {
+    sessions_.send_reply(rank, Granted{.is_interruption = true});
+  }
+}
+
+bool RequestHandler::is_only_waiting(Rank rank) {
+  const auto session = sessions_.get_sessions().find(rank);
+  return session != sessions_.get_sessions().end() && session->second.is_in_interruptible_wait() &&
+         session->second.queued_requests.empty();
 }
 
 void RequestHandler::request_needed_checkpoint(Rank rank) {

@@ -100,6 +100,8 @@ void WorkerSessions::send_reply(Rank rank, WorkerReply reply) {
   WorkerSession& session = get_session(rank);
   if (const auto* committed = std::get_if<Committed>(&reply))
     session.may_omit_diffs = committed->may_omit_diffs;
+  if (const auto* granted = std::get_if<Granted>(&reply))
+    session.is_wait_interrupted = granted->is_interruption;
   const auto announce_demand = [&session](auto& alternative) {
     if constexpr (requires { alternative.is_checkpoint_due; }) {
       alternative.is_checkpoint_due = true;

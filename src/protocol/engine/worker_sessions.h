@@ -53,6 +53,12 @@ struct WorkerSession {
   // The kind of the commit whose entry is in the log, and which awaits its reply.
   std::optional<CommitKind> open_commit;
   std::optional<BarrierWait> awaited_barrier;
+  // The worker has got Granted::is_interruption in this wait, and has sent no checkpoint since.
+  bool is_wait_interrupted = false;
+
+  bool is_in_interruptible_wait() const {
+    return is_awaiting_condition || (awaited_barrier && !awaited_barrier->is_initialization);
+  }
 };
 
 // The workers on this node.

@@ -50,6 +50,7 @@ class Checkpoints {
   std::optional<CheckpointId> request_hold(Rank rank) { return holds_[rank]; }
   void release_hold(Rank rank);
   bool has_hold(Rank rank) const { return holds_.contains(rank) && holds_.at(rank); }
+  bool is_hold_requested(Rank rank) const { return holds_.contains(rank) && !holds_.at(rank); }
   // A hold at a commit checkpoint begins after its commit.
   bool is_held(Rank rank) const {
     return has_hold(rank) && !get_state(to_shard(rank)).has_pending_commit_checkpoint();

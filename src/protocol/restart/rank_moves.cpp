@@ -88,7 +88,10 @@ MoveReadiness RankMoves::advance_moves() {
 MoveReadiness RankMoves::advance_move(Rank rank, Move& move) {
   const CommitRecord& record = get_replica(rank).get_record();
   const RestartState& restart = get_replica(rank).get_restart_state();
-  if (record.state != RankState::alive) return MoveReadiness::ready;
+  if (record.state != RankState::alive) {
+    checkpoints_.release_hold(rank);
+    return MoveReadiness::ready;
+  }
   const bool is_unprotected = !restart.get_newest() && !restart.unprotected_reason.empty();
   // A restartable program that allows no checkpoint at all moves as with --restart phases.
   if (!restart.takes_checkpoints ||
@@ -170,13 +173,15 @@ void RankMoves::handle_tick() {
   is_tick_scheduled_ = false;
   std::optional<Rank> held_rank;
   bool is_busy = false;
+  bool delays_rank = phase_ == Phase::confirmed;
   for (const auto& [rank, move] : moves_) {
     if (!checkpoints_.has_hold(rank)) continue;
     held_rank = rank;
     is_busy |= checkpoints_.is_transferring(rank) || !move.has_passed_trial;
+    delays_rank |= !is_only_waiting_(rank);
   }
   if (!held_rank) return;
-  ++(is_busy ? busy_tick_count_ : idle_tick_count_);
+  if (is_busy || delays_rank) ++(is_busy ? busy_tick_count_ : idle_tick_count_);
   if (busy_tick_count_ > kMaxBusyTickCount && phase_ == Phase::preparing) {
     cancel_moves(*held_rank, "the transfer or the trial of its checkpoint has timed out");
     return handle_rank_change();

@@ -329,8 +329,10 @@ struct Granted {
   BarrierResults barrier_results;
   // See Initialized.
   bool is_checkpoint_due = false;
+  // The wait at a barrier or for a condition continues. A move needs a checkpoint meanwhile.
+  bool is_interruption = false;
   TIDEMARK_FIELDS(status, error_message, barrier_count, invalid_pages, refreshed_pages,
-                  barrier_results, is_checkpoint_due)
+                  barrier_results, is_checkpoint_due, is_interruption)
 };
 
 // Replaces any reply, including Granted. The worker is fenced: all later requests are refused.

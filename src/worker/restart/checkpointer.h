@@ -41,6 +41,9 @@ class Checkpointer {
   // Each reply can have the node's request for a checkpoint, which it does not repeat.
   void record_reply(const Committed& reply);
   void record_acquire(LockId lock_id) { get_later_locks().insert(lock_id); }
+  void record_interruption() {
+    trigger_.record_request(/*is_urgent=*/true, CheckpointTrigger::Clock::now());
+  }
   void record_grant(bool is_acquire, Granted& grant);
 
   // The synchronizing thread calls these four without the mutex.

@@ -236,6 +236,7 @@ Granted LiveEngine::receive_grant(std::optional<LockId> lock_id,
                                      : context_.channel.receive_grant();
   return run_locked([&](WorkerLock&) {
     auto grant = unwrap_reply<Granted>(std::move(reply));
+    if (grant.is_interruption) return checkpointer_.record_interruption(), grant;
     checkpointer_.record_grant(lock_id.has_value(), grant);
     LoggedGrant logged{lock_id,
                        {.status = grant.status,

@@ -100,9 +100,14 @@ void RestartController::check_threads() {
                                         : ThreadRule::replay);
 }
 
-Granted RestartController::wait_for_grant(const SignalBlocker& signal_blocker, Deadline deadline) {
+Granted RestartController::wait_for_grant(AwaitedGrant awaited_grant,
+                                          const SignalBlocker& signal_blocker, Deadline deadline) {
   check_threads();
-  return engine_->wait_for_grant(signal_blocker, deadline);
+  for (;;) {
+    Granted grant = engine_->wait_for_grant(signal_blocker, deadline);
+    if (!grant.is_interruption) return grant;
+    take_checkpoint_if_due(awaited_grant);
+  }
 }
 
 Granted RestartController::acquire_lock(LockId lock_id, const SignalBlocker& signal_blocker,
@@ -147,14 +152,13 @@ void RestartController::commit_interval(CommitRequest request) {
   if (get_replayer().is_finished()) finish_replay();
 }
 
-void RestartController::take_checkpoint_if_due(bool is_in_barrier) {
+void RestartController::take_checkpoint_if_due(AwaitedGrant awaited_grant) {
   // A restored process without a commit to repeat is live at once, and may be asked again.
   while (live_engine_ != nullptr && get_live_engine()->get_checkpointer().is_checkpoint_due()) {
     const SignalBlocker signal_blocker;
     if (options_.unsupported_reason) {
       return get_live_engine()->get_checkpointer().refuse_checkpoint(*options_.unsupported_reason);
     }
-    const AwaitedGrant awaited_grant = is_in_barrier ? AwaitedGrant::barrier : AwaitedGrant::none;
     WorkerLock session_lock(session_.mutex, std::defer_lock);
     if (!take_checkpoint(CheckpointKind::regular, awaited_grant, session_lock)) return;
     if (get_replayer().is_finished()) finish_replay();

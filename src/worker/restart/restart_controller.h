@@ -37,18 +37,19 @@ class RestartController {
   // The wait for the reply may be interruptible.
   Initialized initialize_rank(bool is_restartable);
   Granted acquire_lock(LockId lock_id, const SignalBlocker& signal_blocker, Deadline deadline);
-  Granted wait_for_grant(const SignalBlocker& signal_blocker, Deadline deadline);
+  Granted wait_for_grant(AwaitedGrant awaited_grant, const SignalBlocker& signal_blocker,
+                         Deadline deadline);
   // Replaces the Replayer with a LiveEngine inside the last commit of a replay. It returns again in
   // each process that restores its commit checkpoint.
   void commit_interval(CommitRequest request);
   // Call at the end of an API function. It returns again in each process that restores the
   // checkpoint.
-  void take_checkpoint_if_due(bool is_in_barrier);
+  void take_checkpoint_if_due(AwaitedGrant awaited_grant);
 
   // The process is about to end by itself with `wait_status`.
   void report_exit(int wait_status);
 
-  // The engine changes only in commit_interval() and take_checkpoint_if_due().
+  // The engine changes only in commit_interval(), wait_for_grant() and take_checkpoint_if_due().
   Engine& get_engine() { return *engine_; }
   // Returns null during a replay. A LiveEngine stays valid until the controller is destroyed.
   LiveEngine* get_live_engine() const { return live_engine_; }

@@ -230,7 +230,8 @@ tdm_status Worker::wait_condition(ConditionId condition_id, LockId lock_id, Dead
     if (heap_) heap_->prepare_release();
     get_engine().start_wait(condition_id);
     commit_release(lock_id);
-    wait_status = check_grant(controller_.wait_for_grant(signal_blocker, deadline));
+    wait_status =
+        check_grant(controller_.wait_for_grant(AwaitedGrant::condition, signal_blocker, deadline));
   }
   if (suspended_phase) positions_.open_phase(*suspended_phase);
   return acquire_lock(lock_id) == TDM_OWNER_DIED ? TDM_OWNER_DIED : wait_status;
@@ -262,7 +263,7 @@ void Worker::complete_barrier() {
   const SignalBlocker signal_blocker;
   if (!is_in_barrier_) reject_call("called without a preceding tdm_arrive_at_barrier");
   is_in_barrier_ = false;
-  Granted grant = controller_.wait_for_grant(signal_blocker, kNoDeadline);
+  Granted grant = controller_.wait_for_grant(AwaitedGrant::barrier, signal_blocker, kNoDeadline);
   const WorkerLock lock(mutex_);
   pass_barrier(grant);
   check_grant(grant);

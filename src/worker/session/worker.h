@@ -53,7 +53,9 @@ class Worker final : private HeapHost, private RegionHost {
   bool handle_fault(const void* address, bool is_known_write, bool is_bus_error = false);
 
   // See RestartController.
-  void take_checkpoint_if_due() { controller_.take_checkpoint_if_due(is_in_barrier_); }
+  void take_checkpoint_if_due() {
+    controller_.take_checkpoint_if_due(is_in_barrier_ ? AwaitedGrant::barrier : AwaitedGrant::none);
+  }
   void report_exit(int wait_status) { controller_.report_exit(wait_status); }
 
   const WorkerSettings& get_settings() const { return controller_.get_settings(); }

@@ -1,0 +1,13 @@
+# A rank that waits takes no checkpoint for its move
+
+Findings: `held_rank_blocks_barrier_of_moving_rank` and `waiting_rank_blocks_withdrawal`, by two testers of the core (models).
+
+- **Symptom.** A pausing node never withdrew while its rank waited at a barrier. If the barrier needed a rank that was already held for the same
+  move, the job stalled for 15 s in each attempt.
+- **Cause.** A move needs a fresh checkpoint, which a worker took only when a call returned.
+- **Fix.** The node interrupts a wait at a barrier or for a condition. The worker takes its checkpoint there, and waits again. A hold does not
+  expire while it delays nothing.
+- **Rejected, by reading.** An immediate checkpoint of every moving rank would hold one at a release while another still computes.
+- **Tests.** The findings, and `waiting_ranks_move_with_exact_result`. The simulator's workers take such checkpoints too. It showed that the hold
+  of a rank which exits after the final barrier never ended.
+- **Still open.** A rank that waits for a lock moves only after its release.
