@@ -9,7 +9,11 @@ The tester of the operator's tools, a model, found it (`slurm_outage_requeues_he
 It requeues only if that step fails and the controller still answers. Reading the heartbeat again would not suffice, because TCP
 retransmits late after an outage.
 
-**Tests.** The finding, and `slurm_batch_host_fails` for the opposite case. Single runs also covered an outage of 70 s, and a
+One probe did not suffice: the finding showed again in 1 of 7 runs on a busy machine, probably because the controller was reachable
+before the script's machine. A second probe now follows after 10 s. A later tester of the same part, a model, showed that a
+watchdog which returns after a requeue requeues the next run (`slurm_stale_watchdog_requeues_next_run`), so it also compares the restart count.
+
+**Tests.** The findings, and `slurm_batch_host_fails` for the opposite case. Single runs also covered an outage of 70 s, and a
 batch script's machine that stays cut off.
 
-**Cost.** If the batch script's machine drops packets, the requeue comes up to 22 s later.
+**Cost.** If the batch script's machine drops packets, the requeue comes up to 54 s later.

@@ -346,6 +346,11 @@ These have not been reviewed yet.
 | `OnlyTheFirstWriteOfARunHasAnIntent` replaces `...WaitsForTheBackup` | Yes. It required the omission that repeated a write | It bounds the transfers, and requires the same divergence inside the last write |
 | `AWriteWithoutAResultIsNotRepeatedOverOtherBytes` kills inside the write | No, but a finished write now has its result | Yes, with the same assertions |
 
+## The setup of a Slurm finding
+
+`slurm_outage_requeues_healthy_job` skipped its wait for a network namespace, because a pattern was not quoted. The setup is now
+`support/slurm_network.sh`, with the quotes. The fault and the assertions are unchanged.
+
 ## Remaining gaps
 
 - Since e08491c, the simulated node repeats an acquire after any `TDM_TIMED_OUT`, even without a

@@ -22,14 +22,15 @@ max_requeue_count=${MAX_REQUEUE_COUNT:-20}
 job_selector=$SLURM_JOB_ID
 [[ -z ${SLURM_ARRAY_JOB_ID:-} ]] || job_selector=${SLURM_ARRAY_JOB_ID}_$SLURM_ARRAY_TASK_ID
 
-# Waits for a controller that is down. scancel may end the nodes before it ends this script.
+# Waits for a controller that is down. scancel may end the nodes before it ends this script, and a
+# machine that was cut off may find a later run of the job.
 exit_unless_running() {
   local state deadline=$((SECONDS + 3600))
-  until state=$(squeue --noheader --jobs="$job_selector" --format=%T); do
+  until state=$(squeue --noheader --jobs="$job_selector" --Format=State:,RestartCnt:); do
     ((SECONDS < deadline)) || exit 1
     sleep 5
   done
-  [[ $state == RUNNING ]] || exit 1
+  [[ $state == "RUNNING${SLURM_RESTART_COUNT:-0}" ]] || exit 1
 }
 
 requeue_job() {
@@ -78,12 +79,15 @@ read_heartbeats() {
 
 # An outage of this machine also stops the heartbeats, and their connection resumes late or never. So
 # a new step looks for the script. Its failure counts only if the controller answers before and after.
-has_batch_script_failed() {
+has_probe_failed() {
   exit_unless_running
   ! timeout --kill-after=2 20 srun --overlap --mem=0 --cpu-bind=none --nodes=1 --ntasks=1 \
     --nodelist="$batch_host" --job-name=probe bash -c "kill -0 $batch_process_id" &&
     timeout 10 squeue --jobs="$job_selector"
 } </dev/null
+
+# After an outage, the controller may be reachable before the machine of the script is.
+has_batch_script_failed() { has_probe_failed && sleep 10 && has_probe_failed; }
 
 # Runs on other machines. With --no-kill, Slurm neither ends nor requeues a job that has lost its
 # batch script.
@@ -139,7 +143,8 @@ for index in "${!hosts[@]}"; do
 done
 batch_host=$SLURMD_NODENAME batch_process_id=$$
 watchdog_script="$(declare -p job_selector max_requeue_count run_directory batch_host batch_process_id)
-  $(declare -f exit_unless_running requeue_job read_heartbeats has_batch_script_failed watch_batch_script)
+  $(declare -f exit_unless_running requeue_job read_heartbeats has_probe_failed has_batch_script_failed \
+    watch_batch_script)
   watch_batch_script"
 for host in $(printf '%s\n' "${hosts[@]}" | grep -vxF "$batch_host" | head -2); do
   while echo; do sleep 2; done |
