@@ -417,6 +417,8 @@ void MembershipMachine::advance_non_member() {
     if (start_result && formation_.is_late()) {
       view_.host.log_warning(fmt::format("node {} started after its job had ended with status {}",
                                          to_index(view_.get_node()), start_result->exit_status));
+    } else if (start_result && announced_version_ != 0 && !store_.is_available()) {
+      start_result->reason = "the running job could not be joined: " + store_.describe_state();
     }
   }
   if (start_result) {

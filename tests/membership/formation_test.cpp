@@ -41,6 +41,16 @@ TEST(Formation, MajorityStartsWithoutTheFirstNodesAndAdmitsThemLater) {
   EXPECT_EQ(cluster.get_configuration().epoch, Epoch{3}) << "one batch of joins, and its copies";
 }
 
+TEST(Formation, RestartedNodeNamesTheStoreThatKeepsItOutOfARunningJob) {
+  Cluster cluster({create_layout(3, 3)});
+  cluster.start_job();
+  cluster.disconnect_store(1);
+  cluster.start_node(1);
+  cluster.run_for(20s);
+  EXPECT_THAT(cluster.get_history(1).result.value().reason,
+              HasSubstr("the running job could not be joined: the membership store"));
+}
+
 TEST(Formation, AbsentSparesDoNotDelayTheStartAndReplaceANodeLater) {
   Cluster cluster({.layout = create_layout(8, 6, 2, 5), .start_timeout = 60s});
   for (const uint32_t index : {0, 1, 2}) cluster.start_node(index);
