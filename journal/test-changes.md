@@ -296,7 +296,8 @@ contents at the last `fdatasync`, and requires the files of an undisturbed run.
 | `test_rank_stays_if_the_target_cannot_restore_it` enters an exited thread's directory in `/proc` instead of one beyond `PATH_MAX` | No, but a long path is now restored | Yes. Its assertions are unchanged |
 | The import into `tests/findings` moved the namespaces, the cleanup and shared code out of the scripts | No | Yes. Their limits, timing and workloads are unchanged, and each showed its bug afterwards. The outer timeout is 300 s instead of 600 s |
 | `hung_etcd_member_is_never_replaced` no longer accepts a warning in place of a recovery | Yes. A warning is no fix | Stricter |
-| `QuartetTest` was deleted with the fourth voter that it tested | No | No. `k18_three_replicas_two_crashes` is open again |
+| `QuartetTest` was deleted with the fourth voter that it tested | No | No. `LostQuorumTest` covers the later fix |
+| `k19_purged_tmpdir` accepts a failed start only with the message that names the directory. `DirectoryStoreTest` does not count the new file `identity` | The first accepted any failed start | Yes |
 
 ## Eighth review: the findings
 

@@ -37,6 +37,43 @@ TEST_F(MemberFailureTest, HungMemberIsReplaced) {
   increment_version(0);
 }
 
+class LostQuorumTest : public MemberFailureTest {
+ protected:
+  void SetUp() override {
+    start_cluster(4, 3);
+    // The nodes connect to the voters in the background.
+    std::this_thread::sleep_for(3s);
+  }
+
+  void kill_two_voters() {
+    for (const unsigned node : {1, 2}) signal_node(node, SIGSTOP);
+    for (const unsigned node : {1, 2}) signal_node(node, SIGKILL);
+  }
+};
+
+TEST_F(LostQuorumTest, QuorumReturnsOnceEveryNodeAnswers) {
+  kill_two_voters();
+  start_node(1);
+  expect_no_cluster(1);
+  start_node(2);
+  for (const unsigned node : running_nodes_) increment_version(node);
+  wait_for_voters(3);
+}
+
+TEST_F(LostQuorumTest, SurvivorThatMissedAConfigurationRestoresNoQuorum) {
+  send_request(1, {{"members", {1, 2}}, {"version", members_version_ + 1}});
+  kill_two_voters();
+  for (const unsigned node : {1, 2}) start_node(node);
+  expect_no_cluster(1);
+}
+
+TEST_F(LostQuorumTest, SurvivorThatLacksAVersionRestoresNoQuorum) {
+  while (members_version_ <= version_) announce_members();
+  kill_two_voters();
+  for (const unsigned node : {1, 2}) start_node(node);
+  expect_no_cluster(1);
+}
+
 TEST_F(MemberFailureTest, HungMemberOfAPairIsRestarted) {
   start_cluster(2, 2);
   stop_member_until_replaced(1);

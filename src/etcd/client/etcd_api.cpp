@@ -24,12 +24,21 @@ std::string encode_member_request(uint64_t member_id) {
   return encode_message(request.base);
 }
 
+StoredValue read_range(EtcdClient& client, const Wire__RangeRequest& request) {
+  return get_stored_value(*decode_message(
+      wire__range_response__unpack, client.call_method("KV/Range", encode_message(request.base))));
+}
+
 }  // namespace
 
 StoredValue read_key(EtcdClient& client, const std::string& key) {
-  const std::string request = encode_message(create_range_request(key).base);
-  return get_stored_value(
-      *decode_message(wire__range_response__unpack, client.call_method("KV/Range", request)));
+  return read_range(client, create_range_request(key));
+}
+
+uint64_t read_applied_version(EtcdClient& client, const std::string& key) {
+  Wire__RangeRequest request = create_range_request(key);
+  request.is_serializable = 1;
+  return read_range(client, request).version;
 }
 
 std::optional<StoredValue> write_key_if_unchanged(EtcdClient& client, const std::string& key,

@@ -7,6 +7,8 @@ namespace tidemark::etcd {
 
 // A linearizable read. The version is 0 if the key is absent.
 StoredValue read_key(EtcdClient& client, const std::string& key);
+// Returns the version of the key that the answering member has applied. It needs no quorum.
+uint64_t read_applied_version(EtcdClient& client, const std::string& key);
 // Writes `value` and returns nothing if the key has `expected_version`. Otherwise returns what the
 // key holds.
 std::optional<StoredValue> write_key_if_unchanged(EtcdClient& client, const std::string& key,

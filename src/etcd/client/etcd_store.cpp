@@ -13,7 +13,7 @@ constexpr size_t kHistorySize = EtcdStore::kHistoryLength * kNonceSize;
 }  // namespace
 
 EtcdStore::EtcdStore(ClientOptions options, const std::string& job_id)
-    : client_(std::move(options)), key_("/tidemark/" + job_id) {}
+    : client_(std::move(options)), key_(get_store_key(job_id)) {}
 
 void EtcdStore::update_latest(const StoredValue& contents) {
   latest_ = {};

@@ -7,6 +7,8 @@
 
 namespace tidemark::etcd {
 
+inline std::string get_store_key(const std::string& job_id) { return "/tidemark/" + job_id; }
+
 // A register in one etcd key, whose version is the register's. It uses no lease or watch.
 //
 // A swap may be executed twice, and the second execution then fails its comparison. So the stored

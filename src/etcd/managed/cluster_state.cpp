@@ -59,6 +59,10 @@ std::optional<std::vector<NodeId>> ClusterState::get_job_members() const {
 void ClusterState::set_job_members(uint64_t version, std::vector<NodeId> members) {
   const std::scoped_lock lock(mutex_);
   if (version <= status_.job_version) return;
+  std::erase_if(join_versions_, [&](const auto& entry) {
+    return version != status_.job_version + 1 || !std::ranges::binary_search(members, entry.first);
+  });
+  for (const NodeId node : members) join_versions_.try_emplace(node, version);
   job_members_ = std::move(members);
   status_.job_version = version;
   status_.live_evicted_members.clear();
@@ -90,6 +94,45 @@ void ClusterState::set_member_hung(bool is_hung) {
   status_.is_member_hung = is_hung;
 }
 
+void ClusterState::set_has_member(bool has_member) {
+  const std::scoped_lock lock(mutex_);
+  status_.has_member = has_member;
+  if (has_member) return;
+  status_.is_sole_survivor = false;
+  status_.restoring_identity = {};
+}
+
+void ClusterState::set_sole_survivor(bool is_sole_survivor) {
+  const std::scoped_lock lock(mutex_);
+  status_.is_sole_survivor = is_sole_survivor;
+  if (!is_sole_survivor) status_.restoring_identity = {};
+}
+
+void ClusterState::set_restoring_identity(const MemberIdentity& identity) {
+  const std::scoped_lock lock(mutex_);
+  status_.restoring_identity = identity;
+}
+
+void ClusterState::begin_store_call() {
+  const std::scoped_lock lock(mutex_);
+  is_store_call_valid_ = true;
+}
+
+bool ClusterState::finish_store_call(uint64_t returned_version) {
+  const std::scoped_lock lock(mutex_);
+  if (!is_store_call_valid_) return false;
+  status_.returned_version = std::max(status_.returned_version, returned_version);
+  return true;
+}
+
+bool ClusterState::are_members_in_known_versions(const std::map<NodeId, uint64_t>& versions) const {
+  const std::scoped_lock lock(mutex_);
+  return job_members_ && std::ranges::all_of(join_versions_, [&](const auto& entry) {
+           const uint64_t version = versions.at(entry.first);
+           return version >= entry.second && version <= status_.job_version;
+         });
+}
+
 void ClusterState::record_probe(NodeId node, Probe probe) {
   constexpr auto kUnlimitedSilence = std::chrono::steady_clock::duration::max();
   const std::scoped_lock lock(mutex_);
@@ -115,6 +158,7 @@ std::optional<Probe> ClusterState::get_probe(NodeId node) const {
 
 void ClusterState::record_contact(const NodeStatus& status) {
   const std::scoped_lock lock(mutex_);
+  if (status.is_sole_survivor) is_store_call_valid_ = false;
   const NodeId node = status.identity.node;
   if (node == status_.identity.node) return;
   contacts_[node] = {status.identity,

@@ -71,6 +71,14 @@ struct NodeStatus {
   // The node's etcd process does not answer. See MemberWatchdog.
   bool is_member_hung = false;
   EndedJob previous_job;
+  // The node has an etcd process. This field and the next three are for QuorumRestorer.
+  bool has_member = false;
+  // The highest version that a store call has returned to the node.
+  uint64_t returned_version = 0;
+  // The node runs the only member. A store call fails if this arrives while it is in progress.
+  bool is_sole_survivor = false;
+  // The node that has this identity may exchange it for that of its lost voter.
+  MemberIdentity restoring_identity;
 
   // Returns whether the node's process belongs to `job`, and not to a later one in its cluster.
   bool belongs_to_job(const EndedJob& job) const {
@@ -103,7 +111,7 @@ class ClusterState {
   NodeStatus get_status() const;
   // The members of the job's latest configuration, or nothing before the first.
   std::optional<std::vector<NodeId>> get_job_members() const;
-  // Has no effect unless `version` is higher than that of the previous call.
+  // Has no effect unless `version` is higher than that of the previous call. `members` is sorted.
   void set_job_members(uint64_t version, std::vector<NodeId> members);
 
   // Called for each status that another node sends. Records whether this node has missed the end
@@ -114,6 +122,16 @@ class ClusterState {
 
   void announce_exit();
   void set_member_hung(bool is_hung);
+  void set_has_member(bool has_member);
+  void set_sole_survivor(bool is_sole_survivor);
+  void set_restoring_identity(const MemberIdentity& identity);
+
+  // These two enclose each store call. The second returns whether its result may be used.
+  void begin_store_call();
+  bool finish_store_call(uint64_t returned_version);
+  // Returns whether `versions` has, for each member of the job, the version of a configuration that
+  // this node has seen and since which the member has stayed in the job.
+  bool are_members_in_known_versions(const std::map<NodeId, uint64_t>& versions) const;
 
   // Keeps the probe of `node` that started last.
   void record_probe(NodeId node, Probe probe);
@@ -169,6 +187,9 @@ class ClusterState {
   NodeStatus status_;
   std::optional<int> missed_exit_status_;
   std::optional<std::vector<NodeId>> job_members_;
+  // For each of `job_members_`, the first of the consecutive versions that are known to list it.
+  std::map<NodeId, uint64_t> join_versions_;
+  bool is_store_call_valid_ = false;
   std::map<NodeId, Contact> contacts_;
   std::map<NodeId, Probe> probes_;
   // The start of the first of each node's current series of failed probes.

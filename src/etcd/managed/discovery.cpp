@@ -22,7 +22,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EndedJob, cluster_id, version, exit_status)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeStatus, identity, proposal, view, job_version,
                                    has_complete_log, announced_learner_id, had_complete_log,
                                    pending_removals, live_evicted_members, is_exiting,
-                                   is_member_hung, previous_job)
+                                   is_member_hung, previous_job, has_member, returned_version,
+                                   is_sole_survivor, restoring_identity)
 
 namespace {
 
@@ -66,8 +67,9 @@ struct Discovery::Implementation {
   }
   ~Implementation() { io_context.stop(); }
 
-  std::string encode_status() const {
-    return nlohmann::json{{"status", state.get_status()},
+  std::string encode_status(const NodeStatus& status, bool is_exit_connection = false) const {
+    return nlohmann::json{{"status", status},
+                          {"is_exit_connection", is_exit_connection},
                           {"network_address", layout.get_network_address()}}
         .dump();
   }
@@ -116,9 +118,45 @@ struct Discovery::Implementation {
     receive_message_until(socket, steady_clock::now() + kExchangeTimeout,
                           [this, socket](const auto& request) {
                             accepted_sockets.remove(socket);
-                            if (request && merge_status(*request))
-                              socket->send_message(encode_status());
+                            if (request) answer_request(*socket, *request);
                           });
+  }
+
+  void answer_request(TlsSocket& socket, const std::string& request) {
+    const std::optional<NodeStatus> status = merge_status(request);
+    if (!status) return;
+    const NodeStatus own_status = state.get_status();
+    socket.send_message(encode_status(own_status));
+    if (nlohmann::json::parse(request)["is_exit_connection"] == true &&
+        status->view.cluster_id == own_status.view.cluster_id) {
+      exit_monitor.add_incoming_connection(status->identity.node,
+                                           FileDescriptor(socket.get_socket().release()),
+                                           status->job_version);
+    }
+  }
+
+  void open_exit_connection(const MemberIdentity& voter) {
+    if (!connecting_voters.insert(voter).second) return;
+    const auto on_connect = [=, this](std::optional<Socket> connection) {
+      if (!connection) {
+        connecting_voters.erase(voter);
+        return;
+      }
+      const auto socket =
+          std::make_shared<TlsSocket>(std::move(*connection), tls_context, TlsRole::client);
+      const NodeStatus own_status = state.get_status();
+      socket->send_message(encode_status(own_status, /*is_exit_connection=*/true));
+      const auto on_response = [=, this](const std::optional<std::string>& response) {
+        const std::optional<NodeStatus> status = response ? merge_status(*response) : std::nullopt;
+        if (status && status->identity.node == voter.node) {
+          exit_monitor.add_outgoing_connection(
+              voter, FileDescriptor(socket->get_socket().release()), own_status.job_version);
+        }
+        connecting_voters.erase(voter);
+      };
+      receive_message_until(socket, steady_clock::now() + kExchangeTimeout, on_response);
+    };
+    connect_to_member(voter.node, layout.get_port(voter.node, Port::discovery), on_connect);
   }
 
   // Calls `on_status` exactly once.
@@ -146,7 +184,7 @@ struct Discovery::Implementation {
       *peer_address = connection->remote_endpoint(ignored_error).address();
       const auto socket =
           std::make_shared<TlsSocket>(std::move(*connection), tls_context, TlsRole::client);
-      socket->send_message(encode_status());
+      socket->send_message(encode_status(state.get_status()));
       receive_message_until(socket, start_time + kExchangeTimeout, on_response);
     };
     connector.connect_to_host({layout.get_host(node), layout.get_port(node, Port::discovery)},
@@ -228,6 +266,8 @@ struct Discovery::Implementation {
   uint64_t gossiped_raft_index = 0;
   milliseconds gossip_interval = kMinGossipInterval;
   std::map<NodeId, std::chrono::steady_clock::time_point> poll_times;
+  ExitMonitor exit_monitor;
+  std::set<MemberIdentity> connecting_voters;
   asio::io_context io_context;
   // The connections whose request has not arrived, oldest first.
   std::list<std::shared_ptr<TlsSocket>> accepted_sockets;
@@ -273,6 +313,16 @@ void Discovery::poll_nodes(std::vector<NodeId> nodes, milliseconds interval) {
   Implementation* implementation = implementation_.get();
   asio::post(implementation->io_context, [implementation, nodes = std::move(nodes), interval] {
     for (const NodeId node : nodes) implementation->poll_node(node, interval);
+  });
+}
+
+ExitMonitor& Discovery::get_exit_monitor() { return implementation_->exit_monitor; }
+
+void Discovery::connect_exit_monitor(std::vector<MemberIdentity> voters) {
+  Implementation* implementation = implementation_.get();
+  asio::post(implementation->io_context, [implementation, voters = std::move(voters)] {
+    for (const MemberIdentity& voter : implementation->exit_monitor.find_unconnected_voters(voters))
+      implementation->open_exit_connection(voter);
   });
 }
 

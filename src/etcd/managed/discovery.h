@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "etcd/managed/cluster_state.h"
+#include "etcd/managed/exit_monitor.h"
 
 namespace tidemark::etcd {
 
@@ -29,6 +30,11 @@ class Discovery {
   // Starts an exchange with each of `nodes`, unless this call has started one with it within
   // `interval`. The outcomes become probes in `state`. Thread-safe. Does not block.
   void poll_nodes(std::vector<NodeId> nodes, std::chrono::milliseconds interval);
+
+  ExitMonitor& get_exit_monitor();
+  // Starts an exchange with each of `voters` to which the ExitMonitor has no connection. Both ends
+  // then pass its connection to their ExitMonitor. Thread-safe. Does not block.
+  void connect_exit_monitor(std::vector<MemberIdentity> voters);
 
  private:
   struct Implementation;

@@ -13,6 +13,7 @@
 #include "etcd/managed/member_process.h"
 #include "etcd/managed/member_replacement.h"
 #include "etcd/managed/member_watchdog.h"
+#include "etcd/managed/quorum_restorer.h"
 #include "etcd/managed/redundancy.h"
 #include "etcd/managed/voter_pair.h"
 
@@ -82,14 +83,14 @@ class ManagedStore final : public MembershipStore {
   std::optional<StoredValue> read_value() override {
     return call_store([&](EtcdStore& store) {
       std::optional<StoredValue> stored = store.read_value();
-      if (stored) replicate_commit_index(store, stored->version);
+      if (stored) confirm_version(store, stored->version);
       return stored;
     });
   }
   bool compare_and_swap(uint64_t expected_version, const std::string& value) override {
     return call_store([&](EtcdStore& store) {
       const bool is_swapped = store.compare_and_swap(expected_version, value);
-      if (is_swapped) replicate_commit_index(store, expected_version + 1);
+      if (is_swapped) confirm_version(store, expected_version + 1);
       return is_swapped;
     });
   }
@@ -110,6 +111,7 @@ class ManagedStore final : public MembershipStore {
     if (!has_local_member) check_free_space(member_options_.state_directory);
   }
   void set_members(uint64_t version, const std::vector<NodeId>& members) override {
+    discovery_.get_exit_monitor().announce_version(version);
     state_.set_job_members(version, members);
   }
   void announce_exit() override { state_.announce_exit(); }
@@ -152,6 +154,7 @@ class ManagedStore final : public MembershipStore {
   template <class Function>
   std::invoke_result_t<Function, EtcdStore&> call_store(const Function& function) {
     if (!store_) open_store();
+    state_.begin_store_call();
     try {
       return function(*store_);
     } catch (const StoreUnavailable&) {
@@ -159,6 +162,13 @@ class ManagedStore final : public MembershipStore {
       discovery_.accelerate_gossip();
       throw;
     }
+  }
+
+  // Throws StoreUnavailable unless `version` will survive every restart of a voter.
+  void confirm_version(EtcdStore& store, uint64_t version) {
+    replicate_commit_index(store, version);
+    if (!state_.finish_store_call(version))
+      throw StoreUnavailable("the job's etcd cluster is restoring its quorum");
   }
 
   // Makes a quorum learn that `version` is committed, by a write without effect. See VoterPair.
@@ -206,6 +216,7 @@ class ManagedStore final : public MembershipStore {
                                   failure_timeout_);
     MemberWatchdog watchdog(member_layout_, get_credentials(), state_);
     VoterPair pair(member_layout_, get_credentials(), state_, discovery_);
+    QuorumRestorer restorer(layout_, get_credentials(), state_, discovery_);
     std::unique_ptr<MemberProcess> member;
     std::condition_variable_any stop_requested;
     while (!token.stop_requested()) {
@@ -215,12 +226,15 @@ class ManagedStore final : public MembershipStore {
         const std::scoped_lock lock(mutex_);
         waiting_reason_ = reason;
       }
-      const bool has_failed = !update_member(member, pair);
+      restorer.connect_to_voters();
+      const bool has_failed = !update_member(member, pair, restorer);
+      state_.set_has_member(member != nullptr);
       member ? watchdog.check_member(*member, member_identity_) : watchdog.reset_checks();
       if (has_failed) {
         interval = kRestartDelay;
       } else {
         try {
+          if (member) restorer.permit_restart();
           if (member) pair.verify_log();
           const bool is_urgent = member && replacement.advance_replacement();
           if (!is_urgent && state_.get_status().view.is_known()) interval = kIdleInterval;
@@ -234,7 +248,7 @@ class ManagedStore final : public MembershipStore {
   }
 
   // Returns the options of the member that this node is to run, or nothing.
-  std::optional<MemberOptions> plan_member(VoterPair& pair) const {
+  std::optional<MemberOptions> plan_member(VoterPair& pair, QuorumRestorer& restorer) const {
     const NodeStatus status = state_.get_status();
     MemberOptions options = member_options_;
     options.proxy_url = discovery_.get_proxy_url();
@@ -245,20 +259,24 @@ class ManagedStore final : public MembershipStore {
                                ? contains_element(status.view.get_identities(), status.identity)
                                : options.is_initial_member;
     if (is_listed) return options;
+    if (auto restored_options = restorer.plan_restart(options)) return restored_options;
     return pair.plan_restart(options);
   }
 
   // Runs `member` exactly while the cluster lists its identity. Returns false if it failed.
-  bool update_member(std::unique_ptr<MemberProcess>& member, VoterPair& pair) {
+  bool update_member(std::unique_ptr<MemberProcess>& member, VoterPair& pair,
+                     QuorumRestorer& restorer) {
     // The list of a voter pair never changes.
     const bool is_permanent = member && layout_.has_voter_pair();
-    const std::optional<MemberOptions> options = is_permanent ? std::nullopt : plan_member(pair);
+    const std::optional<MemberOptions> options =
+        is_permanent ? std::nullopt : plan_member(pair, restorer);
     const bool is_listed =
         is_permanent || (options && (!member || options->identity == member_identity_));
 
     std::optional<std::string> failure;
     try {
       if (options && !member) {
+        state_.set_has_member(true);
         if (options->is_initial_member) {
           wait_for_preceding_member(member_layout_, get_credentials(), options->members);
         }

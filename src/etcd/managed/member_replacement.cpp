@@ -105,6 +105,9 @@ bool MemberReplacement::advance_replacement() {
   }
   const size_t voter_count = view->members.size() - (learner ? 1 : 0);
 
+  // This request throws without a quorum. A removal would then stay in the log, and take effect on
+  // the voter that QuorumRestorer restarts.
+  if (lost_voter && voter_count == kMinRedundantVoterCount) read_key(client_, "/");
   // A removal leaves two voters or more, so one host never has a quorum. Bootstrap relies on it.
   // The third voter is removed even without a replacement, because VoterPair needs exactly two.
   if (lost_voter && state_.record_pending_removal(lost_voter->identity)) {
