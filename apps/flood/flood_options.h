@@ -22,7 +22,7 @@ struct FloodOptions {
   double flood_threshold_m = 0.1;
   std::filesystem::path output_directory = "flood-output";
   std::string title;
-  SolverOptions solver;
+  SolverOptions solver{.compares_rank_inputs = true};
   bool is_serial = false;
   bool compares_with_serial = false;
 };

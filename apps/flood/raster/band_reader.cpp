@@ -52,6 +52,8 @@ BandReader::BandReader(std::string path, GDALRasterBand& band, const Opener& ope
   int has_no_data_value = 0;
   if (const double value = band.GetNoDataValue(&has_no_data_value); has_no_data_value != 0) {
     no_data_value_ = value;
+  } else if (is_zarr_band(band)) {
+    required_chunks_.emplace(band);
   }
   if (const int flags = band.GetMaskFlags(); flags != GMF_ALL_VALID && flags != GMF_NODATA) {
     mask_bands_.push_back(band.GetMaskBand());
@@ -65,7 +67,7 @@ BandReader::BandReader(std::string path, GDALRasterBand& band, const Opener& ope
 }
 
 bool BandReader::changes_values() const {
-  return copy_.dataset || is_signed_byte_ || ignores_unsigned_attribute_ ||
+  return copy_.dataset || is_signed_byte_ || ignores_unsigned_attribute_ || required_chunks_ ||
          valid_range_.is_declared() || !mask_bands_.empty() ||
          !std::ranges::all_of(missing_values_, [this](double value) { return is_no_data(value); });
 }
@@ -107,6 +109,9 @@ double BandReader::convert_value(double value) const {
 }
 
 void BandReader::read_row(int row, int first_column, std::span<double> values) const {
+  if (required_chunks_) {
+    required_chunks_->require_chunks(row, {first_column, first_column + std::ssize(values)});
+  }
   std::ranges::copy(read_cells(*value_band_, row, first_column, values.size()), values.begin());
   const auto apply_mask = [&](GDALRasterBand& band, auto is_missing) {
     const std::vector<double> mask = read_cells(band, row, first_column, values.size());

@@ -6,6 +6,7 @@
 
 #include "flood/raster/mosaic.h"
 #include "flood/raster/valid_range.h"
+#include "flood/raster/zarr_chunks.h"
 
 namespace tidemark::flood {
 
@@ -21,7 +22,7 @@ class BandReader {
   BandReader(std::string path, GDALRasterBand& band, const Opener& open_again,
              const SourceReplacer& replace_source);
 
-  // Whether read_row() can give other values than GDAL.
+  // Whether read_row() can give other values than GDAL, or refuse those of GDAL.
   bool changes_values() const;
   bool is_no_data(double value) const;
   void read_row(int row, int first_column, std::span<double> values) const;
@@ -39,6 +40,7 @@ class BandReader {
   std::optional<double> no_data_value_;
   std::vector<double> missing_values_;
   ValidRange valid_range_;
+  std::optional<ZarrChunks> required_chunks_;
   MosaicCopy copy_;
   GDALRasterBand* value_band_;
   // A cell is missing where one of the first is 0, or the second is NaN.

@@ -70,6 +70,29 @@ uint64_t hash_inputs(const Model& model) {
   return hash;
 }
 
+// The first rank stores a hash of its model and whole terrain, which every later start of a rank
+// must match. A rank's partition and time step also depend on the cells outside its part.
+void compare_rank_inputs(const Model& model) {
+  constexpr uint64_t kLockId = 0;
+  uint64_t hash = hash_inputs(model);
+  const Rectangle extent = model.terrain->get_extent();
+  for (int64_t row = extent.rows.begin; row < extent.rows.end; ++row) {
+    for (int64_t column = extent.columns.begin; column < extent.columns.end; ++column) {
+      hash = combine_hashes(hash, std::bit_cast<uint64_t>(model.terrain->get_bed(row, column)));
+    }
+  }
+  uint64_t& shared_hash = *map_array<uint64_t>("complete_input_hash", 1);
+  tdm_acquire_lock(kLockId);
+  if (shared_hash == 0) shared_hash = hash;
+  const bool is_equal = shared_hash == hash;
+  tdm_release_lock(kLockId);
+  if (is_equal) return;
+  throw std::runtime_error(fmt::format(
+      "rank {} has another terrain or other model options than the run began with; every machine "
+      "needs the same version of the raster",
+      tdm_get_rank()));
+}
+
 // Counts the phases of all steps. It is -1 during the initialization.
 int64_t count_completed_phases() { return static_cast<int64_t>(tdm_get_barrier_count()) - 1; }
 
@@ -263,8 +286,13 @@ int solve_on_shared_memory(const Model& model, const Schedule& schedule,
                            const ResultHandler& handle_result) {
   const int64_t start_time_ns = read_wall_clock_ns();
   tdm_init_worker(options.is_plain ? 0 : TDM_RESTARTABLE);
+  // The comparison precedes the mapping of regions whose sizes depend on the terrain. An
+  // initialized grid is checked first, because that check names the cell that differs.
+  const bool is_initialized = count_completed_phases() >= 0;
+  if (options.compares_rank_inputs && !is_initialized) compare_rank_inputs(model);
   Worker worker(model, schedule, options.layout);
   worker.initialize_grid(options.initializes_on_rank_zero, start_time_ns);
+  if (options.compares_rank_inputs && is_initialized) compare_rank_inputs(model);
   worker.run_steps(observe_step);
   const int exit_status = worker.report_result(handle_result);
   tdm_finalize_worker();

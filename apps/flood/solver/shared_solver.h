@@ -15,6 +15,9 @@ struct SolverOptions {
   // Omits TDM_RESTARTABLE, so a rank never starts again in main: the loops always begin at step 0,
   // and only automatic restart continues them.
   bool is_plain = false;
+  // For a terrain that each rank reads from a file: a rank throws std::runtime_error if any cell or
+  // the model differs from that of another rank.
+  bool compares_rank_inputs = false;
 };
 
 // Consumes the final state and returns an exit status. `grid` is shared memory, so its pointers

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include <cmath>
+#include <cstring>
 
 #include "flood/programs.h"
 #include "flood/raster/raster_terrain.h"
@@ -147,6 +148,21 @@ TEST_F(Application, FloodsBeachOnNodesLikeSerialRun) {
   EXPECT_TRUE(std::isnan(depth.get_value(7, 17)));
   EXPECT_TRUE(std::isnan(depth.get_value(22, 2)));
   EXPECT_EQ(read_file(get_path("output/max_flood_depth.png")).substr(1, 3), "PNG");
+}
+
+TEST_F(Application, RanksWithDifferentRastersAreRefused) {
+  // The second edit also changes the number of steps.
+  for (const auto& [original, edited] : {std::pair{"1 1 1", "1 6 1"}, {"-8", "-80"}}) {
+    std::string text = kBeach;
+    write_file(get_path("0.asc"), text);
+    write_file(get_path("1.asc"), text.replace(text.find(original), std::strlen(original), edited));
+    const ProcessResult result = run_program(
+        join_arguments({get_tidemark_executable(), "run", "--nodes=2", "--workers=2", "--", "sh",
+                        "-c", R"(exec "$@" "$0$TIDEMARK_RANK.asc")", get_path("")},
+                       build_command("tidemark-flood", {"--units", "degrees", "--hours", "1"})));
+    EXPECT_EQ(result.exit_status, 1) << result;
+    EXPECT_THAT(result.error_output, HasSubstr("needs the same version of the raster"));
+  }
 }
 
 TEST_F(Application, SummarizesWaveTankAndPrintsEachWarningOnce) {

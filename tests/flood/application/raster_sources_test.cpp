@@ -123,6 +123,44 @@ TEST_F(RasterSources, TruncatedRawFileIsRefused) {
   expect_refusals(paths, "raw.dat' is truncated");
 }
 
+TEST_F(RasterSources, MissingZarrChunkIsRefusedWithinTheWindow) {
+  for (const auto& [name, options, key] : {std::tuple{"flat.zarr", "", "/1.1"},
+                                           {"nested.zarr", "-co DIM_SEPARATOR=/", "/1/1"},
+                                           {"version3.zarr", "-co FORMAT=ZARR_V3", "1/1"}}) {
+    const std::string path =
+        translate_raster(write_tile("tile.tif", "-ot Int16 -a_srs EPSG:4326"), name,
+                         fmt::format("-of Zarr -co BLOCKSIZE=1,2 {}", options).c_str());
+    expect_values(path, ElementsAre(1, 2, 3, 4, 5, 6));
+    const std::vector<std::string> paths = build_levels(path);
+    for (const auto& entry : std::filesystem::recursive_directory_iterator(path)) {
+      if (entry.path().string().ends_with(key)) std::filesystem::remove(entry);
+    }
+    expect_refusals(paths, fmt::format("{}' is missing", key));
+    EXPECT_THAT(flood::read_raster({path, {{9.6, 59.1, 11.4, 60.9}}}).values,
+                ElementsAre(1, 2, 4, 5));
+    // A VRT's source is read in blocks that are wider than this raster.
+    EXPECT_THAT(flood::read_raster({paths[2], {{9.6, 60.1, 12.4, 60.9}}}).values,
+                ElementsAre(1, 2, 3));
+  }
+}
+
+TEST_F(RasterSources, MissingZarrChunkIsRefusedOnlyInItsSlices) {
+  const std::string path =
+      translate_raster(write_tile("tile.tif", "-a_srs EPSG:4326"), "bed.zarr", "-of Zarr");
+  std::filesystem::remove(path + "/.zmetadata");
+  write_text("bed.zarr/bed/.zattrs", R"({"_ARRAY_DIMENSIONS": ["time", "Y", "X"]})");
+  write_text("bed.zarr/bed/.zarray",
+             R"({"zarr_format": 2, "shape": [4, 2, 3], "chunks": [2, 2, 3], "dtype": "|u1",)"
+             R"( "fill_value": null, "order": "C", "compressor": null, "filters": null})");
+  write_text("bed.zarr/bed/1.0.0", std::string(12, 7));
+  const auto select_slice = [&](int index) {
+    return flood::RasterSource{.path = fmt::format("ZARR:\"{}\":/bed:{}", path, index),
+                               .coordinate_unit = "m"};
+  };
+  EXPECT_THAT(flood::read_raster(select_slice(3)).values, testing::Each(7));
+  expect_refusal(select_slice(1), "0.0.0' is missing");
+}
+
 TEST_F(RasterSources, WordAmongTextValuesIsRefused) {
   // GDAL identifies a format by the first kilobyte.
   std::string points = "x,y,z\n";
