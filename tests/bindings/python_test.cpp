@@ -43,6 +43,21 @@ TEST(Python, ReleaseInFinallyClauseCommitsNothingAfterException) {
       build_scenario_command({"interrupt_critical_section", "write_half_before_finally"})));
 }
 
+TEST(Python, ReleaseCommitsNothingAfterTheHandledExceptionIsRaisedAgain) {
+  expect_success(run_scenario("release_inside_handler"));
+  for (const char* function : {"write_half_before_bare_raise", "write_half_before_outer_finally"}) {
+    expect_success(
+        run_with_kill_at_pause(build_scenario_command({"interrupt_critical_section", function})));
+  }
+}
+
+TEST(Python, SuccessfulExitFinalizesExceptInPhase) {
+  expect_failure(run_scenario("exit_in_phase"), "cannot commit");
+  for (const char* last_call : {"end_phase", "advance_step", "release", "wait_barrier"}) {
+    expect_success(run_job({.command = build_scenario_command({"exit_after_phase", last_call})}));
+  }
+}
+
 TEST(Python, LockWorksInsideExceptionHandler) {
   expect_success(run_scenario("lock_inside_handler"));
 }

@@ -4,7 +4,7 @@ import ctypes
 
 from ._library import check_status, check_unsigned, load_library
 from ._regions import map_position
-from ._synchronization import arrive_at_barrier, complete_barrier, wait_barrier
+from ._synchronization import arrive_at_barrier, complete_barrier, set_phase_open, wait_barrier
 from ._worker import Worker
 
 _STEP = 0
@@ -38,11 +38,13 @@ class Progress:
         check_unsigned("begin_phase: phase", phase, 63)
         should_run = ctypes.c_int()
         check_status(load_library().tdm_begin_phase(self._address, phase, ctypes.byref(should_run)))
+        set_phase_open(bool(should_run))
         return bool(should_run)
 
     def end_phase(self) -> None:
         """Marks the end of a phase's block, so that later code cannot pass for a part of it."""
         check_status(load_library().tdm_end_phase(self._address))
+        set_phase_open(False)
 
     def arrive_at_barrier(self) -> None:
         """The first half of a split barrier, which ends the current phase."""
@@ -58,6 +60,7 @@ class Progress:
     def advance_step(self) -> None:
         """Ends the step without synchronization. The next release or barrier commits it."""
         check_status(load_library().tdm_advance_step(self._address))
+        set_phase_open(False)
 
     def finish_step(self) -> None:
         """Ends the step with a barrier."""

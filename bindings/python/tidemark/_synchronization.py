@@ -2,34 +2,41 @@
 
 import math
 import operator
-import sys
 from types import TracebackType
 from typing import Optional, SupportsIndex
 
 from ._errors import InvalidArgumentError
+from ._handlers import HandlerState
 from ._library import check_status, check_unsigned, load_library
 
 _OWNER_DIED = 1
 _TIMED_OUT = 2
 _NO_TIMEOUT = -1
 
-# An exception has left a critical section. The worker's uncommitted writes cannot be undone, and
-# any commit would include them.
+# An exception has left a critical section or a phase. The worker's uncommitted writes cannot be
+# undone, and any commit would include them.
 _has_incomplete_writes = False
 _held_lock_ids: set[int] = set()
+# A phase has begun, and neither a commit nor a call of Progress has ended it.
+_is_phase_open = False
+
+
+def set_phase_open(is_open: bool) -> None:
+    global _is_phase_open
+    _is_phase_open = is_open
 
 
 def record_exception() -> None:
-    """An exception leaves all critical sections, also those of an acquire() without a block."""
+    """An exception leaves the open phase and all critical sections, also those without a block."""
     global _has_incomplete_writes
-    if _held_lock_ids:
+    if _held_lock_ids or _is_phase_open:
         _has_incomplete_writes = True
 
 
 def check_can_synchronize(function_name: str) -> None:
     if _has_incomplete_writes:
         raise InvalidArgumentError(
-            f"{function_name}: an exception left a critical section incomplete, "
+            f"{function_name}: an exception left a phase or a critical section incomplete, "
             "so this worker cannot commit"
         )
 
@@ -47,12 +54,14 @@ def wait_barrier() -> None:
     """Commits, waits for all workers, and acquires their writes."""
     check_can_synchronize("wait_barrier")
     check_status(load_library().tdm_wait_barrier())
+    set_phase_open(False)
 
 
 def arrive_at_barrier() -> None:
     """The first half of a barrier: commits, and returns without waiting for the other workers."""
     check_can_synchronize("arrive_at_barrier")
     check_status(load_library().tdm_arrive_at_barrier())
+    set_phase_open(False)
 
 
 def complete_barrier() -> None:
@@ -72,7 +81,7 @@ class Lock:
     def __init__(self, lock_id: SupportsIndex, *other_lock_ids: SupportsIndex) -> None:
         lock_ids = {operator.index(value) for value in (lock_id, *other_lock_ids)}
         self._lock_ids = sorted(check_unsigned("Lock: lock_id", value) for value in lock_ids)
-        self._exception_at_acquire: Optional[BaseException] = None
+        self._handlers_at_acquire = HandlerState()
         #: Whether the last acquire reported TDM_OWNER_DIED.
         self.has_owner_died = False
 
@@ -84,7 +93,7 @@ class Lock:
             if check_status(load_library().tdm_acquire_lock(lock_id)) == _OWNER_DIED:
                 self.has_owner_died = True
             _held_lock_ids.add(lock_id)
-        self._exception_at_acquire = sys.exc_info()[1]
+        self._handlers_at_acquire = HandlerState()
 
     def try_acquire(self, timeout_s: float = 0) -> bool:
         """Returns whether the lock, which has a single ID, was acquired within `timeout_s`."""
@@ -93,7 +102,7 @@ class Lock:
         check_can_synchronize("Lock.try_acquire")
         status = check_status(load_library().tdm_try_acquire_lock(lock_id, timeout_ms))
         self.has_owner_died = status == _OWNER_DIED
-        self._exception_at_acquire = sys.exc_info()[1]
+        self._handlers_at_acquire = HandlerState()
         if status != _TIMED_OUT:
             _held_lock_ids.add(lock_id)
         return status != _TIMED_OUT
@@ -109,8 +118,7 @@ class Lock:
         """Commits and releases, except in a handler for an exception raised since the acquire."""
         global _has_incomplete_writes
         # A `finally` clause runs as an exception handler.
-        exception = sys.exc_info()[1]
-        if exception is not None and exception is not self._exception_at_acquire:
+        if HandlerState().has_raised_since(self._handlers_at_acquire):
             _has_incomplete_writes = True
             return
         self._release_locks()
@@ -120,6 +128,7 @@ class Lock:
         for lock_id in self._lock_ids:
             check_status(load_library().tdm_release_lock(lock_id))
             _held_lock_ids.discard(lock_id)
+        set_phase_open(False)
 
     def __enter__(self) -> "Lock":
         self.acquire()

@@ -1,6 +1,7 @@
 """Usage: scenarios.py FUNCTION. Rank 0 prints "passed" if all assertions hold."""
 
 import concurrent.futures
+import contextlib
 import ctypes
 import faulthandler
 import sys
@@ -120,6 +121,24 @@ def lock_inside_handler(worker):
     assert total == worker.worker_count
 
 
+def release_inside_handler(worker):
+    total = tidemark.map_array("total", (), np.int64)
+    lock = tidemark.Lock(0)
+    try:
+        raise KeyError
+    except KeyError as error:
+        lock.acquire()
+        try:
+            with contextlib.suppress(KeyError):
+                raise error
+            total += 1
+        finally:
+            with contextlib.nullcontext():
+                lock.release()
+    tidemark.wait_barrier()
+    assert total == worker.worker_count
+
+
 def exit_early(worker):
     if worker.rank == 0:
         print("passed")
@@ -140,6 +159,51 @@ def write_half_before_finally(pair):
         raise KeyError("incomplete")
     finally:
         lock.release()
+
+
+def write_half_before_bare_raise(pair):
+    lock = tidemark.Lock(1)
+    try:
+        raise KeyError("incomplete")
+    except KeyError:
+        lock.acquire()
+        try:
+            pair[0] = 1
+            raise
+        finally:
+            lock.release()
+
+
+def write_half_before_outer_finally(pair):
+    lock = tidemark.Lock(1)
+    try:
+        raise KeyError("incomplete")
+    except KeyError as error:
+        lock.acquire()
+        pair[0] = 1
+        raise error
+    finally:
+        lock.release()
+
+
+def exit_in_phase(worker):
+    pairs = tidemark.map_array("pairs", (worker.worker_count, 2))
+    if tidemark.Progress(worker).begin_phase(0):
+        pairs[worker.rank, 0] = 1
+        sys.exit(0)
+
+
+def exit_after_phase(worker):
+    progress = tidemark.Progress(worker)
+    assert progress.begin_phase(0)
+    if sys.argv[2] == "release":
+        with tidemark.Lock(0):
+            pass
+    elif sys.argv[2] == "wait_barrier":
+        tidemark.wait_barrier()
+    else:
+        getattr(progress, sys.argv[2])()
+    exit_early(worker)
 
 
 def exit_in_critical_section(worker):

@@ -1,0 +1,12 @@
+# Python committed after a repeated `raise`, and after `sys.exit(0)` in a phase
+
+Each was seen once by a tester (a model), and had no test.
+
+- **Symptom.** Half of a critical section or of a phase was committed, without an error.
+- **Cause.** `release()` compared the exception being handled with that at the acquire, which is the same object after `raise`.
+  The `Worker`'s block knew of held locks, but not of an open phase.
+- **Fix.** `release()` also compares the active handlers, which it finds in the frames' exception tables. The package tracks the open phase.
+- **Rejected.** Comparing tracebacks: a bare `raise` changes none, and an exception that is caught inside the section does.
+- **Cost.** A program without `end_phase()` must add that call before a `sys.exit(0)` that follows its last phase.
+- **Open.** Python 3.9 and 3.10 have no exception table, so `release()` behaves as before there.
+- **Tests.** `bindings.Python.ReleaseCommitsNothingAfterTheHandledExceptionIsRaisedAgain` and `SuccessfulExitFinalizesExceptInPhase`.
