@@ -3,6 +3,7 @@
 #include "flood/raster/array_variable.h"
 #include "flood/raster/ascii_grid.h"
 #include "flood/raster/gdal_scope.h"
+#include "flood/raster/point_columns.h"
 #include "flood/raster/saga_header.h"
 #include "flood/raster/source_files.h"
 #include "flood/raster/text_values.h"
@@ -65,6 +66,7 @@ GDALDatasetUniquePtr open_mosaic_source(const std::string& name, CSLConstList op
   // The function of the base class writes no .aux.xml file.
   if (!text.column_name.empty()) {
     dataset->GetRasterBand(1)->GDALMajorObject::SetDescription(text.column_name.c_str());
+    dataset->GDALMajorObject::SetMetadataItem(kCoordinateNamesItem, text.coordinate_names.c_str());
   }
   if (EQUAL(dataset->GetDriverName(), "SAGA")) check_saga_scaling(*dataset);
   if (format == "Zarr") copy_zarr_attributes(*dataset);

@@ -6,6 +6,7 @@
 #include <regex>
 
 #include "flood/raster/gdal_scope.h"
+#include "flood/raster/length_units.h"
 
 namespace tidemark::flood {
 namespace {
@@ -72,6 +73,35 @@ bool has_coordinate_names(const CPLStringList& words) {
 
 void check_column_order(const std::string& path, const CPLStringList& names) {
   require_order(is_in_default_order(names), path, names);
+}
+
+std::string get_coordinate_names(const std::string& header_line,
+                                 const std::array<int, 3>& columns) {
+  const std::string line = std::regex_replace(header_line, std::regex(R"( +(?=[(\[]))"), "");
+  const char* separators = line.find_first_of(",;\t") == std::string::npos ? " " : ",;\t";
+  const CPLStringList names(CSLTokenizeString2(line.c_str(), separators, 0));
+  return fmt::format("{},{}", CSLGetField(names.List(), columns[0]),
+                     CSLGetField(names.List(), columns[1]));
+}
+
+void check_coordinate_names(const RasterSource& source, const OGRSpatialReference& reference,
+                            const std::string& path, GDALDataset& dataset) {
+  const char* item = dataset.GDALMajorObject::GetMetadataItem(kCoordinateNamesItem);
+  if (item == nullptr || !source.coordinate_unit.empty()) return;
+  // Only feet and "km" count as units also directly after a name, as in "XFt".
+  static const std::regex unit_pattern(
+      R"((?:(?:[\W_xy]|us|ing)(f(?:oo|ee)?t|km)(?:us)?|)"
+      R"([\W_]([cdm]?m|[a-z]*met(?:er|re)s?|mi|miles?|yd|yards?))(?![a-z]))",
+      std::regex::icase);
+  const std::string names = item;
+  for (std::sregex_iterator match(names.begin(), names.end(), unit_pattern), end; match != end;
+       ++match) {
+    const double metres = parse_length_unit(match->str(1) + match->str(2)).value_or(0);
+    require(std::abs(metres / reference.GetLinearUnits() - 1) < 1e-5,
+            "'{}' calls its coordinates '{:.80}', and has no coordinate system in that unit; pass "
+            "--units",
+            path, names);
+  }
 }
 
 }  // namespace tidemark::flood

@@ -2,9 +2,12 @@
 #pragma once
 
 #include <cpl_string.h>
+#include <gdal_priv.h>
 
 #include <array>
 #include <string>
+
+#include "flood/raster/raster.h"
 
 namespace tidemark::flood {
 
@@ -17,5 +20,16 @@ bool has_coordinate_names(const CPLStringList& words);
 
 // Throws std::runtime_error unless `names` confirm that x, y and the elevation come first.
 void check_column_order(const std::string& path, const CPLStringList& names);
+
+// The metadata item in which open_raster() stores the result of get_coordinate_names().
+constexpr const char* kCoordinateNamesItem = "COORDINATE_COLUMNS";
+
+// Returns the names of the x and y `columns` in `header_line`, with their units.
+std::string get_coordinate_names(const std::string& header_line, const std::array<int, 3>& columns);
+
+// Throws std::runtime_error if those names in `dataset`, the file `path`, have another unit than
+// `reference`, or than metres if that is empty. --units overrides the names.
+void check_coordinate_names(const RasterSource& source, const OGRSpatialReference& reference,
+                            const std::string& path, GDALDataset& dataset);
 
 }  // namespace tidemark::flood

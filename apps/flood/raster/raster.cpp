@@ -10,6 +10,7 @@
 #include "flood/raster/elevation_decoder.h"
 #include "flood/raster/gdal_scope.h"
 #include "flood/raster/georeference.h"
+#include "flood/raster/point_columns.h"
 #include "flood/raster/source_driver.h"
 
 namespace tidemark::flood {
@@ -124,6 +125,7 @@ Raster read_raster(const RasterSource& source) {
   const RasterAxes axes = read_axes(source, *dataset);
   const DeclaredSystem declared_system = read_declared_system(*dataset);
   const OGRSpatialReference reference = read_coordinate_system(source, declared_system);
+  check_coordinate_names(source, reference, source.path, *dataset);
   const auto [geometry, cells] = locate_cells(source, axes, reference);
   require(cells.count_cells() <= kMaxWindowCellCount,
           "{} cells of '{}' are selected and the limit is {}; pass a smaller --window",
@@ -136,6 +138,7 @@ Raster read_raster(const RasterSource& source) {
   SourceDriver driver([&](const std::string& source_name, GDALRasterBand& source_band) {
     decoder.check_mosaic_source(source_name, source_band);
     check_source_axes(source, reference, source_name, *source_band.GetDataset());
+    check_coordinate_names(source, reference, source_name, *source_band.GetDataset());
   });
   Raster raster{geometry};
   driver.run_action([&, &cells = cells] {

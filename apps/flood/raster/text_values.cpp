@@ -96,7 +96,8 @@ TextValues check_points(LineReader& reader) {
     if (reader.get_line()[0] == '#' || reader.get_line()[0] == '/') {
       if (!is_first_line) continue;
       const CPLStringList words = reader.split_line(" \t,;#/");
-      if (has_coordinate_names(words)) comment_names = words;
+      if (!has_coordinate_names(words)) continue;
+      comment_names = words;
       continue;
     }
     const CPLStringList fields = split_point(reader);
@@ -105,12 +106,14 @@ TextValues check_points(LineReader& reader) {
       if (!is_number(fields[0])) {
         columns = select_columns(reader.get_path(), fields);
         values.column_name = get_field(columns[2]);
+        values.coordinate_names = get_coordinate_names(reader.get_line(), columns);
         continue;
       }
       // GDAL ignores the names in a comment.
       if (comment_names.size() == fields.size()) {
         check_column_order(reader.get_path(), comment_names);
         values.column_name = comment_names[2];
+        values.coordinate_names = fmt::format("{},{}", comment_names[0], comment_names[1]);
       }
     }
     reader.require_number(get_field(columns[0]));

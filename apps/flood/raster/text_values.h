@@ -12,6 +12,8 @@ struct TextValues {
   std::optional<int64_t> value_count;
   // The name of the elevations' column in a list of points.
   std::string column_name;
+  // Those of the x and y columns.
+  std::string coordinate_names;
 };
 
 // Throws std::runtime_error with the line if GDAL would misread a value or the header. `format` is

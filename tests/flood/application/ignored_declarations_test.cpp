@@ -151,6 +151,28 @@ TEST_F(PointList, RequiresOptionForUnitOrDirectionInColumnName) {
                   0.01F);
 }
 
+TEST_F(PointList, RequiresOptionForUnitInCoordinateName) {
+  for (const char* header : {"x.ft,y.ft,z", "x.km,y.km,z", "z,easting.usft,northing.usft",
+                             "x.cm,y.cm,z", "XFeet,YFeet,Z", "/ x_km y_km z"}) {
+    SCOPED_TRACE(header);
+    expect_refusal({write_points(header)}, "calls its coordinates");
+  }
+  const std::string path = write_points("x.km,y.km,z");
+  expect_refusal({build_mosaic({path})}, "calls its coordinates");
+  EXPECT_EQ(read_raster({.path = path, .coordinate_unit = "km"}).geometry.compute_cell_width_m(),
+            10'000);
+}
+
+TEST_F(PointList, AcceptsCoordinateNamesInTheAssumedUnit) {
+  for (const char* header :
+       {"x.m,y.m,z", "x.utm,y.utm,z", "x.min,y.min,z", "x.left,y.left,z", "x.shift,y.shift,z"}) {
+    EXPECT_EQ(read_raster({write_points(header)}).geometry.compute_cell_width_m(), 10) << header;
+  }
+  flood::RasterSource source{.path = write_points("x.ft,y.ft,z"), .elevation_unit = "m"};
+  source.coordinate_system = "EPSG:2263";
+  EXPECT_NEAR(read_raster(source).geometry.compute_cell_width_m(), 3.048, 0.001);
+}
+
 class SagaGrid : public PointList {
  protected:
   // Returns the paths of the grid and of its compressed form.
