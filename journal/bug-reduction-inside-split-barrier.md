@@ -13,23 +13,26 @@ passed the barrier, and runs the same phases with its results. The barrier count
 
 ## Fix
 
-In a restartable rank with a position, `tdm_get_reduction` fails between the halves, in every run.
-`tdm_get_barrier_count` has no status, so it makes the next commit fail.
+A first fix refused these reads in every run, which lost correct jobs. It is replaced.
+
+The library must know where the halves end in a restarted rank, which does not call `tdm_complete_barrier`. So `Progress` now calls
+`tdm_begin_split_barrier` and `tdm_end_split_barrier` in all languages. The first marks the position's page, and contributes the previous
+results to the barrier under reserved slots, so that replicas and snapshots have them. A rank that skips the marked phase gets those
+until the second call.
+
+The old C calls, programs that were not rebuilt, and old snapshots have no mark. They run, and `SplitBarrierTracker` stores in the
+position's page at which phases they read inside a split barrier. A restarted rank that reads at such a phase before its first commit is
+refused, also if only a later step shows that the phase is inside.
 
 ## Cost
 
-Such a program must copy the value to shared memory before the arrival, even if it never restarts. The wrong
-answer is gone, but the bug stays open as a lost job.
+A marked arrival carries one more value for each result of the previous barrier. This was not measured.
 
-## Test
+## Open
 
-The script, which expects the uninterrupted result, and `SplitBarrierPhases.ValuesOfThePreviousBarrierAreRefusedBetweenTheHalves`.
+Without a mark, a read that occurs only in the step of the restart, or before the step's first phase, gets the next barrier's value.
+That rank makes the calls of a correct program that reads after the second half.
 
-## Rejected
+## Tests
 
-Serving the previous results after a restart is impossible: a restarted rank does not call
-`tdm_complete_barrier`, so the library cannot tell where the halves end. Existing snapshots also lack those
-results.
-
-Refusing only a restarted rank needs a record that the program reads inside split barriers. The first such read follows the
-arrival's commit, so a failure there would leave no record, and the wrong answer would be back.
+The script, and `bindings.SplitBarrierPhases.*`.

@@ -356,3 +356,5 @@ These have not been reviewed yet.
 
 - Since e08491c, the simulated node repeats an acquire after any `TDM_TIMED_OUT`, even without a
   `CancelRequest`. The history checker used to reject that reply.
+- `SplitBarrierPhases.ValuesOfThePreviousBarrierAreRefusedBetweenTheHalves` asserted the refusal that was the bug. The two tests of
+  `tests/bindings/split_barrier_test.cpp` replace it: they compare the values after a restart, and expect the refusal where none can be served.

@@ -48,6 +48,12 @@ interface
   integer(c_int) function c_complete_barrier() bind(c, name='tdm_complete_barrier')
     import
   end function
+  integer(c_int) function c_begin_split_barrier() bind(c, name='tdm_begin_split_barrier')
+    import
+  end function
+  integer(c_int) function c_end_split_barrier() bind(c, name='tdm_end_split_barrier')
+    import
+  end function
   integer(c_int) function c_contribute_value(slot, operation, number) &
     bind(c, name='tdm_contribute_value')
     import

@@ -44,7 +44,6 @@ module tidemark_core
   type, public :: tdm_progress
     private
     type(c_ptr) :: position = c_null_ptr
-    logical :: has_arrived = .false.
   contains
     procedure :: map_position, get_step, begin_phase, end_phase, advance_step, finish_step
     procedure :: arrive_at_barrier, complete_barrier
@@ -289,8 +288,7 @@ contains
     class(tdm_progress), intent(inout) :: progress
     class(*), intent(inout), optional :: status
 
-    call tdm_arrive_at_barrier(status)
-    progress%has_arrived = .true.
+    call report_status(c_begin_split_barrier(), status)
   end subroutine
 
   ! The second half, unless the rank has restarted since its arrival and so has passed the barrier.
@@ -298,9 +296,7 @@ contains
     class(tdm_progress), intent(inout) :: progress
     class(*), intent(inout), optional :: status
 
-    call report_status(int(TDM_OK, c_int), status)
-    if (progress%has_arrived) call tdm_complete_barrier(status)
-    progress%has_arrived = .false.
+    call report_status(c_end_split_barrier(), status)
   end subroutine
 
   type(c_ptr) function get_position(progress)

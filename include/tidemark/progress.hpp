@@ -52,14 +52,13 @@ class Progress {
 
   // The first half of a split barrier. Phases without locks may follow until complete_barrier().
   void run_arrival_phase(uint32_t phase) {
-    if (!begin_phase(phase)) return;
-    arrive_at_barrier();
-    has_arrived_ = true;
+    if (begin_phase(phase)) detail::check_status(tdm_begin_split_barrier());
   }
 
   // The second half, unless the rank has restarted since its arrival and so has passed the barrier.
   void complete_barrier() {
-    if (std::exchange(has_arrived_, false)) tidemark::complete_barrier();
+    detail::check_can_synchronize("Progress::complete_barrier");
+    detail::check_status(tdm_end_split_barrier());
   }
 
   // Ends the step with a barrier.
@@ -108,7 +107,6 @@ class Progress {
   }
 
   tdm_position& position_;
-  bool has_arrived_ = false;
 };
 
 }  // namespace tidemark

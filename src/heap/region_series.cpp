@@ -16,6 +16,7 @@ struct alignas(kPageSize) Position {
   uint64_t next_phase;
   // 1 once a rank of a later region of the series has copied the earlier position.
   uint64_t is_inherited;
+  SplitBarrierRecord split_barrier;
 };
 
 std::string format_series_name(const std::string& name, size_t index) {
@@ -121,8 +122,13 @@ uint64_t* map_position(RegionHost& host, const std::string& name, Rank rank,
   check_positions_are_equal(earlier, name, rank, worker_count);
   position.step = earlier.front().step;
   position.next_phase = earlier.front().next_phase;
+  position.split_barrier = earlier.front().split_barrier;
   position.is_inherited = 1;
   return &position.step;
+}
+
+SplitBarrierRecord& get_split_barrier_record(uint64_t* position) {
+  return reinterpret_cast<Position*>(position)->split_barrier;
 }
 
 }  // namespace tidemark

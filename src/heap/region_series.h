@@ -2,6 +2,7 @@
 // so a job that resumes with another count appends one to the series NAME, NAME#1, NAME#2, ...
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <span>
 #include <string>
@@ -37,5 +38,20 @@ std::vector<std::span<std::byte>> map_arenas(RegionHost& host, size_t arena_size
 // Returns the rank's step, which its next phase follows. After a change of the worker count, they
 // start with the values that all earlier ranks had.
 uint64_t* map_position(RegionHost& host, const std::string& name, Rank rank, uint32_t worker_count);
+
+constexpr size_t kMaxReadSiteCount = 256;
+
+// What SplitBarrierTracker keeps beside a position. Snapshots store this layout.
+struct SplitBarrierRecord {
+  // The count after the barrier of the last tdm_begin_split_barrier, and the position at that call.
+  uint64_t barrier_count;
+  uint64_t step;
+  uint64_t next_phase;
+  // Unused elements are 0.
+  std::array<uint64_t, kMaxReadSiteCount> read_sites;
+};
+
+// `position` is a result of map_position().
+SplitBarrierRecord& get_split_barrier_record(uint64_t* position);
 
 }  // namespace tidemark

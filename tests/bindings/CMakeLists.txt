@@ -16,7 +16,7 @@ if(TARGET tidemark-flood)
   add_dependencies(bindings_tests tidemark-flood)
 endif()
 
-foreach(source reductions.cpp phases.c phases.cpp typed_array.cpp)
+foreach(source reductions.cpp phases.c phases.cpp split_barrier.cpp typed_array.cpp)
   string(MAKE_C_IDENTIFIER bindings_${source} target)
   add_executable(${target} workers/${source})
   target_link_libraries(${target} PRIVATE tidemark)

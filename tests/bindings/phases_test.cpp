@@ -57,12 +57,6 @@ TEST_P(Phases, CommitWithoutPhaseFailsInTheFirstStep) {
   expect_failure(run_steps(GetParam(), {"(bw)"}), "an earlier barrier ended phase 0");
 }
 
-TEST(SplitBarrierPhases, ValuesOfThePreviousBarrierAreRefusedBetweenTheHalves) {
-  expect_writes_per_step(run_steps("cpp", {"(w)g#(<](w)>g#"}), 2);
-  expect_failure(run_steps("cpp", {"(<](gw)>"}), "called between tdm_arrive_at_barrier and");
-  expect_failure(run_steps("cpp", {"(<](#w)>"}), "tdm_get_barrier_count was called between");
-}
-
 TEST_P(Phases, RestartDetectsWhatAMissingEndOfPhaseHides) {
   expect_failure(run_steps(GetParam(), {"(w]lK"}), "phase 1 is missing in step 2");
   expect_failure(run_steps(GetParam(), {"(w]bK"}), "phase 1 is missing in step 2");

@@ -4,7 +4,7 @@ import ctypes
 
 from ._library import check_status, check_unsigned, load_library
 from ._regions import map_position
-from ._synchronization import arrive_at_barrier, complete_barrier, set_phase_open, wait_barrier
+from ._synchronization import check_can_synchronize, set_phase_open, wait_barrier
 from ._worker import Worker
 
 _STEP = 0
@@ -23,7 +23,6 @@ class Progress:
         self._address = position.ctypes.data
         # Indexing a memoryview is faster than indexing an array.
         self._position = position.data
-        self._has_arrived = False
 
     @property
     def step(self) -> int:
@@ -48,14 +47,14 @@ class Progress:
 
     def arrive_at_barrier(self) -> None:
         """The first half of a split barrier, which ends the current phase."""
-        arrive_at_barrier()
-        self._has_arrived = True
+        check_can_synchronize("Progress.arrive_at_barrier")
+        check_status(load_library().tdm_begin_split_barrier())
+        set_phase_open(False)
 
     def complete_barrier(self) -> None:
         """The second half, unless the rank has restarted since its arrival and so has passed."""
-        if self._has_arrived:
-            self._has_arrived = False
-            complete_barrier()
+        check_can_synchronize("Progress.complete_barrier")
+        check_status(load_library().tdm_end_split_barrier())
 
     def advance_step(self) -> None:
         """Ends the step without synchronization. The next release or barrier commits it."""

@@ -153,8 +153,8 @@ int tdm_get_restart_count(void) {
 
 uint64_t tdm_get_barrier_count(void) {
   if (!check_initialized(__func__)) return 0;
-  get_worker().get_positions().record_barrier_count_read();
-  return get_worker().get_barrier_count();
+  const bool is_previous = get_worker().get_split_barriers().record_read();
+  return get_worker().get_barrier_count() - (is_previous ? 1 : 0);
 }
 
 tdm_status tdm_map_region(const char* name, size_t size, void** address) {
@@ -181,6 +181,7 @@ tdm_status tdm_begin_phase(tdm_position* position, int64_t phase, int* should_ru
   return call_exclusively(__func__, [&] {
     if (should_run == nullptr) throw std::invalid_argument("should_run is NULL");
     *should_run = get_running_worker().get_positions().begin_phase(position, phase);
+    get_worker().get_split_barriers().begin_phase(position, phase, *should_run != 0);
     return TDM_OK;
   });
 }
@@ -188,6 +189,7 @@ tdm_status tdm_begin_phase(tdm_position* position, int64_t phase, int* should_ru
 tdm_status tdm_end_phase(tdm_position* position) {
   return call_exclusively(__func__, [&] {
     get_running_worker().get_positions().end_phase(position);
+    get_worker().get_split_barriers().end_phase();
     return TDM_OK;
   });
 }
@@ -195,6 +197,7 @@ tdm_status tdm_end_phase(tdm_position* position) {
 tdm_status tdm_advance_step(tdm_position* position) {
   return call_exclusively(__func__, [&] {
     get_running_worker().get_positions().advance_step(position);
+    get_worker().get_split_barriers().advance_step();
     return TDM_OK;
   });
 }
@@ -235,15 +238,27 @@ tdm_status tdm_wait_barrier(void) {
 tdm_status tdm_arrive_at_barrier(void) {
   return call_exclusively(__func__, [] {
     get_running_worker().arrive_at_barrier(CommitKind::barrier);
-    get_worker().get_positions().begin_split_barrier();
     return TDM_OK;
   });
 }
 
 tdm_status tdm_complete_barrier(void) {
   return call_exclusively(__func__, [] {
-    get_running_worker().get_positions().end_split_barrier();
-    get_worker().complete_barrier();
+    get_running_worker().complete_barrier();
+    return TDM_OK;
+  });
+}
+
+tdm_status tdm_begin_split_barrier(void) {
+  return call_exclusively(__func__, [] {
+    get_running_worker().arrive_at_barrier(CommitKind::barrier, /*is_marked=*/true);
+    return TDM_OK;
+  });
+}
+
+tdm_status tdm_end_split_barrier(void) {
+  return call_exclusively(__func__, [] {
+    get_running_worker().end_split_barrier();
     return TDM_OK;
   });
 }
@@ -259,7 +274,6 @@ tdm_status tdm_get_reduction(uint32_t slot, tdm_reduction operation, double* res
   return call_checked(__func__, [&] {
     Worker& initialized_worker = is_finalized() ? get_worker() : get_running_worker();
     if (result == nullptr) throw std::invalid_argument("result is NULL");
-    initialized_worker.get_positions().check_reduction_read();
     *result = initialized_worker.get_reduction(build_reduction_key(slot, operation));
     return TDM_OK;
   });

@@ -16,11 +16,6 @@ const char* get_name(CommitCause cause) {
   return kNames.at(to_index(cause));
 }
 
-constexpr const char* kSplitBarrierReadError =
-    "called between tdm_arrive_at_barrier and tdm_complete_barrier, where a restarted or resumed "
-    "rank would get the value of the next barrier. Store the value in shared memory in a phase "
-    "before the arrival; see docs/restartable.md";
-
 }  // namespace
 
 void PositionTracker::add_position(tdm_position* position, bool had_writes) {
@@ -139,14 +134,7 @@ bool PositionTracker::update_committed_values() {
   return has_changed;
 }
 
-void PositionTracker::check_reduction_read() const {
-  if (is_in_split_barrier_) throw std::invalid_argument(kSplitBarrierReadError);
-}
-
 void PositionTracker::check_commit(CommitCause cause) {
-  if (has_read_split_barrier_count_) {
-    refusal_message_ = fmt::format("tdm_get_barrier_count was {}", kSplitBarrierReadError);
-  }
   throw_if_refused();
   const bool has_advanced = update_committed_values();
   // A C program may assign to its position, before or after the writes that the position describes.

@@ -14,9 +14,9 @@ namespace tidemark {
 
 enum class CommitCause : uint8_t { release, condition_wait, barrier, finalization };
 
-// Any thread may call record_write(), check_reduction_read() and record_barrier_count_read(). One
-// thread at a time calls the other functions. They access shared memory, except for
-// remove_positions() and record_commit(), and throw std::invalid_argument.
+// Any thread may call record_write(). One thread at a time calls the other functions. They access
+// shared memory, except for remove_positions() and record_commit(), and throw
+// std::invalid_argument.
 class PositionTracker {
  public:
   struct Phase {
@@ -55,16 +55,6 @@ class PositionTracker {
   // Follows each commit, which may include writes of the heap after check_commit().
   void record_commit() { has_writes_ = false; }
   void throw_if_refused() const;
-
-  // A rank that starts again between the halves of a split barrier has passed it, and would run the
-  // phases between them with that barrier's results and count instead of the previous one's.
-  void begin_split_barrier() { is_in_split_barrier_ = are_checks_enabled_ && !positions_.empty(); }
-  void end_split_barrier() { is_in_split_barrier_ = false; }
-  void check_reduction_read() const;
-  // tdm_get_barrier_count has no status, so the next commit is refused.
-  void record_barrier_count_read() {
-    if (is_in_split_barrier_) has_read_split_barrier_count_ = true;
-  }
 
   // A condition wait is a commit, but the phase around it is complete only after the wait. The
   // phase can be suspended if nothing has been written since the last commit.
@@ -114,8 +104,6 @@ class PositionTracker {
   std::optional<uint64_t> phase_after_unphased_writes_;
   // The cause of the last commit that changed a position.
   std::optional<CommitCause> last_commit_cause_;
-  std::atomic<bool> is_in_split_barrier_ = false;
-  std::atomic<bool> has_read_split_barrier_count_ = false;
   std::string refusal_message_;
 };
 

@@ -28,6 +28,7 @@ void Worker::initialize_rank(bool is_restartable, bool is_resumable) {
         "docs/snapshots.md",
         reply.barrier_count));
   }
+  is_restartable_ = is_restartable;
   if (is_restartable) positions_.enable_checks();
   barrier_count_ = reply.get_resumed_barrier_count();
   reduction_results_ = reply.barrier_results.reductions;
@@ -89,6 +90,7 @@ tdm_position* Worker::map_position(const std::string& name) {
   uint64_t* words = tidemark::map_position(*this, name, settings.rank, settings.worker_count);
   auto* position = reinterpret_cast<tdm_position*>(words);
   positions_.add_position(position, had_writes);
+  if (is_restartable_) split_barriers_.add_position(position, barrier_count_);
   return position;
 }
 
@@ -125,6 +127,7 @@ void Worker::remove_region(BlockId first_block) {
       next == regions_.end() ? get_end_block(position->first) : to_block(next->second.pages.begin)};
   get_engine().free_region({region.name, region.pages, unused_blocks});
   positions_.remove_positions(get_address(region.pages.begin), get_address(region.pages.end));
+  split_barriers_.remove_positions(get_address(region.pages.begin), get_address(region.pages.end));
   regions_.erase(position);
 }
 
@@ -205,8 +208,13 @@ tdm_status Worker::acquire_lock(LockId lock_id, Deadline deadline) {
 void Worker::release_lock(LockId lock_id) {
   const SignalBlocker signal_blocker;
   check_lock_held(lock_id);
-  positions_.check_commit(CommitCause::release);
+  prepare_commit(CommitCause::release);
   commit_release(lock_id);
+}
+
+void Worker::prepare_commit(CommitCause cause) {
+  positions_.check_commit(cause);
+  split_barriers_.prepare_commit();
 }
 
 void Worker::commit_release(LockId lock_id) {
@@ -225,7 +233,7 @@ tdm_status Worker::wait_condition(ConditionId condition_id, LockId lock_id, Dead
     suspended_phase = get_engine().log_decision("a condition wait", positions_.can_suspend_phase())
                           ? std::optional(positions_.suspend_phase())
                           : std::nullopt;
-    positions_.check_commit(CommitCause::condition_wait);
+    prepare_commit(CommitCause::condition_wait);
     // It may acquire a lock, which is impossible once the wait has started.
     if (heap_) heap_->prepare_release();
     get_engine().start_wait(condition_id);
@@ -250,19 +258,35 @@ void Worker::wait_barrier(CommitKind kind) {
   complete_barrier();
 }
 
-void Worker::arrive_at_barrier(CommitKind kind) {
+void Worker::arrive_at_barrier(CommitKind kind, bool is_marked) {
   const SignalBlocker signal_blocker;
   check_outside_barrier();
-  positions_.check_commit(kind == CommitKind::finalize ? CommitCause::finalization
-                                                       : CommitCause::barrier);
+  prepare_commit(kind == CommitKind::finalize ? CommitCause::finalization : CommitCause::barrier);
+  if (is_marked && split_barriers_.mark_arrival(barrier_count_)) contribute_previous_results();
+  split_barriers_.begin_barrier();
   commit_interval({kind});
   is_in_barrier_ = true;
+  is_barrier_marked_ = is_marked;
+}
+
+void Worker::contribute_previous_results() {
+  const WorkerLock lock(mutex_);
+  for (const auto& [key, result] : reduction_results_) {
+    if (key.slot >= TDM_REDUCTION_SLOT_COUNT) continue;
+    uncommitted_contributions_.reductions.add_value(get_previous_result_key(key), result);
+  }
+}
+
+void Worker::end_split_barrier() {
+  split_barriers_.end_repetition();
+  if (is_in_barrier_ && is_barrier_marked_) complete_barrier();
 }
 
 void Worker::complete_barrier() {
   const SignalBlocker signal_blocker;
   if (!is_in_barrier_) reject_call("called without a preceding tdm_arrive_at_barrier");
   is_in_barrier_ = false;
+  split_barriers_.end_barrier();
   Granted grant = controller_.wait_for_grant(AwaitedGrant::barrier, signal_blocker, kNoDeadline);
   const WorkerLock lock(mutex_);
   pass_barrier(grant);
@@ -292,7 +316,8 @@ double Worker::get_reduction(ReductionKey key) {
   const SignalBlocker signal_blocker;
   const WorkerLock lock(mutex_);
   get_engine().throw_if_failed();
-  const auto position = reduction_results_.find(key);
+  const bool is_previous = split_barriers_.record_read();
+  const auto position = reduction_results_.find(is_previous ? get_previous_result_key(key) : key);
   return position == reduction_results_.end() ? get_identity(key.operation) : position->second;
 }
 

@@ -9,6 +9,7 @@
 #include "heap/shared_heap.h"
 #include "worker/restart/position_tracker.h"
 #include "worker/restart/restart_controller.h"
+#include "worker/restart/split_barrier_tracker.h"
 
 namespace tidemark {
 
@@ -28,6 +29,7 @@ class Worker final : private HeapHost, private RegionHost {
   void* map_array(const std::string& name, size_t size, const std::optional<ArrayType>& type);
   tdm_position* map_position(const std::string& name);
   PositionTracker& get_positions() { return positions_; }
+  SplitBarrierTracker& get_split_barriers() { return split_barriers_; }
   void free_region(const std::string& name);
   // These two return TDM_OK, TDM_OWNER_DIED or TDM_TIMED_OUT.
   tdm_status acquire_lock(LockId lock_id, Deadline deadline = kNoDeadline);
@@ -36,8 +38,10 @@ class Worker final : private HeapHost, private RegionHost {
   void release_lock(LockId lock_id);
   // `kind` is barrier or finalize.
   void wait_barrier(CommitKind kind);
-  void arrive_at_barrier(CommitKind kind);
+  // `is_marked`: the program calls end_split_barrier() next, also after a start in main.
+  void arrive_at_barrier(CommitKind kind, bool is_marked = false);
   void complete_barrier();
+  void end_split_barrier();
   // Throws between arrive_at_barrier() and complete_barrier().
   void check_outside_barrier();
   void contribute_value(ReductionKey key, double value);
@@ -74,6 +78,8 @@ class Worker final : private HeapHost, private RegionHost {
   // Each release commits, so this directly follows a commit of the application.
   void release_internal_locks();
 
+  void prepare_commit(CommitCause cause);
+  void contribute_previous_results();
   void commit_release(LockId lock_id);
   void commit_interval(CommitRequest request);
   void protect_written_pages();
@@ -103,7 +109,10 @@ class Worker final : private HeapHost, private RegionHost {
                                return get_settings().restart.mode == RestartMode::automatic &&
                                       controller_.get_live_engine() != nullptr;
                              }};
+  SplitBarrierTracker split_barriers_;
+  bool is_restartable_ = false;
   bool is_in_barrier_ = false;
+  bool is_barrier_marked_ = false;
   std::unordered_set<LockId> held_locks_;
   std::unordered_set<LockId> internal_locks_;
   std::optional<SharedHeap> heap_;

@@ -60,10 +60,8 @@ class Interpreter {
     if (operation == 'c') run_under_lock(1, "tktw");
     if (operation == 't') detail::check_status(tdm_wait_condition(0, 1, 0));
     if (operation == 'b') wait_barrier();
-    if (operation == 's' || operation == '<') arrive_at_barrier();
-    if (operation == 's' || operation == '>') complete_barrier();
-    if (operation == 'g') get_reduction(0, Reduction::sum);
-    if (operation == '#') worker_.get_barrier_count();
+    if (operation == 's') arrive_at_barrier();
+    if (operation == 's') complete_barrier();
     if (operation == 'v') contribute_value(0, Reduction::sum, 1);
     if (operation == 'h') free_memory(allocate_array<int>(1).data());
     if (operation == 'x') run_kernel([count = &count_] { ++*count; });

@@ -1,0 +1,123 @@
+#include "worker/restart/split_barrier_tracker.h"
+
+#include <algorithm>
+#include <stdexcept>
+#include <utility>
+
+namespace tidemark {
+
+// All ranks contribute the same value, so the maximum preserves it. CheckpointTrigger has the slot
+// TDM_REDUCTION_SLOT_COUNT.
+ReductionKey get_previous_result_key(ReductionKey key) {
+  return {key.slot + (2U + to_index(key.operation)) * TDM_REDUCTION_SLOT_COUNT,
+          ReductionOperation::maximum};
+}
+
+void SplitBarrierTracker::add_position(tdm_position* position, uint64_t barrier_count) {
+  if (positions_.contains(position)) return;
+  const SplitBarrierRecord& record = get_split_barrier_record(&position->step);
+  PositionState& state = positions_[position];
+  if (position->step != 0 || position->next_phase != 0) state.restart_phase = position->next_phase;
+  state.is_marked = record.barrier_count == barrier_count && record.step == position->step &&
+                    record.next_phase == position->next_phase;
+  state.inside_sites = {record.read_sites.begin(), std::ranges::find(record.read_sites, 0)};
+}
+
+void SplitBarrierTracker::remove_positions(const void* begin, const void* end) {
+  positions_.erase(positions_.lower_bound(begin), positions_.lower_bound(end));
+  if (!positions_.contains(position_)) position_ = nullptr;
+}
+
+bool SplitBarrierTracker::record_read() {
+  has_read_ = true;
+  return stage_ == Stage::repeating;
+}
+
+void SplitBarrierTracker::collect_reads() {
+  if (!has_read_.exchange(false) || stage_ == Stage::outside) return;
+  has_read_previous_value_ |= stage_ == Stage::repeating;
+  if (position_ == nullptr || location_ == 0) return;
+  PositionState& state = positions_.at(position_);
+  const uint64_t site = (commit_phase_ << 32) + location_;
+  if (stage_ == Stage::unknown) state.unknown_sites.insert(site);
+  if (stage_ == Stage::inside && state.inside_sites.size() < kMaxReadSiteCount) {
+    state.has_new_sites |= state.inside_sites.insert(site).second;
+  }
+  is_refused_ |= state.unknown_sites.contains(site) &&
+                 (stage_ == Stage::inside || state.inside_sites.contains(site));
+}
+
+void SplitBarrierTracker::begin_phase(tdm_position* position, uint64_t phase, bool should_run) {
+  collect_reads();
+  const auto entry = positions_.find(position);
+  if (entry == positions_.end()) return;
+  position_ = position;
+  location_ = 2 * (phase + 1) + (should_run ? 1 : 0);
+  if (stage_ == Stage::inside || stage_ == Stage::repeating) return;
+  PositionState& state = entry->second;
+  stage_ = Stage::outside;
+  if (!state.restart_phase) return;
+  commit_phase_ = *state.restart_phase;
+  if (!should_run && phase + 1 == commit_phase_ && state.is_marked) {
+    stage_ = Stage::repeating;
+    state.restart_phase.reset();
+  } else if (should_run || phase + 1 == commit_phase_) {
+    stage_ = Stage::unknown;
+  }
+}
+
+void SplitBarrierTracker::end_phase() {
+  collect_reads();
+  location_ -= location_ % 2;
+}
+
+void SplitBarrierTracker::advance_step() {
+  collect_reads();
+  location_ = 0;
+}
+
+void SplitBarrierTracker::prepare_commit() {
+  end_barrier();
+  is_refused_ |= has_read_previous_value_;
+  if (is_refused_) {
+    throw std::invalid_argument(
+        "this rank has started again inside a split barrier, where tdm_get_reduction or "
+        "tdm_get_barrier_count may have returned the value of another barrier. Use "
+        "tdm_begin_split_barrier, and tdm_end_split_barrier outside any phase; see "
+        "docs/restartable.md");
+  }
+  if (position_ == nullptr) return;
+  PositionState& state = positions_.at(position_);
+  state.restart_phase.reset();
+  if (!std::exchange(state.has_new_sites, false)) return;
+  std::ranges::copy(state.inside_sites,
+                    get_split_barrier_record(&position_->step).read_sites.begin());
+}
+
+bool SplitBarrierTracker::mark_arrival(uint64_t barrier_count) {
+  if (position_ == nullptr) return false;
+  SplitBarrierRecord& record = get_split_barrier_record(&position_->step);
+  record.barrier_count = barrier_count + 1;
+  record.step = position_->step;
+  record.next_phase = position_->next_phase;
+  return true;
+}
+
+void SplitBarrierTracker::begin_barrier() {
+  has_read_ = false;
+  if (position_ != nullptr) commit_phase_ = position_->next_phase;
+  stage_ = Stage::inside;
+}
+
+void SplitBarrierTracker::end_barrier() {
+  collect_reads();
+  stage_ = Stage::outside;
+}
+
+void SplitBarrierTracker::end_repetition() {
+  if (stage_ != Stage::repeating) return;
+  end_barrier();
+  has_read_previous_value_ = false;
+}
+
+}  // namespace tidemark

@@ -1,0 +1,84 @@
+// A rank that starts again in main has passed the split barrier at which it had arrived, but runs
+// the phases between its halves, which must see the previous barrier's count and reductions. See
+// journal/bug-reduction-inside-split-barrier.md.
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <optional>
+#include <set>
+
+#include "heap/region_series.h"
+#include "protocol/types/reductions.h"
+#include "tidemark/tidemark.h"
+
+namespace tidemark {
+
+// The key under which a split barrier's results have the previous barrier's result for `key`.
+ReductionKey get_previous_result_key(ReductionKey key);
+
+// Any thread may call record_read(). One thread at a time calls the other functions.
+class SplitBarrierTracker {
+ public:
+  // `position` is a result of map_position(). The other functions ignore any other position.
+  void add_position(tdm_position* position, uint64_t barrier_count);
+  // Removes the positions at the addresses [begin, end).
+  void remove_positions(const void* begin, const void* end);
+
+  // These three follow the functions of tidemark.h with the same names.
+  void begin_phase(tdm_position* position, uint64_t phase, bool should_run);
+  void end_phase();
+  void advance_step();
+
+  // Precedes each commit of the application, and may write to the pages of the positions. Throws
+  // std::invalid_argument once the program may have read a value of the wrong barrier.
+  void prepare_commit();
+  // Follows prepare_commit() in tdm_begin_split_barrier. Returns whether it has marked a position.
+  bool mark_arrival(uint64_t barrier_count);
+  // These precede the commit of any arrival, and the wait for that barrier.
+  void begin_barrier();
+  void end_barrier();
+  // For tdm_end_split_barrier in a rank that has not arrived.
+  void end_repetition();
+
+  // For each read of the count or of a reduction. Returns whether the previous barrier's applies.
+  bool record_read();
+
+ private:
+  enum class Stage : uint8_t {
+    outside,
+    inside,
+    // A restarted rank is between the halves of a marked barrier.
+    repeating,
+    // A restarted rank is between its last commit, which has no mark, and the next.
+    unknown,
+  };
+
+  struct PositionState {
+    // The position's `next_phase` at the start in main. Empty after a commit, and at a first start.
+    std::optional<uint64_t> restart_phase;
+    bool is_marked = false;
+    // The sites of the reads in the stages `inside` and `unknown`. A site identifies the phase of
+    // the preceding commit and `location_`.
+    std::set<uint64_t> inside_sites;
+    std::set<uint64_t> unknown_sites;
+    bool has_new_sites = false;
+  };
+
+  // Attributes the reads since its last call to `stage_` and `location_`.
+  void collect_reads();
+
+  std::map<tdm_position*, PositionState, std::less<>> positions_;
+  // That of the latest phase, or null.
+  tdm_position* position_ = nullptr;
+  std::atomic<Stage> stage_ = Stage::outside;
+  std::atomic<bool> has_read_ = false;
+  // The `next_phase` of the commit with which `stage_` began.
+  uint64_t commit_phase_ = 0;
+  // 0 before a step's first phase. Otherwise 2 * (phase + 1), plus 1 while that phase runs.
+  uint64_t location_ = 0;
+  bool has_read_previous_value_ = false;
+  bool is_refused_ = false;
+};
+
+}  // namespace tidemark
