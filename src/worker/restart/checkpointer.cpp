@@ -17,8 +17,6 @@ constexpr std::chrono::seconds kSuspensionTimeout{2};
 constexpr std::chrono::seconds kTerminationTimeout{10};
 // The node asks for a checkpoint long before this size. It bounds one interval's inputs.
 constexpr uint64_t kMaxLogSizeBytes = uint64_t{16} << 30;
-// A rank with a larger image takes no commit checkpoint merely because another thread has run.
-constexpr uint64_t kMaxCheapImageSizeBytes = uint64_t{32} << 20;
 
 bool is_initial_thread() { return get_real_thread_id() == get_real_process_id(); }
 
@@ -88,10 +86,10 @@ ThreadRule Checkpointer::get_thread_rule() {
 }
 
 ThreadRule Checkpointer::select_thread_rule() {
-  const uint64_t size_bytes = context_.recorder.get_policy().get_checkpoint_cost();
-  const bool is_cheap = size_bytes != 0 && size_bytes <= kMaxCheapImageSizeBytes;
-  return is_cheap && is_initial_thread() && !may_be_exiting() ? ThreadRule::strict
-                                                              : ThreadRule::relaxed;
+  // The cost is known only if this thread can take checkpoints.
+  const bool can_take_checkpoint = context_.recorder.get_policy().get_checkpoint_cost() != 0 &&
+                                   is_initial_thread() && !may_be_exiting();
+  return can_take_checkpoint ? ThreadRule::strict : ThreadRule::relaxed;
 }
 
 bool Checkpointer::may_be_exiting() const {
