@@ -7,5 +7,4 @@ Finding: `ended_child_leaves_rank_unprotected`, by a tester (a model).
 - **Fix.** The attempt is made at the first commit without a child.
 - **Cost.** One `waitid` per commit while the child runs.
 - **Tests.** The finding's script.
-- **Open.** `k21_system_call_per_step`: a rank is unprotected from the start of a child to its next commit. Logging the status of `system` was not
-  built. The child's output and its moves of shared file offsets are in no log, so a replay that skips it could repeat or overwrite data without an error.
+- **See also** bug-system-call-unprotects-rank.md.

@@ -20,7 +20,11 @@ Two rules were examined and rejected, because correct programs make the same cal
 | Of one that also reads the barrier count | Such programs that log the count, like the workloads of the fault tests |
 
 No rule on calls or page accesses can separate the two: a program that keeps a flag for its critical section in the same page makes
-the same calls and touches the same pages, and is correct. An untried way to narrow the window is to replay up to the last commit
-before the event, and to start in `main` only if a commit follows the event.
+the same calls and touches the same pages, and is correct.
+
+The window is narrower now: a silent command of `system` no longer unprotects the rank, so `k03_fallback_to_main` replays and passes.
+`fallback_to_main_without_position` shows the remaining bug with a command that prints. Replaying such a rank to its last commit and
+repeating the rest was examined and not built. It would repeat appends to files that a start in `main` opens afresh, and would not
+help a rank that stays unprotected across commits.
 
 **Test.** `bindings.Restart.FallbackToMainDetectsSkippedWritesAfterTheLastCommit`.

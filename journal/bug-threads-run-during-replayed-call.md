@@ -8,16 +8,16 @@ Findings: `thread_writes_during_last_replayed_commit`, `thread_writes_during_pag
 - **Cause.** The log orders pages only against the synchronizing thread. A store during a grant was logged as another rank's, and one during
   the last replayed commit went into a view that was then destroyed. The order of threads also changes sums, addresses and clock readings.
 - **Fix.** Before each commit and grant, a rank waits up to 100 ms for its other threads to block without a timeout. Otherwise the commit takes a
-  commit checkpoint. A replay waits for the same state. If the image has at most 32 MiB, any thread that has run causes that checkpoint.
+  commit checkpoint. A replay waits for the same state. Any thread that has run causes that checkpoint.
   Faults of other threads wait from a commit checkpoint to its commit, and during a replayed commit, whose pages are write-protected first.
 - **Undone.** A reader thread that runs through a step's locks makes each release wait for a checkpoint. 2a7e326 therefore ended the
   protection of a restartable rank after three such releases. The tester of the restart fixes (a model) got a wrong sum with status 0 from
   that (`sleeping_thread_ends_replay_of_restartable_rank`), so it is reverted. `faults_auto.cached_pages` takes 105 to 131 s instead of 31
   to 38 s, in one run each on a busy machine.
-- **Open.** A larger rank still trusts the order of threads that it has joined. A difference loses the rank, with a divergence error.
-  Removing the limit of 32 MiB was tried and not kept. With 256 MiB per rank, two OpenMP threads and three local nodes on a loaded machine, the mean
-  of 20 steps rose from 54 to 231 ms if the threads only read that memory, and from 48 to 3,610 ms if they write it. Every deterministic
-  OpenMP program would pay that, and a sum that is printed before its commit would still differ. `k21_openmp_sum` shows the bug.
+- **Large ranks.** A rank over 32 MiB at first still trusted the order of its threads, so an OpenMP sum lost it. That limit is removed, which every
+  deterministic OpenMP program pays for. With 256 MiB per rank, two OpenMP threads and three local nodes on a loaded machine, the mean
+  of 20 steps rose from 54 to 231 ms if the threads only read that memory, and from 48 to 3,610 ms if they write it.
+- **Open.** A sum that is printed before its commit still differs: `printed_openmp_sum`.
 - **Cost.** See `docs/restart.md`.
 - **Test.** `restart_jobs.event`, and the findings' scripts.
 - **Rejected.** A commit checkpoint after every thread, at any size: a throwaway patch took 4 to 7 s per step with 500 MB.

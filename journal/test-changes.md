@@ -358,3 +358,5 @@ These have not been reviewed yet.
   `CancelRequest`. The history checker used to reject that reply.
 - `SplitBarrierPhases.ValuesOfThePreviousBarrierAreRefusedBetweenTheHalves` asserted the refusal that was the bug. The two tests of
   `tests/bindings/split_barrier_test.cpp` replace it: they compare the values after a restart, and expect the refusal where none can be served.
+- `tests/bindings/workers/phases.cpp` and `condition_wait_drops_checkpoint_request` need an unprotected rank. `system("true")` no longer
+  makes one, so their commands now print an empty line.

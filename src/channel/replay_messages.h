@@ -125,8 +125,20 @@ struct FilterInputGap {
   TIDEMARK_FIELDS()
 };
 
-using ReplayReport =
-    std::variant<ReplayStarted, ReplayProgress, ReplayFailed, ReplayedPages, ReplayFinished,
-                 HostLocalOutput, RestartRequested, FilterInputGap, HostDependency>;
+// From a live worker, before system(). No replay can continue it until ShellCommandEnded.
+// Reply: Committed.
+struct ShellCommandStarted {
+  TIDEMARK_FIELDS()
+};
+
+// Reply: Committed, with `is_checkpoint_due` unless the standard streams are unused since the
+// start.
+struct ShellCommandEnded {
+  TIDEMARK_FIELDS()
+};
+
+using ReplayReport = std::variant<ReplayStarted, ReplayProgress, ReplayFailed, ReplayedPages,
+                                  ReplayFinished, HostLocalOutput, RestartRequested, FilterInputGap,
+                                  HostDependency, ShellCommandStarted, ShellCommandEnded>;
 
 }  // namespace tidemark

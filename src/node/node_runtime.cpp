@@ -338,7 +338,8 @@ void NodeRuntime::schedule_tick() {
     if (!membership_.get_outage_reason()) workers_.advance_time(kTickInterval);
     replays_.handle_tick(kTickInterval);
     store_.get_node_state().is_disk_hung = replays_.is_disk_hung();
-    membership_.report_protection(!protocol_.has_unprotected_rank());
+    membership_.report_protection(!protocol_.has_unprotected_rank() &&
+                                  !workers_.has_unrestartable_shell_command());
     membership_.report_load_cost(memory_.get_load_cost());
     status_.handle_tick(Clock::now(), barrier_count_, membership_.get_outage_reason().has_value());
     schedule_tick();
@@ -365,7 +366,11 @@ nlohmann::json NodeRuntime::get_node_status() const {
   }
   if (!configuration_) return status;
   const std::map<Rank, pid_t> process_ids = workers_.get_process_ids();
-  for (const RankStatus& rank : protocol_.get_rank_statuses()) {
+  for (RankStatus& rank : protocol_.get_rank_statuses()) {
+    if (rank.is_protected && workers_.is_in_shell_command(rank.rank)) {
+      rank.is_protected = false;
+      rank.unprotected_reason = "the program started a subprocess, which has not ended";
+    }
     nlohmann::json& entry = status["ranks"].emplace_back(
         encode_rank_status(rank, profiler_.get_phase_duration(rank.rank, Clock::now()) / 1.0s));
     if (process_ids.contains(rank.rank)) entry["process_id"] = process_ids.at(rank.rank);

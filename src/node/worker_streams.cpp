@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <array>
+#include <filesystem>
 
 #include "channel/program_pipes.h"
 
@@ -140,6 +141,23 @@ void WorkerStreams::start_repetition(const ReplayStarted& report, pid_t process_
 StreamOffsets WorkerStreams::get_offsets() const {
   return {input_ ? input_->get_offset() - count_unread_bytes(input_read_end_.get()) : 0,
           output_->get_end_offset(), error_->get_end_offset()};
+}
+
+bool WorkerStreams::are_unused_since(const StreamOffsets& offsets, pid_t process_id) const {
+  const auto is_known = [&](int descriptor) {
+    const std::string path = fmt::format("/proc/{}/fd/{}", process_id, descriptor);
+    std::error_code error;
+    const std::string target = std::filesystem::read_symlink(path, error);
+    const auto is_pipe = [&](int stream) {
+      return target == fmt::format("pipe:[{}]", get_pipe_inode(stream));
+    };
+    return is_pipe(descriptor) || is_pipe(STDOUT_FILENO) || target == "/dev/null" ||
+           std::filesystem::is_regular_file(path, error);
+  };
+  const StreamOffsets current = get_offsets();
+  return current.input == offsets.input && current.output == offsets.output &&
+         current.error == offsets.error &&
+         std::ranges::all_of(std::array{STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}, is_known);
 }
 
 bool WorkerStreams::is_delivered(const StreamOffsets& offsets) const {

@@ -37,6 +37,9 @@ class WorkerStreams {
   bool can_restart_filters() const;
   // The positions of the worker's next read and writes.
   StreamOffsets get_offsets() const;
+  // Returns whether no byte has passed the process's standard streams since get_offsets() was
+  // `offsets`. It is false if one is a pipe, a socket or a terminal that the node does not see.
+  bool are_unused_since(const StreamOffsets& offsets, pid_t process_id) const;
   // Whether the process has received input that the other nodes lack.
   bool has_unreplicated_input() const {
     return input_ && input_->get_offset() > kReplicatedInputSize;

@@ -186,6 +186,7 @@ void WorkerSupervisor::handle_request(Rank rank, WorkerRequest request) {
   if (const auto* initialization = std::get_if<InitializeRequest>(&request)) {
     Worker& worker = workers_.at(rank);
     worker.may_have_successor = initialization->is_restartable || initialization->takes_checkpoints;
+    worker.is_restartable = initialization->is_restartable;
     worker.is_initialized = true;
     worker.streams->record_filters(worker.channel->get_connected_process().process_id);
     for (const auto& [path, hash] : initialization->code_hashes) worker.code_paths.push_back(path);
@@ -239,6 +240,8 @@ void WorkerSupervisor::handle_replay_report(Rank rank, const ReplayReport& repor
     worker.host_dependency = dependency->reason;
   if (std::holds_alternative<RestartRequested>(report)) return delay_termination(rank);
   if (std::holds_alternative<FilterInputGap>(report)) worker.streams->record_filter_input_gap();
+  if (std::holds_alternative<ShellCommandStarted>(report)) return worker.begin_shell_command();
+  if (std::holds_alternative<ShellCommandEnded>(report)) return worker.end_shell_command();
   if (worker.watchdog) worker.watchdog->record_progress();
   const auto* started = std::get_if<ReplayStarted>(&report);
   if (started == nullptr) return;

@@ -90,6 +90,16 @@ class WorkerSupervisor {
   bool has_running_processes();
 
   bool has_workers() const { return !workers_.empty(); }
+  // No replay can continue a rank that is inside system().
+  bool is_in_shell_command(Rank rank) const {
+    return workers_.contains(rank) && workers_.at(rank).shell_command_offsets;
+  }
+  // Returns whether such a rank cannot start again in main either.
+  bool has_unrestartable_shell_command() const {
+    return std::ranges::any_of(workers_, [](const auto& entry) {
+      return entry.second.shell_command_offsets && !entry.second.is_restartable;
+    });
+  }
   // A worker that does not replay, and has not called tdm_init_worker although others have. It has
   // the start timeout, and a multiple of the time that they took.
   std::optional<Rank> find_uninitialized_worker() const;
@@ -106,6 +116,16 @@ class WorkerSupervisor {
     void refuse_requests(const Refused& refusal) {
       deferred_requests.clear();
       channel->refuse_requests(refusal);
+    }
+    void begin_shell_command() {
+      shell_command_offsets = streams->get_offsets();
+      channel->send_reply(Committed{});
+    }
+    void end_shell_command() {
+      const auto offsets = std::exchange(shell_command_offsets, std::nullopt);
+      const pid_t process_id = channel->get_connected_process().process_id;
+      channel->send_reply(Committed{
+          .is_checkpoint_due = !offsets || !streams->are_unused_since(*offsets, process_id)});
     }
 
     std::unique_ptr<NodeChannel> channel;
@@ -125,12 +145,15 @@ class WorkerSupervisor {
     std::string local_output_path;
     // From its HostDependency.
     std::string host_dependency;
+    // The offsets at its ShellCommandStarted, until ShellCommandEnded.
+    std::optional<StreamOffsets> shell_command_offsets;
     // Those of InitializeRequest::code_hashes.
     std::vector<std::string> code_paths;
     // It is set while the worker replays.
     std::optional<ReplayWatchdog> watchdog;
     bool is_initialized = false;
     bool may_have_successor = false;
+    bool is_restartable = false;
     bool is_finalized = false;
     int wait_status = 0;
     // The timer delays the report of an exit. Its wait has a weak reference.

@@ -11,7 +11,7 @@
 //   v  a reduction                 h  an allocation and a free         x  a write in a kernel
 //   c  two condition waits with k between them, and then a write
 //   o  a write in step 2 only      e  a write before step 2 only       a  no barrier ends the step
-//   u  a subprocess, which unprotects the rank
+//   u  a subprocess that prints, which unprotects the rank
 #include "bindings/programs.h"
 
 namespace tidemark::test {

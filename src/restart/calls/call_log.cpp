@@ -23,6 +23,7 @@
 #include "restart/calls/reserved_descriptors.h"
 #include "restart/calls/saved_descriptors.h"
 #include "restart/calls/saved_mappings.h"
+#include "restart/calls/shell_commands.h"
 #include "restart/calls/strict_mode.h"
 #include "restart/calls/thread_checks.h"
 #include "restart/calls/thread_masks.h"
@@ -81,6 +82,7 @@ std::optional<std::string> install_call_filter(const CallLogOptions& options) {
   ::sigaltstack(nullptr, &signal_stack);
   is_recorded_thread = true;
   redirect_clock_functions();
+  redirect_system_function();
   redirect_vdso();
   return std::nullopt;
 }

@@ -41,6 +41,10 @@ struct CallLogOptions {
   void (*report_replay_failure)(const char* reason) = nullptr;
   // The replay waits for something outside the job, and is not stuck.
   void (*report_progress)() = [] {};
+  // These enclose system(), outside the SIGSYS handler; see shell_commands.h. The second returns
+  // whether the standard streams are unused since the first.
+  void (*begin_shell_command)() = nullptr;
+  bool (*end_shell_command)() = nullptr;
   // Also traps RDTSC, and the calls of other libraries than the C library and the dynamic loader.
   bool is_strict = false;
   // The job has workers whose descriptors this process cannot see.

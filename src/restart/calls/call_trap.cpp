@@ -15,6 +15,7 @@
 #include "restart/calls/live_calls.h"
 #include "restart/calls/processor_usage.h"
 #include "restart/calls/replayed_calls.h"
+#include "restart/calls/shell_commands.h"
 #include "restart/calls/skipped_lines.h"
 #include "restart/calls/termination_outputs.h"
 #include "restart/calls/thread_checks.h"
@@ -47,7 +48,7 @@ void note_clone(bool is_thread) {
   add_subprocess_dependency();
   watch_wrapper_pipes();
   const FixedMessage reason("the program started a subprocess");
-  note_unreplayable_operation(reason);
+  if (!is_in_shell_command()) note_unreplayable_operation(reason);
   note_unreproducible_event(reason);
 }
 
@@ -139,6 +140,7 @@ long run_application_call(const Call& call) {
       if (is_recorded_thread && is_log_active()) return run_copy(call);
       [[fallthrough]];
     default:
+      if (call.number == SYS_wait4 && is_in_shell_command()) return call.execute_call();
       mark_descriptor_used(call.get_descriptor());
       note_unreplayable_operation(FixedMessage("the program called {}", call.name));
       return call.execute_call();
@@ -147,6 +149,9 @@ long run_application_call(const Call& call) {
 
 long run_unlisted_call(int number, const SystemCallArguments& arguments) {
   if (number == SYS_futex) return emulate_futex(arguments);
+  // The child of system() shares the log's state until its execve().
+  if (number == SYS_execve && get_real_process_id() != log_state.process_id)
+    return invoke_system_call(number, arguments);
   if (is_application_code()) {
     const FixedMessage reason("the program made the system call with number {}", number);
     is_process_local_call(number) ? note_unreproducible_event(reason) : note_unlogged_input(reason);

@@ -176,6 +176,19 @@ void Checkpointer::send_replay_report(ReplayReport report) {
   context_.channel.send_replay_report(std::move(report));
 }
 
+bool Checkpointer::report_shell_command(ReplayReport report) {
+  const WorkerLock lock(context_.mutex);
+  if (context_.failure) return false;
+  context_.channel.send_replay_report(std::move(report));
+  const WorkerReply reply = context_.channel.receive_reply();
+  try {
+    return !unwrap_reply<Committed>(reply).is_checkpoint_due;
+  } catch (const WorkerError&) {
+    context_.record_failure();
+    return false;
+  }
+}
+
 void Checkpointer::end_protection(const std::string& reason) {
   context_.log.stop_recording();
   file_.close_file();

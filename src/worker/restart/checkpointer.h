@@ -60,6 +60,8 @@ class Checkpointer {
   // Any thread calls these without the mutex. The first precedes an output of the program.
   void replicate_log(const WorkerRequest& request);
   void send_replay_report(ReplayReport report);
+  // For ShellCommandStarted and ShellCommandEnded. Returns whether the log can continue.
+  bool report_shell_command(ReplayReport report);
 
  private:
   // Returns what prevents a checkpoint at this call, but may not at a later one.

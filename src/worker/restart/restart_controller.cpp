@@ -58,6 +58,8 @@ void RestartController::install_call_log() {
        .report_divergence = report_call_divergence,
        .report_replay_failure = [](const char* reason) { fail_replay(reason); },
        .report_progress = [] { recording_controller->report_progress(); },
+       .begin_shell_command = [] { report_shell_command(ShellCommandStarted{}); },
+       .end_shell_command = [] { return report_shell_command(ShellCommandEnded{}); },
        .is_strict = settings_.restart.replication == ReplicationMode::replay,
        .has_other_hosts = settings_.has_other_hosts});
   has_call_log_ = !options_.unsupported_reason;
@@ -307,6 +309,18 @@ void RestartController::replicate_log(const WorkerRequest& request) {
     engine->get_checkpointer().replicate_log(request);
   } catch (const ChannelClosed&) {
     recording_controller->options_.close_handler();
+  }
+}
+
+bool RestartController::report_shell_command(ReplayReport report) {
+  const LibraryScope scope;
+  LiveEngine* engine = recording_controller->live_engine_;
+  const SignalBlocker signal_blocker;
+  try {
+    return engine != nullptr && engine->get_checkpointer().report_shell_command(std::move(report));
+  } catch (const ChannelClosed&) {
+    recording_controller->options_.close_handler();
+    return false;
   }
 }
 

@@ -61,6 +61,7 @@ class RestartController {
  private:
   // The callbacks of the call log and of the Replayer.
   static void replicate_log(const WorkerRequest& request);
+  static bool report_shell_command(ReplayReport report);
   [[noreturn]] static void fail_replay(const std::string& reason);
   [[noreturn]] static void report_call_divergence(const char* difference);
 

@@ -67,7 +67,7 @@ class Interpreter {
     if (operation == 'x') run_kernel([count = &count_] { ++*count; });
     if (operation == 'o' && progress_.get_step() == 2) ++count_;
     if (operation == 'e' && progress_.get_step() < 2) ++count_;
-    if (operation == 'u') std::ignore = std::system("true");  // NOLINT(cert-env33-c)
+    if (operation == 'u') std::ignore = std::system("echo >&2");  // NOLINT(cert-env33-c)
     if (operation == 'K' && progress_.get_step() == 2) run_operation('k');
     if (operation == 'k' && worker_.get_rank() == 1 && worker_.get_restart_count() == 0) {
       std::raise(SIGKILL);

@@ -26,7 +26,7 @@ int main(int argc, char** argv) {
       tdm_wait_condition(0, 0, TDM_NO_TIMEOUT);
     const int has_subprocess = rank == 0 && round == 1 && strcmp(argv[2], "subprocess") == 0;
     if (has_subprocess) {
-      if (system("true") != 0) return 2;
+      if (system("echo") != 0) return 2;
       puts("subprocess ended");
     }
     /* This release lets a requested checkpoint take place. */

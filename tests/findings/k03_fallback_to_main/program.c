@@ -1,7 +1,7 @@
 /* A TDM_RESTARTABLE counter. argv[1] selects how it finds its step:
  *   barrier_count  from tdm_get_barrier_count(), without a position
  *   position       from a position, with one write after the release of the last phase
- * If argv[2] is "system", rank 1 runs one subprocess in step 10. */
+ * If argv[2] is "system", rank 1 runs one subprocess in step 10. With "echo", that prints. */
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -26,6 +26,7 @@ int main(int argc, char** argv) {
     }
     if (rank == 1 && step == 10) {
       if (strcmp(argv[2], "system") == 0 && system("true") != 0) return 3;
+      if (strcmp(argv[2], "echo") == 0 && system("echo") != 0) return 3;
       puts("waiting"), fflush(stdout);
       while (access("continue", F_OK) != 0) usleep(20000);
     }
