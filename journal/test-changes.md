@@ -360,3 +360,5 @@ These have not been reviewed yet.
   `tests/bindings/split_barrier_test.cpp` replace it: they compare the values after a restart, and expect the refusal where none can be served.
 - `tests/bindings/workers/phases.cpp` and `condition_wait_drops_checkpoint_request` need an unprotected rank. `system("true")` no longer
   makes one, so their commands now print an empty line.
+- `large_rank_replays_its_joined_threads` asserted that a rank over 32 MiB takes few checkpoints, which caused `k21_openmp_sum`.
+  It now asserts that it takes them, with the same kill and the same check of the result.

@@ -39,10 +39,10 @@ class EventTest(unittest.TestCase):
         self.finish_job(job, 1)
         self.assertNotIn("not protected", job.read_messages())
 
-    def test_large_rank_replays_its_joined_threads(self) -> None:
+    def test_large_rank_takes_checkpoints_after_its_joined_threads(self) -> None:
         job = self.start_job("store_in_joined_thread")
         job.wait_for_steps(100)
-        self.assertLess(job.wait_for_protection()[1]["checkpoint_count"], 50)
+        self.assertGreater(job.wait_for_protection()[1]["checkpoint_count"], 50)
         job.kill_rank(1)
         self.finish_job(job, 1)
 
