@@ -17,6 +17,8 @@ Findings: `thread_writes_during_last_replayed_commit`, `thread_writes_during_pag
 - **Large ranks.** A rank over 32 MiB at first still trusted the order of its threads, so an OpenMP sum lost it. That limit is removed, which every
   deterministic OpenMP program pays for. With 256 MiB per rank, two OpenMP threads and three local nodes on a loaded machine, the mean
   of 20 steps rose from 54 to 231 ms if the threads only read that memory, and from 48 to 3,610 ms if they write it.
+  At a load of about 100 on 32 cores, the five jobs of `thread_in_fault_handler_counts_as_idle` took 47 s before, and now exceeded the script's
+  150 s twice. One such job alone survived its kill in 38 s. The script's limit is unchanged.
 - **Open.** A sum that is printed before its commit still differs: `printed_openmp_sum`.
 - **Cost.** See `docs/restart.md`.
 - **Test.** `restart_jobs.event`, and the findings' scripts.
