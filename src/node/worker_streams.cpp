@@ -148,10 +148,11 @@ bool WorkerStreams::are_unused_since(const StreamOffsets& offsets, pid_t process
     const std::string path = fmt::format("/proc/{}/fd/{}", process_id, descriptor);
     std::error_code error;
     const std::string target = std::filesystem::read_symlink(path, error);
-    const auto is_pipe = [&](int stream) {
-      return target == fmt::format("pipe:[{}]", get_pipe_inode(stream));
+    const auto is_pipe = [&](int node_descriptor) {
+      return target == fmt::format("pipe:[{}]", get_inode(node_descriptor));
     };
-    return is_pipe(descriptor) || is_pipe(STDOUT_FILENO) || target == "/dev/null" ||
+    return is_pipe(input_read_end_.get()) || is_pipe(output_->get_descriptor()) ||
+           is_pipe(error_->get_descriptor()) || target == "/dev/null" ||
            std::filesystem::is_regular_file(path, error);
   };
   const StreamOffsets current = get_offsets();
