@@ -74,7 +74,8 @@ def bundle_runtime(environment: Path, prefix: Path) -> None:
     bundle = Bundle("tidemark", environment, prefix)
     for executable in (prefix / "bin").iterdir():
         bundle.add_libraries(executable)
-    run_patchelf("--remove-rpath", (prefix / "lib/libtidemark.so").resolve())
+    for library in ("lib/libtidemark.so", "libexec/tidemark/output_guard.so"):
+        run_patchelf("--remove-rpath", (prefix / library).resolve())
     bundle.add_licenses(HEADER_ONLY_PACKAGES)
 
 
