@@ -144,6 +144,7 @@ void PageProtection::populate_pages(PageRange range) {
     const BlockState& state = table_[block];
     const PageMask skipped_pages = is_trapped(block) ? 0 : state.zero & ~state.writable;
     const PageMask pages = state.readable & ~skipped_pages & ~state.populated;
+    if (pages == 0) return;
     states_[block].populated |= pages;
     for_each_page_range(block, pages, [&](PageRange run) {
       is_trapped(block) ? space_.map_trapped_pages(run) : space_.populate_pages(run);

@@ -14,7 +14,10 @@ constexpr unsigned kProbedRefetchIndex = 8;
 }  // namespace
 
 void UseEstimator::record_fault(size_t page, PageRange window) {
-  window.for_each_block([&](BlockId block, PageMask pages) { states_[block].probed &= ~pages; });
+  window.for_each_block([&](BlockId block, PageMask pages) {
+    // A store would allocate the states of the blocks that a stride skips.
+    if ((table_[block].probed & pages) != 0) states_[block].probed &= ~pages;
+  });
   const BlockId block = to_block(page);
   const PageMask pages = is_accessed_randomly(block) ? table_[block].resident : to_page_bit(page);
   states_[block].used |= pages;
