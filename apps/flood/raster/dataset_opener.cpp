@@ -59,6 +59,7 @@ GDALDatasetUniquePtr open_mosaic_source(const std::string& name, CSLConstList op
   const TextValues text = check_text_values(name, format);
   GDALDatasetUniquePtr dataset = open_with_gdal(name, open_options);
   check_file_lengths(*dataset);
+  if (format == "XYZ") check_point_values(name, *dataset);
   const int64_t cell_count = int64_t{dataset->GetRasterXSize()} * dataset->GetRasterYSize();
   require(text.value_count.value_or(cell_count) == cell_count,
           "'{}' has {} values, but its header declares {} cells", name,

@@ -35,12 +35,16 @@ bool are_columns_numbered(const CPLStringList& names) {
   return std::regex_match(fmt::format("{},{},{}", names[0], names[1], names[2]), numbered_names);
 }
 
+// A name such as "x_north" matches both patterns.
+bool is_coordinate_pair(const char* x_name, const char* y_name) {
+  return matches_name(x_name, kXName) && !matches_name(x_name, kYName) &&
+         matches_name(y_name, kYName) && !matches_name(y_name, kXName);
+}
+
 bool is_in_default_order(const CPLStringList& names) {
   if (names.size() < 3) return false;
   if (are_columns_numbered(names)) return true;
-  // A name such as "x_north" matches both patterns.
-  return matches_name(names[0], kXName) && !matches_name(names[0], kYName) &&
-         matches_name(names[1], kYName) && !matches_name(names[1], kXName) &&
+  return is_coordinate_pair(names[0], names[1]) &&
          (names.size() == 3 || find_column(names, kElevationName) == 2);
 }
 
@@ -51,20 +55,56 @@ void require_order(bool condition, const std::string& path, const CPLStringList&
           path, fmt::to_string(fmt::join(names.List(), names.List() + names.size(), ",")));
 }
 
+// GDAL takes the last of several matching columns. Only `exact_name` confirms that choice.
+void require_unambiguous_column(const std::string& path, const CPLStringList& names, int column,
+                                const char* exact_name, const char* pattern) {
+  if (matches_name(names[column], exact_name)) pattern = exact_name;
+  for (int index = 0; index < names.size(); ++index) {
+    require(
+        index == column || !matches_name(names[index], pattern),
+        "'{}' has the columns '{:.40}' and '{:.40}', and either may be {}; rename or remove one",
+        path, names[index], names[column], exact_name);
+  }
+}
+
 }  // namespace
 
 // GDAL selects the columns by name only if it knows the names of all three, and otherwise takes the
 // first three.
 std::array<int, 3> select_columns(const std::string& path, const CPLStringList& names) {
-  const std::array columns{find_column(names, "x|(lon|east).*"),
-                           find_column(names, "y|(lat|north).*"),
+  constexpr const char* kGdalXName = "x|(lon|east).*";
+  constexpr const char* kGdalYName = "y|(lat|north).*";
+  const std::array columns{find_column(names, kGdalXName), find_column(names, kGdalYName),
                            find_column(names, "z|alt.*|height")};
   // GDAL does not count a column without a name.
   const int unnamed_column = find_column(names, "");
   require_order(unnamed_column < 0 || unnamed_column > std::ranges::max(columns), path, names);
-  if (std::ranges::min(columns) >= 0) return columns;
+  if (std::ranges::min(columns) >= 0) {
+    require_unambiguous_column(path, names, columns[0], "x", kGdalXName);
+    require_unambiguous_column(path, names, columns[1], "y", kGdalYName);
+    require_unambiguous_column(path, names, columns[2], "z", kElevationName);
+    return columns;
+  }
   check_column_order(path, names);
   return {0, 1, 2};
+}
+
+CPLStringList split_comment(const std::string& comment) {
+  static const std::regex unit_prefix(
+      R"(\b[ \t]+(in +)?(?=[(\[]|([cdkm]?m|met(er|re)s|f(ee)?t|fathoms|deg(rees)?)\b))",
+      std::regex::icase);
+  const std::string text = std::regex_replace(comment, unit_prefix, "_");
+  return CPLStringList(CSLTokenizeString2(text.c_str(), " \t,;#/", 0));
+}
+
+std::string find_coordinate_pair(const std::string& path, const CPLStringList& words) {
+  for (int index = 1; index < words.size(); ++index) {
+    if (is_coordinate_pair(words[index - 1], words[index])) {
+      return fmt::format("{},{}", words[index - 1], words[index]);
+    }
+    require_order(!is_coordinate_pair(words[index], words[index - 1]), path, words);
+  }
+  return "";
 }
 
 bool has_coordinate_names(const CPLStringList& words) {

@@ -15,6 +15,13 @@ namespace tidemark::flood {
 // std::runtime_error unless `names`, from the header line of `path`, confirm these.
 std::array<int, 3> select_columns(const std::string& path, const CPLStringList& names);
 
+// Returns the words of `comment`. A unit is joined to the preceding word.
+CPLStringList split_comment(const std::string& comment);
+
+// Returns the first adjacent `words` that name both coordinates, or an empty string. Throws
+// std::runtime_error if y precedes x.
+std::string find_coordinate_pair(const std::string& path, const CPLStringList& words);
+
 // Returns whether `words` name both coordinates, which makes a comment a header line.
 bool has_coordinate_names(const CPLStringList& words);
 

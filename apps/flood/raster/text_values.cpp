@@ -3,6 +3,8 @@
 #include <cpl_string.h>
 
 #include <array>
+#include <cmath>
+#include <functional>
 #include <map>
 #include <memory>
 #include <regex>
@@ -48,6 +50,7 @@ class LineReader {
   }
 
   const std::string& get_path() const { return path_; }
+  int64_t get_line_number() const { return line_number_; }
   const std::string& get_line() const { return line_; }
   CPLStringList split_line(const char* separators, int flags = 0) const {
     return CPLStringList(CSLTokenizeString2(line_.c_str(), separators, flags));
@@ -74,30 +77,52 @@ class LineReader {
   NumberSeparators separators_;
 };
 
-// GDAL merges adjacent separators, so an empty field would take the value of the next column.
+// Returns the fields as the file means them, which GDAL may split in another way.
 CPLStringList split_point(const LineReader& reader) {
-  constexpr int kFieldFlags = CSLT_ALLOWEMPTYTOKENS | CSLT_STRIPLEADSPACES | CSLT_STRIPENDSPACES;
+  constexpr int kQuoteFlags = CSLT_HONOURSTRINGS | CSLT_PRESERVEQUOTES;
+  constexpr int kFieldFlags =
+      kQuoteFlags | CSLT_ALLOWEMPTYTOKENS | CSLT_STRIPLEADSPACES | CSLT_STRIPENDSPACES;
   const std::string& line = reader.get_line();
   if (line.find(';') != std::string::npos) return reader.split_line(";", kFieldFlags);
   // Between blanks, a comma is a decimal comma.
-  CPLStringList words = reader.split_line(" \t");
+  CPLStringList words = reader.split_line(" \t", kQuoteFlags);
   if (words.size() >= 3 && !std::string_view(words[0]).ends_with(',') && words[1][0] != ',') {
     return words;
   }
   return reader.split_line(",", kFieldFlags);
 }
 
+// GDAL ignores the names in a comment. One with a name for each field overrides the others, whose
+// words may describe any column.
+void read_comment_names(const std::string& path, const std::vector<std::string>& comments,
+                        int field_count, TextValues& values) {
+  for (auto comment = comments.rbegin(); comment != comments.rend(); ++comment) {
+    const CPLStringList names = split_comment(*comment);
+    if (names.size() != field_count) continue;
+    check_column_order(path, names);
+    values.column_name = names[2];
+    values.coordinate_names = fmt::format("{},{}", names[0], names[1]);
+    return;
+  }
+  for (const std::string& comment : comments) {
+    values.column_name += comment;
+    values.coordinate_names += find_coordinate_pair(path, split_comment(comment));
+  }
+}
+
+using PointVisitor = std::function<void(double x, double y, double elevation)>;
+
 // Other columns than the coordinates and the elevation may have any text.
-TextValues check_points(LineReader& reader) {
+TextValues check_points(LineReader& reader, const PointVisitor& visit_point = {}) {
   TextValues values;
   std::array columns{0, 1, 2};
-  CPLStringList comment_names;
+  std::vector<std::string> header_comments;
+  std::optional<int> required_field_count;
   for (bool is_first_line = true; reader.read_line_or_comment();) {
-    if (reader.get_line()[0] == '#' || reader.get_line()[0] == '/') {
-      if (!is_first_line) continue;
-      const CPLStringList words = reader.split_line(" \t,;#/");
-      if (!has_coordinate_names(words)) continue;
-      comment_names = words;
+    const std::string& line = reader.get_line();
+    if (line[0] == '#' || line[0] == '/') {
+      if (is_first_line && has_coordinate_names(split_comment(line)))
+        header_comments.push_back(line);
       continue;
     }
     const CPLStringList fields = split_point(reader);
@@ -106,21 +131,31 @@ TextValues check_points(LineReader& reader) {
       if (!is_number(fields[0])) {
         columns = select_columns(reader.get_path(), fields);
         values.column_name = get_field(columns[2]);
-        values.coordinate_names = get_coordinate_names(reader.get_line(), columns);
+        values.coordinate_names = get_coordinate_names(line, columns);
+        // A separator inside a column after the coordinates would shift the elevation alone.
+        if (columns[2] > std::max(columns[0], columns[1]) + 1) required_field_count = fields.size();
         continue;
       }
-      // GDAL ignores the names in a comment.
-      if (comment_names.size() == fields.size()) {
-        check_column_order(reader.get_path(), comment_names);
-        values.column_name = comment_names[2];
-        values.coordinate_names = fmt::format("{},{}", comment_names[0], comment_names[1]);
-      }
+      read_comment_names(reader.get_path(), header_comments, fields.size(), values);
     }
+    require(required_field_count.value_or(fields.size()) == fields.size(),
+            "'{}', line {}: {} fields for {} column names; keep only the columns x, y and z",
+            reader.get_path(), reader.get_line_number(), fields.size(),
+            required_field_count.value_or(0));
     reader.require_number(get_field(columns[0]));
     reader.require_number(get_field(columns[1]));
     reader.require_value(get_field(columns[2]));
+    if (!visit_point) continue;
+    visit_point(CPLAtofM(fields[columns[0]]), CPLAtofM(fields[columns[1]]),
+                CPLAtofM(fields[columns[2]]));
   }
   return values;
+}
+
+LineReader open_text(const std::string& path) {
+  // GDAL decompresses a file with this extension.
+  const bool is_compressed = path.ends_with(".xyz.gz") && !path.starts_with("/vsigzip/");
+  return LineReader(is_compressed ? "/vsigzip/" + path : path);
 }
 
 // The values follow the first line that matches `last_header_line`, except for `other_lines`.
@@ -196,13 +231,31 @@ TextValues check_text_values(const std::string& path, const std::string& format)
       {"ISG", {"end_of_head", "$", true}},
       {"ZMap", {R"(@\s*$)", "[!+]", true}}};
   if (format != "XYZ" && !grid_syntaxes.contains(format)) return {};
-  // GDAL decompresses a file with this extension.
-  const bool is_compressed = path.ends_with(".xyz.gz") && !path.starts_with("/vsigzip/");
-  LineReader reader(is_compressed ? "/vsigzip/" + path : path);
+  LineReader reader = open_text(path);
   TextValues values =
       format == "XYZ" ? check_points(reader) : check_grid(reader, format, grid_syntaxes.at(format));
   reader.check_separators();
   return values;
+}
+
+void check_point_values(const std::string& path, GDALDataset& dataset) {
+  std::array<double, 6> transform{};
+  dataset.GetGeoTransform(transform.data());
+  LineReader reader = open_text(path);
+  check_points(reader, [&](double x, double y, double elevation) {
+    const int column = static_cast<int>((x - transform[0]) / transform[1]);
+    const int row = static_cast<int>((y - transform[3]) / transform[5]);
+    double value = NAN;
+    const CPLErr error = dataset.GetRasterBand(1)->RasterIO(GF_Read, column, row, 1, 1, &value, 1,
+                                                            1, GDT_Float64, 0, 0, nullptr);
+    require(
+        error == CE_None && (std::isnan(elevation) ? std::isnan(value)
+                                                   : ARE_REAL_EQUAL(static_cast<float>(value),
+                                                                    static_cast<float>(elevation))),
+        "'{}', line {}: GDAL reads the elevation {:g} as {:g}; keep only the columns x, y and z, "
+        "with one character between them, and list each point once, row by row",
+        path, reader.get_line_number(), elevation, value);
+  });
 }
 
 }  // namespace tidemark::flood

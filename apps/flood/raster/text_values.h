@@ -1,6 +1,8 @@
 // The values of text formats, among which GDAL reads any word as 0.
 #pragma once
 
+#include <gdal_priv.h>
+
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -19,5 +21,10 @@ struct TextValues {
 // Throws std::runtime_error with the line if GDAL would misread a value or the header. `format` is
 // the short name of GDAL's driver; the function does nothing for a binary format.
 TextValues check_text_values(const std::string& path, const std::string& format);
+
+// Throws std::runtime_error with the line unless `dataset`, which GDAL has opened from the list of
+// points `path`, has the elevation of every point. GDAL also splits names and fields at spaces, and
+// guesses the decimal separator.
+void check_point_values(const std::string& path, GDALDataset& dataset);
 
 }  // namespace tidemark::flood

@@ -173,6 +173,28 @@ TEST_F(PointList, AcceptsCoordinateNamesInTheAssumedUnit) {
   EXPECT_NEAR(read_raster(source).geometry.compute_cell_width_m(), 3.048, 0.001);
 }
 
+TEST_F(PointList, ChecksCommentWithFurtherWords) {
+  for (const auto& [header, expected] :
+       {std::pair{"/ x y depth (m)", "--positive"},
+        {"/ Columns: x y depth below datum", "--positive"},
+        {"/ x y depth\n/ y points north and x points east", "--positive"},
+        {"/ x y z [ft]", "--elevation-units"},
+        {"/ Columns: x y z in feet", "--elevation-units"},
+        {"/ x (km) y (km) z (m)", "calls its coordinates"},
+        {"/ Columns: x (km) y (km) z (m)", "calls its coordinates"},
+        {"/ y (m) x (m) z (m)", "has the columns"},
+        {"/ Columns: northing easting z", "has the columns"}}) {
+    SCOPED_TRACE(header);
+    expect_refusal({write_points(header)}, expected);
+  }
+  for (const char* header : {"/ x (m) y (m) z (m)", "/ Columns: x, y, elevation in metres"}) {
+    EXPECT_THAT(read_raster({write_points(header)}).values, ElementsAre(1, 2, 3, 4)) << header;
+  }
+  EXPECT_THAT(
+      read_raster({.path = write_points("/ x y depth (m)"), .positive_direction = "down"}).values,
+      ElementsAre(-1, -2, -3, -4));
+}
+
 class SagaGrid : public PointList {
  protected:
   // Returns the paths of the grid and of its compressed form.

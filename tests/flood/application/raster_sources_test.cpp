@@ -52,6 +52,14 @@ class RasterSources : public NetcdfFile {
     write_file(directory.get_path() / name, text);
     return directory.get_path() / name;
   }
+  // `line_format` receives x, y and the elevations 1, 2.5, 3 and 4.
+  std::string write_points(std::string header, const std::string& line_format) const {
+    for (const auto& [x, y, z] :
+         {std::tuple{1000, 2010, 1.0}, {1010, 2010, 2.5}, {1000, 2000, 3.0}, {1010, 2000, 4.0}}) {
+      header += "\n" + fmt::format(fmt::runtime(line_format), x, y, z);
+    }
+    return write_text("points.csv", header + "\n");
+  }
 };
 
 TEST_F(RasterSources, GapIsMissingAndShowsAnEarlierSource) {
@@ -159,6 +167,38 @@ TEST_F(RasterSources, MissingZarrChunkIsRefusedOnlyInItsSlices) {
   };
   EXPECT_THAT(flood::read_raster(select_slice(3)).values, testing::Each(7));
   expect_refusal(select_slice(1), "0.0.0' is missing");
+}
+
+TEST_F(RasterSources, PointThatGdalSplitsDifferentlyIsRefused) {
+  for (const auto& [header, line_format] : {std::pair{"x,y,cover,z", "{:d}.0,{},salt marsh,{}"},
+                                            {"x,y,cover,z", R"({:d}.0,{},"salt marsh",{})"},
+                                            {"x,y,zones,z", R"({},{},"6,7,8",{})"},
+                                            {"x;y;cover;z", "{};{};zone 7;{}"},
+                                            {"x\ty\tcover\tz", "{}\t{}\tzone 7\t{}"},
+                                            {"x,y,land use,z,change", "{},{},7,{},8"},
+                                            {"x y land use z change", "{} {} 7 {} 8"},
+                                            {"x,y,z", "{}, {}, {}"}}) {
+    SCOPED_TRACE(line_format);
+    expect_refusals(build_levels(write_points(header, line_format)), "points.csv', line ");
+  }
+}
+
+TEST_F(RasterSources, AmbiguousColumnIsRefused) {
+  for (const char* header : {"x,y,z,height", "x,y,elevation,altitude", "x,y,z,Z"}) {
+    expect_refusals(build_levels(write_points(header, "{},{},{},7")), "either may be z");
+  }
+  expect_refusals(build_levels(write_points("x,y,z,northness", "{0},{1},{2},-{1}")),
+                  "either may be y");
+}
+
+TEST_F(RasterSources, FurtherColumnsThatShiftNothingAreIgnored) {
+  for (const auto& [header, line_format] : {std::pair{"x,y,z,cover", "{:d}.0,{},{},salt marsh"},
+                                            {R"(x,y,"land use",z)", "{},{},marsh,{}"},
+                                            {"x,y,height,z", "{},{},7,{}"},
+                                            {"x,y,z,depth", "{},{},{},7"}}) {
+    SCOPED_TRACE(header);
+    expect_values(write_points(header, line_format), ElementsAre(1, 2.5, 3, 4));
+  }
 }
 
 TEST_F(RasterSources, WordAmongTextValuesIsRefused) {
