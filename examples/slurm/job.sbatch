@@ -97,6 +97,30 @@ watch_batch_script() {
   requeue_job "the machine of the batch script has failed" 2>>"$run_directory/watchdog.log"
 }
 
+has_program_succeeded() { grep -qs '^  "exit_status": 0,' "$run_directory"/report-*.json; }
+
+# The srun of a machine that has lost power never exits. Once a node has reported, this function waits
+# only for machines that are not down, and after a success for at most a minute.
+wait_for_steps() {
+  local index remaining_hosts down_count poll_count=0 success_poll_count=0
+  until $is_expiring; do
+    remaining_hosts=()
+    for index in "${!hosts[@]}"; do
+      kill -0 "${step_process_ids[index]}" 2>/dev/null && remaining_hosts+=("${hosts[index]}")
+    done
+    ((${#remaining_hosts[@]} > 0)) || return
+    if ((++poll_count % 15 == 0)) && grep -qs '^  "exit_status": ' "$run_directory"/report-*.json; then
+      has_program_succeeded && ((++success_poll_count == 4)) && return
+      down_count=$(sinfo --noheader --Node --nodes="$(IFS=, && echo "${remaining_hosts[*]}")" \
+        --states=down --format=%N | sort -u | wc -l)
+      ((down_count < ${#remaining_hosts[@]})) || return
+    fi
+    # Unlike a foreground command, wait does not delay a trap.
+    sleep 1 &
+    wait $!
+  done
+}
+
 mapfile -t hosts < <(scontrol show hostnames "$SLURM_JOB_NODELIST")
 # A node needs four ports. Jobs that share a machine rarely get the same ones.
 options=(--hosts "$(IFS=, && echo "${hosts[*]}")" --port $((10000 + SLURM_JOB_ID * 37 % 1500 * 4))
@@ -104,7 +128,7 @@ options=(--hosts "$(IFS=, && echo "${hosts[*]}")" --port $((10000 + SLURM_JOB_ID
   --workers $((SLURM_JOB_NUM_NODES * workers_per_node))
   --run-directory "$run_directory" --report "$run_directory/report-%n.json"
   --snapshot-directory "$snapshot_directory" --snapshot-interval "$snapshot_interval_seconds")
-if [[ -n $(find "$snapshot_directory" -name '*.manifest' 2>/dev/null) ]]; then
+if [[ -n $(find -H "$snapshot_directory" -name '*.manifest' 2>/dev/null) ]]; then
   options+=(--resume "$snapshot_directory")
 fi
 mkdir -p "$run_directory"
@@ -151,7 +175,7 @@ for host in $(printf '%s\n' "${hosts[@]}" | grep -vxF "$batch_host" | head -2); 
     srun --overlap --mem=0 --nodes=1 --ntasks=1 --nodelist="$host" --job-name=watchdog \
       bash -c "$watchdog_script" &>/dev/null &
 done
-$is_expiring || wait "${step_process_ids[@]}"
+wait_for_steps
 
 if $is_expiring; then
   # If this fails, the next run continues from the previous snapshot.
@@ -159,7 +183,7 @@ if $is_expiring; then
 fi
 
 # The status of a lost node's srun is not 0, so ask the nodes that saw the end.
-if grep -qs '^  "exit_status": 0,' "$run_directory"/report-*.json; then
+if has_program_succeeded; then
   exit 0
 fi
 if $is_expiring; then
