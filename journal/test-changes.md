@@ -14,7 +14,7 @@ not write the change checks it. The simulator's changes were reviewed by reading
 | a1772bb: 2,500 seeds for coverage instead of 500 | Yes. 500 seeds miss a branch that one in 160 reaches with a probability of 4% | Yes. It has the same assertions and includes the old seeds |
 | `sigterm_effect_outlives_worker`, `output_after_handled_signal` | The second relied on a delay of 0.2 s to send its signal inside the sleep | Not reviewed. It now also waits for that sleep. The case `write_exit` of the first has moved to `sigterm_handler_prints_and_exits`, where it must pass |
 | `TDM_OWNER_DIED` may repeat once per epoch | Yes. The API says that a worker failed while holding or awaiting the lock, not that this is reported once | Yes, for what is promised. A missing report, one without a failure on that lock, and a repetition within an epoch after an acknowledged release are violations |
-| `wrapper_test.py`: the tests of the size check run under `env -u LD_PRELOAD` | Yes. A guarded wrapper no longer damages the files, so the job must continue | Yes. They keep their assertions, and new tests require the exact files under the guard. Not yet checked by someone else |
+| `wrapper_test.py`: the tests of the size check run under `env -u LD_PRELOAD` | Yes. A guarded wrapper no longer damages the files, so the job must continue | Yes. They keep their assertions, and new tests require the exact files under the guard |
 
 ## Added tests
 
@@ -337,6 +337,16 @@ Checked by another tester, a model, from the diffs alone.
 | `FileLocks.SuccessorInASplitBarrier*` | Yes. Two of them required that the successor loses its token | Stricter. It must keep the token, and get the barrier's grant |
 | `AnAppendThatHasLostItsLockIsRepeatedOrNamed` deleted | No, but no successor lacks its token any more | The tests above cover that |
 | The simulator's check of P5 exempts the `Granted` for a predecessor's arrival | No, but that reply was part of `Initialized`, which it did not cover | Yes. The history checker still checks that barrier's completion |
+
+## Review of the wrapper fixes
+
+Their tester, a model that did not write them, checked these.
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| d5d655b: `wrapper_input_pipe_loses_rank` | Yes. It accepted an unprotected rank | Stricter, with the same trigger |
+| d5d655b: `wrapper_pipes_standard_input` | No | Stricter. It adds a job and a required status |
+| ce6b152: the size checks of `wrapper_test.py` run without the guard | Yes. They required a lost rank | Yes. The assertions are unchanged, and guarded jobs need their exact files |
 
 ## Changes for the replicated result of each write
 

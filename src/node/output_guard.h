@@ -8,5 +8,8 @@ namespace tidemark {
 // Makes `process` run its command under the guard of output_guard/guard_table.h. Returns the
 // table's file, which must stay open until the restore. Throws std::system_error.
 FileDescriptor add_output_guard(SubprocessOptions& process, const ReplaySettings& replay);
+// Returns whether the wrapper has created or truncated the file at the canonical `path` under the
+// guard. `table_descriptor` is that of add_output_guard(), or -1.
+bool is_recreated_by_wrapper(int table_descriptor, const std::string& path);
 
 }  // namespace tidemark

@@ -9,6 +9,7 @@
 #include <filesystem>
 
 #include "channel/program_pipes.h"
+#include "node/output_guard.h"
 
 namespace tidemark {
 namespace {
@@ -96,15 +97,17 @@ void WorkerStreams::record_filters(pid_t process_id) {
 void WorkerStreams::check_filter_files() {
   if (!lacks_filter_input_ && !repeats_filter_input_) return;
   for (const OutputFilters::File& file : filters_.list_files()) {
+    const bool is_continued =
+        file.is_appended && !is_recreated_by_wrapper(guard_table_.get(), file.path);
     const bool is_damaged =
-        file.is_appended ? repeats_filter_input_ && !file.is_empty : lacks_filter_input_;
+        is_continued ? repeats_filter_input_ && !file.is_empty : lacks_filter_input_;
     if (!checked_paths_.insert(file.path).second || !is_damaged) continue;
     forwarder_.add_stream_text(
         {.stream = output_->get_stream(),
          .error = fmt::format("{}, which a filter of rank {} writes, {} output from before the "
                               "rank's restart",
                               file.path, to_index(output_->get_stream().rank),
-                              file.is_appended ? "repeats" : "lacks")});
+                              is_continued ? "repeats" : "lacks")});
   }
 }
 
@@ -152,7 +155,8 @@ bool WorkerStreams::are_unused_since(const StreamOffsets& offsets, pid_t process
       return target == fmt::format("pipe:[{}]", get_inode(node_descriptor));
     };
     return is_pipe(input_read_end_.get()) || is_pipe(output_->get_descriptor()) ||
-           is_pipe(error_->get_descriptor()) || target == "/dev/null" ||
+           is_pipe(error_->get_descriptor()) || is_pipe(output_->get_program_descriptor()) ||
+           is_pipe(error_->get_program_descriptor()) || target == "/dev/null" ||
            std::filesystem::is_regular_file(path, error);
   };
   const StreamOffsets current = get_offsets();

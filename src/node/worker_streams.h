@@ -31,6 +31,8 @@ class WorkerStreams {
   bool has_unfinished_filter() const { return filters_.has_unfinished_filter(); }
   // See FilterInputGap.
   void record_filter_input_gap() { has_filter_input_gap_ = true; }
+  // Keeps the result of add_output_guard().
+  void set_guard_table(FileDescriptor table) { guard_table_ = std::move(table); }
   // Reports each file of a filter in which this restart loses or repeats output, once.
   void check_filter_files();
   // Returns false if a restart could have that effect.
@@ -65,6 +67,7 @@ class WorkerStreams {
   const bool has_launcher_;
   std::map<int, FileDescriptor> worker_ends_;
   OutputFilters filters_;
+  FileDescriptor guard_table_;
   bool has_filter_input_gap_ = false;
   // How the input of this process's filters relates to that of its predecessor's.
   bool lacks_filter_input_ = false;

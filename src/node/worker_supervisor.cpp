@@ -96,7 +96,7 @@ void WorkerSupervisor::start_worker(Rank rank, bool is_restart, const WorkerStar
       const uint64_t label = read_image_label(files.checkpoint.get()).value_or(0);
       if (label == kUnwrappedScriptLabel) process.command = {get_trial_program()};
       if ((label & kWrappedLabelBit) != 0) {
-        worker.guard_table = add_output_guard(process, *settings.replay);
+        worker.streams->set_guard_table(add_output_guard(process, *settings.replay));
       }
       add_replay_files(process, files);
       worker.has_replayed = true;

@@ -131,8 +131,6 @@ class WorkerSupervisor {
     std::unique_ptr<NodeChannel> channel;
     // The input closes after the process is killed, which therefore reads no truncated input.
     std::unique_ptr<WorkerStreams> streams;
-    // See add_output_guard().
-    FileDescriptor guard_table;
     std::unique_ptr<WorkerProcess> process;
     std::chrono::steady_clock::time_point start_time;
     // The sum of its ticks, which omits the time in which the job was suspended.

@@ -35,7 +35,7 @@ class GuardTable {
     created = 4,
     // The wrapper takes the file for removed.
     hidden = 8,
-    // The wrapper takes the output for a new or truncated file.
+    // The wrapper takes the file for a new or truncated one.
     replaced = 16,
     // The wrapper has really opened the output for writing.
     written = 32,

@@ -4,7 +4,9 @@
 //   because the earlier run has done that removal, and any rank may have created the path since.
 //   The removal happens if the wrapper creates another file there, unless that is an output.
 // Nothing has to be undone, so the wrapper may be killed at any time.
+#include <dirent.h>
 #include <dlfcn.h>
+#include <unistd.h>
 
 #include <climits>
 #include <cstdio>
@@ -55,6 +57,7 @@ struct PathArgument {
   PathArgument(const LibraryCall& call, int path_index, int directory_index = kNone)
       : directory(directory_index == kNone ? AT_FDCWD : call.arguments[directory_index]),
         text(call.get_text(path_index)) {}
+  PathArgument(int descriptor, const char* name) : directory(descriptor), text(name) {}
   explicit PathArgument(const DescriptorPath& path) : text(path.text) {}
 
   long directory = AT_FDCWD;
@@ -67,7 +70,6 @@ struct Entry {
     const long handle =
         call_kernel(SYS_openat, path.directory, path.text, O_PATH | O_CLOEXEC | open_flags);
     if (handle < 0) return;
-    char canonical_path[PATH_MAX + 1] = {};
     call_kernel(SYS_readlinkat, AT_FDCWD, DescriptorPath(handle).text, canonical_path, PATH_MAX);
     call_kernel(SYS_fstat, handle, &status);
     call_kernel(SYS_close, handle);
@@ -76,16 +78,28 @@ struct Entry {
   }
 
   bool has_flag(uint64_t mask) const { return (flags & mask) != 0; }
+  bool is_directory() const { return S_ISDIR(status.st_mode); }
   // Returns the result of a successful call.
   long update_flags(uint64_t added_flags, uint64_t removed_flags = 0) const {
     if (key != 0) table.update_flags(key, added_flags, removed_flags);
     return 0;
   }
 
+  char canonical_path[PATH_MAX + 1] = {};
   struct stat status {};
   uint64_t key = 0;
   uint64_t flags = 0;
 };
+
+// The contents of a created directory count too, because its rename changes their keys.
+bool is_created(Entry entry) {
+  char* const path = entry.canonical_path;
+  while (char* const separator = std::strrchr(path, '/')) {
+    if ((table.get_flags(GuardTable::get_key(path)) & created) != 0) return true;
+    *separator = '\0';
+  }
+  return false;
+}
 
 long fail_call(int error) {
   errno = error;
@@ -105,14 +119,26 @@ long create_entry(const LibraryCall& call, const PathArgument& path, int open_fl
   return result;
 }
 
+// An empty path makes the function fail with ENOENT, whatever its result type is.
+long open_existing_entry(LibraryCall call, int path_index, int directory_index, long flags) {
+  if (Entry({call, path_index, directory_index}, flags & O_NOFOLLOW).has_flag(hidden)) {
+    call.arguments[path_index] = reinterpret_cast<long>("");
+  }
+  return call.execute_call();
+}
+
 // `flags_index` is that of the argument that has the flags, if any.
 long open_file(LibraryCall call, int path_index, int directory_index, long flags, int flags_index) {
   const bool is_writable = (flags & O_ACCMODE) != O_RDONLY;
-  if (!is_writable && (flags & O_CREAT) == 0) return call.execute_call();
+  if (!is_writable && (flags & O_CREAT) == 0) {
+    return open_existing_entry(call, path_index, directory_index, flags);
+  }
   const PathArgument path(call, path_index, directory_index);
   const Entry entry(path, 0);
   if (!entry.has_flag(output)) {
-    return (flags & O_CREAT) != 0 ? create_entry(call, path, 0) : call.execute_call();
+    if ((flags & O_TRUNC) != 0) entry.update_flags(replaced);
+    return (flags & O_CREAT) != 0 ? create_entry(call, path, 0)
+                                  : open_existing_entry(call, path_index, directory_index, flags);
   }
   if ((flags & O_TRUNC) == 0 && !entry.has_flag(hidden | replaced)) {
     if (is_writable) entry.update_flags(written);
@@ -146,20 +172,54 @@ long remove_entry(const LibraryCall& call, const PathArgument& path, bool accept
   if (entry.has_flag(hidden)) return fail_call(ENOENT);
   const mode_t mode = entry.status.st_mode;
   const bool is_kept = ((accepts_file && S_ISREG(mode)) || (accepts_directory && S_ISDIR(mode))) &&
-                       !entry.has_flag(created) &&
+                       !is_created(entry) &&
                        table.get_flags(GuardTable::get_device_key(entry.status.st_dev)) != 0;
   return is_kept ? entry.update_flags(hidden) : call.execute_call();
 }
 
+// Moves the contents of `source` into `target`, which keeps its other files, and removes `source`.
+// Its calls of the C library pass through this guard.
+long merge_directory(const PathArgument& source, const PathArgument& target) {
+  const auto open_directory = [](const PathArgument& path) {
+    return static_cast<int>(
+        call_kernel(SYS_openat, path.directory, path.text, O_DIRECTORY | O_CLOEXEC));
+  };
+  const int source_descriptor = open_directory(source);
+  DIR* const listing = ::fdopendir(source_descriptor);
+  if (listing == nullptr) return -1;
+  const int target_descriptor = open_directory(target);
+  long result = 0;
+  for (const dirent* child = nullptr; result == 0 && (child = ::readdir(listing)) != nullptr;) {
+    const char* const name = child->d_name;
+    if (std::strcmp(name, ".") == 0 || std::strcmp(name, "..") == 0) continue;
+    const PathArgument source_child(source_descriptor, name);
+    const PathArgument target_child(target_descriptor, name);
+    result = Entry(source_child).is_directory() && Entry(target_child).is_directory()
+                 ? merge_directory(source_child, target_child)
+                 : ::renameat(source_descriptor, name, target_descriptor, name);
+  }
+  ::closedir(listing);
+  call_kernel(SYS_close, target_descriptor);
+  if (result != 0) return result;
+  return ::unlinkat(static_cast<int>(source.directory), source.text, AT_REMOVEDIR);
+}
+
 long rename_entry(const LibraryCall& call, const PathArgument& source, const PathArgument& target) {
-  if (const Entry entry(source); entry.has_flag(output | output_directory)) {
-    return entry.update_flags(hidden);
-  }
-  if (const Entry entry(target); entry.has_flag(output)) {
+  const Entry source_entry(source);
+  if (source_entry.has_flag(output | output_directory)) return source_entry.update_flags(hidden);
+  const Entry target_entry(target);
+  if (target_entry.has_flag(output)) {
     call_kernel(SYS_unlinkat, source.directory, source.text, 0);
-    return entry.update_flags(replaced, hidden);
+    return target_entry.update_flags(replaced, hidden);
   }
-  return create_entry(call, target);
+  if (!source_entry.is_directory()) return create_entry(call, target);
+  if (target_entry.is_directory() && target_entry.has_flag(hidden)) {
+    return merge_directory(source, target) == 0 ? target_entry.update_flags(0, hidden) : -1;
+  }
+  const long result = create_entry(call, target);
+  // An older directory may contain the files of other ranks.
+  if (!is_created(source_entry)) Entry(target).update_flags(0, created);
+  return result;
 }
 
 long create_link(const LibraryCall& call, const PathArgument& path) {
@@ -184,6 +244,15 @@ long create_temporary_entry(const LibraryCall& call) {
 
 long inspect_entry(const LibraryCall& call, const PathArgument& path) {
   return Entry(path).has_flag(hidden) ? fail_call(ENOENT) : call.execute_call();
+}
+
+long read_visible_entry(const LibraryCall& call) {
+  const int descriptor = ::dirfd(reinterpret_cast<DIR*>(call.arguments[0]));
+  for (;;) {
+    const long result = call.execute_call();
+    const auto* child = reinterpret_cast<const dirent*>(result);
+    if (child == nullptr || !Entry({descriptor, child->d_name}).has_flag(hidden)) return result;
+  }
 }
 
 long execute_program(const LibraryCall& call) {
@@ -230,6 +299,8 @@ TIDEMARK_INTERPOSE_PAIR(creat, creat64,
                         open_file(call, 0, kNone, O_WRONLY | O_CREAT | O_TRUNC, kNone))
 TIDEMARK_INTERPOSE_PAIR(fopen, fopen64, open_stream(call))
 TIDEMARK_INTERPOSE_PAIR(freopen, freopen64, open_stream(call))
+TIDEMARK_INTERPOSE(opendir, open_existing_entry(call, 0, kNone, 0))
+TIDEMARK_INTERPOSE_PAIR(readdir, readdir64, read_visible_entry(call))
 TIDEMARK_INTERPOSE_PAIR(truncate, truncate64, resize_file(call, {call, 0}))
 TIDEMARK_INTERPOSE_PAIR(ftruncate, ftruncate64,
                         resize_file(call, PathArgument(DescriptorPath(first))))

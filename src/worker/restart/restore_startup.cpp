@@ -178,6 +178,12 @@ RestoreMessage build_restore_message(const std::string& descriptors) {
                 std::strtoull(size, nullptr, 10));
 }
 
+// The separator is a colon, because a wrapper may expand the variable without quotes.
+void append_to_variable(const char* name, const char* element) {
+  const char* list = std::getenv(name);
+  ::setenv(name, list == nullptr ? element : fmt::format("{}:{}", list, element).c_str(), 1);
+}
+
 // Only the image knows the rank's outputs, so a child restores it to fill the guard's table.
 [[noreturn]] void execute_guarded_command(std::string& channel_descriptors) {
   const pid_t child_id = check_system_call(::fork(), "fork");
@@ -193,10 +199,9 @@ RestoreMessage build_restore_message(const std::string& descriptors) {
   if (!table.map_file(std::getenv(kGuardTableVariable)) || !table.is_active()) {
     throw std::runtime_error("its output files cannot be listed for the wrapper's guard");
   }
-  const char* libraries = std::getenv("LD_PRELOAD");
-  const char* guard_library = std::strrchr(std::getenv(kGuardStartVariable), ' ');
-  ::setenv("LD_PRELOAD",
-           fmt::format("{}{}", libraries == nullptr ? "" : libraries, guard_library).c_str(), 1);
+  append_to_variable("LD_PRELOAD", std::strrchr(std::getenv(kGuardStartVariable), ' ') + 1);
+  // A program with AddressSanitizer otherwise refuses to start after a preloaded library.
+  append_to_variable("ASAN_OPTIONS", "verify_asan_link_order=0");
   ::unsetenv(kGuardStartVariable);
   char** const command = program_arguments + 1;
   table.update_flags(GuardTable::get_program_key(::getpid(), command[0]), GuardTable::started);

@@ -52,11 +52,19 @@ std::array<bool, 3> find_wrapper_pipes() {
 }
 
 void open_program_pipes() {
+  // A filter writes the program's output to the shared pipes, whose bytes must stay numbered.
+  const std::array<bool, 3> wrapper_pipes = find_wrapper_pipes();
+  if (wrapper_pipes[STDOUT_FILENO] || wrapper_pipes[STDERR_FILENO]) return;
   std::string_view paths = get_variable(kProgramPipesVariable);
   for (const int stream : {STDOUT_FILENO, STDERR_FILENO}) {
     const ino_t shared_inode = get_node_inodes()[stream];
     const std::string path(take_word(paths));
     const auto inode = parse_integer<ino_t>(take_word(paths));
+    // A checkpoint cannot save a new pipe that is no standard stream, as after `exec 3>&1 >log`.
+    if (get_pipe_inode(STDOUT_FILENO) != shared_inode &&
+        get_pipe_inode(STDERR_FILENO) != shared_inode) {
+      continue;
+    }
     // Under another user or in another PID namespace, the program keeps the shared pipe.
     struct stat status {};
     if (shared_inode == 0 || ::stat(path.c_str(), &status) != 0 || status.st_ino != inode) continue;

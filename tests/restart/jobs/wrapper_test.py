@@ -68,6 +68,23 @@ class WrapperTest(unittest.TestCase):
             'rm -rf input; mkdir input; echo $$ | gzip >input/a.gz; gunzip input/a.gz;'
             ' test $(cat input/a) = $$; cp -r input $(mktemp -d scratchXXX); rm -r scratch*')
 
+    def test_guard_lets_the_wrapper_copy_to_a_removed_directory(self) -> None:
+        self.check_setup_is_harmless(
+            "mkdir -p template; echo $$ >template/input; rm -r results; cp -r template results;"
+            ' test $(cat results/input) = $$; test "$(ls results)" = input')
+
+    def test_guard_lets_the_wrapper_rename_to_a_removed_directory(self) -> None:
+        self.check_setup_is_harmless(
+            "mkdir -p scratch/mesh; echo $$ >scratch/mesh/input; : >scratch/rows-1; rm -r results;"
+            " mv scratch results; test $(cat results/mesh/input) = $$")
+
+    def test_guard_lets_the_wrapper_remove_its_renamed_directory(self) -> None:
+        self.check_setup_is_harmless(
+            "mkdir scratch; : >scratch/input; mv scratch scratch2; rm -r scratch2")
+
+    def test_guard_survives_an_unquoted_preload_list(self) -> None:
+        self.check_setup_is_harmless("env LD_PRELOAD=libm.so.6:$LD_PRELOAD rm -f results/rows-1")
+
     def test_guard_ends_at_the_restore(self) -> None:
         self.check_restart_continues(
             'mkdir -p results; : >scratch$TIDEMARK_RANK; "$0" results && rm scratch$TIDEMARK_RANK')
