@@ -21,6 +21,8 @@ max_requeue_count=${MAX_REQUEUE_COUNT:-20}
 # One task of an array has the ID of the array, with which squeue and scontrol select all tasks.
 job_selector=$SLURM_JOB_ID
 [[ -z ${SLURM_ARRAY_JOB_ID:-} ]] || job_selector=${SLURM_ARRAY_JOB_ID}_$SLURM_ARRAY_TASK_ID
+# Slurm sets this variable only after a requeue, so a first run inherits that of a submitting job.
+[[ $(squeue --noheader --jobs="$job_selector" --Format=RestartCnt:) != 0 ]] || unset SLURM_RESTART_COUNT
 
 # Waits for a controller that is down. scancel may end the nodes before it ends this script, and a
 # machine that was cut off may find a later run of the job.
