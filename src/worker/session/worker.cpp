@@ -16,6 +16,12 @@ uint64_t log_heap_value(std::string_view label, uint64_t value) {
   return log_library_value(label, static_cast<long>(value));
 }
 
+// On another thread, log_heap_value() requires a commit checkpoint, which that thread cannot take.
+// The log of pages has each lookup up to the last commit.
+uint64_t log_claim_size(std::string_view label, uint64_t size) {
+  return get_real_thread_id() == get_real_process_id() ? log_heap_value(label, size) : size;
+}
+
 }  // namespace
 
 void Worker::initialize_rank(bool is_restartable, bool is_resumable) {
@@ -143,7 +149,7 @@ void Worker::map_heap(size_t arena_size) {
   HeapHost& host = *this;
   heap_.emplace(
       host, regions, arena_size, settings.rank,
-      OverflowArea(*this, arena_size, settings.rank, settings.worker_count, log_heap_value),
+      OverflowArea(*this, arena_size, settings.rank, settings.worker_count, log_claim_size),
       std::bind_front(log_heap_value, "release ticket"));
 }
 
