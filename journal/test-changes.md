@@ -338,6 +338,14 @@ Checked by another tester, a model, from the diffs alone.
 | `AnAppendThatHasLostItsLockIsRepeatedOrNamed` deleted | No, but no successor lacks its token any more | The tests above cover that |
 | The simulator's check of P5 exempts the `Granted` for a predecessor's arrival | No, but that reply was part of `Initialized`, which it did not cover | Yes. The history checker still checks that barrier's completion |
 
+Another tester, a model, has checked these rows from the diffs and agrees. It has also checked these:
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| 5263b8e: a replayed model worker awaits `Granted`, also in the final barrier | No, but the protocol has changed | Yes. The checks of completion and reductions move to that grant, and only that grant is exempt from P5 |
+| 61d27ef: the simulated node delivers an interruption without the checks of a grant | No | Yes. It grants nothing, and the real grant is checked as before |
+| f8fb65d: `support/slurm_network.sh` | Yes. Its wait for a namespace never waited | Yes. Only the quotes differ |
+
 ## Review of the wrapper fixes
 
 Their tester, a model that did not write them, checked these.
