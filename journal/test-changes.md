@@ -358,7 +358,8 @@ Their tester, a model that did not write them, checked these.
 
 ## Changes for the replicated result of each write
 
-These have not been reviewed yet.
+The tester of these fixes (a model) agrees with both verdicts. `move_leaves_setup_file_behind` only gains cases. `returning_host_fails_in_wrapper`
+gains a mode and an assertion; its deadline for the setup rose from 40 to 90 s, and now covers two jobs.
 
 | Change | Was the old test wrong? | Is the new one as strict? |
 |---|---|---|
@@ -380,3 +381,7 @@ These have not been reviewed yet.
   makes one, so their commands now print an empty line.
 - `large_rank_replays_its_joined_threads` asserted that a rank over 32 MiB takes few checkpoints, which caused `k21_openmp_sum`.
   It now asserts that it takes them, with the same kill and the same check of the result.
+
+The tester of these fixes (a model) reviewed the last three entries. The tests of the split barrier and of the large rank asserted the bugs, and
+their replacements are as strict. The printing commands keep the state that those tests need. `k03_fallback_to_main` passes only because
+its trigger no longer unprotects the rank; `fallback_to_main_without_position` keeps that bug open.

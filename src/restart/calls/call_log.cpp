@@ -107,6 +107,7 @@ void mark_grant() {
 void mark_commit() {
   is_checkpoint_in_progress = false;
   end_write_run();
+  clear_skipped_commands();
   log_state.hint_count = 0;
   if (!is_log_active()) return;
   skip_optional_hints();

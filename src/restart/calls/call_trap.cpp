@@ -44,6 +44,7 @@ long get_clone_flags(const Call& call) {
 
 void note_clone(bool is_thread) {
   if (is_thread) return note_thread_start();
+  check_subprocess_start();
   mark_future_descendants();
   add_subprocess_dependency();
   watch_wrapper_pipes();
@@ -127,6 +128,7 @@ long run_copy(const Call& call) {
 }
 
 long run_application_call(const Call& call) {
+  check_skipped_commands(call);
   switch (call.treatment) {
     case Treatment::input:
     case Treatment::output:

@@ -54,18 +54,21 @@ std::optional<bool> is_host_local_path(int directory, std::string_view path) {
 
 void track_path(int directory, const char* path, PathUse use) {
   if (dependency.is_set()) return;
-  std::string_view name = use == PathUse::file ? path : get_parent_path(path);
-  std::optional<bool> is_local;
-  // An ancestor stands for a path that has been removed since, as in a replay.
-  while (!(is_local = is_host_local_path(directory, name)) && name != get_parent_path(name)) {
-    name = get_parent_path(name);
-  }
-  if (is_local.value_or(true)) {
+  if (may_be_host_local(directory, use == PathUse::file ? path : get_parent_path(path))) {
     dependency.set_reason(FixedMessage("it may have changed {} on this host's disk", path));
   }
 }
 
 }  // namespace
+
+bool may_be_host_local(int directory, std::string_view path) {
+  std::optional<bool> is_local;
+  // An ancestor stands for a path that has been removed since, as in a replay.
+  while (!(is_local = is_host_local_path(directory, path)) && path != get_parent_path(path)) {
+    path = get_parent_path(path);
+  }
+  return is_local.value_or(true);
+}
 
 void begin_setup_tracking(bool has_earlier_code) {
   if (has_earlier_code && has_written_bytes()) {

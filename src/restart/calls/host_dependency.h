@@ -2,6 +2,8 @@
 // handler.
 #pragma once
 
+#include <string_view>
+
 #include "restart/calls/call.h"
 
 namespace tidemark {
@@ -10,5 +12,7 @@ namespace tidemark {
 void track_host_dependency(const Call& call);
 // No log shows what a subprocess changes.
 void add_subprocess_dependency();
+// Whether `path`, which is relative to the descriptor `directory`, may be on this host's own disk.
+bool may_be_host_local(int directory, std::string_view path);
 
 }  // namespace tidemark

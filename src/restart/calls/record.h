@@ -75,7 +75,7 @@ struct CallRecord {
   // Of the arguments that select the call's object, and of the bytes that it writes.
   uint64_t checksum = 0;
   int64_t result = 0;
-  // For write: the file offset of the first byte, or -1.
+  // For write: the file offset of the first byte, or -1. For system(): a hash of the boot ID.
   int64_t offset = -1;
 
   const std::byte* get_data() const { return reinterpret_cast<const std::byte*>(this + 1); }
