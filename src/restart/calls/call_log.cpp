@@ -47,6 +47,7 @@ void append_unreplayable_record(std::vector<std::byte>& records, const std::stri
 
 void activate_log() {
   log_state.has_started = true;
+  ++log_state.log_number;
   log_state.unreplayable_reason.clear_reason();
   log_state.has_taken_unreplayable_record = false;
 }

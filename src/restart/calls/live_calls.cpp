@@ -254,7 +254,7 @@ long finish_record(const Call& call, CallRecord& record, const DescriptorStatus&
 }  // namespace
 
 void replicate_synced_records() {
-  if (!is_log_active()) return;
+  if (!is_log_active()) return replicate_unreplayable_reason();
   sync_last_write();
   replicate_records();
 }

@@ -1,5 +1,6 @@
 #include "restart/calls/log_state.h"
 
+#include <csignal>
 #include <cstdlib>
 
 #include "restart/calls/strict_mode.h"
@@ -9,10 +10,22 @@
 namespace tidemark {
 
 bool FirstReason::set_reason(const FixedMessage& reason) {
-  if (is_claimed_.exchange(true)) return false;
-  reason_ = reason;
-  is_set_.store(true, std::memory_order_release);
-  return true;
+  if (is_claimed_) return false;
+  // A signal handler on this thread would wait forever in wait_for_writer().
+  const unsigned long all_signals = ~0UL;
+  unsigned long previous_signals = 0;
+  call_kernel(SYS_rt_sigprocmask, SIG_BLOCK, &all_signals, &previous_signals, sizeof all_signals);
+  const bool is_first = !is_claimed_.exchange(true);
+  if (is_first) {
+    reason_ = reason;
+    is_set_.store(true, std::memory_order_release);
+  }
+  call_kernel(SYS_rt_sigprocmask, SIG_SETMASK, &previous_signals, nullptr, sizeof all_signals);
+  return is_first;
+}
+
+void FirstReason::wait_for_writer() const {
+  while (is_claimed_ && !is_set()) call_kernel(SYS_sched_yield);
 }
 
 void FirstReason::clear_reason() {
@@ -44,16 +57,29 @@ void replicate_records() {
   errno = saved_errno;
 }
 
+void replicate_unreplayable_reason() {
+  // The number is read first, because a checkpoint can start another log during this function.
+  const uint64_t log_number = log_state.log_number;
+  if (log_state.unprotected_log_number == log_number ||
+      get_real_process_id() != log_state.process_id || RecordWriter::is_interrupted() ||
+      is_inside_library_heap()) {
+    return;
+  }
+  log_state.unreplayable_reason.wait_for_writer();
+  if (!log_state.unreplayable_reason.is_set()) return;
+  replicate_records();
+  log_state.unprotected_log_number = log_number;
+}
+
 void note_unreplayable_operation(const FixedMessage& reason) {
-  if (!is_log_active() || get_real_process_id() != log_state.process_id) return;
-  if (is_replaying()) {
-    report_divergence(FixedMessage("{}, which the log does not have", reason.get_text()));
+  if (is_log_active() && get_real_process_id() == log_state.process_id) {
+    if (is_replaying()) {
+      report_divergence(FixedMessage("{}, which the log does not have", reason.get_text()));
+    }
+    note_unreproducible_event(reason);
+    log_state.unreplayable_reason.set_reason(reason);
   }
-  note_unreproducible_event(reason);
-  if (log_state.unreplayable_reason.set_reason(reason) && !RecordWriter::is_interrupted() &&
-      !is_inside_library_heap()) {
-    replicate_records();
-  }
+  replicate_unreplayable_reason();
 }
 
 void note_unrebuildable_event(const FixedMessage& reason) {

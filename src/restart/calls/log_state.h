@@ -34,6 +34,8 @@ class FirstReason {
  public:
   // Returns whether `reason` is the first.
   bool set_reason(const FixedMessage& reason);
+  // Returns once no other thread is storing the first reason. Not for a forked child.
+  void wait_for_writer() const;
   void clear_reason();
   bool is_set() const { return is_set_.load(std::memory_order_acquire); }
   std::optional<std::string> get_reason() const;
@@ -62,6 +64,10 @@ struct LogState {
   CallRecordReader reader;
   FirstReason unreplayable_reason;
   std::atomic<bool> has_taken_unreplayable_record = false;
+  // Each checkpoint starts a log with the next number.
+  std::atomic<uint64_t> log_number = 0;
+  // A log whose unreplayable_reason has reached the backup.
+  std::atomic<uint64_t> unprotected_log_number = 0;
   FirstReason unreproducible_reason;
   // It lasts until clear_replay_events().
   std::atomic<bool> is_commit_checkpoint_required = false;
@@ -116,6 +122,8 @@ inline bool is_log_active() {
 [[noreturn]] void report_divergence(const FixedMessage& difference);
 // Returns once the backup has all records.
 void replicate_records();
+// If any thread has stopped the log, returns once the backup no longer would replay it.
+void replicate_unreplayable_reason();
 // Precedes an operation that replay cannot repeat. In replay it fails.
 void note_unreplayable_operation(const FixedMessage& reason);
 // An event that only an attached replay may pass. In a detached one it fails.
