@@ -12,6 +12,7 @@
 #include "restart/calls/emulated_calls.h"
 #include "restart/calls/high_descriptors.h"
 #include "restart/calls/hints.h"
+#include "restart/calls/library_identities.h"
 #include "restart/calls/live_calls.h"
 #include "restart/calls/local_outputs.h"
 #include "restart/calls/mapped_files.h"
@@ -73,6 +74,7 @@ std::optional<std::string> install_call_filter(const CallLogOptions& options) {
   detect_own_seccomp_filters();
   start_output_transcript();
   prepare_call_emulation();
+  record_loaded_libraries();
   const unsigned long signals = to_signal_bit(SIGSYS);
   call_kernel(SYS_rt_sigprocmask, SIG_UNBLOCK, &signals, nullptr, sizeof signals);
   if (auto reason = apply_filter()) return reason;

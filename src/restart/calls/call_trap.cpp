@@ -12,6 +12,7 @@
 #include "restart/calls/high_descriptors.h"
 #include "restart/calls/hints.h"
 #include "restart/calls/host_dependency.h"
+#include "restart/calls/library_identities.h"
 #include "restart/calls/live_calls.h"
 #include "restart/calls/processor_usage.h"
 #include "restart/calls/replayed_calls.h"
@@ -191,6 +192,7 @@ bool handle_call_trap(const siginfo_t& info, void* context) {
     if (registers[REG_RAX] >= 0) {
       track_written_path(call);
       track_host_dependency(call);
+      record_library_identity(call);
       track_high_descriptors(call, registers[REG_RAX]);
     }
     if (is_recorded_thread) release_signals_after_replay();

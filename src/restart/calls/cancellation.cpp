@@ -25,6 +25,8 @@ TrapScope::TrapScope(const ucontext_t& trap_context)
 
 TrapScope::~TrapScope() { call_address.store(outer_call_address_, std::memory_order_release); }
 
+greg_t get_trapped_call_address() { return call_address; }
+
 void cancel_trapped_call(void (*handler)(int, siginfo_t*, void*), siginfo_t* info) {
   if (call_address == 0) {
     is_signal_deferred = true;

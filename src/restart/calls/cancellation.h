@@ -24,6 +24,9 @@ class TrapScope {
   greg_t outer_call_address_;
 };
 
+// The address of the system call instruction of the innermost TrapScope, or 0.
+greg_t get_trapped_call_address();
+
 // Call after the C library's `handler` of kCancelSignal has returned. It runs that handler again,
 // with the address of the trapped call.
 void cancel_trapped_call(void (*handler)(int, siginfo_t*, void*), siginfo_t* info);

@@ -11,6 +11,7 @@
 #include "restart/calls/file_locks.h"
 #include "restart/calls/high_descriptors.h"
 #include "restart/calls/hints.h"
+#include "restart/calls/library_identities.h"
 #include "restart/calls/local_outputs.h"
 #include "restart/calls/output_locks.h"
 #include "restart/calls/output_transcript.h"
@@ -188,6 +189,7 @@ long execute_with_translation(Call call) {
     const auto [device, inode] = translate_identity(get_identity(status));
     status.st_dev = device;
     status.st_ino = inode;
+    translate_library_identity(call);
   }
   return result;
 }

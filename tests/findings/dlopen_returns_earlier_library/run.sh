@@ -9,6 +9,10 @@ install "$source_directory/program.py" kernels
 mount_freezable_disk 32M
 data_root=$PWD/disk run_scenario '0 1 2 3 4 5 6 7' kernels removed
 
+compile_program cc -O1 "$source_directory/aliases.c" -o aliases -ldl
+for index in 0 1 2 3; do echo "int value = $index;" | cc -shared -xc - -o library-$index.so; done
+LIBRARY_DIRECTORY=$PWD run_scenario 4 aliases aliases
+
 compile_program cc -O1 "$source_directory/solver.c" -o solver -ldl
 source "$support_directory/local_disks.sh"
 for value in 1 2; do
