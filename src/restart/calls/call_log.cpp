@@ -147,6 +147,10 @@ std::optional<std::string> find_unreproducible_event() {
   return get_unreplayable_reason();
 }
 
+bool is_unreplayable_operation_in_progress() {
+  return is_unrecorded_effect_in_progress() || has_child_process();
+}
+
 std::optional<std::string> prepare_call_checkpoint() {
   if (is_replaying()) return "the replay has not ended";
   if (has_child_process()) return "the program has a child process";

@@ -157,6 +157,8 @@ void repeat_termination_outputs_before_commit();
 // A child prevents checkpoints until the program has waited for it, and any other descendant
 // until it has exited; see descendants.h.
 bool has_child_process();
+// Whether such a process, or another thread's output, prevents a checkpoint until it ends.
+bool is_unreplayable_operation_in_progress();
 // Precedes the suspension. Syncs the open files. Returns why no checkpoint is possible now.
 [[nodiscard]] std::optional<std::string> prepare_call_checkpoint();
 // Saves the descriptors in memory, while the other threads are suspended. Returns why it cannot.

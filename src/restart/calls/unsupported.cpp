@@ -29,6 +29,7 @@ void enlarge_signal_stack(void*) {}
 void note_forwarded_signal(const siginfo_t&) {}
 void end_signal_deferral() {}
 bool has_child_process() { return false; }
+bool is_unreplayable_operation_in_progress() { return false; }
 void mark_commit() {}
 void mark_grant() {}
 uint64_t get_binding_record_count() { return 0; }

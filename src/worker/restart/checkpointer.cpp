@@ -103,7 +103,7 @@ bool Checkpointer::begin_commit(bool is_condition_wait) {
   if (has_committed_on_other_thread_) context_.recorder.get_policy().set_checkpoint_cost(0);
   if (context_.log.is_recording()
           ? is_commit_checkpoint_required() || context_.recorder.has_racy_refetch()
-          : should_retry_at_commit_ && !has_child_process()) {
+          : should_retry_at_commit_ && !is_unreplayable_operation_in_progress()) {
     context_.recorder.require_commit_checkpoint();
   }
   // A condition wait ends with an acquire, which no regular checkpoint can follow. The cost is
@@ -200,7 +200,7 @@ void Checkpointer::refuse_checkpoint(const std::string& reason) {
   trigger_.record_attempt();
   has_attempted_in_barrier_ = is_in_barrier_;
   const WorkerLock lock(context_.mutex);
-  should_retry_at_commit_ = should_retry_at_commit_ && has_child_process();
+  should_retry_at_commit_ = should_retry_at_commit_ && is_unreplayable_operation_in_progress();
   end_protection(reason);
 }
 
@@ -293,10 +293,11 @@ std::optional<std::string> Checkpointer::take_checkpoint(CheckpointKind kind,
     resume_threads();
     throw;
   }
+  should_retry_at_commit_ =
+      result.kind == SaveResult::Kind::failed && is_unreplayable_operation_in_progress();
   resume_threads();
   trigger_.record_attempt();
   has_attempted_in_barrier_ = is_in_barrier_;
-  should_retry_at_commit_ = false;
   if (result.kind == SaveResult::Kind::failed) return end_protection(result.message), std::nullopt;
   start_call_log();
   has_commit_checkpoint_ = kind == CheckpointKind::commit;

@@ -104,7 +104,7 @@ class Checkpointer {
   uint64_t binding_record_count_ = 0;
   bool has_reported_local_file_ = false;
   bool has_reported_host_dependency_ = false;
-  // An operation has ended the protection, and no checkpoint was attempted since.
+  // An operation has ended the protection, and no checkpoint was attempted after its end.
   bool should_retry_at_commit_ = false;
   // Such a commit cannot have a checkpoint.
   bool has_committed_on_other_thread_ = false;
