@@ -192,6 +192,7 @@ bool Checkpointer::report_shell_command(ReplayReport report) {
 void Checkpointer::end_protection(const std::string& reason) {
   context_.log.stop_recording();
   file_.close_file();
+  unprotected_reason_ = reason;
   context_.call_node<Acknowledged>(UnprotectRequest{reason});
   context_.recorder.resume_page_records();
 }
@@ -252,6 +253,8 @@ std::optional<std::string> Checkpointer::take_checkpoint(CheckpointKind kind,
   if (obstacle) return postpone_checkpoint(kind, *obstacle), std::nullopt;
   std::optional<std::string> refusal = prepare_call_checkpoint();
   try {
+    // Another thread may close the file in end_protection().
+    const WorkerLock lock(context_.mutex);
     if (!refusal)
       file_.open_file(context_.channel, get_shared_range(),
                       /*is_extensible=*/kind == CheckpointKind::commit);
@@ -293,8 +296,8 @@ std::optional<std::string> Checkpointer::take_checkpoint(CheckpointKind kind,
     resume_threads();
     throw;
   }
-  should_retry_at_commit_ =
-      result.kind == SaveResult::Kind::failed && is_unreplayable_operation_in_progress();
+  should_retry_at_commit_ = result.kind == SaveResult::Kind::failed &&
+                            (!file_.is_open() || is_unreplayable_operation_in_progress());
   resume_threads();
   trigger_.record_attempt();
   has_attempted_in_barrier_ = is_in_barrier_;
@@ -317,6 +320,7 @@ SaveResult Checkpointer::write_checkpoint(CheckpointKind kind, const RegionMap& 
                                           ReplayOrigin& origin) {
   // The previous checkpoint and its log remain in use until the backups have this one.
   log_system_calls();
+  if (!file_.is_open()) return {.message = unprotected_reason_};
   context_.log.flush_records();
   std::string event = take_unreproducible_event();
   repeated_event_ = kind == CheckpointKind::commit ? event : "";

@@ -103,6 +103,8 @@ class Checkpointer {
   std::set<LockId> later_locks_;
   uint64_t binding_record_count_ = 0;
   bool has_reported_local_file_ = false;
+  // The argument of the last end_protection().
+  std::string unprotected_reason_;
   bool has_reported_host_dependency_ = false;
   // An operation has ended the protection, and no checkpoint was attempted after its end.
   bool should_retry_at_commit_ = false;

@@ -16,6 +16,7 @@ class ImageFile {
   // Throws std::system_error.
   void open_file(const WorkerChannel& channel, AddressRange shared_range, bool is_extensible);
 
+  bool is_open() const { return file_.get() >= 0; }
   int get_descriptor() const { return file_.get(); }
   const ImageOptions& get_image_options() const { return options_; }
   // Follows a save of `size_bytes`. Returns the size of the checkpoint, with its earlier images.
