@@ -366,6 +366,10 @@ gains a mode and an assertion; its deadline for the setup rose from 40 to 90 s, 
 | `OnlyTheFirstWriteOfARunHasAnIntent` replaces `...WaitsForTheBackup` | Yes. It required the omission that repeated a write | It bounds the transfers, and requires the same divergence inside the last write |
 | `AWriteWithoutAResultIsNotRepeatedOverOtherBytes` kills inside the write | No, but a finished write now has its result | Yes, with the same assertions |
 
+## The checks of terrain files, and the wait in `job.sbatch`
+
+d1a05a16, fabffbba and a15740c3 only add tests, and weaken no promise.
+
 ## The setup of a Slurm finding
 
 `slurm_outage_requeues_healthy_job` skipped its wait for a network namespace, because a pattern was not quoted. The setup is now

@@ -91,7 +91,7 @@ void check_default_unit(const RasterSource& source, const std::string& path, GDA
                         const OGRSpatialReference& reference) {
   for (const std::string& name : list_value_names(band)) {
     // After a number, as in "DEM 50 cm", the unit is that of the resolution.
-    require(!contains_pattern(name, R"([a-z][\W_]+(ft|feet|[cdm]m|fathoms)\W*$)"),
+    require(!contains_pattern(name, R"([a-z][\W_]+(ft|feet|[cdm]m|fathoms)\W*($| / ))"),
             "'{}' calls its values '{:.60}' and declares no elevation unit; pass --elevation-units",
             path, name);
   }

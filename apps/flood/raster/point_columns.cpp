@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <map>
 #include <regex>
 
 #include "flood/raster/gdal_scope.h"
@@ -67,6 +68,15 @@ void require_unambiguous_column(const std::string& path, const CPLStringList& na
   }
 }
 
+// Returns whether the coordinate names before `next_index` name columns. Prose also has such
+// pairs, as in "North East coast".
+bool is_column_list(const CPLStringList& words, int next_index) {
+  const char* next_word = CSLGetField(words.List(), next_index);
+  return words.size() == 2 || matches_name(next_word, kElevationName) ||
+         matches_name(next_word, R"((h|hoehe|rl|value)([\W_].*)?)") ||
+         find_column(words, R"((col(umn)?s?|fields|format|order)\W*)") >= 0;
+}
+
 }  // namespace
 
 // GDAL selects the columns by name only if it knows the names of all three, and otherwise takes the
@@ -102,9 +112,56 @@ std::string find_coordinate_pair(const std::string& path, const CPLStringList& w
     if (is_coordinate_pair(words[index - 1], words[index])) {
       return fmt::format("{},{}", words[index - 1], words[index]);
     }
-    require_order(!is_coordinate_pair(words[index], words[index - 1]), path, words);
+    if (is_coordinate_pair(words[index], words[index - 1])) {
+      require_order(!is_column_list(words, index + 1), path, words);
+    }
   }
   return "";
+}
+
+std::array<std::string, 3> read_column_descriptions(const std::string& path,
+                                                    const std::vector<std::string>& comments) {
+  static const std::regex label_pattern(R"(\b(?:col|column|field)[ .#]*(\d{1,3})\b|^\W*z *[:=])",
+                                        std::regex::icase);
+  // The last element describes all further columns.
+  std::array<std::string, 4> descriptions;
+  std::map<int, std::string> numbered_descriptions;
+  for (const std::string& comment : comments) {
+    for (std::sregex_iterator label(comment.begin(), comment.end(), label_pattern), end;
+         label != end; ++label) {
+      const auto next_label = std::next(label);
+      std::string& description =
+          (*label)[1].matched ? numbered_descriptions[std::stoi(label->str(1))] : descriptions[2];
+      append_name(
+          description,
+          std::regex_replace((next_label == end ? label->suffix() : next_label->prefix()).str(),
+                             std::regex(R"(^\W+)"), ""));
+    }
+  }
+  const int first_number = numbered_descriptions.contains(0) ? 0 : 1;
+  for (const auto& [number, description] : numbered_descriptions) {
+    append_name(descriptions[std::min(number - first_number, 3)], description);
+  }
+  const auto has_name = [&](int index, const char* pattern) {
+    return find_column(split_comment(descriptions[index]), pattern) >= 0;
+  };
+  const auto require_column = [&](int index, const char* name, const char* pattern) {
+    if (has_name(index, pattern)) return;
+    for (int other_index = 0; other_index < std::ssize(descriptions); ++other_index) {
+      require(descriptions[index].empty() || !has_name(other_index, pattern),
+              "'{}' describes the column of {} as '{:.40}', and another as '{:.40}'; name the "
+              "columns x, y and z in a first line that is no comment",
+              path, name, descriptions[index], descriptions[other_index]);
+    }
+  };
+  require_column(0, "x", kXName);
+  require_column(1, "y", kYName);
+  require_column(2, "z", kElevationName);
+  return {descriptions[0], descriptions[1], descriptions[2]};
+}
+
+void append_name(std::string& names, const std::string& name) {
+  names += names.empty() || name.empty() ? name : " / " + name;
 }
 
 bool has_coordinate_names(const CPLStringList& words) {

@@ -6,6 +6,7 @@
 
 #include <array>
 #include <string>
+#include <vector>
 
 #include "flood/raster/raster.h"
 
@@ -19,8 +20,16 @@ std::array<int, 3> select_columns(const std::string& path, const CPLStringList& 
 CPLStringList split_comment(const std::string& comment);
 
 // Returns the first adjacent `words` that name both coordinates, or an empty string. Throws
-// std::runtime_error if y precedes x.
+// std::runtime_error if y precedes x in a list of columns.
 std::string find_coordinate_pair(const std::string& path, const CPLStringList& words);
+
+// Returns what `comments` such as "/ column 3: depth" or "/ z = depth" say about the first three
+// columns. Throws std::runtime_error if they put x, y or the elevation in another column.
+std::array<std::string, 3> read_column_descriptions(const std::string& path,
+                                                    const std::vector<std::string>& comments);
+
+// Separates the parts of `names` by " / ". Each part may end in a unit.
+void append_name(std::string& names, const std::string& name);
 
 // Returns whether `words` name both coordinates, which makes a comment a header line.
 bool has_coordinate_names(const CPLStringList& words);

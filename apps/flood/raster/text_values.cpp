@@ -98,17 +98,41 @@ void read_comment_names(const std::string& path, const std::vector<std::string>&
                         int field_count, TextValues& values) {
   for (auto comment = comments.rbegin(); comment != comments.rend(); ++comment) {
     const CPLStringList names = split_comment(*comment);
-    if (names.size() != field_count) continue;
+    if (names.size() != field_count || !has_coordinate_names(names)) continue;
     check_column_order(path, names);
     values.column_name = names[2];
     values.coordinate_names = fmt::format("{},{}", names[0], names[1]);
     return;
   }
   for (const std::string& comment : comments) {
-    values.column_name += comment;
-    values.coordinate_names += find_coordinate_pair(path, split_comment(comment));
+    const CPLStringList words = split_comment(comment);
+    if (!has_coordinate_names(words)) continue;
+    append_name(values.column_name, comment);
+    append_name(values.coordinate_names, find_coordinate_pair(path, words));
   }
 }
+
+// How a line divides into fields, which shows whether a separator has shifted the elevation.
+struct FieldLayout {
+  FieldLayout(const LineReader& reader, const CPLStringList& fields, int elevation_column)
+      : min_count(fields.size()),
+        max_count(fields.size()),
+        is_tab_delimited(EQUAL(CSLGetField(reader.split_line("\t").List(), elevation_column),
+                               CSLGetField(fields.List(), elevation_column))) {
+    while (min_count > 0 && *fields[min_count - 1] == '\0') --min_count;
+  }
+
+  bool matches_layout(const FieldLayout& other) const {
+    return (is_tab_delimited && other.is_tab_delimited) ||
+           (min_count <= other.max_count && other.min_count <= max_count);
+  }
+
+  // The number of fields without and with the empty ones at the end.
+  int min_count;
+  int max_count;
+  // Whether splitting only at tabs gives the same elevation field.
+  bool is_tab_delimited;
+};
 
 using PointVisitor = std::function<void(double x, double y, double elevation)>;
 
@@ -117,12 +141,11 @@ TextValues check_points(LineReader& reader, const PointVisitor& visit_point = {}
   TextValues values;
   std::array columns{0, 1, 2};
   std::vector<std::string> header_comments;
-  std::optional<int> required_field_count;
+  std::optional<FieldLayout> header_layout;
   for (bool is_first_line = true; reader.read_line_or_comment();) {
     const std::string& line = reader.get_line();
     if (line[0] == '#' || line[0] == '/') {
-      if (is_first_line && has_coordinate_names(split_comment(line)))
-        header_comments.push_back(line);
+      if (is_first_line) header_comments.push_back(line);
       continue;
     }
     const CPLStringList fields = split_point(reader);
@@ -133,15 +156,21 @@ TextValues check_points(LineReader& reader, const PointVisitor& visit_point = {}
         values.column_name = get_field(columns[2]);
         values.coordinate_names = get_coordinate_names(line, columns);
         // A separator inside a column after the coordinates would shift the elevation alone.
-        if (columns[2] > std::max(columns[0], columns[1]) + 1) required_field_count = fields.size();
+        if (columns[2] > std::max(columns[0], columns[1]) + 1) {
+          header_layout.emplace(reader, fields, columns[2]);
+        }
         continue;
       }
       read_comment_names(reader.get_path(), header_comments, fields.size(), values);
+      const auto descriptions = read_column_descriptions(reader.get_path(), header_comments);
+      append_name(values.coordinate_names, descriptions[0]);
+      append_name(values.coordinate_names, descriptions[1]);
+      append_name(values.column_name, descriptions[2]);
     }
-    require(required_field_count.value_or(fields.size()) == fields.size(),
+    require(!header_layout || header_layout->matches_layout({reader, fields, columns[2]}),
             "'{}', line {}: {} fields for {} column names; keep only the columns x, y and z",
             reader.get_path(), reader.get_line_number(), fields.size(),
-            required_field_count.value_or(0));
+            header_layout ? header_layout->max_count : 0);
     reader.require_number(get_field(columns[0]));
     reader.require_number(get_field(columns[1]));
     reader.require_value(get_field(columns[2]));

@@ -62,3 +62,11 @@ data:
 EOF
   ncgen -o "$1" grid.cdl || exit 2
 }
+
+# Arguments: path, header, values per metre, and a line's printf format for the strings x, y and z.
+write_points() {
+  printf '%b\n' "$2" >"$1"
+  print_elevations 0 39 "$3" 0 | awk -v line_format="$4\n" '{
+    for (column = 1; column <= NF; ++column) printf line_format, 499950 + 100 * column, 3300050 - 100 * NR, $column
+  }' >>"$1"
+}

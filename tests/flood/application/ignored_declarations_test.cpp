@@ -195,6 +195,40 @@ TEST_F(PointList, ChecksCommentWithFurtherWords) {
       ElementsAre(-1, -2, -3, -4));
 }
 
+TEST_F(PointList, ChecksCommentsThatDescribeSingleColumns) {
+  for (const auto& [header, expected] :
+       {std::pair{"/ column 1: x\n/ column 2: y\n/ column 3: depth", "--positive"},
+        {"/ col 0 = x, col 1 = y, col 2 = depth", "--positive"},
+        {"/ x y z\n/ z = depth below datum", "--positive"},
+        {"/ Column 3: elevation (ft)", "--elevation-units"},
+        {"/ x y z_ft\n/ z: elevation", "--elevation-units"},
+        {"/ Columns: x y z in feet\n/ y points north and x points east", "--elevation-units"},
+        {"/ Field 1 - x (km)\n/ Field 2 - y (km)\n/ Field 3 - z", "calls its coordinates"},
+        {"/ column 1: northing\n/ column 2: easting", "describes the column of x"},
+        {"/ column 3: intensity\n/ column 4: elevation", "describes the column of z"}}) {
+    SCOPED_TRACE(header);
+    expect_refusal({write_points(header)}, expected);
+  }
+  for (const char* header :
+       {"/ column 1: easting (m), zone 16 N\n/ column 2: northing (m)\n/ column 3: value",
+        "/ column 0: x\n/ column 1: y\n/ column 2: z\n/ column 3: depth",
+        "/ column 3: elevation\n/ column 4: depth (ft)"}) {
+    EXPECT_THAT(read_raster({write_points(header)}).values, ElementsAre(1, 2, 3, 4)) << header;
+  }
+}
+
+TEST_F(PointList, RefusesReversedCoordinateNamesOnlyInColumnList) {
+  for (const char* header :
+       {"/ New York Long Island lidar survey", "/ North East coast, survey of 2019",
+        "/ Projected from lat/lon to UTM", "/ UTM zone 16 N, easting and northing in metres"}) {
+    EXPECT_THAT(read_raster({write_points(header)}).values, ElementsAre(1, 2, 3, 4)) << header;
+  }
+  for (const char* header : {"/ y x metres", "/ WGS84 lat lon height", "/ Order: N E ground"}) {
+    SCOPED_TRACE(header);
+    expect_refusal({write_points(header)}, "has the columns");
+  }
+}
+
 class SagaGrid : public PointList {
  protected:
   // Returns the paths of the grid and of its compressed form.

@@ -56,7 +56,7 @@ class RasterSources : public NetcdfFile {
   std::string write_points(std::string header, const std::string& line_format) const {
     for (const auto& [x, y, z] :
          {std::tuple{1000, 2010, 1.0}, {1010, 2010, 2.5}, {1000, 2000, 3.0}, {1010, 2000, 4.0}}) {
-      header += "\n" + fmt::format(fmt::runtime(line_format), x, y, z);
+      header.append("\n").append(fmt::format(fmt::runtime(line_format), x, y, z));
     }
     return write_text("points.csv", header + "\n");
   }
@@ -195,6 +195,10 @@ TEST_F(RasterSources, FurtherColumnsThatShiftNothingAreIgnored) {
   for (const auto& [header, line_format] : {std::pair{"x,y,z,cover", "{:d}.0,{},{},salt marsh"},
                                             {R"(x,y,"land use",z)", "{},{},marsh,{}"},
                                             {"x,y,height,z", "{},{},7,{}"},
+                                            {"x,y,id,z", "{},{},7,{},"},
+                                            {"x;y;id;z;", "{};{};7;{}"},
+                                            {"x\ty\tid\tz\tnote", "{}\t{}\t7\t{}\t"},
+                                            {"x\ty\tid\tz\tland use", "{}\t{}\t7\t{}\t8"},
                                             {"x,y,z,depth", "{},{},{},7"}}) {
     SCOPED_TRACE(header);
     expect_values(write_points(header, line_format), ElementsAre(1, 2.5, 3, 4));
