@@ -26,10 +26,12 @@ void MarkedStore::set_members(uint64_t version, const std::vector<NodeId>& membe
   const std::scoped_lock lock(mutex_);
   has_absent_nodes_ = members.size() < node_count_;
   if (marker_write_.valid()) return;
+  is_writing_marker_ = true;
   marker_write_ = std::async(std::launch::async, [this] {
     std::error_code ignored;
     std::filesystem::remove(paths_.finished, ignored);
     write_marker(paths_.unfinished);
+    is_writing_marker_ = false;
   });
 }
 

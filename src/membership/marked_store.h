@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <filesystem>
 #include <future>
 #include <memory>
@@ -35,6 +36,7 @@ class MarkedStore final : public MembershipStore {
     return store_->is_restoring_redundancy(members);
   }
   bool has_unfinished_job() const override { return had_unfinished_marker_; }
+  bool is_writing_marker() const override { return is_writing_marker_; }
   bool has_finished_job() const override { return had_finished_marker_; }
   void announce_exit() override { store_->announce_exit(); }
   void finish_job() override;
@@ -53,6 +55,7 @@ class MarkedStore final : public MembershipStore {
   const size_t node_count_;
   const bool had_unfinished_marker_ = has_marker(paths_.unfinished);
   const bool had_finished_marker_ = !had_unfinished_marker_ && has_marker(paths_.finished);
+  std::atomic<bool> is_writing_marker_ = false;
   // Protects the members that follow it.
   std::mutex mutex_;
   bool has_absent_nodes_ = false;

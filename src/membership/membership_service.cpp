@@ -17,6 +17,9 @@ using membership::JobRecord;
 using membership::JobResult;
 using membership::Message;
 
+// After this time, a job starts although the disk of a node's marker file hangs.
+constexpr std::chrono::seconds kMarkerTimeout{20};
+
 // Handlers are posted, so that they may call the service.
 struct MembershipService::Implementation final : membership::MachineHost {
   Implementation(asio::io_context& io_context, Transport& transport,
@@ -68,6 +71,7 @@ struct MembershipService::Implementation final : membership::MachineHost {
     if (machine.is_terminating()) store->announce_exit();
     if (machine.is_finished()) return;
     publish_lease();
+    post_pending_configurations();
     start_due_store_check();
     timer.expires_after(machine.get_tick_interval());
     timer.async_wait([this](std::error_code error) {
@@ -83,6 +87,21 @@ struct MembershipService::Implementation final : membership::MachineHost {
           store_monitor.record_check(tick_time - first_record_time, std::move(fault));
       if (warning && !machine.is_finished()) log_warning(*warning);
     });
+  }
+
+  // No worker starts before every member has its configuration, so the markers of the initial
+  // members precede the first commit. A node that joins later does not delay the job for its own.
+  void post_pending_configurations() {
+    if (pending_configurations.empty()) return;
+    if (pending_configurations.front()->epoch == Epoch{1} && store->is_writing_marker()) {
+      if (tick_time - first_record_time < kMarkerTimeout) return;
+      spdlog::warn(
+          "a restart of all nodes may not be detected: writing the marker file to --run-directory "
+          "or the home directory has not completed within {} s",
+          kMarkerTimeout.count());
+    }
+    for (const auto& configuration : std::exchange(pending_configurations, {}))
+      asio::post(io_context, [this, configuration] { handlers.on_configuration(configuration); });
   }
 
   void publish_lease() {
@@ -123,7 +142,8 @@ struct MembershipService::Implementation final : membership::MachineHost {
   }
 
   void deliver_configuration(std::shared_ptr<const Configuration> configuration) override {
-    asio::post(io_context, [this, configuration] { handlers.on_configuration(configuration); });
+    pending_configurations.push_back(std::move(configuration));
+    post_pending_configurations();
   }
   void deliver_eviction(NetworkFault network_fault) override {
     asio::post(io_context, [this, network_fault] { handlers.on_evicted(network_fault); });
@@ -145,6 +165,7 @@ struct MembershipService::Implementation final : membership::MachineHost {
   ProtocolHost& protocol;
   uint64_t record_version = 0;
   BootClock::time_point first_record_time;
+  std::vector<std::shared_ptr<const Configuration>> pending_configurations;
   std::set<Member> idle_connection_peers;
   MembershipHandlers handlers;
   membership::StoreMonitor store_monitor;

@@ -61,6 +61,8 @@ class MembershipStore {
   // Whether an earlier process of this node served the job without learning its result, and the
   // store may have ended with that process.
   virtual bool has_unfinished_job() const { return false; }
+  // Whether the file from which this node's next process derives that is still being written.
+  virtual bool is_writing_marker() const { return false; }
   // Whether the previous process of this node learned the result of a job that had absent nodes.
   virtual bool has_finished_job() const { return false; }
   // Returns the job's exit status if a node of a later run has reported that it has ended.
