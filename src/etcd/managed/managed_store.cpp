@@ -103,7 +103,7 @@ class ManagedStore final : public MembershipStore {
     }
     const NodeStatus status = state_.get_status();
     if (status.is_member_hung)
-      throw StoreUnavailable("its etcd member, or the disk of TMPDIR, does not answer");
+      throw StoreUnavailable("its etcd member does not answer, or writes to TMPDIR block or fail");
     const std::vector<NodeId> nodes = status.view.get_nodes();
     const bool has_local_member = std::any_of(nodes.begin(), nodes.end(), [&](NodeId node) {
       return layout_.get_host(node) == layout_.get_host(layout_.get_self());

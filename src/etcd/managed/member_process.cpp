@@ -115,12 +115,12 @@ bool MemberProcess::check_disk() {
   if (disk_check_.valid() &&
       disk_check_.wait_for(std::chrono::seconds(0)) != std::future_status::ready)
     return false;
-  // After an error, etcd exits by itself.
-  std::packaged_task<void()> task(
-      [file = check_file_] { std::ignore = ::pwrite(file->get(), "", 1, 0); });
+  const bool is_writable = !disk_check_.valid() || disk_check_.get();
+  std::packaged_task<bool()> task(
+      [file = check_file_] { return ::pwrite(file->get(), "", 1, 0) == 1; });
   disk_check_ = task.get_future();
   std::thread(std::move(task)).detach();
-  return true;
+  return is_writable;
 }
 
 void check_member_ports(const ClusterLayout& layout) {

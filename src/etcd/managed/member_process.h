@@ -37,15 +37,15 @@ class MemberProcess {
 
   // Nothing while the process runs; then its status and the end of its log.
   std::optional<std::string> poll_exit_reason();
-  // Returns false while the write of an earlier call is blocked, and otherwise starts another on a
-  // thread of its own. An idle etcd does not access its disk, so it answers although that hangs.
+  // Returns false if the previous write is blocked or has failed. Unless it is blocked, starts
+  // another on a thread of its own. An idle etcd does not access its disk, so it notices neither.
   bool check_disk();
 
  private:
   DataDirectory directory_;
   FileDescriptor log_file_;
   std::shared_ptr<FileDescriptor> check_file_;
-  std::future<void> disk_check_;
+  std::future<bool> disk_check_;
   Subprocess process_;
 };
 

@@ -30,7 +30,7 @@ void MemberWatchdog::check_member(MemberProcess& member, const MemberIdentity& i
     // This request needs no quorum.
     read_member_status(client_);
     has_answered_ = true;
-    if (!member.check_disk()) throw StoreUnavailable("the disk of the etcd member hangs");
+    if (!member.check_disk()) throw StoreUnavailable("the disk of the etcd member has failed");
     failure_count_ = 0;
     state_.set_member_hung(false);
   } catch (const std::runtime_error&) {

@@ -8,9 +8,9 @@
 
 namespace tidemark::etcd {
 
-// Sets NodeStatus::is_member_hung while this node's etcd process or its disk does not answer. It
-// never ends the process, whose vote the quorum may need: the leader removes it, or VoterPair
-// restores it.
+// Sets NodeStatus::is_member_hung while this node's etcd process does not answer, or writes to its
+// disk block or fail. It never ends the process, whose vote the quorum may need: the leader removes
+// it, or VoterPair restores it.
 class MemberWatchdog {
  public:
   // `member_layout` is from ClusterLayout::create_member_layout(). `state` outlives this object.
