@@ -24,7 +24,7 @@ member lacks, one lost voter restarts empty (`QuorumRestorer`). As in a voter pa
 In the first version, a survivor that still led had requested the removal of the voter that then restarted, and the cluster stayed
 down. The leader of three now proves its quorum before a removal.
 
-**Limits.** The proof is a TCP FIN, as for evictions. It is not authenticated, and a proxy that ends a live connection in order would fake it.
+**Limits.** The proof is a TCP FIN, as for evictions. It is not authenticated, and [a proxy](bug-proxy-close-restores-stale-quorum.md) that keeps the source port could fake it.
 A node that dies within its first 0.1 s as a member, or while the cluster has a learner, may leave no proof (from reading).
 
 **Cost.** Up to three idle connections for each node, in jobs of at most 64 nodes.

@@ -67,9 +67,10 @@ struct Discovery::Implementation {
   }
   ~Implementation() { io_context.stop(); }
 
-  std::string encode_status(const NodeStatus& status, bool is_exit_connection = false) const {
+  // `exit_connection_port` is the local port if the connection is for ExitMonitor, and otherwise 0.
+  std::string encode_status(const NodeStatus& status, uint16_t exit_connection_port = 0) const {
     return nlohmann::json{{"status", status},
-                          {"is_exit_connection", is_exit_connection},
+                          {"exit_connection_port", exit_connection_port},
                           {"network_address", layout.get_network_address()}}
         .dump();
   }
@@ -127,11 +128,13 @@ struct Discovery::Implementation {
     if (!status) return;
     const NodeStatus own_status = state.get_status();
     socket.send_message(encode_status(own_status));
-    if (nlohmann::json::parse(request)["is_exit_connection"] == true &&
-        status->view.cluster_id == own_status.view.cluster_id) {
+    const nlohmann::json port = nlohmann::json::parse(request)["exit_connection_port"];
+    if (port > 0 && status->view.cluster_id == own_status.view.cluster_id) {
+      std::error_code ignored_error;
+      const bool is_direct = port == socket.get_socket().remote_endpoint(ignored_error).port();
       exit_monitor.add_incoming_connection(status->identity.node,
                                            FileDescriptor(socket.get_socket().release()),
-                                           status->job_version);
+                                           status->job_version, is_direct);
     }
   }
 
@@ -145,7 +148,9 @@ struct Discovery::Implementation {
       const auto socket =
           std::make_shared<TlsSocket>(std::move(*connection), tls_context, TlsRole::client);
       const NodeStatus own_status = state.get_status();
-      socket->send_message(encode_status(own_status, /*is_exit_connection=*/true));
+      std::error_code ignored_error;
+      socket->send_message(
+          encode_status(own_status, socket->get_socket().local_endpoint(ignored_error).port()));
       const auto on_response = [=, this](const std::optional<std::string>& response) {
         const std::optional<NodeStatus> status = response ? merge_status(*response) : std::nullopt;
         if (status && status->identity.node == voter.node) {

@@ -56,10 +56,11 @@ void ExitMonitor::add_outgoing_connection(const MemberIdentity& voter, FileDescr
 }
 
 void ExitMonitor::add_incoming_connection(NodeId node, FileDescriptor socket,
-                                          uint64_t first_version) {
+                                          uint64_t first_version, bool is_direct) {
   const std::scoped_lock lock(mutex_);
   receive_versions();
-  incoming_connections_[node] = {std::move(socket), first_version};
+  incoming_connections_[node] = {
+      .socket = std::move(socket), .first_version = first_version, .is_direct = is_direct};
 }
 
 void ExitMonitor::receive_versions() {
@@ -71,7 +72,7 @@ void ExitMonitor::receive_versions() {
       connection.byte_count += size;
     if (size < 0 && errno == EAGAIN) continue;
     // Without a byte, the peer may have abandoned the handshake.
-    if (size == 0 && connection.byte_count != 0) {
+    if (size == 0 && connection.byte_count != 0 && connection.is_direct) {
       exit_versions_[node] =
           std::max(exit_versions_[node], connection.first_version + connection.byte_count - 1);
     }

@@ -11,8 +11,8 @@ namespace tidemark::etcd {
 //
 // Each node keeps a connection to the node of each voter, and writes one byte to it before it
 // adopts a version. It ends that connection only with a reset, so a FIN comes from its exit, and
-// follows all bytes. A host that loses power or is cut off proves nothing. Thread-safe. No call
-// blocks.
+// follows all bytes. A host that loses power or is cut off proves nothing, and neither does the FIN
+// of a proxy. Thread-safe. No call blocks.
 class ExitMonitor {
  public:
   // Called before this node acts on the configuration of `job_version`.
@@ -23,7 +23,9 @@ class ExitMonitor {
   // In these two, `first_version` is the job version in the request that opened the connection.
   void add_outgoing_connection(const MemberIdentity& voter, FileDescriptor socket,
                                uint64_t first_version);
-  void add_incoming_connection(NodeId node, FileDescriptor socket, uint64_t first_version);
+  // `is_direct`: the peer's port is that of the node's own socket, so no proxy is in between.
+  void add_incoming_connection(NodeId node, FileDescriptor socket, uint64_t first_version,
+                               bool is_direct);
 
   // Returns for each node the highest version at which one of its processes has exited.
   std::map<NodeId, uint64_t> read_exit_versions();
@@ -34,6 +36,7 @@ class ExitMonitor {
     uint64_t first_version = 0;
     // The first byte stands for `first_version`, and each further one for the next version.
     uint64_t byte_count = 0;
+    bool is_direct = false;
   };
 
   // These require `mutex_`.
