@@ -5,11 +5,10 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 
 #include <algorithm>
-
-#include "common/files.h"
 
 namespace tidemark {
 namespace {
@@ -57,20 +56,23 @@ std::optional<FileDescriptor> open_deleted_file(const fs::path& path) {
 
 FileDescriptor open_or_create_file(const fs::path& path, size_t size) {
   if (std::optional<FileDescriptor> file = open_deleted_file(path)) return std::move(*file);
-  if (!fs::exists(path)) {
-    check_file_size_limit(size);
-    const auto allocate_blocks = [&](int descriptor) {
-      const int error = ::posix_fallocate(descriptor, 0, static_cast<off_t>(size));
-      if (error == 0 || fs::exists(path)) return;
-      throw std::system_error(
-          error, std::generic_category(),
-          fmt::format("allocating {} bytes for {} (see TMPDIR)", size, path.string()));
-    };
-    publish_file(path, allocate_blocks, {.can_replace = false});
-  }
-  FileDescriptor file = open_file(path);
-  check_system_call(file.get(), path);
-  return file;
+  FileDescriptor file(
+      check_system_call(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600), path));
+  const auto is_allocated = [&] {
+    struct stat status {};
+    check_system_call(::fstat(file.get(), &status), path);
+    return std::cmp_greater_equal(status.st_size, size);
+  };
+  if (is_allocated()) return file;
+  check_file_size_limit(size);
+  // Where glibc emulates posix_fallocate(), a second call could overwrite a concurrent swap.
+  check_system_call(TEMP_FAILURE_RETRY(::flock(file.get(), LOCK_EX)), path);
+  const int error = is_allocated() ? 0 : ::posix_fallocate(file.get(), 0, static_cast<off_t>(size));
+  ::flock(file.get(), LOCK_UN);
+  if (error == 0) return file;
+  throw std::system_error(
+      error, std::generic_category(),
+      fmt::format("allocating {} bytes for {} (see TMPDIR)", size, path.string()));
 }
 
 class SlotLock {

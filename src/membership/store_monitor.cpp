@@ -21,7 +21,7 @@ std::optional<std::string> find_store_fault(MembershipStore& store, uint64_t ver
   if (stored_version < version) {
     return fmt::format(
         "it holds version {} of the job's record instead of {}; its files were deleted, "
-        "or not all hosts share --membership-directory",
+        "not all hosts share --membership-directory, or TMPDIR differs between nodes of one host",
         stored_version, version);
   }
   store.verify_storage();

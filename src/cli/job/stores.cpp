@@ -44,7 +44,14 @@ std::shared_ptr<MembershipStore> open_default_store(
     const LocalStore::Capacity capacity{
         membership::compute_max_record_size({node_count, job.worker_count, job.replica_count}),
         std::min(node_count, kMaxConcurrentSwapCount) + 1};
-    return std::make_shared<LocalStore>(scratch_directory / "membership", capacity);
+    try {
+      return std::make_shared<LocalStore>(scratch_directory / "membership", capacity);
+    } catch (const std::system_error& error) {
+      // A file system without a page cache refuses MAP_SHARED with one of these, for every node.
+      if (error.code() != std::errc::no_such_device && error.code() != std::errc::invalid_argument)
+        throw;
+      return std::make_shared<DirectoryStore>(scratch_directory / "membership-directory");
+    }
   }
   for (const NodeAddress& address : job.addresses) {
     if (address.host.find('%') == std::string::npos) continue;

@@ -5,6 +5,7 @@ Usage: faulty_disk.py BACKING_DIRECTORY MOUNT_POINT CONTROL_DIRECTORY
   write_back_error:  writes are discarded; the next fsync of the file fails once with EIO.
   hung:              writes block until the control file is removed.
   hung_reads:        reads block until the control file is removed.
+  direct_io:         if it exists at the start, files bypass the page cache and refuse MAP_SHARED.
 """
 import errno
 import os
@@ -79,4 +80,5 @@ class FaultyDisk(Operations):
             raise FuseOSError(errno.EIO)
 
 
-FUSE(FaultyDisk(), mount_point, foreground=True, use_ino=True)
+uses_direct_io = read_control_file("direct_io") is not None
+FUSE(FaultyDisk(), mount_point, foreground=True, use_ino=True, direct_io=uses_direct_io)
