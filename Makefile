@@ -34,7 +34,7 @@ PACKAGING_PACKAGES := dpkg-dev file
 TEST_PACKAGES := $(PACKAGING_PACKAGES) etcd-client etcd-server fonts-dejavu-core gfortran iproute2 \
   libgmock-dev libgtest-dev libhdf5-dev libnetcdf-dev libopenmpi-dev librapidcheck-dev nftables \
   openmpi-bin openssh-client openssh-server openssl procps python3 python3-numpy python3-venv
-FINDING_PACKAGES := bindfs e2fsprogs fuse3 gdal-bin gdb libopenblas-dev munge netcdf-bin \
+FINDING_PACKAGES := bindfs btrfs-progs e2fsprogs fuse3 gdal-bin gdb libopenblas-dev munge netcdf-bin \
   python3-fusepy python3-psutil python3-scipy python3-tqdm slurm-client slurmctld slurmd
 LINT_PACKAGES := clang-format clang-tidy-22 clang-tools-14 flake8 git mypy
 FUZZ_PACKAGES := clang libclang-rt-dev

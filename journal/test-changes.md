@@ -330,6 +330,19 @@ Checked by another tester, a model, from the diffs alone.
 | 01d7b78: three wrapper tests deleted | No | **No**, as its row says. Two are now cases of a test that is expected to fail, where the rows are lost with status 0. No test has the file that `mv` replaces |
 | 01d7b78: `background_command_dies_with_protected_rank`, which has no row above | No | Yes. It accepts a second wording of the same cause |
 
+## Review of the store's fixes: afc1df2c to 7db87321
+
+The tester of these fixes, a model, had written none of them.
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| `k19_purged_tmpdir` accepts a failed start only with the message about `--membership-directory` | Yes. It accepted any | Stricter |
+| `DirectoryStoreTest` subtracts the file `identity` from its count | No, but that file is new | Yes. The bounds are unchanged |
+| The simulated cluster checks each record against `compute_max_record_size` | No | Stricter |
+
+No test was deleted, and `k18_three_replicas_two_crashes` is unchanged. docs/operations.md now requires one `TMPDIR` for the nodes of
+a job on one host, which no promise did, so that case is the open finding `tmpdir_differs_on_one_host`.
+
 ## A restart inside a split barrier
 
 | Change | Was the old test wrong? | Is the new one as strict? |
