@@ -150,6 +150,13 @@ std::vector<LoadedObject> list_objects() {
   return objects;
 }
 
+// A program that does not include <unistd.h> may use these names for functions on its lists or
+// trees.
+bool may_have_other_signature(const LoadedObject& object, std::string_view name) {
+  return (name == "link" || name == "unlink") &&
+         object.find_definitions("gnu_get_libc_version").empty();
+}
+
 }  // namespace
 
 void redirect_functions(const std::vector<Redirection>& redirections) {
@@ -161,6 +168,7 @@ void redirect_functions(const std::vector<Redirection>& redirections) {
     const auto wrapper = reinterpret_cast<uintptr_t>(redirection.wrapper);
     for (const LoadedObject& object : objects) {
       const std::vector<Elf64_Sym*> definitions = object.find_definitions(redirection.name);
+      if (!definitions.empty() && may_have_other_signature(object, redirection.name)) break;
       for (Elf64_Sym* symbol : definitions) {
         wrappers.emplace(object.replace_definition(*symbol, wrapper), wrapper);
       }
