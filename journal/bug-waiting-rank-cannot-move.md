@@ -9,5 +9,5 @@ Findings: `held_rank_blocks_barrier_of_moving_rank` and `waiting_rank_blocks_wit
   expire while it delays nothing.
 - **Rejected, by reading.** An immediate checkpoint of every moving rank would hold one at a release while another still computes.
 - **Tests.** The findings, and `waiting_ranks_move_with_exact_result`. The simulator's workers take such checkpoints too. It showed that the hold
-  of a rank which exits after the final barrier never ended.
+  of a rank which exits after the final barrier never ended, and that polling a hold which delays nothing exhausts its limit of events during a long stall.
 - **Still open.** A rank that waits for a lock moves only after its release.

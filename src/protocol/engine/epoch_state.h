@@ -53,8 +53,7 @@ class EpochState {
   Checkpoints checkpoints_{restart_endpoint_, replicator_, checkpoint_transfers_,
                            [this](Rank rank) { handle_checkpoint_change(rank); }};
   RankMoves moves_{restart_endpoint_, replicator_, checkpoints_,
-                   [this](Rank rank) { requests_.request_checkpoint(rank); },
-                   [this](Rank rank) { return requests_.is_only_waiting(rank); }};
+                   [this](Rank rank) { requests_.request_checkpoint(rank); }};
 
   const Endpoint<CommitMessage> commit_endpoint_;
   RaceDetector races_{node_.environment};

@@ -114,6 +114,7 @@ void RequestHandler::process_requests(Rank rank) {
       std::visit([&](auto& alternative) { handle_request(rank, alternative); }, request);
     }
   }
+  if (!waiting.empty() && checkpoints_.is_held(rank)) checkpoints_.record_delayed_request(rank);
   session.queued_requests = std::move(waiting);
   if (session.has_exited && !is_degraded()) handle_exit(rank);
 }

@@ -36,8 +36,6 @@ class RequestHandler final : public SyncListener {
   void process_requests(Rank rank);
 
   void request_checkpoint(Rank rank);
-  // Whether the rank waits at a barrier or for a condition, and a hold delays none of its requests.
-  bool is_only_waiting(Rank rank);
   void handle_checkpoint_change(Rank rank);
   // Acts on the session's `replay_failure`, if it has one.
   void report_replay_failure(Rank rank);

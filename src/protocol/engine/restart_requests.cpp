@@ -60,12 +60,6 @@ void RequestHandler::interrupt_wait_for_move(Rank rank) {
   }
 }
 
-bool RequestHandler::is_only_waiting(Rank rank) {
-  const auto session = sessions_.get_sessions().find(rank);
-  return session != sessions_.get_sessions().end() && session->second.is_in_interruptible_wait() &&
-         session->second.queued_requests.empty();
-}
-
 void RequestHandler::request_needed_checkpoint(Rank rank) {
   if (checkpoints_.needs_checkpoint(rank)) sessions_.request_checkpoint(rank);
 }

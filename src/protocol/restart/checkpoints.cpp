@@ -59,6 +59,12 @@ void Checkpoints::add_checkpoint(Rank rank, const CheckpointRequest& request) {
 void Checkpoints::release_hold(Rank rank) {
   if (has_hold(rank)) node_.defer_continuation([this, rank] { on_change_(rank); });
   holds_.erase(rank);
+  delayed_ranks_.erase(rank);
+}
+
+void Checkpoints::record_delayed_request(Rank rank) {
+  if (delayed_ranks_.insert(rank).second)
+    node_.defer_continuation([this, rank] { on_change_(rank); });
 }
 
 void Checkpoints::remove_protection(Rank rank, const std::string& reason, Continuation on_removed) {

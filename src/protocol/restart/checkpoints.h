@@ -11,8 +11,8 @@ namespace tidemark {
 // CheckpointTransfers), after the CheckpointEntry that starts its input log.
 class Checkpoints {
  public:
-  // `on_change` runs after the event in which a rank's checkpoint was discarded, or its hold began
-  // or ended.
+  // `on_change` runs after the event in which a rank's checkpoint was discarded, or its hold began,
+  // first delayed a request, or ended.
   Checkpoints(const Endpoint<RestartMessage>& node, ReplicatedLog& log,
               CheckpointTransfers& transfers, std::function<void(Rank)> on_change)
       : node_(node),
@@ -51,6 +51,9 @@ class Checkpoints {
   void release_hold(Rank rank);
   bool has_hold(Rank rank) const { return holds_.contains(rank) && holds_.at(rank); }
   bool is_hold_requested(Rank rank) const { return holds_.contains(rank) && !holds_.at(rank); }
+  // A request of the rank waits for the end of its hold.
+  void record_delayed_request(Rank rank);
+  bool is_delayed_by_hold(Rank rank) const { return delayed_ranks_.contains(rank); }
   // A hold at a commit checkpoint begins after its commit.
   bool is_held(Rank rank) const {
     return has_hold(rank) && !get_state(to_shard(rank)).has_pending_commit_checkpoint();
@@ -85,6 +88,7 @@ class Checkpoints {
   std::map<Rank, uint64_t> unacknowledged_input_sizes_;
   std::set<Rank> pinned_ranks_;
   std::map<Rank, std::optional<CheckpointId>> holds_;
+  std::set<Rank> delayed_ranks_;
   // The ranks whose UnprotectEntry waits for a commit.
   std::multiset<Rank> removals_;
 };

@@ -178,10 +178,10 @@ void RankMoves::handle_tick() {
     if (!checkpoints_.has_hold(rank)) continue;
     held_rank = rank;
     is_busy |= checkpoints_.is_transferring(rank) || !move.has_passed_trial;
-    delays_rank |= !is_only_waiting_(rank);
+    delays_rank |= checkpoints_.is_delayed_by_hold(rank);
   }
-  if (!held_rank) return;
-  if (is_busy || delays_rank) ++(is_busy ? busy_tick_count_ : idle_tick_count_);
+  if (!held_rank || (!is_busy && !delays_rank)) return;
+  ++(is_busy ? busy_tick_count_ : idle_tick_count_);
   if (busy_tick_count_ > kMaxBusyTickCount && phase_ == Phase::preparing) {
     cancel_moves(*held_rank, "the transfer or the trial of its checkpoint has timed out");
     return handle_rank_change();

@@ -17,12 +17,11 @@ namespace tidemark {
 class RankMoves {
  public:
   RankMoves(const Endpoint<RestartMessage>& node, ReplicatedLog& log, Checkpoints& checkpoints,
-            std::function<void(Rank)> request_checkpoint, std::function<bool(Rank)> is_only_waiting)
+            std::function<void(Rank)> request_checkpoint)
       : node_(node),
         log_(log),
         checkpoints_(checkpoints),
-        request_checkpoint_(std::move(request_checkpoint)),
-        is_only_waiting_(std::move(is_only_waiting)) {}
+        request_checkpoint_(std::move(request_checkpoint)) {}
 
   // At the root. Leads to JobHost::report_copies_complete().
   void handle_copies_complete(bool can_move_ranks);
@@ -62,7 +61,6 @@ class RankMoves {
   ReplicatedLog& log_;
   Checkpoints& checkpoints_;
   const std::function<void(Rank)> request_checkpoint_;
-  const std::function<bool(Rank)> is_only_waiting_;
   // The host's callbacks have weak references to this, because they may outlive the epoch.
   const std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
 
