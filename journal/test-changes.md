@@ -12,7 +12,7 @@ not write the change checks it. The simulator's changes were reviewed by reading
 | 560757a: the primary's log holds the copy's index | Yes. An evicted primary's `CopyStart` erased the checker's record of a live replica | Yes. The exemption still covers only joining replicas, up to the copy's index |
 | e08491c: reductions and timed acquires | No; it adds checks | Except for the first gap below |
 | a1772bb: 2,500 seeds for coverage instead of 500 | Yes. 500 seeds miss a branch that one in 160 reaches with a probability of 4% | Yes. It has the same assertions and includes the old seeds |
-| `sigterm_effect_outlives_worker`, `output_after_handled_signal` | The second relied on a delay of 0.2 s to send its signal inside the sleep | Not reviewed. It now also waits for that sleep. The case `write_exit` of the first has moved to `sigterm_handler_prints_and_exits`, where it must pass |
+| `sigterm_effect_outlives_worker`, `output_after_handled_signal` | The second relied on a delay of 0.2 s to send its signal inside the sleep | Yes. It now also waits for that sleep. The case `write_exit` of the first has moved to `sigterm_handler_prints_and_exits`, where it must pass |
 | `TDM_OWNER_DIED` may repeat once per epoch | Yes. The API says that a worker failed while holding or awaiting the lock, not that this is reported once | Yes, for what is promised. A missing report, one without a failure on that lock, and a repetition within an epoch after an acknowledged release are violations |
 | `wrapper_test.py`: the tests of the size check run under `env -u LD_PRELOAD` | Yes. A guarded wrapper no longer damages the files, so the job must continue | Yes. They keep their assertions, and new tests require the exact files under the guard |
 
@@ -387,6 +387,16 @@ d1a05a16, fabffbba and a15740c3 only add tests, and weaken no promise.
 
 `slurm_outage_requeues_healthy_job` skipped its wait for a network namespace, because a pattern was not quoted. The setup is now
 `support/slurm_network.sh`, with the quotes. The fault and the assertions are unchanged.
+
+## Signals across a restart
+
+Reviewed by the tester of those fixes (a model), who did not write them. No document promises less than before.
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| 83dd79b: `sigterm_effect_outlives_worker` renames instead of writing | No. That case is fixed | Yes. `write_exit` must now pass in `sigterm_handler_prints_and_exits`, which compares the same jobs as before |
+| ff76f58: `output_after_handled_signal` waits for the sleep | Yes. A delay did not ensure its trigger | Yes, with the same assertions |
+| 22fdbd1: the wrapper of `signal_before_restore_under_wrapper` creates a marker | Yes. The guard suppressed its `rm` | Yes. The wrapper still gets one signal, and the job must finish |
 
 ## Remaining gaps
 

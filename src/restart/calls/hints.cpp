@@ -5,6 +5,7 @@
 #include "restart/calls/call_log.h"
 #include "restart/calls/mapped_files.h"
 #include "restart/calls/replayed_calls.h"
+#include "restart/calls/termination_outputs.h"
 #include "restart/calls/translated_calls.h"
 #include "restart/calls/write_run.h"
 
@@ -76,6 +77,7 @@ void append_acquire_status(uint64_t lock_id, int status) {
 
 const CallRecord* take_hint(int number, uint64_t checksum, const char* name) {
   end_write_run();
+  skip_termination_handlers();
   const CallRecord* record = requires_hints()
                                  ? &expect_record(CallRecordKind::hint, number, checksum, name)
                                  : log_state.reader.seek_hint(number, checksum);

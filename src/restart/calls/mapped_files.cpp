@@ -18,6 +18,7 @@
 #include "restart/calls/saved_descriptors.h"
 #include "restart/calls/saved_mappings.h"
 #include "restart/calls/strict_mode.h"
+#include "restart/calls/termination_outputs.h"
 #include "restart/calls/unlogged_inputs.h"
 #include "restart/calls/write_run.h"
 #include "restart/image/image_format.h"
@@ -185,6 +186,7 @@ int prepare_mapping(const Call& call) {
   if (is_file) check_copy_valid(static_cast<int>(descriptor));
   int copy = -1;
   if (is_file && is_recorded_thread && is_log_active()) {
+    skip_termination_records(nullptr);
     const RecordingScope scope;
     MappedFile file{name.get_text(), is_library, is_read_only};
     end_write_run();

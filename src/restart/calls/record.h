@@ -37,13 +37,15 @@ constexpr uint16_t kAcquireNumber = 0xfff1;
 constexpr uint16_t kInputFileNumber = 0xfff2;
 // The bytes at `offset` of the file that the next call maps or removes.
 constexpr uint16_t kFileContentsNumber = 0xfff3;
-// The bytes of the write that follows; see termination_outputs.h. With the kind `call`, it ends the
-// records that a successor has skipped.
+// The bytes of the write that follows; see termination_outputs.h. Before an open: that call
+// truncates data. With the kind `call`, it ends the records that a successor has skipped.
 constexpr uint16_t kTerminationOutputNumber = 0xfff7;
 // The data is a path, and the checksum the host on whose own disk the rank has written that file.
 constexpr uint16_t kLocalOutputNumber = 0xfff6;
 // A signal that has ended a wait; see wait_signals.h.
 constexpr uint16_t kWaitSignalNumber = 0xffe0;
+// A handler of another process's SIGTERM begins (result 0) or returns (result 1).
+constexpr uint16_t kTerminationHandlerNumber = 0xffd0;
 // An effect of the library follows.
 constexpr uint16_t kEffectNumber = 0xfff8;
 

@@ -3,7 +3,7 @@
 #include <ucontext.h>
 
 #include "restart/calls/cancellation.h"
-#include "restart/calls/log_state.h"
+#include "restart/calls/hints.h"
 #include "restart/system/library_heap.h"
 
 namespace tidemark {
@@ -25,6 +25,11 @@ bool is_restarting(const Call* call, const void* context) {
          registers[REG_RIP] + kSystemCallInstructionSize == registers[REG_RCX];
 }
 
+void log_handler_marker(bool has_returned) {
+  const RecordingScope scope;
+  append_hint(kTerminationHandlerNumber, 0, has_returned ? 1 : 0, {});
+}
+
 }  // namespace
 
 ExecutionScope::ExecutionScope(const Call& call) {
@@ -42,10 +47,14 @@ HandlerScope::HandlerScope(int signal)
   // The signal may have interrupted a barrier or an acquire.
   if (signal == SIGTERM && is_recorded_thread && !is_inside_library_heap()) {
     application_scope_.emplace();
+    has_marker_ = !has_raised_termination && is_log_active() && !is_replaying() &&
+                  !RecordWriter::is_interrupted();
+    if (has_marker_) log_handler_marker(/*has_returned=*/false);
   }
 }
 
 HandlerScope::~HandlerScope() {
+  if (has_marker_) log_handler_marker(/*has_returned=*/true);
   if (is_recorded_) is_recorded_thread = false;
   is_deferring_termination = was_deferring_;
   executing_call = interrupted_call_;

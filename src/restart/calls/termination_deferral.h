@@ -32,6 +32,8 @@ class HandlerScope {
   const Call* interrupted_call_;
   bool was_deferring_;
   bool is_recorded_;
+  // The log has the entry of this handler; see kTerminationHandlerNumber.
+  bool has_marker_ = false;
   std::optional<ApplicationScope> application_scope_;
 };
 

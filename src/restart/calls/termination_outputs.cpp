@@ -1,5 +1,7 @@
 #include "restart/calls/termination_outputs.h"
 
+#include <fcntl.h>
+
 #include <map>
 #include <set>
 
@@ -64,7 +66,8 @@ void undo_extension(const Call& write, int64_t offset) {
       (status.status.st_size > offset &&
        (std::cmp_greater(status.status.st_size - offset, size) ||
         get_descriptor_state(descriptor).is_host_copy ||
-        has_other_bytes(descriptor, write.get_segments(), size, offset) ||
+        !has_equal_bytes(descriptor, write.get_segments(), status.status.st_size - offset,
+                         offset) ||
         call_kernel(SYS_ftruncate, descriptor, offset) != 0))) {
     fail_replay(
         FixedMessage("the program's write after SIGTERM at offset {} of {} cannot be undone",
@@ -73,15 +76,23 @@ void undo_extension(const Call& write, int64_t offset) {
   release_output_lock();
 }
 
+bool truncates_data(const Call& call) {
+  struct stat status {};
+  return (call.get_open_flags() & O_TRUNC) != 0 &&
+         call_kernel(SYS_newfstatat, call.get_directory(), call.get_path(), &status, 0) == 0 &&
+         status.st_size != 0;
+}
+
 // Skips optional records of one process.
 class RecordSkipper {
  public:
-  // Returns whether it has stopped at the record of `next_call`.
-  bool skip_records(const Call* next_call) {
+  // Returns whether it has stopped at the record of `next_call`, or at one after `last_record`.
+  bool skip_records(const Call* next_call, const CallRecord* last_record = nullptr) {
     while (is_next_record_optional()) {
       const CallRecord& record = *reader_.peek_record_after_hints();
       if (first_change_ == nullptr && opened_descriptors_.empty() &&
-          is_record_of_call(record, next_call)) {
+          (is_record_of_call(record, next_call) ||
+           (last_record != nullptr && &record > last_record))) {
         return true;
       }
       end_write_run();
@@ -130,7 +141,7 @@ class RecordSkipper {
     }
     const auto opened = opened_descriptors_.find(record.descriptor);
     const bool is_opened = opened != opened_descriptors_.end();
-    if (record.effect == Effect::open) return try_skip_open(record);
+    if (record.effect == Effect::open) return output == nullptr && try_skip_open(record);
     if (record.effect != Effect::none && !is_opened) note_change(record);
     if (record.effect == Effect::duplicate) add_descriptor(record, is_opened && opened->second);
     if (record.effect != Effect::close) return true;
@@ -211,6 +222,9 @@ long record_call_with_termination_output(const Call& call) {
   if (!log_state.is_terminating) return record_call(call);
   // The log must have each output that may depend on the signal.
   end_write_run();
+  if (truncates_data(call)) {
+    append_record({.number = kTerminationOutputNumber, .kind = CallRecordKind::hint});
+  }
   // Ranks that write at offsets may share the file, so a truncation could remove another's bytes.
   if (call.effect != Effect::write || call.has_offset() ||
       call.get_buffer_size() > kMaxOutputSizeBytes) {
@@ -236,6 +250,23 @@ bool skip_termination_records(const Call* next_call) {
     if (RecordSkipper().skip_records(next_call)) return true;
   }
   return false;
+}
+
+void skip_termination_handlers() {
+  CallRecordReader& reader = log_state.reader;
+  while (!log_state.is_detached && !reader.is_at_end() &&
+         reader.peek_record()->number == kTerminationHandlerNumber) {
+    const std::vector<const CallRecord*> markers = reader.list_hints(kTerminationHandlerNumber);
+    const auto next_marker = std::ranges::upper_bound(markers, reader.peek_record());
+    reader.consume_record();
+    // The program may repeat the calls of a handler that has not returned, such as a flush.
+    if (next_marker == markers.end() || (*next_marker)->result == 0) continue;
+    RecordSkipper().skip_records(nullptr, *next_marker);
+    while (!reader.is_at_end() && reader.peek_record() <= *next_marker &&
+           reader.peek_record()->kind == CallRecordKind::hint) {
+      reader.consume_record();
+    }
+  }
 }
 
 void repeat_termination_outputs_before_commit() {

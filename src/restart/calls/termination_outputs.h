@@ -3,7 +3,7 @@
 // call, the replay skips the record:
 //   - A write to a standard stream is printed; see skipped_lines.h.
 //   - A write that has extended one of the program's open files is undone.
-//   - A file that skipped calls have opened and written from its start remains.
+//   - A new or empty file that skipped calls have opened and written remains.
 //   - Any other effect, such as a rename or a lock, fails the replay.
 #pragma once
 
@@ -13,8 +13,11 @@ namespace tidemark {
 
 // record_call() that also logs the bytes of a write after SIGTERM.
 long record_call_with_termination_output(const Call& call);
-// Skips the optional records up to that of `next_call`, which is null for a commit. Returns whether
-// the next record is an optional one of `next_call`.
+// Skips the optional records up to that of `next_call`, which is null for a commit or a mapping.
+// Returns whether the next record is an optional one of `next_call`.
 bool skip_termination_records(const Call* next_call);
+// Skips the next records if they are those of handlers that have returned, so that the program gets
+// its own hints. The caller has a RecordingScope, or blocks signals.
+void skip_termination_handlers();
 
 }  // namespace tidemark
