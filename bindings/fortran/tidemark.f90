@@ -46,7 +46,7 @@ module tidemark_core
     type(c_ptr) :: position = c_null_ptr
   contains
     procedure :: map_position, get_step, begin_phase, end_phase, advance_step, finish_step
-    procedure :: arrive_at_barrier, complete_barrier
+    procedure, nopass :: arrive_at_barrier, complete_barrier
   end type
 
   abstract interface
@@ -284,16 +284,14 @@ contains
   end subroutine
 
   ! The first half of a split barrier, which ends the current phase.
-  subroutine arrive_at_barrier(progress, status)
-    class(tdm_progress), intent(inout) :: progress
+  subroutine arrive_at_barrier(status)
     class(*), intent(inout), optional :: status
 
     call report_status(c_begin_split_barrier(), status)
   end subroutine
 
   ! The second half, unless the rank has restarted since its arrival and so has passed the barrier.
-  subroutine complete_barrier(progress, status)
-    class(tdm_progress), intent(inout) :: progress
+  subroutine complete_barrier(status)
     class(*), intent(inout), optional :: status
 
     call report_status(c_end_split_barrier(), status)
