@@ -398,6 +398,11 @@ Reviewed by the tester of those fixes (a model), who did not write them. No docu
 | ff76f58: `output_after_handled_signal` waits for the sleep | Yes. A delay did not ensure its trigger | Yes, with the same assertions |
 | 22fdbd1: the wrapper of `signal_before_restore_under_wrapper` creates a marker | Yes. The guard suppressed its `rm` | Yes. The wrapper still gets one signal, and the job must finish |
 
+## A new file after `SIGTERM`
+
+`sigterm_exit_calls_are_skipped` no longer writes a new file in its last scenario, because that part of its fix was undone. It is
+not as strict. The open `sigterm_exit_leaves_new_file` requires that such a job continues, and `sigterm_exit_truncates_file` that it gives no wrong result.
+
 ## Remaining gaps
 
 - Since e08491c, the simulated node repeats an acquire after any `TDM_TIMED_OUT`, even without a

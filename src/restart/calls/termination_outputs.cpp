@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 
-#include <map>
 #include <set>
 
 #include "restart/calls/attachment.h"
@@ -76,13 +75,6 @@ void undo_extension(const Call& write, int64_t offset) {
   release_output_lock();
 }
 
-bool truncates_data(const Call& call) {
-  struct stat status {};
-  return (call.get_open_flags() & O_TRUNC) != 0 &&
-         call_kernel(SYS_newfstatat, call.get_directory(), call.get_path(), &status, 0) == 0 &&
-         status.st_size != 0;
-}
-
 // Skips optional records of one process.
 class RecordSkipper {
  public:
@@ -139,11 +131,10 @@ class RecordSkipper {
         record.number == SYS_dup3) {
       return false;
     }
-    const auto opened = opened_descriptors_.find(record.descriptor);
-    const bool is_opened = opened != opened_descriptors_.end();
-    if (record.effect == Effect::open) return output == nullptr && try_skip_open(record);
+    const bool is_opened = opened_descriptors_.contains(record.descriptor);
+    if (record.effect == Effect::open) return try_skip_open(record);
     if (record.effect != Effect::none && !is_opened) note_change(record);
-    if (record.effect == Effect::duplicate) add_descriptor(record, is_opened && opened->second);
+    if (record.effect == Effect::duplicate) add_descriptor(record);
     if (record.effect != Effect::close) return true;
     if (!is_opened) closed_descriptors_.insert(record.descriptor);
     opened_descriptors_.erase(record.descriptor);
@@ -154,18 +145,16 @@ class RecordSkipper {
   }
 
   bool try_skip_open(const CallRecord& record) {
-    const auto location =
-        record.number == SYS_openat ? decode_attachment<FileLocation>(record) : FileLocation{};
-    add_descriptor(record, location.size == 0);
-    // The program would repeat a read and an update of one file with another result.
-    return opened_paths_.insert(location.path).second || !location.is_open_for_writing;
+    add_descriptor(record);
+    if (record.number != SYS_openat) return true;
+    // The call may have created or truncated a file, which any rank could read later.
+    const auto location = decode_attachment<FileLocation>(record);
+    return location.inode == 0 || !location.is_open_for_writing;
   }
 
   bool try_skip_write(const CallRecord& record, const CallRecord* output) {
     if (record.stream < 0 && record.offset < 0) return true;
-    if (record.stream < 0 && opened_descriptors_.contains(record.descriptor)) {
-      return opened_descriptors_[record.descriptor] && !record.has_output_lock;
-    }
+    if (record.stream < 0 && opened_descriptors_.contains(record.descriptor)) return false;
     if (output == nullptr) return false;
     const size_t size = record.kind == CallRecordKind::intent ? output->data_size : record.result;
     if (record.stream >= 0) return print_skipped_write(*output, size), true;
@@ -178,14 +167,14 @@ class RecordSkipper {
     if (first_change_ == nullptr) first_change_ = &record;
   }
 
-  void add_descriptor(const CallRecord& record, bool was_empty) {
+  void add_descriptor(const CallRecord& record) {
     const auto descriptor = static_cast<int>(record.result);
     if (!closed_descriptors_.contains(descriptor)) take_reserved_descriptor(descriptor);
-    opened_descriptors_[descriptor] = was_empty;
+    opened_descriptors_.insert(descriptor);
   }
 
   void release_descriptors() {
-    for (const auto& [descriptor, was_empty] : opened_descriptors_) {
+    for (const int descriptor : opened_descriptors_) {
       if (!closed_descriptors_.contains(descriptor)) call_kernel(SYS_close, descriptor);
     }
   }
@@ -201,9 +190,8 @@ class RecordSkipper {
   }
 
   CallRecordReader& reader_ = log_state.reader;
-  // Those of skipped calls, and whether their files were empty.
-  std::map<int, bool> opened_descriptors_;
-  std::set<std::string> opened_paths_;
+  // Those of skipped calls.
+  std::set<int> opened_descriptors_;
   // Those of the program, which stay open.
   std::set<int> closed_descriptors_;
   // The first skipped call that has changed a descriptor of the program. No later result is valid.
@@ -222,9 +210,6 @@ long record_call_with_termination_output(const Call& call) {
   if (!log_state.is_terminating) return record_call(call);
   // The log must have each output that may depend on the signal.
   end_write_run();
-  if (truncates_data(call)) {
-    append_record({.number = kTerminationOutputNumber, .kind = CallRecordKind::hint});
-  }
   // Ranks that write at offsets may share the file, so a truncation could remove another's bytes.
   if (call.effect != Effect::write || call.has_offset() ||
       call.get_buffer_size() > kMaxOutputSizeBytes) {

@@ -3,12 +3,12 @@
 //   file, append:  the lines go to a buffered file.
 //   mixed:         an unbuffered line follows each wait.
 //   summary:       the exit prints a line that begins like the others.
-//   state:         the exit writes a new file.
 #include <tidemark/tidemark.h>
 
 #include <csignal>
+#include <cstdio>
 #include <cstring>
-#include <fstream>
+#include <initializer_list>
 
 #include "scenarios.h"
 
@@ -19,7 +19,6 @@ static bool has_word(const char* word) { return std::strstr(scenario, word) != n
 
 static int stop_early(FILE* file) {
   if (has_word("summary")) std::fputs("step limit not reached\n", file);
-  if (has_word("state")) std::ofstream("state.txt") << "stopped\n";
   std::fclose(file);
   return 1;
 }

@@ -34,6 +34,5 @@ check_scenario summary TERM
 [ "$mode" = control ] || grep -qx 'step limit not reached' output || finish_test 1 "BUG: the message is missing"
 check_scenario file TERM
 check_scenario append_summary KILL
-check_scenario file_summary_state KILL
-[ "$mode" = control ] || grep -qx stopped state.txt || finish_test 1 "BUG: the new file is missing"
+check_scenario file_summary KILL
 finish_test 0 "PASS: each line appears once"

@@ -5,4 +5,4 @@ scenario_source=termination_effects.c
 source "$support_directory/termination_scenarios.sh"
 
 run_scenario 0 program save
-finish_scenarios "the successor has read the file that the exit created"
+finish_scenarios "the rank is lost, or its successor has read the file that the exit created"
