@@ -316,6 +316,7 @@ long record_intent_result(const Call& call, CallRecord intent, long result,
 long execute_unrecorded_call(const Call& call) {
   if (log_state.is_detached) report_divergence(FixedMessage("another thread called {}", call.name));
   DescriptorStatus descriptor = inspect_descriptor(call);
+  track_unrecorded_local_outputs(call);
   if (call.effect == Effect::lock && is_recorded_thread) return execute_lock_call(call);
   if (!has_external_effect(call, descriptor) && descriptor.kind != DescriptorKind::stream) {
     return execute_with_translation(call);
