@@ -145,9 +145,7 @@ Bytes track_effect(const Call& call, CallRecord& record, const DescriptorStatus&
       get_descriptor_state(result) = get_descriptor_state(call.get_descriptor());
       break;
     case Effect::seek:
-      record.offset = call.number == SYS_lseek
-                          ? record.result
-                          : call_kernel(SYS_lseek, call.get_descriptor(), 0, SEEK_CUR);
+      record.offset = call.number == SYS_lseek ? record.result : read_offset(call.get_descriptor());
       break;
     case Effect::write:
       track_write(call, record, descriptor);
