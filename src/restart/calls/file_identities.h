@@ -1,7 +1,6 @@
 // A restore rebuilds an unlinked file with another inode, and the file system reuses the first one.
 // Programs such as libgfortran tell their open files apart by st_dev and st_ino. So the rebuilt
-// file keeps reporting its first identity, and no later file reports that. The same holds for
-// another host's copy of an open file.
+// file keeps reporting its first identity, and no later file reports that.
 #pragma once
 
 #include "restart/calls/descriptor_table.h"

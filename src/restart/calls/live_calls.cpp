@@ -145,7 +145,9 @@ Bytes track_effect(const Call& call, CallRecord& record, const DescriptorStatus&
       get_descriptor_state(result) = get_descriptor_state(call.get_descriptor());
       break;
     case Effect::seek:
-      record.offset = call.number == SYS_lseek ? record.result : read_offset(call.get_descriptor());
+      record.offset = call.number == SYS_lseek
+                          ? record.result
+                          : call_kernel(SYS_lseek, call.get_descriptor(), 0, SEEK_CUR);
       break;
     case Effect::write:
       track_write(call, record, descriptor);
@@ -314,7 +316,6 @@ long record_intent_result(const Call& call, CallRecord intent, long result,
 long execute_unrecorded_call(const Call& call) {
   if (log_state.is_detached) report_divergence(FixedMessage("another thread called {}", call.name));
   DescriptorStatus descriptor = inspect_descriptor(call);
-  track_unrecorded_local_outputs(call);
   if (call.effect == Effect::lock && is_recorded_thread) return execute_lock_call(call);
   if (!has_external_effect(call, descriptor) && descriptor.kind != DescriptorKind::stream) {
     return execute_with_translation(call);

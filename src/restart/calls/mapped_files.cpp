@@ -201,8 +201,6 @@ int prepare_mapping(const Call& call) {
     name = FixedMessage("{}", file.path);
     is_library = file.is_library;
     is_read_only = file.is_read_only;
-  } else if (is_file) {
-    track_unrecorded_local_outputs(call);
   }
   // A replay does not open a writable file that the log closes, so it cannot map it.
   if (!is_library) {

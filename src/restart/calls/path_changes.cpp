@@ -51,21 +51,14 @@ RelativePath get_path_argument(const Call& call, size_t index) {
           reinterpret_cast<const char*>(call.arguments[2 * index + 1])};
 }
 
-// The path need not exist, and its last component is not followed.
+// The last component need not exist, and is not followed.
 std::string resolve_path(const RelativePath& relative_path) {
   std::string_view path = relative_path.path != nullptr ? relative_path.path : "";
   path = path.substr(0, path.find_last_not_of('/') + 1);
-  std::string suffix;
-  std::string parent;
-  do {
-    const size_t name_index = path.rfind('/') + 1;
-    const std::string_view name = path.substr(name_index);
-    if (name != ".") suffix = fmt::format("/{}{}", name, suffix);
-    path = path.substr(0, name_index);
-    parent = resolve_directory(relative_path.directory, fmt::format("{}.", path).c_str());
-    path = path.substr(0, path.find_last_not_of('/') + 1);
-  } while (parent.empty() && !path.empty());
-  return parent == "/" ? suffix : parent + suffix;
+  const size_t name_index = path.rfind('/') + 1;
+  const std::string parent = resolve_directory(
+      relative_path.directory, fmt::format("{}.", path.substr(0, name_index)).c_str());
+  return fmt::format("{}/{}", parent == "/" ? "" : parent, path.substr(name_index));
 }
 
 // It is zero for a path that does not exist.

@@ -13,7 +13,7 @@ namespace tidemark {
 
 // The absolute path of a directory, without symbolic links. `path` is relative to `directory`.
 std::string resolve_directory(int directory, const char* path);
-// Likewise for Call::get_path(), which need not exist. Its last component is not followed.
+// Likewise for Call::get_path(), whose last component need not exist and is not followed.
 std::string resolve_call_path(const Call& call);
 // Likewise for the target of a rename. It is empty for another call.
 std::string resolve_rename_target(const Call& call);

@@ -158,7 +158,8 @@ void repeat_effect(const Call& call, const CallRecord& record) {
       call_kernel(SYS_lseek, descriptor, record.result, SEEK_CUR);
       return;
     case Effect::seek:
-      return restore_offset(descriptor, record.offset);
+      call_kernel(SYS_lseek, descriptor, record.offset, SEEK_SET);
+      return;
     case Effect::resize:
       if (get_descriptor_state(descriptor).is_rebuilt) check_repetition(call, call.execute_call());
       return;

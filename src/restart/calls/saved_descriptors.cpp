@@ -3,7 +3,6 @@
 #include <fcntl.h>
 
 #include <algorithm>
-#include <climits>
 #include <cstring>
 #include <vector>
 
@@ -24,7 +23,6 @@ namespace {
 // For each redirected standard stream, which a wrapper script truncates when it restarts.
 constexpr int64_t kMaxSavedStreamSize = int64_t{64} << 20;
 constexpr std::string_view kDeletedSuffix = " (deleted)";
-constexpr int64_t kEndOfDirectory = INT64_MIN;
 
 // Never destroyed: exit handlers make system calls too.
 constinit std::vector<SavedDescriptor>* checkpoint_descriptors = nullptr;
@@ -32,9 +30,6 @@ constinit const FileLocation* checkpoint_directory = nullptr;
 constinit std::array<FileIdentity, kFirstLibraryDescriptor> inherited_identities;
 constinit std::array<int, 3> stream_copies{-1, -1, -1};
 constinit bool has_missing_output = false;
-constinit bool has_directory_copy = false;
-// Since `checkpoint_directory` was located.
-constinit std::atomic<bool> has_changed_directory = true;
 constinit std::atomic<bool> has_valid_shared_copy = false;
 
 bool is_writable(long flags) { return (flags & O_ACCMODE) != O_RDONLY; }
@@ -45,26 +40,6 @@ FileIdentity read_identity(int descriptor) {
 
 bool is_inherited(int descriptor) {
   return inherited_identities[descriptor] == read_identity(descriptor);
-}
-
-// Returns 0 at the end of the directory.
-long skip_directory_entries(long descriptor) {
-  std::array<std::byte, 1024> buffer;
-  return call_kernel(SYS_getdents64, descriptor, buffer.data(), buffer.size());
-}
-
-// Returns why the working directory cannot be saved.
-std::optional<std::string> save_working_directory() {
-  std::string path(PATH_MAX, '\0');
-  // In a detached mount, the kernel's path lacks the mount point, so the earlier location stays.
-  if (call_kernel(SYS_getcwd, path.data(), path.size()) > 0 && !path.starts_with('/')) {
-    if (has_changed_directory) return "its working directory is on a detached file system";
-  } else {
-    has_changed_directory = false;
-    delete std::exchange(checkpoint_directory, new FileLocation(locate_working_directory()));
-  }
-  if (checkpoint_directory->path.empty()) return "the path of its working directory is too long";
-  return std::nullopt;
 }
 
 // Two descriptors share a description if a change of one's flags shows in the other's.
@@ -198,33 +173,6 @@ void open_placeholder(int descriptor, int flags) {
 
 }  // namespace
 
-int64_t read_offset(int descriptor) {
-  const int64_t offset = call_kernel(SYS_lseek, descriptor, 0, SEEK_CUR);
-  if (offset <= 0 || !S_ISDIR(get_descriptor_status(descriptor).status.st_mode) ||
-      !is_on_host_local_file_system(descriptor)) {
-    return offset;
-  }
-  const long reader = open_new_description(descriptor, O_RDONLY | O_CLOEXEC);
-  const bool is_at_end = call_kernel(SYS_lseek, reader, offset, SEEK_SET) == offset &&
-                         skip_directory_entries(reader) == 0;
-  call_kernel(SYS_close, reader);
-  return is_at_end ? kEndOfDirectory : offset;
-}
-
-void restore_offset(int descriptor, int64_t offset) {
-  if (offset == kEndOfDirectory) {
-    while (skip_directory_entries(descriptor) > 0) continue;
-  } else {
-    call_kernel(SYS_lseek, descriptor, offset, SEEK_SET);
-  }
-  if (!is_application_descriptor(descriptor)) return;
-  DescriptorState& state = get_descriptor_state(descriptor);
-  state.has_invalid_offset = state.is_directory_copy && offset > 0;
-  has_directory_copy |= state.is_directory_copy;
-}
-
-void note_directory_change() { has_changed_directory = true; }
-
 void sync_open_files() {
   for (const int descriptor : list_application_descriptors()) {
     if (!is_writable(call_kernel(SYS_fcntl, descriptor, F_GETFL))) continue;
@@ -246,7 +194,7 @@ std::vector<SavedDescriptor> describe_descriptors(const std::vector<int>& descri
         .is_unused = descriptor > 2 && is_inherited(descriptor) && !is_descriptor_used(descriptor),
         .location = locate_file(descriptor)};
     if (status.kind == DescriptorKind::file) {
-      saved.offset = read_offset(descriptor);
+      saved.offset = call_kernel(SYS_lseek, descriptor, 0, SEEK_CUR);
       const auto original = std::ranges::find_if(
           result, [&](const auto& earlier) { return is_same_description(earlier, saved); });
       if (original != result.end()) saved.original = original->descriptor;
@@ -304,7 +252,7 @@ void restore_descriptor(const SavedDescriptor& saved, bool is_needed) {
       reopen_file(saved.location, "", saved.flags, is_needed, saved.descriptor);
     }
     share_stream_description(saved.descriptor);
-    restore_offset(saved.descriptor, saved.offset);
+    call_kernel(SYS_lseek, saved.descriptor, saved.offset, SEEK_SET);
   }
   call_kernel(SYS_fcntl, saved.descriptor, F_SETFD, saved.descriptor_flags);
   DescriptorState& state = get_descriptor_state(saved.descriptor);
@@ -317,7 +265,8 @@ void restore_descriptor(const SavedDescriptor& saved, bool is_needed) {
 std::optional<std::string> save_descriptors() {
   if (checkpoint_descriptors == nullptr) checkpoint_descriptors = new std::vector<SavedDescriptor>;
   *checkpoint_descriptors = describe_descriptors(list_application_descriptors());
-  if (auto reason = save_working_directory()) return reason;
+  delete std::exchange(checkpoint_directory, new FileLocation(locate_working_directory()));
+  if (checkpoint_directory->path.empty()) return "the path of its working directory is too long";
   read_file_locks(-1);
   int64_t contents_size = 0;
   for (SavedDescriptor& saved : *checkpoint_descriptors) {
@@ -409,16 +358,7 @@ void reopen_file(const FileLocation& location, const char* program_path, int fla
                                               failure, is_needed);
   if (opened >= 0) {
     move_descriptor(opened, descriptor, flags);
-    DescriptorState& state = track_descriptor(descriptor);
-    state.is_host_copy = !is_reduced && is_on_other_host(location);
-    const uint64_t mount_id = location.directory.local_mount_id;
-    state.is_directory_copy = mount_id != 0 && is_on_host_local_file_system(descriptor) &&
-                              mount_id != locate_file(descriptor).directory.local_mount_id;
-    const FileIdentity program_identity{location.device, location.program_inode};
-    if (location.inode != 0 && (state.identity.inode != location.inode ||
-                                translate_identity(state.identity) != program_identity)) {
-      assign_program_identity(descriptor, program_identity);
-    }
+    track_descriptor(descriptor).is_host_copy = !is_reduced && is_on_other_host(location);
     if (is_needed) request_sample_check(descriptor, location);
     return;
   }
@@ -465,11 +405,6 @@ void check_copy_valid(int descriptor) {
 
 void check_descriptor_restored(int descriptor) {
   if (!is_application_descriptor(descriptor)) return;
-  if (get_descriptor_state(descriptor).has_invalid_offset) {
-    fail_replay(FixedMessage(
-        "it was listing the directory {}, which is on a local file system of the failed host",
-        get_descriptor_path(descriptor).get_text()));
-  }
   const FixedMessage* const failure = get_descriptor_state(descriptor).open_failure;
   // Another thread may have closed the placeholder.
   if (failure != nullptr && call_kernel(SYS_fcntl, descriptor, F_GETFL) == O_PATH &&
@@ -482,11 +417,9 @@ void check_outputs_restored() {
   reserve_assigned_identities();
   check_output_sizes();
   check_write_samples();
-  if (!has_missing_output && !has_directory_copy) return;
-  has_missing_output = has_directory_copy = false;
+  if (!std::exchange(has_missing_output, false)) return;
   for (const int descriptor : list_application_descriptors()) {
-    const DescriptorState& state = get_descriptor_state(descriptor);
-    if (state.is_missing_output || state.has_invalid_offset) check_descriptor_restored(descriptor);
+    if (get_descriptor_state(descriptor).is_missing_output) check_descriptor_restored(descriptor);
   }
 }
 

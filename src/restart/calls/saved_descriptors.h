@@ -45,14 +45,6 @@ std::optional<std::string> save_unlinked_file(const std::vector<SavedDescriptor*
 // Requires the descriptors that `saved` refers to. For `is_needed`, see reopen_file().
 void restore_descriptor(const SavedDescriptor& saved, bool is_needed);
 
-// Returns the argument for restore_offset(). A directory's offset is valid only in its own file
-// system, so the end of a host-local directory has a special value.
-int64_t read_offset(int descriptor);
-void restore_offset(int descriptor, int64_t offset);
-
-// Follows a successful chdir() or fchdir(), live or replayed, on any thread.
-void note_directory_change();
-
 // Syncs the open files.
 void sync_open_files();
 // Returns why the descriptors cannot be saved.
