@@ -16,5 +16,5 @@ Findings, all **open**: `untracked_local_file_is_read_on_other_host`, `truncated
 | `file_identity_changes_at_close` | A wrong result, because the identity ended with the restored descriptor | A table that outlives `close` |
 | `write_overflows_small_thread_stack` | `SIGSEGV` without a fault | Cache the host's ID |
 | `unchanged_mapped_input_loses_rank` | A writable mapping counted as a change | Compare a hash at the unmapping |
-| `refilled_work_file_loses_rank` | A truncation kept the entry | Clear it at size 0 |
+| `refilled_work_file_loses_rank` | A truncation kept the entry. Its case with a subprocess fails without those commits too | Clear it at size 0 |
 | `abandoned_listing_loses_rank` | An unfinished listing lost the rank at once | Fail only at the next `getdents` |
