@@ -147,12 +147,14 @@ format:
 	@clang-format -i $(C_FILES)
 
 # $(1): name, $(2): value of -fsanitize=, $(3): modules.
-# xxHash's forced inlining does not compile with -Og.
+# xxHash's forced inlining does not compile with -Og. The first ctest writes the lists of tests, which
+# a concurrent one would read while they are incomplete.
 define build_with_sanitizer
 @$(INSTALL_PACKAGES) $(BUILD_PACKAGES) $(TEST_PACKAGES)
 $(CONFIGURE) -B $(BUILD_DIRECTORY)-$(1) -DTIDEMARK_SANITIZERS=$(2) -DCMAKE_BUILD_TYPE=None \
   -DCMAKE_CXX_FLAGS='-Og -g1 -D_GLIBCXX_ASSERTIONS -DXXH_NO_INLINE_HINTS' -DTIDEMARK_WITH_GDAL=OFF
 cmake --build $(BUILD_DIRECTORY)-$(1) -j $(JOBS) --target $(addsuffix _tests,$(3))
+setarch --addr-no-randomize ctest --test-dir $(BUILD_DIRECTORY)-$(1) --show-only >/dev/null
 endef
 
 # $(1): name, $(2): modules, $(3): further options of ctest.
