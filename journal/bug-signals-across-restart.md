@@ -29,4 +29,4 @@ The same testers, and the fixers by reading (models), found these.
 **Cost.** A signal that kills a wrapper is lost, and more than eight in a row end the job. A one-shot timer that expires again after a checkpoint, while its
 signal is blocked, queues a second real-time signal instead of an overrun.
 
-**Open.** `output_after_signal_outside_wait` and `queued_signal_shares_periodic_timer_number`; each `FINDING.md` says why.
+**Open.** `output_after_signal_outside_wait`; its `FINDING.md` says why. Periodic timers: [their own entry](bug-periodic-timer-hides-queued-signals.md).

@@ -10,6 +10,8 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
+#include "restart/calls/cancellation.h"
+
 namespace tidemark {
 namespace {
 
@@ -109,7 +111,7 @@ void Call::refine_ioctl() {
   }
 }
 
-long Call::execute_call() const { return invoke_system_call(number, arguments); }
+long Call::execute_call() const { return invoke_cancellable_call(number, arguments); }
 
 const char* Call::get_path() const {
   if (path_index == kNoArgument || arguments[path_index] == 0) return "";

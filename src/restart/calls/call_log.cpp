@@ -8,6 +8,7 @@
 #include "restart/calls/clocks.h"
 #include "restart/calls/code_scan.h"
 #include "restart/calls/deferred_signals.h"
+#include "restart/calls/descendants.h"
 #include "restart/calls/descriptor_table.h"
 #include "restart/calls/emulated_calls.h"
 #include "restart/calls/high_descriptors.h"
@@ -34,6 +35,8 @@
 
 namespace tidemark {
 namespace {
+
+constexpr const char* kChildProcessReason = "the program has a child process";
 
 // The suspension makes the idle threads run. If the checkpoint fails, the next commit reports that.
 constinit bool is_checkpoint_in_progress = false;
@@ -153,7 +156,7 @@ bool is_unreplayable_operation_in_progress() {
 
 std::optional<std::string> prepare_call_checkpoint() {
   if (is_replaying()) return "the replay has not ended";
-  if (has_child_process()) return "the program has a child process";
+  if (has_child_process()) return kChildProcessReason;
   // A failure cannot be reported inside save_call_state(), whose caller holds the worker's mutex.
   check_outputs_restored();
   check_subprocess_output();
@@ -170,6 +173,9 @@ std::optional<std::string> save_call_state() {
   if (is_unrecorded_effect_in_progress()) {
     return "a thread other than the initial one is writing output or reading the standard input";
   }
+  // Another thread may have started one since prepare_call_checkpoint().
+  if (has_child_process()) return kChildProcessReason;
+  clear_descendant_mark();
   if (auto reason = find_high_descriptor()) return reason;
   if (auto reason = save_process_attributes()) return reason;
   save_clock_origins();

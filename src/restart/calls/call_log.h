@@ -86,6 +86,8 @@ void note_timer_interruption(const void* context);
 // A prepare handler for pthread_atfork(). It must run before the one that locks the library's heap,
 // because replicate_records allocates. Call it outside any LibraryScope, on any thread.
 void announce_fork();
+// The corresponding handler in the parent. No checkpoint is possible between the two.
+void finish_fork();
 
 // Logs and returns `value`, which is not negative. A replay gets the value that was logged with
 // `label` instead, on the initial thread. Call it outside any LibraryScope.

@@ -26,6 +26,7 @@
 #include "restart/calls/wrapper_pipes.h"
 #include "restart/calls/written_paths.h"
 #include "restart/image/clone_stubs.h"
+#include "restart/image/process_image.h"
 
 namespace tidemark {
 namespace {
@@ -63,6 +64,10 @@ void redirect_clone(const Call& call, greg_t* registers) {
     return;
   }
   const bool is_thread = (flags & CLONE_THREAD) != 0;
+  // A checkpoint would clear what note_clone() stores. The return from the trap unblocks the signal
+  // in the stub, where no thread is suspended.
+  const unsigned long signals = to_signal_bit(kSuspendSignal);
+  if (!is_thread) call_kernel(SYS_rt_sigprocmask, SIG_BLOCK, &signals, nullptr, sizeof signals);
   if (is_application_code()) note_clone(is_thread);
   if (!is_thread) {
     separate_child_address_layout();
@@ -154,33 +159,24 @@ long run_unlisted_call(int number, const SystemCallArguments& arguments) {
   if (number == SYS_futex) return emulate_futex(arguments);
   // The child of system() shares the log's state until its execve().
   if (number == SYS_execve && get_real_process_id() != log_state.process_id)
-    return invoke_system_call(number, arguments);
+    return invoke_cancellable_call(number, arguments);
   if (is_application_code()) {
     const FixedMessage reason("the program made the system call with number {}", number);
     is_process_local_call(number) ? note_unreproducible_event(reason) : note_unlogged_input(reason);
     const auto execute = [&] { return execute_translated_call(number, arguments); };
     return number == SYS_pause ? SignalWait(nullptr).run_wait(execute) : execute();
   }
-  return invoke_system_call(number, arguments);
+  return invoke_cancellable_call(number, arguments);
 }
 
-}  // namespace
-
-void announce_fork() {
-  note_unreplayable_operation(FixedMessage("the program started a subprocess"));
-}
-
-bool handle_call_trap(const siginfo_t& info, void* context) {
-  if (info.si_errno != kTrapTag || info.si_code != kSeccompSignalCode) return false;
-  auto& user_context = *static_cast<ucontext_t*>(context);
-  const TrapScope trap_scope(user_context);
+void run_trapped_call(int number, ucontext_t& user_context) {
   greg_t* registers = user_context.uc_mcontext.gregs;
   const SystemCallArguments arguments{registers[REG_RDI], registers[REG_RSI], registers[REG_RDX],
                                       registers[REG_R10], registers[REG_R8],  registers[REG_R9]};
-  const CallDescription* description = find_call_description(info.si_syscall);
+  const CallDescription* description = find_call_description(number);
   if (description == nullptr) {
-    registers[REG_RAX] = run_unlisted_call(info.si_syscall, arguments);
-    return true;
+    registers[REG_RAX] = run_unlisted_call(number, arguments);
+    return;
   }
   const Call call(*description, arguments);
   if (call.treatment == Treatment::clone) {
@@ -199,6 +195,20 @@ bool handle_call_trap(const siginfo_t& info, void* context) {
   } else {
     registers[REG_RAX] = call.execute_call();
   }
+}
+
+}  // namespace
+
+void announce_fork() {
+  ++log_state.forking_thread_count;
+  note_unreplayable_operation(FixedMessage("the program started a subprocess"));
+}
+
+void finish_fork() { --log_state.forking_thread_count; }
+
+bool handle_call_trap(const siginfo_t& info, void* context) {
+  if (info.si_errno != kTrapTag || info.si_code != kSeccompSignalCode) return false;
+  run_trap_handler(run_trapped_call, info.si_syscall, *static_cast<ucontext_t*>(context));
   return true;
 }
 

@@ -1,34 +1,33 @@
 // pthread_cancel() of a thread that is in a trapped call. From version 2.41, the C library's signal
 // handler acts only if it has interrupted the system call instruction of a cancellation point. A
-// trapped call waits at another address, inside the SIGSYS handler.
+// trapped call waits at another address, inside the SIGSYS handler. Older versions act at any
+// instruction, where unwinding the library's frames would call std::terminate(). The signal is
+// therefore deferred inside a trap, except during the program's own system call.
 #pragma once
 
 #include <ucontext.h>
 
 #include <csignal>
 
+#include "restart/system/raw_system_call.h"
+
 namespace tidemark {
 
 constexpr int kCancelSignal = 32;
 constexpr greg_t kSystemCallInstructionSize = 2;
 
-// Covers the handling of one trapped call, whose context is `trap_context`. Async-signal-safe.
-class TrapScope {
- public:
-  explicit TrapScope(const ucontext_t& trap_context);
-  TrapScope(const TrapScope&) = delete;
-  TrapScope& operator=(const TrapScope&) = delete;
-  ~TrapScope();
-
- private:
-  greg_t outer_call_address_;
-};
-
-// The address of the system call instruction of the innermost TrapScope, or 0.
+// The address of the system call instruction of the innermost trap, or 0.
 greg_t get_trapped_call_address();
 
-// Call after the C library's `handler` of kCancelSignal has returned. It runs that handler again,
-// with the address of the trapped call.
-void cancel_trapped_call(void (*handler)(int, siginfo_t*, void*), siginfo_t* info);
+// Calls `handle_trap`, and defers kCancelSignal meanwhile.
+void run_trap_handler(void (*handle_trap)(int number, ucontext_t&), int number,
+                      ucontext_t& context);
+// invoke_system_call() for the trapped call itself. Cancellation unwinds it.
+long invoke_cancellable_call(long number, const SystemCallArguments& arguments);
+// Runs a handler of the application, which may leave the enclosing traps with longjmp().
+void run_cancellable_handler(void (*handler)(int, siginfo_t*, void*), int signal, siginfo_t* info,
+                             void* context);
+// Returns whether kCancelSignal will be sent again, because the thread cannot be unwound now.
+bool try_defer_cancellation();
 
 }  // namespace tidemark

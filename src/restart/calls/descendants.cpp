@@ -52,6 +52,7 @@ void mark_future_descendants() {
 }
 
 bool has_child_process() {
+  if (log_state.forking_thread_count != 0) return true;
   siginfo_t info{};
   if (call_kernel(SYS_waitid, P_ALL, 0, &info, WEXITED | WNOHANG | WNOWAIT, nullptr) == 0)
     return true;
@@ -61,10 +62,11 @@ bool has_child_process() {
   for_each_numeric_entry("/proc", [](int process_id) {
     if (descendant_id == 0 && is_running_descendant(process_id)) descendant_id = process_id;
   });
-  if (descendant_id != 0) return true;
-  set_lock_limit(original_limit);
-  mark = 0;
-  return false;
+  return descendant_id != 0;
+}
+
+void clear_descendant_mark() {
+  if (mark.exchange(0) != 0) set_lock_limit(original_limit);
 }
 
 }  // namespace tidemark

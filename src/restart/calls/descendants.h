@@ -5,7 +5,9 @@
 namespace tidemark {
 
 // Precedes the creation of a process. Thread-safe and async-signal-safe. The mark stays on this
-// process until has_child_process() returns false, so no image has it.
+// process until clear_descendant_mark(), so no image has it.
 void mark_future_descendants();
+// Requires that the other threads are suspended, and that has_child_process() is false.
+void clear_descendant_mark();
 
 }  // namespace tidemark

@@ -89,7 +89,7 @@ long wait_for_futex(SystemCallArguments arguments) {
   arguments[3] = reinterpret_cast<long>(&kernel_deadline);
   const auto wait_until_deadline = [&] {
     kernel_deadline = to_kernel_deadline(clock, deadline);
-    return invoke_system_call(SYS_futex, arguments);
+    return invoke_cancellable_call(SYS_futex, arguments);
   };
   if (is_second_thread()) return execute_sleep(wait_until_deadline);
   note_unreproducible_event(FixedMessage("a thread of the program waited with a deadline"));
@@ -138,6 +138,7 @@ void revert_delivery(int signal) {
 }
 
 void run_wrapped_handler(int signal, siginfo_t* info, void* context) {
+  if (signal == kCancelSignal && try_defer_cancellation()) return;
   if (!is_instruction_fault(*info)) {
     // A restored timer may expire sooner than it did in the intervals that are being replayed.
     if (log_state.is_detached) return;
@@ -153,8 +154,7 @@ void run_wrapped_handler(int signal, siginfo_t* info, void* context) {
   }
   const auto handler = reinterpret_cast<SignalHandler>(wrapped_handlers[signal].load());
   const HandlerScope scope(signal);
-  handler(signal, info, context);
-  if (signal == kCancelSignal) cancel_trapped_call(handler, info);
+  run_cancellable_handler(handler, signal, info, context);
 }
 
 long change_signal_mask(const Call& call, unsigned long& signal_mask) {
@@ -418,7 +418,7 @@ long emulate_futex(SystemCallArguments arguments) {
     return emulate_priority_inheritance(arguments, get_original_thread_id());
   }
   return is_application_code() ? wait_for_futex(arguments)
-                               : invoke_system_call(SYS_futex, arguments);
+                               : invoke_cancellable_call(SYS_futex, arguments);
 }
 
 }  // namespace tidemark

@@ -60,6 +60,8 @@ struct LogState {
   bool is_detached = false;
   // See set_terminating().
   std::atomic<bool> is_terminating = false;
+  // The threads between announce_fork() and finish_fork().
+  std::atomic<int> forking_thread_count = 0;
   RecordWriter writer;
   CallRecordReader reader;
   FirstReason unreplayable_reason;

@@ -7,9 +7,11 @@
 
 #include <csignal>
 
+#include "restart/calls/cancellation.h"
 #include "restart/calls/clocks.h"
 #include "restart/calls/log_state.h"
 #include "restart/calls/process_attributes.h"
+#include "restart/image/kernel_state.h"
 #include "restart/image/process_image.h"
 #include "restart/system/proc_files.h"
 
@@ -18,8 +20,6 @@ namespace {
 
 // The kernel's clock identifiers for processor times are ~PID << 3, and a type in the low bits.
 constexpr int kClockTypeBitCount = 3;
-constexpr clockid_t kOwnProcessClock = -6;
-constexpr clockid_t kOwnThreadClock = -2;
 
 // Removes `prefix` and the identifier after it from `path`. Returns their translation.
 FixedMessage take_identifier(std::string_view& path, std::string_view prefix) {
@@ -33,13 +33,7 @@ FixedMessage take_identifier(std::string_view& path, std::string_view prefix) {
 }
 
 clockid_t read_timer_clock(int timer_id) {
-  clockid_t clock = CLOCK_REALTIME;
-  int listed_id = -1;
-  for_each_line("/proc/self/timers", [&](std::string_view line) {
-    const std::string_view key = take_word(line);
-    if (key == "ID:") listed_id = parse_integer<int>(take_word(line));
-    if (key == "ClockID:" && listed_id == timer_id) clock = parse_integer<int>(take_word(line));
-  });
+  const clockid_t clock = read_timer_clock_id(timer_id);
   return clock == kOwnProcessClock  ? CLOCK_PROCESS_CPUTIME_ID
          : clock == kOwnThreadClock ? CLOCK_THREAD_CPUTIME_ID
                                     : clock;
@@ -59,7 +53,7 @@ long set_timer(long number, const SystemCallArguments& arguments) {
   static_assert(TIMER_ABSTIME == TFD_TIMER_ABSTIME);
   const auto timer = static_cast<int>(arguments[0]);
   if ((arguments[1] & TIMER_ABSTIME) == 0 || arguments[2] == 0) {
-    return invoke_system_call(number, arguments);
+    return invoke_cancellable_call(number, arguments);
   }
   itimerspec setting = *reinterpret_cast<const itimerspec*>(arguments[2]);
   timespec& deadline = setting.it_value;
@@ -113,12 +107,12 @@ int translate_clock_id(int clock) {
 long execute_translated_call(long number, SystemCallArguments arguments) {
   if (number == SYS_madvise) note_wipe_advice();
   if (installs_seccomp_filter(number, arguments)) {
-    const long result = invoke_system_call(number, arguments);
+    const long result = invoke_cancellable_call(number, arguments);
     if (result >= 0) note_own_seccomp_filter();
     return result;
   }
   if (!log_state.is_restored || get_real_process_id() != log_state.process_id) {
-    return invoke_system_call(number, arguments);
+    return invoke_cancellable_call(number, arguments);
   }
   switch (number) {
     case SYS_timer_settime:
@@ -150,7 +144,7 @@ long execute_translated_call(long number, SystemCallArguments arguments) {
     default:
       break;
   }
-  return invoke_system_call(number, arguments);
+  return invoke_cancellable_call(number, arguments);
 }
 
 }  // namespace tidemark

@@ -15,6 +15,7 @@ bool handle_call_trap(const siginfo_t&, void*) { return false; }
 bool handle_timestamp_fault(const siginfo_t&, void*) { return false; }
 std::vector<std::byte> take_records() { return {}; }
 void announce_fork() {}
+void finish_fork() {}
 void begin_setup_tracking(bool) {}
 void end_setup_tracking() {}
 std::optional<std::string> find_host_dependency() { return std::nullopt; }

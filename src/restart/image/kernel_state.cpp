@@ -28,10 +28,22 @@ void set_limit(size_t resource, rlimit value) {
   call_kernel(SYS_setrlimit, resource, &limit);
 }
 
-nanoseconds to_duration(const timespec& time) { return time.tv_sec * 1s + time.tv_nsec * 1ns; }
 nanoseconds to_duration(const timeval& time) { return time.tv_sec * 1s + time.tv_usec * 1us; }
 
 }  // namespace
+
+nanoseconds to_duration(const timespec& time) { return time.tv_sec * 1s + time.tv_nsec * 1ns; }
+
+clockid_t read_timer_clock_id(int timer_id) {
+  clockid_t clock = CLOCK_REALTIME;
+  int listed_id = -1;
+  for_each_line("/proc/self/timers", [&](std::string_view line) {
+    const std::string_view key = take_word(line);
+    if (key == "ID:") listed_id = parse_integer<int>(take_word(line));
+    if (key == "ClockID:" && listed_id == timer_id) clock = parse_integer<int>(take_word(line));
+  });
+  return clock;
+}
 
 nanoseconds read_kernel_time(clockid_t clock) {
   timespec time{};

@@ -17,6 +17,12 @@
 
 namespace tidemark {
 
+// The results of read_timer_clock_id() for the processor time of the timer's creator.
+constexpr clockid_t kOwnProcessClock = -6;
+constexpr clockid_t kOwnThreadClock = -2;
+
+clockid_t read_timer_clock_id(int timer_id);
+std::chrono::nanoseconds to_duration(const timespec& time);
 // Precedes a restore: the saved process may have raised its limits before it allocated its memory
 // and threads. KernelState::restore_state() lowers them again.
 void raise_soft_limits();

@@ -1,7 +1,9 @@
 // The signals that are pending at a checkpoint, with their order and values.
 #pragma once
 
+#include <chrono>
 #include <csignal>
+#include <optional>
 #include <vector>
 
 namespace tidemark {
@@ -17,16 +19,22 @@ class PendingSignals {
   // Moves the signals from the kernel's queue to this object. The kernel prefers the thread's
   // queue, so that must be taken first.
   void take_signals();
-  // Appends copies to the kernel's queue.
+  // Appends the signals to the kernel's queue.
   void send_signals(bool is_restored) const;
 
  private:
-  void send_copies(const std::vector<siginfo_t>& signals) const;
+  struct Signal {
+    siginfo_t info;
+    // Of the periodic POSIX timer that has sent it.
+    std::optional<std::chrono::nanoseconds> next_expiration;
+  };
+
+  unsigned long read_pending_mask() const;
+  // Returns false if `info` has become an overrun of an earlier signal.
+  bool add_signal(const siginfo_t& info);
 
   Queue queue_;
-  std::vector<siginfo_t> signals_;
-  // These stay in the kernel's queue, where their timers count overruns.
-  std::vector<siginfo_t> timer_signals_;
+  std::vector<Signal> signals_;
 };
 
 }  // namespace tidemark

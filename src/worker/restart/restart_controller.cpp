@@ -64,7 +64,7 @@ void RestartController::install_call_log() {
        .has_other_hosts = settings_.has_other_hosts});
   has_call_log_ = !options_.unsupported_reason;
   // Prepare handlers run in the reverse order of their registration.
-  if (has_call_log_) ::pthread_atfork(announce_fork, nullptr, nullptr);
+  if (has_call_log_) ::pthread_atfork(announce_fork, finish_fork, nullptr);
 }
 
 void RestartController::start_live_engine() {
