@@ -417,3 +417,5 @@ not as strict. The open `sigterm_exit_leaves_new_file` requires that such a job 
 The tester of these fixes (a model) reviewed the last three entries. The tests of the split barrier and of the large rank asserted the bugs, and
 their replacements are as strict. The printing commands keep the state that those tests need. `k03_fallback_to_main` passes only because
 its trigger no longer unprotects the rank; `fallback_to_main_without_position` keeps that bug open.
+
+`working_directory_remounted` waits for two further checkpoints of rank 1 instead of 8 s. It still fails without its fix.

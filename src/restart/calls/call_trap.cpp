@@ -16,6 +16,7 @@
 #include "restart/calls/live_calls.h"
 #include "restart/calls/processor_usage.h"
 #include "restart/calls/replayed_calls.h"
+#include "restart/calls/saved_descriptors.h"
 #include "restart/calls/shell_commands.h"
 #include "restart/calls/skipped_lines.h"
 #include "restart/calls/termination_outputs.h"
@@ -189,6 +190,7 @@ void run_trapped_call(int number, ucontext_t& user_context) {
       track_written_path(call);
       track_host_dependency(call);
       record_library_identity(call);
+      if (call.number == SYS_chdir || call.number == SYS_fchdir) note_directory_change();
       track_high_descriptors(call, registers[REG_RAX]);
     }
     if (is_recorded_thread) release_signals_after_replay();

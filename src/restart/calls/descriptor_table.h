@@ -51,6 +51,10 @@ struct DescriptorState {
   bool is_missing_output = false;
   // A restore has opened this host's copy of a file on the failed host's own disk.
   bool is_host_copy = false;
+  // Likewise for a directory.
+  bool is_directory_copy = false;
+  // For such a copy: the offset is within a listing of the failed host's directory.
+  bool has_invalid_offset = false;
   // Its path was removed, and the log does not have its contents.
   bool is_path_stale = false;
   // A restore has created the file from the image or empty, so replay repeats all writes.

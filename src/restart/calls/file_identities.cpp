@@ -15,6 +15,14 @@ constinit std::array<FileIdentity, 4096> reserved_identities;
 constinit std::atomic<size_t> reservation_count = 0;
 constinit std::atomic<bool> has_new_assignment = false;
 
+struct CopyIdentity {
+  FileIdentity kernel_identity;
+  FileIdentity program_identity;
+};
+
+constinit std::array<CopyIdentity, kFirstLibraryDescriptor> copy_identities;
+constinit std::atomic<size_t> copy_count = 0;
+
 bool is_reserved(FileIdentity identity) {
   const size_t count = std::min(reservation_count.load(), reserved_identities.size());
   return std::ranges::count(std::span(reserved_identities).first(count), identity) != 0;
@@ -29,6 +37,9 @@ FileIdentity translate_identity(FileIdentity identity) {
     if (state.identity == identity && state.program_identity != FileIdentity{})
       return state.program_identity;
   }
+  for (const CopyIdentity& copy : std::span(copy_identities).first(copy_count)) {
+    if (copy.kernel_identity == identity) return copy.program_identity;
+  }
   identity.device = translate_device_number(identity.device);
   while (is_reserved(identity)) identity.inode += kInodeIncrement;
   return identity;
@@ -38,6 +49,15 @@ void assign_program_identity(int descriptor, FileIdentity identity) {
   get_descriptor_state(descriptor).program_identity = identity;
   has_new_assignment = true;
 }
+
+void assign_copy_identity(int descriptor, FileIdentity identity) {
+  assign_program_identity(descriptor, identity);
+  if (copy_count == copy_identities.size()) return;
+  copy_identities[copy_count] = {get_descriptor_state(descriptor).identity, identity};
+  ++copy_count;
+}
+
+void clear_copy_identities() { copy_count = 0; }
 
 void reserve_assigned_identities() {
   if (!has_new_assignment) return;

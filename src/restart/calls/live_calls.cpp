@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "restart/calls/attachment.h"
+#include "restart/calls/descriptor_offsets.h"
 #include "restart/calls/descriptor_table.h"
 #include "restart/calls/file_identities.h"
 #include "restart/calls/file_locks.h"
@@ -42,6 +43,7 @@ bool transfers_data(const Call& call) {
 DescriptorStatus inspect_descriptor(const Call& call) {
   mark_descriptor_used(call.get_descriptor());
   if (call.effect != Effect::close) check_descriptor_restored(call.get_descriptor());
+  check_directory_offset(call);
   // The C library seeks back in its open streams at the exit.
   const bool is_independent = call.number == SYS_lseek && call.arguments[2] <= SEEK_CUR;
   if (call.effect != Effect::close && !is_independent) check_copy_valid(call.get_descriptor());
@@ -145,9 +147,7 @@ Bytes track_effect(const Call& call, CallRecord& record, const DescriptorStatus&
       get_descriptor_state(result) = get_descriptor_state(call.get_descriptor());
       break;
     case Effect::seek:
-      record.offset = call.number == SYS_lseek
-                          ? record.result
-                          : call_kernel(SYS_lseek, call.get_descriptor(), 0, SEEK_CUR);
+      record.offset = call.number == SYS_lseek ? record.result : read_offset(call.get_descriptor());
       break;
     case Effect::write:
       track_write(call, record, descriptor);

@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "restart/calls/attachment.h"
+#include "restart/calls/descriptor_offsets.h"
 #include "restart/calls/descriptor_table.h"
 #include "restart/calls/file_locks.h"
 #include "restart/calls/file_repair.h"
@@ -158,8 +159,7 @@ void repeat_effect(const Call& call, const CallRecord& record) {
       call_kernel(SYS_lseek, descriptor, record.result, SEEK_CUR);
       return;
     case Effect::seek:
-      call_kernel(SYS_lseek, descriptor, record.offset, SEEK_SET);
-      return;
+      return restore_offset(descriptor, record.offset);
     case Effect::resize:
       if (get_descriptor_state(descriptor).is_rebuilt) check_repetition(call, call.execute_call());
       return;

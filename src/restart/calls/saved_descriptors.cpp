@@ -3,9 +3,11 @@
 #include <fcntl.h>
 
 #include <algorithm>
+#include <climits>
 #include <cstring>
 #include <vector>
 
+#include "restart/calls/descriptor_offsets.h"
 #include "restart/calls/file_identities.h"
 #include "restart/calls/file_locks.h"
 #include "restart/calls/file_repair.h"
@@ -30,6 +32,8 @@ constinit const FileLocation* checkpoint_directory = nullptr;
 constinit std::array<FileIdentity, kFirstLibraryDescriptor> inherited_identities;
 constinit std::array<int, 3> stream_copies{-1, -1, -1};
 constinit bool has_missing_output = false;
+// Since `checkpoint_directory` was located.
+constinit std::atomic<bool> has_changed_directory = true;
 constinit std::atomic<bool> has_valid_shared_copy = false;
 
 bool is_writable(long flags) { return (flags & O_ACCMODE) != O_RDONLY; }
@@ -40,6 +44,20 @@ FileIdentity read_identity(int descriptor) {
 
 bool is_inherited(int descriptor) {
   return inherited_identities[descriptor] == read_identity(descriptor);
+}
+
+// Returns why the working directory cannot be saved.
+std::optional<std::string> save_working_directory() {
+  std::string path(PATH_MAX, '\0');
+  // In a detached mount, the kernel's path lacks the mount point, so the earlier location stays.
+  if (call_kernel(SYS_getcwd, path.data(), path.size()) > 0 && !path.starts_with('/')) {
+    if (has_changed_directory) return "its working directory is on a detached file system";
+  } else {
+    has_changed_directory = false;
+    delete std::exchange(checkpoint_directory, new FileLocation(locate_working_directory()));
+  }
+  if (checkpoint_directory->path.empty()) return "the path of its working directory is too long";
+  return std::nullopt;
 }
 
 // Two descriptors share a description if a change of one's flags shows in the other's.
@@ -173,6 +191,8 @@ void open_placeholder(int descriptor, int flags) {
 
 }  // namespace
 
+void note_directory_change() { has_changed_directory = true; }
+
 void sync_open_files() {
   for (const int descriptor : list_application_descriptors()) {
     if (!is_writable(call_kernel(SYS_fcntl, descriptor, F_GETFL))) continue;
@@ -194,7 +214,7 @@ std::vector<SavedDescriptor> describe_descriptors(const std::vector<int>& descri
         .is_unused = descriptor > 2 && is_inherited(descriptor) && !is_descriptor_used(descriptor),
         .location = locate_file(descriptor)};
     if (status.kind == DescriptorKind::file) {
-      saved.offset = call_kernel(SYS_lseek, descriptor, 0, SEEK_CUR);
+      saved.offset = read_offset(descriptor);
       const auto original = std::ranges::find_if(
           result, [&](const auto& earlier) { return is_same_description(earlier, saved); });
       if (original != result.end()) saved.original = original->descriptor;
@@ -252,7 +272,7 @@ void restore_descriptor(const SavedDescriptor& saved, bool is_needed) {
       reopen_file(saved.location, "", saved.flags, is_needed, saved.descriptor);
     }
     share_stream_description(saved.descriptor);
-    call_kernel(SYS_lseek, saved.descriptor, saved.offset, SEEK_SET);
+    restore_offset(saved.descriptor, saved.offset);
   }
   call_kernel(SYS_fcntl, saved.descriptor, F_SETFD, saved.descriptor_flags);
   DescriptorState& state = get_descriptor_state(saved.descriptor);
@@ -265,8 +285,7 @@ void restore_descriptor(const SavedDescriptor& saved, bool is_needed) {
 std::optional<std::string> save_descriptors() {
   if (checkpoint_descriptors == nullptr) checkpoint_descriptors = new std::vector<SavedDescriptor>;
   *checkpoint_descriptors = describe_descriptors(list_application_descriptors());
-  delete std::exchange(checkpoint_directory, new FileLocation(locate_working_directory()));
-  if (checkpoint_directory->path.empty()) return "the path of its working directory is too long";
+  if (auto reason = save_working_directory()) return reason;
   read_file_locks(-1);
   int64_t contents_size = 0;
   for (SavedDescriptor& saved : *checkpoint_descriptors) {
@@ -282,7 +301,10 @@ std::optional<std::string> save_descriptors() {
     if (kind == DescriptorKind::file && saved.location.path.empty()) {
       return fmt::format("the path of descriptor {} is too long", saved.descriptor);
     }
-    if (kind == DescriptorKind::file) track_descriptor(saved.descriptor);
+    if (kind == DescriptorKind::file) {
+      track_descriptor(saved.descriptor).has_invalid_offset =
+          saved.offset == kInvalidDirectoryOffset;
+    }
     if (!S_ISREG(status.st_mode)) continue;
     drop_outdated_sample(saved.descriptor, saved.location);
     if (auto reason = save_file(saved, status, contents_size)) return reason;
@@ -310,6 +332,7 @@ void check_saved_descriptors() {
 void restore_descriptors() {
   const CallRecordReader& reader = log_state.reader;
   forget_lock_holder_mark();
+  clear_copy_identities();
   prepare_file_search(list_path_changes());
   enter_working_directory(*checkpoint_directory, !reader.changes_directory());
   identify_standard_streams();
@@ -358,7 +381,17 @@ void reopen_file(const FileLocation& location, const char* program_path, int fla
                                               failure, is_needed);
   if (opened >= 0) {
     move_descriptor(opened, descriptor, flags);
-    track_descriptor(descriptor).is_host_copy = !is_reduced && is_on_other_host(location);
+    DescriptorState& state = track_descriptor(descriptor);
+    state.is_host_copy = !is_reduced && is_on_other_host(location);
+    const uint64_t mount_id = location.directory.local_mount_id;
+    state.is_directory_copy = mount_id != 0 && is_on_host_local_file_system(descriptor) &&
+                              mount_id != locate_file(descriptor).directory.local_mount_id;
+    const FileIdentity program_identity{location.device, location.program_inode};
+    if (is_needed && location.inode != 0 &&
+        (state.identity.inode != location.inode ||
+         translate_identity(state.identity) != program_identity)) {
+      assign_copy_identity(descriptor, program_identity);
+    }
     if (is_needed) request_sample_check(descriptor, location);
     return;
   }

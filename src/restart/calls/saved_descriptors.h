@@ -45,6 +45,9 @@ std::optional<std::string> save_unlinked_file(const std::vector<SavedDescriptor*
 // Requires the descriptors that `saved` refers to. For `is_needed`, see reopen_file().
 void restore_descriptor(const SavedDescriptor& saved, bool is_needed);
 
+// Follows a successful chdir() or fchdir(), live or replayed, on any thread.
+void note_directory_change();
+
 // Syncs the open files.
 void sync_open_files();
 // Returns why the descriptors cannot be saved.

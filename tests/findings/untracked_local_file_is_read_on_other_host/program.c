@@ -1,3 +1,4 @@
+#include <pthread.h>
 #include <string.h>
 #include <sys/stat.h>
 #include <tidemark/tidemark.h>
@@ -8,6 +9,11 @@ static void write_total(const char* path) {
   FILE* file = fopen(path, "w");
   fputs("42\n", file);
   fclose(file);
+}
+
+static void* run_writer(void* unused) {
+  write_total("local/state/total");
+  return unused;
 }
 
 /* An absent file means that nothing has been accumulated yet. */
@@ -26,6 +32,9 @@ int main(int argument_count, char** arguments) {
     mkdir("local/state.new", 0700);
     write_total("local/state.new/total");
     rename("local/state.new", "local/state");
+  } else if (is_writer && strcmp(scenario, "second_thread") == 0) {
+    pthread_t thread;
+    if (pthread_create(&thread, NULL, run_writer, NULL) || pthread_join(thread, NULL)) abort();
   } else if (is_writer) {
     if (strcmp(scenario, "subprocess_before_write") == 0 && system("true")) abort();
     mkdir("local/state", 0700);

@@ -17,7 +17,12 @@ if [[ $mode != control ]]; then
   /usr/bin/python3 "$support_directory/faulty_disk.py" backing disk faults &
   wait_until 15 mountpoint disk || finish_test 2 "NOT REACHED: no second mount"
 fi
-sleep 8
+get_checkpoint_count() {
+  tidemark status --json --run-directory run | grep -o '"checkpoint_count": *[0-9]*' | sed -n '2s/.*: *//p'
+}
+has_checkpoint_count() { [ "$(get_checkpoint_count)" -ge "$1" ]; }
+# The first further checkpoint of rank 1 may have begun before the unmount.
+wait_until 30 has_checkpoint_count $(($(get_checkpoint_count) + 2)) || finish_test 2 "NOT REACHED: no further checkpoint"
 tidemark status --run-directory run
 kill_node 1
 wait_for_job

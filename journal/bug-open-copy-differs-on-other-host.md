@@ -1,0 +1,10 @@
+# Another host's copy of an open file or directory differed
+
+Findings: `open_file_changes_inode_on_other_host` and `directory_listing_skips_entries_on_other_host`, by a tester of the clients (a model).
+
+- **Symptom.** On another host, Fortran took an open input for closed and read it again, and a listing skipped and repeated entries. The job exited with 0.
+- **Cause.** A restore let a copy stand in with its own `st_ino`, and with the old directory offset, which is valid only in its own file system.
+- **Fix.** The copy reports the first identity, also after `close`. A listing that had ended is restored at its end. Any other one loses the
+  rank at its next `getdents`, unless the program rewinds it. An earlier attempt had ended the identity at `close`, and lost the rank at once.
+- **Cost.** Such a listing loses the rank even if both copies have the same order. Each `getdents` of a local directory takes six more system calls.
+- **Tests.** The findings' scripts, `tmpfs_listing_on_other_host`, `file_identity_changes_at_close` and `abandoned_listing_loses_rank`.
