@@ -39,6 +39,17 @@ TEST_P(WideScenarios, KeepAllPromises) {
 INSTANTIATE_TEST_SUITE_P(FromSeed, WideScenarios,
                          testing::Range<uint64_t>(1, 4 * kSeedsPerTest, kSeedsPerTest));
 
+// In this seed a link stalls for long while it carries the token of a free lock.
+TEST(TimedAcquire, SendsABoundedNumberOfProbesWhileALinkStalls) {
+  SweepResult result = run_sweep({.first_seed = 61083,
+                                  .seed_count = 1,
+                                  .has_conditions_and_snapshots = true,
+                                  .has_checkpoints = true,
+                                  .extensions = {true, true, true, true}});
+  EXPECT_THAT(result.violations, IsEmpty());
+  EXPECT_GT(result.coverage["LockProbe"], 0);
+}
+
 TEST(Simulator, ReachesEveryMessageTypeAndRareBranch) {
   std::vector<std::string_view> names = get_alternative_names<Message>();
   names.insert(names.end(), {"zombie: late Committed",

@@ -3,6 +3,13 @@
 #include "protocol/sync/lock_manager.h"
 
 namespace tidemark {
+namespace {
+
+// While a link delays the token, every probe finds the lock free. After this many, the acquire
+// waits for the token or for its worker's unconditional cancellation.
+constexpr unsigned kMaxProbeCount = 64;
+
+}  // namespace
 
 void LockTokens::prefetch_token(LockId lock) {
   const auto [entry, is_new] = locks_.try_emplace(lock);
@@ -139,9 +146,9 @@ void LockTokens::handle_message(NodeId /*source*/, LockProbe& probe) {
 void LockTokens::handle_message(NodeId /*source*/, const LockProbeReply& reply) {
   const auto query = queries_.find(reply.query.rank);
   if (query == queries_.end() || query->second.serial_number != reply.query.serial_number) return;
+  if (reply.is_contended) return queries_.extract(query).mapped().on_contended();
   // A worker on a node that the probe has passed may still take the lock.
-  if (!reply.is_contended) return send_query(reply.query);
-  queries_.extract(query).mapped().on_contended();
+  if (++query->second.probe_count < kMaxProbeCount) send_query(reply.query);
 }
 
 }  // namespace tidemark

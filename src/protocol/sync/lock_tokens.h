@@ -54,6 +54,7 @@ class LockTokens {
     LockId lock{};
     uint64_t serial_number = 0;
     Continuation on_contended;
+    unsigned probe_count = 0;
   };
 
   void request_token(LockId lock, TokenState& token);
