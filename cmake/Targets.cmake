@@ -28,16 +28,22 @@ endfunction()
 
 # Defines the GoogleTest program <name>_tests from the current directory. ARGN: its dependencies,
 # and after LONG_TESTS the patterns, as in --gtest_filter, of the tests that ctest starts first.
+# Those after EXCLUSIVE_TESTS saturate a machine, so ctest runs them alone, before all others.
 function(tidemark_add_tests name)
-  cmake_parse_arguments(PARSE_ARGV 1 ARGUMENT "" "" LONG_TESTS)
+  cmake_parse_arguments(PARSE_ARGV 1 ARGUMENT "" "" "LONG_TESTS;EXCLUSIVE_TESTS")
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)
   add_executable(${name}_tests ${sources})
   target_include_directories(${name}_tests PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name}_tests PRIVATE GTest::gmock_main ${ARGUMENT_UNPARSED_ARGUMENTS})
   list(JOIN ARGUMENT_LONG_TESTS ":" filter)
+  list(JOIN ARGUMENT_EXCLUSIVE_TESTS ":" exclusive_filter)
   set(options TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 600 LABELS ${name})
-  gtest_discover_tests(${name}_tests TEST_FILTER "*-${filter}" ${options})
+  gtest_discover_tests(${name}_tests TEST_FILTER "*-${filter}:${exclusive_filter}" ${options})
   if(filter)
     gtest_discover_tests(${name}_tests TEST_FILTER "${filter}" ${options} COST 100)
+  endif()
+  if(exclusive_filter)
+    gtest_discover_tests(${name}_tests TEST_FILTER "${exclusive_filter}" ${options} COST 1000
+                         RUN_SERIAL TRUE)
   endif()
 endfunction()

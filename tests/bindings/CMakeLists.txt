@@ -5,7 +5,7 @@ endif()
 # The tests need an interpreter with NumPy and venv, such as Debian's.
 set(TIDEMARK_TEST_PYTHON /usr/bin/python3 CACHE FILEPATH "Python interpreter for the tests")
 
-tidemark_add_tests(bindings tidemark_test_harness)
+tidemark_add_tests(bindings tidemark_test_harness EXCLUSIVE_TESTS Aquifer.*)
 add_dependencies(bindings_tests tidemark-tutorial-serial tidemark-tutorial-parallel
                  tidemark-tutorial-restartable)
 target_compile_definitions(

@@ -7,7 +7,7 @@ find_package(OpenMP REQUIRED COMPONENTS C)
 add_executable(system_openmp_worker openmp_worker.c)
 target_link_libraries(system_openmp_worker PRIVATE tidemark OpenMP::OpenMP_C)
 
-tidemark_add_tests(system tidemark_test_harness)
+tidemark_add_tests(system tidemark_test_harness EXCLUSIVE_TESTS *Relayed* *From256Workers*)
 add_dependencies(system_tests system_test_worker system_openmp_worker)
 target_compile_definitions(
   system_tests
