@@ -1,6 +1,6 @@
 # A phase inside a split barrier read another barrier's reduction after a resume
 
-Findings: `reduction_read_inside_split_barrier`. Found by the tester of the operator's tools, a model.
+Findings: `reduction_read_inside_split_barrier` and `split_barrier_ends_step`. Found by the testers of the operator's tools and of the clients, both models.
 
 ## Symptom
 
@@ -20,6 +20,10 @@ The library must know where the halves end in a restarted rank, which does not c
 results to the barrier under reserved slots, so that replicas and snapshots have them. A rank that skips the marked phase gets those
 until the second call.
 
+An arrival that ends its step skips no phase, and was missed. So the repetition now begins when the marked position is mapped. With several
+positions, the first `tdm_end_split_barrier` may then belong to an earlier loop; a read between it and another one refuses the next commit.
+The same reading showed that a program without phases had no mark, and that a read-only critical section before the arrival erased it.
+
 The old C calls, programs that were not rebuilt, and old snapshots have no mark. They run, and `SplitBarrierTracker` stores in the
 position's page at which phases they read inside a split barrier. A restarted rank that reads at such a phase before its first commit is
 refused, also if only a later step shows that the phase is inside.
@@ -35,4 +39,4 @@ That rank makes the calls of a correct program that reads after the second half.
 
 ## Tests
 
-The script, and `bindings.SplitBarrierPhases.*`.
+The scripts, `worker.SplitBarrierRestart.*` and `bindings.SplitBarrierPhases.*`.

@@ -197,7 +197,7 @@ tdm_status tdm_end_phase(tdm_position* position) {
 tdm_status tdm_advance_step(tdm_position* position) {
   return call_exclusively(__func__, [&] {
     get_running_worker().get_positions().advance_step(position);
-    get_worker().get_split_barriers().advance_step();
+    get_worker().get_split_barriers().advance_step(position);
     return TDM_OK;
   });
 }

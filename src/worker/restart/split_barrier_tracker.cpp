@@ -17,15 +17,23 @@ void SplitBarrierTracker::add_position(tdm_position* position, uint64_t barrier_
   if (positions_.contains(position)) return;
   const SplitBarrierRecord& record = get_split_barrier_record(&position->step);
   PositionState& state = positions_[position];
-  if (position->step != 0 || position->next_phase != 0) state.restart_phase = position->next_phase;
-  state.is_marked = record.barrier_count == barrier_count && record.step == position->step &&
-                    record.next_phase == position->next_phase;
   state.inside_sites = {record.read_sites.begin(), std::ranges::find(record.read_sites, 0)};
+  if (position->step == 0 && position->next_phase == 0) return;
+  if (record.barrier_count != barrier_count || record.step != position->step ||
+      record.next_phase != position->next_phase) {
+    state.restart_phase = position->next_phase;
+    return;
+  }
+  // No call identifies an arrival that has ended its step, so the repetition begins here.
+  stage_ = Stage::repeating;
+  marked_position_ = position;
+  marked_next_phase_ = position->next_phase;
 }
 
 void SplitBarrierTracker::remove_positions(const void* begin, const void* end) {
   positions_.erase(positions_.lower_bound(begin), positions_.lower_bound(end));
   if (!positions_.contains(position_)) position_ = nullptr;
+  if (!positions_.contains(marked_position_)) marked_position_ = nullptr;
 }
 
 bool SplitBarrierTracker::record_read() {
@@ -36,6 +44,7 @@ bool SplitBarrierTracker::record_read() {
 void SplitBarrierTracker::collect_reads() {
   if (!has_read_.exchange(false) || stage_ == Stage::outside) return;
   has_read_previous_value_ |= stage_ == Stage::repeating;
+  has_ambiguous_read_ |= stage_ == Stage::ambiguous;
   if (position_ == nullptr || location_ == 0) return;
   PositionState& state = positions_.at(position_);
   const uint64_t site = (commit_phase_ << 32) + location_;
@@ -53,17 +62,17 @@ void SplitBarrierTracker::begin_phase(tdm_position* position, uint64_t phase, bo
   if (entry == positions_.end()) return;
   position_ = position;
   location_ = 2 * (phase + 1) + (should_run ? 1 : 0);
-  if (stage_ == Stage::inside || stage_ == Stage::repeating) return;
-  PositionState& state = entry->second;
+  if (position == marked_position_ && phase + 1 >= marked_next_phase_) {
+    marked_position_ = nullptr;
+    // The second half of the step's earlier barrier may have ended the repetition.
+    if (!should_run) stage_ = Stage::repeating;
+  }
+  if (stage_ != Stage::outside && stage_ != Stage::unknown) return;
+  const PositionState& state = entry->second;
   stage_ = Stage::outside;
   if (!state.restart_phase) return;
   commit_phase_ = *state.restart_phase;
-  if (!should_run && phase + 1 == commit_phase_ && state.is_marked) {
-    stage_ = Stage::repeating;
-    state.restart_phase.reset();
-  } else if (should_run || phase + 1 == commit_phase_) {
-    stage_ = Stage::unknown;
-  }
+  if (should_run || phase + 1 == commit_phase_) stage_ = Stage::unknown;
 }
 
 void SplitBarrierTracker::end_phase() {
@@ -71,12 +80,17 @@ void SplitBarrierTracker::end_phase() {
   location_ -= location_ % 2;
 }
 
-void SplitBarrierTracker::advance_step() {
+void SplitBarrierTracker::advance_step(tdm_position* position) {
   collect_reads();
+  if (!positions_.contains(position)) return;
+  if (position == marked_position_) marked_position_ = nullptr;
+  position_ = position;
   location_ = 0;
 }
 
 void SplitBarrierTracker::prepare_commit() {
+  // A critical section that only reads may precede the arrival.
+  if (marked_position_ != nullptr && stage_ == Stage::repeating) return;
   end_barrier();
   is_refused_ |= has_read_previous_value_;
   if (is_refused_) {
@@ -95,16 +109,19 @@ void SplitBarrierTracker::prepare_commit() {
 }
 
 bool SplitBarrierTracker::mark_arrival(uint64_t barrier_count) {
-  if (position_ == nullptr) return false;
-  SplitBarrierRecord& record = get_split_barrier_record(&position_->step);
+  // A program that assigns to its only position calls no function with it.
+  tdm_position* const position = positions_.size() == 1 ? positions_.begin()->first : position_;
+  if (position == nullptr) return false;
+  SplitBarrierRecord& record = get_split_barrier_record(&position->step);
   record.barrier_count = barrier_count + 1;
-  record.step = position_->step;
-  record.next_phase = position_->next_phase;
+  record.step = position->step;
+  record.next_phase = position->next_phase;
   return true;
 }
 
 void SplitBarrierTracker::begin_barrier() {
-  has_read_ = false;
+  has_read_ = has_ambiguous_read_ = false;
+  marked_position_ = nullptr;
   if (position_ != nullptr) commit_phase_ = position_->next_phase;
   stage_ = Stage::inside;
 }
@@ -115,8 +132,12 @@ void SplitBarrierTracker::end_barrier() {
 }
 
 void SplitBarrierTracker::end_repetition() {
-  if (stage_ != Stage::repeating) return;
+  if (stage_ != Stage::repeating && stage_ != Stage::ambiguous) return;
   end_barrier();
+  is_refused_ |= has_ambiguous_read_;
+  if (marked_position_ != nullptr && marked_next_phase_ == 0 && positions_.size() > 1) {
+    stage_ = Stage::ambiguous;
+  }
   has_read_previous_value_ = false;
 }
 

@@ -28,7 +28,7 @@ class SplitBarrierTracker {
   // These three follow the functions of tidemark.h with the same names.
   void begin_phase(tdm_position* position, uint64_t phase, bool should_run);
   void end_phase();
-  void advance_step();
+  void advance_step(tdm_position* position);
 
   // Precedes each commit of the application, and may write to the pages of the positions. Throws
   // std::invalid_argument once the program may have read a value of the wrong barrier.
@@ -50,14 +50,15 @@ class SplitBarrierTracker {
     inside,
     // A restarted rank is between the halves of a marked barrier.
     repeating,
+    // It has called a second half, which may belong to the loop of another position.
+    ambiguous,
     // A restarted rank is between its last commit, which has no mark, and the next.
     unknown,
   };
 
   struct PositionState {
-    // The position's `next_phase` at the start in main. Empty after a commit, and at a first start.
+    // An unmarked position's `next_phase` at a restart in main. Empty after a commit.
     std::optional<uint64_t> restart_phase;
-    bool is_marked = false;
     // The sites of the reads in the stages `inside` and `unknown`. A site identifies the phase of
     // the preceding commit and `location_`.
     std::set<uint64_t> inside_sites;
@@ -69,8 +70,11 @@ class SplitBarrierTracker {
   void collect_reads();
 
   std::map<tdm_position*, PositionState, std::less<>> positions_;
-  // That of the latest phase, or null.
+  // That of the latest phase or step, or null.
   tdm_position* position_ = nullptr;
+  // The position of a restarted rank's marked arrival, until the program has passed that arrival.
+  tdm_position* marked_position_ = nullptr;
+  uint64_t marked_next_phase_ = 0;
   std::atomic<Stage> stage_ = Stage::outside;
   std::atomic<bool> has_read_ = false;
   // The `next_phase` of the commit with which `stage_` began.
@@ -78,6 +82,7 @@ class SplitBarrierTracker {
   // 0 before a step's first phase. Otherwise 2 * (phase + 1), plus 1 while that phase runs.
   uint64_t location_ = 0;
   bool has_read_previous_value_ = false;
+  bool has_ambiguous_read_ = false;
   bool is_refused_ = false;
 };
 
