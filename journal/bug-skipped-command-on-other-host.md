@@ -9,6 +9,6 @@ Findings: `command_output_missing_on_other_host` and `committed_command_output_o
   or at a subprocess, until its next commit.
 - **Cost.** That also loses a rank whose path has nothing to do with the command. Each such rank was lost before that earlier fix.
 - **Test.** The first finding's script, which also requires that a rank without such a call continues.
-- **Open.** The second finding: a read after a commit, which is older. Extending the check would lose every rank that has ever
+- **Partly fixed in bug-local-changes-not-tracked.md.** The second finding: a read after a commit, which is older. Extending the check would lose every rank that has ever
   run a command, at its next import or `localtime`.
   `wrapper_truncates_unknown_output` now also applies between a command and the next commit, where the rank used to be reported as lost.

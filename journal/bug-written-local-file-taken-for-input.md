@@ -21,7 +21,7 @@ At first an `open` with `O_RDWR` was refused too, which HDF5 makes before it rep
 **Cost.** About eight system calls per written local file and checkpoint. Up to two timer ticks at each start. A program that copies its inputs to local disks itself, and keeps them open, no longer
 continues on another host.
 
-**Still open.** `stat`, and files from the setup or another thread; `closed_local_file_on_other_host` shows all three. No fix was tried. Refusing
+**Left open, until bug-local-changes-not-tracked.md.** `stat`, and files from the setup or another thread; `closed_local_file_on_other_host` shows all three. No fix was tried. Refusing
 the setup's files by their paths would lose the correct jobs whose setup copies the same input to each host, so a fix must compare contents.
 
 **Tests.** The findings' scripts, and `AnotherHostRefusesALocalOutputFileButReadsALocalInput`.

@@ -16,6 +16,7 @@
 #include "restart/calls/library_identities.h"
 #include "restart/calls/live_calls.h"
 #include "restart/calls/local_outputs.h"
+#include "restart/calls/lost_files.h"
 #include "restart/calls/mapped_files.h"
 #include "restart/calls/output_transcript.h"
 #include "restart/calls/path_changes.h"
@@ -30,6 +31,7 @@
 #include "restart/calls/thread_checks.h"
 #include "restart/calls/thread_masks.h"
 #include "restart/calls/unlogged_inputs.h"
+#include "restart/calls/unlogged_outputs.h"
 #include "restart/calls/write_run.h"
 #include "restart/image/process_image.h"
 
@@ -78,6 +80,8 @@ std::optional<std::string> install_call_filter(const CallLogOptions& options) {
   start_output_transcript();
   prepare_call_emulation();
   record_loaded_libraries();
+  get_host_id();
+  track_setup_outputs();
   const unsigned long signals = to_signal_bit(SIGSYS);
   call_kernel(SYS_rt_sigprocmask, SIG_UNBLOCK, &signals, nullptr, sizeof signals);
   if (auto reason = apply_filter()) return reason;
@@ -114,6 +118,7 @@ void mark_commit() {
   is_checkpoint_in_progress = false;
   end_write_run();
   clear_skipped_commands();
+  check_placeholder_closed();
   log_state.hint_count = 0;
   if (!is_log_active()) return;
   skip_optional_hints();
@@ -176,10 +181,12 @@ std::optional<std::string> save_call_state() {
   // Another thread may have started one since prepare_call_checkpoint().
   if (has_child_process()) return kChildProcessReason;
   clear_descendant_mark();
+  if (is_placeholder_open()) return "the program has opened a file of a failed host";
   if (auto reason = find_high_descriptor()) return reason;
   if (auto reason = save_process_attributes()) return reason;
   save_clock_origins();
   save_processor_usage();
+  track_unlogged_outputs();
   if (auto reason = save_mappings()) return reason;
   if (auto reason = save_descriptors()) return reason;
   // Another thread's first call after its release already belongs to the new log.

@@ -14,6 +14,7 @@
 #include "restart/calls/host_dependency.h"
 #include "restart/calls/library_identities.h"
 #include "restart/calls/live_calls.h"
+#include "restart/calls/lost_files.h"
 #include "restart/calls/processor_usage.h"
 #include "restart/calls/replayed_calls.h"
 #include "restart/calls/saved_descriptors.h"
@@ -23,6 +24,7 @@
 #include "restart/calls/thread_checks.h"
 #include "restart/calls/translated_calls.h"
 #include "restart/calls/unlogged_inputs.h"
+#include "restart/calls/unlogged_outputs.h"
 #include "restart/calls/wait_signals.h"
 #include "restart/calls/wrapper_pipes.h"
 #include "restart/calls/written_paths.h"
@@ -48,6 +50,8 @@ long get_clone_flags(const Call& call) {
 void note_clone(bool is_thread) {
   if (is_thread) return note_thread_start();
   check_subprocess_start();
+  prepare_lost_files_for_subprocess();
+  note_subprocess_start();
   mark_future_descendants();
   add_subprocess_dependency();
   watch_wrapper_pipes();
@@ -151,6 +155,7 @@ long run_application_call(const Call& call) {
     default:
       if (call.number == SYS_wait4 && is_in_shell_command()) return call.execute_call();
       mark_descriptor_used(call.get_descriptor());
+      check_lost_file_access(call);
       note_unreplayable_operation(FixedMessage("the program called {}", call.name));
       return call.execute_call();
   }
@@ -159,8 +164,10 @@ long run_application_call(const Call& call) {
 long run_unlisted_call(int number, const SystemCallArguments& arguments) {
   if (number == SYS_futex) return emulate_futex(arguments);
   // The child of system() shares the log's state until its execve().
-  if (number == SYS_execve && get_real_process_id() != log_state.process_id)
+  if (number == SYS_execve && get_real_process_id() != log_state.process_id) {
+    save_command_line(arguments);
     return invoke_cancellable_call(number, arguments);
+  }
   if (is_application_code()) {
     const FixedMessage reason("the program made the system call with number {}", number);
     is_process_local_call(number) ? note_unreproducible_event(reason) : note_unlogged_input(reason);
@@ -189,6 +196,9 @@ void run_trapped_call(int number, ucontext_t& user_context) {
     if (registers[REG_RAX] >= 0) {
       track_written_path(call);
       track_host_dependency(call);
+      if (call.number == SYS_wait4 && registers[REG_RAX] > 0) {
+        track_subprocess_outputs(/*is_recorded=*/is_in_shell_command());
+      }
       record_library_identity(call);
       if (call.number == SYS_chdir || call.number == SYS_fchdir) note_directory_change();
       track_high_descriptors(call, registers[REG_RAX]);

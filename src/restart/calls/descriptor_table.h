@@ -37,8 +37,6 @@ struct DescriptorState {
   // application's next fsync() or close() returns it.
   int sync_error = 0;
   bool is_host_local = false;
-  // local_outputs.h has seen a write.
-  bool is_local_output = false;
   // The file has writes that may be only in this host's cache.
   bool is_dirty = false;
   // The number of the interval in which this descriptor has created the file, or 0.

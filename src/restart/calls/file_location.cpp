@@ -61,15 +61,6 @@ int64_t read_clock_ns(clockid_t clock) {
   }
 }
 
-uint64_t get_host_id() {
-  if (cached_host_id != 0) return cached_host_id;
-  cached_host_id = 1;
-  for_each_line("/proc/sys/kernel/random/boot_id", [](std::string_view line) {
-    cached_host_id |= std::hash<std::string_view>()(line);
-  });
-  return cached_host_id;
-}
-
 // By default, libfuse reports its node IDs as inode numbers, and assigns them in the order of the
 // lookups. A FUSE file handle begins with the two halves of the node ID.
 bool has_inode_numbers_per_mount(int descriptor, long file_system_type, uint64_t inode) {
@@ -176,6 +167,25 @@ void add_device_translation(int descriptor, const FileLocation& expected) {
 
 }  // namespace
 
+uint64_t get_host_id() {
+  if (cached_host_id != 0) return cached_host_id;
+  cached_host_id = 1;
+  for_each_line("/proc/sys/kernel/random/boot_id", [](std::string_view line) {
+    cached_host_id |= std::hash<std::string_view>()(line);
+  });
+  return cached_host_id;
+}
+
+int64_t read_file_clock_ns() { return read_clock_ns(CLOCK_REALTIME_COARSE); }
+
+int64_t get_change_time_ns(const struct stat& status) {
+  return status.st_ctim.tv_sec * 1'000'000'000 + status.st_ctim.tv_nsec;
+}
+
+bool is_unchanged_since_start(const struct stat& status) {
+  return get_change_time_ns(status) < start_time_ns;
+}
+
 bool is_same_file(const FileLocation& expected, const FileLocation& present) {
   if (expected.inode == 0) {
     // output_sizes.h judges a directory that the rank's own command has created again.
@@ -228,8 +238,7 @@ FileLocation locate_file(int descriptor) {
   location.modification_time_ns = status.st_mtim.tv_sec * 1'000'000'000 + status.st_mtim.tv_nsec;
   location.is_open_for_writing =
       (call_kernel(SYS_fcntl, descriptor, F_GETFL) & O_ACCMODE) != O_RDONLY;
-  location.is_unchanged_input =
-      status.st_ctim.tv_sec * 1'000'000'000 + status.st_ctim.tv_nsec < start_time_ns;
+  location.is_unchanged_input = is_unchanged_since_start(status);
   location.birth_time_ns = read_birth_time_ns(descriptor);
   return location;
 }
@@ -247,6 +256,7 @@ bool is_on_other_host(const FileLocation& location) {
 
 void prepare_file_search(std::vector<PathChange> changes) {
   cached_host_id = 0;
+  get_host_id();
   inspect_output_files(changes);
   device_count = 0;
   delete std::exchange(path_changes, new std::vector(std::move(changes)));

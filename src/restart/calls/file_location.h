@@ -1,6 +1,8 @@
 // Finds the files and directories of a checkpoint or a record again, under their present paths.
 #pragma once
 
+#include <sys/stat.h>
+
 #include <string>
 #include <vector>
 
@@ -47,6 +49,14 @@ struct PathChange {
   std::string source;
   std::string target;
 };
+
+// See FileLocation::host_id. The first call in a process needs over 8 KiB of stack.
+uint64_t get_host_id();
+// No later change of a file has an earlier timestamp.
+int64_t read_file_clock_ns();
+int64_t get_change_time_ns(const struct stat& status);
+// Since the start of the rank's first process.
+bool is_unchanged_since_start(const struct stat& status);
 
 // The target of /proc/self/fd/N, with /proc/self for the process's own directory.
 std::string read_descriptor_path(int descriptor);

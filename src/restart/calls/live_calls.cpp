@@ -14,6 +14,7 @@
 #include "restart/calls/hints.h"
 #include "restart/calls/library_identities.h"
 #include "restart/calls/local_outputs.h"
+#include "restart/calls/lost_files.h"
 #include "restart/calls/output_locks.h"
 #include "restart/calls/output_transcript.h"
 #include "restart/calls/path_changes.h"
@@ -174,7 +175,7 @@ long execute_with_translation(Call call) {
     call.arguments[call.path_index] =
         reinterpret_cast<long>(translate_proc_path(call.get_path(), buffer));
   }
-  const long result = call.execute_call();
+  const long result = execute_with_lost_files(call);
   if (result != 0) return result;
   if (call.number == SYS_statx) {
     auto& status = *static_cast<struct statx*>(call.get_segments().front().iov_base);
@@ -191,6 +192,12 @@ long execute_with_translation(Call call) {
     status.st_ino = inode;
     translate_library_identity(call);
   }
+  return result;
+}
+
+long execute_without_record(const Call& call) {
+  const long result = execute_with_translation(call);
+  track_local_call(call, result, /*is_recorded=*/false);
   return result;
 }
 
@@ -227,6 +234,7 @@ CallRecord begin_record(const Call& call, const DescriptorStatus& descriptor) {
 
 long finish_record(const Call& call, CallRecord& record, const DescriptorStatus& descriptor,
                    long result, Bytes attachment, bool is_repetition) {
+  track_local_call(call, result, /*is_recorded=*/true);
   record.kind = CallRecordKind::call;
   record.result = result;
   record.follows_termination |= log_state.is_terminating;
@@ -280,7 +288,7 @@ void count_stream_bytes(const Call& call, int stream, long result) {
 long record_call(const Call& call) {
   check_outputs_restored();
   DescriptorStatus descriptor = inspect_descriptor(call);
-  track_local_outputs(call);
+  prepare_local_call(call, /*is_recorded=*/true);
   CallRecord record = begin_record(call, descriptor);
   record.has_lock_state = affects_file_locks(call);
   record.finishes_output = finishes_output(call);
@@ -316,16 +324,17 @@ long record_intent_result(const Call& call, CallRecord intent, long result,
 long execute_unrecorded_call(const Call& call) {
   if (log_state.is_detached) report_divergence(FixedMessage("another thread called {}", call.name));
   DescriptorStatus descriptor = inspect_descriptor(call);
+  prepare_local_call(call, /*is_recorded=*/false);
   if (call.effect == Effect::lock && is_recorded_thread) return execute_lock_call(call);
   if (!has_external_effect(call, descriptor) && descriptor.kind != DescriptorKind::stream) {
-    return execute_with_translation(call);
+    return execute_without_record(call);
   }
   // The successors of other ranks rely on the lock while this rank is unprotected.
   if (is_recorded_thread && log_state.has_started && needs_output_lock(call, descriptor) &&
       get_real_process_id() == log_state.process_id) {
     const RecordingScope scope;
     acquire_output_lock(call, descriptor);
-    const long result = execute_with_translation(call);
+    const long result = execute_without_record(call);
     release_output_lock();
     return result;
   }
@@ -335,7 +344,7 @@ long execute_unrecorded_call(const Call& call) {
       &unrecorded_effect_count, [](std::atomic<int>* count) { --*count; });
   note_unreplayable_operation(FixedMessage(
       "a signal handler, or a thread other than the initial one, called {}", call.name));
-  const long result = execute_with_translation(call);
+  const long result = execute_without_record(call);
   count_stream_bytes(call, descriptor.stream, result);
   return result;
 }
@@ -353,7 +362,6 @@ void announce_library_effect(bool has_effect) {
 bool is_unrecorded_effect_in_progress() { return unrecorded_effect_count != 0; }
 
 void finish_interval_writes() {
-  check_probed_output();
   check_outputs_restored();
   sync_last_write();
   last_output_descriptor = -1;

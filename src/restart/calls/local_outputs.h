@@ -1,17 +1,15 @@
-// The files that the rank has written on a host's own disk. Another host has no file at such a
-// path, or that of another rank. Only the initial thread calls these functions.
+// Enters the effects of the rank's system calls into local_file_table.h. Any thread may call these
+// functions, also in a signal handler. For `is_recorded`, see store_local_file().
 #pragma once
 
 #include "restart/calls/call.h"
 
 namespace tidemark {
 
-// Precedes the records of each live call. It fails the replay if the call reads a file that is on
-// an earlier host, or opens it with O_RDONLY.
-void track_local_outputs(const Call& call);
-// Precedes each live commit. It fails the replay if the program has missed such a file, and has not
-// replaced it since.
-void check_probed_output();
+// Precedes each live call and its records. It includes check_lost_file_access().
+void prepare_local_call(const Call& call, bool is_recorded);
+// Follows each live call, and precedes the record of its `result`.
+void track_local_call(const Call& call, long result, bool is_recorded);
 // Requires the loaded records.
 void restore_local_outputs();
 

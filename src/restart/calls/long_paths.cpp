@@ -22,7 +22,8 @@ std::string find_entry_name(long directory, const FileIdentity& file) {
 }  // namespace
 
 std::string read_long_path(int descriptor) {
-  std::array<char, PATH_MAX> buffer;
+  // A thread may have a small stack.
+  std::string buffer(PATH_MAX, '\0');
   std::string suffix;
   for (long handle = descriptor;;) {
     const long size = call_kernel(SYS_readlink, FixedMessage("/proc/self/fd/{}", handle).get_text(),

@@ -194,13 +194,15 @@ int prepare_mapping(const Call& call) {
     if (is_replaying()) {
       copy = replay_mapping(call, file);
     } else {
-      track_local_outputs(call);
+      prepare_local_call(call, /*is_recorded=*/true);
       record_mapping(call, file);
     }
     // In a replay, the descriptor may be a placeholder.
     name = FixedMessage("{}", file.path);
     is_library = file.is_library;
     is_read_only = file.is_read_only;
+  } else if (is_file) {
+    prepare_local_call(call, /*is_recorded=*/false);
   }
   // A replay does not open a writable file that the log closes, so it cannot map it.
   if (!is_library) {

@@ -51,14 +51,21 @@ RelativePath get_path_argument(const Call& call, size_t index) {
           reinterpret_cast<const char*>(call.arguments[2 * index + 1])};
 }
 
-// The last component need not exist, and is not followed.
+// The path need not exist, and its last component is not followed.
 std::string resolve_path(const RelativePath& relative_path) {
   std::string_view path = relative_path.path != nullptr ? relative_path.path : "";
   path = path.substr(0, path.find_last_not_of('/') + 1);
-  const size_t name_index = path.rfind('/') + 1;
-  const std::string parent = resolve_directory(
-      relative_path.directory, fmt::format("{}.", path.substr(0, name_index)).c_str());
-  return fmt::format("{}/{}", parent == "/" ? "" : parent, path.substr(name_index));
+  std::string suffix;
+  std::string parent;
+  do {
+    const size_t name_index = path.rfind('/') + 1;
+    const std::string_view name = path.substr(name_index);
+    if (name != ".") suffix = fmt::format("/{}{}", name, suffix);
+    path = path.substr(0, name_index);
+    parent = resolve_directory(relative_path.directory, fmt::format("{}.", path).c_str());
+    path = path.substr(0, path.find_last_not_of('/') + 1);
+  } while (parent.empty() && !path.empty());
+  return parent == "/" ? suffix : parent + suffix;
 }
 
 // It is zero for a path that does not exist.
@@ -190,6 +197,10 @@ std::string resolve_directory(int directory, const char* path) {
   return result;
 }
 
+std::string resolve_entry_path(int directory, const char* path) {
+  return resolve_path({directory, path});
+}
+
 std::string resolve_call_path(const Call& call) {
   return resolve_path({call.get_directory(), call.get_path()});
 }
@@ -241,6 +252,9 @@ Bytes describe_path_call(const Call& call) {
   }
   if (call.effect == Effect::remove_path) {
     attachment.removed_file = locate_entry(call.get_directory(), call.get_path());
+    // The file may be on an earlier host.
+    if (attachment.removed_file.path.empty())
+      attachment.removed_file.path = resolve_call_path(call);
   }
   return is_link || call.effect == Effect::remove_path ? encode_value(attachment) : Bytes();
 }
@@ -281,6 +295,17 @@ std::vector<PathChange> list_path_changes() {
     changes.push_back({record, std::move(attachment.source), std::move(attachment.target)});
   }
   return changes;
+}
+
+std::vector<PathChange> list_finished_removals() {
+  std::vector<PathChange> removals;
+  for (const CallRecord* record : log_state.reader.list_path_records()) {
+    if (record->effect != Effect::remove_path || record->kind != CallRecordKind::call) continue;
+    auto attachment = decode_attachment<PathAttachment>(*record);
+    removals.push_back(
+        {record, std::move(attachment.removed_file.path), std::move(attachment.target)});
+  }
+  return removals;
 }
 
 std::vector<RemovedInput> list_removed_inputs() {

@@ -10,6 +10,7 @@
 #include "restart/calls/file_locks.h"
 #include "restart/calls/file_repair.h"
 #include "restart/calls/live_calls.h"
+#include "restart/calls/lost_files.h"
 #include "restart/calls/output_locks.h"
 #include "restart/calls/output_sizes.h"
 #include "restart/calls/path_changes.h"
@@ -219,7 +220,7 @@ long execute_intent(Call call, const CallRecord& intent) {
   if (call.effect == Effect::remove_path && was_possible && is_source_superseded(call, intent)) {
     return 0;
   }
-  const long result = call.execute_call();
+  const long result = execute_with_lost_files(call);
   const bool is_creation = (call.get_open_flags() & O_CREAT) != 0 && !intent.did_path_exist;
   return result == -EACCES && is_creation ? reopen_created_file(call) : result;
 }

@@ -3,10 +3,10 @@
 #include <fcntl.h>
 
 #include <climits>
-#include <mutex>
 #include <set>
 
 #include "restart/calls/descriptor_table.h"
+#include "restart/calls/path_lock.h"
 #include "restart/system/library_heap.h"
 
 namespace tidemark {
@@ -20,25 +20,17 @@ struct Paths {
   std::map<std::string, bool> changed;
 };
 
-constinit std::mutex paths_mutex;
 // Never destroyed: exit handlers write files too.
 constinit Paths* written_paths = nullptr;
 
-// With signals blocked, no handler waits for its own thread, and no image has the mutex locked.
 template <class Function>
 void access_paths(Function&& function) {
   // A signal handler has interrupted an allocation for a record, and would wait for it.
   if (is_inside_library_heap()) return;
-  const unsigned long signals = ~to_signal_bit(SIGSYS);
-  unsigned long old_signals = 0;
-  call_kernel(SYS_rt_sigprocmask, SIG_BLOCK, &signals, &old_signals, sizeof signals);
-  {
-    const LibraryScope scope;
-    const std::scoped_lock lock(paths_mutex);
+  run_with_path_lock([&] {
     if (written_paths == nullptr) written_paths = new Paths;
     function(*written_paths);
-  }
-  call_kernel(SYS_rt_sigprocmask, SIG_SETMASK, &old_signals, nullptr, sizeof old_signals);
+  });
 }
 
 void insert_path(std::set<std::string>& paths, const std::string& path) {

@@ -1,0 +1,21 @@
+// A rank on another host lacks the files of local_file_table.h, or finds other ones at their paths.
+// A call on such a lost file gets its result from the table, or else fails the replay. Any thread
+// may call these functions, also in a signal handler.
+#pragma once
+
+#include "restart/calls/call.h"
+
+namespace tidemark {
+
+// Precedes each live call. It fails the replay if the call needs the contents of a lost file.
+void check_lost_file_access(const Call& call);
+// Replaces Call::execute_call() for a live call of a restored process.
+long execute_with_lost_files(const Call& call);
+// Precedes the creation of a child process, whose calls are not trapped.
+void prepare_lost_files_for_subprocess();
+// Precedes each commit. It fails the replay if the placeholder of a lost file is
+// open, which a later replay would take for /dev/null.
+void check_placeholder_closed();
+bool is_placeholder_open();
+
+}  // namespace tidemark

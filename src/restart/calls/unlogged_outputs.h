@@ -1,0 +1,33 @@
+// Enters into local_file_table.h what changes without a trapped call: through a mapping, in a
+// subprocess, or before the call filter exists. Thread-safe.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "restart/system/raw_system_call.h"
+
+namespace tidemark {
+
+// Of a regular file. Returns nothing if that cannot be read.
+std::optional<uint64_t> hash_file_contents(const std::string& path);
+
+// Before the call filter exists: the program may have changed `path`, which is relative to the
+// descriptor `directory`.
+void add_setup_path(int directory, const char* path);
+// Examines those paths.
+void track_setup_outputs();
+
+// Precedes a writable shared mapping of `descriptor`, which leaves the rank unprotected.
+void track_writable_mapping(int descriptor);
+// Precedes the creation of a child process.
+void note_subprocess_start();
+// In a child, before execve(). It has an effect only if the child shares its parent's memory.
+void save_command_line(const SystemCallArguments& arguments);
+// Follows the end of a subprocess. It examines the files of the table, and those that the saved
+// command lines name. For `is_recorded`, see store_local_file().
+void track_subprocess_outputs(bool is_recorded);
+// For a checkpoint, while the other threads are suspended.
+void track_unlogged_outputs();
+
+}  // namespace tidemark

@@ -1,0 +1,128 @@
+#!/usr/bin/python3
+import mmap
+import os
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+from two_steps import run_steps
+
+INPUT = Path("local/input")
+DIRECTORY = Path("local/work")
+FILE = DIRECTORY / "file"
+
+
+def write_file():
+    DIRECTORY.mkdir()
+    FILE.write_text("12345")
+
+
+def list_entries():
+    return " ".join(sorted(os.listdir("local")))
+
+
+def remove_tree():
+    shutil.rmtree(DIRECTORY)
+    return list_entries()
+
+
+def rename_file():
+    FILE.rename("local/renamed")
+    return f"{FILE.exists()} {os.path.getsize('local/renamed')}"
+
+
+def copy_input():
+    shutil.copy(INPUT, FILE)
+    return FILE.read_text()
+
+
+def rewrite_file(truncates):
+    with open(os.open(FILE, os.O_RDWR | os.O_CREAT), "r+b", buffering=0) as file:
+        file.write(b"7")
+        # As in libgfortran, only a file with further bytes is truncated.
+        if truncates and os.fstat(file.fileno()).st_size > 1:
+            file.truncate()
+    return FILE.read_text()
+
+
+def refill_file():
+    os.system(f"rm -f {FILE}")
+    return rewrite_file(truncates=False)
+
+
+def replace_after_probe():
+    """Makes the calls of netCDF-C 4.10."""
+    descriptor = os.open(INPUT, os.O_RDONLY)
+    signature = os.pread(descriptor, min(os.fstat(descriptor).st_size, 8), 0)
+    os.close(descriptor)
+    os.close(os.open(INPUT, os.O_RDWR))
+    with INPUT.open("w+") as file:
+        file.write("1234567890")
+    return signature.decode()
+
+
+def get_append_offset():
+    with FILE.open("a") as file:
+        return file.tell()
+
+
+def update_or_create():
+    try:
+        file = open("local/total", "r+")
+    except FileNotFoundError:
+        file = open("local/total", "w+")
+    with file:
+        return file.read()
+
+
+def write_with_shell(value):
+    os.system(f"printf {value} >local/output")
+    return read_output()
+
+
+def read_output():
+    return Path("local/output").read_text() if os.path.exists("local/output") else "absent"
+
+
+def list_after_command(command):
+    os.system(command)
+    return f"{list_entries()} {FILE.exists()}"
+
+
+def increment_mapped_byte():
+    with INPUT.open("r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+        mapping[0] += 1
+
+
+SCENARIOS = {
+    "listing": (write_file, list_entries),
+    "tree_removal": (write_file, remove_tree),
+    "rename": (write_file, rename_file),
+    "removed_input": (INPUT.unlink, INPUT.exists),
+    "temporary_directory": (DIRECTORY.mkdir, copy_input),
+    "shorter_rewrite": (write_file, lambda: rewrite_file(truncates=True)),
+    "signature_probe": (replace_after_probe, replace_after_probe),
+    "append_offset": (write_file, get_append_offset),
+    "copy_by_subprocess": (lambda: os.system("cp local/input local/output"), read_output),
+    "copy_before_init": (read_output, read_output),
+    "rewrite_by_subprocess": (lambda: write_with_shell(100), lambda: write_with_shell(2)),
+    "unrelated_command": (write_file, lambda: list_after_command("cd local/work && touch ../new")),
+    "removal_by_command": (write_file, lambda: list_after_command("rm -r local/work")),
+    "partial_rewrite": (write_file, lambda: rewrite_file(truncates=False)),
+    "update_or_create": (lambda: Path("local/total").write_text("12345"), update_or_create),
+    "subprocess_argument": (
+        lambda: subprocess.run(["sh", "-c", 'printf 1 >"$0"', "output"], cwd="local", check=True),
+        read_output,
+    ),
+    "unnamed_output": (lambda: os.system("name=output; printf 1 >local/$name"), read_output),
+    "subprocess_input": (write_file, lambda: subprocess.getoutput(f"cat {FILE} 2>/dev/null")),
+    "shorter_refill": (write_file, refill_file),
+    "mapped_increment": (increment_mapped_byte, INPUT.read_text),
+}
+
+scenario = sys.argv[1]
+is_other_rank = os.environ["TIDEMARK_RANK"] != "1"
+if scenario == "copy_before_init" or (scenario == "copy_by_subprocess" and is_other_rank):
+    shutil.copy(INPUT, "local/output")
+run_steps(*SCENARIOS[scenario])
