@@ -68,6 +68,16 @@ void require_unambiguous_column(const std::string& path, const CPLStringList& na
   }
 }
 
+// Either pair is a complete position, whichever other coordinates the file has.
+bool is_standard_pair(const char* x_name, const char* y_name) {
+  const auto matches_pair = [&](const std::string& x_pattern, const std::string& y_pattern) {
+    constexpr const char* kUnitSuffix = R"(([\W_]+(m|deg)\W*)?)";
+    return matches_name(x_name, x_pattern + kUnitSuffix) &&
+           matches_name(y_name, y_pattern + kUnitSuffix);
+  };
+  return matches_pair("easting", "northing") || matches_pair("lon(g|gitude)?", "lat(itude)?");
+}
+
 // Returns whether the coordinate names before `next_index` name columns. Prose also has such
 // pairs, as in "North East coast".
 bool is_column_list(const CPLStringList& words, int next_index) {
@@ -90,8 +100,10 @@ std::array<int, 3> select_columns(const std::string& path, const CPLStringList& 
   const int unnamed_column = find_column(names, "");
   require_order(unnamed_column < 0 || unnamed_column > std::ranges::max(columns), path, names);
   if (std::ranges::min(columns) >= 0) {
-    require_unambiguous_column(path, names, columns[0], "x", kGdalXName);
-    require_unambiguous_column(path, names, columns[1], "y", kGdalYName);
+    if (!is_standard_pair(names[columns[0]], names[columns[1]])) {
+      require_unambiguous_column(path, names, columns[0], "x", kGdalXName);
+      require_unambiguous_column(path, names, columns[1], "y", kGdalYName);
+    }
     require_unambiguous_column(path, names, columns[2], "z", kElevationName);
     return columns;
   }
@@ -166,6 +178,17 @@ void append_name(std::string& names, const std::string& name) {
 
 bool has_coordinate_names(const CPLStringList& words) {
   return find_column(words, kXName) >= 0 && find_column(words, kYName) >= 0;
+}
+
+bool is_header_comment(const CPLStringList& words) {
+  if (!has_coordinate_names(words)) return false;
+  CPLStringList stems;
+  for (int index = 0; index < words.size(); ++index) {
+    const std::string word = words[index];
+    stems.AddString(word.substr(0, word.find("_(")).c_str());
+  }
+  return find_column(words, kElevationName) >= 0 ||
+         (find_column(stems, kXName) >= 0) == (find_column(stems, kYName) >= 0);
 }
 
 void check_column_order(const std::string& path, const CPLStringList& names) {

@@ -31,8 +31,12 @@ std::array<std::string, 3> read_column_descriptions(const std::string& path,
 // Separates the parts of `names` by " / ". Each part may end in a unit.
 void append_name(std::string& names, const std::string& name);
 
-// Returns whether `words` name both coordinates, which makes a comment a header line.
+// Returns whether `words` name both coordinates.
 bool has_coordinate_names(const CPLStringList& words);
+
+// Returns whether `words`, one for each field, are column names. Without a name of the elevation,
+// both coordinates or neither must be in parentheses, unlike in "North Sea (east) survey".
+bool is_header_comment(const CPLStringList& words);
 
 // Throws std::runtime_error unless `names` confirm that x, y and the elevation come first.
 void check_column_order(const std::string& path, const CPLStringList& names);

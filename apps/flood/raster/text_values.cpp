@@ -98,7 +98,7 @@ void read_comment_names(const std::string& path, const std::vector<std::string>&
                         int field_count, TextValues& values) {
   for (auto comment = comments.rbegin(); comment != comments.rend(); ++comment) {
     const CPLStringList names = split_comment(*comment);
-    if (names.size() != field_count || !has_coordinate_names(names)) continue;
+    if (names.size() != field_count || !is_header_comment(names)) continue;
     check_column_order(path, names);
     values.column_name = names[2];
     values.coordinate_names = fmt::format("{},{}", names[0], names[1]);

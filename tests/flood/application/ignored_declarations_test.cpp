@@ -229,6 +229,16 @@ TEST_F(PointList, RefusesReversedCoordinateNamesOnlyInColumnList) {
   }
 }
 
+TEST_F(PointList, DistinguishesDirectionInParenthesesFromColumnName) {
+  EXPECT_THAT(read_raster({write_points("/ North Sea (east) survey")}).values,
+              ElementsAre(1, 2, 3, 4));
+  for (const char* header :
+       {"/ a (north) b (east) c", "/ lat lon (east) ground", "/ z north b (east)"}) {
+    SCOPED_TRACE(header);
+    expect_refusal({write_points(header)}, "has the columns");
+  }
+}
+
 class SagaGrid : public PointList {
  protected:
   // Returns the paths of the grid and of its compressed form.

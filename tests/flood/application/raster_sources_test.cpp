@@ -189,12 +189,16 @@ TEST_F(RasterSources, AmbiguousColumnIsRefused) {
   }
   expect_refusals(build_levels(write_points("x,y,z,northness", "{0},{1},{2},-{1}")),
                   "either may be y");
+  for (const char* header : {"lon,northing,easting,lat,z", "lon,lat,easting.sd,northing.sd,z"}) {
+    expect_refusals(build_levels(write_points(header, "7,8,{},{},{}")), "either may be x");
+  }
 }
 
 TEST_F(RasterSources, FurtherColumnsThatShiftNothingAreIgnored) {
   for (const auto& [header, line_format] : {std::pair{"x,y,z,cover", "{:d}.0,{},{},salt marsh"},
                                             {R"(x,y,"land use",z)", "{},{},marsh,{}"},
                                             {"x,y,height,z", "{},{},7,{}"},
+                                            {"lon,lat,easting,northing,z", "7,8,{},{},{}"},
                                             {"x,y,id,z", "{},{},7,{},"},
                                             {"x;y;id;z;", "{};{};7;{}"},
                                             {"x\ty\tid\tz\tnote", "{}\t{}\t7\t{}\t"},
