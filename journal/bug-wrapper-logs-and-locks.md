@@ -14,6 +14,6 @@ The tester of the wrapper fixes, a model, found these.
 
 - `removed_filter_log_repeats_output`. Completing a hidden removal after the restore would delete another rank's results at the wrapper's next append.
 - `unrelated_filter_log_fails_job`. Reporting only a file that has grown would miss a filter that buffers.
-- `removed_redirection_loses_rank` and `flock_wrapper_blocks_restore` precede the guard. No fix was tried.
+- `removed_redirection_loses_rank` precedes the guard. No fix was tried.
 
 The changes behind the first two stay, because the bugs that they fixed lost data with status 0.

@@ -60,6 +60,15 @@ std::optional<FileLock> parse_lock(std::string_view line) {
   return lock;
 }
 
+template <class Function>
+void for_each_lock(int descriptor, const Function& function) {
+  for_each_line(FixedMessage("/proc/self/fdinfo/{}", descriptor).get_text(),
+                [&](std::string_view line) {
+                  if (take_word(line) != "lock:") return;
+                  if (const std::optional<FileLock> lock = parse_lock(line)) function(*lock);
+                });
+}
+
 bool is_locked(long descriptor) {
   const std::vector<FileLock>& locks = get_lock_state().held_locks;
   return !locks.empty() && std::ranges::count(locks, get_inode(descriptor), &FileLock::inode) != 0;
@@ -93,7 +102,7 @@ bool try_lock(const FileLock& lock) {
                         lock.kind == FileLock::Kind::process_range ? F_SETLK : F_OFD_SETLK, &range);
   if (result == -EAGAIN || result == -EACCES) return false;
   // The placeholder of a missing file reports that at its first use.
-  if (result < 0 && get_descriptor_state(lock.descriptor).open_failure == nullptr) {
+  if (result < 0 && call_kernel(SYS_fcntl, lock.descriptor, F_GETFL) != O_PATH) {
     fail_replay(FixedMessage("the lock of {} cannot be taken again: {}",
                              get_descriptor_path(lock.descriptor).get_text(),
                              std::strerror(static_cast<int>(-result))));
@@ -149,15 +158,11 @@ const std::vector<FileLock>& read_file_locks(int descriptor) {
   for (const int other : list_application_descriptors()) {
     const uint64_t inode = get_inode(other);
     if (descriptor >= 0 && inode != changed_inode && !is_locked(other)) continue;
-    for_each_line(FixedMessage("/proc/self/fdinfo/{}", other).get_text(),
-                  [&](std::string_view line) {
-                    if (take_word(line) != "lock:") return;
-                    if (std::optional<FileLock> lock = parse_lock(line)) {
-                      lock->descriptor = other;
-                      lock->inode = inode;
-                      locks.push_back(*lock);
-                    }
-                  });
+    for_each_lock(other, [&](FileLock lock) {
+      lock.descriptor = other;
+      lock.inode = inode;
+      locks.push_back(lock);
+    });
   }
   if (!locks.empty()) mark_lock_holder();
   state.held_locks = std::move(locks);
@@ -197,6 +202,14 @@ long execute_lock_call(const Call& call) {
   if (result == 0) std::erase_if(locks, [&](const FileLock& lock) { return lock.inode == inode; });
   const auto lock = std::ranges::find(locks, inode, &FileLock::inode);
   return result == -EAGAIN && lock != locks.end() && !has_other_holder(*lock) ? 0 : result;
+}
+
+bool has_description_lock(int descriptor) {
+  bool has_lock = false;
+  for_each_lock(descriptor, [&](const FileLock& lock) {
+    has_lock |= lock.kind != FileLock::Kind::process_range;
+  });
+  return has_lock;
 }
 
 bool has_process_lock(int descriptor) {

@@ -40,6 +40,8 @@ void restore_deferred_file_locks();
 // Executes a call with Effect::lock. A non-blocking flock() succeeds in place of a skipped one.
 long execute_lock_call(const Call& call);
 
+// Whether the open file description has a lock, which a child process inherits with it.
+bool has_description_lock(int descriptor);
 // Whether the process holds a lock that closing any descriptor of this file releases.
 bool has_process_lock(int descriptor);
 

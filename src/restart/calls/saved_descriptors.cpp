@@ -340,6 +340,7 @@ void restore_descriptors() {
     stream_copies[stream] =
         static_cast<int>(call_kernel(SYS_fcntl, stream, F_DUPFD_CLOEXEC, kFirstLibraryDescriptor));
   }
+  WrapperLocks wrapper_locks;
   for (const int descriptor : list_application_descriptors()) call_kernel(SYS_close, descriptor);
   for (const SavedDescriptor& saved : *checkpoint_descriptors) {
     const bool is_needed = std::ranges::any_of(*checkpoint_descriptors, [&](const auto& other) {
@@ -349,6 +350,9 @@ void restore_descriptors() {
     // It may be the placeholder of an earlier restore.
     const FixedMessage* const open_failure = get_descriptor_state(saved.descriptor).open_failure;
     restore_descriptor(saved, is_needed);
+    if (saved.original < 0 && inherited_identities[saved.descriptor] != FileIdentity{}) {
+      wrapper_locks.share_description(saved.descriptor);
+    }
     if (saved.location.path == "/dev/null") {
       get_descriptor_state(saved.descriptor).open_failure = open_failure;
     }
