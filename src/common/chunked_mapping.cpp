@@ -1,11 +1,24 @@
 #include "common/chunked_mapping.h"
 
+#include <sys/resource.h>
+
 #include <algorithm>
 
 #include "common/check.h"
 #include "common/pages.h"
 
 namespace tidemark {
+namespace {
+
+constexpr size_t kMaxSingleChunkCount = 256;
+constexpr size_t kChunksPerGroup = 64;
+
+bool is_address_space_unlimited() {
+  rlimit limit{};
+  return ::getrlimit(RLIMIT_AS, &limit) == 0 && limit.rlim_cur == RLIM_INFINITY;
+}
+
+}  // namespace
 
 ChunkedMapping::ChunkedMapping(const Layout& layout)
     : layout_(layout),
@@ -29,6 +42,11 @@ std::byte* ChunkedMapping::map_chunk(size_t chunk_index) const {
       extend_memory_file(layout_.descriptor,
                          layout_.file_offset + (chunk_index + 1) * layout_.file_stride);
     }
+    if (chunks_.size() >= kMaxSingleChunkCount && is_address_space_unlimited()) {
+      std::byte* const address = map_chunk_group(chunk_index);
+      chunks_.try_emplace(chunk_index);
+      return entry = address;
+    }
     chunk = Mapping::map_aligned(size, layout_.protection, layout_.descriptor,
                                  get_file_offset(chunk_index));
   }
@@ -36,10 +54,21 @@ std::byte* ChunkedMapping::map_chunk(size_t chunk_index) const {
   return entry = chunks_.emplace(chunk_index, std::move(chunk)).first->second.data();
 }
 
+std::byte* ChunkedMapping::map_chunk_group(size_t chunk_index) const {
+  const size_t first_index = chunk_index - chunk_index % kChunksPerGroup;
+  Mapping& group = chunk_groups_[first_index];
+  if (group.data() == nullptr) {
+    group = Mapping::map_aligned(kChunksPerGroup * layout_.file_stride, layout_.protection,
+                                 layout_.descriptor, get_file_offset(first_index));
+    exclude_from_fork(group.data(), group.size());
+  }
+  return group.data() + (chunk_index - first_index) * layout_.file_stride;
+}
+
 void ChunkedMapping::remap_chunks() const {
   const std::scoped_lock lock(mutex_);
   for (const auto& [chunk_index, chunk] : chunks_) {
-    remap_file(chunk.data(), layout_.chunk_size, layout_.protection, layout_.descriptor,
+    remap_file(get_entry(chunk_index), layout_.chunk_size, layout_.protection, layout_.descriptor,
                get_file_offset(chunk_index));
   }
 }
@@ -53,7 +82,7 @@ void ChunkedMapping::release_range(size_t offset, size_t size) const {
     const size_t start = chunk_index * chunk_size;
     const size_t begin = std::max(offset, start) - start;
     const size_t end = std::min(offset + size - start, chunk_size);
-    if (end - begin == chunk_size) {
+    if (end - begin == chunk.size()) {
       get_entry(chunk_index) = nullptr;
       entry = chunks_.erase(entry);
       continue;
@@ -61,8 +90,8 @@ void ChunkedMapping::release_range(size_t offset, size_t size) const {
     if (layout_.descriptor < 0) {
       chunk.clear_part(begin, end - begin);
     } else {
-      remap_file(chunk.data() + begin, end - begin, layout_.protection, layout_.descriptor,
-                 get_file_offset(chunk_index) + begin);
+      remap_file(get_entry(chunk_index).load() + begin, end - begin, layout_.protection,
+                 layout_.descriptor, get_file_offset(chunk_index) + begin);
     }
     ++entry;
   }

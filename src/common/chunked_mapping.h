@@ -13,7 +13,8 @@ inline constexpr size_t kChunkSize = size_t{64} << 20;
 
 // A large, sparsely used array whose chunks are mapped at their first use, so that the others count
 // against none of ulimit -v, -d and -f. Chunks are not adjacent in memory, and a forked child does
-// not inherit them. Thread-safe.
+// not inherit them. Without a ulimit -v, many chunks of a file share each mapping beyond the first
+// few hundred, which bounds the use of vm.max_map_count. Thread-safe.
 class ChunkedMapping {
  public:
   struct Layout {
@@ -56,11 +57,16 @@ class ChunkedMapping {
     return layout_.file_offset + chunk_index * layout_.file_stride + layout_.offset_in_stride;
   }
   std::byte* map_chunk(size_t chunk_index) const;
+  // Returns the chunk's address within the mapping of its group.
+  std::byte* map_chunk_group(size_t chunk_index) const;
 
   Layout layout_;
   Mapping entries_;
   mutable std::mutex mutex_;
+  // The mapping of a chunk within a group is empty.
   mutable std::map<size_t, Mapping> chunks_;
+  // By the index of the first chunk.
+  mutable std::map<size_t, Mapping> chunk_groups_;
 };
 
 }  // namespace tidemark

@@ -153,11 +153,10 @@ Mapping::Mapping(size_t size, int protection, int flags, int descriptor, size_t 
   void* result = map_memory(library_mapper, address, size, protection, flags, descriptor, offset);
   if (result == MAP_FAILED) {
     const int error = errno;
-    throw std::system_error(
-        error, std::generic_category(),
-        fmt::format(
-            "mapping {} bytes of address space at {} (see ulimit -v and vm.overcommit_memory)",
-            size, address));
+    throw std::system_error(error, std::generic_category(),
+                            fmt::format("mapping {} bytes of address space at {} (see ulimit -v "
+                                        "and vm.overcommit_memory, or vm.max_map_count)",
+                                        size, address));
   }
   data_ = static_cast<std::byte*>(result);
   size_ = size;

@@ -1,3 +1,5 @@
+#include <fstream>
+
 #include "common/chunked_mapping.h"
 #include "memory/measured_job.h"
 
@@ -67,6 +69,35 @@ TEST(ChunkedMapping, ReleaseClearsExactlyItsRangeOfPrivateMemory) {
   for (const size_t offset : offsets)
     values.push_back(std::to_integer<int>(*mapping.get_address(offset)));
   EXPECT_THAT(values, testing::ElementsAre(1, 0, 0, 0, 1));
+}
+
+TEST(ChunkedMapping, GroupedChunksKeepTheirFileOffsets) {
+  constexpr size_t kChunkCount = 500;
+  const FileDescriptor file = create_memory_file("chunks", 0);
+  const ChunkedMapping mapping({.chunk_count = kChunkCount,
+                                .descriptor = file.get(),
+                                .file_stride = 2 * kChunkSize,
+                                .offset_in_stride = kChunkSize});
+  const auto get_word = [&](size_t index) -> size_t& {
+    return *reinterpret_cast<size_t*>(mapping.get_chunk(index));
+  };
+  for (size_t index = 0; index < kChunkCount; ++index) get_word(index) = index;
+  mapping.remap_chunks();
+  mapping.release_range(200 * kChunkSize, 200 * kChunkSize);
+  for (size_t index = 0; index < kChunkCount; ++index) {
+    ++get_word(index);
+    size_t value = 0;
+    check_system_call(
+        ::pread(file.get(), &value, sizeof value, static_cast<off_t>((2 * index + 1) * kChunkSize)),
+        "pread");
+    ASSERT_EQ(value, index + 1);
+  }
+  std::ifstream maps("/proc/self/maps");
+  size_t mapping_count = 0;
+  for (std::string line; std::getline(maps, line);) {
+    if (line.find("memfd:chunks") != std::string::npos) ++mapping_count;
+  }
+  EXPECT_THAT(mapping_count, testing::AllOf(testing::Gt(0), testing::Lt(300)));
 }
 
 }  // namespace

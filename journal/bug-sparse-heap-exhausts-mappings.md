@@ -1,0 +1,9 @@
+# Sparse accesses exhausted a process's mappings
+
+Finding: `sparse_heap_exhausts_mappings`. Found by the tester of the core, a model.
+
+- **Symptom.** A worker that wrote one page in each 64 MiB of 1,000 GiB ended the job after 12,000 pages.
+- **Cause.** Each `ChunkedMapping` kept one kernel mapping for each accessed chunk.
+- **Fix.** After 256 chunks of a file, one mapping covers 64 chunks, so a terabyte takes at most 512.
+- **Cost.** More address space. A process with a finite `ulimit -v` therefore keeps single chunks, and the old bound.
+- **Tests.** `ChunkedMapping.GroupedChunksKeepTheirFileOffsets`, and the finding, which is `slow` because it requires the default limit.
