@@ -16,7 +16,7 @@ reach it through `/proc`.
 **Cost.** Up to nine slots in `TMPDIR`: 70 kB for three nodes, and 3 MB for 1,000 (computed). Eight nodes that are paused inside
 swaps at once would block further swaps.
 
-**Limits.** A full Btrfs refuses even these writes (`full_copy_on_write_tmpdir`). Nodes with different values of `TMPDIR` still only warn
-(`tmpdir_differs_on_one_host`). A node in another PID or user namespace does not find a deleted file, and cannot rejoin (from reading).
+**Limits.** [A full Btrfs](bug-full-copy-on-write-tmpdir.md) and [different values of `TMPDIR`](bug-tmpdir-differs-on-one-host.md) are separate bugs.
+A node in another PID or user namespace does not find a deleted file, and cannot rejoin (from reading).
 
 **Test.** The scripts, and `LocalStoreTest`.

@@ -5,10 +5,15 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/fs.h>
 #include <sys/file.h>
+#include <sys/ioctl.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
+#include <sys/un.h>
 
 #include <algorithm>
+#include <thread>
 
 namespace tidemark {
 namespace {
@@ -16,6 +21,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr uint64_t kMaxSlotCount = 256;
+constexpr std::chrono::milliseconds kCreationRetryInterval{5};
+constexpr std::chrono::seconds kCreationLockTimeout{5};
 
 FileDescriptor open_file(const fs::path& path) {
   return FileDescriptor(::open(path.c_str(), O_RDWR | O_CLOEXEC));
@@ -32,21 +39,38 @@ std::vector<fs::path> list_entries(const fs::path& directory) {
   return paths;
 }
 
-// Returns whether `link` in /proc leads to a file of this user that was deleted at `path`.
-bool is_link_to_deleted_file(const fs::path& link, const fs::path& path) {
-  std::error_code ignored;
-  struct stat status {};
-  return fs::read_symlink(link, ignored) == path.string() + " (deleted)" &&
-         ::stat(link.c_str(), &status) == 0 && status.st_uid == ::geteuid();
+// The part of `path` that does not depend on TMPDIR.
+std::string get_store_name(const fs::path& path) {
+  return "/" / path.parent_path().filename() / path.filename();
 }
 
-std::optional<FileDescriptor> open_deleted_file(const fs::path& path) {
+// Returns whether `link` in /proc leads to a file of this user that was deleted at `path` or, if
+// `accepts_other_parent`, to any with its store name.
+bool is_link_to_store(const fs::path& link, const fs::path& path, bool accepts_other_parent) {
+  constexpr const char* kDeletedSuffix = " (deleted)";
+  std::error_code ignored;
+  const std::string target = fs::read_symlink(link, ignored);
+  const std::string name = get_store_name(path);
+  const bool has_name = accepts_other_parent
+                            ? target.ends_with(name) || target.ends_with(name + kDeletedSuffix)
+                            : target == path.string() + kDeletedSuffix;
+  struct stat status {};
+  return has_name && ::stat(link.c_str(), &status) == 0 && status.st_uid == ::geteuid();
+}
+
+std::optional<FileDescriptor> open_file_of_other_process(const fs::path& path) {
   for (const fs::path& process : list_entries("/proc")) {
+    // Another network namespace can run an independent job with the same addresses.
+    std::error_code ignored;
+    const bool shares_network = fs::read_symlink(process / "ns/net", ignored) ==
+                                fs::read_symlink("/proc/self/ns/net", ignored);
     for (const fs::path& link : list_entries(process / "fd")) {
-      if (!is_link_to_deleted_file(link, path)) continue;
+      if (!is_link_to_store(link, path, shares_network)) continue;
       FileDescriptor file = open_file(link);
       // The process may have reused its descriptor meanwhile.
-      if (is_link_to_deleted_file(fmt::format("/proc/self/fd/{}", file.get()), path)) return file;
+      if (is_link_to_store(fmt::format("/proc/self/fd/{}", file.get()), path, shares_network)) {
+        return file;
+      }
     }
     // Another process has completed this search without a result.
     if (fs::exists(path)) break;
@@ -54,10 +78,43 @@ std::optional<FileDescriptor> open_deleted_file(const fs::path& path) {
   return std::nullopt;
 }
 
-FileDescriptor open_or_create_file(const fs::path& path, size_t size) {
-  if (std::optional<FileDescriptor> file = open_deleted_file(path)) return std::move(*file);
-  FileDescriptor file(
+// Serializes the search for the file and its creation among processes that share no directory. The
+// result is bound to an abstract address and accepts no connection. A paused holder delays the
+// others only until kCreationLockTimeout.
+FileDescriptor acquire_creation_lock(const fs::path& path) {
+  FileDescriptor socket(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  sockaddr_un address{};
+  address.sun_family = AF_UNIX;
+  fmt::format_to(address.sun_path + 1, "tidemark-{:x}",
+                 std::hash<std::string>()(get_store_name(path)));
+  const auto deadline = std::chrono::steady_clock::now() + kCreationLockTimeout;
+  while (!fs::exists(path) &&
+         ::bind(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0 &&
+         errno == EADDRINUSE && std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(kCreationRetryInterval);
+  }
+  return socket;
+}
+
+// Btrfs otherwise needs free space to overwrite allocated blocks. It accepts the flag only for an
+// empty file, and other file systems refuse it.
+void disable_copy_on_write(int descriptor) {
+  int flags = 0;
+  ::ioctl(descriptor, FS_IOC_GETFLAGS, &flags);
+  flags = (flags | FS_NOCOW_FL) & ~FS_COMPR_FL;
+  ::ioctl(descriptor, FS_IOC_SETFLAGS, &flags);
+}
+
+FileDescriptor open_shared_file(const fs::path& path) {
+  const FileDescriptor creation_lock = acquire_creation_lock(path);
+  if (std::optional<FileDescriptor> file = open_file_of_other_process(path))
+    return std::move(*file);
+  return FileDescriptor(
       check_system_call(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600), path));
+}
+
+FileDescriptor open_or_create_file(const fs::path& path, size_t size) {
+  FileDescriptor file = open_shared_file(path);
   const auto is_allocated = [&] {
     struct stat status {};
     check_system_call(::fstat(file.get(), &status), path);
@@ -67,6 +124,7 @@ FileDescriptor open_or_create_file(const fs::path& path, size_t size) {
   check_file_size_limit(size);
   // Where glibc emulates posix_fallocate(), a second call could overwrite a concurrent swap.
   check_system_call(TEMP_FAILURE_RETRY(::flock(file.get(), LOCK_EX)), path);
+  disable_copy_on_write(file.get());
   const int error = is_allocated() ? 0 : ::posix_fallocate(file.get(), 0, static_cast<off_t>(size));
   ::flock(file.get(), LOCK_UN);
   if (error == 0) return file;

@@ -20,8 +20,9 @@ class LocalStore final : public MembershipStore {
     size_t slot_count = 0;
   };
 
-  // Opens the file at `path`, or the deleted one that another process still uses, or creates it.
-  // The parent of `path` is a private directory. Throws std::system_error.
+  // Opens the file at `path`, or one that another process uses and whose path ends or ended in the
+  // same two names, or creates it. The parent of `path` is a private directory. Throws
+  // std::system_error.
   LocalStore(const std::filesystem::path& path, Capacity capacity);
 
   std::optional<StoredValue> read_value() override;

@@ -19,7 +19,8 @@ class DirectoryTest : public testing::Test {
   }
   ~DirectoryTest() override { std::filesystem::remove_all(root_); }
 
-  std::filesystem::path get_store_directory() const { return root_ / "jobs" / "store"; }
+  // Its last name is unique, like that of a job's directory.
+  std::filesystem::path get_store_directory() const { return root_ / "jobs" / root_.filename(); }
 
  private:
   std::filesystem::path root_;

@@ -85,6 +85,23 @@ TEST_F(LocalStoreTest, LaterUserFindsTheDeletedFile) {
   EXPECT_EQ(store.read_value().value().value, "third");
 }
 
+TEST_F(LocalStoreTest, ConcurrentUsersWithDifferentParentDirectoriesShareOneFile) {
+  std::array<std::optional<LocalStore>, 8> stores;
+  std::vector<std::jthread> threads;
+  for (size_t index = 0; index < stores.size(); ++index) {
+    const fs::path directory =
+        get_store_directory() / std::to_string(index) / get_store_directory().filename();
+    fs::create_directories(directory);
+    threads.emplace_back([&store = stores[index], directory] {
+      store.emplace(directory / "membership", kCapacity);
+    });
+  }
+  threads.clear();
+  for (size_t index = 0; index < stores.size(); ++index) {
+    EXPECT_TRUE(stores[index]->compare_and_swap(index, "value"));
+  }
+}
+
 TEST_F(LocalStoreTest, TruncatedFileIsUnavailableAndNotEmpty) {
   LocalStore store = open_store();
   ASSERT_TRUE(store.compare_and_swap(0, "first"));
