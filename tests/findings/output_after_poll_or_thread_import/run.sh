@@ -1,0 +1,6 @@
+#!/bin/bash
+# case.py describes the scenario.
+source "$(dirname "$0")/../support/common.sh"
+select_python scipy
+install "$source_directory/solver.py" program
+PACKAGE_PATH=$PYTHONPATH run_case 250
