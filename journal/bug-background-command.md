@@ -22,3 +22,7 @@ unprotected while that runs.
 
 `background_command_before_init_dies_silently`, found by the tester of the clients, a model, showed that a command from before
 `tdm_init_worker` had no mark. The library's constructor now sets it. Its script is the test.
+
+**Compared with the manual of 0.2.0.** Both scripts with a background command accept an unprotected or lost rank, and stay fixed.
+The reasons for that included "A subprocess, output from another thread than the initial one, or another call that cannot be
+repeated".

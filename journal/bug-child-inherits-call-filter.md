@@ -12,3 +12,6 @@ Finding: `child_inherits_call_filter`, by the tester of the leads (a model).
   position-independent executable, which both layouts place alike.
 - **Not chosen.** Syscall user dispatch ends at `execve`, but needs Linux 5.11.
 - **Test.** `CallLogTest.AChildProgramHasItsLibrariesOutsideTheFilteredAddresses`. The finding's script depends on chance.
+
+**Compared with the manual of 0.2.0.** "A rank that does something that a replay cannot repeat keeps running", and only setuid
+children had a limit. The cost is a regression: the open `sanitized_child_program_fails` passes at b9f3803.

@@ -11,3 +11,6 @@ including the initial one, found the log stopped and wrote at once, while the ba
 round trip for the present log. Later calls only compare two counters.
 
 **Test.** `concurrent_thread_outputs_are_repeated`.
+
+**Compared with the manual of 0.2.0.** The script accepts a lost rank, and stays fixed. The reasons for an unprotected rank
+included "A subprocess, output from another thread than the initial one, or another call that cannot be repeated".

@@ -17,3 +17,7 @@ new removed one.
 Later entries cover [the parent of a removed directory](bug-parent-of-removed-directory.md) and [long paths](bug-long-working-directory.md).
 
 **Test.** The findings' scripts.
+
+**Compared with the manual of 0.2.0.** "Variables, heap, threads, signal handlers, timers, working directory: As before" had no
+limit, so the loss of the rank is the open `renamed_working_directory_loses_rank`. An open directory falls under "Absent or
+replaced: The rank is lost, with the path in the message". The fixed script guards against the wrong result.

@@ -19,3 +19,6 @@ descriptors by other means than their numbers.
 Only the channel's own numbers are exempt now. `high_pipe_from_setup_is_lost` shows it.
 
 **Test.** The finding's script.
+
+**Compared with the manual of 0.2.0.** Both scripts pass with an unprotected rank, which they do not kill, and stay fixed. The
+reasons for that included "An open socket or pipe" and "a descriptor from 900".

@@ -12,3 +12,6 @@ searched only in the working directory. For any other, the rank is reported as u
 **Cost.** None for shorter paths.
 
 **Test.** `long_working_directory`.
+
+**Compared with the manual of 0.2.0.** Files "Open again at the same offsets", with no limit on their paths. The script's third
+job is not killed, because it is unprotected. That is a regression: the open `long_file_path_loses_rank` passes at b9f3803.

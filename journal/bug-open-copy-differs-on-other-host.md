@@ -8,3 +8,6 @@ Findings: `open_file_changes_inode_on_other_host` and `directory_listing_skips_e
   rank at its next `getdents`, unless the program rewinds it. An earlier attempt had ended the identity at `close`, and lost the rank at once.
 - **Cost.** Such a listing loses the rank even if both copies have the same order. Each `getdents` of a local directory takes six more system calls.
 - **Tests.** The findings' scripts, `tmpfs_listing_on_other_host`, `file_identity_changes_at_close` and `abandoned_listing_loses_rank`.
+
+**Compared with the manual of 0.2.0.** Files "Open again at the same offsets", if the new machine reaches them "by the same
+paths". So the loss of a rank inside a listing is the open `directory_listing_loses_rank`.

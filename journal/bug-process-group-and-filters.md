@@ -18,3 +18,7 @@ filters lose their protection.
 others are visible only in `smaps` or by one call per mapping, at every commit checkpoint.
 
 **Tests.** `process_group_after_restart` and `memory_advice_after_restart`.
+
+**Compared with the manual of 0.2.0.** "When a machine or a worker process fails, its ranks continue", and a program's own filter
+was no reason for an unprotected rank. That loss is the open `own_seccomp_filter_loses_rank`. At b9f3803 its rank continues, and
+keeps the filter if it was installed after `tdm_init_worker`.

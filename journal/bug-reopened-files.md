@@ -21,3 +21,7 @@ the duration of the `open`.
 **Cost.** Five more system calls and about 100 bytes of log per `open`.
 
 **Tests.** `OpenFileTest`, `AReplacedFileIsNamed` and the findings' scripts.
+
+**Compared with the manual of 0.2.0.** `replaced_file_on_shared_file_system` passes with a lost rank, and stays fixed: "Absent or
+replaced: The rank is lost, with the path in the message". `output_with_read_only_mode` and `restart_file_replaced_while_open` no
+longer accept the loss of an unprotected rank.

@@ -16,3 +16,7 @@ them before the first live call. Otherwise the rank is lost, with the path in th
 **Still open.** A file without a write, and a replacement that has the same bytes there.
 
 **Test.** `replaced_output_on_fuse`.
+
+**Compared with the manual of 0.2.0.** The script stays fixed: "Absent or replaced: The rank is lost, with the path in the
+message". The cost above is a regression, because an overwritten file is neither, and files "Open again at the same offsets". It
+is the open `overwritten_output_on_fuse_loses_rank`, which passes at b9f3803.

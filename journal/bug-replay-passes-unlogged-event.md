@@ -19,3 +19,6 @@ known issues, contracts, clients, restart and leads (models).
 - **Two signals need no checkpoint.** A replay repeats `raise()`. A checkpoint after `SIGTERM` would keep the flag at which the program exits.
 - **Cost.** A commit checkpoint for each interval with an event, and a system call for each clock reading.
 - **Test.** The findings' scripts, and `restart_jobs.event`.
+
+**Compared with the manual of 0.2.0.** "These leave the rank unprotected until its next checkpoint" introduced a closed list,
+without `poll`. The end of the protection at an output is a regression: the open `output_after_poll_or_thread_import` passes at b9f3803.

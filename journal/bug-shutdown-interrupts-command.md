@@ -9,3 +9,6 @@ Finding: `shutdown_interrupts_command`, by the tester of the fixes of `system` (
 - **Fix.** A command that a signal has ended, or during which the worker got `SIGTERM`, ends the protection. The signal is not deferred meanwhile.
 - **Cost.** So does a command that exits with a status above 128.
 - **Test.** The finding's script.
+
+**Compared with the manual of 0.2.0.** The script passes with a lost rank, and stays fixed: "Automatic restart needs x86-64 and a
+deterministic program without sockets or running subprocesses". `printing_subprocess_loses_rank` lists that loss anyway.

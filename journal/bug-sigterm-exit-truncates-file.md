@@ -8,3 +8,7 @@ Found by the tester of the fixes of signals (a model). Both cases had lost the r
 - **Cost.** An exit that replaces a file loses the rank again, also if the program never reads it (`sigterm_effect_outlives_worker`).
 - **Test.** `sigterm_exit_truncates_file`.
 - **Open.** `sigterm_exit_leaves_new_file`. Bytes that another rank writes over an extension, with the same values, are removed with it.
+
+**Compared with the manual of 0.2.0.** A failure included "a worker that dies of `SIGKILL` or `SIGTERM`", and "When a machine or a
+worker process fails, its ranks continue". The script's three jobs lose their rank, and only the first was in an open finding.
+`sigterm_exit_leaves_new_file` now has all three. They also fail at b9f3803.

@@ -12,3 +12,6 @@ Findings: `command_output_missing_on_other_host` and `committed_command_output_o
 - **Partly fixed in bug-local-changes-not-tracked.md.** The second finding: a read after a commit, which is older. Extending the check would lose every rank that has ever
   run a command, at its next import or `localtime`.
   `wrapper_truncates_unknown_output` now also applies between a command and the next commit, where the rank used to be reported as lost.
+
+**Compared with the manual of 0.2.0.** The first script accepts a lost rank, and stays fixed. After a subprocess, a rank was
+protected again only "At the next checkpoint after it has ended", and its crash precedes that checkpoint.

@@ -22,3 +22,7 @@ how far, so that rank is still lost. So is one that opens a process substitution
 **Cost.** One multiplication per byte of such input. The producer runs again up to the rank's position.
 
 **Tests.** The findings' scripts.
+
+**Compared with the manual of 0.2.0.** `process_substitution_after_restart` passes with a lost rank, and stays fixed. "An
+inherited pipe, socket or unreachable file that the program has not used" was "A placeholder, on which calls fail with `EBADF`",
+so that program could not finish. The script accepted any failure, even a timeout. It now requires status 1 and the pipe's path.

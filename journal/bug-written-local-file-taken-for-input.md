@@ -25,3 +25,8 @@ continues on another host.
 the setup's files by their paths would lose the correct jobs whose setup copies the same input to each host, so a fix must compare contents.
 
 **Tests.** The findings' scripts, and `AnotherHostRefusesALocalOutputFileButReadsALocalInput`.
+
+**Compared with the manual of 0.2.0.** The script passes with a lost rank, and stays fixed, like
+`failed_directory_rename_moves_local_files`: "Those on a machine's own disk are lost with it, and so is a rank that has one open".
+That covers only the files that the rank writes. For other inputs, "The new machine must reach them by the same paths" sufficed,
+so their loss is a regression: the open `equal_local_input_loses_rank` passes at b9f3803.

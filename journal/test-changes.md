@@ -403,6 +403,37 @@ Reviewed by the tester of those fixes (a model), who did not write them. No docu
 `sigterm_exit_calls_are_skipped` no longer writes a new file in its last scenario, because that part of its fix was undone. It is
 not as strict. The open `sigterm_exit_leaves_new_file` requires that such a job continues, and `sigterm_exit_truncates_file` that it gives no wrong result.
 
+## Review of all changes from b9f3803 to 324e841e
+
+The reviewer, a model, wrote none of them. It read every file of `tests` with a changed or removed line. No timeout was
+lengthened, no seed was dropped, and no existing test was disabled.
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| `faults`: `checker.py`, `jobs.py` and `cached_pages_test.py` without `repetition_count` | Yes. It accepted a repeated report | Stricter |
+| `faults/campaign.py`, `lock_counters.h`, `lock_tests`, `sweep_tests` | Partial images are deleted | Yes. Only their counter and a comment are gone |
+| `faults/history.h` | Yes. An audit consumed the worker's breakpoint | Yes. Each kill now reaches the worker |
+| `etcd/connect_proxy_test` | No, but the proxy needs a password | Stricter: the same six requests, and two more tests |
+| The fixtures of `managed_store_test`, `raster_formats_test` and `call_log_test` moved to headers; `store_node` | No | Yes. The moved code differs only in parameters |
+| `region_scenarios` | Yes, it was within the allocator's noise | Yes, for a leak per cycle. A growth that stops may be three times as large |
+| `formation_test`, and the store in `membership/cluster.cpp` | Yes. It required the record that blocked later runs | Yes, with the same status and time. Fencing is now also checked behind firewalls between hosts |
+| `random_fault_test` | No | Yes. Old seeds have the same layout and draws |
+| `first_move_tests`, `consistency_test` | Claims are deleted | Yes, for values and faults. They no longer forbid copies, which are a cost |
+| `staging_tests`, `slow_disk`, `test_proxy`, `fake_node.h`, `directory_store_test`, `misuse_scenarios` | No | Yes. No assertion has changed its meaning |
+| `restart_tests`, `model_log`, `replication_checker` | Early arrivals and unsaved releases are deleted | Stricter. Every commit must be saved, and every record is chained |
+| `EmptyArrival.IsNotRepeatedAfterItsBarrierHasFreedARegion` | Its counter is deleted | **No**: nothing showed that a rank was replayed. Restored with `replay: started` |
+| `history_checker`: `TDM_OWNER_DIED` | Yes | Stricter across epochs. Two failures during one wait may now give two reports in one epoch, as F8 permits |
+| `call_log_test`: lost writes, local inputs, and runs of writes | Yes; see above | Yes. Lost caches are now tested only on a shared file system, since a local file's host must have survived |
+| `memory_scenarios` | Both functions are deleted | Yes. `AnAbsentWorkingDirectoryIsNamed` has the removed assertion, and the bounds of the ten cycles are unchanged |
+| `private_values`, `scenarios.cpp`, the snapshot tests | See above | Yes |
+| 01d7b78: three wrapper tests | No | **Restored.** `wrapper_test.py` has the three scripts, which must now keep the files; they fail without the guard. The unguarded cases lose rows with status 0, and are the open `unguarded_wrapper_destroys_output` |
+| 8fa9a23: a new file that no rank reads | No | **Restored** as a job of the open `sigterm_exit_leaves_new_file`, but without the second signal |
+
+`run_scenario` of `support/scenarios.sh` omits its fault if a rank is unprotected. Of the 84 fixed scripts that call a function of that name, seven had
+such a job. The manual of 0.2.0 excluded five of them. The others now have the open `own_seccomp_filter_loses_rank` and
+`long_file_path_loses_rank`. A later loss of protection in any other of those scripts would still pass. Each bug's file has the verdict
+on a script that accepts a lost rank. `mlockall_in_worker` and `zero_copy_send_from_shared_array` no longer accept a refusal.
+
 ## Remaining gaps
 
 - Since e08491c, the simulated node repeats an acquire after any `TDM_TIMED_OUT`, even without a

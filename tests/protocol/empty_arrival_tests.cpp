@@ -60,7 +60,7 @@ TEST(EmptyArrival, IsNotRepeatedAfterItsBarrierHasFreedARegion) {
   scenario.program.cells.push_back({1, kPageSize});
   scenario.program.temporary_cell_count = 1;
   Coverage total = run_with_crashes(scenario, "MigrationReady", 6);
-
+  EXPECT_GT(total["replay: started"], 0);
   EXPECT_GT(total["worker: region freed"], 0);
 }
 

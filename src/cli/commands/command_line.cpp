@@ -51,7 +51,7 @@ void add_network_options(CLI::App& app, JobDescription& job) {
 
 void add_limit_options(CLI::App& app, JobDescription& job) {
   add_timeout(app, "--failure-timeout", job.failure_timeout_ms,
-              "Silence after which a node is evicted (default: 2 if its ranks are protected or "
+              "Silence after which a node is evicted (default: 2 if all ranks are protected or "
               "restartable, otherwise 30)");
   add_timeout(app, "--start-timeout", job.start_timeout_ms,
               "Wait for nodes that have not started (default: 60)");

@@ -9,5 +9,4 @@ start_launcher 60 -- ./program "$mode"
 wait_for_launcher
 grep -q '^mlockall' output && finish_test 2 "NOT REACHED: mlockall is not permitted (see ulimit -l)"
 [ "$job_status" = 0 ] && grep -q '^RESULT sum 98304$' output && finish_test 0 "PASS: the result is correct"
-grep -qi 'tdm_init_worker.*lock' output && finish_test 0 "PASS: tdm_init_worker refused locked memory"
 finish_test 1 "BUG: a healthy job ended with status $job_status"

@@ -10,7 +10,4 @@ if [ "$(id -u)" = 0 ]; then
 fi
 
 run_both_jobs
-if [ "$exit_status" != 0 ] && [ "$exit_status" != 124 ] && grep -q "rank 1 is not protected" faulted/stderr_before_failure; then
-  finish_test 0 "PASS: rank 1 was reported as not protected before the failure"
-fi
 compare_jobs

@@ -2,20 +2,7 @@
 # Each node has its own FUSE mount of one directory. Another program appends to the open output of rank 1, or replaces it.
 # The node of rank 1 is killed. `run.sh control` kills no node.
 source "$(dirname "$0")/../support/common.sh"
-source "$support_directory/scenarios.sh"
-compile_program cc -w -O1 "$source_directory/program.c" -o solver
-/usr/bin/python3 -c 'import fusepy' && unshare --mount true || finish_test 2 "NOT REACHED: fusepy or mounts are missing"
-mkdir server
-for node in 0 1 2; do
-  mkdir mount-$node && /usr/bin/python3 "$source_directory/mount.py" "$PWD/server" mount-$node || exit 2
-done
-cat >program <<END
-#!/bin/bash
-until node=\$(grep -lsx \$PPID \$(dirname \$CONTINUE_PATH)/run/node-*.pid | sed 's/.*node-//; s/.pid//') && [ -n "\$node" ]; do sleep 0.01; done
-mkdir -p shared
-exec unshare --mount sh -c "mount --bind $PWD/mount-\$node shared && exec $PWD/solver"
-END
-chmod +x program
+source "$source_directory/setup.sh"
 
 inject_fault() {
   if [ "$scenario" = replace ]; then

@@ -25,7 +25,4 @@ if [ $status = 0 ] && cmp disturbed/output reference/output; then
   finish_test 0 "PASS: the output equals that of the undisturbed run"
 fi
 grep 'is lost' disturbed/errors
-if [ $status != 0 ] && [ "$warning_count" != 0 ]; then
-  finish_test 0 "PASS: the job had reported an unprotected rank before the kill"
-fi
 finish_test 1 "BUG: the job ended with status $status, after $warning_count warnings of an unprotected rank"

@@ -4,7 +4,7 @@ source "$(dirname "$0")/../support/common.sh"
 scenario_source=termination_effects.c
 source "$support_directory/termination_scenarios.sh"
 
-# The loss of the rank is sigterm_effect_outlives_worker.
+# The loss of the rank is sigterm_exit_leaves_new_file.
 accepts_lost_rank=yes
 run_scenario 0 program save
 run_scenario 7 program save_existing

@@ -2,6 +2,8 @@
 worker_count=3
 # Whether a job that loses the rank, and names the cause, counts as correct.
 accepts_lost_rank=no
+# Whether the fault is injected although a rank is reported as unprotected.
+kills_unprotected_rank=no
 job_options=()
 failure_count=0
 job_count=0
@@ -32,7 +34,9 @@ run_scenario() {
     sleep 0.2
   done
   # Nothing is promised for the failure of a rank that is reported as unprotected.
-  if [ "$mode" != control ] && [ "$protected_count" = $worker_count ]; then inject_fault "$directory"; fi
+  if [[ $mode != control && ($protected_count == "$worker_count" || $kills_unprotected_rank == yes) ]]; then
+    inject_fault "$directory"
+  fi
   touch "$directory/continue"
   wait "$job_process_id"
   local status=$? actual

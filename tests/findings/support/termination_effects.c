@@ -6,6 +6,7 @@
  *   clock, map:  after the handler, the rank prints a clock reading, or maps a file.
  *   save:     the exit writes 3 to the file whose value is the result.
  *   existing: that file has 7 before.
+ *   unread:   the exit writes 3 to a new file that no rank reads.
  *   shared:   the exit flushes a line and a trailer. Rank 2 then writes zeros after that line.
  *   equal:    rank 2 writes the same trailer instead. */
 #include <fcntl.h>
@@ -53,6 +54,7 @@ static void write_after_line(void) {
 
 static void exit_early(void) {
   if (has_word("save")) write_value("state.txt", "w", 3);
+  if (has_word("unread")) write_value("unread.txt", "w", 3);
   if (has_word("shared")) fputs("end\n", shared_file);
   fclose(shared_file);
   if (has_word("shared")) usleep(300000);

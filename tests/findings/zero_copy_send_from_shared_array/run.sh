@@ -8,5 +8,5 @@ wait_for_job
 cut -c 1-200 job.log
 grep -q 'RESULT 0 of' job.log && finish_test 0 "PASS: the receiver got the array's bytes"
 grep -q RESULT job.log && finish_test 1 "BUG: the receiver got other bytes than were sent; job status $job_status"
-grep -q '^send(' job.log && finish_test 0 "PASS: the flag was refused"
+grep -q '^send(' job.log && finish_test 1 "BUG: the flag was refused"
 finish_test 2 "NOT REACHED: no result"

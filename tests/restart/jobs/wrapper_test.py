@@ -57,6 +57,19 @@ class WrapperTest(unittest.TestCase):
             " ln -f scratch results/first-1; echo y >scratch2; mv scratch2 results/status-1;"
             " rm scratch")
 
+    def test_guard_keeps_a_removed_closed_file(self) -> None:
+        self.check_restart_continues(
+            'mkdir -p results; rm -f results/first-$TIDEMARK_RANK; "$0" results')
+
+    def test_guard_ignores_an_overwrite_with_more_bytes(self) -> None:
+        self.check_restart_continues(
+            'mkdir -p results; /bin/echo a header >results/first-$TIDEMARK_RANK; "$0" results')
+
+    def test_guard_ignores_the_replacement_of_a_renamed_file(self) -> None:
+        self.check_restart_continues(
+            'mkdir -p results; echo >new-$TIDEMARK_RANK;'
+            ' mv new-$TIDEMARK_RANK results/status-$TIDEMARK_RANK; exec "$0" results')
+
     def test_guard_keeps_the_files_of_all_ranks_in_a_removed_directory(self) -> None:
         self.check_setup_is_harmless("rm -r results; test ! -e results; mkdir results")
 
