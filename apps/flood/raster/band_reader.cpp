@@ -25,6 +25,20 @@ std::vector<double> list_missing_values(GDALRasterBand& band) {
   return values;
 }
 
+// GDAL applies these attributes of a variable only if they have a numeric type.
+void check_packing_attributes(const std::string& path, GDALRasterBand& band) {
+  if (!is_zarr_band(band) && !EQUAL(band.GetDataset()->GetDriverName(), "netCDF")) return;
+  for (const auto& [name, applied_value] :
+       {std::pair{"scale_factor", band.GetScale()}, {"add_offset", band.GetOffset()}}) {
+    const char* text = CSLFetchNameValue(band.GetMetadata(), name);
+    if (text == nullptr) continue;
+    require(
+        std::abs(CPLAtofM(text) - applied_value) <= 1e-5 * std::abs(applied_value),
+        "'{}' has the attribute {}=\"{:.40}\", which GDAL does not apply; store it as one number",
+        path, name, text);
+  }
+}
+
 }  // namespace
 
 BandReader::BandReader(std::string path, GDALRasterBand& band, const Opener& open_again,
@@ -45,6 +59,7 @@ BandReader::BandReader(std::string path, GDALRasterBand& band, const Opener& ope
                              true}
                 : copy_mosaic(band, replace_source)),
       value_band_(&band) {
+  check_packing_attributes(path_, band);
   if (copy_.dataset) {
     (copy_.has_values ? value_band_ : coverage_band_) =
         copy_.dataset->GetRasterBand(band.GetBand());

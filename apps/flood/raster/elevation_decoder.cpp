@@ -70,6 +70,13 @@ std::vector<Declaration> list_unit_declarations(const std::string& path, GDALRas
     const char* name = "";
     const double metres = reference.GetTargetLinearUnits("VERT_CS", &name);
     declarations.push_back({fmt::format("a vertical coordinate system in '{}'", name), metres});
+  } else if (reference.GetAxesCount() == 3) {
+    double metres = 1;
+    reference.GetAxis(nullptr, 2, nullptr, &metres);
+    // Metres are also the unit that PROJ gives a third axis without one.
+    if (metres != 1) {
+      declarations.push_back({fmt::format("a vertical axis in units of {:g} m", metres), metres});
+    }
   }
   // SAGA's UNIT is free text.
   std::string saga_unit = read_saga_value(*band.GetDataset(), "UNIT");
@@ -84,7 +91,7 @@ std::vector<Declaration> list_unit_declarations(const std::string& path, GDALRas
 
 std::vector<std::string> list_value_names(GDALRasterBand& band) {
   return {get_attribute(band, "NETCDF_VARNAME"), get_attribute(band, "long_name"),
-          band.GetDescription()};
+          get_attribute(band, "standard_name"), band.GetDescription()};
 }
 
 void check_default_unit(const RasterSource& source, const std::string& path, GDALRasterBand& band,
@@ -131,8 +138,8 @@ std::vector<Declaration> list_direction_declarations(const std::string& path, GD
     if (direction.empty()) return;
     declarations.push_back({name + "=\"" + direction + "\"", parse_direction(path, direction)});
   };
-  add_direction("positive", get_attribute(band, "positive"));
   for (CSLConstList metadata : {dataset.GetMetadata(), band.GetMetadata()}) {
+    add_direction("positive", CSLFetchNameValueDef(metadata, "positive", ""));
     add_direction("geospatial_vertical_positive",
                   CSLFetchNameValueDef(metadata, "NC_GLOBAL#geospatial_vertical_positive", ""));
   }

@@ -3,17 +3,27 @@
 #include <cpl_virtualmem.h>
 #include <rawdataset.h>
 
-#include <filesystem>
-#include <fstream>
-
 #include "flood/raster/gdal_scope.h"
 
 namespace tidemark::flood {
 namespace {
 
-bool is_classic_netcdf_file(const char* path) {
+// The size of the header of a PCRaster map, which its rows follow.
+constexpr int64_t kPcRasterHeaderSize = 256;
+
+// Unlike those of the C++ library, GDAL's file functions accept paths such as /vsizip/a.zip/b.nc.
+using VirtualFile = std::unique_ptr<VSILFILE, decltype(&VSIFCloseL)>;
+
+VirtualFile open_file(const char* path) { return {VSIFOpenL(path, "rb"), VSIFCloseL}; }
+
+int64_t get_file_size(VSILFILE* file) {
+  VSIFSeekL(file, 0, SEEK_END);
+  return static_cast<int64_t>(VSIFTellL(file));
+}
+
+bool is_classic_netcdf_file(VSILFILE* file) {
   std::array<char, 3> signature{};
-  std::ifstream(path).read(signature.data(), signature.size());
+  VSIFReadL(signature.data(), 1, signature.size(), file);
   return std::string_view(signature.data(), signature.size()) == "CDF";
 }
 
@@ -42,19 +52,29 @@ bool can_read_all_variables(const char* path) {
 }
 
 // libnetcdf returns zeros beyond the end of a file, but fails beyond the end of a memory image.
-void check_netcdf_length(const char* path) {
+void check_netcdf_image(const char* path, GByte* bytes, int64_t size) {
   constexpr const char* kImagePath = "/vsimem/length_check.nc";
-  const uintmax_t size = std::filesystem::file_size(path);
-  const std::unique_ptr<VSILFILE, decltype(&VSIFCloseL)> file(VSIFOpenL(path, "rb"), VSIFCloseL);
-  const std::unique_ptr<CPLVirtualMem, decltype(&CPLVirtualMemFree)> image(
-      CPLVirtualMemFileMapNew(file.get(), 0, size, VIRTUALMEM_READONLY, nullptr, nullptr),
-      CPLVirtualMemFree);
-  require(image != nullptr, "cannot map '{}': {}", path, CPLGetLastErrorMsg());
-  auto* bytes = static_cast<GByte*>(CPLVirtualMemGetAddr(image.get()));
   VSIFCloseL(VSIFileFromMemBuffer(kImagePath, bytes, size, FALSE));
   const bool is_complete = can_read_all_variables(kImagePath);
   VSIUnlink(kImagePath);
   require(is_complete, "'{}' is truncated: its variables end beyond its {} bytes", path, size);
+}
+
+void check_netcdf_length(const char* path, VSILFILE* file) {
+  const int64_t size = get_file_size(file);
+  // A member of an archive cannot be mapped.
+  if (VSIFGetNativeFileDescriptorL(file) == nullptr) {
+    GByte* bytes = nullptr;
+    const bool is_read = VSIIngestFile(nullptr, path, &bytes, nullptr, -1) != 0;
+    const std::unique_ptr<GByte, decltype(&VSIFree)> image(bytes, VSIFree);
+    require(is_read, "cannot read '{}': {}", path, CPLGetLastErrorMsg());
+    return check_netcdf_image(path, image.get(), size);
+  }
+  const std::unique_ptr<CPLVirtualMem, decltype(&CPLVirtualMemFree)> image(
+      CPLVirtualMemFileMapNew(file, 0, size, VIRTUALMEM_READONLY, nullptr, nullptr),
+      CPLVirtualMemFree);
+  require(image != nullptr, "cannot map '{}': {}", path, CPLGetLastErrorMsg());
+  check_netcdf_image(path, static_cast<GByte*>(CPLVirtualMemGetAddr(image.get())), size);
 }
 
 }  // namespace
@@ -62,13 +82,19 @@ void check_netcdf_length(const char* path) {
 void check_file_lengths(GDALDataset& dataset) {
   const CPLStringList paths(dataset.GetFileList());
   for (int index = 0; index < paths.size(); ++index) {
-    if (is_classic_netcdf_file(paths[index])) check_netcdf_length(paths[index]);
+    const VirtualFile file = open_file(paths[index]);
+    if (!file) continue;
+    if (is_classic_netcdf_file(file.get())) check_netcdf_length(paths[index], file.get());
+    if (index != 0 || !EQUAL(dataset.GetDriverName(), "PCRaster")) continue;
+    GDALRasterBand& band = *dataset.GetRasterBand(1);
+    const int64_t cell_size = GDALGetDataTypeSizeBytes(band.GetRasterDataType());
+    check_raw_length(paths[index], get_file_size(file.get()), band,
+                     {kPcRasterHeaderSize, cell_size, cell_size * band.GetXSize()});
   }
   for (GDALRasterBand* band : dataset.GetBands()) {
     auto* raw_band = dynamic_cast<RawRasterBand*>(band);
     if (raw_band == nullptr || raw_band->GetFPL() == nullptr) continue;
-    VSIFSeekL(raw_band->GetFPL(), 0, SEEK_END);
-    check_raw_length(dataset.GetDescription(), VSIFTellL(raw_band->GetFPL()), *band,
+    check_raw_length(dataset.GetDescription(), get_file_size(raw_band->GetFPL()), *band,
                      {static_cast<int64_t>(raw_band->GetImgOffset()), raw_band->GetPixelOffset(),
                       raw_band->GetLineOffset()});
   }

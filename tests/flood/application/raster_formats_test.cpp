@@ -104,6 +104,8 @@ TEST_F(NetcdfFile, ConvertedFormatsKeepTheirDirection) {
 TEST_F(NetcdfFile, RequiresOptionForContradictoryOrAmbiguousDirection) {
   bed.text_attributes = {{"positive", "up"}, {"standard_name", "sea_floor_depth_below_geoid"}};
   expect_refusal({write_input()}, "declares both positive=\"up\" and standard_name");
+  bed.text_attributes = {{"standard_name", "bathymetry"}};
+  expect_refusal({write_input()}, "calls its values 'bathymetry'");
   bed = {"depth", bed.values};
   expect_refusal({write_input()}, "calls its values 'depth'");
   EXPECT_EQ(read_raster({.path = write_input(), .positive_direction = "down"}).values[0], -1);
