@@ -11,6 +11,8 @@
 #SBATCH --requeue
 #SBATCH --open-mode=append
 set -u
+# The steps need this script's PATH, also under `sbatch --export=NONE`.
+export SLURM_EXPORT_ENV=ALL
 
 state_directory=${STATE_DIRECTORY:-tidemark-$SLURM_JOB_ID}
 run_directory=$state_directory/run
@@ -131,6 +133,11 @@ options=(--hosts "$(IFS=, && echo "${hosts[*]}")" --port $((10000 + SLURM_JOB_ID
   --run-directory "$run_directory" --report "$run_directory/report-%n.json"
   --snapshot-directory "$snapshot_directory" --snapshot-interval "$snapshot_interval_seconds")
 if [[ -n $(find -H "$snapshot_directory" -name '*.manifest' 2>/dev/null) ]]; then
+  if [[ -z ${STATE_DIRECTORY:-}${SLURM_RESTART_COUNT:-} ]]; then
+    echo "$state_directory has the snapshots of an earlier job with this ID; move it," \
+      "or set STATE_DIRECTORY=$state_directory to continue that job" >&2
+    exit 1
+  fi
   options+=(--resume "$snapshot_directory")
 fi
 mkdir -p "$run_directory"

@@ -54,7 +54,9 @@ int run_node_subcommand(CommandLine& command_line, const std::string& environmen
   } else {
     job.secret = read_default_secret_file(has_several_hosts(job.addresses));
   }
-  if (job.job_id.empty()) job.job_id = get_default_job_id(job, launch.command);
+  if (job.job_id.empty()) {
+    job.job_id = command_line.job_id_prefix + get_default_job_id(job, launch.command);
+  }
   return run_standalone_node(job, command_line.node, launch.command, launch.reports);
 }
 

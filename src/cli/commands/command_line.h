@@ -32,6 +32,8 @@ struct CommandLine {
   // A relay supervises this many nodes, starting at `node`.
   uint32_t relayed_node_count = 0;
   std::string secret_file;
+  // Identifies the step of srun in the default job ID.
+  std::string job_id_prefix;
   ExportOptions export_options;
   RequestOptions request;
 };

@@ -49,14 +49,14 @@ std::vector<uint32_t> resolve_addresses(CommandLine& command_line, const RawOpti
 }
 
 // Options override what Slurm's environment says.
-void apply_slurm_step(JobDescription& job, RawOptions& raw) {
+void apply_slurm_step(CommandLine& command_line, RawOptions& raw) {
   if (raw.hosts && raw.has_node_index) return;
   const std::optional<SlurmStep> step = read_slurm_step(std::getenv);
   if (!step) return;
   if (!raw.hosts) raw.hosts = step->hosts;
   if (!std::exchange(raw.has_node_index, true)) raw.node_index = step->node_index;
   if (raw.port == 0) raw.port = step->first_port;
-  if (job.job_id.empty()) job.job_id = step->job_id;
+  command_line.job_id_prefix = step->job_id + ".";
 }
 
 }  // namespace
@@ -65,7 +65,8 @@ void resolve_doctor(CommandLine& command_line, RawOptions& raw) {
   JobDescription& job = command_line.launch.job;
   require_condition(command_line.launch.command.empty(), "doctor takes no program");
   command_line.launch.command = {"doctor"};
-  if (raw.node_count == 0 && !raw.hosts) apply_slurm_step(job, raw);
+  if (raw.node_count == 0 && !raw.hosts) apply_slurm_step(command_line, raw);
+  if (job.job_id.empty()) job.job_id = command_line.job_id_prefix;
   command_line.subcommand = raw.has_node_index ? Subcommand::node : Subcommand::run;
   if (raw.node_count == 0 && !raw.hosts && !raw.has_node_index) raw.node_count = 1;
   if ((raw.hosts ? raw.hosts->addresses.size() : raw.node_count) == 1) job.replica_count = 1;
@@ -79,7 +80,7 @@ void resolve_job(CommandLine& command_line, RawOptions& raw) {
   job.diagnosis.is_profiling = reports.is_printing_summary || !reports.report_path.empty();
   job.diagnosis.is_tracing = !reports.trace_path.empty();
   if (command_line.subcommand == Subcommand::node) {
-    apply_slurm_step(job, raw);
+    apply_slurm_step(command_line, raw);
     require_condition(raw.has_node_index, "--node-index is required outside a task of srun");
   }
   std::vector<uint32_t> slot_counts = resolve_addresses(command_line, raw);
