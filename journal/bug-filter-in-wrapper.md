@@ -30,7 +30,7 @@ after a gap if it has printed nothing since the checkpoint, or under `tidemark n
   the file does not show it if several ranks append to it. A filter that opens its file for each line is not even reported.
 - `filter_loses_output_before_init` is the first case for the setup's output. A relay process from the library's constructor to
   `tdm_init_worker` could capture that, if the node also noted the stream's offset at the constructor. It was not built.
-- `filter_with_times_repeats_lines`: a repetition with other bytes cannot be told from new output.
+- A repetition with other bytes: see bug-filter-adds-times.md.
 
 **Cost.** Up to 64 MiB of private memory and checkpoint per filtered rank, and the filter's time for them in a restart. A filter that
 adds times can now give status 1 after a restart.

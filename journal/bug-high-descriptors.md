@@ -18,6 +18,9 @@ descriptors by other means than their numbers.
 **Second fix.** A pipe, socket or memory file from before `tdm_init_worker` was taken for the channel to the node (from reading, by a model).
 Only the channel's own numbers are exempt now. `high_pipe_from_setup_is_lost` shows it.
 
+**Third fix.** The first one had left a rank under `exec 950</dev/null` unprotected. An inherited `/dev/null`, or an empty file that is open as by `>`,
+is exempt now, because the repeated wrapper passes it again. `wrapper_passes_high_descriptor` shows it.
+
 **Test.** The finding's script.
 
 **Compared with the manual of 0.2.0.** Both scripts pass with an unprotected rank, which they do not kill, and stay fixed. The

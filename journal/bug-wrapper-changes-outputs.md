@@ -1,6 +1,6 @@
 # A wrapper that ran again destroyed the rank's outputs
 
-Findings: `k08_wrapper_runs_again`, `file_shortened_during_restart`, the open `wrapper_truncates_unknown_output`, `python_code_before_import_runs_again` and `other_rank_recreates_output_directory`. The testers of the
+Findings: `k08_wrapper_runs_again`, `file_shortened_during_restart`, `wrapper_truncates_unknown_output`, `python_code_before_import_runs_again` and `other_rank_recreates_output_directory`. The testers of the
 known issues and of the clients, both models, found them.
 
 **Symptoms.** `echo step >result.csv; exec ./solver` left 40 of 101 rows after a crash. With
@@ -29,7 +29,12 @@ does not load it. Only then, or for a file that the wrapper has really opened fo
 A Python script that is found through `PATH`, or merges its streams before the import, also runs again, under the guard
 (`unwrapped_python_script_runs_again`, found by the tester of the clients).
 
-**Remaining.** A truncation of a file that the rank's log does not name looks like that of a PID file, which must happen. Other ranks would
+**Third fix** (`wrapper_truncates_unknown_output`). If a file has changed since the rank's program first started, its truncation or replacement goes to a
+shadow file beside it. At the restore the node keeps the original, unless the shadow file is longer (a failure has interrupted an earlier copy), is another
+single line (a PID file), or is still being written (a log). The empty file of a silent rank's `tee` waits for its first bytes. This is a heuristic, and it
+compares a file server's clock with the host's. From a second restart on, a wrapper's own file of several lines can keep the previous run's contents.
+
+**Remaining** (`wrapper_renames_unknown_output`). A rename of a file that the rank's log does not name looks like the rotation of a filter's log. Other ranks would
 have to report their paths. A program that loads the guard but makes raw system calls escapes both the guard and the check.
 
 **Failed attempt.** Two further rules blamed the wrapper for a file that was missing from a changed directory, and for new contents

@@ -10,10 +10,14 @@ The tester of the wrapper fixes, a model, found these.
 
 **Test.** `recreated_filter_log_fails_job`.
 
+**Later fixes.** Each has the test of that name.
+
+- `removed_filter_log_repeats_output`: the guard had ended before `tee` created the hidden file. The reader of the program's pipe now completes such a
+  removal after the restore too. Other processes do not, because the wrapper's next append would delete another rank's results.
+- `unrelated_filter_log_fails_job`: an appended file is reported only if its size has changed when the filters have exited, which covers one that buffers.
+- `removed_redirection_loses_rank`: an inherited file with `O_APPEND` is now guarded like any output, and an open for appending reaches the real file.
+
 **Open.**
 
-- `removed_filter_log_repeats_output`. Completing a hidden removal after the restore would delete another rank's results at the wrapper's next append.
-- `unrelated_filter_log_fails_job`. Reporting only a file that has grown would miss a filter that buffers.
-- `removed_redirection_loses_rank` precedes the guard. No fix was tried.
-
-The changes behind the first two stay, because the bugs that they fixed lost data with status 0.
+- `growing_filter_log_fails_job`. Comparing the new bytes with the program's output would miss a filter that rewrites lines. The check stays, because
+  the bug that it fixed repeated data with status 0.

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <ranges>
 #include <vector>
 
 #include "common/posix.h"
@@ -23,6 +24,7 @@ struct OpenDescriptor {
   // In /proc/PID/fd.
   std::string link_path;
   std::string target;
+  pid_t process_id = 0;
 
   bool is_writable() const { return (flags & O_ACCMODE) != O_RDONLY; }
 };
@@ -41,7 +43,7 @@ std::vector<OpenDescriptor> list_descriptors(pid_t process_id) {
     const auto parse_flags = [&](std::string_view line) {
       if (take_word(line) != "flags:") return;
       descriptors.push_back(
-          {number, inode, parse_integer<int>(take_word(line), 8), link_path, target});
+          {number, inode, parse_integer<int>(take_word(line), 8), link_path, target, process_id});
     };
     for_each_line(fmt::format("{}info/{}", directory, number).c_str(), parse_flags);
   });
@@ -60,10 +62,9 @@ std::vector<std::vector<OpenDescriptor>> list_group_descriptors() {
 
 // Returns the writable descriptors of the readers of `pipe_inodes`, and of the later commands of
 // their pipelines.
-std::vector<OpenDescriptor> list_filter_outputs(std::set<ino_t> pipe_inodes) {
+std::vector<OpenDescriptor> list_filter_outputs(
+    std::set<ino_t> pipe_inodes, std::vector<std::vector<OpenDescriptor>> processes) {
   std::vector<OpenDescriptor> outputs;
-  if (pipe_inodes.empty()) return outputs;
-  auto processes = list_group_descriptors();
   const auto is_filter = [&](const std::vector<OpenDescriptor>& descriptors) {
     return std::ranges::any_of(descriptors, [&](const OpenDescriptor& descriptor) {
       return !descriptor.is_writable() && pipe_inodes.contains(descriptor.inode);
@@ -81,6 +82,11 @@ std::vector<OpenDescriptor> list_filter_outputs(std::set<ino_t> pipe_inodes) {
   }
 }
 
+std::vector<OpenDescriptor> list_filter_outputs(const std::set<ino_t>& pipe_inodes) {
+  if (pipe_inodes.empty()) return {};
+  return list_filter_outputs(pipe_inodes, list_group_descriptors());
+}
+
 bool has_writer(const OpenDescriptor& end) {
   const FileDescriptor reader(::open(end.link_path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
   pollfd request{.fd = reader.get()};
@@ -90,10 +96,16 @@ bool has_writer(const OpenDescriptor& end) {
 
 }  // namespace
 
+bool is_open_in_process_group(const std::string& path) {
+  return std::ranges::any_of(list_group_descriptors(), [&](const auto& descriptors) {
+    return std::ranges::count(descriptors, path, &OpenDescriptor::target) != 0;
+  });
+}
+
 void OutputFilters::record_pipes(pid_t process_id, const std::set<ino_t>& node_inodes) {
   for (const OpenDescriptor& end : list_descriptors(process_id)) {
     if (end.inode == 0) {
-      program_paths_.insert(end.target);
+      program_files_[end.target].insert(end.number);
     } else if (end.is_writable() && (end.flags & O_CLOEXEC) == 0 &&
                !node_inodes.contains(end.inode)) {
       pipe_inodes_.insert(end.inode);
@@ -105,11 +117,16 @@ std::vector<OutputFilters::File> OutputFilters::list_files() const {
   std::vector<File> files;
   for (const OpenDescriptor& output : list_filter_outputs(pipe_inodes_)) {
     struct statx status {};
-    if (!program_paths_.contains(output.target) &&
+    // A restore repairs no appended file, as in `./solver 2>>log | tee -a log`.
+    const auto program_file = program_files_.find(output.target);
+    const bool is_inherited = program_file != program_files_.end() &&
+                              ((output.flags & O_APPEND) == 0 || output.number == STDERR_FILENO ||
+                               program_file->second.contains(output.number));
+    if (!is_inherited &&
         ::statx(AT_FDCWD, output.link_path.c_str(), AT_STATX_DONT_SYNC,
                 STATX_TYPE | STATX_NLINK | STATX_SIZE, &status) == 0 &&
         S_ISREG(status.stx_mode) && status.stx_nlink != 0) {
-      files.push_back({output.target, (output.flags & O_APPEND) != 0, status.stx_size == 0});
+      files.push_back({output.target, (output.flags & O_APPEND) != 0, status.stx_size});
     }
   }
   return files;
@@ -118,6 +135,22 @@ std::vector<OutputFilters::File> OutputFilters::list_files() const {
 bool OutputFilters::is_filter_output(ino_t inode) const {
   return std::ranges::any_of(list_filter_outputs(pipe_inodes_), [&](const OpenDescriptor& output) {
     return output.number == STDOUT_FILENO && output.inode == inode;
+  });
+}
+
+bool OutputFilters::has_background_writer(ino_t inode, pid_t program_id) const {
+  std::set<pid_t> process_ids;
+  for (pid_t ancestor_id = program_id; process_ids.insert(ancestor_id).second;) {
+    for_each_line(fmt::format("/proc/{}/status", ancestor_id).c_str(), [&](std::string_view line) {
+      if (take_word(line) == "PPid:") ancestor_id = parse_integer<pid_t>(take_word(line));
+    });
+  }
+  const auto processes = list_group_descriptors();
+  for (const OpenDescriptor& output : list_filter_outputs(pipe_inodes_, processes))
+    process_ids.insert(output.process_id);
+  return std::ranges::any_of(processes | std::views::join, [&](const OpenDescriptor& descriptor) {
+    return descriptor.number == STDOUT_FILENO && descriptor.inode == inode &&
+           !process_ids.contains(descriptor.process_id);
   });
 }
 

@@ -2,6 +2,8 @@
 
 #include <sys/types.h>
 
+#include <cstdint>
+#include <map>
 #include <set>
 #include <string>
 #include <vector>
@@ -16,7 +18,7 @@ class OutputFilters {
   struct File {
     std::string path;
     bool is_appended = false;
-    bool is_empty = false;
+    uint64_t size = 0;
   };
 
   // Records the pipes whose write ends the process has inherited, except for `node_inodes`.
@@ -24,14 +26,21 @@ class OutputFilters {
   std::vector<File> list_files() const;
   // Returns whether the pipe with `inode` is the standard output of a filter.
   bool is_filter_output(ino_t inode) const;
+  // Returns whether that pipe is also the standard output of a process that is neither a filter nor
+  // an ancestor of the process `program_id`.
+  bool has_background_writer(ino_t inode, pid_t program_id) const;
+  bool has_pipes() const { return !pipe_inodes_.empty(); }
   // Returns whether a process of this process group reads a recorded pipe that has no writer left.
   // The reader of any other pipe may never get an end of file.
   bool has_unfinished_filter() const;
 
  private:
   std::set<ino_t> pipe_inodes_;
-  // The files that the program had open in record_pipes().
-  std::set<std::string> program_paths_;
+  // The files that the program had open in record_pipes(), and their descriptors.
+  std::map<std::string, std::set<int>> program_files_;
 };
+
+// Returns whether another process of this process group has the canonical `path` open.
+bool is_open_in_process_group(const std::string& path);
 
 }  // namespace tidemark

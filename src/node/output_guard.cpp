@@ -1,7 +1,13 @@
 #include "node/output_guard.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
+#include <array>
+#include <fstream>
+#include <optional>
+
+#include "node/output_filters.h"
 #include "output_guard/guard_table.h"
 
 namespace tidemark {
@@ -17,6 +23,53 @@ std::string get_table_locator(int table_descriptor) {
   struct stat status {};
   ::fstat(table_descriptor, &status);
   return fmt::format("{}{}", status.st_ino, get_descriptor_path(table_descriptor));
+}
+
+// Returns the contents of a file that has at most one short line.
+std::optional<std::string> read_single_line(const std::filesystem::path& path) {
+  std::array<char, 256> line{};
+  std::ifstream file(path);
+  if (!file.getline(line.data(), line.size()) || file.peek() != EOF) return std::nullopt;
+  return line.data();
+}
+
+// An earlier restart of the wrapper may have written a process ID or a host name.
+bool has_new_value(const std::filesystem::path& shadow, const std::filesystem::path& original) {
+  const auto value = read_single_line(shadow);
+  const auto previous_value = read_single_line(original);
+  return value && previous_value && value != previous_value;
+}
+
+void resolve_shadow_file(GuardTable& table, const std::filesystem::path& shadow,
+                         ShadowPhase phase) {
+  namespace fs = std::filesystem;
+  using enum ShadowPhase;
+  const fs::path original = fs::path(shadow).replace_extension();
+  std::error_code error;
+  const uintmax_t size = fs::file_size(shadow, error);
+  if (error) return;
+  bool replaces_original = size != 0;
+  if (phase == running && size == 0) return;
+  if (phase == restore || phase == restore_with_filter_input) {
+    if (is_open_in_process_group(shadow)) {
+      if (phase == restore && size == 0) return;
+      replaces_original = true;
+    } else if (size <= fs::file_size(original, error) && !has_new_value(shadow, original)) {
+      replaces_original = false;
+    }
+  }
+  if (replaces_original) {
+    // chmod() is not redirected.
+    const fs::perms permissions = fs::status(original, error).permissions();
+    if (!error) fs::permissions(shadow, permissions, error);
+    fs::rename(shadow, original, error);
+  } else {
+    fs::remove(shadow, error);
+  }
+  if (error)
+    return spdlog::warn("cannot rename or remove {}: {}", shadow.string(), error.message());
+  if (replaces_original)
+    table.update_flags(GuardTable::get_key(original.c_str()), GuardTable::replaced);
 }
 
 }  // namespace
@@ -36,6 +89,13 @@ FileDescriptor add_output_guard(SubprocessOptions& process, const ReplaySettings
                                             get_descriptor_path(kLibraryDescriptor)));
   process.command.insert(process.command.begin(), get_trial_program());
   return table;
+}
+
+void resolve_shadow_files(int table_descriptor, ShadowPhase phase) {
+  GuardTable table;
+  if (table_descriptor < 0 || !table.map_file(get_table_locator(table_descriptor).c_str())) return;
+  table.for_each_shadow_path([&](const char* path) { resolve_shadow_file(table, path, phase); });
+  table.unmap_file();
 }
 
 bool is_recreated_by_wrapper(int table_descriptor, const std::string& path) {

@@ -12,4 +12,10 @@ FileDescriptor add_output_guard(SubprocessOptions& process, const ReplaySettings
 // guard. `table_descriptor` is that of add_output_guard(), or -1.
 bool is_recreated_by_wrapper(int table_descriptor, const std::string& path);
 
+enum class ShadowPhase : uint8_t { restore, restore_with_filter_input, running, exited };
+
+// Renames each shadow file (see output_guard/interposers.cpp) to its original, or removes it if the
+// original has the job's data. One that a filter may still fill stays until a later call.
+void resolve_shadow_files(int table_descriptor, ShadowPhase phase);
+
 }  // namespace tidemark

@@ -58,6 +58,8 @@ WorkerStreams::WorkerStreams(asio::io_context& io_context, const NodeOptions& op
 }
 
 WorkerStreams::~WorkerStreams() {
+  if (!has_finished_) send_filter_event(FilterEvent::program_failed);
+  resolve_shadow_files(guard_table_.get(), ShadowPhase::exited);
   for (const auto& pipe : {output_, error_}) forwarder_.suspend_stream(pipe->get_stream());
 }
 
@@ -94,21 +96,39 @@ void WorkerStreams::record_filters(pid_t process_id) {
   check_filter_files();
 }
 
+bool WorkerStreams::is_continued_file(const OutputFilters::File& file) const {
+  return file.is_appended && !is_recreated_by_wrapper(guard_table_.get(), file.path);
+}
+
+void WorkerStreams::send_filter_event(FilterEvent event) {
+  if (filters_.has_pipes())
+    forwarder_.add_stream_text({.stream = output_->get_stream(), .filter_event = event});
+}
+
+void WorkerStreams::record_finalization() {
+  check_filter_files();
+  if (start_.replay) send_filter_event(FilterEvent::program_finalized);
+}
+
 void WorkerStreams::check_filter_files() {
+  resolve_shadow_files(guard_table_.get(), ShadowPhase::running);
   if (!lacks_filter_input_ && !repeats_filter_input_) return;
   for (const OutputFilters::File& file : filters_.list_files()) {
-    const bool is_continued =
-        file.is_appended && !is_recreated_by_wrapper(guard_table_.get(), file.path);
+    const bool is_continued = is_continued_file(file);
     const bool is_damaged =
-        is_continued ? repeats_filter_input_ && !file.is_empty : lacks_filter_input_;
+        is_continued ? repeats_filter_input_ && file.size != 0 : lacks_filter_input_;
     if (!checked_paths_.insert(file.path).second || !is_damaged) continue;
-    forwarder_.add_stream_text(
-        {.stream = output_->get_stream(),
-         .error = fmt::format("{}, which a filter of rank {} writes, {} output from before the "
-                              "rank's restart",
-                              file.path, to_index(output_->get_stream().rank),
-                              is_continued ? "repeats" : "lacks")});
+    if (!appended_file_sizes_.contains(file.path)) report_filter_file(file.path, is_continued);
   }
+}
+
+void WorkerStreams::report_filter_file(const std::string& path, bool has_repetition) {
+  forwarder_.add_stream_text(
+      {.stream = output_->get_stream(),
+       .error = fmt::format("{}, which a filter of rank {} writes, {} output from before the "
+                            "rank's restart",
+                            path, to_index(output_->get_stream().rank),
+                            has_repetition ? "repeats" : "lacks")});
 }
 
 bool WorkerStreams::can_restart_filters() const {
@@ -118,13 +138,25 @@ bool WorkerStreams::can_restart_filters() const {
 
 void WorkerStreams::start_repetition(const ReplayStarted& report, pid_t process_id) {
   if (input_ && !report.is_input_from_wrapper) seek_input(start_.logged_streams.input);
+  resolve_shadow_files(guard_table_.get(), has_filter_input_gap_ || report.repeats_filter_input
+                                               ? ShadowPhase::restore_with_filter_input
+                                               : ShadowPhase::restore);
+  record_filters(process_id);
   lacks_filter_input_ = has_filter_input_gap_;
   repeats_filter_input_ = report.repeats_filter_input;
-  record_filters(process_id);
+  for (const OutputFilters::File& file : filters_.list_files()) {
+    if (repeats_filter_input_ && file.size != 0 && is_continued_file(file))
+      appended_file_sizes_[file.path] = file.size;
+  }
+  check_filter_files();
   for (const auto& pipe : {output_, error_}) {
     if (lacks_filter_input_ && filters_.is_filter_output(get_inode(pipe->get_descriptor()))) {
       forwarder_.add_stream_text({.stream = pipe->get_stream(), .requires_overlap = true});
     }
+  }
+  if (repeats_filter_input_ && !lacks_filter_input_ &&
+      !filters_.has_background_writer(get_inode(output_->get_descriptor()), process_id)) {
+    send_filter_event(FilterEvent::repetition_started);
   }
   const StreamOffsets printed = has_launcher_ ? StreamOffsets{} : start_.logged_streams;
   const auto start_output = [this](OutputPipe& pipe, uint64_t offset,
@@ -186,6 +218,7 @@ StreamOffsets WorkerStreams::get_delivered_offsets() const {
 }
 
 StreamOffsets WorkerStreams::record_checkpoint(std::optional<uint64_t> output_transcript_size) {
+  resolve_shadow_files(guard_table_.get(), ShadowPhase::running);
   const auto take_line = [this](OutputPipe& pipe, uint64_t& offset) {
     std::string line = forwarder_.get_deliveries().get_incomplete_line(
         pipe.get_stream(), pipe.get_min_offset(), offset);
@@ -203,6 +236,13 @@ StreamOffsets WorkerStreams::record_checkpoint(std::optional<uint64_t> output_tr
 }
 
 StreamOffsets WorkerStreams::finish_output() {
+  has_finished_ = true;
+  // The filters have flushed their buffers.
+  for (const auto& [path, size] : appended_file_sizes_) {
+    std::error_code error;
+    if (std::filesystem::file_size(path, error) != size)
+      report_filter_file(path, /*has_repetition=*/true);
+  }
   StreamOffsets offsets = get_offsets();
   forwarder_.finish_stream(output_->get_stream(), offsets.output);
   forwarder_.finish_stream(error_->get_stream(), offsets.error);

@@ -33,8 +33,7 @@ class WorkerStreams {
   void record_filter_input_gap() { has_filter_input_gap_ = true; }
   // Keeps the result of add_output_guard().
   void set_guard_table(FileDescriptor table) { guard_table_ = std::move(table); }
-  // Reports each file of a filter in which this restart loses or repeats output, once.
-  void check_filter_files();
+  void record_finalization();
   // Returns false if a restart could have that effect.
   bool can_restart_filters() const;
   // The positions of the worker's next read and writes.
@@ -60,6 +59,12 @@ class WorkerStreams {
 
  private:
   void seek_input(uint64_t offset);
+  // Whether a filter appends to the file of its predecessor.
+  bool is_continued_file(const OutputFilters::File& file) const;
+  // Reports each file of a filter in which this restart loses or repeats output, once.
+  void check_filter_files();
+  void send_filter_event(FilterEvent event);
+  void report_filter_file(const std::string& path, bool has_repetition);
 
   OutputForwarder& forwarder_;
   const WorkerStart start_;
@@ -68,11 +73,15 @@ class WorkerStreams {
   std::map<int, FileDescriptor> worker_ends_;
   OutputFilters filters_;
   FileDescriptor guard_table_;
+  bool has_finished_ = false;
   bool has_filter_input_gap_ = false;
   // How the input of this process's filters relates to that of its predecessor's.
   bool lacks_filter_input_ = false;
   bool repeats_filter_input_ = false;
   std::set<std::string> checked_paths_;
+  // The files that the filters appended to before they got their input again, with their sizes
+  // then.
+  std::map<std::string, uint64_t> appended_file_sizes_;
   // The offsets at which the program had not yet written to a filter.
   StreamOffsets transcript_origin_ = start_.checkpoint_streams;
   // Assigns `input_`, which must be empty.

@@ -203,7 +203,7 @@ void WorkerSupervisor::handle_request(Rank rank, WorkerRequest request) {
     if (commit_refusal_ && (!refuses_only_finalization_ || commit->kind == CommitKind::finalize)) {
       return worker.refuse_requests(*commit_refusal_);
     }
-    if (commit->kind == CommitKind::finalize) worker.streams->check_filter_files();
+    if (commit->kind == CommitKind::finalize) worker.streams->record_finalization();
     worker.is_finalized |= commit->kind == CommitKind::finalize;
   }
   if (std::holds_alternative<OutputRequest>(request) ||
@@ -426,6 +426,7 @@ void WorkerSupervisor::send_reply(Rank rank, const WorkerReply& reply) {
   const auto* initialized = std::get_if<Initialized>(&reply);
   if (initialized != nullptr && worker->second.has_replayed) {
     worker->second.is_finalized = initialized->is_finalized;
+    if (initialized->is_finalized) worker->second.streams->record_finalization();
   }
   worker->second.channel->send_reply(reply);
 }

@@ -8,6 +8,7 @@
 #include <sys/mman.h>
 #include <sys/stat.h>
 
+#include <climits>
 #include <cstdint>
 #include <cstring>
 
@@ -42,10 +43,18 @@ class GuardTable {
     // For get_program_key(): a process has executed the program, and that has loaded the library.
     started = 64,
     loaded = 128,
+    // The wrapper opens the file, and the program inherits that descriptor. For get_pipe_key(): the
+    // restored program writes to the pipe.
+    inherited = 256,
+    // The wrapper's calls on the path reach its shadow file.
+    shadowed = 512,
+    shadow_file = 1024,
   };
   static constexpr size_t kSlotCount = size_t{1} << 19;
-  // The last word says whether the guard is active.
-  static constexpr size_t kFileSize = (kSlotCount + 1) * sizeof(uint64_t);
+  static constexpr size_t kMaxShadowCount = 4096;
+  // The indices of the words that follow the slots.
+  enum WordIndex : size_t { active = kSlotCount, start_time, shadow_count, shadow_paths };
+  static constexpr size_t kFileSize = shadow_paths * sizeof(uint64_t) + kMaxShadowCount * PATH_MAX;
 
   static uint64_t get_key(const char* text, uint64_t number = 0) {
     constexpr uint64_t kMultiplier = 0x9e3779b97f4a7c15;
@@ -57,6 +66,12 @@ class GuardTable {
   }
   // A file system has the flag `output` if the wrapper's earlier run has seen it too.
   static uint64_t get_device_key(dev_t device) { return get_key("", device); }
+  static uint64_t get_pipe_key(int descriptor) {
+    struct stat status {};
+    call_kernel(SYS_fstat, descriptor, &status);
+    return S_ISFIFO(status.st_mode) ? get_key("/pipe/", status.st_ino)
+                                    : get_key("/other/", descriptor);
+  }
   static uint64_t get_program_key(int process_id, const char* path) {
     const char* separator = std::strrchr(path, '/');
     return get_key(separator == nullptr ? path : separator + 1, process_id);
@@ -84,10 +99,30 @@ class GuardTable {
     slots_ = nullptr;
   }
 
-  bool is_active() const { return slots_ != nullptr && load_slot(kSlotCount) != 0; }
+  bool is_active() const { return slots_ != nullptr && load_slot(active) != 0; }
   // The remaining functions require a mapped file.
   void set_active(bool is_active) {
-    __atomic_store_n(&slots_[kSlotCount], is_active ? 1 : 0, __ATOMIC_SEQ_CST);
+    __atomic_store_n(&slots_[active], is_active ? 1 : 0, __ATOMIC_SEQ_CST);
+  }
+
+  // When the rank's first program started, in nanoseconds of CLOCK_REALTIME.
+  uint64_t get_start_time() const { return load_slot(start_time); }
+  void set_start_time(uint64_t time_ns) { slots_[start_time] = time_ns; }
+
+  // A shadow file has the path of its original and one more extension. Returns false if the list is
+  // full. `path` is absolute, and shorter than PATH_MAX.
+  bool add_shadow_path(const char* path) {
+    const uint64_t index = __atomic_fetch_add(&slots_[shadow_count], 1, __ATOMIC_SEQ_CST);
+    if (index >= kMaxShadowCount) return false;
+    std::memcpy(get_path_buffer(index) + 1, path + 1, std::strlen(path));
+    __atomic_store_n(get_path_buffer(index), '/', __ATOMIC_SEQ_CST);
+    return true;
+  }
+  void for_each_shadow_path(const auto& visit_path) const {
+    for (size_t index = 0; index < load_slot(shadow_count) && index < kMaxShadowCount; ++index) {
+      const char* const path = get_path_buffer(index);
+      if (__atomic_load_n(path, __ATOMIC_SEQ_CST) != '\0') visit_path(path);
+    }
   }
 
   uint64_t get_flags(uint64_t key) { return update_flags(key, 0); }
@@ -121,11 +156,15 @@ class GuardTable {
   }
 
  private:
-  static constexpr uint64_t kFlagMask = 0xff;
+  static constexpr uint64_t kFlagMask = 0x7ff;
   static constexpr size_t kMaxProbeCount = 4096;
 
   uint64_t load_slot(size_t index) const {
     return __atomic_load_n(&slots_[index], __ATOMIC_SEQ_CST);
+  }
+
+  char* get_path_buffer(size_t index) const {
+    return reinterpret_cast<char*>(&slots_[shadow_paths]) + index * PATH_MAX;
   }
 
   uint64_t* slots_ = nullptr;

@@ -3,6 +3,8 @@
 // - A removal of a file or directory that this run has not created only hides it from the wrapper,
 //   because the earlier run has done that removal, and any rank may have created the path since.
 //   The removal happens if the wrapper creates another file there, unless that is an output.
+// - A truncation or replacement of another file that has changed since the rank's program first
+//   started goes to a shadow file, because any rank may have written it. See node/output_guard.h.
 // Nothing has to be undone, so the wrapper may be killed at any time.
 #include <dirent.h>
 #include <dlfcn.h>
@@ -25,11 +27,16 @@ constexpr int kNone = -1;
 constinit GuardTable table;
 // The name of the memory files that receive discarded writes.
 constinit char table_locator[128] = {};
+// It has the rank, so that a later run reuses the shadow files that a crash has left.
+constinit char shadow_extension[32] = {};
 
 [[gnu::constructor]] void map_table() {
   const char* locator = std::getenv(kGuardTableVariable);
   if (!table.map_file(locator)) return;
   std::snprintf(table_locator, sizeof table_locator, "%s", locator);
+  const char* rank = std::getenv("TIDEMARK_RANK");
+  std::snprintf(shadow_extension, sizeof shadow_extension, ".tidemark-%d",
+                rank == nullptr ? 0 : std::atoi(rank));
   if (table.is_active()) table.mark_own_program_loaded();
 }
 
@@ -101,6 +108,48 @@ bool is_created(Entry entry) {
   return false;
 }
 
+// Whether another rank, a subprocess or the program's setup may have written the file.
+bool may_be_output(const Entry& entry) {
+  const timespec& time = entry.status.st_mtim;
+  return S_ISREG(entry.status.st_mode) && entry.status.st_size != 0 && entry.status.st_nlink != 0 &&
+         !entry.has_flag(inherited | replaced) &&
+         time.tv_sec * 1'000'000'000 + time.tv_nsec > static_cast<long>(table.get_start_time()) &&
+         table.get_flags(GuardTable::get_device_key(entry.status.st_dev)) != 0 &&
+         !is_created(entry);
+}
+
+struct ShadowPath {
+  explicit ShadowPath(const Entry& entry) {
+    std::snprintf(text, sizeof text, "%s%s", entry.canonical_path, shadow_extension);
+  }
+
+  LibraryCall redirect_call(LibraryCall call, int path_index) const {
+    call.arguments[path_index] = reinterpret_cast<long>(text);
+    return call;
+  }
+
+  char text[sizeof Entry::canonical_path + sizeof shadow_extension];
+};
+
+// Precedes a call that discards the contents of `entry`. Returns whether it has a shadow file.
+bool prepare_shadow_file(const Entry& entry) {
+  if (entry.has_flag(shadowed)) return true;
+  if (!may_be_output(entry)) return false;
+  const ShadowPath shadow(entry);
+  call_kernel(SYS_unlinkat, AT_FDCWD, shadow.text, 0);
+  if (!table.add_shadow_path(shadow.text)) return false;
+  const long descriptor =
+      call_kernel(SYS_openat, AT_FDCWD, shadow.text, O_CREAT | O_EXCL | O_CLOEXEC,
+                  entry.status.st_mode & ACCESSPERMS);
+  if (descriptor < 0) return false;
+  call_kernel(SYS_close, descriptor);
+  // The call may have O_EXCL.
+  if (entry.has_flag(hidden)) call_kernel(SYS_unlinkat, AT_FDCWD, shadow.text, 0);
+  table.update_flags(GuardTable::get_key(shadow.text), created | shadow_file);
+  entry.update_flags(shadowed, hidden);
+  return true;
+}
+
 long fail_call(int error) {
   errno = error;
   return -1;
@@ -121,14 +170,21 @@ long create_entry(const LibraryCall& call, const PathArgument& path, int open_fl
 
 // An empty path makes the function fail with ENOENT, whatever its result type is.
 long open_existing_entry(LibraryCall call, int path_index, int directory_index, long flags) {
-  if (Entry({call, path_index, directory_index}, flags & O_NOFOLLOW).has_flag(hidden)) {
-    call.arguments[path_index] = reinterpret_cast<long>("");
-  }
+  const Entry entry({call, path_index, directory_index}, flags & O_NOFOLLOW);
+  if (entry.has_flag(shadowed))
+    return ShadowPath(entry).redirect_call(call, path_index).execute_call();
+  if (entry.has_flag(hidden)) call.arguments[path_index] = reinterpret_cast<long>("");
   return call.execute_call();
 }
 
 // `flags_index` is that of the argument that has the flags, if any.
 long open_file(LibraryCall call, int path_index, int directory_index, long flags, int flags_index) {
+  // A filter may create its file only after the restore, and gets all of its input again.
+  if (!table.is_active()) {
+    const PathArgument path(call, path_index, directory_index);
+    const bool is_removed = (flags & O_CREAT) != 0 && Entry(path, 0).flags == hidden;
+    return is_removed ? create_entry(call, path, 0) : call.execute_call();
+  }
   const bool is_writable = (flags & O_ACCMODE) != O_RDONLY;
   if (!is_writable && (flags & O_CREAT) == 0) {
     return open_existing_entry(call, path_index, directory_index, flags);
@@ -136,12 +192,18 @@ long open_file(LibraryCall call, int path_index, int directory_index, long flags
   const PathArgument path(call, path_index, directory_index);
   const Entry entry(path, 0);
   if (!entry.has_flag(output)) {
+    const long discarding_flag = entry.has_flag(hidden) ? O_CREAT : O_TRUNC;
+    if (entry.has_flag(shadowed) ||
+        ((flags & discarding_flag) != 0 && prepare_shadow_file(entry))) {
+      return ShadowPath(entry).redirect_call(call, path_index).execute_call();
+    }
     if ((flags & O_TRUNC) != 0) entry.update_flags(replaced);
     return (flags & O_CREAT) != 0 ? create_entry(call, path, 0)
                                   : open_existing_entry(call, path_index, directory_index, flags);
   }
-  if ((flags & O_TRUNC) == 0 && !entry.has_flag(hidden | replaced)) {
-    if (is_writable) entry.update_flags(written);
+  const bool is_redirection = (flags & O_APPEND) != 0 && entry.has_flag(inherited);
+  if ((flags & O_TRUNC) == 0 && (is_redirection || !entry.has_flag(hidden | replaced))) {
+    if (is_writable) entry.update_flags(written, hidden);
     return call.execute_call();
   }
   entry.update_flags(replaced, hidden);
@@ -157,13 +219,18 @@ long open_file(LibraryCall call, int path_index, int directory_index, long flags
 long open_stream(const LibraryCall& call) {
   const char* mode = call.get_text(1);
   long flags = std::strchr(mode, '+') != nullptr ? O_RDWR : O_RDONLY;
-  if (mode[0] != 'r') flags = O_RDWR | O_CREAT | (mode[0] == 'w' ? O_TRUNC : 0);
+  if (mode[0] != 'r') flags = O_RDWR | O_CREAT | (mode[0] == 'w' ? O_TRUNC : O_APPEND);
   return open_file(call, 0, kNone, flags, kNone);
 }
 
 long resize_file(const LibraryCall& call, const PathArgument& path) {
   const Entry entry(path, 0);
-  return entry.has_flag(output) ? entry.update_flags(replaced) : call.execute_call();
+  if (entry.has_flag(output)) return entry.update_flags(replaced);
+  // Other writes through the descriptor of an ftruncate() would reach the original.
+  if (path.text != call.get_text(0) || entry.has_flag(hidden) || !prepare_shadow_file(entry)) {
+    return call.execute_call();
+  }
+  return ShadowPath(entry).redirect_call(call, 0).execute_call();
 }
 
 long remove_entry(const LibraryCall& call, const PathArgument& path, bool accepts_file,
@@ -174,7 +241,9 @@ long remove_entry(const LibraryCall& call, const PathArgument& path, bool accept
   const bool is_kept = ((accepts_file && S_ISREG(mode)) || (accepts_directory && S_ISDIR(mode))) &&
                        !is_created(entry) &&
                        table.get_flags(GuardTable::get_device_key(entry.status.st_dev)) != 0;
-  return is_kept ? entry.update_flags(hidden) : call.execute_call();
+  if (is_kept && entry.has_flag(shadowed))
+    call_kernel(SYS_unlinkat, AT_FDCWD, ShadowPath(entry).text, 0);
+  return is_kept ? entry.update_flags(hidden, shadowed) : call.execute_call();
 }
 
 // Moves the contents of `source` into `target`, which keeps its other files, and removes `source`.
@@ -204,13 +273,27 @@ long merge_directory(const PathArgument& source, const PathArgument& target) {
   return ::unlinkat(static_cast<int>(source.directory), source.text, AT_REMOVEDIR);
 }
 
-long rename_entry(const LibraryCall& call, const PathArgument& source, const PathArgument& target) {
+long rename_entry(const LibraryCall& call, const PathArgument& source, const PathArgument& target,
+                  unsigned flags = 0) {
   const Entry source_entry(source);
   if (source_entry.has_flag(output | output_directory)) return source_entry.update_flags(hidden);
+  if (source_entry.has_flag(shadowed)) {
+    const int result = ::renameat(AT_FDCWD, ShadowPath(source_entry).text,
+                                  static_cast<int>(target.directory), target.text);
+    return result == 0 ? source_entry.update_flags(hidden, shadowed) : result;
+  }
   const Entry target_entry(target);
   if (target_entry.has_flag(output)) {
     call_kernel(SYS_unlinkat, source.directory, source.text, 0);
     return target_entry.update_flags(replaced, hidden);
+  }
+  if (S_ISREG(source_entry.status.st_mode) &&
+      source_entry.status.st_dev == target_entry.status.st_dev &&
+      (flags == 0 || target_entry.has_flag(hidden)) && prepare_shadow_file(target_entry)) {
+    const long result = call_kernel(SYS_renameat, source.directory, source.text, AT_FDCWD,
+                                    ShadowPath(target_entry).text);
+    if (result == 0) return 0;
+    return fail_call(static_cast<int>(-result));
   }
   if (!source_entry.is_directory()) return create_entry(call, target);
   if (target_entry.is_directory() && target_entry.has_flag(hidden)) {
@@ -242,8 +325,11 @@ long create_temporary_entry(const LibraryCall& call) {
   return result;
 }
 
-long inspect_entry(const LibraryCall& call, const PathArgument& path) {
-  return Entry(path).has_flag(hidden) ? fail_call(ENOENT) : call.execute_call();
+long inspect_entry(const LibraryCall& call, int path_index, int directory_index = kNone) {
+  const Entry entry({call, path_index, directory_index});
+  if (entry.has_flag(shadowed))
+    return ShadowPath(entry).redirect_call(call, path_index).execute_call();
+  return entry.has_flag(hidden) ? fail_call(ENOENT) : call.execute_call();
 }
 
 long read_visible_entry(const LibraryCall& call) {
@@ -251,7 +337,8 @@ long read_visible_entry(const LibraryCall& call) {
   for (;;) {
     const long result = call.execute_call();
     const auto* child = reinterpret_cast<const dirent*>(result);
-    if (child == nullptr || !Entry({descriptor, child->d_name}).has_flag(hidden)) return result;
+    if (child == nullptr || !Entry({descriptor, child->d_name}).has_flag(hidden | shadow_file))
+      return result;
   }
 }
 
@@ -273,6 +360,14 @@ long spawn_program(LibraryCall call) {
   return 0;
 }
 
+// After the restore, only a filter's opens are guarded.
+bool is_guarded(const char* function_name) {
+  return table.is_active() ||
+         (table_locator[0] != '\0' && std::strstr(function_name, "open") != nullptr &&
+          std::strcmp(function_name, "opendir") != 0 &&
+          table.get_flags(GuardTable::get_pipe_key(STDIN_FILENO)) != 0);
+}
+
 }  // namespace
 
 // Defines the C function `name`, whose result under an active guard is the expression of `call`.
@@ -286,7 +381,7 @@ long spawn_program(LibraryCall call) {
     if (original == nullptr) return fail_call(ENOSYS);                                \
     const LibraryCall call{reinterpret_cast<long (*)(...)>(original),                 \
                            {first, second, third, fourth, fifth, sixth}};             \
-    return table.is_active() ? (__VA_ARGS__) : call.execute_call();                   \
+    return is_guarded(#name) ? (__VA_ARGS__) : call.execute_call();                   \
   }
 #define TIDEMARK_INTERPOSE_PAIR(first_name, second_name, ...) \
   TIDEMARK_INTERPOSE(first_name, __VA_ARGS__) TIDEMARK_INTERPOSE(second_name, __VA_ARGS__)
@@ -310,7 +405,8 @@ TIDEMARK_INTERPOSE(remove, remove_entry(call, {call, 0}, true, true))
 TIDEMARK_INTERPOSE(unlinkat, remove_entry(call, {call, 1, 0}, (third & AT_REMOVEDIR) == 0,
                                           (third & AT_REMOVEDIR) != 0))
 TIDEMARK_INTERPOSE(rename, rename_entry(call, {call, 0}, {call, 1}))
-TIDEMARK_INTERPOSE_PAIR(renameat, renameat2, rename_entry(call, {call, 1, 0}, {call, 3, 2}))
+TIDEMARK_INTERPOSE(renameat, rename_entry(call, {call, 1, 0}, {call, 3, 2}))
+TIDEMARK_INTERPOSE(renameat2, rename_entry(call, {call, 1, 0}, {call, 3, 2}, fifth))
 TIDEMARK_INTERPOSE_PAIR(link, symlink, create_link(call, {call, 1}))
 TIDEMARK_INTERPOSE(linkat, create_link(call, {call, 3, 2}))
 TIDEMARK_INTERPOSE(symlinkat, create_link(call, {call, 2, 1}))
@@ -321,15 +417,15 @@ TIDEMARK_INTERPOSE_PAIR(mkostemp, mkostemp64, create_temporary_entry(call))
 TIDEMARK_INTERPOSE_PAIR(mkstemps, mkstemps64, create_temporary_entry(call))
 TIDEMARK_INTERPOSE_PAIR(mkostemps, mkostemps64, create_temporary_entry(call))
 TIDEMARK_INTERPOSE(mkdtemp, create_temporary_entry(call))
-TIDEMARK_INTERPOSE_PAIR(stat, stat64, inspect_entry(call, {call, 0}))
-TIDEMARK_INTERPOSE_PAIR(lstat, lstat64, inspect_entry(call, {call, 0}))
-TIDEMARK_INTERPOSE_PAIR(access, eaccess, inspect_entry(call, {call, 0}))
-TIDEMARK_INTERPOSE_PAIR(fstatat, fstatat64, inspect_entry(call, {call, 1, 0}))
-TIDEMARK_INTERPOSE_PAIR(statx, faccessat, inspect_entry(call, {call, 1, 0}))
+TIDEMARK_INTERPOSE_PAIR(stat, stat64, inspect_entry(call, 0))
+TIDEMARK_INTERPOSE_PAIR(lstat, lstat64, inspect_entry(call, 0))
+TIDEMARK_INTERPOSE_PAIR(access, eaccess, inspect_entry(call, 0))
+TIDEMARK_INTERPOSE_PAIR(fstatat, fstatat64, inspect_entry(call, 1, 0))
+TIDEMARK_INTERPOSE_PAIR(statx, faccessat, inspect_entry(call, 1, 0))
 // Before glibc 2.33, the stat functions are macros for these.
-TIDEMARK_INTERPOSE_PAIR(__xstat, __xstat64, inspect_entry(call, {call, 1}))
-TIDEMARK_INTERPOSE_PAIR(__lxstat, __lxstat64, inspect_entry(call, {call, 1}))
-TIDEMARK_INTERPOSE_PAIR(__fxstatat, __fxstatat64, inspect_entry(call, {call, 2, 1}))
+TIDEMARK_INTERPOSE_PAIR(__xstat, __xstat64, inspect_entry(call, 1))
+TIDEMARK_INTERPOSE_PAIR(__lxstat, __lxstat64, inspect_entry(call, 1))
+TIDEMARK_INTERPOSE_PAIR(__fxstatat, __fxstatat64, inspect_entry(call, 2, 1))
 TIDEMARK_INTERPOSE_PAIR(execv, execve, execute_program(call))
 TIDEMARK_INTERPOSE_PAIR(execvp, execvpe, execute_program(call))
 TIDEMARK_INTERPOSE_PAIR(posix_spawn, posix_spawnp, spawn_program(call))

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <functional>
 
 namespace tidemark {
 namespace {
@@ -27,11 +28,16 @@ std::string StreamMerger::append_stream_text(const StreamText& piece, TimePoint 
   const uint64_t tail_offset = stream.end_offset - stream.tail.size();
   stream.requires_overlap |= piece.requires_overlap;
   if (piece.requires_overlap || !piece.error.empty()) return output;
+  if (piece.filter_event != FilterEvent::none) {
+    stream.filter.apply_event(piece.filter_event);
+    return output;
+  }
   if (piece.is_end_marker) {
     has_divergence_ |= std::exchange(stream.requires_overlap, false);
     has_divergence_ |= piece.offset < stream.end_offset && stream.has_unverified_repetition;
     return output;
   }
+  stream.filter.record_piece(piece.offset, piece.text);
   if (piece.offset < tail_offset) stream.has_unverified_repetition = true;
   if (piece.offset >= stream.end_offset) stream.has_unverified_repetition = false;
   if (piece.offset > stream.end_offset) {
@@ -46,9 +52,9 @@ std::string StreamMerger::append_stream_text(const StreamText& piece, TimePoint 
   if (piece.offset < stream.end_offset) {
     const uint64_t offset = std::max(piece.offset, tail_offset);
     text.remove_prefix(offset - piece.offset);
-    const auto [taken, repeated] =
-        std::mismatch(stream.tail.begin() + static_cast<ptrdiff_t>(offset - tail_offset),
-                      stream.tail.end(), text.begin(), text.end());
+    const auto [taken, repeated] = std::mismatch(
+        stream.tail.begin() + static_cast<ptrdiff_t>(offset - tail_offset), stream.tail.end(),
+        text.begin(), text.end(), std::bind_front(&FilterRepetition::is_same_byte, &stream.filter));
     text.remove_prefix(repeated - text.begin());
     if (taken == stream.tail.end() ||
         std::cmp_greater_equal(taken - stream.tail.begin(), kVerifiedSize)) {
@@ -60,17 +66,25 @@ std::string StreamMerger::append_stream_text(const StreamText& piece, TimePoint 
     if (taken != stream.tail.end()) {
       // A wrapper has written after its program was killed, such as a shell's "Killed". Those bytes
       // are not the rank's, whose stream continues with the line that they have interrupted.
+      const std::string erased_text(taken, stream.tail.end());
       stream.tail.erase(taken, stream.tail.end());
       stream.end_offset = tail_offset + stream.tail.size();
       line_start = stream.tail.substr(stream.tail.rfind('\n') + 1);
+      stream.filter.record_mismatch(line_start + erased_text);
       output += close_source(source_id);
     }
   }
   has_divergence_ |= std::exchange(stream.requires_overlap, false);
   stream.end_offset += text.size();
   stream.tail += text;
-  if (stream.tail.size() > 2 * kTailSize) stream.tail.erase(0, stream.tail.size() - kTailSize);
-  return output + append_new_lines(source_id, line_start.append(text), now);
+  if (stream.tail.size() > 2 * kTailSize) {
+    const size_t size = stream.tail.size() - kTailSize;
+    stream.filter.extend_prefix(std::string_view(stream.tail).substr(0, size));
+    stream.tail.erase(0, size);
+  }
+  line_start += text;
+  has_divergence_ |= stream.filter.check_new_text(line_start);
+  return output + append_new_lines(source_id, line_start, now);
 }
 
 std::string StreamMerger::take_error(const StreamText& piece) {

@@ -5,6 +5,7 @@
 
 #include "common/fields.h"
 #include "common/identifiers.h"
+#include "stdio/filter_repetition.h"
 #include "stdio/line_merger.h"
 
 namespace tidemark {
@@ -34,7 +35,8 @@ struct StreamText {
   bool requires_overlap = false;
   // Describes output that a restart has lost or repeated. The job must not exit with status 0.
   std::string error;
-  TIDEMARK_FIELDS(stream, offset, text, is_end_marker, requires_overlap, error)
+  FilterEvent filter_event = FilterEvent::none;
+  TIDEMARK_FIELDS(stream, offset, text, is_end_marker, requires_overlap, error, filter_event)
 
   // An end marker counts as one byte, so that it has an acknowledgement of its own.
   uint64_t get_end_offset() const { return offset + (is_end_marker ? 1 : text.size()); }
@@ -72,6 +74,7 @@ class StreamMerger : public LineMerger {
     bool has_unverified_repetition = false;
     // See StreamText.
     bool requires_overlap = false;
+    FilterRepetition filter;
     uint32_t setup_incarnation = 0;
     // The hashes of the first lines. Those from `line_count` on are from an earlier setup.
     std::vector<size_t> line_hashes;

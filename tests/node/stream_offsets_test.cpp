@@ -15,6 +15,12 @@ class StreamMergerTest : public testing::Test {
         {{Rank{rank}, first_incarnation, STDOUT_FILENO}, offset, std::move(text)}, {});
   }
 
+  void send_filter_event(FilterEvent event) {
+    EXPECT_EQ(merger_.append_stream_text(
+                  {.stream = {Rank{0}, 0, STDOUT_FILENO}, .filter_event = event}, {}),
+              "");
+  }
+
   StreamMerger merger_{false};
 };
 
@@ -49,6 +55,38 @@ TEST_F(StreamMergerTest, RepetitionAtOtherOffsetsIsADivergence) {
   append_text(0, text, 1);
   EXPECT_EQ(append_text(0, "short\n", 1), "");
   EXPECT_EQ(merger_.append_stream_text({{Rank{1}, 0, STDOUT_FILENO}, 6, "", true}, {}), "");
+  EXPECT_TRUE(merger_.take_divergence());
+}
+
+TEST_F(StreamMergerTest, RestartedFilterMayAddOtherTimes) {
+  append_text(0, "10:00 one\n10:01 two\n");
+  send_filter_event(FilterEvent::repetition_started);
+  EXPECT_EQ(append_text(0, "10:05 one\n10:05 two\n10:06 three\n"), "10:06 three\n");
+  EXPECT_FALSE(merger_.take_divergence());
+}
+
+TEST_F(StreamMergerTest, LineThatAFilterRepeatsWithALongerTimeIsADivergence) {
+  append_text(0, "8 one\n9 two\n");
+  send_filter_event(FilterEvent::repetition_started);
+  append_text(0, "10 one\n10 two\n");
+  EXPECT_TRUE(merger_.take_divergence());
+}
+
+TEST_F(StreamMergerTest, SummaryAfterAKilledProgramDoesNotHideTheFinalOne) {
+  append_text(0, "one\ntotal 200\n");
+  send_filter_event(FilterEvent::program_failed);
+  send_filter_event(FilterEvent::repetition_started);
+  send_filter_event(FilterEvent::program_finalized);
+  EXPECT_EQ(append_text(0, "one\ntotal 300\n"), "total 300\n");
+  EXPECT_FALSE(merger_.take_divergence());
+}
+
+TEST_F(StreamMergerTest, FilterRepetitionThatIsShiftedByWholeLinesIsADivergence) {
+  std::string text;
+  for (int line = 10'000; line < 20'000; ++line) text += std::to_string(line) + "\n";
+  append_text(0, "other\n" + text);
+  send_filter_event(FilterEvent::repetition_started);
+  append_text(0, text + "20000\n20001\n");
   EXPECT_TRUE(merger_.take_divergence());
 }
 

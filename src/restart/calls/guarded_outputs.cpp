@@ -1,5 +1,7 @@
 #include "restart/calls/guarded_outputs.h"
 
+#include <chrono>
+#include <map>
 #include <utility>
 
 #include "output_guard/guard_table.h"
@@ -13,8 +15,10 @@ namespace tidemark {
 namespace {
 
 // Never destroyed, because images keep them.
-constinit std::set<std::string>* inherited_paths = nullptr;
 constinit const std::string* guard_locator = nullptr;
+// The value says whether all inherited descriptors of the file have O_APPEND.
+constinit std::map<std::string, bool>* inherited_paths = nullptr;
+constinit std::chrono::nanoseconds first_start_time{};
 
 void add_file_system(GuardTable& table, const char* path) {
   struct stat status {};
@@ -25,7 +29,7 @@ void add_file_system(GuardTable& table, const char* path) {
 void add_output(GuardTable& table, std::string path) {
   if (call_kernel(SYS_access, path.c_str(), F_OK) != 0) return;
   add_file_system(table, path.c_str());
-  if (!inherited_paths->contains(path)) {
+  if (!inherited_paths->contains(path) || inherited_paths->at(path)) {
     table.update_flags(GuardTable::get_key(path.c_str()), GuardTable::output);
   }
   while (path.starts_with('/')) {
@@ -39,10 +43,12 @@ bool has_guard() { return guard_locator != nullptr && !guard_locator->empty(); }
 }  // namespace
 
 void note_inherited_files() {
-  inherited_paths = new std::set<std::string>;
+  first_start_time = std::chrono::system_clock::now().time_since_epoch();
+  inherited_paths = new std::map<std::string, bool>;
   for (const int descriptor : list_application_descriptors()) {
     if (call_kernel(SYS_fcntl, descriptor, F_GETFD) == 0) {
-      inherited_paths->insert(read_descriptor_path(descriptor));
+      inherited_paths->emplace(read_descriptor_path(descriptor), true).first->second &=
+          (call_kernel(SYS_fcntl, descriptor, F_GETFL) & O_APPEND) != 0;
     }
   }
 }
@@ -59,6 +65,10 @@ void activate_output_guard(const std::string& locator, std::span<const std::byte
       !is_on_host_local_file_system(static_cast<int>(RawFile(".").get()))) {
     add_file_system(table, ".");
   }
+  for (const auto& [path, is_appended] : *inherited_paths) {
+    table.update_flags(GuardTable::get_key(path.c_str()), GuardTable::inherited);
+  }
+  table.set_start_time(first_start_time.count());
   table.set_active(true);
 }
 

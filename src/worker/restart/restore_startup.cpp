@@ -232,6 +232,7 @@ void deactivate_output_guard() {
   if (!table.map_file(std::getenv(kGuardTableVariable))) return;
   // No code of this program has run then, not even the constructor of the guard.
   if (is_in_first_constructor) table.mark_own_program_loaded();
+  table.update_flags(GuardTable::get_pipe_key(STDOUT_FILENO), GuardTable::inherited);
   table.set_active(false);
 }
 

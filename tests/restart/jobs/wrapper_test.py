@@ -98,6 +98,28 @@ class WrapperTest(unittest.TestCase):
     def test_guard_survives_an_unquoted_preload_list(self) -> None:
         self.check_setup_is_harmless("env LD_PRELOAD=libm.so.6:$LD_PRELOAD rm -f results/rows-1")
 
+    def check_other_rank_keeps_rows(self, commands: str) -> None:
+        """Rank 1 runs `commands`, which leave `$path`, the output of rank 0, empty."""
+        job = self.start_job(
+            'set -e; path=results/rows-0; if [ $TIDEMARK_RANK = 1 ]; then mkdir -p results;'
+            f' {commands}; test ! -s $path; echo $$ >pid; : >ready; fi;'
+            ' until [ -e ready ]; do sleep 0.01; done; "$0" results;'
+            ' [ $TIDEMARK_RANK != 1 ] || test $(cat pid) = $$')
+        self.kill_after_checkpoints(job)
+        job.finish_steps()
+        self.assertEqual((job.path / "results/rows-0").read_text(),
+                         "".join(f"{step}\n" for step in range(job.get_step())))
+        self.assertEqual(list(job.path.glob("results/*.tidemark-*")), [])
+
+    def test_guard_keeps_a_truncated_file_of_another_rank(self) -> None:
+        self.check_other_rank_keeps_rows('echo a >$path; test "$(cat $path)" = a; : >$path')
+
+    def test_guard_keeps_a_recreated_file_of_another_rank(self) -> None:
+        self.check_other_rank_keeps_rows("rm -f $path; touch $path; rm $path; cp /dev/null $path")
+
+    def test_guard_keeps_a_replaced_file_of_another_rank(self) -> None:
+        self.check_other_rank_keeps_rows("echo a >header; mv header $path; sed -i d $path")
+
     def test_guard_ends_at_the_restore(self) -> None:
         self.check_restart_continues(
             'mkdir -p results; : >scratch$TIDEMARK_RANK; "$0" results && rm scratch$TIDEMARK_RANK')

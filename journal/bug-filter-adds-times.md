@@ -1,0 +1,18 @@
+# A restart repeated the lines of a filter that adds times
+
+Finding: `filter_with_times_repeats_lines`. A developer, a model, found it.
+
+**Symptom.** Under `./solver | ts`, a crash repeated up to 8 KiB of lines with status 0, and gave status 1 after more output.
+
+**Cause.** The launcher compared the repetition byte by byte, and took the first difference for the start of new output.
+
+**Fix.** The node announces that a filter gets all of its input again. The launcher then counts all digits as equal, provided that a hash of the whole
+earlier stream agrees, which excludes a shift by whole lines. If the comparison fails and a line recurs with other numbers, the job exits with 1.
+
+**Remaining** (`filter_with_variable_width_repeats_lines`). Times of another width shift the offsets, on which the acknowledgements rest. If only the
+program was killed, digits must match: the old filter may have printed a summary, as `wc -l` does, which must not hide the final one. Both cases give status 1.
+Beside a background command nothing is concluded, because its own lines recur with other numbers.
+
+**Cost.** The launcher hashes each byte of output, and keeps up to 4 KiB more per stream.
+
+**Tests.** The finding's script, and four cases of `StreamMergerTest`.
