@@ -1,6 +1,6 @@
 # Nodes with one source of input took each other's bytes, or blocked it
 
-Findings: `nodes_share_input_offset`, `broadcast_input_blocks_nodes`, and the open `large_broadcast_input_blocks_nodes`. The tester
+Findings: `nodes_share_input_offset`, `broadcast_input_blocks_nodes`, and `large_broadcast_input_blocks_nodes`. The tester
 of the operator's tools, a model, found them.
 
 **Symptoms.** Three `tidemark node` processes inherited one file, and rank 0 printed another sum in each run, with status 0. Fed by
@@ -10,8 +10,9 @@ one `tee`, the job hung after 320 KiB.
 
 **Fix.** A file is read with `pread`. A node without rank 0 reads a pipe as far as it can retain it.
 
-**Remaining.** Beyond that size `tee` still blocks. Discarding bytes would lose rank 0 in a restart where each node has its own
-producer, and a node cannot tell the two cases apart.
+**Second fix.** Beyond that size `tee` still blocked. Discarding all bytes would lose rank 0 in a restart where each node has its own
+producer. Now a node whose rank 0 has waited for input during one tick sends the offset to the others. They read one retained size beyond it, and keep
+one before it, which doubles their memory for input.
 
 **Cost.** Each node holds up to 64 MiB of piped input, and at most 1/64 of its memory limit. A job no longer advances the offset of
 an input file for the commands after it.

@@ -58,6 +58,11 @@ void StatusService::handle_tick(Clock::time_point now, uint64_t barrier_count, b
   sample_progress(now, barrier_count);
   if (query_ && now > query_->deadline) finish_query();
   if (configuration_) watch_waits(now);
+  if (const auto offset = handlers_.poll_stalled_input(); offset && configuration_) {
+    for (const Member& member : configuration_->members) {
+      if (member.node != self_) send_message(member.node, {{"stalled_input_offset", *offset}});
+    }
+  }
   if (!is_polling()) return;
   const Clock::duration min_age = configuration_ && !has_outage ? 0s : kNonMemberDelay;
   for (const RequestInbox::Message& request : inbox_.poll_requests(min_age))
@@ -94,6 +99,8 @@ void StatusService::handle_request(const RequestInbox::Message& request) {
 
 void StatusService::handle_message(Peer source, const json& message) {
   if (message.contains("wait_seconds")) return log_long_wait(source.node, message["wait_seconds"]);
+  if (message.contains("stalled_input_offset"))
+    return handlers_.unblock_input(message["stalled_input_offset"]);
   if (!message.contains("status")) {
     return send_message(source.node,
                         {{"query", message.at("query")}, {"status", get_node_status()}});

@@ -119,10 +119,15 @@ NodeRuntime::NodeRuntime(const NodeOptions& options, const FileDescriptor& liste
                 &snapshots_, &replays_),
       workers_(io_context_, options, store_.get_descriptor(), output, metrics,
                build_worker_handlers()),
-      status_(options.node, options.layout.replica_count, options.addresses,
-              options.request_directories,
-              std::chrono::milliseconds(options.diagnosis.long_wait_ms), profiler, transport_,
-              {[this] { return get_node_status(); }, [this] { return request_snapshot(); }}),
+      status_(
+          options.node, options.layout.replica_count, options.addresses,
+          options.request_directories, std::chrono::milliseconds(options.diagnosis.long_wait_ms),
+          profiler, transport_,
+          {[this] { return get_node_status(); }, [this] { return request_snapshot(); },
+           [this] { return options_.input ? options_.input->poll_stalled_offset() : std::nullopt; },
+           [this](uint64_t offset) {
+             if (options_.input) options_.input->unblock_source(offset);
+           }}),
       stop_signals_(io_context_, options.node, workers_, build_stop_handlers()),
       tick_timer_(io_context_),
       outages_(options.node, options.unavailable_timeout, 5 * kTickInterval) {

@@ -30,6 +30,12 @@ std::optional<InputChunk> InputCache::find_chunk(uint64_t offset) {
   return std::nullopt;
 }
 
+std::optional<uint64_t> InputCache::poll_stalled_offset() {
+  const std::scoped_lock lock(mutex_);
+  const bool is_stalled = std::exchange(polled_offset_, requested_offset_) == requested_offset_;
+  return is_stalled && unblock_source_ ? requested_offset_ : std::nullopt;
+}
+
 void InputCache::set_listener(std::function<void()> on_chunk) {
   const std::scoped_lock lock(mutex_);
   on_chunk_ = std::move(on_chunk);

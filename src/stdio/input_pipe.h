@@ -14,8 +14,17 @@ namespace tidemark {
 class InputCache {
  public:
   // The answer to `request_chunk` must arrive later, through add_chunk().
-  explicit InputCache(std::function<void(uint64_t offset)> request_chunk)
-      : request_chunk_(std::move(request_chunk)) {}
+  // `unblock_source` is that of an InputReader, or empty if all nodes share the launcher's.
+  explicit InputCache(std::function<void(uint64_t offset)> request_chunk,
+                      std::function<void(uint64_t offset)> unblock_source = {})
+      : request_chunk_(std::move(request_chunk)), unblock_source_(std::move(unblock_source)) {}
+
+  // For a periodic call. Returns an offset that has been requested in vain since the previous one.
+  // The other nodes then pass it to unblock_source().
+  std::optional<uint64_t> poll_stalled_offset();
+  void unblock_source(uint64_t offset) const {
+    if (unblock_source_) unblock_source_(offset);
+  }
 
   void add_chunk(InputChunk chunk);
   // Returns the chunk at `offset`. If it is absent, requests it if necessary.
@@ -25,11 +34,13 @@ class InputCache {
 
  private:
   const std::function<void(uint64_t)> request_chunk_;
+  const std::function<void(uint64_t)> unblock_source_;
   std::mutex mutex_;
   std::string replicated_bytes_;
   // This is the last requested chunk, or the end of a short input.
   std::optional<InputChunk> last_chunk_;
   std::optional<uint64_t> requested_offset_;
+  std::optional<uint64_t> polled_offset_;
   std::function<void()> on_chunk_;
 };
 

@@ -39,7 +39,7 @@ struct InputReader::State {
   State(int input_descriptor, size_t retained_size)
       : descriptor(input_descriptor),
         start_position(::lseek(descriptor, 0, SEEK_CUR)),
-        max_retained_size(retained_size) {}
+        base_retained_size(retained_size) {}
 
   bool is_seekable() const { return start_position >= 0 && ::isatty(descriptor) == 0; }
 
@@ -129,7 +129,8 @@ struct InputReader::State {
   const int descriptor;
   // The position is negative for a pipe or a socket.
   const off_t start_position;
-  const size_t max_retained_size;
+  const size_t base_retained_size;
+  size_t max_retained_size = base_retained_size;
   // Only the thread of `tasks` changes the next two members, with this mutex.
   std::mutex position_mutex;
   uint64_t read_size = 0;
@@ -164,6 +165,17 @@ void InputReader::consume_pipe(uint64_t end_offset) {
   if (state_->start_position >= 0) return;
   asio::post(state_->tasks,
              [state = state_.get(), end_offset] { state->consume_chunks(end_offset); });
+}
+
+void InputReader::unblock_source(uint64_t offset) {
+  static constexpr size_t kSizeWithoutRetention = size_t{8} << 20;
+  if (state_->start_position >= 0) return;
+  asio::post(state_->tasks, [state = state_.get(), offset] {
+    if (state->read_size >= offset + kReplicatedInputSize) return;
+    const size_t size = state->base_retained_size;
+    state->max_retained_size = 2 * size;
+    state->consume_chunks(offset + (size == 0 ? kSizeWithoutRetention : size));
+  });
 }
 
 void InputReader::request_chunk(uint64_t offset, Handler on_chunk) {

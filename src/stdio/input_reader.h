@@ -50,6 +50,11 @@ class InputReader {
   // stalls for all its readers if one of them does not read.
   void consume_pipe(uint64_t end_offset);
 
+  // Another reader of the same source waits for the byte at `offset`. If this one could be the
+  // cause, it consumes beyond that, and doubles its retained size so that it loses none of the
+  // bytes before.
+  void unblock_source(uint64_t offset);
+
   // A pipe can repeat only its retained bytes. Any thread may call this.
   void request_chunk(uint64_t offset, Handler on_chunk);
 

@@ -181,7 +181,8 @@ class OwnInput {
  private:
   InputReader::Handler create_handler() { return std::bind_front(&InputCache::add_chunk, &cache_); }
 
-  InputCache cache_{[this](uint64_t offset) { reader_->request_chunk(offset, create_handler()); }};
+  InputCache cache_{[this](uint64_t offset) { reader_->request_chunk(offset, create_handler()); },
+                    [this](uint64_t offset) { reader_->unblock_source(offset); }};
   std::unique_ptr<InputReader> reader_;
 };
 
