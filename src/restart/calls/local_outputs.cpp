@@ -61,10 +61,11 @@ bool track_rewrite(const Call& call, long result, int64_t size, LocalFile& file)
                : written_file_keys[descriptor] == compute_file_key(status))) {
     return;
   }
-  if (is_on_host_local_file_system(descriptor) && can_access_local_files()) {
+  if (is_on_host_local_file_system(descriptor)) {
+    if (!can_access_local_files()) return;
     const std::string path = read_descriptor_path(descriptor);
     std::optional<LocalFile> file = find_local_file(path);
-    if (file && file->is_lost() && (call.get_open_flags() & (O_TRUNC | O_EXCL)) == 0) {
+    if (file && file->is_lost() && (call.get_open_flags() & O_TRUNC) == 0) {
       if (is_open) return;
       if (!track_rewrite(call, result, status.st_size, *file)) {
         return store_local_file(path, *file, is_recorded);

@@ -47,6 +47,11 @@ bool is_access_call(const Call& call) {
   return call.number == SYS_access || std::string_view(call.name).starts_with("faccessat");
 }
 
+bool is_directory_removal(const Call& call) {
+  return call.number == SYS_rmdir ||
+         (call.number == SYS_unlinkat && (call.arguments[2] & AT_REMOVEDIR) != 0);
+}
+
 bool is_read_call(const Call& call) {
   return call.effect == Effect::read || call.number == SYS_pread64 || call.number == SYS_preadv;
 }
@@ -202,6 +207,16 @@ long open_lost_file(Call call, const LocalFileEntry& entry) {
                ((is_query || is_open) && try_adopt_copy(path, *file)))) {
     file.reset();
   }
+  if (call.effect == Effect::create_path || (call.get_open_flags() & O_EXCL) != 0) {
+    if (file && !file->has_exact_status()) report_lost_file(path);
+    if (file) return -EEXIST;
+    create_lost_directories(path);
+  } else if (is_directory_removal(call)) {
+    for (const auto& [entry_path, entry] : list_local_files(path, &LocalFile::is_lost, 1)) {
+      if (!entry.has_exact_status()) report_lost_file(entry_path);
+      return -ENOTEMPTY;
+    }
+  }
   if (file && is_open) return open_lost_file(call, {path, *file});
   long result = call.execute_call();
   if (file && is_query && (result == 0 || result == -ENOENT)) {
@@ -229,6 +244,11 @@ long open_lost_file(Call call, const LocalFileEntry& entry) {
   for (const auto& [path, file] : list_local_files(directory, &LocalFile::is_on_earlier_host)) {
     const std::string_view name = std::string_view(path).substr(path.rfind('/') + 1);
     const size_t parent_size = path.size() - name.size() - 1;
+    // The kernel then lists the subdirectory, which has no entry if a subprocess has created it.
+    if (file.is_lost()) {
+      create_lost_directories(path.substr(0, path.find('/', directory.size() + 1)),
+                              /*is_needed=*/false);
+    }
     if (parent_size > directory.size()) continue;
     if (has_obsolete_copy(path, file)) report_lost_file(path);
     if (!file.is_lost() || call_kernel(SYS_access, path.c_str(), F_OK) != -ENOENT) continue;

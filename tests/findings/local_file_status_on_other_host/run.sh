@@ -7,6 +7,7 @@ source "$support_directory/local_file_scenarios.sh"
 run_with_input 'input work' listing
 run_with_input input tree_removal
 run_with_input 'False 5' rename
+run_with_input 'EEXIST EEXIST ENOTEMPTY' errors
 run_with_input False removed_input
 run_with_input 42 temporary_directory
 run_with_input 7 shorter_rewrite

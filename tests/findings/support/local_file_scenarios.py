@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+import errno
 import mmap
 import os
 import shutil
@@ -30,6 +31,16 @@ def remove_tree():
 def rename_file():
     FILE.rename("local/renamed")
     return f"{FILE.exists()} {os.path.getsize('local/renamed')}"
+
+
+def list_errors():
+    errors = []
+    for function in (lambda: FILE.touch(exist_ok=False), DIRECTORY.mkdir, DIRECTORY.rmdir):
+        try:
+            function()
+        except OSError as error:
+            errors.append(errno.errorcode[error.errno])
+    return " ".join(errors)
 
 
 def copy_input():
@@ -99,6 +110,7 @@ SCENARIOS = {
     "listing": (write_file, list_entries),
     "tree_removal": (write_file, remove_tree),
     "rename": (write_file, rename_file),
+    "errors": (write_file, list_errors),
     "removed_input": (INPUT.unlink, INPUT.exists),
     "temporary_directory": (DIRECTORY.mkdir, copy_input),
     "shorter_rewrite": (write_file, lambda: rewrite_file(truncates=True)),
