@@ -455,8 +455,8 @@ void MembershipMachine::report_protection(bool is_protected) {
   if (is_active()) update_protection();
 }
 
-void MembershipMachine::report_worker_failure(Rank rank, uint32_t incarnation) {
-  requester_.report_worker_failure(rank, incarnation);
+void MembershipMachine::report_worker_failure(Rank rank, uint32_t incarnation, bool must_relocate) {
+  requester_.report_worker_failure(rank, incarnation, must_relocate);
   advance_state();
 }
 

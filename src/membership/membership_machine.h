@@ -38,7 +38,7 @@ class MembershipMachine {
   void report_worker_mode(bool is_restartable, std::chrono::seconds setup_time = {});
   void report_protection(bool is_protected);
   void report_load_cost(const LoadCost& cost) { withdrawal_.set_load_cost(cost); }
-  void report_worker_failure(Rank rank, uint32_t incarnation);
+  void report_worker_failure(Rank rank, uint32_t incarnation, bool must_relocate = false);
   void report_copies_complete(Epoch epoch, bool can_move_ranks);
   void end_job(JobResult result);
   void extend_lease_for_exit() { lease_.extend_for_exit(store_); }

@@ -206,8 +206,8 @@ std::optional<std::chrono::seconds> MembershipService::get_setup_time() const {
   return implementation_->machine.get_setup_time();
 }
 
-void MembershipService::report_worker_failure(Rank rank, uint32_t incarnation) {
-  implementation_->machine.report_worker_failure(rank, incarnation);
+void MembershipService::report_worker_failure(Rank rank, uint32_t incarnation, bool must_relocate) {
+  implementation_->machine.report_worker_failure(rank, incarnation, must_relocate);
 }
 
 void MembershipService::report_copies_complete(Epoch epoch, bool can_move_ranks) {

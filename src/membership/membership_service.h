@@ -65,8 +65,9 @@ class MembershipService {
   // The longest `setup_time` that any node is known to have reported, once a worker has
   // initialized.
   std::optional<std::chrono::seconds> get_setup_time() const;
-  // Retries until a configuration has a higher incarnation for `rank`.
-  void report_worker_failure(Rank rank, uint32_t incarnation);
+  // Retries until a configuration has a higher incarnation for `rank`. For `must_relocate`, see
+  // MembershipChange::relocated_ranks.
+  void report_worker_failure(Rank rank, uint32_t incarnation, bool must_relocate = false);
   // Retries until the epoch has a successor.
   void report_copies_complete(Epoch epoch, bool can_move_ranks);
   // Ends the job, also during an outage of the store. Has no effect from an evicted incarnation.

@@ -149,13 +149,15 @@ struct ChangeRequest {
   std::optional<WithdrawalRequest> withdrawal;
   // The index is 0 for the coordinator, and higher for the nodes that are asked after it.
   uint32_t fallback_index = 0;
+  // See MembershipChange.
+  std::vector<Rank> relocated_ranks;
 
   size_t get_item_count() const {
     return evictions.size() + failed_ranks.size() + size_t{are_copies_complete} +
            size_t{result.has_value()} + size_t{withdrawal.has_value()};
   }
   TIDEMARK_FIELDS(evictions, failed_ranks, are_copies_complete, can_move_ranks, result, withdrawal,
-                  fallback_index)
+                  fallback_index, relocated_ranks)
 };
 
 struct JoinRequest {};

@@ -148,6 +148,10 @@ std::optional<Configuration> plan_change(const JobLayout& layout, const Configur
         current.get_placement(to_shard(rank)).incarnation + 1;
     next.shards.at(to_index(rank)).has_moved = false;
   }
+  for (const Rank rank : change.relocated_ranks) {
+    std::vector<Replica>& replicas = next.shards.at(to_index(rank)).replicas;
+    std::rotate(replicas.begin(), replicas.begin() + 1, replicas.end());
+  }
 
   const Topology topology(layout, next.members);
   next.state = get_job_state(topology);

@@ -32,6 +32,9 @@ struct MembershipChange {
   std::vector<Rank> failed_ranks;
   // Whether ranks may be restarted in order to balance the nodes.
   bool can_move_ranks = false;
+  // Those of `failed_ranks` that their nodes cannot restart. An in-sync backup becomes their
+  // primary, if they have one.
+  std::vector<Rank> relocated_ranks;
 };
 
 // Epoch 1, with ranks in contiguous blocks. `members` may lack nodes that did not start.

@@ -341,6 +341,8 @@ void Proposer::add_evictions(MembershipChange& change, std::vector<std::string>&
 std::optional<JobRecord> Proposer::plan_requested_change(MembershipChange change,
                                                          std::vector<std::string> reasons) const {
   for (const auto& [origin, request] : requests_) {
+    for (const Rank rank : request.value.relocated_ranks)
+      add_if_absent(change.relocated_ranks, rank);
     for (const Rank rank : request.value.failed_ranks) {
       if (add_if_absent(change.failed_ranks, rank)) {
         reasons.push_back(fmt::format("the worker of rank {} failed on node {}", to_index(rank),

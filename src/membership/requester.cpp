@@ -12,9 +12,10 @@ constexpr Duration kIsolatedResultTimeout = 3s;
 
 }  // namespace
 
-void Requester::report_worker_failure(Rank rank, uint32_t incarnation) {
+void Requester::report_worker_failure(Rank rank, uint32_t incarnation, bool must_relocate) {
   uint32_t& failed_incarnation = failed_incarnations_[rank];
   failed_incarnation = std::max(failed_incarnation, incarnation);
+  if (must_relocate) relocated_incarnations_.emplace(rank, incarnation);
 }
 
 void Requester::report_copies_complete(Epoch epoch, bool can_move_ranks) {
@@ -52,6 +53,8 @@ ChangeRequest Requester::create_request(const FailureAssessment& assessment) con
   for (const auto& [rank, incarnation] : failed_incarnations_) {
     if (configuration.get_placement(to_shard(rank)).incarnation <= incarnation) {
       request.failed_ranks.push_back(rank);
+      if (relocated_incarnations_.contains({rank, incarnation}))
+        request.relocated_ranks.push_back(rank);
     }
   }
   return request;

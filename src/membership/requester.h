@@ -14,7 +14,7 @@ class Requester {
             Proposer& proposer)
       : view_(view), detector_(detector), prober_(prober), proposer_(proposer) {}
 
-  void report_worker_failure(Rank rank, uint32_t incarnation);
+  void report_worker_failure(Rank rank, uint32_t incarnation, bool must_relocate);
   void report_copies_complete(Epoch epoch, bool can_move_ranks);
   // Only the first call has an effect.
   void report_result(JobResult result);
@@ -39,6 +39,7 @@ class Requester {
   const Prober& prober_;
   Proposer& proposer_;
   std::map<Rank, uint32_t> failed_incarnations_;
+  std::set<std::pair<Rank, uint32_t>> relocated_incarnations_;
   std::optional<Epoch> copied_epoch_;
   bool can_move_ranks_ = false;
   std::optional<JobResult> result_;

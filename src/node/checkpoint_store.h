@@ -64,6 +64,9 @@ class CheckpointStore {
   // An event of `io_context` follows when the disk has reduced the backlog.
   bool has_input_backlog() const;
   bool is_write_overdue() const { return stall_time_ >= options_.write_timeout; }
+  std::chrono::steady_clock::duration get_stall_time() const { return stall_time_; }
+  // Postpones both timeouts, as if the disk had stalled for only `stall_time`.
+  void set_stall_time(std::chrono::steady_clock::duration stall_time) { stall_time_ = stall_time; }
   void retain_checkpoints(ShardId shard, const std::vector<CheckpointId>& checkpoints);
   std::string get_error(ShardId shard) const;
 

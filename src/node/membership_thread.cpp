@@ -166,8 +166,9 @@ void MembershipThread::report_load_cost(const LoadCost& cost) {
   asio::post(io_context_, [=, this] { service_.report_load_cost(cost); });
 }
 
-void MembershipThread::report_worker_failure(Rank rank, uint32_t incarnation) {
-  asio::post(io_context_, [=, this] { service_.report_worker_failure(rank, incarnation); });
+void MembershipThread::report_worker_failure(Rank rank, uint32_t incarnation, bool must_relocate) {
+  asio::post(io_context_,
+             [=, this] { service_.report_worker_failure(rank, incarnation, must_relocate); });
 }
 
 void MembershipThread::report_copies_complete(Epoch epoch, bool can_move_ranks) {

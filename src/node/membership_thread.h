@@ -43,7 +43,7 @@ class MembershipThread final : private ProtocolHost {
   void report_protection(bool is_protected);
   void report_load_cost(const LoadCost& cost);
   std::optional<std::chrono::seconds> get_setup_time() const;
-  void report_worker_failure(Rank rank, uint32_t incarnation);
+  void report_worker_failure(Rank rank, uint32_t incarnation, bool must_relocate = false);
   void report_copies_complete(Epoch epoch, bool can_move_ranks);
   void end_job(int exit_status, const std::string& reason);
   void extend_lease_for_exit();

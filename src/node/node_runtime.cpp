@@ -341,6 +341,11 @@ void NodeRuntime::schedule_tick() {
     release_idle_heap_pages();
     if (memory_.is_sample_due()) sample_memory();
     if (!membership_.get_outage_reason()) workers_.advance_time(kTickInterval);
+    for (const Rank rank : replays_.take_stalled_ranks(configuration_.get())) {
+      remove_worker(rank);
+      const uint32_t incarnation = protocol_.handle_worker_failure(rank);
+      membership_.report_worker_failure(rank, incarnation, /*must_relocate=*/true);
+    }
     replays_.handle_tick(kTickInterval);
     store_.get_node_state().is_disk_hung = replays_.is_disk_hung();
     membership_.report_protection(!protocol_.has_unprotected_rank() &&

@@ -5,6 +5,9 @@
 namespace tidemark {
 namespace {
 
+// Shorter than the write timeout, at which all replicas discard the checkpoint.
+constexpr std::chrono::seconds kRelocationTimeout{10};
+
 constexpr size_t kMaxLoggedReasonCount = 4;
 
 size_t compute_max_queued_bytes(uint64_t memory_limit_bytes) {
@@ -31,6 +34,7 @@ ReplayService::ReplayService(asio::io_context& io_context, const NodeOptions& op
 
 void ReplayService::add_worker(Rank rank, bool has_replayed) {
   ranks_.insert(rank);
+  pinned_ranks_.insert(rank);
   timer_.add_worker(rank, profiler_.get_compute_duration(rank, Clock::now()), has_replayed);
 }
 
@@ -79,9 +83,35 @@ void ReplayService::prepare_replay(const ReplayPlan& plan,
   auto& callback = preparations_[to_rank(plan.shard)];
   callback = std::make_shared<std::function<void(ReplayFiles)>>(std::move(on_opened));
   store_.open_replay_files(plan.shard, plan.checkpoint,
-                           [weak_callback = std::weak_ptr(callback)](ReplayFiles files) {
-                             if (const auto live = weak_callback.lock()) (*live)(std::move(files));
+                           [this, rank = to_rank(plan.shard),
+                            weak_callback = std::weak_ptr(callback)](ReplayFiles files) {
+                             const auto live = weak_callback.lock();
+                             if (!live) return;
+                             pinned_ranks_.insert(rank);
+                             (*live)(std::move(files));
                            });
+}
+
+std::vector<Rank> ReplayService::take_stalled_ranks(const Configuration* configuration) {
+  if (configuration == nullptr || store_.get_stall_time() < kRelocationTimeout) return {};
+  std::vector<Rank> ranks;
+  for (const auto& [rank, callback] : preparations_) {
+    const ShardId shard = to_shard(rank);
+    if (pinned_ranks_.contains(rank) || !store_.get_error(shard).empty()) continue;
+    const ShardReplica& replica = protocol_.get_replica(shard);
+    if (!replica.get_restart_state().selected || !replica.list_unsent_pages().empty() ||
+        std::ranges::count(configuration->get_placement(shard).replicas, true,
+                           &Replica::is_in_sync) < 2) {
+      continue;
+    }
+    spdlog::warn("rank {} restarts on another node, because the disk of {} does not respond",
+                 to_index(rank), context_.options.restart.directory);
+    pinned_ranks_.insert(rank);
+    ranks.push_back(rank);
+    // The backup must open its checkpoint before the write timeout.
+    store_.set_stall_time(kRelocationTimeout);
+  }
+  return ranks;
 }
 
 void ReplayService::handle_tick(Clock::duration interval) {

@@ -30,6 +30,9 @@ class ReplayService final : public ReplayHost {
   // Opens the files from which the rank's next worker replays.
   void prepare_replay(const ReplayPlan& plan, std::function<void(ReplayFiles)> on_opened);
   void handle_tick(std::chrono::steady_clock::duration interval);
+  // Returns the ranks whose prepare_replay() waits for a stalled disk, and that should use the
+  // checkpoint of a backup instead. It returns no rank twice.
+  std::vector<Rank> take_stalled_ranks(const Configuration* configuration);
   bool is_disk_hung() const { return store_.is_write_overdue(); }
 
   void open_checkpoint(ShardId shard, CheckpointId checkpoint,
@@ -75,6 +78,8 @@ class ReplayService final : public ReplayHost {
   std::map<Rank, Offer> offers_;
   // The callbacks of prepare_replay(), to which the store has weak references.
   std::map<Rank, std::shared_ptr<std::function<void(ReplayFiles)>>> preparations_;
+  // They have been relocated from this node once, or have run here and may need its local files.
+  std::set<Rank> pinned_ranks_;
   std::list<std::weak_ptr<DetachedReplay>> detached_replays_;
   std::vector<std::function<void()>> tick_callbacks_;
   std::map<Rank, std::set<std::string>> logged_reasons_;

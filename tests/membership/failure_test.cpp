@@ -378,6 +378,17 @@ TEST_P(Failure, SwapWithUnknownOutcomeIsResolved) {
   EXPECT_THAT(cluster.get_warnings(), ElementsAre(HasSubstr("rank 1")));
 }
 
+TEST_P(Failure, RelocatedRankRestartsOnItsBackupAndKeepsItsReplicas) {
+  Cluster& cluster = start_job({create_layout(6, 6)});
+  const std::vector<Replica> replicas = cluster.get_configuration().shards[1].replicas;
+  cluster.get_machine(1).report_worker_failure(Rank{1}, 0, /*must_relocate=*/true);
+  cluster.run_for(3s);
+  const ShardPlacement& placement = cluster.get_configuration().shards[1];
+  EXPECT_EQ(placement.incarnation, 1);
+  EXPECT_EQ(placement.replicas.at(0), replicas.at(1));
+  EXPECT_EQ(placement.replicas.size(), replicas.size());
+}
+
 TEST_P(Failure, RequestsBypassNodesWithoutStoreAccess) {
   Cluster& cluster = start_job({create_layout(6, 6)});
   cluster.disconnect_store(0);

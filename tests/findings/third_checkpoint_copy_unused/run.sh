@@ -24,6 +24,7 @@ else
   fsfreeze --freeze disk || finish_test 2 "NOT REACHED: fsfreeze has failed"
 fi
 kill_node 0
+[[ -n ${THAW_PATTERN:-} ]] && wait_until 100 grep -q "$THAW_PATTERN" job.log && fsfreeze --unfreeze disk
 wait_for_job
 grep -v '^STEP' job.log | cut -c 1-300
 ((job_status == 0)) || finish_test 1 "BUG: the job ended with status $job_status, although node 2 had rank 0's checkpoint"

@@ -1,0 +1,14 @@
+# A rank was lost although its third checkpoint copy was intact
+
+Findings: `restart_waits_for_hung_disk`, and `third_checkpoint_copy_unused`, which stays open. Found by the tester of the operator's tools, a model.
+
+- **Symptom.** With `--replicas 3`, a node crashed while its first backup's checkpoint disk hung. The rank was lost after `--unavailable-timeout`.
+- **Cause.** The new primary is chosen without regard to its disk, and no other replica was tried.
+- **Fix.** If a replay waits for a disk that has stalled for 10 s, the node reports the rank as failed, and the planner rotates its in-sync
+  replicas. A node does that once for each rank, so disks that all stall cause no cycle. It keeps a rank that has run on it, and so may need its files.
+- **Cost.** One more restart of the rank, and one more field in `ChangeRequest`.
+- **Limits, from reading.** A rebuild of unsent pages under `--replication replay` still waits for the first backup's disk. A disk that has hung
+  for 30 s still makes all replicas discard the checkpoint.
+- **Open.** If the disk never returns, the finished job does not exit, because a worker's disk thread is in an uninterruptible call.
+  Accepting an exit without reaping the process was not tried.
+- **Tests.** `restart_waits_for_hung_disk`, and `Failure.RelocatedRankRestartsOnItsBackupAndKeepsItsReplicas`.
