@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <set>
 
 #include "common/memory_budget.h"
 #include "protocol/types/configuration.h"
@@ -40,12 +41,14 @@ struct NodeEnvironment {
 
   // The current job, if its regions had `mapped_bytes`.
   JobShape get_job_shape(uint64_t mapped_bytes) const {
-    JobShape shape{mapped_bytes, configuration->get_worker_count(), UINT64_MAX,
-                   configuration->members.size()};
+    JobShape shape{mapped_bytes, configuration->get_worker_count(), UINT64_MAX};
+    std::set<NodeId> replica_nodes;
     // A shard that is moving has surplus replicas.
     for (const ShardPlacement& shard : configuration->shards) {
       shape.replica_count = std::min<uint64_t>(shape.replica_count, shard.replicas.size());
+      for (const Replica& replica : shard.replicas) replica_nodes.insert(replica.node);
     }
+    shape.node_count = replica_nodes.size();
     return shape;
   }
   NodeId get_primary(ShardId shard) const { return configuration->get_primary(shard); }
