@@ -90,8 +90,8 @@ void announce_fork();
 void finish_fork();
 
 // Logs and returns `value`, which is not negative. A replay gets the value that was logged with
-// `label` instead, on the initial thread. Call it outside any LibraryScope.
-long log_library_value(std::string_view label, long value);
+// `label` instead, and the logged `text`, on the initial thread. Call it outside any LibraryScope.
+long log_library_value(std::string_view label, long value, std::span<char> text = {});
 // Precedes an operation of the library that a failure does not undo if `has_effect`. It then counts
 // as an output. Call it outside any LibraryScope, on any thread.
 void announce_library_effect(bool has_effect);

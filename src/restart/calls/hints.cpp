@@ -60,9 +60,9 @@ long map_memory(const Call& call) {
 
 }  // namespace
 
-long log_library_value(std::string_view label, long value) {
-  return run_hint(kQueryNumber, std::hash<std::string_view>()(label), "a query of the library", {},
-                  [&] { return value; });
+long log_library_value(std::string_view label, long value, std::span<char> text) {
+  return run_hint(kQueryNumber, std::hash<std::string_view>()(label), "a query of the library",
+                  {text.data(), text.size()}, [&] { return value; });
 }
 
 std::optional<int> take_acquire_status(uint64_t lock_id) {

@@ -22,7 +22,7 @@ std::optional<std::string> find_host_dependency() { return std::nullopt; }
 void track_initial_high_descriptors(const std::string&) {}
 bool ends_in_locked_output() { return false; }
 void note_timer_interruption(const void*) {}
-long log_library_value(std::string_view, long value) { return value; }
+long log_library_value(std::string_view, long value, std::span<char>) { return value; }
 void announce_library_effect(bool) {}
 std::optional<int> take_acquire_status(uint64_t) { return std::nullopt; }
 void append_acquire_status(uint64_t, int) {}

@@ -22,6 +22,23 @@ uint64_t log_claim_size(std::string_view label, uint64_t size) {
   return get_real_thread_id() == get_real_process_id() ? log_heap_value(label, size) : size;
 }
 
+// Returns the error that the rank's failed process got for this request. That process may since
+// have created the region with a smaller size, for which the request now fails in another way.
+WorkerError log_region_error(const std::string& name, size_t size, const WorkerError& error) {
+  if (get_real_thread_id() != get_real_process_id() || error.status == TDM_ERROR_UNAVAILABLE) {
+    return error;
+  }
+  const std::string label = fmt::format("{} {}", size, name);
+  std::array<char, 1024> message{};
+  std::string_view(error.what()).copy(message.data(), message.size() - 1);
+  long status = 0;
+  {
+    const ApplicationScope scope;
+    status = -log_library_value(label, -error.status, message);
+  }
+  return {static_cast<tdm_status>(status), message.data()};
+}
+
 }  // namespace
 
 void Worker::initialize_rank(bool is_restartable, bool is_resumable) {
@@ -61,6 +78,15 @@ void Worker::announce_region_creation(const std::string& name) {
 void* Worker::map_array(const std::string& name, size_t size,
                         const std::optional<ArrayType>& type) {
   const SignalBlocker signal_blocker;
+  try {
+    return request_region(name, size, type);
+  } catch (const WorkerError& error) {
+    throw log_region_error(name, size, error);
+  }
+}
+
+void* Worker::request_region(const std::string& name, size_t size,
+                             const std::optional<ArrayType>& type) {
   check_address_space(name, size);
   announce_region_creation(name);
   const MapRegionRequest request{name, size, type};

@@ -69,6 +69,7 @@ class Worker final : private HeapHost, private RegionHost {
  private:
   Engine& get_engine() { return controller_.get_engine(); }
   void* get_address(size_t page) const;
+  void* request_region(const std::string& name, size_t size, const std::optional<ArrayType>& type);
   void check_address_space(const std::string& name, size_t size);
   void announce_region_creation(const std::string& name);
   size_t find_region_size(const std::string& name) override;
