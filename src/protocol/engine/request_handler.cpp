@@ -81,8 +81,11 @@ bool RequestHandler::must_wait(Rank rank, const WorkerRequest& request) {
     return checkpoints_.is_protection_pinned(rank);
   if (const auto* checkpoint = std::get_if<CheckpointRequest>(&request))
     return checkpoints_.must_delay_checkpoint(rank, *checkpoint);
-  // Each grant and each commit that follows it can outdate the reply to another worker's fetch.
-  if (std::holds_alternative<AcquireRequest>(request)) return coherence_.has_starving_fetch();
+  if (std::holds_alternative<AcquireRequest>(request)) {
+    // Each grant and each commit that follows it can outdate the reply to another worker's fetch.
+    return coherence_.has_starving_fetch() ||
+           unconfirmed_acquire_counts_[rank] >= node_.options.max_unconfirmed_request_count;
+  }
   return (std::holds_alternative<CommitRequest>(request) ||
           std::holds_alternative<OutputRequest>(request)) &&
          checkpoints_.must_await_selection(rank);
@@ -194,6 +197,7 @@ void RequestHandler::handle_request(Rank rank, const AcquireRequest& request) {
   if (sessions_.get_session(rank).unclaimed_locks.contains(lock)) return claim_reserved_lock(rank);
   const uint64_t serial_number = ++acquire_count_;
   acquires_[rank] = {serial_number};
+  ++unconfirmed_acquire_counts_[rank];
   log_.append_entry(shard, AcquireEntry{lock});
   // The release would otherwise wait for the staged diffs while others wait for the lock.
   const bool is_preparing = !committer_.flush_stages(rank) && !request.has_timeout;
@@ -203,6 +207,9 @@ void RequestHandler::handle_request(Rank rank, const AcquireRequest& request) {
     locks_.acquire_lock(rank, lock);
   };
   const auto confirm_acquire = [this, rank, serial_number, is_staging, join_queue] {
+    if (unconfirmed_acquire_counts_[rank]-- == node_.options.max_unconfirmed_request_count) {
+      node_.defer_continuation([this] { process_waiting_requests(); });
+    }
     // The acquire may have timed out.
     if (acquires_.at(rank).serial_number != serial_number) return;
     acquires_.at(rank).is_confirmed = true;

@@ -115,6 +115,8 @@ class RequestHandler final : public SyncListener {
   Checkpoints& checkpoints_;
   ReplayReplication& replay_;
   std::map<Rank, OpenAcquire> acquires_;
+  // The acquires that the backups have not confirmed, including those that have timed out.
+  std::map<Rank, size_t> unconfirmed_acquire_counts_;
   uint64_t acquire_count_ = 0;
 };
 

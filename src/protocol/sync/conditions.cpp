@@ -18,7 +18,29 @@ void Conditions::cancel_wait(Rank rank) {
 }
 
 void Conditions::send_signal(const ConditionSignal& signal) {
-  node_.send_message(get_manager(signal.condition), signal);
+  const NodeId manager = get_manager(signal.condition);
+  SignalWindow& window = windows_[manager];
+  if (window.sent_count == node_.options.max_unconfirmed_request_count) {
+    const uint32_t worker_count = node_.configuration->get_worker_count();
+    uint32_t& count = window.deferred_counts[signal.condition];
+    count = signal.is_broadcast ? worker_count : std::min(count + 1, worker_count);
+    return;
+  }
+  node_.send_message(manager, signal);
+  if (++window.sent_count == node_.options.max_unconfirmed_request_count) {
+    node_.send_message(manager, SignalConfirmation{});
+  }
+}
+
+void Conditions::handle_message(NodeId source, const SignalConfirmation& confirmation) {
+  if (!confirmation.is_reply) return node_.send_message(source, SignalConfirmation{true});
+  const SignalWindow window = std::exchange(windows_[source], {});
+  for (const auto& [condition, count] : window.deferred_counts) {
+    const bool is_broadcast = count == node_.configuration->get_worker_count();
+    for (uint32_t index = 0; index < (is_broadcast ? 1 : count); ++index) {
+      send_signal({condition, is_broadcast});
+    }
+  }
 }
 
 void Conditions::handle_message(NodeId source, const ConditionWait& wait) {

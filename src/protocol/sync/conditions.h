@@ -24,14 +24,23 @@ class Conditions {
   void handle_message(NodeId source, const ConditionQueued& queued);
   void handle_message(NodeId source, const ConditionSignal& signal);
   void handle_message(NodeId source, const ConditionWake& wake);
+  void handle_message(NodeId source, const SignalConfirmation& confirmation);
 
  private:
+  // The signals to one manager since its last confirmation.
+  struct SignalWindow {
+    size_t sent_count = 0;
+    // Those beyond the window. A count that equals the number of workers stands for a broadcast.
+    std::map<ConditionId, uint32_t> deferred_counts;
+  };
+
   NodeId get_manager(ConditionId condition) const;
 
   const Endpoint<SyncMessage>& node_;
   SyncListener& listener_;
   std::map<ConditionId, std::deque<Rank>> queues_;
   std::map<Rank, ConditionId> waits_;
+  std::map<NodeId, SignalWindow> windows_;
 };
 
 }  // namespace tidemark

@@ -106,6 +106,12 @@ struct ConditionQueued {
 
 using ConditionSignal = SignalRequest;
 
+// Follows a full window of signals. The manager returns it.
+struct SignalConfirmation {
+  bool is_reply = false;
+  TIDEMARK_FIELDS(is_reply)
+};
+
 struct ConditionWake {
   ConditionId condition{};
   Rank rank{};
@@ -115,6 +121,6 @@ struct ConditionWake {
 using SyncMessage =
     std::variant<LockRequest, LockForward, LockGrant, LockReturn, LockQuery, LockProbe,
                  LockProbeReply, OrphanReported, OrphanCleared, ConditionWait, ConditionQueued,
-                 ConditionSignal, ConditionWake, BarrierArrive, BarrierRelease>;
+                 ConditionSignal, SignalConfirmation, ConditionWake, BarrierArrive, BarrierRelease>;
 
 }  // namespace tidemark

@@ -20,6 +20,9 @@ struct ProtocolOptions {
   size_t max_exact_notice_count = 256;
   // Unused lock tokens that a node keeps.
   size_t max_idle_lock_count = 1024;
+  // A rank's acquires that its backups have not confirmed, and a node's signals that one manager of
+  // conditions has not.
+  size_t max_unconfirmed_request_count = 1024;
   // Handovers within a node while another node waits for the lock.
   unsigned max_local_handover_count = 4;
   // Children of a node in the tree of barriers and recovery. Each level costs a round trip.
