@@ -29,7 +29,7 @@ bugs and of the restart fixes (models).
   fixer, a model). It now runs after the call, or as recorded code inside a read or a lock, which may wait without limit. A write that blocks still runs it unrecorded.
 - **A handler inside a barrier or an acquire** ran as library code, so the log lacked its calls. The flush of its exit was appended again, with exit status 0
   (`sigterm_in_barrier_repeats_append`, by the fixer, a model). It now runs as application code. One that renames or overwrites a file there now loses the rank, as elsewhere.
-  Handlers of other signals still run unlogged there.
+  Handlers of other signals: [their own entry](bug-handler-calls-are-unlogged.md).
 - **Undone.** Replays also skipped the writing of a new file, which a successor could then read, with status 0 (`sigterm_exit_leaves_new_file`, by a
   tester of these fixes, a model). That is worse than the lost job, so such an exit loses the rank again.
 - **Open.** `sigterm_effect_outlives_worker`. The log lacks the old bytes of an overwritten file, and other ranks may have seen a rename or taken a lock.

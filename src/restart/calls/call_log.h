@@ -107,6 +107,8 @@ std::vector<std::byte> take_records();
 // Ends the interval, once per commit and before take_records(). In replay it reports a failure
 // unless the interval's records were consumed. Any application thread may call it.
 void mark_commit();
+// Precedes each wait for a grant, while no mutex is held; see handled_signals.h.
+void repeat_signals_before_grant();
 // Follows each grant of a lock or a barrier, on any thread.
 void mark_grant();
 // Counts the records for which is_binding() holds.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "restart/calls/log_state.h"
+#include "restart/calls/signal_timers.h"
 #include "restart/image/process_image.h"
 #include "restart/system/raw_system_call.h"
 
@@ -47,8 +48,10 @@ void send_signal(DeferredSignal& signal) {
 
 bool must_defer_signal(const siginfo_t& info) {
   const Deferral current = deferral;
-  return current == Deferral::all ||
-         (current == Deferral::except_timers && !is_timer_signal(info) && is_replaying());
+  if (current != Deferral::except_timers) return current == Deferral::all;
+  // The log has the expirations inside the library's waits.
+  return is_replaying() &&
+         (!is_timer_signal(info) || (library_depth != 0 && has_periodic_timer(info)));
 }
 
 }  // namespace
@@ -89,6 +92,15 @@ bool try_defer_signal(const siginfo_t& info) {
   signal.is_pending = true;
   // The deferral may have ended meanwhile.
   return must_defer_signal(info) || !signal.is_pending.exchange(false);
+}
+
+bool discard_deferred_signal(const siginfo_t& info) {
+  return std::ranges::any_of(get_deferred_signals(), [&](DeferredSignal& signal) {
+    // si_pid and si_timerid are the same field.
+    return signal.info.si_signo == info.si_signo && signal.info.si_code == info.si_code &&
+           signal.info.si_pid == info.si_pid && signal.info.si_ptr == info.si_ptr &&
+           signal.is_pending.exchange(false);
+  });
 }
 
 void end_signal_deferral() {

@@ -13,6 +13,8 @@ bool is_own_signal(const siginfo_t& info);
 void begin_signal_deferral();
 // Returns whether the signal will be sent again, in which case its handler must not run now.
 bool try_defer_signal(const siginfo_t& info);
+// Returns whether it has found a deferred signal with the number, sender and value of `info`.
+bool discard_deferred_signal(const siginfo_t& info);
 // If the log has no more outputs, sends the remaining signals and restores the timers' deadlines.
 void release_signals_after_replay();
 

@@ -7,6 +7,7 @@
 #include "restart/calls/cancellation.h"
 #include "restart/calls/clocks.h"
 #include "restart/calls/deferred_signals.h"
+#include "restart/calls/handled_signals.h"
 #include "restart/calls/hints.h"
 #include "restart/calls/owned_mutexes.h"
 #include "restart/calls/process_attributes.h"
@@ -17,6 +18,7 @@
 #include "restart/calls/translated_calls.h"
 #include "restart/calls/wait_signals.h"
 #include "restart/image/process_image.h"
+#include "restart/system/library_heap.h"
 
 namespace tidemark {
 namespace {
@@ -126,10 +128,8 @@ void note_handled_signal(int signal) {
 
 void run_wrapped_handler(int signal, siginfo_t* info, void* context);
 
-// Undoes what the kernel has done to deliver a deferred signal.
-void revert_delivery(int signal) {
-  SleepState expected_state = SleepState::asleep;
-  sleep_state.compare_exchange_strong(expected_state, SleepState::interrupted_by_timer);
+// Undoes SA_RESETHAND for a deferred signal.
+void restore_handler(int signal) {
   KernelSignalAction action;
   call_kernel(SYS_rt_sigaction, signal, nullptr, &action, kSignalSetSize);
   if ((action.flags & SA_RESETHAND) == 0) return;
@@ -137,23 +137,40 @@ void revert_delivery(int signal) {
   call_kernel(SYS_rt_sigaction, signal, &action, nullptr, kSignalSetSize);
 }
 
+// Undoes what the kernel has done to deliver a deferred signal.
+void revert_delivery(int signal) {
+  SleepState expected_state = SleepState::asleep;
+  sleep_state.compare_exchange_strong(expected_state, SleepState::interrupted_by_timer);
+  restore_handler(signal);
+}
+
 void run_wrapped_handler(int signal, siginfo_t* info, void* context) {
   if (signal == kCancelSignal && try_defer_cancellation()) return;
+  bool is_application_signal = false;
+  bool needs_record = false;
   if (!is_instruction_fault(*info)) {
     // A restored timer may expire sooner than it did in the intervals that are being replayed.
     if (log_state.is_detached) return;
     if (signal != SIGURG || !is_library_timer_signal(*info)) {
-      if (!is_replayable_signal(signal) && (kThreadingSignals & to_signal_bit(signal)) == 0 &&
-          !take_repeated_signal(signal) && try_defer_signal(*info)) {
-        return revert_delivery(signal);
+      const bool is_asynchronous =
+          !is_replayable_signal(signal) && (kThreadingSignals & to_signal_bit(signal)) == 0;
+      const bool is_new = is_asynchronous && !take_repeated_signal(signal);
+      if (is_new && try_defer_signal(*info)) return revert_delivery(signal);
+      const bool is_external = is_new && !is_own_signal(*info);
+      if ((is_external || signal == SIGTERM || (is_new && is_inside_library_heap())) &&
+          try_block_signal(*info, context)) {
+        return restore_handler(signal);
       }
-      if (try_defer_termination(*info, context)) return revert_delivery(signal);
-      log_wait_interruption(*info, context);
+      const bool has_ended_wait = log_wait_interruption(*info, context);
+      needs_record = is_external && (!has_ended_wait || is_timer_signal(*info));
       note_handled_signal(signal);
+      // The library may call abort() while it holds a mutex.
+      is_application_signal = (is_asynchronous && signal != SIGABRT) || signal == SIGTERM;
     }
   }
   const auto handler = reinterpret_cast<SignalHandler>(wrapped_handlers[signal].load());
-  const HandlerScope scope(signal);
+  const HandlerScope scope(signal, is_application_signal);
+  if (needs_record) log_handled_signal(*info);
   run_cancellable_handler(handler, signal, info, context);
 }
 

@@ -88,12 +88,15 @@ inline constinit thread_local bool is_recorded_thread [[gnu::tls_model("initial-
 inline constinit thread_local bool is_deferring_termination [[gnu::tls_model("initial-exec")]] =
     false;
 void send_deferred_termination();
+// See handled_signals.h.
+void repeat_signals_before_record();
 
 // Covers the recording or replay of one call. A signal handler that interrupts it is treated like
 // another thread.
 class RecordingScope {
  public:
   RecordingScope() {
+    repeat_signals_before_record();
     is_deferring_termination = true;
     set_recorded_thread(false);
   }

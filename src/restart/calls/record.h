@@ -44,6 +44,8 @@ constexpr uint16_t kTerminationOutputNumber = 0xfff7;
 constexpr uint16_t kLocalOutputNumber = 0xfff6;
 // A signal that has ended a wait; see wait_signals.h.
 constexpr uint16_t kWaitSignalNumber = 0xffe0;
+// The handler of a signal begins; see handled_signals.h.
+constexpr uint16_t kHandledSignalNumber = 0xffe1;
 // A handler of another process's SIGTERM begins (result 0) or returns (result 1).
 constexpr uint16_t kTerminationHandlerNumber = 0xffd0;
 // An effect of the library follows.

@@ -9,7 +9,9 @@
 namespace tidemark {
 namespace {
 
-constinit siginfo_t deferred_info{};
+// The signals that try_block_signal() has blocked.
+constinit thread_local std::atomic<unsigned long> blocked_mask [[gnu::tls_model("initial-exec")]] =
+    0;
 constinit thread_local std::atomic<const Call*> executing_call [[gnu::tls_model("initial-exec")]] =
     nullptr;
 
@@ -39,14 +41,15 @@ ExecutionScope::ExecutionScope(const Call& call) {
 
 ExecutionScope::~ExecutionScope() { executing_call = nullptr; }
 
-HandlerScope::HandlerScope(int signal)
+HandlerScope::HandlerScope(int signal, bool is_application_signal)
     : interrupted_call_(executing_call.exchange(nullptr)),
+      outer_blocked_mask_(blocked_mask),
       was_deferring_(std::exchange(is_deferring_termination, false)),
-      is_recorded_(signal == SIGTERM && allows_nested_records(interrupted_call_)) {
+      is_recorded_(is_application_signal && allows_nested_records(interrupted_call_)) {
   if (is_recorded_) is_recorded_thread = true;
   // The signal may have interrupted a barrier or an acquire.
-  if (signal == SIGTERM && is_recorded_thread && !is_inside_library_heap()) {
-    application_scope_.emplace();
+  if (is_application_signal && !is_inside_library_heap()) application_scope_.emplace();
+  if (signal == SIGTERM && is_recorded_thread && application_scope_) {
     has_marker_ = !has_raised_termination && is_log_active() && !is_replaying() &&
                   !RecordWriter::is_interrupted();
     if (has_marker_) log_handler_marker(/*has_returned=*/false);
@@ -56,26 +59,37 @@ HandlerScope::HandlerScope(int signal)
 HandlerScope::~HandlerScope() {
   if (has_marker_) log_handler_marker(/*has_returned=*/true);
   if (is_recorded_) is_recorded_thread = false;
+  blocked_mask |= outer_blocked_mask_;
   is_deferring_termination = was_deferring_;
   executing_call = interrupted_call_;
 }
 
-bool try_defer_termination(const siginfo_t& info, const void* context) {
-  if (info.si_signo != SIGTERM || !is_deferring_termination || is_replaying() ||
-      has_raised_termination || allows_nested_records(executing_call) ||
-      is_restarting(executing_call, context)) {
+bool try_block_signal(const siginfo_t& info, void* context) {
+  const int signal = info.si_signo;
+  const bool interrupts_recording = is_deferring_termination && !is_replaying() &&
+                                    (signal != SIGTERM || !has_raised_termination) &&
+                                    !allows_nested_records(executing_call) &&
+                                    !is_restarting(executing_call, context);
+  if (!interrupts_recording && !is_inside_library_heap()) return false;
+  // The handler may have SA_NODEFER.
+  const unsigned long mask = to_signal_bit(signal);
+  call_kernel(SYS_rt_sigprocmask, SIG_BLOCK, &mask, nullptr, sizeof mask);
+  if (call_kernel(SYS_rt_tgsigqueueinfo, get_real_process_id(), get_real_thread_id(), signal,
+                  &info) != 0) {
     return false;
   }
+  static_cast<ucontext_t*>(context)->uc_sigmask.__val[0] |= mask;
+  if (!interrupts_recording) return unblock_signals_after_allocation(mask), true;
+  blocked_mask |= mask;
   // The call may have failed with EINTR.
-  set_terminating(true);
-  deferred_info = info;
+  if (signal == SIGTERM) set_terminating(true);
   return true;
 }
 
 void send_deferred_termination() {
-  if (deferred_info.si_signo == 0) return;
-  const siginfo_t info = std::exchange(deferred_info, {});
-  call_kernel(SYS_rt_tgsigqueueinfo, log_state.process_id, log_state.process_id, SIGTERM, &info);
+  if (blocked_mask == 0) return;
+  const unsigned long mask = blocked_mask.exchange(0);
+  call_kernel(SYS_rt_sigprocmask, SIG_UNBLOCK, &mask, nullptr, sizeof mask);
 }
 
 }  // namespace tidemark

@@ -1,6 +1,5 @@
-// The calls of a handler that has interrupted a RecordingScope cannot be logged. A handler of
-// SIGTERM usually precedes a restart, which needs them, so it runs after that scope or inside its
-// wait.
+// The calls of a handler that has interrupted a RecordingScope cannot be logged. The handler of
+// another process's or a timer's signal therefore runs after that scope, or inside its wait.
 #pragma once
 
 #include <csignal>
@@ -23,13 +22,16 @@ class ExecutionScope {
 // Covers the application's handler of `signal`, which may leave it with longjmp().
 class HandlerScope {
  public:
-  explicit HandlerScope(int signal);
+  // Unless `is_application_signal`, the handler counts as part of the code that it has interrupted.
+  HandlerScope(int signal, bool is_application_signal);
   HandlerScope(const HandlerScope&) = delete;
   HandlerScope& operator=(const HandlerScope&) = delete;
   ~HandlerScope();
 
  private:
   const Call* interrupted_call_;
+  // The return from the handler blocks these signals again.
+  unsigned long outer_blocked_mask_;
   bool was_deferring_;
   bool is_recorded_;
   // The log has the entry of this handler; see kTerminationHandlerNumber.
@@ -37,7 +39,8 @@ class HandlerScope {
   std::optional<ApplicationScope> application_scope_;
 };
 
-// Returns whether the signal is a SIGTERM that send_deferred_termination() will send again.
-bool try_defer_termination(const siginfo_t& info, const void* context);
+// Returns whether the signal is pending again, and blocked until send_deferred_termination() or
+// the end of the interrupted allocation.
+bool try_block_signal(const siginfo_t& info, void* context);
 
 }  // namespace tidemark

@@ -33,6 +33,8 @@ bool has_child_process() { return false; }
 bool is_unreplayable_operation_in_progress() { return false; }
 void mark_commit() {}
 void mark_grant() {}
+void repeat_signals_before_grant() {}
+void advance_synchronization_position() {}
 uint64_t get_binding_record_count() { return 0; }
 std::optional<std::string> get_unreplayable_reason() { return kReason; }
 std::optional<std::string> find_unreproducible_event() { return kReason; }

@@ -3,6 +3,7 @@
 #include <ucontext.h>
 
 #include "restart/calls/deferred_signals.h"
+#include "restart/calls/handled_signals.h"
 #include "restart/calls/hints.h"
 #include "restart/calls/write_run.h"
 
@@ -25,6 +26,7 @@ SignalWait::SignalWait(timespec* remaining_time)
     : remaining_time_(remaining_time),
       is_logged_(is_recorded_thread && is_log_active() && !log_state.is_detached) {
   if (!is_logged_) return;
+  repeat_signals_before_wait();
   ++wait_count;
   current_wait = this;
 }
@@ -36,7 +38,8 @@ SignalWait::~SignalWait() {
 
 void SignalWait::log_signal(const siginfo_t& info) const {
   // A restored process has the same timers, and sends its own signals again.
-  if (!is_logged_ || info.si_signo == SIGTERM || is_timer_signal(info) || is_own_signal(info))
+  if (!is_logged_ || is_replaying() || info.si_signo == SIGTERM || is_timer_signal(info) ||
+      is_own_signal(info))
     return;
   const RecordingScope scope;
   end_write_run();
@@ -53,30 +56,35 @@ bool SignalWait::try_repeat_interruption() {
   log_state.reader.consume_record();
   end_write_run();
   if (remaining_time_ != nullptr) *remaining_time_ = signal.remaining_time;
-  const int number = signal.info.si_signo;
-  repeated_signal = number;
-  unsigned long pending_mask = 0;
-  call_kernel(SYS_rt_sigpending, &pending_mask, sizeof pending_mask);
   // The checkpoint may have it.
-  if ((pending_mask & to_signal_bit(number)) == 0) {
-    call_kernel(SYS_rt_tgsigqueueinfo, log_state.process_id, log_state.process_id, number,
-                &signal.info);
-  }
+  send_repeated_signal(signal.info, /*may_be_pending=*/true);
   // A blocked signal is left to the wait.
   return repeated_signal == 0;
 }
 
+int64_t get_wait_count() { return static_cast<int64_t>(wait_count); }
+
 void reset_wait_count() { wait_count = 0; }
+
+void send_repeated_signal(const siginfo_t& info, bool may_be_pending) {
+  repeated_signal = info.si_signo;
+  unsigned long pending_mask = 0;
+  if (may_be_pending) call_kernel(SYS_rt_sigpending, &pending_mask, sizeof pending_mask);
+  if ((pending_mask & to_signal_bit(info.si_signo)) != 0) return;
+  call_kernel(SYS_rt_tgsigqueueinfo, log_state.process_id, log_state.process_id, info.si_signo,
+              &info);
+}
 
 bool take_repeated_signal(int signal) { return repeated_signal.compare_exchange_strong(signal, 0); }
 
-void log_wait_interruption(const siginfo_t& info, const void* context) {
+bool log_wait_interruption(const siginfo_t& info, const void* context) {
   // The handler may leave the wait with longjmp().
   const SignalWait* const wait = std::exchange(current_wait, nullptr);
-  if (wait != nullptr &&
-      static_cast<const ucontext_t*>(context)->uc_mcontext.gregs[REG_RAX] == -EINTR) {
-    wait->log_signal(info);
-  }
+  const bool has_ended_wait =
+      wait != nullptr &&
+      static_cast<const ucontext_t*>(context)->uc_mcontext.gregs[REG_RAX] == -EINTR;
+  if (has_ended_wait) wait->log_signal(info);
+  return has_ended_wait;
 }
 
 }  // namespace tidemark

@@ -4,6 +4,7 @@
 
 #include <cerrno>
 #include <csignal>
+#include <cstdint>
 
 namespace tidemark {
 
@@ -33,9 +34,13 @@ class SignalWait {
 
 // Precedes each logged call, from which the waits are counted.
 void reset_wait_count();
+int64_t get_wait_count();
+// Sends a logged signal to the initial thread, unless `may_be_pending` and its number is pending.
+void send_repeated_signal(const siginfo_t& info, bool may_be_pending);
 // Whether the replay has sent `signal`. It returns true only once.
 bool take_repeated_signal(int signal);
-// Precedes the application's handler of an asynchronous signal.
-void log_wait_interruption(const siginfo_t& info, const void* context);
+// Precedes the application's handler of an asynchronous signal. Returns whether it has ended a
+// wait.
+bool log_wait_interruption(const siginfo_t& info, const void* context);
 
 }  // namespace tidemark

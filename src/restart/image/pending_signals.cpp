@@ -97,6 +97,7 @@ bool PendingSignals::add_signal(const siginfo_t& info) {
 
 void PendingSignals::send_signals(bool is_restored) const {
   for (const auto& [info, next_expiration] : signals_) {
+    if (is_restored) restored_signal_mask |= to_signal_bit(info.si_signo);
     if (next_expiration && !is_restored) {
       rewind_timer(info, *next_expiration);
     } else if (queue_ == Queue::thread) {

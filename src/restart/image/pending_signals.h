@@ -1,12 +1,16 @@
 // The signals that are pending at a checkpoint, with their order and values.
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <csignal>
 #include <optional>
 #include <vector>
 
 namespace tidemark {
+
+// The signals that a restore has made pending.
+inline constinit std::atomic<unsigned long> restored_signal_mask = 0;
 
 // Its functions run in the handler of kSuspendSignal, which blocks the other signals.
 class PendingSignals {

@@ -2,12 +2,15 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <bit>
+#include <csignal>
 #include <cstdint>
 #include <limits>
 #include <mutex>
 
 #include "common/posix.h"
+#include "restart/system/raw_system_call.h"
 
 namespace tidemark {
 namespace {
@@ -39,6 +42,8 @@ constexpr size_t get_class_index(size_t class_size) {
 
 constinit std::mutex heap_mutex;
 [[gnu::tls_model("initial-exec")]] constinit thread_local volatile bool is_inside_heap = false;
+[[gnu::tls_model("initial-exec")]] constinit thread_local std::atomic<unsigned long>
+    blocked_signal_mask = 0;
 constinit std::array<FreeBlock*, get_class_index(kMaxPooledSize) + 1> free_lists{};
 std::byte* chunk_position = nullptr;
 size_t chunk_free_size = 0;
@@ -67,7 +72,12 @@ void lock_library_heap() {
 void unlock_library_heap() {
   heap_mutex.unlock();
   is_inside_heap = false;
+  if (blocked_signal_mask == 0) return;
+  const unsigned long mask = blocked_signal_mask.exchange(0);
+  call_kernel(SYS_rt_sigprocmask, SIG_UNBLOCK, &mask, nullptr, sizeof mask);
 }
+
+void unblock_signals_after_allocation(unsigned long mask) { blocked_signal_mask |= mask; }
 
 bool is_inside_library_heap() { return is_inside_heap; }
 

@@ -16,5 +16,7 @@ void unlock_library_heap();
 
 // Whether the calling thread holds that lock, or waits for it. Async-signal-safe.
 bool is_inside_library_heap();
+// For a signal handler that has interrupted the heap: unlock_library_heap() unblocks `mask`.
+void unblock_signals_after_allocation(unsigned long mask);
 
 }  // namespace tidemark

@@ -73,7 +73,8 @@ inline std::atomic<const char*> active_function = nullptr;
 // Like call_checked, and reports an error if another thread is in such a call.
 template <class Operation>
 tdm_status call_exclusively(const char* function, Operation&& operation) {
-  return call_checked(function, [&] {
+  advance_synchronization_position();
+  const tdm_status result = call_checked(function, [&] {
     const char* other_function = nullptr;
     if (!active_function.compare_exchange_strong(other_function, function)) {
       throw std::invalid_argument(
@@ -86,6 +87,8 @@ tdm_status call_exclusively(const char* function, Operation&& operation) {
     take_checkpoint_if_due();
     return status;
   });
+  advance_synchronization_position();
+  return result;
 }
 
 }  // namespace tidemark

@@ -106,6 +106,7 @@ Granted RestartController::wait_for_grant(AwaitedGrant awaited_grant,
                                           const SignalBlocker& signal_blocker, Deadline deadline) {
   check_threads();
   for (;;) {
+    repeat_signals_before_grant();
     Granted grant = engine_->wait_for_grant(signal_blocker, deadline);
     if (!grant.is_interruption) return grant;
     take_checkpoint_if_due(awaited_grant);
@@ -115,6 +116,7 @@ Granted RestartController::wait_for_grant(AwaitedGrant awaited_grant,
 Granted RestartController::acquire_lock(LockId lock_id, const SignalBlocker& signal_blocker,
                                         Deadline deadline) {
   check_threads();
+  repeat_signals_before_grant();
   if (deadline == kNoDeadline) return engine_->acquire_lock(lock_id, signal_blocker, deadline);
   const std::optional<int> recorded_status = take_acquire_status(to_index(lock_id));
   if (!recorded_status) {

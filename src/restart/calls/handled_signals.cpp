@@ -1,0 +1,97 @@
+#include "restart/calls/handled_signals.h"
+
+#include "restart/calls/deferred_signals.h"
+#include "restart/calls/hints.h"
+#include "restart/calls/signal_timers.h"
+#include "restart/calls/wait_signals.h"
+#include "restart/calls/write_run.h"
+#include "restart/image/pending_signals.h"
+#include "restart/system/library_heap.h"
+
+namespace tidemark {
+namespace {
+
+// The number of times that the thread has entered or left a synchronization function.
+constinit thread_local uint64_t synchronization_position [[gnu::tls_model("initial-exec")]] = 0;
+// The signals of the one-shot timers that have expired before the replay has reached their record.
+constinit std::atomic<unsigned long> early_timer_mask = 0;
+
+// Before a record, every signal up to that record is due.
+enum class RepetitionPoint { record, wait, grant };
+
+bool has_handler(int signal) {
+  KernelSignalAction action;
+  call_kernel(SYS_rt_sigaction, signal, nullptr, &action, sizeof action.mask);
+  return action.handler > reinterpret_cast<unsigned long>(SIG_IGN);
+}
+
+void repeat_signal(const siginfo_t& info) {
+  const unsigned long mask = to_signal_bit(info.si_signo);
+  if (is_timer_signal(info)) {
+    if ((early_timer_mask.fetch_and(~mask) & mask) != 0) return;
+    restart_timer_interval(info);
+  }
+  // The restored process may have received this very signal.
+  const bool may_have_copy = is_timer_signal(info) || (restored_signal_mask & mask) != 0;
+  send_repeated_signal(info, /*may_be_pending=*/may_have_copy && !discard_deferred_signal(info));
+}
+
+void repeat_signals(RepetitionPoint point) {
+  CallRecordReader& reader = log_state.reader;
+  while (is_recorded_thread && !log_state.is_detached && !reader.is_at_end()) {
+    const CallRecord& record = *reader.peek_record();
+    if (record.number != kHandledSignalNumber) return;
+    if (point != RepetitionPoint::record &&
+        (record.checksum > synchronization_position || record.result > get_wait_count())) {
+      return;
+    }
+    siginfo_t info{};
+    std::memcpy(&info, record.get_data(), sizeof info);
+    const unsigned long mask = to_signal_bit(info.si_signo);
+    unsigned long blocked_mask = 0;
+    call_kernel(SYS_rt_sigprocmask, SIG_BLOCK, nullptr, &blocked_mask, sizeof mask);
+    const bool is_blocked = (blocked_mask & mask) != 0;
+    // The wait for a grant unblocks what the library has blocked.
+    if (is_blocked && point != RepetitionPoint::grant) return;
+    reader.consume_record();
+    end_write_run();
+    if (has_handler(info.si_signo)) repeat_signal(info);
+    if (!is_blocked) continue;
+    call_kernel(SYS_rt_sigprocmask, SIG_UNBLOCK, &mask, nullptr, sizeof mask);
+    call_kernel(SYS_rt_sigprocmask, SIG_BLOCK, &mask, nullptr, sizeof mask);
+  }
+}
+
+}  // namespace
+
+void log_handled_signal(const siginfo_t& info) {
+  if (is_replaying()) {
+    if (is_timer_signal(info) && !has_periodic_timer(info))
+      early_timer_mask |= to_signal_bit(info.si_signo);
+    return;
+  }
+  // Elsewhere, the program may set the timer again before its next record.
+  if (is_timer_signal(info) && synchronization_position % 2 == 0) return;
+  if (info.si_signo == SIGTERM || !is_recorded_thread || !is_log_active() ||
+      is_inside_library_heap() || RecordWriter::is_interrupted()) {
+    return;
+  }
+  const RecordingScope scope;
+  end_write_run();
+  siginfo_t data = info;
+  append_hint(kHandledSignalNumber, synchronization_position, get_wait_count(),
+              {&data, sizeof data});
+}
+
+void repeat_signals_before_record() { repeat_signals(RepetitionPoint::record); }
+
+void repeat_signals_before_grant() { repeat_signals(RepetitionPoint::grant); }
+
+void repeat_signals_before_wait() { repeat_signals(RepetitionPoint::wait); }
+
+void advance_synchronization_position() {
+  repeat_signals_before_wait();
+  ++synchronization_position;
+}
+
+}  // namespace tidemark

@@ -1,0 +1,16 @@
+// The log has each signal of another process that the initial thread has handled, and each one of a
+// timer that it has handled inside a synchronization function. A replay sends it again in the same
+// function, or else before the program's next record or wait, so that the handler repeats its
+// calls.
+#pragma once
+
+#include <csignal>
+
+namespace tidemark {
+
+// Precedes the handler of a signal that no SignalWait has logged, and that no replay has sent.
+void log_handled_signal(const siginfo_t& info);
+// Sends the logged signals that have preceded the next SignalWait.
+void repeat_signals_before_wait();
+
+}  // namespace tidemark
