@@ -7,7 +7,7 @@ Found by the tester of the fixes of signals (a model). Both cases had lost the r
 - **Fix.** After `SIGTERM`, a hint marks each `open` that truncates data, and no replay skips it. An extension is undone only if the file has its exact bytes.
 - **Cost.** An exit that replaces a file loses the rank again, also if the program never reads it (`sigterm_effect_outlives_worker`).
 - **Test.** `sigterm_exit_truncates_file`.
-- **Open.** `sigterm_exit_leaves_new_file`. Bytes that another rank writes over an extension, with the same values, are removed with it.
+- **Open.** `sigterm_exit_leaves_new_file`. Equal bytes of another rank have [their own entry](bug-sigterm-undo-removes-equal-bytes.md).
 
 **Compared with the manual of 0.2.0.** A failure included "a worker that dies of `SIGKILL` or `SIGTERM`", and "When a machine or a
 worker process fails, its ranks continue". The script's three jobs lose their rank, and only the first was in an open finding.

@@ -20,6 +20,7 @@
 #include "restart/calls/path_changes.h"
 #include "restart/calls/saved_descriptors.h"
 #include "restart/calls/termination_deferral.h"
+#include "restart/calls/termination_outputs.h"
 #include "restart/calls/translated_calls.h"
 #include "restart/calls/wrapper_descriptors.h"
 #include "restart/calls/wrapper_pipes.h"
@@ -111,6 +112,7 @@ bool add_write_precondition(const Call& call, CallRecord& record,
 
 void track_write(const Call& call, CallRecord& record, const DescriptorStatus& descriptor) {
   if (descriptor.kind != DescriptorKind::file) return;
+  if (record.follows_termination) log_modification_time(call.get_descriptor());
   DescriptorState& state = get_descriptor_state(call.get_descriptor());
   // Another process may have appended since the intent.
   if (!call.has_offset()) {

@@ -48,6 +48,8 @@ constexpr uint16_t kWaitSignalNumber = 0xffe0;
 constexpr uint16_t kHandledSignalNumber = 0xffe1;
 // A handler of another process's SIGTERM begins (result 0) or returns (result 1).
 constexpr uint16_t kTerminationHandlerNumber = 0xffd0;
+// The result is the modification time of a file after the next write, which follows SIGTERM.
+constexpr uint16_t kModificationTimeNumber = 0xffd1;
 // An effect of the library follows.
 constexpr uint16_t kEffectNumber = 0xfff8;
 

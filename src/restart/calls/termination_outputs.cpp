@@ -14,6 +14,7 @@
 #include "restart/calls/saved_descriptors.h"
 #include "restart/calls/skipped_lines.h"
 #include "restart/calls/write_run.h"
+#include "restart/image/kernel_state.h"
 
 namespace tidemark {
 namespace {
@@ -55,13 +56,32 @@ void print_skipped_write(const CallRecord& output, size_t size) {
   add_skipped_lines(stream, write, output.result);
 }
 
-void undo_extension(const Call& write, int64_t offset) {
+int64_t get_modification_time(const DescriptorStatus& status) {
+  return to_duration(status.status.st_mtim).count();
+}
+
+struct Extension {
+  Call write;
+  int64_t offset;
+  // The log has none for an intent.
+  std::optional<int64_t> modification_time;
+};
+
+// Another rank may have written the same bytes, which only the modification time shows.
+// `truncated_inodes` has the files whose time this replay has changed.
+void undo_extension(const Extension& extension, std::set<ino_t>& truncated_inodes) {
+  const auto& [write, offset, modification_time] = extension;
   const int descriptor = write.get_descriptor();
   const size_t size = write.get_buffer_size();
   DescriptorStatus status = get_descriptor_status(descriptor);
   // It excludes the appends of other ranks, and updates the size.
   acquire_output_lock(write, status);
-  if (status.kind != DescriptorKind::file ||
+  const bool has_other_writer = truncated_inodes.insert(status.status.st_ino).second &&
+                                modification_time && !get_descriptor_state(descriptor).is_rebuilt &&
+                                !is_appending(descriptor) &&
+                                std::cmp_equal(status.status.st_size - offset, size) &&
+                                *modification_time != get_modification_time(status);
+  if (status.kind != DescriptorKind::file || has_other_writer ||
       (status.status.st_size > offset &&
        (std::cmp_greater(status.status.st_size - offset, size) ||
         get_descriptor_state(descriptor).is_host_copy ||
@@ -116,8 +136,11 @@ class RecordSkipper {
   // Returns the hint with the bytes of the next record, or null.
   const CallRecord* consume_hints() {
     const CallRecord* output = nullptr;
+    modification_time_.reset();
     for (; reader_.peek_record()->kind == CallRecordKind::hint; reader_.consume_record()) {
-      if (reader_.peek_record()->number == kTerminationOutputNumber) output = reader_.peek_record();
+      const CallRecord* const hint = reader_.peek_record();
+      if (hint->number == kTerminationOutputNumber) output = hint;
+      if (hint->number == kModificationTimeNumber) modification_time_ = hint->result;
     }
     return output;
   }
@@ -159,7 +182,7 @@ class RecordSkipper {
     const size_t size = record.kind == CallRecordKind::intent ? output->data_size : record.result;
     if (record.stream >= 0) return print_skipped_write(*output, size), true;
     note_change(record);
-    extensions_.emplace_back(build_write(*output, size), record.offset);
+    extensions_.push_back({build_write(*output, size), record.offset, modification_time_});
     return record.extends_file || record.has_output_lock;
   }
 
@@ -181,8 +204,9 @@ class RecordSkipper {
 
   // A later replay must not undo the extensions again.
   void finish_log() {
+    std::set<ino_t> truncated_inodes;
     for (; !extensions_.empty(); extensions_.pop_back()) {
-      undo_extension(extensions_.back().first, extensions_.back().second);
+      undo_extension(extensions_.back(), truncated_inodes);
     }
     append_record(
         {.number = kTerminationOutputNumber, .finishes_output = true, .follows_termination = true});
@@ -196,8 +220,9 @@ class RecordSkipper {
   std::set<int> closed_descriptors_;
   // The first skipped call that has changed a descriptor of the program. No later result is valid.
   const CallRecord* first_change_ = nullptr;
-  // With their offsets.
-  std::vector<std::pair<Call, int64_t>> extensions_;
+  // From the hints of the next record.
+  std::optional<int64_t> modification_time_;
+  std::vector<Extension> extensions_;
 };
 
 }  // namespace
@@ -227,6 +252,12 @@ long record_call_with_termination_output(const Call& call) {
   const long result = record_call(call);
   is_in_output = false;
   return result;
+}
+
+void log_modification_time(int descriptor) {
+  append_record({.number = kModificationTimeNumber,
+                 .kind = CallRecordKind::hint,
+                 .result = get_modification_time(get_descriptor_status(descriptor))});
 }
 
 bool skip_termination_records(const Call* next_call) {

@@ -2,8 +2,8 @@
 // in response. Each record after that signal is therefore optional. If the program makes another
 // call, the replay skips the record:
 //   - A write to a standard stream is printed; see skipped_lines.h.
-//   - A write that has extended one of the program's open files is undone.
-//   - A new or empty file that skipped calls have opened and written remains.
+//   - A write that has extended one of the program's open files is undone, unless another process
+//     has written to that file since.
 //   - Any other effect, such as a rename or a lock, fails the replay.
 #pragma once
 
@@ -13,6 +13,8 @@ namespace tidemark {
 
 // record_call() that also logs the bytes of a write after SIGTERM.
 long record_call_with_termination_output(const Call& call);
+// Precedes the record of such a write to a file.
+void log_modification_time(int descriptor);
 // Skips the optional records up to that of `next_call`, which is null for a commit or a mapping.
 // Returns whether the next record is an optional one of `next_call`.
 bool skip_termination_records(const Call* next_call);

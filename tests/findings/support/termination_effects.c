@@ -8,7 +8,8 @@
  *   existing: that file has 7 before.
  *   unread:   the exit writes 3 to a new file that no rank reads.
  *   shared:   the exit flushes a line and a trailer. Rank 2 then writes zeros after that line.
- *   equal:    rank 2 writes the same trailer instead. */
+ *   equal:    rank 2 writes the same trailer instead.
+ *   late:     it does so while rank 1 waits between its flush and its exit. */
 #include <fcntl.h>
 #include <signal.h>
 #include <string.h>
@@ -47,9 +48,15 @@ static long get_shared_size(void) {
   return stat("shared.txt", &status) == 0 ? status.st_size : -1;
 }
 
+static void wait_for_path(const char* path) {
+  while (access(path, F_OK) != 0) usleep(10000);
+}
+
 static void write_after_line(void) {
   while (get_shared_size() == 0 && access(getenv("CONTINUE_PATH"), F_OK) != 0) usleep(100);
+  if (has_word("late")) wait_for_path(getenv("CONTINUE_PATH"));
   if (pwrite(fileno(shared_file), has_word("equal") ? "end\n" : "\0\0\0", 4, 5) != 4) abort();
+  if (has_word("late")) write_value("overwritten", "w", 1);
 }
 
 static void exit_early(void) {
@@ -57,6 +64,7 @@ static void exit_early(void) {
   if (has_word("unread")) write_value("unread.txt", "w", 3);
   if (has_word("shared")) fputs("end\n", shared_file);
   fclose(shared_file);
+  if (has_word("late")) puts("flushed"), wait_for_path("overwritten");
   if (has_word("shared")) usleep(300000);
   exit(1);
 }
