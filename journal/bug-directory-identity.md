@@ -19,5 +19,6 @@ Later entries cover [the parent of a removed directory](bug-parent-of-removed-di
 **Test.** The findings' scripts.
 
 **Compared with the manual of 0.2.0.** "Variables, heap, threads, signal handlers, timers, working directory: As before" had no
-limit, so the loss of the rank is the open `renamed_working_directory_loses_rank`. An open directory falls under "Absent or
+limit, so the loss of the rank was a bug: `renamed_working_directory_loses_rank`, by the reviewer of changed tests (a model). A restore now
+tries the siblings of the directory and of each ancestor, and requires the same mount, inode number and birth time. An open directory falls under "Absent or
 replaced: The rank is lost, with the path in the message". The fixed script guards against the wrong result.

@@ -7,11 +7,12 @@
 **Cause.** `/proc` reports no path of `PATH_MAX` bytes or more, and `open` accepts none.
 
 **Fix.** Such a path is assembled from the entries of its ancestors, and opened in parts. A file has no link to its directory, so it is
-searched only in the working directory. For any other, the rank is reported as unprotected.
+searched in the working directory. Any other is mapped for a moment, because `/proc/self/maps` reports paths of any length. If that
+fails, the rank is reported as unprotected.
 
 **Cost.** None for shorter paths.
 
 **Test.** `long_working_directory`.
 
-**Compared with the manual of 0.2.0.** Files "Open again at the same offsets", with no limit on their paths. The script's third
-job is not killed, because it is unprotected. That is a regression: the open `long_file_path_loses_rank` passes at b9f3803.
+**Compared with the manual of 0.2.0.** Files "Open again at the same offsets", with no limit on their paths. At first only the
+working directory was searched. The reviewer of changed tests (a model) showed that regression in `long_file_path_loses_rank`.

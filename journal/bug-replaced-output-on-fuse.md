@@ -20,3 +20,7 @@ them before the first live call. Otherwise the rank is lost, with the path in th
 **Compared with the manual of 0.2.0.** The script stays fixed: "Absent or replaced: The rank is lost, with the path in the
 message". The cost above is a regression, because an overwritten file is neither, and files "Open again at the same offsets". It
 is the open `overwritten_output_on_fuse_loses_rank`, which passes at b9f3803.
+
+**Why it stays open.** On such a mount, a file that was overwritten and a new file with the same contents have the same path, size and
+bytes, and both have new timestamps. No test on the new host separates them, and accepting both brings back the wrong result. A fix needs
+the backup to hold the file open before the failure. That was not tried.

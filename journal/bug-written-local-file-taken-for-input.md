@@ -29,4 +29,9 @@ the setup's files by their paths would lose the correct jobs whose setup copies 
 **Compared with the manual of 0.2.0.** The script passes with a lost rank, and stays fixed, like
 `failed_directory_rename_moves_local_files`: "Those on a machine's own disk are lost with it, and so is a rank that has one open".
 That covers only the files that the rank writes. For other inputs, "The new machine must reach them by the same paths" sufficed,
-so their loss is a regression: the open `equal_local_input_loses_rank` passes at b9f3803.
+so their loss was a regression, which the reviewer of changed tests (a model) showed in `equal_local_input_loses_rank`.
+
+A readable local file that has changed since the start now gets a hash at its first `open` or checkpoint, unless the rank's logged calls
+have written it. Another host's file with that hash replaces it. That may still be another rank's scratch file, so a write to it, or a
+use after it has changed, loses the rank. A rank hashes each file once, and 1 GiB in all. As for older inputs, a restore does not
+notice that another process has changed the failed host's file since the last checkpoint.

@@ -450,3 +450,9 @@ their replacements are as strict. The printing commands keep the state that thos
 its trigger no longer unprotects the rank; `fallback_to_main_without_position` keeps that bug open.
 
 `working_directory_remounted` waits for two further checkpoints of rank 1 instead of 8 s. It still fails without its fix.
+
+`process_group_after_restart` asserted that a program with its own seccomp filter is unprotected, which was a bug. It now asserts
+that it is protected, so its node is killed too.
+
+`AnAbsentWorkingDirectoryIsNamed` made its directory absent by a rename, which a restore now follows. It removes the directory
+instead, and expects the same message.

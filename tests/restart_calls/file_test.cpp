@@ -68,7 +68,7 @@ TEST_F(SharedFileSystemTest, AReplayDoesNotCrossAFailedSync) {
 
 TEST_F(CallLogTest, AnAbsentWorkingDirectoryIsNamed) {
   ASSERT_EQ(record_scenario("checkpoint_in_temporary_directory", 0).exit_status, kKilledStatus);
-  fs::rename(files_ / "step.tmp", files_ / "moved");
+  fs::remove_all(files_ / "step.tmp");
   expect_failure(restore_process(), kReplayFailedStatus, "/step.tmp' is not accessible");
 }
 

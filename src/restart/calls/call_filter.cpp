@@ -9,8 +9,10 @@
 #include <sys/mman.h>
 #include <sys/personality.h>
 #include <sys/prctl.h>
+#include <sys/stat.h>
 
 #include <algorithm>
+#include <climits>
 #include <vector>
 
 #include "restart/calls/call_table.h"
@@ -186,6 +188,27 @@ bool has_address_randomization() {
   return is_enabled;
 }
 
+// The names of an executable's dynamic symbols are near its beginning. This allocates nothing.
+bool has_thread_sanitizer(std::string_view path) {
+  constexpr std::string_view kSymbolName{"\0__tsan_init\0", 13};
+  constexpr long kMaxSearchSize = 256 << 10;
+  std::array<char, PATH_MAX> buffer;
+  if (path.size() >= buffer.size()) return false;
+  buffer[path.copy(buffer.data(), path.size())] = '\0';
+  struct stat status {};
+  call_kernel(SYS_stat, buffer.data(), &status);
+  if (!S_ISREG(status.st_mode) || (status.st_mode & S_IXUSR) == 0) return false;
+  const RawFile file(buffer.data());
+  for (long offset = 0; offset < kMaxSearchSize;
+       offset += std::ssize(buffer) - std::ssize(kSymbolName)) {
+    const long size = call_kernel(SYS_pread64, file.get(), buffer.data(), buffer.size(), offset);
+    if (size <= 0) return false;
+    if (::memmem(buffer.data(), size, kSymbolName.data(), kSymbolName.size()) != nullptr)
+      return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 std::optional<std::string> prepare_filter(bool is_strict) {
@@ -209,6 +232,13 @@ void separate_child_address_layout() {
       std::ranges::any_of(std::span(code_ranges).first(code_range_count),
                           [](AddressRange range) { return kLegacyLibraryRange.overlaps(range); });
   call_kernel(SYS_personality, personality | (has_legacy_layout ? 0 : ADDR_COMPAT_LAYOUT));
+}
+
+void adapt_child_address_layout(std::string_view path) {
+  if (!has_thread_sanitizer(path)) return;
+  const long personality = call_kernel(SYS_personality, kQueryPersonality);
+  if (personality < 0 || (personality & ADDR_COMPAT_LAYOUT) == 0) return;
+  call_kernel(SYS_personality, (personality & ~ADDR_COMPAT_LAYOUT) | ADDR_NO_RANDOMIZE);
 }
 
 std::optional<std::string> apply_filter() {

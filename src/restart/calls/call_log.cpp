@@ -22,6 +22,7 @@
 #include "restart/calls/path_changes.h"
 #include "restart/calls/process_attributes.h"
 #include "restart/calls/processor_usage.h"
+#include "restart/calls/program_filters.h"
 #include "restart/calls/replayed_calls.h"
 #include "restart/calls/reserved_descriptors.h"
 #include "restart/calls/saved_descriptors.h"
@@ -76,7 +77,7 @@ std::optional<std::string> install_call_filter(const CallLogOptions& options) {
   log_state.original_process_id = log_state.process_id = get_real_process_id();
   log_state.writer.map_buffer(options.max_pending_size_bytes);
   identify_standard_streams();
-  detect_own_seccomp_filters();
+  count_setup_filters();
   start_output_transcript();
   prepare_call_emulation();
   record_loaded_libraries();
@@ -183,6 +184,7 @@ std::optional<std::string> save_call_state() {
   clear_descendant_mark();
   if (is_placeholder_open()) return "the program has opened a file of a failed host";
   if (auto reason = find_high_descriptor()) return reason;
+  if (auto reason = save_program_filters()) return reason;
   if (auto reason = save_process_attributes()) return reason;
   save_clock_origins();
   save_processor_usage();
@@ -255,7 +257,7 @@ void restore_call_state(std::span<const std::byte> committed_records,
     restore_local_outputs();
     reserve_logged_descriptors();
   }
-  if (auto reason = apply_filter()) {
+  if (auto reason = restore_filters()) {
     fail_replay(FixedMessage("{}", *reason));
   }
 }

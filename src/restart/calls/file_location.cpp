@@ -13,6 +13,7 @@
 #include "restart/calls/long_paths.h"
 #include "restart/calls/output_sizes.h"
 #include "restart/calls/translated_calls.h"
+#include "restart/calls/unlogged_outputs.h"
 #include "restart/system/proc_files.h"
 
 namespace tidemark {
@@ -165,6 +166,36 @@ void add_device_translation(int descriptor, const FileLocation& expected) {
   ++device_count;
 }
 
+// Finds a directory after another program has renamed it, or one ancestor, within the same parent.
+// Returns a descriptor with O_PATH, or -1.
+long open_renamed_directory(const FileLocation& location) {
+  const DirectoryIdentity& expected = location.directory;
+  // Without a birth time, a new directory may have reused the inode number.
+  if (expected.inode == 0 || expected.birth_time_ns == 0) return -1;
+  const std::string& path = location.path;
+  long result = -1;
+  for (size_t end = path.size(); end != 0 && result < 0;) {
+    const std::string suffix = path.substr(end);
+    end = path.rfind('/', end - 1);
+    if (end == std::string::npos) break;
+    const std::string parent = path.substr(0, end + 1);
+    for_each_entry(parent.c_str(), [&](const char* name) {
+      if (result >= 0) return;
+      const long handle =
+          open_long_path(fmt::format("{}{}{}", parent, name, suffix), O_DIRECTORY | O_NOFOLLOW);
+      if (handle < 0) return;
+      const DirectoryIdentity present = locate_file(static_cast<int>(handle)).directory;
+      if (present.local_mount_id == expected.local_mount_id && present.inode == expected.inode &&
+          present.birth_time_ns == expected.birth_time_ns) {
+        result = handle;
+      } else {
+        call_kernel(SYS_close, handle);
+      }
+    });
+  }
+  return result;
+}
+
 }  // namespace
 
 uint64_t get_host_id() {
@@ -180,6 +211,10 @@ int64_t read_file_clock_ns() { return read_clock_ns(CLOCK_REALTIME_COARSE); }
 
 int64_t get_change_time_ns(const struct stat& status) {
   return status.st_ctim.tv_sec * 1'000'000'000 + status.st_ctim.tv_nsec;
+}
+
+int64_t get_modification_time_ns(const struct stat& status) {
+  return status.st_mtim.tv_sec * 1'000'000'000 + status.st_mtim.tv_nsec;
 }
 
 bool is_unchanged_since_start(const struct stat& status) {
@@ -235,7 +270,7 @@ FileLocation locate_file(int descriptor) {
   if (has_inode_numbers_per_mount(descriptor, file_system.f_type, status.st_ino)) {
     location.mount_id = get_host_id() + 2 * status.st_dev;
   }
-  location.modification_time_ns = status.st_mtim.tv_sec * 1'000'000'000 + status.st_mtim.tv_nsec;
+  location.modification_time_ns = get_modification_time_ns(status);
   location.is_open_for_writing =
       (call_kernel(SYS_fcntl, descriptor, F_GETFL) & O_ACCMODE) != O_RDONLY;
   location.is_unchanged_input = is_unchanged_since_start(status);
@@ -266,13 +301,14 @@ long open_located_file(const FileLocation& location, const char* program_path, i
                        std::string& failure, bool is_needed) {
   const std::string name = program_path[0] != '\0' ? program_path : location.path;
   // By default, Fortran opens its inputs with O_RDWR.
-  const bool is_input = location.is_unchanged_input &&
+  const bool is_input = (location.is_unchanged_input || location.contents_hash != 0) &&
                         ((flags & O_ACCMODE) == O_RDONLY ||
                          ((flags & (O_ACCMODE | O_APPEND)) == O_RDWR && location.size != 0));
-  if (is_on_other_host(location) && !is_input) {
+  const auto refuse_local_file = [&] {
     failure = fmt::format("the open file {} is on a local file system of the failed host", name);
     return -1;
-  }
+  };
+  if (is_on_other_host(location) && !is_input) return refuse_local_file();
   auto [paths, is_removed_directory] = follow_path_changes(location.path);
   if (location.directory.is_removed || (location.inode == 0 && is_removed_directory)) {
     const long descriptor = is_needed ? open_removed_directory(paths.front(), flags) : -ENOENT;
@@ -301,6 +337,12 @@ long open_located_file(const FileLocation& location, const char* program_path, i
     if (is_found && (flags & O_PATH) != 0) return handle;
     if (is_found) result = open_new_description(handle, flags);
     call_kernel(SYS_close, handle);
+    if (result >= 0 && location.contents_hash != 0 && is_on_other_host(location) &&
+        hash_file_contents(read_descriptor_path(static_cast<int>(result))) !=
+            location.contents_hash) {
+      call_kernel(SYS_close, result);
+      return refuse_local_file();
+    }
     if (result >= 0) return result;
     is_replaced |= !is_found;
   }
@@ -337,7 +379,8 @@ uint64_t translate_device_number(uint64_t device) {
 
 void enter_working_directory(const FileLocation& location, bool is_needed) {
   std::string failure;
-  const long handle = open_located_file(location, "", O_PATH, failure);
+  long handle = open_located_file(location, "", O_PATH, failure);
+  if (handle < 0 && is_needed) handle = open_renamed_directory(location);
   const long result = call_kernel(SYS_fchdir, handle);
   call_kernel(SYS_close, handle);
   if (result == 0 || !is_needed) return;

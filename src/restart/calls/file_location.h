@@ -35,11 +35,13 @@ struct FileLocation {
   bool is_open_for_writing = false;
   // The file has not changed since the rank's first process started.
   bool is_unchanged_input = false;
+  // Zero unless add_input_hash() has set it.
+  uint64_t contents_hash = 0;
   DirectoryIdentity directory;
 
   TIDEMARK_FIELDS(path, host_id, inode, device, program_inode, birth_time_ns, size, permissions,
                   is_on_read_only_mount, mount_id, modification_time_ns, is_open_for_writing,
-                  is_unchanged_input, directory)
+                  is_unchanged_input, contents_hash, directory)
 };
 
 // A rename() or link() of the log, or an rmdir(), which has no target. Both paths are like
@@ -55,6 +57,7 @@ uint64_t get_host_id();
 // No later change of a file has an earlier timestamp.
 int64_t read_file_clock_ns();
 int64_t get_change_time_ns(const struct stat& status);
+int64_t get_modification_time_ns(const struct stat& status);
 // Since the start of the rank's first process.
 bool is_unchanged_since_start(const struct stat& status);
 

@@ -8,6 +8,7 @@
 
 #include "interpose/system_calls.h"
 #include "restart/calls/descriptor_table.h"
+#include "restart/calls/program_filters.h"
 #include "restart/calls/unlogged_outputs.h"
 #include "restart/system/library_heap.h"
 #include "restart/system/proc_files.h"
@@ -89,6 +90,7 @@ void begin_setup_tracking(bool has_earlier_code) {
   if (!has_earlier_code) initial_child_fault_count = get_child_fault_count();
   setup_process_id = get_real_process_id();
   set_path_observer(track_setup_path);
+  redirect_filter_functions();
 }
 
 void end_setup_tracking() {

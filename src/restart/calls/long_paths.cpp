@@ -1,8 +1,11 @@
 #include "restart/calls/long_paths.h"
 
+#include <sys/mman.h>
+
 #include <climits>
 
 #include "restart/calls/descriptor_table.h"
+#include "restart/calls/file_repair.h"
 #include "restart/system/proc_files.h"
 
 namespace tidemark {
@@ -17,6 +20,50 @@ std::string find_entry_name(long directory, const FileIdentity& file) {
     if (get_identity(status) == file) result = name;
   });
   return result;
+}
+
+// Unlike for_each_line(), this accepts lines of any length.
+std::string read_proc_file(const char* path) {
+  constexpr size_t kChunkSize = size_t{64} << 10;
+  const RawFile file(path);
+  std::string text;
+  for (long count = 1; count > 0;) {
+    const size_t size = text.size();
+    text.resize(size + kChunkSize);
+    count = call_kernel(SYS_read, file.get(), &text[size], kChunkSize);
+    text.resize(size + std::max(count, 0L));
+  }
+  return text;
+}
+
+// A file has no link to its directory, but /proc/self/maps reports paths of any length. Returns an
+// empty string if the file cannot be mapped.
+std::string read_mapping_path(int descriptor) {
+  const struct stat status = get_descriptor_status(descriptor).status;
+  if (!S_ISREG(status.st_mode)) return "";
+  long reader = descriptor;
+  std::optional<RawFile> own_file;
+  if (!is_readable(descriptor)) {
+    // Closing `own_file` would release the program's record locks.
+    if (read_proc_file("/proc/locks").find(fmt::format(":{} ", status.st_ino)) !=
+        std::string::npos) {
+      return "";
+    }
+    reader = own_file.emplace(FixedMessage("/proc/self/fd/{}", descriptor).get_text()).get();
+  }
+  const long address = call_kernel(SYS_mmap, 0, 1, PROT_NONE, MAP_PRIVATE, reader, 0);
+  if (address < 0) return "";
+  const std::string mappings = read_proc_file("/proc/self/maps");
+  call_kernel(SYS_munmap, address, 1);
+  const size_t begin = mappings.find('/', mappings.find(fmt::format("\n{:x}-", address)));
+  if (begin == std::string::npos) return "";
+  const std::string path = mappings.substr(begin, mappings.find('\n', begin) - begin);
+  // The kernel escapes newlines, and appends a suffix for an unlinked file.
+  const long handle = open_long_path(path, O_CLOEXEC);
+  const FileIdentity identity =
+      get_identity(get_descriptor_status(static_cast<int>(handle)).status);
+  call_kernel(SYS_close, handle);
+  return identity == get_identity(status) ? path : "";
 }
 
 }  // namespace
@@ -39,6 +86,7 @@ std::string read_long_path(int descriptor) {
     if (handle != descriptor) call_kernel(SYS_close, handle);
     if (name.empty()) {
       if (parent >= 0) call_kernel(SYS_close, parent);
+      if (size == -ENAMETOOLONG) return read_mapping_path(descriptor);
       return size > 0 ? std::string(buffer.data(), size) + suffix : "";
     }
     suffix = fmt::format("/{}{}", name, suffix);

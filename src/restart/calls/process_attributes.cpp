@@ -19,23 +19,11 @@ struct FlaggedRange {
   bool is_wiped_on_fork = false;
 };
 
-constinit unsigned long inherited_filter_count = 0;
-constinit std::atomic<bool> has_own_seccomp_filter = false;
 constinit bool is_group_leader = false;
 constinit bool is_session_leader = false;
 // Never destroyed: exit handlers make system calls too.
 constinit std::vector<FlaggedRange>* flagged_ranges = nullptr;
 constinit std::atomic<bool> has_wipe_advice = false;
-
-// Before Linux 5.9 there is only the mode, which tells no filter from any.
-unsigned long count_seccomp_filters() {
-  return read_status_field("Seccomp:", 10) + read_status_field("Seccomp_filters:", 10);
-}
-
-// The command of a restored process installs these again.
-[[gnu::constructor]] void count_inherited_filters() {
-  inherited_filter_count = count_seccomp_filters();
-}
 
 // The library's descriptors would count as the program's.
 FixedMessage describe_descriptor_limit(const rlimit& limit) {
@@ -64,12 +52,6 @@ std::vector<FlaggedRange> list_flagged_ranges() {
 
 }  // namespace
 
-void detect_own_seccomp_filters() {
-  if (count_seccomp_filters() > inherited_filter_count) note_own_seccomp_filter();
-}
-
-void note_own_seccomp_filter() { has_own_seccomp_filter = true; }
-
 void note_wipe_advice() { has_wipe_advice = true; }
 
 void note_limit_change(int resource, const rlimit& limit) {
@@ -80,8 +62,6 @@ void note_limit_change(int resource, const rlimit& limit) {
 }
 
 std::optional<std::string> save_process_attributes() {
-  // Reading a filter back needs CAP_SYS_ADMIN.
-  if (has_own_seccomp_filter) return "the program has installed a seccomp filter";
   rlimit limit{};
   call_kernel(SYS_getrlimit, RLIMIT_NOFILE, &limit);
   if (limit.rlim_cur < kMinDescriptorLimit) return describe_descriptor_limit(limit).get_text();

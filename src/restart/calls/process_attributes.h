@@ -9,10 +9,6 @@
 
 namespace tidemark {
 
-// Precedes the installation of the call filter in the first process.
-void detect_own_seccomp_filters();
-// Follows a successful call that has installed one. Thread-safe.
-void note_own_seccomp_filter();
 // Precedes madvise() with MADV_WIPEONFORK. Thread-safe.
 void note_wipe_advice();
 // Precedes setrlimit(). Thread-safe.

@@ -1,7 +1,5 @@
 #include "restart/calls/translated_calls.h"
 
-#include <linux/seccomp.h>
-#include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/timerfd.h>
 
@@ -11,6 +9,7 @@
 #include "restart/calls/clocks.h"
 #include "restart/calls/log_state.h"
 #include "restart/calls/process_attributes.h"
+#include "restart/calls/program_filters.h"
 #include "restart/image/kernel_state.h"
 #include "restart/image/process_image.h"
 #include "restart/system/proc_files.h"
@@ -67,12 +66,6 @@ long set_timer(long number, const SystemCallArguments& arguments) {
   return call_kernel(number, timer, arguments[1], &setting, arguments[3]);
 }
 
-bool installs_seccomp_filter(long number, const SystemCallArguments& arguments) {
-  const auto operation = static_cast<unsigned>(arguments[0]);
-  return (number == SYS_prctl && operation == PR_SET_SECCOMP) ||
-         (number == SYS_seccomp && operation <= SECCOMP_SET_MODE_FILTER);
-}
-
 long create_timer(const SystemCallArguments& arguments) {
   const int clock = translate_clock_id(static_cast<int>(arguments[0]));
   if (arguments[1] == 0) return call_kernel(SYS_timer_create, clock, nullptr, arguments[2]);
@@ -106,9 +99,9 @@ int translate_clock_id(int clock) {
 
 long execute_translated_call(long number, SystemCallArguments arguments) {
   if (number == SYS_madvise) note_wipe_advice();
-  if (installs_seccomp_filter(number, arguments)) {
+  if (installs_seccomp_filter(number, arguments[0])) {
     const long result = invoke_cancellable_call(number, arguments);
-    if (result >= 0) note_own_seccomp_filter();
+    if (result >= 0) record_program_filter(number, arguments, result);
     return result;
   }
   if (!log_state.is_restored || get_real_process_id() != log_state.process_id) {

@@ -11,10 +11,12 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
+#include "restart/calls/call_filter.h"
 #include "restart/calls/descriptor_table.h"
 #include "restart/calls/file_location.h"
 #include "restart/calls/file_repair.h"
 #include "restart/calls/host_dependency.h"
+#include "restart/calls/input_copies.h"
 #include "restart/calls/local_file_table.h"
 #include "restart/calls/path_changes.h"
 #include "restart/calls/path_lock.h"
@@ -220,6 +222,7 @@ void track_setup_outputs() {
 }
 
 void track_writable_mapping(int descriptor) {
+  check_input_copy_write(descriptor);
   const struct stat status = get_descriptor_status(descriptor).status;
   if (!S_ISREG(status.st_mode) || status.st_nlink == 0 ||
       !is_on_host_local_file_system(descriptor) || !can_access_local_files()) {
@@ -254,6 +257,9 @@ void save_command_line(const SystemCallArguments& arguments) {
   size_t size = directory_size + 1;
   for (const auto* word = words; *word != nullptr; ++word) {
     if (**word != '\0') size += std::strlen(*word) + 1;
+    for (std::string_view text = *word; !text.empty();) {
+      adapt_child_address_layout(take_word(text, kWordSeparators));
+    }
   }
   size_t offset = command_lines_size;
   do {

@@ -22,7 +22,8 @@ void track_setup_outputs();
 void track_writable_mapping(int descriptor);
 // Precedes the creation of a child process.
 void note_subprocess_start();
-// In a child, before execve(). It has an effect only if the child shares its parent's memory.
+// In a child, before execve(). The parent gets the command line only if it shares the child's
+// memory. Each word also goes to adapt_child_address_layout().
 void save_command_line(const SystemCallArguments& arguments);
 // Follows the end of a subprocess. It examines the files of the table, and those that the saved
 // command lines name. For `is_recorded`, see store_local_file().

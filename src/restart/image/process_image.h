@@ -17,6 +17,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "common/posix.h"
 #include "restart/image/image_format.h"
@@ -52,6 +53,8 @@ void resume_threads();
 
 // The number of threads that the last suspend_threads() suspended.
 size_t get_suspended_thread_count();
+// The kernel's identifiers of those threads, while they are suspended.
+std::vector<int> list_suspended_thread_ids();
 
 // The number of times that suspend_threads() has interrupted the calling thread, which makes some
 // system calls fail with EINTR. Async-signal-safe, for any thread.

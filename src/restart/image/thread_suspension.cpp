@@ -278,6 +278,14 @@ void resume_threads() {
   call_kernel(SYS_futex, &resume_count, FUTEX_WAKE_PRIVATE, INT_MAX);
 }
 
+std::vector<int> list_suspended_thread_ids() {
+  std::vector<int> thread_ids;
+  for (const SuspendedThread& thread : get_threads().subspan(1)) {
+    if (thread.phase == Phase::suspended) thread_ids.push_back(thread.thread_id);
+  }
+  return thread_ids;
+}
+
 size_t get_suspended_thread_count() {
   return std::ranges::count_if(threads.begin() + 1,
                                threads.begin() + std::max<size_t>(thread_count, 1),

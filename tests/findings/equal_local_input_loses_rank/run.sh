@@ -8,4 +8,15 @@ source "$support_directory/local_disks.sh"
 echo 7 >input
 
 run_scenario 7 program copied
+run_scenario 7 program after_init
+
+# The rank must neither write to another host's copy, nor read one with other contents.
+accepts_lost_rank=yes
+run_scenario 7 program written
+[ "$(cat disk-[02]/input)" = $'7\n7' ] || finish_test 1 "BUG: the rank has written to another host's file"
+inject_fault() {
+  echo 8 | tee disk-[02]/input >/dev/null
+  (cd "$1" && kill_node 1)
+}
+run_scenario 7 program different
 finish_scenarios "a rank does not continue with another host's equal copy of its input"

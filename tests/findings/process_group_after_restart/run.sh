@@ -12,8 +12,7 @@ if [ "$mode" != control ] && [ "$(cat job-[12]/messages | grep -c 'evicted node 
 fi
 for scenario in filter_before_init filter_after_init; do
   run_scenario 'equal, group 0 0 0, session 0, filter 1' program $scenario
-  grep -q 'not protected: the program has installed a seccomp filter' job-$job_count/messages ||
-    failure_count=$((failure_count + 1))
+  grep 'not protected: .*seccomp' job-$job_count/messages && failure_count=$((failure_count + 1))
 done
 
 finish_scenarios "a restart resets attributes of the process"

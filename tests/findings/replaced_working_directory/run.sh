@@ -4,7 +4,7 @@
 source "$(dirname "$0")/../support/common.sh"
 source "$source_directory/setup.sh"
 
-# The loss of the rank is renamed_working_directory_loses_rank.
+# renamed_working_directory_loses_rank requires that the first two jobs continue.
 accepts_lost_rank=yes
 for scenario in before_init after_init descriptor; do run_scenario present program $scenario; done
 
