@@ -49,6 +49,10 @@ struct SplitBarrierRecord {
   uint64_t next_phase;
   // Unused elements are 0.
   std::array<uint64_t, kMaxReadSiteCount> read_sites;
+  // 1 if the second half of a barrier that ends a step is known to be in the next step's code.
+  uint64_t spans_steps;
+  // The second halves that the code of `step` calls before that tdm_begin_split_barrier.
+  uint64_t earlier_half_count;
 };
 
 // `position` is a result of map_position().

@@ -12,9 +12,13 @@ class SplitBarrierRestart : public testing::Test {
   }
 
   // Another process marks barrier 7 with position 0, and `tracker_` starts after that barrier.
-  void restart_after_arrival(uint64_t next_phase) {
+  // If `spans_steps`, its loop begins with the second half.
+  void restart_after_arrival(uint64_t next_phase, bool spans_steps = true) {
     SplitBarrierTracker predecessor;
     predecessor.add_position(get_position(0), 0);
+    if (spans_steps) predecessor.end_repetition();
+    *get_position(0) = {1, 0};
+    predecessor.advance_step(get_position(0));
     *get_position(0) = {3, next_phase};
     ASSERT_TRUE(predecessor.mark_arrival(6));
     tracker_.add_position(get_position(0), 7);
@@ -35,13 +39,33 @@ TEST_F(SplitBarrierRestart, ArrivalThatEndedItsStepRepeatsUntilTheSecondHalf) {
   EXPECT_NO_THROW(tracker_.prepare_commit());
 }
 
+TEST_F(SplitBarrierRestart, HalvesAtTheEndOfALoopAreNotRepeated) {
+  restart_after_arrival(0, /*spans_steps=*/false);
+  tracker_.begin_phase(get_position(0), 0, /*should_run=*/true);
+  EXPECT_FALSE(tracker_.record_read());
+  EXPECT_NO_THROW(tracker_.prepare_commit());
+}
+
+TEST_F(SplitBarrierRestart, ReadBeforeAnUnexpectedSecondHalfIsRefused) {
+  restart_after_arrival(0, /*spans_steps=*/false);
+  tracker_.record_read();
+  tracker_.end_repetition();
+  EXPECT_THROW(tracker_.prepare_commit(), std::invalid_argument);
+}
+
+TEST_F(SplitBarrierRestart, ReadWithoutTheExpectedSecondHalfIsRefused) {
+  restart_after_arrival(0);
+  tracker_.record_read();
+  EXPECT_THROW(tracker_.prepare_commit(), std::invalid_argument);
+}
+
 TEST_F(SplitBarrierRestart, ReleasesBeforeTheSkippedArrivalKeepItsMark) {
   restart_after_arrival(2);
   tracker_.record_read();
-  tracker_.prepare_commit();
+  tracker_.prepare_commit(/*is_read_only=*/true);
   tracker_.begin_phase(get_position(0), 0, /*should_run=*/false);
   tracker_.end_repetition();
-  tracker_.prepare_commit();
+  tracker_.prepare_commit(/*is_read_only=*/true);
   tracker_.begin_phase(get_position(0), 1, /*should_run=*/false);
   EXPECT_TRUE(tracker_.record_read());
 }

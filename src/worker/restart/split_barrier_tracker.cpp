@@ -18,14 +18,22 @@ void SplitBarrierTracker::add_position(tdm_position* position, uint64_t barrier_
   const SplitBarrierRecord& record = get_split_barrier_record(&position->step);
   PositionState& state = positions_[position];
   state.inside_sites = {record.read_sites.begin(), std::ranges::find(record.read_sites, 0)};
-  if (position->step == 0 && position->next_phase == 0) return;
+  if (position->step == 0 && position->next_phase == 0) {
+    // A second half in this new loop says nothing about the reads before it.
+    if (stage_ == Stage::ambiguous) has_read_ = false;
+    return;
+  }
+  may_skip_arrival_ = true;
   if (record.barrier_count != barrier_count || record.step != position->step ||
       record.next_phase != position->next_phase) {
     state.restart_phase = position->next_phase;
+    ++earlier_loop_count_;
     return;
   }
-  // No call identifies an arrival that has ended its step, so the repetition begins here.
-  stage_ = Stage::repeating;
+  // No call identifies an arrival that has ended its step, so the repetition begins here. If both
+  // halves are at the end of the loop, the rank is already past the second.
+  stage_ = record.next_phase != 0 || record.spans_steps != 0 ? Stage::repeating : Stage::ambiguous;
+  earlier_half_count_ = record.earlier_half_count;
   marked_position_ = position;
   marked_next_phase_ = position->next_phase;
 }
@@ -67,6 +75,7 @@ void SplitBarrierTracker::begin_phase(tdm_position* position, uint64_t phase, bo
     // The second half of the step's earlier barrier may have ended the repetition.
     if (!should_run) stage_ = Stage::repeating;
   }
+  if (stage_ == Stage::inside && commit_phase_ == 0) entry->second.spans_steps = true;
   if (stage_ != Stage::outside && stage_ != Stage::unknown) return;
   const PositionState& state = entry->second;
   stage_ = Stage::outside;
@@ -84,13 +93,30 @@ void SplitBarrierTracker::advance_step(tdm_position* position) {
   collect_reads();
   if (!positions_.contains(position)) return;
   if (position == marked_position_) marked_position_ = nullptr;
+  attribute_unmatched_half(position);
   position_ = position;
   location_ = 0;
 }
 
-void SplitBarrierTracker::prepare_commit() {
+void SplitBarrierTracker::attribute_unmatched_half(tdm_position* position) {
+  if (position->next_phase != 0 || !std::exchange(has_unmatched_half_, false)) return;
+  positions_.at(position).spans_steps |= position->step == 1;
+}
+
+// Only a program that assigns to its position needs this count; begin_phase() identifies an
+// arrival.
+void SplitBarrierTracker::count_second_half() {
+  if (positions_.size() != 1) return;
+  tdm_position* const position = positions_.begin()->first;
+  const SplitBarrierRecord& record = get_split_barrier_record(&position->step);
+  if (stage_ == Stage::inside && record.next_phase == 0 && record.spans_steps == 0) return;
+  if (std::exchange(counted_step_, position->step) != position->step) half_count_ = 0;
+  ++half_count_;
+}
+
+void SplitBarrierTracker::prepare_commit(bool is_read_only) {
   // A critical section that only reads may precede the arrival.
-  if (marked_position_ != nullptr && stage_ == Stage::repeating) return;
+  if (is_read_only && marked_position_ != nullptr && is_repetition_open()) return;
   end_barrier();
   is_refused_ |= has_read_previous_value_;
   if (is_refused_) {
@@ -113,6 +139,10 @@ bool SplitBarrierTracker::mark_arrival(uint64_t barrier_count) {
   tdm_position* const position = positions_.size() == 1 ? positions_.begin()->first : position_;
   if (position == nullptr) return false;
   SplitBarrierRecord& record = get_split_barrier_record(&position->step);
+  attribute_unmatched_half(position);
+  if (positions_.at(position).spans_steps) record.spans_steps = 1;
+  const bool is_counted = positions_.size() == 1 && position->step == counted_step_;
+  record.earlier_half_count = is_counted && position->next_phase != 0 ? half_count_ : 0;
   record.barrier_count = barrier_count + 1;
   record.step = position->step;
   record.next_phase = position->next_phase;
@@ -120,7 +150,7 @@ bool SplitBarrierTracker::mark_arrival(uint64_t barrier_count) {
 }
 
 void SplitBarrierTracker::begin_barrier() {
-  has_read_ = has_ambiguous_read_ = false;
+  has_read_ = has_ambiguous_read_ = may_skip_arrival_ = false;
   marked_position_ = nullptr;
   if (position_ != nullptr) commit_phase_ = position_->next_phase;
   stage_ = Stage::inside;
@@ -132,10 +162,18 @@ void SplitBarrierTracker::end_barrier() {
 }
 
 void SplitBarrierTracker::end_repetition() {
-  if (stage_ != Stage::repeating && stage_ != Stage::ambiguous) return;
+  count_second_half();
+  has_unmatched_half_ |= stage_ == Stage::outside && !may_skip_arrival_;
+  const bool may_end_earlier_loop = earlier_loop_count_ != 0;
+  if (may_end_earlier_loop) --earlier_loop_count_;
+  if (!is_repetition_open()) return;
+  if (marked_position_ != nullptr && earlier_half_count_ != 0) {
+    --earlier_half_count_;
+    return;
+  }
   end_barrier();
   is_refused_ |= has_ambiguous_read_;
-  if (marked_position_ != nullptr && marked_next_phase_ == 0 && positions_.size() > 1) {
+  if (marked_position_ != nullptr && marked_next_phase_ == 0 && may_end_earlier_loop) {
     stage_ = Stage::ambiguous;
   }
   has_read_previous_value_ = false;

@@ -32,13 +32,14 @@ class SplitBarrierTracker {
 
   // Precedes each commit of the application, and may write to the pages of the positions. Throws
   // std::invalid_argument once the program may have read a value of the wrong barrier.
-  void prepare_commit();
+  // `is_read_only` holds for a release or condition wait without writes.
+  void prepare_commit(bool is_read_only = false);
   // Follows prepare_commit() in tdm_begin_split_barrier. Returns whether it has marked a position.
   bool mark_arrival(uint64_t barrier_count);
   // These precede the commit of any arrival, and the wait for that barrier.
   void begin_barrier();
   void end_barrier();
-  // For tdm_end_split_barrier in a rank that has not arrived.
+  // For each tdm_end_split_barrier, before end_barrier().
   void end_repetition();
 
   // For each read of the count or of a reduction. Returns whether the previous barrier's applies.
@@ -50,7 +51,7 @@ class SplitBarrierTracker {
     inside,
     // A restarted rank is between the halves of a marked barrier.
     repeating,
-    // It has called a second half, which may belong to the loop of another position.
+    // It may be past the second half, and gets the latest values unless a second half follows.
     ambiguous,
     // A restarted rank is between its last commit, which has no mark, and the next.
     unknown,
@@ -64,10 +65,17 @@ class SplitBarrierTracker {
     std::set<uint64_t> inside_sites;
     std::set<uint64_t> unknown_sites;
     bool has_new_sites = false;
+    // Step 0 had an unmatched second half, or a phase has begun inside a barrier that ended a step.
+    bool spans_steps = false;
   };
 
   // Attributes the reads since its last call to `stage_` and `location_`.
   void collect_reads();
+  void attribute_unmatched_half(tdm_position* position);
+  void count_second_half();
+  bool is_repetition_open() const {
+    return stage_ == Stage::repeating || stage_ == Stage::ambiguous;
+  }
 
   std::map<tdm_position*, PositionState, std::less<>> positions_;
   // That of the latest phase or step, or null.
@@ -75,6 +83,16 @@ class SplitBarrierTracker {
   // The position of a restarted rank's marked arrival, until the program has passed that arrival.
   tdm_position* marked_position_ = nullptr;
   uint64_t marked_next_phase_ = 0;
+  // The second halves that precede that arrival in its step, and that may follow earlier loops.
+  uint64_t earlier_half_count_ = 0;
+  uint64_t earlier_loop_count_ = 0;
+  // The second halves that this process has called in `counted_step_`.
+  uint64_t half_count_ = 0;
+  uint64_t counted_step_ = 0;
+  // From a restart in main until the next arrival.
+  bool may_skip_arrival_ = false;
+  // The current step has called a second half that had no first half.
+  bool has_unmatched_half_ = false;
   std::atomic<Stage> stage_ = Stage::outside;
   std::atomic<bool> has_read_ = false;
   // The `next_phase` of the commit with which `stage_` began.

@@ -246,7 +246,8 @@ void Worker::release_lock(LockId lock_id) {
 
 void Worker::prepare_commit(CommitCause cause) {
   positions_.check_commit(cause);
-  split_barriers_.prepare_commit();
+  const bool is_arrival = cause == CommitCause::barrier || cause == CommitCause::finalization;
+  split_barriers_.prepare_commit(!is_arrival && !positions_.has_writes());
 }
 
 void Worker::commit_release(LockId lock_id) {
