@@ -101,20 +101,64 @@ watch_batch_script() {
   requeue_job "the machine of the batch script has failed" 2>>"$run_directory/watchdog.log"
 }
 
-has_program_succeeded() { grep -qs '^  "exit_status": 0,' "$run_directory"/report-*.json; }
+has_success_report() { grep -qs '^  "exit_status": 0,' "$@"; }
+has_program_succeeded() { has_success_report "$run_directory"/report-*.json; }
+
+# The task of a step: runs the node's command, which follows the input's path. After an outage, TCP
+# resumes up to two minutes late, but srun abandons the output a minute after its task's exit. So a
+# task succeeds only once the marker that follows the node's output has been acknowledged.
+run_node_task() {
+  local node_process_id signal
+  # Without job control, the node would ignore SIGINT and SIGQUIT.
+  set -m
+  "${@:2}" <"$1" &
+  node_process_id=$!
+  set +m
+  # Slurm may signal only the task, and kills the node when the task exits. A trap interrupts wait.
+  for signal in HUP INT QUIT TERM USR1 USR2; do
+    # shellcheck disable=SC2064
+    trap "kill -$signal $node_process_id 2>/dev/null" "$signal"
+  done
+  while kill -0 "$node_process_id" 2>/dev/null; do wait "$node_process_id"; done
+  trap - HUP INT QUIT TERM
+  wait "$node_process_id" || exit
+  echo "$end_marker" >&2
+  read -r -t 300
+}
+
+# Runs node $1 with the program in the other arguments. sed returns the marker as the task's input.
+run_node_step() {
+  local srun_status
+  coproc marker_filter {
+    trap '' HUP INT TERM USR1 USR2
+    LC_ALL=C exec stdbuf -oL sed -e "/$end_marker\$/ { s///; w /dev/stderr" -e '/^$/d }' 3>&1 >&2 2>&3
+  }
+  srun --nodes=1 --ntasks=1 --nodelist="${hosts[$1]}" --cpus-per-task="${SLURM_CPUS_PER_TASK:-1}" \
+    bash -c "$(declare -p end_marker && declare -f run_node_task); run_node_task \"\$@\"" bash \
+    "$input_path" tidemark node --node-index "$1" "${options[@]}" -- "${@:2}" \
+    <&"${marker_filter[0]}" 2>&"${marker_filter[1]}"
+  srun_status=$?
+  exec {marker_filter[1]}>&-
+  wait
+  return "$srun_status"
+}
 
 # The srun of a machine that has lost power never exits. Once a node has reported, this function waits
-# only for machines that are not down, and after a success for at most a minute.
+# only for machines that are not down. After a success it waits at most a minute, or six for a node
+# that has reported the success itself.
 wait_for_steps() {
-  local index remaining_hosts down_count poll_count=0 success_poll_count=0
+  local index remaining_hosts remaining_reports down_count poll_count=0 success_poll_count=0
   until $is_expiring; do
-    remaining_hosts=()
+    remaining_hosts=() remaining_reports=()
     for index in "${!hosts[@]}"; do
-      kill -0 "${step_process_ids[index]}" 2>/dev/null && remaining_hosts+=("${hosts[index]}")
+      kill -0 "${step_process_ids[index]}" 2>/dev/null || continue
+      remaining_hosts+=("${hosts[index]}") remaining_reports+=("$run_directory/report-$index.json")
     done
     ((${#remaining_hosts[@]} > 0)) || return
     if ((++poll_count % 15 == 0)) && grep -qs '^  "exit_status": ' "$run_directory"/report-*.json; then
-      has_program_succeeded && ((++success_poll_count == 4)) && return
+      if has_program_succeeded && ((++success_poll_count >= 4)); then
+        ((success_poll_count < 24)) && has_success_report "${remaining_reports[@]}" || return
+      fi
       down_count=$(sinfo --noheader --Node --nodes="$(IFS=, && echo "${remaining_hosts[*]}")" \
         --states=down --format=%N | sort -u | wc -l)
       ((down_count < ${#remaining_hosts[@]})) || return
@@ -168,10 +212,9 @@ trap 'kill "$watcher_process_id" 2>/dev/null' EXIT
 
 # Each machine has its own step, because srun ends a whole step when one of its machines reboots.
 step_process_ids=()
+end_marker=tidemark-end-of-output-$SLURM_JOB_ID-$RANDOM
 for index in "${!hosts[@]}"; do
-  srun --nodes=1 --ntasks=1 --nodelist="${hosts[index]}" --cpus-per-task="${SLURM_CPUS_PER_TASK:-1}" \
-    sh -c 'exec "$@" <"$0"' "$input_path" \
-    tidemark node --node-index "$index" "${options[@]}" -- "$@" &
+  run_node_step "$index" "$@" &
   step_process_ids+=($!)
 done
 batch_host=$SLURMD_NODENAME batch_process_id=$$
@@ -189,10 +232,17 @@ wait_for_steps
 if $is_expiring; then
   # If this fails, the next run continues from the previous snapshot.
   timeout $((margin_seconds * 4 / 5 + 1)) tidemark snapshot --run-directory "$run_directory"
+  has_program_succeeded && is_expiring=false && wait_for_steps
 fi
 
 # The status of a lost node's srun is not 0, so ask the nodes that saw the end.
 if has_program_succeeded; then
+  for index in "${!hosts[@]}"; do
+    has_success_report "$run_directory/report-$index.json" || continue
+    ! kill -0 "${step_process_ids[index]}" 2>/dev/null && wait "${step_process_ids[index]}" && continue
+    echo "the program has finished, but the output of node $index on ${hosts[index]} may be incomplete" >&2
+    exit 1
+  done
   exit 0
 fi
 if $is_expiring; then
