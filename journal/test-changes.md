@@ -460,3 +460,5 @@ instead, and expects the same message.
 A tester of fixes (a model) reviewed the changes to split barriers, rasters, Slurm's identifiers, lock probes, polling, capacity and refused regions.
 They removed no assertion. `EXCLUSIVE_TESTS` changed no test's limits, workload or assertions, and every test still runs; those tests only lose the load of others.
 In `worker.SplitBarrierRestart.*`, that tester made the predecessor's loop begin with a second half, and named the read-only releases as such. The assertions are unchanged.
+
+`frozen_tmpdir_stalls_recovery` waits up to 30 s for the warning, instead of sleeping for 10 s.

@@ -56,6 +56,14 @@ class Survey {
     return entry;
   }
 
+  std::vector<NodeId> get_reachable_nodes() const {
+    std::vector<NodeId> nodes;
+    for (const auto& [node, times] : round_trips_) {
+      if (!times.empty()) nodes.push_back(node);
+    }
+    return nodes;
+  }
+
   double measure_rate(Clock::duration timeout) {
     if (node_count_ == 1 || round_trips_.at(get_successor(1)).empty()) return 0;
     chunk_ = Bytes::create(kChunkSize, [](std::span<std::byte> bytes) {
@@ -159,10 +167,15 @@ class Survey {
 }  // namespace
 
 SurveyResult survey_links(const FileDescriptor& listener, const TransportOptions& options,
-                          std::chrono::milliseconds timeout, json host_findings) {
+                          std::chrono::milliseconds timeout, json host_findings,
+                          const PeerCheck& check_peers) {
   Survey survey(listener, options);
   json entry = survey.measure_round_trips(timeout);
   entry["bytes_per_second"] = survey.measure_rate(timeout);
+  if (check_peers) {
+    for (const std::string& error : check_peers(survey.get_reachable_nodes()))
+      host_findings["errors"].push_back(error);
+  }
   entry["host"] = std::move(host_findings);
   // Another node may have started later, and may wait longer for an unreachable one.
   return survey.exchange_entries(entry, timeout + kTransferTime);

@@ -22,8 +22,12 @@ struct SurveyResult {
   // All nodes have reported, reach each other, share a store, and have no entry in "host"/"errors".
   bool is_healthy = false;
 };
+// Gets the nodes that have answered, which remain in survey_links() until it has returned. Returns
+// further entries of "host"/"errors".
+using PeerCheck = std::function<std::vector<std::string>(const std::vector<NodeId>&)>;
 SurveyResult survey_links(const FileDescriptor& listener, const TransportOptions& options,
-                          std::chrono::milliseconds timeout, nlohmann::json host_findings);
+                          std::chrono::milliseconds timeout, nlohmann::json host_findings,
+                          const PeerCheck& check_peers = {});
 
 // Whether both entries of SurveyResult::nodes have a "host"/"store_id", and the two differ.
 bool has_other_store(const nlohmann::json& entry, const nlohmann::json& other_entry);

@@ -15,6 +15,8 @@
 #include <algorithm>
 #include <thread>
 
+#include "common/detached_task.h"
+
 namespace tidemark {
 namespace {
 
@@ -23,6 +25,7 @@ namespace fs = std::filesystem;
 constexpr uint64_t kMaxSlotCount = 256;
 constexpr std::chrono::milliseconds kCreationRetryInterval{5};
 constexpr std::chrono::seconds kCreationLockTimeout{5};
+constexpr std::chrono::seconds kWriteCheckTimeout{1};
 
 FileDescriptor open_file(const fs::path& path) {
   return FileDescriptor(::open(path.c_str(), O_RDWR | O_CLOEXEC));
@@ -200,6 +203,21 @@ std::optional<StoredValue> LocalStore::read_value() {
     if (get_head().load() == head) return StoredValue{head / kMaxSlotCount, std::move(value)};
   }
   return std::nullopt;
+}
+
+void LocalStore::verify_storage() try {
+  if (!write_check_.valid()) {
+    FileDescriptor file(check_system_call(::fcntl(file_.get(), F_DUPFD_CLOEXEC, 0), path_));
+    // A write of 0 bytes needs no slot, but waits for a frozen file system like any other.
+    write_check_ = start_detached_task([file = std::move(file), path = path_] {
+      check_system_call(static_cast<int>(::pwrite(file.get(), "", 0, 0)), path);
+    });
+  }
+  if (write_check_.wait_for(kWriteCheckTimeout) != std::future_status::ready)
+    throw StoreUnavailable(fmt::format("writes to {} block (see TMPDIR)", path_.string()));
+  write_check_.get();
+} catch (const std::system_error& error) {
+  throw StoreUnavailable(error.what());
 }
 
 bool LocalStore::compare_and_swap(uint64_t expected_version, const std::string& value) {

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <filesystem>
+#include <future>
 
 #include "common/posix.h"
 #include "membership/membership_store.h"
@@ -27,6 +28,7 @@ class LocalStore final : public MembershipStore {
 
   std::optional<StoredValue> read_value() override;
   [[nodiscard]] bool compare_and_swap(uint64_t expected_version, const std::string& value) override;
+  void verify_storage() override;
 
  private:
   size_t get_slot_offset(size_t slot_index) const;
@@ -39,6 +41,8 @@ class LocalStore final : public MembershipStore {
   const Capacity capacity_;
   const FileDescriptor file_;
   const Mapping head_mapping_;
+  // Valid while the write of an earlier verify_storage() is pending.
+  std::future<void> write_check_;
 };
 
 }  // namespace tidemark

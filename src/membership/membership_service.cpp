@@ -5,6 +5,7 @@
 #include <asio/post.hpp>
 #include <asio/steady_timer.hpp>
 
+#include "common/detached_task.h"
 #include "common/serialization.h"
 #include "membership/membership_machine.h"
 #include "membership/pause_monitor.h"
@@ -17,7 +18,7 @@ using membership::JobRecord;
 using membership::JobResult;
 using membership::Message;
 
-// After this time, a job starts although the disk of a node's marker file hangs.
+// After this time, a job starts or ends although the disk of a node's marker file hangs.
 constexpr std::chrono::seconds kMarkerTimeout{20};
 
 // Handlers are posted, so that they may call the service.
@@ -104,6 +105,23 @@ struct MembershipService::Implementation final : membership::MachineHost {
       asio::post(io_context, [this, configuration] { handlers.on_configuration(configuration); });
   }
 
+  void update_marker_files(const JobResult& result) {
+    // A node that could not start knows nothing about the job of its previous process.
+    const bool has_job_ended = record_version != 0 || membership::is_lost_job_reason(result.reason);
+    const std::future<void> update = start_detached_task(
+        [shared_store = store, has_job_ended, end = machine.get_recorded_end()]() mutable {
+          // This reference ends before the task does, so that the node's thread destroys the store.
+          const std::shared_ptr<MembershipStore> task_store = std::move(shared_store);
+          if (has_job_ended) task_store->finish_job();
+          if (end) task_store->save_job_end(*end);
+        });
+    if (update.wait_for(kMarkerTimeout) == std::future_status::ready) return;
+    spdlog::warn(
+        "the next run of this command may be refused once: removing the marker file from "
+        "--run-directory or the home directory has not completed within {} s",
+        kMarkerTimeout.count());
+  }
+
   void publish_lease() {
     if (!machine.is_finished())
       protocol.set_lease_deadline(tick_time + machine.get_remaining_lease());
@@ -152,9 +170,7 @@ struct MembershipService::Implementation final : membership::MachineHost {
     // The last tick may have extended the lease for the workers' handlers of SIGTERM.
     protocol.set_lease_deadline(tick_time + machine.get_remaining_lease());
     store->announce_exit();
-    // A node that could not start knows nothing about the job of its previous process.
-    if (record_version != 0 || membership::is_lost_job_reason(result.reason)) store->finish_job();
-    if (const auto end = machine.get_recorded_end()) store->save_job_end(*end);
+    update_marker_files(result);
     asio::post(io_context,
                [this, result] { handlers.on_job_ended(result.exit_status, result.reason); });
   }

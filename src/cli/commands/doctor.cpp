@@ -214,15 +214,17 @@ NodeResult run_doctor_node(const JobDescription& job, const NodeOptions& options
   std::signal(SIGPIPE, SIG_IGN);
   json findings = examine_host(job, options.memory_limit_bytes, "/", options.node);
   std::string failure = "doctor found errors that would stop a job";
+  PeerCheck check_store_ports;
   try {
     findings["store_id"] = probe_membership_store(job, options.node);
+    check_store_ports = open_store_ports(job, options.node);
   } catch (const std::exception& error) {
     findings["errors"].push_back(fmt::format("the membership store fails: {}", error.what()));
     failure += fmt::format("; on node {}: {}", to_index(options.node), error.what());
   }
   const SurveyResult survey =
       survey_links(listener, build_transport_options(options, kSurveyIncarnation),
-                   options.start_timeout, std::move(findings));
+                   options.start_timeout, std::move(findings), check_store_ports);
   std::string text = format_findings(job, survey.nodes);
   if (job.has_launcher) text = encode_control_message({ControlKind::output, options.node, text});
   write_text(STDOUT_FILENO, text, "writing the findings");

@@ -110,6 +110,18 @@ NodeResult run_program(const JobDescription& job, NodeId node,
   return run_node(options, listener, store);
 }
 
+// A node that replaces an earlier process also starts on a full disk. It then empties the file,
+// because another process may get the ID in it.
+void write_process_id_file(const std::filesystem::path& path) try {
+  publish_file(path, fmt::format("{}\n", ::getpid()), {.mode = 0644});
+} catch (const std::system_error& error) {
+  const bool is_disk_full = error.code().value() == ENOSPC || error.code().value() == EDQUOT;
+  if (!is_disk_full) throw;
+  if (FileDescriptor(::open(path.c_str(), O_WRONLY | O_TRUNC | O_NOFOLLOW | O_CLOEXEC)).get() < 0)
+    throw;
+  spdlog::warn("{} lacks the node's process ID {}: {}", path.string(), ::getpid(), error.what());
+}
+
 NodeResult serve_job(const JobDescription& job, NodeId node,
                      const std::vector<std::string>& command, const FileDescriptor& listener,
                      const ScratchDirectory& scratch_directory, const NodeInputs& inputs) {
@@ -118,8 +130,7 @@ NodeResult serve_job(const JobDescription& job, NodeId node,
   const BackgroundLog log;
   if (!job.run_directory.empty()) {
     std::filesystem::create_directories(job.run_directory);
-    publish_file(get_node_file_path(job.run_directory, node, "pid"),
-                 fmt::format("{}\n", ::getpid()), {.mode = 0644});
+    write_process_id_file(get_node_file_path(job.run_directory, node, "pid"));
   }
   if (!job.is_doctor) return run_program(job, node, command, listener, scratch_directory, inputs);
   // The survey and the trial job have different keys, so nodes reject each other's connections

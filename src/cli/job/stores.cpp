@@ -9,6 +9,7 @@
 #include "cli/job/hosts.h"
 #include "cli/job/secret.h"
 #include "etcd/managed/managed_store.h"
+#include "etcd/managed/port_check.h"
 #include "membership/directory_store.h"
 #include "membership/job_record.h"
 #include "membership/local_store.h"
@@ -37,6 +38,14 @@ uint16_t get_first_etcd_port(const JobDescription& job) {
   return max_port + 1;
 }
 
+ManagedEtcdOptions get_etcd_options(const JobDescription& job, NodeId node) {
+  return {.node = node,
+          .addresses = job.addresses,
+          .key = get_job_key(job),
+          .first_port = get_first_etcd_port(job),
+          .network_address = find_node_network_address(job, node)};
+}
+
 std::shared_ptr<MembershipStore> open_default_store(
     const JobDescription& job, NodeId node, const std::filesystem::path& scratch_directory) {
   if (!has_several_hosts(job.addresses)) {
@@ -61,11 +70,7 @@ std::shared_ptr<MembershipStore> open_default_store(
         address.host));
   }
   // A member does not use `scratch_directory`, which may have been purged when it starts.
-  ManagedEtcdOptions options{.node = node,
-                             .addresses = job.addresses,
-                             .key = get_job_key(job),
-                             .first_port = get_first_etcd_port(job),
-                             .network_address = find_node_network_address(job, node)};
+  ManagedEtcdOptions options = get_etcd_options(job, node);
   if (job.failure_timeout_ms != 0)
     options.failure_timeout = std::chrono::milliseconds(job.failure_timeout_ms);
   // Each run of a launcher has its own key.
@@ -130,6 +135,12 @@ std::string probe_membership_store(const JobDescription& job, NodeId node) {
                                         .state_directory = directory.get_path()}),
                    job);
   return {};
+}
+
+PeerCheck open_store_ports(const JobDescription& job, NodeId node) {
+  if (has_external_store(job) || !has_several_hosts(job.addresses)) return {};
+  return std::bind_front(&etcd::PortSurvey::find_blocked_ports,
+                         std::make_shared<etcd::PortSurvey>(get_etcd_options(job, node)));
 }
 
 std::shared_ptr<MembershipStore> open_membership_store(

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "cli/job/job_description.h"
+#include "diagnosis/link_survey.h"
 
 namespace tidemark {
 
@@ -16,5 +17,9 @@ std::shared_ptr<MembershipStore> open_membership_store(
 // member that it starts. Returns a text that is equal on all nodes that share a store. Retries
 // for half of the job's start timeout, and then throws std::exception.
 std::string probe_membership_store(const JobDescription& job, NodeId node);
+
+// Returns a check of other nodes' etcd ports, which listens on those of `node` while it exists. It
+// is empty unless the job runs its own etcd. Throws std::exception.
+PeerCheck open_store_ports(const JobDescription& job, NodeId node);
 
 }  // namespace tidemark

@@ -40,6 +40,9 @@ constexpr milliseconds kMinGossipInterval{50};
 constexpr milliseconds kMaxGossipIntervalWithoutView{500};
 constexpr milliseconds kMaxGossipInterval{5000};
 constexpr size_t kGossipFanout = 2;
+// A member that is starting refuses connections too.
+constexpr unsigned kBlockedPortFailureCount = 3;
+constexpr std::chrono::seconds kBlockedPortDuration{7};
 
 // Keeps `socket` alive until `handler` has been called, which is at `deadline` at the latest.
 void receive_message_until(const std::shared_ptr<TlsSocket>& socket,
@@ -277,6 +280,7 @@ struct Discovery::Implementation {
   // The connections whose request has not arrived, oldest first.
   std::list<std::shared_ptr<TlsSocket>> accepted_sockets;
   HostConnector connector{io_context};
+  PortCheck port_check{layout, connector};
   ConnectProxy proxy{io_context, layout, std::bind_front(&Implementation::connect_to_member, this)};
   asio::steady_timer gossip_timer{io_context};
   std::jthread thread;
@@ -319,6 +323,13 @@ void Discovery::poll_nodes(std::vector<NodeId> nodes, milliseconds interval) {
   asio::post(implementation->io_context, [implementation, nodes = std::move(nodes), interval] {
     for (const NodeId node : nodes) implementation->poll_node(node, interval);
   });
+}
+
+std::vector<std::string> Discovery::poll_blocked_ports(std::set<NodePort> ports) {
+  PortCheck& check = implementation_->port_check;
+  asio::post(implementation_->io_context,
+             [&check, ports = std::move(ports)] { check.start_attempts(ports); });
+  return check.describe_failures(kBlockedPortFailureCount, kBlockedPortDuration);
 }
 
 ExitMonitor& Discovery::get_exit_monitor() { return implementation_->exit_monitor; }

@@ -6,6 +6,7 @@
 
 #include "etcd/managed/cluster_state.h"
 #include "etcd/managed/exit_monitor.h"
+#include "etcd/managed/port_check.h"
 
 namespace tidemark::etcd {
 
@@ -30,6 +31,10 @@ class Discovery {
   // Starts an exchange with each of `nodes`, unless this call has started one with it within
   // `interval`. The outcomes become probes in `state`. Thread-safe. Does not block.
   void poll_nodes(std::vector<NodeId> nodes, std::chrono::milliseconds interval);
+
+  // Starts a connection to each of `ports` that has never accepted one. Describes those at which
+  // the connections of earlier calls have failed persistently. Thread-safe. Does not block.
+  std::vector<std::string> poll_blocked_ports(std::set<NodePort> ports);
 
   ExitMonitor& get_exit_monitor();
   // Starts an exchange with each of `voters` to which the ExitMonitor has no connection. Both ends

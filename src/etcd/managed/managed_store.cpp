@@ -109,6 +109,7 @@ class ManagedStore final : public MembershipStore {
       return layout_.get_host(node) == layout_.get_host(layout_.get_self());
     });
     if (!has_local_member) check_free_space(member_options_.state_directory);
+    verify_ports(nodes);
   }
   void set_members(uint64_t version, const std::vector<NodeId>& members) override {
     discovery_.get_exit_monitor().announce_version(version);
@@ -162,6 +163,19 @@ class ManagedStore final : public MembershipStore {
       discovery_.accelerate_gossip();
       throw;
     }
+  }
+
+  // An initial node whose discovery port is blocked does not get into `etcd_nodes`.
+  void verify_ports(const std::vector<NodeId>& etcd_nodes) {
+    std::set<NodePort> ports;
+    for (const NodeId node : state_.get_job_members().value_or(std::vector<NodeId>{})) {
+      if (node == layout_.get_self()) continue;
+      if (contains_element(layout_.get_initial_nodes(), node)) ports.emplace(node, Port::discovery);
+      if (contains_element(etcd_nodes, node))
+        ports.insert({{node, Port::client}, {node, Port::peer}});
+    }
+    const std::vector<std::string> descriptions = discovery_.poll_blocked_ports(std::move(ports));
+    if (!descriptions.empty()) throw StoreUnavailable(descriptions.front());
   }
 
   // Throws StoreUnavailable unless `version` will survive every restart of a voter.

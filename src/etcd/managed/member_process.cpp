@@ -9,6 +9,8 @@
 #include <algorithm>
 #include <thread>
 
+#include "common/detached_task.h"
+
 namespace tidemark::etcd {
 namespace {
 
@@ -116,10 +118,8 @@ bool MemberProcess::check_disk() {
       disk_check_.wait_for(std::chrono::seconds(0)) != std::future_status::ready)
     return false;
   const bool is_writable = !disk_check_.valid() || disk_check_.get();
-  std::packaged_task<bool()> task(
-      [file = check_file_] { return ::pwrite(file->get(), "", 1, 0) == 1; });
-  disk_check_ = task.get_future();
-  std::thread(std::move(task)).detach();
+  disk_check_ =
+      start_detached_task([file = check_file_] { return ::pwrite(file->get(), "", 1, 0) == 1; });
   return is_writable;
 }
 

@@ -1,5 +1,5 @@
 #!/bin/bash
-# The file system of TMPDIR, which has the store of a job on one host, is frozen. 10 s later node 1 crashes.
+# The file system of TMPDIR, which has the store of a job on one host, is frozen. Without a warning, node 1 then crashes.
 # The control thaws it before the crash.
 source "$(dirname "$0")/../support/common.sh"
 require_commands fsfreeze mkfs.ext4
@@ -9,7 +9,7 @@ job_timeout_seconds=120 health_deadline_seconds=60
 TMPDIR=$PWD/disk start_job job.log --nodes 3 --checkpoint-directory "$PWD" --unavailable-timeout 10 -- ./program
 wait_until_healthy 3
 fsfreeze --freeze disk
-sleep 10
+wait_until 30 grep -q 'cannot use the membership store' job.log
 [[ $mode == control ]] && fsfreeze --unfreeze disk
 tidemark status --run-directory run | grep replication
 grep 'cannot use the membership store' job.log && finish_test 0 "PASS: the job has warned"

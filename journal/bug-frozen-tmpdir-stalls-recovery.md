@@ -1,0 +1,13 @@
+# A job with a frozen `TMPDIR` did not warn
+
+Finding: `frozen_tmpdir_stalls_recovery`. Found by the tester of the operator's tools, a model.
+
+**Symptom.** The job counted as healthy, although it could not record a failure.
+
+**Cause.** The periodic check of `LocalStore` only read.
+
+**Fix.** `LocalStore::verify_storage` writes 0 bytes on a detached thread, and fails if that takes over 1 s. A recovery waits for the thaw, as F7 says.
+
+**Cost and limits.** Each check starts a thread. A node whose write is blocked cannot exit before the thaw.
+
+**Test.** The finding's script.

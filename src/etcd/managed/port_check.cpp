@@ -1,0 +1,70 @@
+#include "etcd/managed/port_check.h"
+
+#include <fmt/format.h>
+
+#include <array>
+
+namespace tidemark::etcd {
+namespace {
+
+constexpr std::array kPorts{Port::discovery, Port::client, Port::peer};
+// Covers two retransmissions of a SYN.
+constexpr std::chrono::seconds kConnectTimeout{5};
+
+}  // namespace
+
+void PortCheck::start_attempts(const std::set<NodePort>& ports) {
+  for (const NodePort& port : ports) {
+    if (open_ports_.contains(port)) continue;
+    connector_.connect_to_host(
+        {layout_.get_host(port.first), layout_.get_port(port.first, port.second)}, kConnectTimeout,
+        [this, port](const auto& socket) { record_attempt(port, socket.has_value()); });
+  }
+  const std::scoped_lock lock(mutex_);
+  std::erase_if(failures_, [&](const auto& entry) { return !ports.contains(entry.first); });
+}
+
+void PortCheck::record_attempt(NodePort port, bool has_succeeded) {
+  if (has_succeeded) open_ports_.insert(port);
+  const std::scoped_lock lock(mutex_);
+  if (open_ports_.contains(port)) {
+    failures_.erase(port);
+    return;
+  }
+  Failures& failures = failures_[port];
+  failures.duration = std::chrono::steady_clock::now() - failures.first_time;
+  ++failures.count;
+}
+
+std::vector<std::string> PortCheck::describe_failures(unsigned min_count,
+                                                      std::chrono::seconds min_duration) const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<std::string> descriptions;
+  for (const auto& [port, failures] : failures_) {
+    if (failures.count < min_count || failures.duration < min_duration) continue;
+    descriptions.push_back(fmt::format(
+        "etcd port {} of node {} on {} accepts no connection (see the firewall and --etcd-port)",
+        layout_.get_port(port.first, port.second), to_index(port.first),
+        layout_.get_host(port.first)));
+  }
+  return descriptions;
+}
+
+PortSurvey::PortSurvey(const ManagedEtcdOptions& options) : layout_(options) {
+  for (const Port port : kPorts) listeners_.push_back(layout_.open_port(port));
+}
+
+std::vector<std::string> PortSurvey::find_blocked_ports(const std::vector<NodeId>& nodes) const {
+  std::set<NodePort> ports;
+  for (const NodeId node : nodes) {
+    for (const Port port : kPorts) ports.emplace(node, port);
+  }
+  asio::io_context io_context;
+  HostConnector connector(io_context);
+  PortCheck check(layout_, connector);
+  check.start_attempts(ports);
+  io_context.run();
+  return check.describe_failures(1, {});
+}
+
+}  // namespace tidemark::etcd
