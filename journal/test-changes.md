@@ -462,3 +462,9 @@ They removed no assertion. `EXCLUSIVE_TESTS` changed no test's limits, workload 
 In `worker.SplitBarrierRestart.*`, that tester made the predecessor's loop begin with a second half, and named the read-only releases as such. The assertions are unchanged.
 
 `frozen_tmpdir_stalls_recovery` waits up to 30 s for the warning, instead of sleeping for 10 s.
+
+## The last crash of six restart tests
+
+`restart_jobs.call.files_that_grew_or_changed_end_as_without_faults` failed on a loaded machine with `restart_count=4` instead of 3.
+The test was wrong: it restarted the crashed node, and a job that ends late enough moves the rank back, which is a restart (F12).
+`crash_node_of_rank`, the last fault of all its six callers, now leaves the node down. The counts stay exact.

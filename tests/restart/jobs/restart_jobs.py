@@ -80,7 +80,9 @@ class RestartJob(Job):
         self.restart_node(node)
 
     def crash_node_of_rank(self, rank: int) -> None:
-        self.crash_node(self.wait_for_protection()[rank]["node"])
+        """The node stays down, because a move back to it would be one more restart of `rank`."""
+        self.kill_nodes(self.wait_for_protection()[rank]["node"])
+        self.wait_for_steps(5)
 
     def pause_node(self, node: int) -> None:
         """The old process continues after its successor has."""
