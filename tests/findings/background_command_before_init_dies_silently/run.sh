@@ -5,6 +5,7 @@ source "$(dirname "$0")/../support/common.sh"
 source "$support_directory/scenarios.sh"
 build_program "$source_directory/program.c"
 accepts_lost_rank=yes
+accepts_unprotected_rank=yes
 
 scenario=before_init
 [ "$mode" = control ] && scenario=after_init

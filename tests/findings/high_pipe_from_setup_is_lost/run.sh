@@ -5,6 +5,6 @@ source "$(dirname "$0")/../support/common.sh"
 source "$support_directory/scenarios.sh"
 compile_program cc -w -O1 "$source_directory/program.c" -o program
 
-for scenario in pipe socket; do run_scenario '[data]' program $scenario; done
+for scenario in pipe socket; do accepts_unprotected_rank=yes run_scenario '[data]' program $scenario; done
 
 finish_scenarios "a protected rank loses its pipe or socket"

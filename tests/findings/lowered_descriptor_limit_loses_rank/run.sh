@@ -5,6 +5,7 @@ source "$(dirname "$0")/../support/common.sh"
 source "$support_directory/scenarios.sh"
 compile_program cc -w -O1 -D_GNU_SOURCE "$source_directory/program.c" -o program
 
-for limit in 1024 512; do run_scenario finished program $limit; done
+run_scenario finished program 1024
+accepts_unprotected_rank=yes run_scenario finished program 512
 
 finish_scenarios "a rank that counts as protected is lost"

@@ -4,6 +4,8 @@ worker_count=3
 accepts_lost_rank=no
 # Whether the fault is injected although a rank is reported as unprotected.
 kills_unprotected_rank=no
+# Whether such a rank counts as correct without the fault, because nothing is promised for its failure.
+accepts_unprotected_rank=no
 job_options=()
 failure_count=0
 job_count=0
@@ -27,15 +29,18 @@ run_scenario() {
   grep -q ready "$directory/output" ||
     { cat "$directory/messages"; finish_test 2 "NOT REACHED: $3 did not reach the marker"; }
   sleep 0.5
-  for attempt in $(seq 20); do
+  local attempt_count=100
+  [[ $accepts_unprotected_rank == no && $kills_unprotected_rank == no ]] || attempt_count=20
+  for attempt in $(seq $attempt_count); do
     protected_count=$(tidemark status --json --run-directory "$directory/run" |
       grep -o '"is_protected": *true' | wc -l)
     [ "$protected_count" = $worker_count ] && break
     sleep 0.2
   done
-  # Nothing is promised for the failure of a rank that is reported as unprotected.
   if [[ $mode != control && ($protected_count == "$worker_count" || $kills_unprotected_rank == yes) ]]; then
     inject_fault "$directory"
+  elif [[ $mode != control && $accepts_unprotected_rank == no ]]; then
+    failure_count=$((failure_count + 1))
   fi
   touch "$directory/continue"
   wait "$job_process_id"

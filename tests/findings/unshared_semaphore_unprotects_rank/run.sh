@@ -8,6 +8,6 @@ compile_program cc -O1 -pthread "$source_directory/program.c" -o program
 expected_result="4 1"
 [ "$mode" = control ] && expected_result="4 0"
 run_scenario "$expected_result" program unshared
-run_scenario "4 0" program named
-run_scenario "4 0" program shared
+accepts_unprotected_rank=yes run_scenario "4 0" program named
+accepts_unprotected_rank=yes run_scenario "4 0" program shared
 finish_scenarios "the protection of a rank does not depend on whether its semaphore is shared"
