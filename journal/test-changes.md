@@ -468,3 +468,9 @@ In `worker.SplitBarrierRestart.*`, that tester made the predecessor's loop begin
 `restart_jobs.call.files_that_grew_or_changed_end_as_without_faults` failed on a loaded machine with `restart_count=4` instead of 3.
 The test was wrong: it restarted the crashed node, and a job that ends late enough moves the rank back, which is a restart (F12).
 `crash_node_of_rank`, the last fault of all its six callers, now leaves the node down. The counts stay exact.
+
+## Local files on another host
+
+The tester of the local files' fixes (a model) reviewed `working_directory_remounted`. Its 8 s only assumed a checkpoint after the remount, which the count now
+requires, so it is as strict. The other scripts of those fixes only gained scenarios. That tester copied the first scenario of the open `shorter_refill_loses_rank`,
+which now passes, to `unneeded_local_file_loses_rank`, and added one with a compound command that still fails.

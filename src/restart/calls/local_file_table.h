@@ -36,6 +36,8 @@ struct LocalFile {
   bool is_mapped = false;
   // The last change was that of a subprocess, or preceded the call filter.
   bool has_unlogged_change = false;
+  // The log lacks the file's close(). The next checkpoint computes `contents_hash`.
+  bool needs_hash = false;
   // A file with this hash on another host is an exact copy.
   std::optional<uint64_t> contents_hash;
   // Of the last attempt, by CLOCK_REALTIME_COARSE.

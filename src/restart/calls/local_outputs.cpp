@@ -89,6 +89,7 @@ bool track_rewrite(const Call& call, long result, int64_t size, LocalFile& file)
   std::optional<LocalFile> file = find_local_file(path);
   if (!file || file->is_on_earlier_host()) return;
   file->status = get_descriptor_status(descriptor).status;
+  file->needs_hash = !is_recorded;
   auto& signature = file->signature.emplace();
   if (call_kernel(SYS_pread64, descriptor, signature.data(), signature.size(), 0) !=
       std::ssize(signature)) {
@@ -170,6 +171,7 @@ void track_local_call(const Call& call, long result, bool is_recorded) {
 
 void restore_local_outputs() {
   for (std::atomic<uint64_t>& key : written_file_keys) key = 0;
+  clear_partial_listing();
   restore_local_file_table();
 }
 

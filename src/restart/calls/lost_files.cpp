@@ -27,6 +27,10 @@ constexpr ino_t kLostInodeBit = ino_t{1} << 51;
 constinit std::atomic<int> placeholder_descriptor = -1;
 // Requires the path lock. Never destroyed: exit handlers make system calls too.
 constinit LocalFileEntry* placeholder_entry = nullptr;
+// The descriptor whose listing has returned only a part of the lost entries, or -1.
+constinit std::atomic<int> listing_descriptor = -1;
+// That listing continues at this path. Only the user of `listing_descriptor` accesses it.
+constinit std::string* next_listing_path = nullptr;
 
 [[noreturn, gnu::noinline]] void report_lost_file(const std::string& path) {
   fail_replay(FixedMessage("the file {} is on a local file system of a failed host", path));
@@ -237,11 +241,17 @@ long open_lost_file(Call call, const LocalFileEntry& entry) {
   return is_removal ? 0 : result;
 }
 
-// For the first getdents64() of a listing, whose result begins with the lost entries.
+// For getdents64() at offset 0. The offset stays 0 until the listing has returned all lost entries.
 [[gnu::noinline]] long list_directory(Call call) {
   const std::string directory = read_descriptor_path(call.get_descriptor());
+  std::string first_path;
+  if (has_partial_listing(call.get_descriptor())) {
+    first_path = *next_listing_path;
+    clear_partial_listing();
+  }
   long size = 0;
   for (const auto& [path, file] : list_local_files(directory, &LocalFile::is_on_earlier_host)) {
+    if (path < first_path) continue;
     const std::string_view name = std::string_view(path).substr(path.rfind('/') + 1);
     const size_t parent_size = path.size() - name.size() - 1;
     // The kernel then lists the subdirectory, which has no entry if a subprocess has created it.
@@ -254,10 +264,13 @@ long open_lost_file(Call call, const LocalFileEntry& entry) {
     if (!file.is_lost() || call_kernel(SYS_access, path.c_str(), F_OK) != -ENOENT) continue;
     const auto entry_size =
         static_cast<uint16_t>((offsetof(dirent64, d_name) + name.size() + 8) & ~7);
+    if (file.is_status_outdated) report_lost_file(path);
     // The kernel needs room for one entry.
-    if (file.is_status_outdated ||
-        std::cmp_less(call.arguments[2], entry_size + sizeof(dirent64))) {
-      report_lost_file(path);
+    if (std::cmp_less(call.arguments[2], entry_size + sizeof(dirent64))) {
+      if (size == 0 || listing_descriptor.exchange(call.get_descriptor()) >= 0)
+        report_lost_file(path);
+      delete std::exchange(next_listing_path, new std::string(path));
+      return size;
     }
     dirent64 entry{.d_ino = file.status.st_ino | kLostInodeBit,
                    .d_reclen = entry_size,
@@ -272,7 +285,17 @@ long open_lost_file(Call call, const LocalFileEntry& entry) {
   return result < 0 ? result : size + result;
 }
 
-// For fstat(), and for lseek() with SEEK_END. A substitute reports the size of the lost file.
+// After an append, the descriptor's offset is the end of the file too.
+bool is_seek_from_end(const Call& call) {
+  if (call.number != SYS_lseek) return false;
+  if (call.arguments[2] != SEEK_CUR) return call.arguments[2] == SEEK_END;
+  const int descriptor = call.get_descriptor();
+  if ((call_kernel(SYS_fcntl, descriptor, F_GETFL) & O_APPEND) == 0) return false;
+  const int64_t offset = call_kernel(SYS_lseek, descriptor, 0, SEEK_CUR);
+  return offset > 0 && offset == get_descriptor_status(descriptor).status.st_size;
+}
+
+// For fstat(), and if is_seek_from_end(). A substitute reports the size of the lost file.
 [[gnu::noinline]] long execute_size_query(const Call& call) {
   const int descriptor = call.get_descriptor();
   const std::optional<LocalFile> file = find_local_file(read_descriptor_path(descriptor));
@@ -314,6 +337,10 @@ int get_source_descriptor(const Call& call) {
 
 void check_lost_file_access(const Call& call) {
   if (!has_files_on_earlier_host() || !can_access_local_files()) return;
+  if ((call.effect == Effect::close || call.number == SYS_lseek) &&
+      has_partial_listing(call.get_descriptor())) {
+    clear_partial_listing();
+  }
   const int source = get_source_descriptor(call);
   if (call.effect == Effect::close && call.get_descriptor() == placeholder_descriptor) {
     placeholder_descriptor = -1;
@@ -330,9 +357,7 @@ long execute_with_lost_files(const Call& call) {
   const int descriptor = call.get_descriptor();
   if (descriptor < 0) return call.execute_call();
   if (descriptor == placeholder_descriptor) return execute_placeholder_call(call);
-  if (is_status_call(call) || (call.number == SYS_lseek && call.arguments[2] == SEEK_END)) {
-    return execute_size_query(call);
-  }
+  if (is_status_call(call) || is_seek_from_end(call)) return execute_size_query(call);
   if (call.number == SYS_getdents64 && call_kernel(SYS_lseek, descriptor, 0, SEEK_CUR) == 0) {
     return list_directory(call);
   }
@@ -351,6 +376,12 @@ void prepare_lost_files_for_subprocess() {
     }
   }
 }
+
+bool has_partial_listing(int descriptor) {
+  return descriptor >= 0 && descriptor == listing_descriptor;
+}
+
+void clear_partial_listing() { listing_descriptor = -1; }
 
 bool is_placeholder_open() { return placeholder_descriptor >= 0; }
 

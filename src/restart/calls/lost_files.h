@@ -17,5 +17,8 @@ void prepare_lost_files_for_subprocess();
 // open, which a later replay would take for /dev/null.
 void check_placeholder_closed();
 bool is_placeholder_open();
+// Whether the listing of `descriptor` is between two lost entries, for which no offset exists.
+bool has_partial_listing(int descriptor);
+void clear_partial_listing();
 
 }  // namespace tidemark

@@ -1,6 +1,7 @@
 #include "restart/calls/unlogged_outputs.h"
 
 #include <fcntl.h>
+#include <fnmatch.h>
 #include <linux/magic.h>
 #include <sys/statfs.h>
 
@@ -26,6 +27,7 @@ namespace tidemark {
 namespace {
 
 constexpr int64_t kHashedChunkSize = int64_t{64} << 10;
+constexpr int64_t kMaxHashedThreadOutputSize = int64_t{4} << 20;
 constexpr size_t kMaxSetupPathCount = size_t{1} << 16;
 constexpr std::string_view kWordSeparators = " \t\n;&|<>()=,'\"`";
 
@@ -76,23 +78,60 @@ std::string resolve_file_path(int directory, const char* path) {
   return resolved_path.empty() ? resolve_entry_path(directory, path) : resolved_path;
 }
 
-// Each word of a command line may be a path.
-std::set<std::string> list_command_paths() {
-  std::set<std::string> paths;
+struct CommandPaths {
+  // Each word of a command line may be a path.
+  std::set<std::string> named_paths;
+  // The operands of `rm -f`, as patterns for fnmatch().
+  std::set<std::string> removal_patterns;
+};
+
+// `text` begins with a command's arguments in `command_lines`. Returns its words, or none if it has
+// any shell syntax other than the wildcards of `sh -c`.
+std::vector<std::string_view> parse_simple_command(std::string_view text) {
+  using namespace std::string_view_literals;
+  text = text.substr(0, text.find("\0\0"sv));
+  if (text.starts_with("sh\0-c\0"sv) || text.starts_with("/bin/sh\0-c\0"sv)) {
+    text.remove_prefix(text.find("-c") + "-c\0"sv.size());
+    if (text.starts_with("--\0"sv)) take_word(text, "\0"sv);
+    if (text.find('\0') != std::string_view::npos) return {};
+  } else if (text.find_first_of(" *?") != std::string_view::npos) {
+    return {};
+  }
+  if (text.find_first_of("\t\n;&|<>()[{'\"`$\\~#") != std::string_view::npos) return {};
+  std::vector<std::string_view> words;
+  for (std::string_view word; !(word = take_word(text, " \0"sv)).empty();) words.push_back(word);
+  return words;
+}
+
+CommandPaths list_command_paths() {
+  CommandPaths command_paths;
+  std::set<std::string>& paths = command_paths.named_paths;
+  bool is_directory_creation = false;
   std::string_view text(command_lines.data(), command_lines_size);
   std::string directory;
+  const auto make_absolute_path = [&](std::string_view word) {
+    return word.starts_with('/') ? std::string(word) : fmt::format("{}/{}", directory, word);
+  };
   const auto resolve_word = [&](std::string_view word) {
-    const std::string path =
-        word.starts_with('/') ? std::string(word) : fmt::format("{}/{}", directory, word);
-    return resolve_file_path(AT_FDCWD, path.c_str());
+    return resolve_file_path(AT_FDCWD, make_absolute_path(word).c_str());
   };
   while (!text.empty()) {
     std::string_view argument = text.substr(0, text.find('\0'));
     text.remove_prefix(std::min(argument.size() + 1, text.size()));
     if (directory.empty() || argument.empty()) {
       directory = argument;
+      if (directory.empty()) continue;
+      const std::vector<std::string_view> words = parse_simple_command(text);
+      is_directory_creation = !words.empty() && words[0] == "mkdir";
+      if (words.size() > 2 && words[0] == "rm" && (words[1] == "-f" || words[1] == "-rf")) {
+        for (const std::string_view word : std::span(words).subspan(2)) {
+          command_paths.removal_patterns.insert(
+              resolve_entry_path(AT_FDCWD, make_absolute_path(word).c_str()));
+        }
+      }
       continue;
     }
+    if (is_directory_creation) continue;
     if (argument.size() < PATH_MAX &&
         argument.find_first_of(kWordSeparators) != std::string_view::npos) {
       paths.insert(resolve_word(argument));
@@ -105,7 +144,7 @@ std::set<std::string> list_command_paths() {
       }
     }
   }
-  return paths;
+  return command_paths;
 }
 
 // A word names the paths below it too. One with wildcards may name any path with its prefix.
@@ -116,15 +155,21 @@ bool may_name_path(std::string_view word, std::string_view path) {
 }
 
 void update_after_subprocess(const std::string& path, LocalFile& file, int64_t start_time_ns,
-                             const std::set<std::string>& command_paths, bool is_recorded) {
+                             const CommandPaths& command_paths, bool is_recorded) {
   const std::optional<struct stat> status = read_status(path);
+  const bool is_removed =
+      !status && S_ISREG(file.status.st_mode) &&
+      std::ranges::any_of(command_paths.removal_patterns, [&](const std::string& pattern) {
+        return fnmatch(pattern.c_str(), path.c_str(), FNM_PATHNAME | FNM_PERIOD) == 0;
+      });
   // If the subprocess has removed the directory of a lost file, that file is removed too.
-  if (file.is_on_earlier_host() &&
+  if (file.is_on_earlier_host() && !is_removed &&
       (!file.had_directory || read_status(get_enclosing_directory(path, file)))) {
     if (S_ISDIR(file.status.st_mode)) return;
     const bool is_changed = status && get_change_time_ns(*status) >= start_time_ns;
     const bool is_named = std::ranges::any_of(
-        command_paths, [&](const std::string& pattern) { return may_name_path(pattern, path); });
+        command_paths.named_paths,
+        [&](const std::string& pattern) { return may_name_path(pattern, path); });
     if (is_changed && file.has_unlogged_change) {
       file = describe_output(path, *status, /*needs_hash=*/false);
     } else if ((!is_changed && !is_named) || std::exchange(file.is_status_outdated, true)) {
@@ -161,6 +206,19 @@ void track_mapped_outputs() {
     if (status && (!is_same_version(file.status, *status) ||
                    (file.contents_hash && hash_file_contents(path) != file.contents_hash))) {
       file = {.host_id = get_host_id(), .status = file.has_exact_status() ? *status : file.status};
+    }
+    store_local_file(path, file, /*is_recorded=*/false);
+  }
+}
+
+// A library's thread may write the same cache file on each host.
+void hash_thread_outputs() {
+  for (auto& [path, file] : list_local_files("/", &LocalFile::needs_hash)) {
+    file.needs_hash = false;
+    const std::optional<struct stat> status = read_status(path);
+    if (status && is_same_version(file.status, *status) &&
+        status->st_size <= kMaxHashedThreadOutputSize) {
+      file.contents_hash = hash_file_contents(path);
     }
     store_local_file(path, file, /*is_recorded=*/false);
   }
@@ -275,7 +333,7 @@ void save_command_line(const SystemCallArguments& arguments) {
 void track_subprocess_outputs(bool is_recorded) {
   const int64_t start_time_ns = subprocess_start_time_ns;
   if (start_time_ns == 0 || !can_access_local_files()) return;
-  const std::set<std::string> command_paths = list_command_paths();
+  const CommandPaths command_paths = list_command_paths();
   if (!has_child_process()) {
     subprocess_start_time_ns = 0;
     command_lines_size = 0;
@@ -286,7 +344,7 @@ void track_subprocess_outputs(bool is_recorded) {
   for (auto& [path, file] : list_local_files("/", is_changed)) {
     update_after_subprocess(path, file, start_time_ns, command_paths, is_recorded);
   }
-  for (const std::string& path : command_paths) {
+  for (const std::string& path : command_paths.named_paths) {
     const std::optional<struct stat> status = read_status(path);
     if (!status || !S_ISREG(status->st_mode) || get_change_time_ns(*status) < start_time_ns ||
         !may_be_host_local(AT_FDCWD, path)) {
@@ -300,6 +358,7 @@ void track_subprocess_outputs(bool is_recorded) {
 
 void track_unlogged_outputs() {
   track_mapped_outputs();
+  hash_thread_outputs();
   track_subprocess_outputs(/*is_recorded=*/false);
 }
 

@@ -4,6 +4,7 @@
 source "$(dirname "$0")/../support/common.sh"
 source "$support_directory/local_file_scenarios.sh"
 
-run_scenario 7 program shorter_refill
+run_with_input 7 shorter_refill
+run_with_input 7 refill_after_compound_command
 
 finish_scenarios "a rank was lost when it read bytes that it had written on its new host"

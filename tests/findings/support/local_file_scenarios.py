@@ -5,6 +5,7 @@ import os
 import shutil
 import subprocess
 import sys
+import threading
 from pathlib import Path
 
 from two_steps import run_steps
@@ -57,8 +58,8 @@ def rewrite_file(truncates):
     return FILE.read_text()
 
 
-def refill_file():
-    os.system(f"rm -f {FILE}")
+def refill_file(command):
+    os.system(command)
     return rewrite_file(truncates=False)
 
 
@@ -106,7 +107,50 @@ def increment_mapped_byte():
         mapping[0] += 1
 
 
+def append_and_get_offset():
+    with FILE.open("ab", buffering=0) as file:
+        file.write(b"67")
+        return file.tell()
+
+
+def write_frames():
+    DIRECTORY.mkdir()
+    for index in range(2000):
+        (DIRECTORY / f"frame_{index:06}.dat").write_text("1")
+
+
+def count_and_remove_frames():
+    with os.scandir(DIRECTORY) as entries:
+        next(entries)
+    names = os.listdir(DIRECTORY)
+    return f"{len(names)} {len(set(names))} {remove_tree()}"
+
+
+def write_in_thread():
+    thread = threading.Thread(target=write_file)
+    thread.start()
+    thread.join()
+
+
+def check_existence_after(*arguments):
+    subprocess.run(arguments, check=True)
+    return FILE.exists()
+
+
 SCENARIOS = {
+    "offset_after_append": (write_file, append_and_get_offset),
+    "large_listing": (write_frames, count_and_remove_frames),
+    "equal_thread_output": (write_in_thread, FILE.read_text),
+    "removal_without_shell": (write_file, lambda: check_existence_after("rm", "-f", FILE)),
+    "literal_wildcard": (write_file, lambda: check_existence_after("rm", "-f", DIRECTORY / "*")),
+    "skipped_removal": (
+        write_file,
+        lambda: check_existence_after("sh", "-c", f"rm -f x || rm -f {FILE}"),
+    ),
+    "removal_by_script": (write_file, lambda: check_existence_after("sh", "../cleanup.sh")),
+    "existence": (write_file, FILE.exists),
+    "optional_cache": (write_file, lambda: FILE.read_text() if FILE.exists() else "12345"),
+    "mode_change": (write_file, lambda: FILE.chmod(0o600) if FILE.exists() else None),
     "listing": (write_file, list_entries),
     "tree_removal": (write_file, remove_tree),
     "rename": (write_file, rename_file),
@@ -129,7 +173,8 @@ SCENARIOS = {
     ),
     "unnamed_output": (lambda: os.system("name=output; printf 1 >local/$name"), read_output),
     "subprocess_input": (write_file, lambda: subprocess.getoutput(f"cat {FILE} 2>/dev/null")),
-    "shorter_refill": (write_file, refill_file),
+    "shorter_refill": (write_file, lambda: refill_file(f"rm -f {FILE}")),
+    "refill_after_compound_command": (write_file, lambda: refill_file(f"true && rm -f {FILE}")),
     "mapped_increment": (increment_mapped_byte, INPUT.read_text),
 }
 
@@ -137,4 +182,6 @@ scenario = sys.argv[1]
 is_other_rank = os.environ["TIDEMARK_RANK"] != "1"
 if scenario == "copy_before_init" or (scenario == "copy_by_subprocess" and is_other_rank):
     shutil.copy(INPUT, "local/output")
+if scenario == "equal_thread_output" and is_other_rank:
+    write_file()
 run_steps(*SCENARIOS[scenario])
