@@ -44,13 +44,13 @@ std::string build_remote_setup(const std::string& program) {
 }
 
 std::vector<std::string> build_ssh_arguments(const LaunchOptions& options, const SshOptions& ssh,
-                                             NodeId node) {
+                                             const std::string& setup, NodeId node) {
   const std::string executable =
       ssh.remote_executable.empty() ? get_own_executable().string() : ssh.remote_executable;
   const std::string& program = options.command.front();
   const std::string remote_command =
-      fmt::format("{} && exec {} agent --node-index {} -- {}", build_remote_setup(program),
-                  quote_for_shell(executable), to_index(node), quote_for_shell(program));
+      fmt::format("{} && exec {} agent --node-index {} -- {}", setup, quote_for_shell(executable),
+                  to_index(node), quote_for_shell(program));
   // ssh runs in the background, where it cannot prompt, and a terminal would echo the secret.
   return {"-T",          "-o", "BatchMode=yes", "--", options.job.addresses.at(to_index(node)).host,
           remote_command};
@@ -104,9 +104,10 @@ std::unique_ptr<NodeSet> start_node_group(asio::io_context& io_context,
   }
   auto agents =
       std::make_unique<DelegatedNodes>(io_context, DelegateKind::agent, std::move(on_event));
+  const std::string setup = build_remote_setup(options.command.front());
   for (const NodeId node : nodes) {
     agents->start_agent(node, options.ssh->command,
-                        build_ssh_arguments(options, *options.ssh, node));
+                        build_ssh_arguments(options, *options.ssh, setup, node));
   }
   // The remote command is one argument of ssh and of the login shell, so Linux limits it to 128
   // KiB.
