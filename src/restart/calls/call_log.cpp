@@ -10,6 +10,7 @@
 #include "restart/calls/deferred_signals.h"
 #include "restart/calls/descendants.h"
 #include "restart/calls/descriptor_table.h"
+#include "restart/calls/directory_listings.h"
 #include "restart/calls/emulated_calls.h"
 #include "restart/calls/high_descriptors.h"
 #include "restart/calls/hints.h"
@@ -209,6 +210,7 @@ void start_call_log() {
 
 void clear_replay_events() {
   log_state.is_commit_checkpoint_required = false;
+  log_state.has_unrecorded_hint = false;
   clear_unlogged_inputs();
 }
 
@@ -234,6 +236,7 @@ void restore_call_state(std::span<const std::byte> committed_records,
   log_state.writer.map_buffer(log_state.options.max_pending_size_bytes);
   const size_t dropped_size = log_state.reader.load_records(committed_records, tail_records);
   set_removed_inputs(list_removed_inputs());
+  load_directory_listings();
   restore_clock_origins();
   restore_processor_usage();
   if (log_state.is_detached) {

@@ -7,6 +7,7 @@
 #include "restart/calls/deferred_signals.h"
 #include "restart/calls/descendants.h"
 #include "restart/calls/descriptor_table.h"
+#include "restart/calls/directory_listings.h"
 #include "restart/calls/emulated_calls.h"
 #include "restart/calls/exclusive_mappings.h"
 #include "restart/calls/high_descriptors.h"
@@ -93,6 +94,7 @@ long record_or_replay_call(const Call& call) {
 
 long run_logged_call(const Call& call) {
   if (!is_recorded_thread && call.treatment == Treatment::input) note_unrecorded_input(call);
+  if (!is_recorded_thread && call.number == SYS_getdents64) return read_unrecorded_entries(call);
   if (!is_recorded_thread) return execute_unrecorded_call(call);
   reset_wait_count();
   if (skip_termination_records(&call)) return note_new_lines(call), record_or_replay_call(call);
@@ -161,6 +163,12 @@ long run_application_call(const Call& call) {
   }
 }
 
+// poll() and select() without descriptors are sleeps.
+bool has_no_external_input(int number, const SystemCallArguments& arguments) {
+  return is_process_local_call(number) || number == SYS_sync || number == SYS_syncfs ||
+         (number == SYS_poll && arguments[1] == 0) || (number == SYS_select && arguments[0] == 0);
+}
+
 long run_unlisted_call(int number, const SystemCallArguments& arguments) {
   if (number == SYS_futex) return emulate_futex(arguments);
   // The child of system() shares the log's state until its execve().
@@ -170,7 +178,8 @@ long run_unlisted_call(int number, const SystemCallArguments& arguments) {
   }
   if (is_application_code()) {
     const FixedMessage reason("the program made the system call with number {}", number);
-    is_process_local_call(number) ? note_unreproducible_event(reason) : note_unlogged_input(reason);
+    has_no_external_input(number, arguments) ? note_unreproducible_event(reason)
+                                             : note_unlogged_input(reason);
     const auto execute = [&] { return execute_translated_call(number, arguments); };
     return number == SYS_pause ? SignalWait(nullptr).run_wait(execute) : execute();
   }

@@ -106,8 +106,9 @@ void append_hint(int number, uint64_t checksum, long result, const iovec& data) 
 
 void note_unrecorded_hint(const char* name) {
   // Threads may read a clock in a tight loop.
-  if (is_commit_checkpoint_required() && log_state.unreproducible_reason.is_set()) return;
-  note_unreproducible_event(FixedMessage("a second thread called {}", name));
+  if (log_state.has_unrecorded_hint && log_state.unreproducible_reason.is_set()) return;
+  note_unrebuildable_event(FixedMessage("a second thread called {}", name));
+  log_state.has_unrecorded_hint = true;
 }
 
 long run_hint_call(const Call& call) {

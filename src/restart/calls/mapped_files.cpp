@@ -69,19 +69,9 @@ int64_t get_end_offset(int64_t offset, size_t size) {
 
 uint64_t compute_checksum(const Call& call) { return call.arguments[1] ^ call.arguments[5] << 20; }
 
-// Of the file's bytes in the call's range. Nothing if they cannot be read.
 std::optional<uint64_t> hash_mapped_range(const Call& call) {
-  const auto descriptor = static_cast<int>(call.arguments[4]);
-  const int64_t end = get_end_offset(call.arguments[5], call.arguments[1]);
-  uint64_t hash = 0;
-  std::vector<std::byte> bytes;
-  for (int64_t offset = call.arguments[5]; offset < end; offset += kHashedChunkSize) {
-    if (read_bytes(descriptor, offset, std::min(end - offset, kHashedChunkSize), bytes) < 0) {
-      return std::nullopt;
-    }
-    hash = XXH3_64bits_withSeed(bytes.data(), bytes.size(), hash);
-  }
-  return hash;
+  return hash_file_range(static_cast<int>(call.arguments[4]), call.arguments[5],
+                         get_end_offset(call.arguments[5], call.arguments[1]));
 }
 
 int create_memory_file(const char* name, const std::string& path, const ContentsRecords& records,
@@ -167,6 +157,18 @@ int replay_mapping(const Call& call, MappedFile& file) {
 
 }  // namespace
 
+std::optional<uint64_t> hash_file_range(int descriptor, int64_t begin, int64_t end) {
+  uint64_t hash = 0;
+  std::vector<std::byte> bytes;
+  for (int64_t offset = begin; offset < end; offset += kHashedChunkSize) {
+    if (read_bytes(descriptor, offset, std::min(end - offset, kHashedChunkSize), bytes) < 0) {
+      return std::nullopt;
+    }
+    hash = XXH3_64bits_withSeed(bytes.data(), bytes.size(), hash);
+  }
+  return hash;
+}
+
 int prepare_mapping(const Call& call) {
   const auto [address, size, protection, flags, descriptor, offset] = call.arguments;
   const bool is_shared = (flags & MAP_SHARED) != 0;
@@ -206,8 +208,9 @@ int prepare_mapping(const Call& call) {
   }
   // A replay does not open a writable file that the log closes, so it cannot map it.
   if (!is_library) {
-    note_mapped_input(FixedMessage("the program mapped {}", name.get_text()),
-                      is_read_only ? name.get_text() : nullptr);
+    note_unlogged_input(FixedMessage("the program mapped {}", name.get_text()),
+                        is_read_only ? name.get_text() : nullptr,
+                        is_recorded_thread ? InputAccess::new_mapping : InputAccess::path);
   }
   return copy;
 }

@@ -2,11 +2,15 @@
 // hash of them. Any other file is an unlogged input.
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "restart/calls/call.h"
 
 namespace tidemark {
+
+// Returns nothing if the bytes in [begin, end) cannot be read.
+std::optional<uint64_t> hash_file_range(int descriptor, int64_t begin, int64_t end);
 
 // Precedes each mmap() of the application, on any thread. In a replay it may return a memory file
 // with logged contents, which the caller maps in place of the call's descriptor, and closes.

@@ -35,6 +35,10 @@ enum class Effect : uint8_t {
 constexpr uint16_t kQueryNumber = 0xfff0;
 constexpr uint16_t kAcquireNumber = 0xfff1;
 constexpr uint16_t kInputFileNumber = 0xfff2;
+// See directory_listings.h.
+constexpr uint16_t kDirectoryListingNumber = 0xffb0;
+// The next output changes a file that was mapped. The preceding `result` bytes have its contents.
+constexpr uint16_t kChangedInputNumber = 0xffb1;
 // The bytes at `offset` of the file that the next call maps or removes.
 constexpr uint16_t kFileContentsNumber = 0xfff3;
 // The bytes of the write that follows; see termination_outputs.h. Before an open: that call

@@ -65,6 +65,8 @@ size_t CallRecordReader::load_records(std::span<const std::byte> committed_recor
     position += record.get_total_size();
     if (is_binding(record) || (is_output_open && record.kind == CallRecordKind::call)) {
       end_ = position;
+      ends_in_output_ =
+          is_output_open || record.kind == CallRecordKind::intent || record.effect == Effect::write;
       is_output_open = record.kind == CallRecordKind::intent;
     }
   }

@@ -47,6 +47,9 @@ class CallRecordReader {
   // Whether an intent with `has_output_lock` remains.
   bool ends_in_locked_output() const { return has_locked_intent_ && !is_at_end(); }
 
+  // Whether the last loaded record is that of an output.
+  bool ends_in_output() const { return ends_in_output_; }
+
   // The first record of the kind `unreplayable`, or null.
   const CallRecord* get_unreplayable_record() const { return unreplayable_record_; }
 
@@ -78,6 +81,7 @@ class CallRecordReader {
   size_t committed_size_ = 0;
   const CallRecord* unreplayable_record_ = nullptr;
   bool has_locked_intent_ = false;
+  bool ends_in_output_ = false;
   CallRecord* last_lock_record_ = nullptr;
   CallRecord* last_directory_record_ = nullptr;
   std::array<bool, kFirstLibraryDescriptor> needed_descriptors_{};

@@ -177,6 +177,9 @@ void restore_mapping(const SavedMapping& mapping) {
   }
   if (!failure.empty() && host_id == 0 && mapping.is_shared)
     fail_replay(FixedMessage("{}", failure));
+  if (file < 0 && mapping.location && is_on_other_host(*mapping.location)) {
+    note_copied_mapping(mapping.name);
+  }
   const long descriptor = file >= 0 ? file : copy_mapping(mapping);
   const bool is_shared = mapping.is_shared && file >= 0;
   const long address = check_mapping_step(
@@ -239,8 +242,8 @@ void note_shared_mapping() { has_new_shared_mapping = true; }
 
 void note_saved_mappings() {
   for (const SavedMapping& mapping : *saved_mappings) {
-    note_mapped_input(FixedMessage("the program has mapped {}", mapping.name),
-                      mapping.name.c_str());
+    note_unlogged_input(FixedMessage("the program has mapped {}", mapping.name),
+                        mapping.name.c_str(), InputAccess::saved_mapping);
   }
 }
 

@@ -34,6 +34,9 @@ constinit std::atomic<long> monitored_wait_count = 0;
 // Whether a MonitoredWait has ended since inspect_threads_before_checkpoint().
 constinit std::atomic<bool> has_wakeup = false;
 
+// Whether other threads have once stayed busy for all of kReleaseTimeout.
+constinit bool has_exceeded_release_timeout = false;
+
 // Returns -1 if the thread has ended.
 int64_t read_run_time(int thread_id) {
   // The kernel's identifier of a thread's scheduler clock.
@@ -119,6 +122,16 @@ bool wait_for_idle_threads(Clock::time_point deadline, bool blocks_faults = fals
   return true;
 }
 
+// On another thread than the initial one, a timeout ends the protection. So that thread also waits
+// for threads that lack a processor, until that has been in vain once.
+bool wait_for_spinning_threads() {
+  if (get_real_thread_id() == log_state.process_id || has_exceeded_release_timeout) {
+    return wait_for_idle_threads(Clock::now() + kSpinTimeout);
+  }
+  has_exceeded_release_timeout = !wait_for_idle_threads(Clock::now() + kReleaseTimeout);
+  return !has_exceeded_release_timeout;
+}
+
 std::multiset<std::string> get_blocking_calls() {
   std::multiset<std::string> calls;
   for (const IdleThread& thread : *idle_threads) calls.insert(thread.blocking_call);
@@ -178,8 +191,8 @@ void check_other_threads(ThreadRule rule) {
   if (!is_log_active() || log_state.is_detached) return;
   const bool is_replay = rule == ThreadRule::replay;
   if ((!is_replay && is_commit_checkpoint_required()) || !detect_thread_activity()) return;
-  if (rule == ThreadRule::strict ||
-      !wait_for_idle_threads(is_replay ? Clock::time_point::max() : Clock::now() + kSpinTimeout)) {
+  if (rule == ThreadRule::strict || !(is_replay ? wait_for_idle_threads(Clock::time_point::max())
+                                                : wait_for_spinning_threads())) {
     log_state.is_commit_checkpoint_required = true;
   }
 }

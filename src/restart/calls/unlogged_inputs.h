@@ -18,11 +18,12 @@ struct FileStatus {
   int64_t change_seconds = 0;
   int64_t change_nanoseconds = 0;
 
+  int64_t get_change_time_ns() const { return change_seconds * 1'000'000'000 + change_nanoseconds; }
   bool operator==(const FileStatus&) const = default;
   TIDEMARK_FIELDS(inode, size, change_seconds, change_nanoseconds)
 };
 
-// A mapped file that `record` removes. The log has its `contents` at that `status`.
+// A mapped file that `record` removes or changes. The log has its `contents` at that `status`.
 struct RemovedInput {
   const CallRecord* record = nullptr;
   std::string path;
@@ -31,11 +32,23 @@ struct RemovedInput {
 };
 
 FileStatus read_file_status(const char* path);
+// Whether every later change of the file will change `status`.
+bool has_old_timestamp(const FileStatus& status);
 
-// Any thread may call these three. `path` is absolute, or null if the input is no file.
-void note_unlogged_input(const FixedMessage& reason, const char* path = nullptr);
-// For a mapping, which a replay can serve from a copy.
-void note_mapped_input(const FixedMessage& reason, const char* path);
+// How the program reads a file. A replay has fewer substitutes for each later one.
+enum class InputAccess {
+  // The checkpoint has the contents.
+  saved_mapping,
+  // On the initial thread, where a replay can map a logged copy.
+  new_mapping,
+  path,
+  // See directory_listings.h.
+  listing,
+};
+
+// Any thread may call these two. `path` is absolute, or null if the input is no file.
+void note_unlogged_input(const FixedMessage& reason, const char* path = nullptr,
+                         InputAccess access = InputAccess::path);
 // For an input call that is not recorded.
 void note_unrecorded_input(const Call& call);
 
@@ -48,6 +61,9 @@ bool has_input_files();
 bool is_mapped_input(std::string_view path);
 // Precedes the removal of such a file, live or replayed.
 void note_input_removal(std::string_view path, const FileStatus& status);
+
+// The checkpoint's contents stand in for the saved mappings of `path`, which is on another host.
+void note_copied_mapping(std::string_view path);
 
 // Call in a restored process, with the removals among the loaded records.
 void set_removed_inputs(std::vector<RemovedInput> inputs);

@@ -8,8 +8,8 @@ install "$source_directory/solver.py" solver
 source "$support_directory/local_disks.sh"
 
 for node in 0 1 2; do "$python" -c "import numpy; numpy.save('disk-$node/terrain.npy', numpy.arange(1000))"; done
-scenario=map
-[ "$mode" = control ] && scenario=read
-mode=trigger run_scenario 15 program $scenario
+scenarios=(map remap)
+[ "$mode" = control ] && scenarios=(read)
+for scenario in "${scenarios[@]}"; do mode=trigger run_scenario 15 program "$scenario"; done
 
 finish_scenarios "a protected rank was lost on a host with an identical copy of its mapped input"

@@ -8,10 +8,12 @@ import numpy as np
 import tidemark
 
 with tidemark.Worker() as worker:
-    terrain = np.load("local/terrain.npy", mmap_mode="r" if sys.argv[1] == "map" else None)
+    terrain = np.load("local/terrain.npy", mmap_mode="r" if sys.argv[1] != "read" else None)
     total = 0
     for step in range(6):
         tidemark.wait_barrier()
+        if sys.argv[1] == "remap":
+            terrain = np.load("local/terrain.npy", mmap_mode="r")
         print("ready" if step == 3 and worker.rank == 1 else f"step {step}")
         while step == 3 and not os.path.exists(os.environ["CONTINUE_PATH"]):
             time.sleep(0.02)

@@ -9,7 +9,7 @@ import tidemark
 
 
 def read_last_record():
-    if sys.argv[1] == "map":
+    if sys.argv[1] != "read":
         return np.memmap("history", np.int64, mode="r")[-1]
     return np.fromfile("history", np.int64)[-1]
 
@@ -20,7 +20,9 @@ with tidemark.Worker() as worker:
         if worker.rank != 1:
             continue
         record = read_last_record() + step if step else np.int64(0)
-        with open("history", "ab") as file:
+        if step and sys.argv[1] == "rename":
+            os.rename("history", f"history-{step}")
+        with open("history", "wb" if sys.argv[1] == "rewrite" else "ab") as file:
             file.write(record.tobytes())
         if step == 3:
             print("ready")
