@@ -21,4 +21,4 @@ known issues, contracts, clients, restart and leads (models).
 - **Test.** The findings' scripts, and `restart_jobs.event`.
 
 **Compared with the manual of 0.2.0.** "These leave the rank unprotected until its next checkpoint" introduced a closed list,
-without `poll`. The end of the protection at an output is a regression: the open `output_after_poll_or_thread_import` passes at b9f3803.
+without `poll`. The end of the protection at an output is a regression, which is [partly fixed](bug-unlogged-inputs-lose-ordinary-ranks.md).

@@ -20,6 +20,8 @@ with tidemark.Worker() as worker:
         if worker.rank != 1:
             continue
         record = read_last_record() + step if step else np.int64(0)
+        if step and sys.argv[1] == "keep":
+            history = np.memmap("history", np.int64, mode="r")
         if step and sys.argv[1] == "rename":
             os.rename("history", f"history-{step}")
         with open("history", "wb" if sys.argv[1] == "rewrite" else "ab") as file:

@@ -2,11 +2,14 @@
 thread reads no clock.
 """
 
+import os
+
 from harness import IS_CONTROL, Job, PROGRAM, exit_with_verdict, require_condition, write_text
 
 job = Job("job")
 job.environment.update(OMP_WAIT_POLICY="passive")
-job.start_launcher(["--nodes", 3], [PROGRAM] if IS_CONTROL else [PROGRAM, "clock"])
+events = [] if IS_CONTROL else os.environ.get("THREAD_EVENTS", "clock").split()
+job.start_launcher(["--nodes", 3], [PROGRAM, *events])
 job.wait_for_line("waiting")
 job.kill_nodes(1)
 write_text(job.get_path("continue"))

@@ -1,5 +1,5 @@
 /* The time loop is inside a parallel region. The second thread calls each barrier, as `omp single`
- * may choose. With an argument, that thread also measures the time of the barrier. */
+ * may choose. With an argument, that thread also measures the time of the barrier. With two, it sleeps before it. */
 #include <stdio.h>
 #include <tidemark/tidemark.h>
 #include <unistd.h>
@@ -18,6 +18,7 @@ static void wait_for_failure(void) {
 
 int main(int argc, char** argv) {
   (void)argv;
+  const int sleeps = argc > 2;
   const int reads_clock = argc > 1;
   tdm_init_worker(0);
   const int rank = tdm_get_rank();
@@ -29,6 +30,7 @@ int main(int argc, char** argv) {
 #pragma omp for schedule(static)
     for (int index = 0; index < kCellCount; ++index) cells[rank][index] += step;
     if (omp_get_thread_num() == 1) {
+      if (sleeps) usleep(1);
       if (reads_clock) barrier_seconds -= omp_get_wtime();
       tdm_wait_barrier();
       if (reads_clock) barrier_seconds += omp_get_wtime();
