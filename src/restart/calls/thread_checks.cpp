@@ -36,6 +36,7 @@ constinit std::atomic<bool> has_wakeup = false;
 
 // Whether other threads have once stayed busy for all of kReleaseTimeout.
 constinit bool has_exceeded_release_timeout = false;
+constinit int remaining_early_wait_count = 32;
 
 // Returns -1 if the thread has ended.
 int64_t read_run_time(int thread_id) {
@@ -132,6 +133,14 @@ bool wait_for_spinning_threads() {
   return !has_exceeded_release_timeout;
 }
 
+// A thread that spins through a checkpoint makes the next commit need one too. With `omp single`,
+// another thread than the initial one makes one of the first commits, and cannot take it.
+void wait_before_early_checkpoint() {
+  if (remaining_early_wait_count == 0) return;
+  --remaining_early_wait_count;
+  if (!wait_for_idle_threads(Clock::now() + kSpinTimeout)) remaining_early_wait_count = 0;
+}
+
 std::multiset<std::string> get_blocking_calls() {
   std::multiset<std::string> calls;
   for (const IdleThread& thread : *idle_threads) calls.insert(thread.blocking_call);
@@ -189,12 +198,18 @@ bool detect_thread_activity() {
 
 void check_other_threads(ThreadRule rule) {
   if (!is_log_active() || log_state.is_detached) return;
-  const bool is_replay = rule == ThreadRule::replay;
-  if ((!is_replay && is_commit_checkpoint_required()) || !detect_thread_activity()) return;
-  if (rule == ThreadRule::strict || !(is_replay ? wait_for_idle_threads(Clock::time_point::max())
-                                                : wait_for_spinning_threads())) {
-    log_state.is_commit_checkpoint_required = true;
+  if (rule == ThreadRule::replay) {
+    if (detect_thread_activity()) wait_for_idle_threads(Clock::time_point::max());
+    return;
   }
+  const bool is_required = log_state.is_commit_checkpoint_required;
+  if ((is_required && remaining_early_wait_count == 0) || !detect_thread_activity()) return;
+  if (is_required || rule == ThreadRule::strict) {
+    wait_before_early_checkpoint();
+  } else if (wait_for_spinning_threads()) {
+    return;
+  }
+  log_state.is_commit_checkpoint_required = true;
 }
 
 }  // namespace tidemark

@@ -1,5 +1,6 @@
 /* The time loop is inside a parallel region. The second thread calls each barrier, as `omp single`
- * may choose. With an argument, that thread also measures the time of the barrier. With two, it sleeps before it. */
+ * may choose. With an argument, that thread also measures the time of the barrier. With two, it
+ * sleeps before it. */
 #include <stdio.h>
 #include <tidemark/tidemark.h>
 #include <unistd.h>
