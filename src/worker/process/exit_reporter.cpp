@@ -135,8 +135,9 @@ bool is_termination_discardable() {
 void wait_for_node_shutdown() { std::this_thread::sleep_for(std::chrono::milliseconds(500)); }
 
 sighandler_t to_kernel_handler(int signal, sighandler_t handler) {
-  if (signal == SIGTERM && handler != SIG_DFL && handler != SIG_IGN && handler != SIG_ERR &&
-      is_worker_process()) {
+  // After vfork(), the call filter would store a child's handler in its parent's table.
+  if (!is_worker_process()) return handler;
+  if (signal == SIGTERM && handler != SIG_DFL && handler != SIG_IGN && handler != SIG_ERR) {
     const size_t index = ++termination_handler_count % termination_handlers.size();
     termination_handlers[index] = handler;
     return get_termination_wrapper(index);
