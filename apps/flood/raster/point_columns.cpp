@@ -68,14 +68,13 @@ void require_unambiguous_column(const std::string& path, const CPLStringList& na
   }
 }
 
-// Either pair is a complete position, whichever other coordinates the file has.
-bool is_standard_pair(const char* x_name, const char* y_name) {
-  const auto matches_pair = [&](const std::string& x_pattern, const std::string& y_pattern) {
-    constexpr const char* kUnitSuffix = R"(([\W_]+(m|deg)\W*)?)";
-    return matches_name(x_name, x_pattern + kUnitSuffix) &&
-           matches_name(y_name, y_pattern + kUnitSuffix);
-  };
-  return matches_pair("easting", "northing") || matches_pair("lon(g|gitude)?", "lat(itude)?");
+// This pair is a complete position, whichever other coordinates the file has. Longitude and
+// latitude are not exempt: a --crs that describes the other columns would make their degrees
+// metres.
+bool is_projected_pair(const char* x_name, const char* y_name) {
+  const std::string unit_suffix = R"(([\W_]+m\W*)?)";
+  return matches_name(x_name, "easting" + unit_suffix) &&
+         matches_name(y_name, "northing" + unit_suffix);
 }
 
 // Returns whether the coordinate names before `next_index` name columns. Prose also has such
@@ -100,7 +99,7 @@ std::array<int, 3> select_columns(const std::string& path, const CPLStringList& 
   const int unnamed_column = find_column(names, "");
   require_order(unnamed_column < 0 || unnamed_column > std::ranges::max(columns), path, names);
   if (std::ranges::min(columns) >= 0) {
-    if (!is_standard_pair(names[columns[0]], names[columns[1]])) {
+    if (!is_projected_pair(names[columns[0]], names[columns[1]])) {
       require_unambiguous_column(path, names, columns[0], "x", kGdalXName);
       require_unambiguous_column(path, names, columns[1], "y", kGdalYName);
     }

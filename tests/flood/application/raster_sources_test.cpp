@@ -189,7 +189,8 @@ TEST_F(RasterSources, AmbiguousColumnIsRefused) {
   }
   expect_refusals(build_levels(write_points("x,y,z,northness", "{0},{1},{2},-{1}")),
                   "either may be y");
-  for (const char* header : {"lon,northing,easting,lat,z", "lon,lat,easting.sd,northing.sd,z"}) {
+  for (const char* header : {"lon,northing,easting,lat,z", "lon,lat,easting.sd,northing.sd,z",
+                             "easting,northing,lon,lat,z", "x,y,lon,lat,z"}) {
     expect_refusals(build_levels(write_points(header, "7,8,{},{},{}")), "either may be x");
   }
 }
