@@ -474,3 +474,7 @@ The test was wrong: it restarted the crashed node, and a job that ends late enou
 The tester of the local files' fixes (a model) reviewed `working_directory_remounted`. Its 8 s only assumed a checkpoint after the remount, which the count now
 requires, so it is as strict. The other scripts of those fixes only gained scenarios. That tester copied the first scenario of the open `shorter_refill_loses_rank`,
 which now passes, to `unneeded_local_file_loses_rank`, and added one with a compound command that still fails.
+
+The store directory of `DirectoryTest` has a unique name, because `LocalStore` now finds a file by that name. No assertion changed.
+`third_checkpoint_copy_unused` thaws its disk only for `restart_waits_for_hung_disk`. Their tester (a model) found both as strict as before.
+`ChunkedMapping.GroupedChunksKeepTheirFileOffsets` uses a file offset instead of the stride, which no longer exists.

@@ -12,17 +12,12 @@ constexpr uint32_t kBlocksPerChunk = kChunkSize / kBlockSize;
 
 NodeMemory::NodeMemory(int descriptor, int protection)
     : file_(check_system_call(::fcntl(descriptor, F_DUPFD_CLOEXEC, 0), "F_DUPFD_CLOEXEC")),
-      states_(kInitialFileSize, protection, MAP_SHARED, descriptor) {
-  for (const Area area : kAreas) {
-    areas_[to_index(area)].emplace(
-        ChunkedMapping::Layout{.chunk_count = kAddressSpaceSize / kChunkSize,
-                               .protection = protection,
-                               .descriptor = file_.get(),
-                               .file_offset = kInitialFileSize,
-                               .file_stride = kChunkStride,
-                               .offset_in_stride = to_index(area) * kChunkSize});
-  }
-}
+      states_(kInitialFileSize, protection, MAP_SHARED, descriptor),
+      areas_({.chunk_count = kAddressSpaceSize / kChunkSize * std::size(kAreas),
+              .protection = protection,
+              .descriptor = file_.get(),
+              .file_offset = kInitialFileSize,
+              .file_growth_size = kChunkStride}) {}
 
 size_t NodeMemory::get_offset(Area area, BlockId block) {
   const size_t offset = to_index(block) * kBlockSize;
@@ -35,8 +30,14 @@ size_t NodeMemory::get_file_size(size_t end_offset) {
 }
 
 void NodeMemory::free_page_tables(BlockRange blocks) const {
-  for (const auto& area : areas_) {
-    area->release_range(to_index(blocks.begin) * kBlockSize, blocks.size() * kBlockSize);
+  const uint32_t end = to_index(blocks.end);
+  for (uint32_t index = to_index(blocks.begin); index < end;) {
+    const uint32_t block_count = std::min(end - index, kBlocksPerChunk - index % kBlocksPerChunk);
+    for (const Area area : kAreas) {
+      areas_.release_range(get_offset(area, BlockId{index}) - kInitialFileSize,
+                           block_count * kBlockSize);
+    }
+    index += block_count;
   }
 }
 

@@ -1,9 +1,7 @@
 // The memory file through which a node shares its PageStore with its workers.
 #pragma once
 
-#include <array>
 #include <atomic>
-#include <optional>
 
 #include "channel/memory_ledger.h"
 #include "common/boot_clock.h"
@@ -49,7 +47,7 @@ class NodeMemory {
 
   // Only the blocks of one aligned chunk are adjacent in memory.
   std::byte* get_block(Area area, BlockId block) const {
-    return areas_[to_index(area)]->get_address(to_index(block) * kBlockSize);
+    return areas_.get_address(get_offset(area, block) - kInitialFileSize);
   }
   SharedBlockState& get_block_state(BlockId block) const {
     return reinterpret_cast<SharedBlockState*>(states_.data() + kBlockStateOffset)[to_index(block)];
@@ -64,16 +62,15 @@ class NodeMemory {
   // Frees this process's page tables for `blocks` in every area.
   void free_page_tables(BlockRange blocks) const;
   // The same for all blocks, which other threads may be using.
-  void remap_areas() const {
-    for (const auto& area : areas_) area->remap_chunks();
-  }
+  void remap_areas() const { areas_.remap_chunks(); }
   // For the node: also frees the pages and the states of `blocks`.
   void free_blocks(BlockRange blocks) const;
 
  private:
   FileDescriptor file_;
   Mapping states_;
-  std::array<std::optional<ChunkedMapping>, std::size(kAreas)> areas_;
+  // One mapping for all areas, because a group of chunks spans them all.
+  ChunkedMapping areas_;
 };
 
 }  // namespace tidemark

@@ -39,8 +39,9 @@ std::byte* ChunkedMapping::map_chunk(size_t chunk_index) const {
       ::madvise(chunk.data() + small_size, size - small_size, MADV_HUGEPAGE);
   } else {
     if ((layout_.protection & PROT_WRITE) != 0) {
+      const size_t growth_count = chunk_index * size / layout_.file_growth_size + 1;
       extend_memory_file(layout_.descriptor,
-                         layout_.file_offset + (chunk_index + 1) * layout_.file_stride);
+                         layout_.file_offset + growth_count * layout_.file_growth_size);
     }
     if (chunks_.size() >= kMaxSingleChunkCount && is_address_space_unlimited()) {
       std::byte* const address = map_chunk_group(chunk_index);
@@ -58,11 +59,11 @@ std::byte* ChunkedMapping::map_chunk_group(size_t chunk_index) const {
   const size_t first_index = chunk_index - chunk_index % kChunksPerGroup;
   Mapping& group = chunk_groups_[first_index];
   if (group.data() == nullptr) {
-    group = Mapping::map_aligned(kChunksPerGroup * layout_.file_stride, layout_.protection,
+    group = Mapping::map_aligned(kChunksPerGroup * layout_.chunk_size, layout_.protection,
                                  layout_.descriptor, get_file_offset(first_index));
     exclude_from_fork(group.data(), group.size());
   }
-  return group.data() + (chunk_index - first_index) * layout_.file_stride;
+  return group.data() + (chunk_index - first_index) * layout_.chunk_size;
 }
 
 void ChunkedMapping::remap_chunks() const {

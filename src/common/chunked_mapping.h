@@ -23,10 +23,9 @@ class ChunkedMapping {
     int protection = PROT_READ | PROT_WRITE;
     // A memory file that outlives the object, or -1 for private memory. Writable chunks extend it.
     int descriptor = -1;
-    // From `file_offset` on, the file grows in strides. Each has one chunk at `offset_in_stride`.
+    // From `file_offset` on, the chunks are adjacent, and the file grows by `file_growth_size`.
     size_t file_offset = 0;
-    size_t file_stride = kChunkSize;
-    size_t offset_in_stride = 0;
+    size_t file_growth_size = kChunkSize;
     // For private memory. It excludes the first huge page, so that a small array stays small.
     bool uses_huge_pages = false;
   };
@@ -54,7 +53,7 @@ class ChunkedMapping {
     return reinterpret_cast<std::atomic<std::byte*>*>(entries_.data())[chunk_index];
   }
   size_t get_file_offset(size_t chunk_index) const {
-    return layout_.file_offset + chunk_index * layout_.file_stride + layout_.offset_in_stride;
+    return layout_.file_offset + chunk_index * layout_.chunk_size;
   }
   std::byte* map_chunk(size_t chunk_index) const;
   // Returns the chunk's address within the mapping of its group.

@@ -76,8 +76,8 @@ TEST(ChunkedMapping, GroupedChunksKeepTheirFileOffsets) {
   const FileDescriptor file = create_memory_file("chunks", 0);
   const ChunkedMapping mapping({.chunk_count = kChunkCount,
                                 .descriptor = file.get(),
-                                .file_stride = 2 * kChunkSize,
-                                .offset_in_stride = kChunkSize});
+                                .file_offset = kChunkSize,
+                                .file_growth_size = 2 * kChunkSize});
   const auto get_word = [&](size_t index) -> size_t& {
     return *reinterpret_cast<size_t*>(mapping.get_chunk(index));
   };
@@ -88,7 +88,7 @@ TEST(ChunkedMapping, GroupedChunksKeepTheirFileOffsets) {
     ++get_word(index);
     size_t value = 0;
     check_system_call(
-        ::pread(file.get(), &value, sizeof value, static_cast<off_t>((2 * index + 1) * kChunkSize)),
+        ::pread(file.get(), &value, sizeof value, static_cast<off_t>((index + 1) * kChunkSize)),
         "pread");
     ASSERT_EQ(value, index + 1);
   }
