@@ -14,6 +14,10 @@ one `tee`, the job hung after 320 KiB.
 producer. Now a node whose rank 0 has waited for input during one tick sends the offset to the others. They read one retained size beyond it, and keep
 one before it, which doubles their memory for input.
 
+**Undone for `--restart phases`.** There a node retains nothing, so a pause of rank 0's own producer made the others discard the bytes that
+a restart needs, and the job ended. The tester of the wrapper fixes, a model, found that; `slow_input_producer_loses_restartable_rank` shows it.
+The hang remains in that mode (`broadcast_input_blocks_restartable_job`).
+
 **Cost.** Each node holds up to 64 MiB of piped input, and at most 1/64 of its memory limit. A job no longer advances the offset of
 an input file for the commands after it.
 

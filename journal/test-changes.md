@@ -434,6 +434,9 @@ such a job. The manual of 0.2.0 excluded five of them. The others now have the o
 `long_file_path_loses_rank`. A later loss of protection in any other of those scripts would still pass. Each bug's file has the verdict
 on a script that accepts a lost rank. `mlockall_in_worker` and `zero_copy_send_from_shared_array` no longer accept a refusal.
 
+The tester of the wrapper fixes (a model) reviewed f9a6a641 and ead57a5b. They change or delete no test: they add cases, and mark unchanged
+scripts as fixed. No document promises less. `broadcast_input_blocks_nodes` has since gained the variable `NODE_OPTIONS`, which is empty in its own run.
+
 ## Remaining gaps
 
 - Since e08491c, the simulated node repeats an acquire after any `TDM_TIMED_OUT`, even without a

@@ -132,6 +132,14 @@ std::vector<OutputFilters::File> OutputFilters::list_files() const {
   return files;
 }
 
+std::set<ino_t> OutputFilters::list_output_pipes() const {
+  std::set<ino_t> inodes;
+  for (const OpenDescriptor& output : list_filter_outputs(pipe_inodes_)) {
+    if (output.inode != 0) inodes.insert(output.inode);
+  }
+  return inodes;
+}
+
 bool OutputFilters::is_filter_output(ino_t inode) const {
   return std::ranges::any_of(list_filter_outputs(pipe_inodes_), [&](const OpenDescriptor& output) {
     return output.number == STDOUT_FILENO && output.inode == inode;

@@ -24,6 +24,8 @@ class OutputFilters {
   // Records the pipes whose write ends the process has inherited, except for `node_inodes`.
   void record_pipes(pid_t process_id, const std::set<ino_t>& node_inodes);
   std::vector<File> list_files() const;
+  // Returns the inodes of the pipes that the filters write to.
+  std::set<ino_t> list_output_pipes() const;
   // Returns whether the pipe with `inode` is the standard output of a filter.
   bool is_filter_output(ino_t inode) const;
   // Returns whether that pipe is also the standard output of a process that is neither a filter nor

@@ -40,22 +40,42 @@ bool has_new_value(const std::filesystem::path& shadow, const std::filesystem::p
   return value && previous_value && value != previous_value;
 }
 
-void resolve_shadow_file(GuardTable& table, const std::filesystem::path& shadow,
-                         ShadowPhase phase) {
+// The size is limited because the node's event loop waits for the read.
+std::string read_file_prefix(const std::filesystem::path& path) {
+  std::string bytes(size_t{256} << 10, '\0');
+  bytes.resize(std::ifstream(path).read(bytes.data(), std::ssize(bytes)).gcount());
+  return bytes;
+}
+
+void resolve_shadow_file(GuardTable& table, const std::filesystem::path& shadow, ShadowPhase phase,
+                         bool follows_epilogue) {
   namespace fs = std::filesystem;
   using enum ShadowPhase;
   const fs::path original = fs::path(shadow).replace_extension();
   std::error_code error;
   const uintmax_t size = fs::file_size(shadow, error);
   if (error) return;
-  bool replaces_original = size != 0;
-  if (phase == running && size == 0) return;
+  const uint64_t key = GuardTable::get_key(original.c_str());
+  bool replaces_original = size != 0 && (table.get_flags(key) & GuardTable::deferred) == 0;
+  if (phase == running && !replaces_original) return;
   if (phase == restore || phase == restore_with_filter_input) {
     if (is_open_in_process_group(shadow)) {
       if (phase == restore && size == 0) return;
       replaces_original = true;
     } else if (size <= fs::file_size(original, error) && !has_new_value(shadow, original)) {
       replaces_original = false;
+      if ((follows_epilogue && size != fs::file_size(original, error)) ||
+          !read_file_prefix(original).starts_with(read_file_prefix(shadow))) {
+        table.update_flags(key, GuardTable::stale);
+        spdlog::warn(
+            "{} keeps its contents instead of those of a repeated wrapper, because a rank may have "
+            "written them",
+            original.string());
+      }
+      if (phase == restore_with_filter_input) {
+        table.update_flags(key, GuardTable::deferred);
+        return;
+      }
     }
   }
   if (replaces_original) {
@@ -68,8 +88,7 @@ void resolve_shadow_file(GuardTable& table, const std::filesystem::path& shadow,
   }
   if (error)
     return spdlog::warn("cannot rename or remove {}: {}", shadow.string(), error.message());
-  if (replaces_original)
-    table.update_flags(GuardTable::get_key(original.c_str()), GuardTable::replaced);
+  if (replaces_original) table.update_flags(key, GuardTable::replaced);
 }
 
 }  // namespace
@@ -91,11 +110,34 @@ FileDescriptor add_output_guard(SubprocessOptions& process, const ReplaySettings
   return table;
 }
 
-void resolve_shadow_files(int table_descriptor, ShadowPhase phase) {
+void resolve_shadow_files(int table_descriptor, ShadowPhase phase, bool follows_epilogue) {
   GuardTable table;
   if (table_descriptor < 0 || !table.map_file(get_table_locator(table_descriptor).c_str())) return;
-  table.for_each_shadow_path([&](const char* path) { resolve_shadow_file(table, path, phase); });
+  table.for_each_shadow_path(
+      [&](const char* path) { resolve_shadow_file(table, path, phase, follows_epilogue); });
   table.unmap_file();
+}
+
+void mark_filter_pipes(int table_descriptor, const OutputFilters& filters) {
+  GuardTable table;
+  if (!table.map_file(get_table_locator(table_descriptor).c_str())) return;
+  for (const ino_t inode : filters.list_output_pipes())
+    table.update_flags(GuardTable::get_pipe_inode_key(inode), GuardTable::inherited);
+  table.unmap_file();
+}
+
+std::vector<std::string> list_stale_reads(int table_descriptor) {
+  GuardTable table;
+  if (table_descriptor < 0 || !table.map_file(get_table_locator(table_descriptor).c_str()))
+    return {};
+  std::vector<std::string> paths;
+  table.for_each_shadow_path([&](const char* shadow) {
+    const std::string path = std::filesystem::path(shadow).replace_extension();
+    if ((table.get_flags(GuardTable::get_key(path.c_str())) & GuardTable::read_while_stale) != 0)
+      paths.push_back(path);
+  });
+  table.unmap_file();
+  return paths;
 }
 
 bool is_recreated_by_wrapper(int table_descriptor, const std::string& path) {
@@ -103,7 +145,9 @@ bool is_recreated_by_wrapper(int table_descriptor, const std::string& path) {
   if (!table.map_file(get_table_locator(table_descriptor).c_str())) return false;
   const uint64_t flags = table.get_flags(GuardTable::get_key(path.c_str()));
   table.unmap_file();
-  return (flags & (GuardTable::created | GuardTable::replaced)) != 0;
+  // The guard ignores the replacement of an output.
+  return (flags & GuardTable::output) == 0 &&
+         (flags & (GuardTable::created | GuardTable::replaced)) != 0;
 }
 
 }  // namespace tidemark

@@ -138,10 +138,13 @@ bool WorkerStreams::can_restart_filters() const {
 
 void WorkerStreams::start_repetition(const ReplayStarted& report, pid_t process_id) {
   if (input_ && !report.is_input_from_wrapper) seek_input(start_.logged_streams.input);
-  resolve_shadow_files(guard_table_.get(), has_filter_input_gap_ || report.repeats_filter_input
-                                               ? ShadowPhase::restore_with_filter_input
-                                               : ShadowPhase::restore);
+  resolve_shadow_files(guard_table_.get(),
+                       has_filter_input_gap_ || report.repeats_filter_input
+                           ? ShadowPhase::restore_with_filter_input
+                           : ShadowPhase::restore,
+                       follows_epilogue_);
   record_filters(process_id);
+  mark_filter_pipes(guard_table_.get(), filters_);
   lacks_filter_input_ = has_filter_input_gap_;
   repeats_filter_input_ = report.repeats_filter_input;
   for (const OutputFilters::File& file : filters_.list_files()) {
@@ -242,6 +245,13 @@ StreamOffsets WorkerStreams::finish_output() {
     std::error_code error;
     if (std::filesystem::file_size(path, error) != size)
       report_filter_file(path, /*has_repetition=*/true);
+  }
+  for (const std::string& path : list_stale_reads(guard_table_.get())) {
+    forwarder_.add_stream_text(
+        {.stream = output_->get_stream(),
+         .error = fmt::format("the repeated wrapper of rank {} has read {}, which has its contents "
+                              "from before the restart instead of those that the wrapper wrote",
+                              to_index(output_->get_stream().rank), path)});
   }
   StreamOffsets offsets = get_offsets();
   forwarder_.finish_stream(output_->get_stream(), offsets.output);

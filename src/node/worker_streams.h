@@ -31,8 +31,11 @@ class WorkerStreams {
   bool has_unfinished_filter() const { return filters_.has_unfinished_filter(); }
   // See FilterInputGap.
   void record_filter_input_gap() { has_filter_input_gap_ = true; }
-  // Keeps the result of add_output_guard().
-  void set_guard_table(FileDescriptor table) { guard_table_ = std::move(table); }
+  // Keeps the result of add_output_guard(). See resolve_shadow_files() for `follows_epilogue`.
+  void set_guard_table(FileDescriptor table, bool follows_epilogue) {
+    guard_table_ = std::move(table);
+    follows_epilogue_ = follows_epilogue;
+  }
   void record_finalization();
   // Returns false if a restart could have that effect.
   bool can_restart_filters() const;
@@ -73,6 +76,7 @@ class WorkerStreams {
   std::map<int, FileDescriptor> worker_ends_;
   OutputFilters filters_;
   FileDescriptor guard_table_;
+  bool follows_epilogue_ = false;
   bool has_finished_ = false;
   bool has_filter_input_gap_ = false;
   // How the input of this process's filters relates to that of its predecessor's.

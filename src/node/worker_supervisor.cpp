@@ -96,7 +96,8 @@ void WorkerSupervisor::start_worker(Rank rank, bool is_restart, const WorkerStar
       const uint64_t label = read_image_label(files.checkpoint.get()).value_or(0);
       if (label == kUnwrappedScriptLabel) process.command = {get_trial_program()};
       if ((label & kWrappedLabelBit) != 0) {
-        worker.streams->set_guard_table(add_output_guard(process, *settings.replay));
+        worker.streams->set_guard_table(add_output_guard(process, *settings.replay),
+                                        killed_ranks_.contains(rank));
       }
       add_replay_files(process, files);
       worker.has_replayed = true;
@@ -360,6 +361,7 @@ void WorkerSupervisor::report_exit(Rank rank, const WorkerExit& exit) {
   }
   if (exit.kind != WorkerExit::Kind::killed && try_undo_move(rank, exit.reason)) return;
   workers_.erase(rank);
+  killed_ranks_.insert(rank);
   if (exit.kind == WorkerExit::Kind::killed) return handlers_.on_failure(rank);
   handlers_.on_error(exit.exit_status, exit.reason);
 }

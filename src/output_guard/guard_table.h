@@ -44,11 +44,17 @@ class GuardTable {
     started = 64,
     loaded = 128,
     // The wrapper opens the file, and the program inherits that descriptor. For get_pipe_key(): the
-    // restored program writes to the pipe.
+    // restored program or one of its filters writes to the pipe.
     inherited = 256,
     // The wrapper's calls on the path reach its shadow file.
     shadowed = 512,
     shadow_file = 1024,
+    // The shadow file replaces the file only if a filter opens that with O_CREAT after the restore.
+    deferred = 2048,
+    // The file was kept although its difference from its shadow file may be an earlier wrapper's.
+    stale = 4096,
+    // The wrapper has opened it for reading in that state.
+    read_while_stale = 8192,
   };
   static constexpr size_t kSlotCount = size_t{1} << 19;
   static constexpr size_t kMaxShadowCount = 4096;
@@ -66,10 +72,11 @@ class GuardTable {
   }
   // A file system has the flag `output` if the wrapper's earlier run has seen it too.
   static uint64_t get_device_key(dev_t device) { return get_key("", device); }
+  static uint64_t get_pipe_inode_key(ino_t inode) { return get_key("/pipe/", inode); }
   static uint64_t get_pipe_key(int descriptor) {
     struct stat status {};
     call_kernel(SYS_fstat, descriptor, &status);
-    return S_ISFIFO(status.st_mode) ? get_key("/pipe/", status.st_ino)
+    return S_ISFIFO(status.st_mode) ? get_pipe_inode_key(status.st_ino)
                                     : get_key("/other/", descriptor);
   }
   static uint64_t get_program_key(int process_id, const char* path) {
@@ -118,6 +125,7 @@ class GuardTable {
     __atomic_store_n(get_path_buffer(index), '/', __ATOMIC_SEQ_CST);
     return true;
   }
+  bool has_shadow_paths() const { return load_slot(shadow_count) != 0; }
   void for_each_shadow_path(const auto& visit_path) const {
     for (size_t index = 0; index < load_slot(shadow_count) && index < kMaxShadowCount; ++index) {
       const char* const path = get_path_buffer(index);
@@ -156,7 +164,7 @@ class GuardTable {
   }
 
  private:
-  static constexpr uint64_t kFlagMask = 0x7ff;
+  static constexpr uint64_t kFlagMask = 0x3fff;
   static constexpr size_t kMaxProbeCount = 4096;
 
   uint64_t load_slot(size_t index) const {

@@ -177,14 +177,30 @@ long open_existing_entry(LibraryCall call, int path_index, int directory_index, 
   return call.execute_call();
 }
 
+bool is_filter() { return table.get_flags(GuardTable::get_pipe_key(STDIN_FILENO)) != 0; }
+
+long open_after_restore(const LibraryCall& call, const PathArgument& path, long flags) {
+  const Entry entry(path, 0);
+  // A filter gets all of its input again, so the removal or truncation of its file has to happen.
+  if ((flags & O_CREAT) != 0 && is_filter()) {
+    if (entry.flags == hidden) return create_entry(call, path, 0);
+    if (entry.has_flag(deferred) && call_kernel(SYS_renameat, AT_FDCWD, ShadowPath(entry).text,
+                                                AT_FDCWD, entry.canonical_path) == 0) {
+      entry.update_flags(replaced, stale);
+    }
+  }
+  if (entry.has_flag(stale)) {
+    if ((flags & O_TRUNC) != 0) entry.update_flags(0, stale);
+    if ((flags & (O_ACCMODE | O_PATH | O_DIRECTORY)) == O_RDONLY)
+      entry.update_flags(read_while_stale);
+  }
+  return call.execute_call();
+}
+
 // `flags_index` is that of the argument that has the flags, if any.
 long open_file(LibraryCall call, int path_index, int directory_index, long flags, int flags_index) {
-  // A filter may create its file only after the restore, and gets all of its input again.
-  if (!table.is_active()) {
-    const PathArgument path(call, path_index, directory_index);
-    const bool is_removed = (flags & O_CREAT) != 0 && Entry(path, 0).flags == hidden;
-    return is_removed ? create_entry(call, path, 0) : call.execute_call();
-  }
+  if (!table.is_active())
+    return open_after_restore(call, {call, path_index, directory_index}, flags);
   const bool is_writable = (flags & O_ACCMODE) != O_RDONLY;
   if (!is_writable && (flags & O_CREAT) == 0) {
     return open_existing_entry(call, path_index, directory_index, flags);
@@ -360,12 +376,11 @@ long spawn_program(LibraryCall call) {
   return 0;
 }
 
-// After the restore, only a filter's opens are guarded.
+// After the restore, only opens are guarded; see open_after_restore().
 bool is_guarded(const char* function_name) {
   return table.is_active() ||
          (table_locator[0] != '\0' && std::strstr(function_name, "open") != nullptr &&
-          std::strcmp(function_name, "opendir") != 0 &&
-          table.get_flags(GuardTable::get_pipe_key(STDIN_FILENO)) != 0);
+          std::strcmp(function_name, "opendir") != 0 && (table.has_shadow_paths() || is_filter()));
 }
 
 }  // namespace

@@ -168,13 +168,12 @@ void InputReader::consume_pipe(uint64_t end_offset) {
 }
 
 void InputReader::unblock_source(uint64_t offset) {
-  static constexpr size_t kSizeWithoutRetention = size_t{8} << 20;
-  if (state_->start_position >= 0) return;
+  if (state_->start_position >= 0 || state_->base_retained_size == 0) return;
   asio::post(state_->tasks, [state = state_.get(), offset] {
     if (state->read_size >= offset + kReplicatedInputSize) return;
     const size_t size = state->base_retained_size;
     state->max_retained_size = 2 * size;
-    state->consume_chunks(offset + (size == 0 ? kSizeWithoutRetention : size));
+    state->consume_chunks(offset + size);
   });
 }
 

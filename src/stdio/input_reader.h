@@ -52,7 +52,7 @@ class InputReader {
 
   // Another reader of the same source waits for the byte at `offset`. If this one could be the
   // cause, it consumes beyond that, and doubles its retained size so that it loses none of the
-  // bytes before.
+  // bytes before. With a retained size of 0 it would lose them, and does nothing.
   void unblock_source(uint64_t offset);
 
   // A pipe can repeat only its retained bytes. Any thread may call this.

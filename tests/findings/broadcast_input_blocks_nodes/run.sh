@@ -5,7 +5,7 @@ source "$(dirname "$0")/../support/common.sh"
 build_program "$source_directory/program.c"
 mkfifo input.0 input.1 input.2
 for node in 0 1 2; do
-  tidemark node --hosts "$(seq -s, -f 127.0.0.1:%g 7000 7002)" --node-index $node -- ./program <input.$node >>job.log 2>&1 &
+  tidemark node --hosts "$(seq -s, -f 127.0.0.1:%g 7000 7002)" --node-index $node ${NODE_OPTIONS:-} -- ./program <input.$node >>job.log 2>&1 &
   process_ids+=($!)
   [ "$mode" = trigger ] || seq -f "${NUMBER_FORMAT:-%.0f}" 100000 >input.$node &
 done

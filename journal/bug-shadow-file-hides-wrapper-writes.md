@@ -1,0 +1,18 @@
+# The guard ignored truncations of a wrapper's own files
+
+The tester of the wrapper fixes, a model, found these four regressions of the third fix in bug-wrapper-changes-outputs.md and of the
+fix of `removed_redirection_loses_rank`. Each gave a wrong file with status 0.
+
+| Wrapper and symptom | Cause | Fix and test |
+|---|---|---|
+| `: >log`, then a filter that opens the log for each line: 502 lines instead of 300 | No process had the shadow file open at the restore, so it was removed | It stays until the rank exits, and replaces the log when any command of the pipeline opens that. `truncated_filter_log_repeats_output` |
+| `: >log; exec >>log 2>&1`, then a filter: 502 lines, where the job had failed before | The ignored truncation counted as a new file | The repetition is reported, with status 1. `shared_filter_log_repetition_exits_with_0` |
+| It writes two lines and reads them after the program: after a second restart it read those of its previous run | The file was newer than the first program, like another rank's | A warning names the file, and the read gives status 1. `stale_wrapper_file_exits_with_0` |
+| `: >status; ./solver; echo $? >>status`: after a kill of the program alone, the file had 137 and 0 | The same | The same. `kept_wrapper_epilogue_exits_with_0` |
+
+**Remaining** (`wrapper_reads_stale_file`, `truncation_keeps_wrapper_epilogue`). The last two files are still wrong. Only the other ranks know
+whether they have written a path. The shadow files stay, because without them a wrapper's `: >results` silently deletes another rank's rows.
+A stale file that the wrapper does not open for reading gives only the warning: an error would fail each job whose wrapper logs its start and end.
+
+**Cost.** A wrapper that reads another rank's intact results gets status 1 too, if they do not begin with what it wrote, or if only its program
+was killed. Under a filter, an unused shadow file is visible until the rank exits. The node compares up to 256 KiB of each kept file.
