@@ -182,9 +182,9 @@ sanitize-address: build-asan
 	$(call test_with_sanitizer,asan,$(ASAN_MODULES),-E "$$(echo '$(ASAN_EXCLUSIONS)' | tr ' ' '|')")
 
 # The seed sweep takes four minutes of CPU time under the sanitizer, and the other protocol tests run
-# the same code. The simulator has no real timeouts, so it can yield to concurrent tests.
+# the same code.
 sanitize-simulator: build-asan
-	nice $(call test_with_sanitizer,asan,protocol,-E '^protocol.FromSeed/')
+	$(call test_with_sanitizer,asan,protocol,-E '^protocol.FromSeed/')
 
 # ThreadSanitizer has no room for the address space of a real node.
 sanitize-thread: build-tsan
