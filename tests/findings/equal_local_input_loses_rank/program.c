@@ -8,6 +8,15 @@ static void copy_input(void) {
   if (system("cp ../input local/input") != 0) abort();
 }
 
+/* Returns after a restart, or when the script lets the program continue. */
+static void report_restart(void) {
+  puts("ready");
+  fflush(stdout);
+  while (tdm_get_restart_count() == 0 && access(getenv("CONTINUE_PATH"), F_OK) != 0) usleep(10000);
+  puts("restarted");
+  fflush(stdout);
+}
+
 int main(int argument_count, char** arguments) {
   const char* scenario = arguments[argument_count - 1];
   const int is_late = strcmp(scenario, "after_init") == 0;
@@ -18,6 +27,7 @@ int main(int argument_count, char** arguments) {
   const int descriptor = open("local/input", is_late || is_written ? O_RDWR : O_RDONLY);
   tdm_wait_barrier();
   if (tdm_get_rank() == 1) {
+    if (strcmp(scenario, "changed_later") == 0) report_restart();
     wait_for_script(1);
     char byte = 0;
     if (read(descriptor, &byte, 1) != 1) abort();

@@ -19,4 +19,13 @@ inject_fault() {
   (cd "$1" && kill_node 1)
 }
 run_scenario 7 program different
+
+# Nor must it read a copy that changes after the restore has accepted it.
+inject_fault() {
+  (cd "$1" && kill_node 1)
+  wait_until 45 grep -qx restarted "$1/output" || finish_test 1 "BUG: rank 1 does not restart"
+  sleep 1 # The file system may store modification times in whole seconds.
+  echo 8 | tee disk-[02]/input >/dev/null
+}
+run_scenario 7 program changed_later
 finish_scenarios "a rank does not continue with another host's equal copy of its input"
