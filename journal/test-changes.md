@@ -481,3 +481,17 @@ which now passes, to `unneeded_local_file_loses_rank`, and added one with a comp
 The store directory of `DirectoryTest` has a unique name, because `LocalStore` now finds a file by that name. No assertion changed.
 `third_checkpoint_copy_unused` thaws its disk only for `restart_waits_for_hung_disk`. Their tester (a model) found both as strict as before.
 `ChunkedMapping.GroupedChunksKeepTheirFileOffsets` uses a file offset instead of the stride, which no longer exists.
+
+## Filters, renamed directories and unprotected scenarios
+
+The tester of the fixes for copied inputs, filters and renamed directories (a model) reviewed four changes by others.
+
+| Test | Verdict |
+|---|---|
+| `process_group_after_restart` | The old assertion required a bug. The new one is stricter, because the filter must survive a crash |
+| `AnAbsentWorkingDirectoryIsNamed` | As strict: the status and the message are the same. `renamed_working_directory_loses_rank` covers the rename |
+| `crash_node_of_rank` | The old helper was wrong. All six callers crash a node last, and keep their exact counts. None asserted that the node returns |
+| `run_scenario` | Stricter: an unprotected rank fails it, instead of omitting the fault. Five scripts accept such a rank explicitly |
+
+That tester removed `kills_unprotected_rank` from `own_seccomp_filter_loses_rank` and `long_file_path_loses_rank`, which now require
+the protection and wait for it like the others. `renamed_working_directory_loses_rank` mounts its own ext4, because it needs birth times.

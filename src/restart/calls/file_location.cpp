@@ -218,7 +218,9 @@ int64_t get_modification_time_ns(const struct stat& status) {
 }
 
 bool is_unchanged_since_start(const struct stat& status) {
-  return get_change_time_ns(status) < start_time_ns;
+  // A timestamp in whole seconds stands for any time within that second.
+  const int64_t max_truncation_ns = status.st_ctim.tv_nsec == 0 ? 999'999'999 : 0;
+  return get_change_time_ns(status) + max_truncation_ns < start_time_ns;
 }
 
 bool is_same_file(const FileLocation& expected, const FileLocation& present) {

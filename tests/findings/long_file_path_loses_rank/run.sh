@@ -4,6 +4,5 @@ source "$(dirname "$0")/../support/common.sh"
 source "$support_directory/scenarios.sh"
 compile_program cc -w -O1 "$source_directory/../long_working_directory/program.c" -o program
 
-kills_unprotected_rank=yes
 run_scenario 'first second' program subdirectory
 finish_scenarios "a rank with an open file beyond PATH_MAX does not continue"

@@ -4,7 +4,6 @@ source "$(dirname "$0")/../support/common.sh"
 source "$support_directory/scenarios.sh"
 compile_program cc -w -O1 -D_GNU_SOURCE "$source_directory/../process_group_after_restart/program.c" -o program
 
-kills_unprotected_rank=yes
 for scenario in filter_before_init filter_after_init synchronized_before_init; do
   run_scenario 'equal, group 0 0 0, session 0, filter 1' program $scenario
 done

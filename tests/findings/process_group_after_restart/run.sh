@@ -1,6 +1,6 @@
 #!/bin/bash
 # Rank 1 sets its personality and NUMA policy, locks memory, and creates a process group or a session, or installs a seccomp filter.
-# The node of rank 1 is killed if the rank counts as protected. `run.sh control` kills no node.
+# The node of rank 1 is killed. `run.sh control` kills no node.
 source "$(dirname "$0")/../support/common.sh"
 source "$support_directory/scenarios.sh"
 compile_program cc -w -O1 -D_GNU_SOURCE "$source_directory/program.c" -o program
