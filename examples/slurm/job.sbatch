@@ -127,13 +127,16 @@ run_node_task() {
 }
 
 # Runs node $1 with the program in the other arguments. sed returns the marker as the task's input.
+# --input and --error override srun's environment variables, and SLURM_LABELIO adds the prefix "0: ".
 run_node_step() {
   local srun_status
   coproc marker_filter {
     trap '' HUP INT TERM USR1 USR2
-    LC_ALL=C exec stdbuf -oL sed -e "/$end_marker\$/ { s///; w /dev/stderr" -e '/^$/d }' 3>&1 >&2 2>&3
+    LC_ALL=C exec stdbuf -oL sed -e "/$end_marker\$/ { s///; w /dev/stderr" -e '/^\(0: \)\?$/d }' \
+      3>&1 >&2 2>&3
   }
   srun --nodes=1 --ntasks=1 --nodelist="${hosts[$1]}" --cpus-per-task="${SLURM_CPUS_PER_TASK:-1}" \
+    --input=all --error=all \
     bash -c "$(declare -p end_marker && declare -f run_node_task); run_node_task \"\$@\"" bash \
     "$input_path" tidemark node --node-index "$1" "${options[@]}" -- "${@:2}" \
     <&"${marker_filter[0]}" 2>&"${marker_filter[1]}"
