@@ -12,4 +12,4 @@ Three failures over at least 7 s are a fault of the store.
 
 **Cost and limits.** A port that is blocked later is not noticed. Repeated connections would fill etcd's log, and would report each partition as a fault of the store.
 
-**Test.** The finding's script.
+**Test.** The finding's script shows the warning. One crash still ends the job, which is the open finding `crash_with_firewalled_etcd_ports`.

@@ -10,4 +10,4 @@ Finding: `frozen_tmpdir_stalls_recovery`. Found by the tester of the operator's 
 
 **Cost and limits.** Each check starts a thread. A node whose write is blocked cannot exit before the thaw.
 
-**Test.** The finding's script.
+**Test.** The finding's script shows the warning. One crash still ends the job, which is the open finding `crash_with_frozen_tmpdir`.

@@ -13,4 +13,4 @@ Files for the output were rejected: appends over NFS are not atomic, and a power
 **Cost and limits.** Standard error arrives in whole lines, so a progress bar without newlines appears late. A step's connection that TCP has
 given up is not replaced, and the job then exits with 1. Output that is in transit when its machine fails is still lost.
 
-**Test.** The finding's script.
+**Test.** The finding's script. With the previous `job.sbatch`, the job has status 0 without the result of rank 2.

@@ -466,6 +466,14 @@ In `worker.SplitBarrierRestart.*`, that tester made the predecessor's loop begin
 
 `frozen_tmpdir_stalls_recovery` waits up to 30 s for the warning, instead of sleeping for 10 s.
 
+Another tester of fixes (a model) reviewed the last two changes, and made both tests stricter:
+
+- The wait is right, because no promise limits the warning to 10 s. But trigger and control both ended at the warning, before the crash.
+  The script now requires the warning, and a recovery after the thaw. The open `crash_with_frozen_tmpdir` has the crash before the thaw.
+- The old fixture of `worker.SplitBarrierRestart.*` was wrong for an arrival that ends a step: it did not say where the second half is.
+  The new one weakened `ReleasesBeforeTheSkippedArrivalKeepItsMark`, which passed without `record.next_phase != 0` in `add_position`.
+  That test now passes `spans_steps=false`, and fails without that condition.
+
 ## The last crash of six restart tests
 
 `restart_jobs.call.files_that_grew_or_changed_end_as_without_faults` failed on a loaded machine with `restart_count=4` instead of 3.

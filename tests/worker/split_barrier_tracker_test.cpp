@@ -60,7 +60,7 @@ TEST_F(SplitBarrierRestart, ReadWithoutTheExpectedSecondHalfIsRefused) {
 }
 
 TEST_F(SplitBarrierRestart, ReleasesBeforeTheSkippedArrivalKeepItsMark) {
-  restart_after_arrival(2);
+  restart_after_arrival(2, /*spans_steps=*/false);
   tracker_.record_read();
   tracker_.prepare_commit(/*is_read_only=*/true);
   tracker_.begin_phase(get_position(0), 0, /*should_run=*/false);

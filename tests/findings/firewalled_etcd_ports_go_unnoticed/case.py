@@ -13,12 +13,7 @@ cluster = Cluster(
     is_echoing=True,
 )
 if not IS_CONTROL:
-    cluster.run_on_host(
-        2,
-        "nft -f -",
-        "table ip firewall { chain input { type filter hook input priority 0;"
-        " iifname eth0 tcp dport 7461-7463 drop; }; }\n",
-    )
+    cluster.block_etcd_ports(2)
 for node in range(3):
     executable, _, *options = cluster.get_node_command(node)
     cluster.start_node(node, [executable, "doctor", *options[: options.index("--")]])

@@ -272,6 +272,15 @@ class Cluster:
             )
         self.dropped_links = links
 
+    def block_etcd_ports(self, host):
+        """Drops the incoming packets for the default etcd ports of the first node on `host`."""
+        self.run_on_host(
+            host,
+            "nft -f -",
+            "table ip firewall { chain input { type filter hook input priority 0;"
+            " iifname eth0 tcp dport 7461-7463 drop; }; }\n",
+        )
+
     def isolate_host(self, host, statement="drop"):
         others = [other for other in range(self.host_count) if other != host]
         self.drop_packets(
