@@ -10,6 +10,7 @@ Found by reading, and reproduced by the fixer of signals (a model).
   of the library until that ends. A first version sent signals only at records: under a flood, one before a sleep then hid one inside it.
   A repeated expiration restarts its timer's interval, so an alarm does not expire twice.
 - **Cost.** 168 bytes of log per signal. A handler waits while an output waits for the backup. A one-shot timer's handler that writes loses the rank
-  if the restored timer expires before the replay reaches its record.
+  if the restored timer expires before the replay reaches its record ([since fixed](bug-early-alarm-loses-rank.md)).
+  So does [a backtrace](bug-handler-backtrace-loses-rank.md).
 - **Test.** `handler_writes_inside_synchronization`. It does not reach an allocation.
 - **Open.** `output_after_signal_outside_wait`.

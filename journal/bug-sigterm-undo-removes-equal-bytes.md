@@ -7,7 +7,7 @@ Found by the tester of the fixes of signals (a model).
 - **Partial fix.** The log has the file's modification time after each write that follows `SIGTERM`. If it has changed, the file stays and the rank is lost.
 - **Cost.** The rank is also lost if another one has written only to an earlier part of that file, which was harmless. Files with `O_APPEND` are not affected.
 - **Test.** `sigterm_undo_detects_other_writer`.
-- **Open.** `sigterm_undo_removes_equal_bytes`, for the lost job and for writes with equal times.
+- **Open.** `sigterm_undo_removes_equal_bytes`, for the lost job and for writes with equal times. `sigterm_undo_after_unrelated_write`, for that cost.
 
 ## Rules that would need no undoing
 

@@ -503,3 +503,8 @@ The tester of the fixes for copied inputs, filters and renamed directories (a mo
 
 That tester removed `kills_unprotected_rank` from `own_seccomp_filter_loses_rank` and `long_file_path_loses_rank`, which now require
 the protection and wait for it like the others. `renamed_working_directory_loses_rank` mounts its own ext4, because it needs birth times.
+
+## Handlers, cancellation and timers
+
+The tester of the fixes of signals (a model) reviewed those fixes' tests. None was deleted or weakened: `termination_effects.c` only gained scenarios.
+docs/operations.md now loses a rank after any other write to a file that its exit has extended, which R1 does not allow, so `sigterm_undo_after_unrelated_write` is open.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "restart/calls/handled_signals.h"
 #include "restart/calls/log_state.h"
 #include "restart/calls/signal_timers.h"
 #include "restart/image/process_image.h"
@@ -49,9 +50,10 @@ void send_signal(DeferredSignal& signal) {
 bool must_defer_signal(const siginfo_t& info) {
   const Deferral current = deferral;
   if (current != Deferral::except_timers) return current == Deferral::all;
+  if (!is_replaying()) return false;
+  if (!is_timer_signal(info)) return true;
   // The log has the expirations inside the library's waits.
-  return is_replaying() &&
-         (!is_timer_signal(info) || (library_depth != 0 && has_periodic_timer(info)));
+  return has_periodic_timer(info) ? library_depth != 0 : is_logged_expiration(info);
 }
 
 }  // namespace

@@ -164,6 +164,7 @@ void run_wrapped_handler(int signal, siginfo_t* info, void* context) {
       const bool has_ended_wait = log_wait_interruption(*info, context);
       needs_record = is_external && (!has_ended_wait || is_timer_signal(*info));
       note_handled_signal(signal);
+      if (is_timer_signal(*info)) count_timer_expiration(signal);
       // The library may call abort() while it holds a mutex.
       is_application_signal = (is_asynchronous && signal != SIGABRT) || signal == SIGTERM;
     }

@@ -15,6 +15,13 @@ namespace {
 constinit thread_local uint64_t synchronization_position [[gnu::tls_model("initial-exec")]] = 0;
 // The signals of the one-shot timers that have expired before the replay has reached their record.
 constinit std::atomic<unsigned long> early_timer_mask = 0;
+// By signal, the number of expirations that the process has handled.
+constinit std::array<std::atomic<uint64_t>, NSIG> expiration_counts{};
+
+struct HandledSignal {
+  siginfo_t info;
+  uint64_t expiration_count;
+};
 
 // Before a record, every signal up to that record is due.
 enum class RepetitionPoint { record, wait, grant };
@@ -78,9 +85,25 @@ void log_handled_signal(const siginfo_t& info) {
   }
   const RecordingScope scope;
   end_write_run();
-  siginfo_t data = info;
+  HandledSignal data{info, expiration_counts[info.si_signo]};
   append_hint(kHandledSignalNumber, synchronization_position, get_wait_count(),
               {&data, sizeof data});
+}
+
+void count_timer_expiration(int signal) { ++expiration_counts[signal]; }
+
+bool is_logged_expiration(const siginfo_t& info) {
+  // Only the initial thread may use the reader.
+  if (get_real_thread_id() != log_state.process_id) return false;
+  return log_state.reader.has_remaining_record([&](const CallRecord& record) {
+    if (record.number != kHandledSignalNumber) return false;
+    HandledSignal signal{};
+    std::memcpy(&signal, record.get_data(), sizeof signal);
+    // The program may wait for an earlier expiration, which the log lacks.
+    return signal.info.si_signo == info.si_signo && signal.info.si_code == info.si_code &&
+           signal.info.si_timerid == info.si_timerid &&
+           signal.expiration_count == expiration_counts[info.si_signo] + 1;
+  });
 }
 
 void repeat_signals_before_record() { repeat_signals(RepetitionPoint::record); }

@@ -10,6 +10,10 @@ namespace tidemark {
 
 // Precedes the handler of a signal that no SignalWait has logged, and that no replay has sent.
 void log_handled_signal(const siginfo_t& info);
+// Precedes the handler of each timer's signal, and log_handled_signal().
+void count_timer_expiration(int signal);
+// Whether the replay will send the expiration of a one-shot timer that `info` reports.
+bool is_logged_expiration(const siginfo_t& info);
 // Sends the logged signals that have preceded the next SignalWait.
 void repeat_signals_before_wait();
 

@@ -64,6 +64,13 @@ class CallRecordReader {
   // The records with the effects create_path and remove_path that have not failed.
   std::vector<const CallRecord*> list_path_records() const;
   std::vector<const CallRecord*> list_hints(int number) const;
+  // Whether a remaining record satisfies `predicate`. It does not allocate.
+  bool has_remaining_record(const auto& predicate) const {
+    for (size_t offset = position_; offset < end_; offset += get_record(offset).get_total_size()) {
+      if (predicate(get_record(offset))) return true;
+    }
+    return false;
+  }
 
  private:
   CallRecord& get_record(size_t position) const {

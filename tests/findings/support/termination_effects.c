@@ -9,6 +9,7 @@
  *   unread:   the exit writes 3 to a new file that no rank reads.
  *   shared:   the exit flushes a line and a trailer. Rank 2 then writes zeros after that line.
  *   equal:    rank 2 writes the same trailer instead.
+ *   header:   the line follows a header of 4 bytes, which rank 2 writes instead.
  *   late:     it does so while rank 1 waits between its flush and its exit. */
 #include <fcntl.h>
 #include <signal.h>
@@ -55,7 +56,8 @@ static void wait_for_path(const char* path) {
 static void write_after_line(void) {
   while (get_shared_size() == 0 && access(getenv("CONTINUE_PATH"), F_OK) != 0) usleep(100);
   if (has_word("late")) wait_for_path(getenv("CONTINUE_PATH"));
-  if (pwrite(fileno(shared_file), has_word("equal") ? "end\n" : "\0\0\0", 4, 5) != 4) abort();
+  const off_t offset = has_word("header") ? 0 : 5;
+  if (pwrite(fileno(shared_file), has_word("equal") ? "end\n" : "\0\0\0", 4, offset) != 4) abort();
   if (has_word("late")) write_value("overwritten", "w", 1);
 }
 
@@ -88,6 +90,8 @@ int main(int argument_count, char** arguments) {
   if (descriptor < 0 || shared_file == NULL) abort();
   if (rank == 1) write_value("running.txt", "w", 1);
   if (rank == 1 && has_word("existing")) write_value("state.txt", "w", 7);
+  if (has_word("header")) tdm_wait_barrier();
+  if (rank == 1 && has_word("header")) fputs("top\n", shared_file), fflush(shared_file);
   if (rank == 1) fputs("line\n", shared_file);
   tdm_wait_barrier();
   if (rank == 0) wait_for_script(1);
