@@ -7,7 +7,6 @@
 
 #include <algorithm>
 #include <filesystem>
-#include <ranges>
 #include <vector>
 
 #include "common/posix.h"
@@ -156,9 +155,11 @@ bool OutputFilters::has_background_writer(ino_t inode, pid_t program_id) const {
   const auto processes = list_group_descriptors();
   for (const OpenDescriptor& output : list_filter_outputs(pipe_inodes_, processes))
     process_ids.insert(output.process_id);
-  return std::ranges::any_of(processes | std::views::join, [&](const OpenDescriptor& descriptor) {
-    return descriptor.number == STDOUT_FILENO && descriptor.inode == inode &&
-           !process_ids.contains(descriptor.process_id);
+  return std::ranges::any_of(processes, [&](const std::vector<OpenDescriptor>& descriptors) {
+    return std::ranges::any_of(descriptors, [&](const OpenDescriptor& descriptor) {
+      return descriptor.number == STDOUT_FILENO && descriptor.inode == inode &&
+             !process_ids.contains(descriptor.process_id);
+    });
   });
 }
 

@@ -2,6 +2,7 @@
 // subprocess, or before the call filter exists. Thread-safe.
 #pragma once
 
+#include <cstdint>
 #include <optional>
 #include <string>
 
