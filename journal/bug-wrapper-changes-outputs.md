@@ -1,6 +1,6 @@
 # A wrapper that ran again destroyed the rank's outputs
 
-Findings: `k08_wrapper_runs_again`, `file_shortened_during_restart`, `wrapper_truncates_unknown_output`, `python_code_before_import_runs_again` and `other_rank_recreates_output_directory`. The testers of the
+Findings: `k08_wrapper_runs_again`, `unguarded_wrapper_destroys_output` (open), `file_shortened_during_restart`, `wrapper_truncates_unknown_output`, `python_code_before_import_runs_again` and `other_rank_recreates_output_directory`. The testers of the
 known issues and of the clients, both models, found them.
 
 **Symptoms.** `echo step >result.csv; exec ./solver` left 40 of 101 rows after a crash. With
