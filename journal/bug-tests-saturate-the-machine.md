@@ -8,4 +8,5 @@ Found by CI: `system.RelayedLaunch.OutputAndReportsOfAllNodesArrive` failed unde
   orders them by duration, which separated them, so local runs passed. Six copies on four cores gave the same warning.
 - **Fix.** `EXCLUSIVE_TESTS` run alone, and CI runs its goals one after another: beside the simulator, an etcd job took 211 s instead of 90. No test's limits or workload changed.
   `bindings.Aquifer.*` is exclusive too: its two OpenMP jobs checkpoint at each commit, and took 441 s beside the fault tests, with a deadline of 240 s each.
+  CI also runs 17 tests at once instead of 25: beside a few compilers, one wait of a fault test took 130 s of its 150.
 - **Lesson.** Run the last CI in a new checkout.
