@@ -508,3 +508,10 @@ the protection and wait for it like the others. `renamed_working_directory_loses
 
 The tester of the fixes of signals (a model) reviewed those fixes' tests. None was deleted or weakened: `termination_effects.c` only gained scenarios.
 docs/operations.md now loses a rank after any other write to a file that its exit has extended, which R1 does not allow, so `sigterm_undo_after_unrelated_write` is open.
+
+## Threads' listings, clocks and mapped inputs
+
+The tester of those fixes (a model) reviewed their tests. None was deleted or weakened: the scripts only gained scenarios, and
+`thread_examines_changed_directory` prints the same file's value on rank 1 instead of rank 0. docs/restart.md now gives a replayed thread
+a directory's present status, and lets a protected rank fail on a thread's clock reading. R1 and R7 allow neither, so
+`thread_sees_later_directory_status` and `committed_thread_clock_loses_rank` are open.

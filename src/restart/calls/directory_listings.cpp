@@ -32,7 +32,7 @@ constinit std::atomic<int64_t> output_count = 0;
 constinit size_t logged_size = 0;
 // Never destroyed: a thread may still read a listing of an earlier replay.
 constinit const std::vector<Listing>* listings = nullptr;
-// By descriptor: the listing from which its last read at position 0 was served.
+// By descriptor: the listing from which its last read was served.
 constinit std::array<std::atomic<const Listing*>, kFirstLibraryDescriptor> open_listings{};
 
 // The result is empty if the directory cannot be opened.
@@ -145,7 +145,10 @@ long read_unrecorded_entries(const Call& call) {
   }
   const long position = call_kernel(SYS_lseek, descriptor, 0, SEEK_CUR);
   const FixedMessage path = get_descriptor_path(descriptor);
-  if (position == 0) open_listings[descriptor] = find_listing(path.get_text());
+  // A listing may have begun before the checkpoint.
+  if (position == 0 || open_listings[descriptor] == nullptr) {
+    open_listings[descriptor] = find_listing(path.get_text());
+  }
   const Listing* const listing = open_listings[descriptor];
   long result = execute_unrecorded_call(call);
   if (result < 0 || listing == nullptr ||

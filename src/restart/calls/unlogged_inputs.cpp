@@ -40,6 +40,8 @@ struct InputFile {
   bool is_logged = false;
   InputAccess logged_access = InputAccess::saved_mapping;
   FileStatus logged_status;
+  // A replay on another host accepts a copy, so it cannot see that the status has changed.
+  bool accepts_copy = false;
   // A record demands `logged_status` without any substitute.
   bool is_status_required = false;
   ListingVersion listing;
@@ -197,6 +199,7 @@ void log_file_status(InputFile& file) {
   append_file_record(kInputFileNumber, logged);
   file.is_logged = true;
   file.logged_status = logged.status;
+  file.accepts_copy = logged.is_in_checkpoint || logged.contents_hash;
   file.is_status_required = false;
 }
 
@@ -250,8 +253,11 @@ void log_input_files(const Call& output) {
       unverifiable_input.set_reason(FixedMessage(
           "a second thread listed {}, whose versions exceed the log", file.path.get_text()));
     }
+    if (file.is_status_required) continue;
     const bool is_changed = changed_inode != 0 && changed_inode == file.logged_status.inode;
-    if (!file.is_status_required && (is_command || (is_changed && !log_changed_contents(file)))) {
+    const bool is_copy_stale =
+        file.accepts_copy && read_file_status(file.path.get_text()) != file.logged_status;
+    if (is_command || is_copy_stale || (is_changed && !log_changed_contents(file))) {
       append_file_record(kInputFileNumber, {file.logged_status, file.path});
       file.is_status_required = true;
     }

@@ -1,0 +1,13 @@
+#!/bin/bash
+# A thread of rank 1 reads a directory's modification time. The rank creates a file there, and its node is killed before
+# the next barrier. `run.sh control` kills it too, but the initial thread reads the time.
+source "$(dirname "$0")/../support/common.sh"
+source "$support_directory/scenarios.sh"
+select_python
+install "$source_directory/solver.py" program
+
+scenario=thread
+[ "$mode" = control ] && scenario=initial
+mode=trigger run_scenario 1 program $scenario
+
+finish_scenarios "a replayed thread saw the modification time of a later output"
