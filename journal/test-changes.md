@@ -515,3 +515,8 @@ The tester of those fixes (a model) reviewed their tests. None was deleted or we
 `thread_examines_changed_directory` prints the same file's value on rank 1 instead of rank 0. docs/restart.md now gives a replayed thread
 a directory's present status, and lets a protected rank fail on a thread's clock reading. R1 and R7 allow neither, so
 `thread_sees_later_directory_status` and `committed_thread_clock_loses_rank` are open.
+
+## The kill in a wrapped rank's replay
+
+`restart_jobs.solver.wrapped_program_survives_a_kill_in_its_replay` raised `ProcessLookupError` in 10 of 121 runs, although its job reported no
+second failure. The restored process that it had selected had already exited. It now selects the next one, so it still kills a restored process.

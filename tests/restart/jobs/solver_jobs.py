@@ -6,6 +6,7 @@ that all ranks append to under a lock. They end at step STEP_COUNT, or once the 
 """
 
 import collections
+import contextlib
 import os
 import random
 import signal
@@ -79,13 +80,16 @@ class FaultInjector:
         node_id = self.job.get_node_process_id(rank["node"])
         old_ids = set(list_descendants(node_id))
         self.kill_worker(rank)
-        new_ids = self.job.wait_until(
-            lambda: [process_id for process_id in list_descendants(node_id)
-                     if process_id not in old_ids and is_restored(process_id)], "a restore")
-        step = self.job.get_step()
-        time.sleep(self.generator.uniform(0, 0.01))
-        os.kill(new_ids[0], signal.SIGKILL)
-        return self.job.get_step() == step
+        while True:
+            new_ids = self.job.wait_until(
+                lambda: [process_id for process_id in list_descendants(node_id)
+                         if process_id not in old_ids and is_restored(process_id)], "a restore")
+            step = self.job.get_step()
+            time.sleep(self.generator.uniform(0, 0.01))
+            # The restore that lists a wrapped rank's outputs precedes the successor, and exits.
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(new_ids[0], signal.SIGKILL)
+                return self.job.get_step() == step
 
 
 def list_descendants(process_id: int) -> list[int]:
