@@ -520,3 +520,5 @@ a directory's present status, and lets a protected rank fail on a thread's clock
 
 `restart_jobs.solver.wrapped_program_survives_a_kill_in_its_replay` raised `ProcessLookupError` in 10 of 121 runs, although its job reported no
 second failure. The restored process that it had selected had already exited. It now selects the next one, so it still kills a restored process.
+A reviewer (a model) confirmed that a short restore precedes the successor, and that the assertions are as strict. Two gaps remain: the retry could
+hide a successor that dies by itself within 10 ms, and, as before, the kill can hit the short restore instead of the replay.
