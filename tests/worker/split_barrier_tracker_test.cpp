@@ -24,7 +24,7 @@ class SplitBarrierRestart : public testing::Test {
     tracker_.add_position(get_position(0), 7);
   }
 
-  std::array<std::array<uint64_t, 512>, 2> pages_{};
+  alignas(4096) std::array<std::array<uint64_t, 512>, 2> pages_{};
   SplitBarrierTracker tracker_;
 };
 
