@@ -522,3 +522,10 @@ a directory's present status, and lets a protected rank fail on a thread's clock
 second failure. The restored process that it had selected had already exited. It now selects the next one, so it still kills a restored process.
 A reviewer (a model) confirmed that a short restore precedes the successor, and that the assertions are as strict. Two gaps remain: the retry could
 hide a successor that dies by itself within 10 ms, and, as before, the kill can hit the short restore instead of the replay.
+
+## The simulator's count of reported dead owners
+
+The checker rejected seed 205082 with `--conditions-and-snapshots --link-stalls`, and that was first taken for a repeated `TDM_OWNER_DIED`.
+The trace shows the first report of another failure, which happened after the previous grant had been decided. The checker had attributed it to that
+grant: it advanced a waiter's count only at epochs, and so skipped the epoch in which the grant was decided if the previous holder's release was
+acknowledged later. It now keeps the count of each epoch, and selects one at the grant by the same rule. `protocol.OwnerDied.ReportsALaterFailureToTheNextAcquirer` has the seed.

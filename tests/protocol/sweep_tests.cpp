@@ -39,6 +39,16 @@ TEST_P(WideScenarios, KeepAllPromises) {
 INSTANTIATE_TEST_SUITE_P(FromSeed, WideScenarios,
                          testing::Range<uint64_t>(1, 4 * kSeedsPerTest, kSeedsPerTest));
 
+// In this seed a rank fails while another is being told of the earlier dead owners of their lock.
+TEST(OwnerDied, ReportsALaterFailureToTheNextAcquirer) {
+  SweepResult result = run_sweep({.first_seed = 205082,
+                                  .seed_count = 1,
+                                  .has_conditions_and_snapshots = true,
+                                  .extensions = {.has_link_stalls = true}});
+  EXPECT_THAT(result.violations, IsEmpty());
+  EXPECT_GT(result.coverage["lock: TDM_OWNER_DIED"], 1);
+}
+
 // In this seed a link stalls for long while it carries the token of a free lock.
 TEST(TimedAcquire, SendsABoundedNumberOfProbesWhileALinkStalls) {
   SweepResult result = run_sweep({.first_seed = 61083,
