@@ -31,7 +31,4 @@ the setup's files by their paths would lose the correct jobs whose setup copies 
 That covers only the files that the rank writes. For other inputs, "The new machine must reach them by the same paths" sufficed,
 so their loss was a regression, which the reviewer of changed tests (a model) showed in `equal_local_input_loses_rank`.
 
-A readable local file that has changed since the start now gets a hash at its first `open` or checkpoint, unless the rank's logged calls
-have written it. Another host's file with that hash replaces it. That may still be another rank's scratch file, so a write to it, or a
-use after it has changed, loses the rank. A rank hashes each file once, and 1 GiB in all. As for older inputs, a restore does not
-notice that another process has changed the failed host's file since the last checkpoint.
+That finding is open again: a comparison by hash fixed it, and [was undone](bug-changed-local-input.md).

@@ -529,3 +529,8 @@ The checker rejected seed 205082 with `--conditions-and-snapshots --link-stalls`
 The trace shows the first report of another failure, which happened after the previous grant had been decided. The checker had attributed it to that
 grant: it advanced a waiter's count only at epochs, and so skipped the epoch in which the grant was decided if the previous holder's release was
 acknowledged later. It now keeps the count of each epoch, and selects one at the grant by the same rule. `protocol.OwnerDied.ReportsALaterFailureToTheNextAcquirer` has the seed.
+
+## The comparison of copied inputs is undone
+
+`equal_local_input_loses_rank` is open again. Its jobs `written` and `different` moved unchanged to `changed_setup_input_is_replaced`, and so did the
+job of `changed_local_input_is_replaced`. That script stays open, with an input that is older than the program.

@@ -122,7 +122,6 @@ DescriptorState& track_descriptor(int descriptor) {
     state.sync_error = previous_state.sync_error;
     state.program_identity = previous_state.program_identity;
     state.copy_state = previous_state.copy_state;
-    state.copy_modification_time_ns = previous_state.copy_modification_time_ns;
   }
   state.is_host_local = is_on_host_local_file_system(descriptor);
   state.was_reachable =

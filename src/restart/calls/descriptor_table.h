@@ -53,8 +53,6 @@ struct DescriptorState {
   bool is_directory_copy = false;
   // For such a copy: the offset is within a listing of the failed host's directory.
   bool has_invalid_offset = false;
-  // Zero unless a restore has accepted the file by its hash; see input_copies.h.
-  int64_t copy_modification_time_ns = 0;
   // Its path was removed, and the log does not have its contents.
   bool is_path_stale = false;
   // A restore has created the file from the image or empty, so replay repeats all writes.

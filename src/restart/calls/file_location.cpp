@@ -13,7 +13,6 @@
 #include "restart/calls/long_paths.h"
 #include "restart/calls/output_sizes.h"
 #include "restart/calls/translated_calls.h"
-#include "restart/calls/unlogged_outputs.h"
 #include "restart/system/proc_files.h"
 
 namespace tidemark {
@@ -303,14 +302,13 @@ long open_located_file(const FileLocation& location, const char* program_path, i
                        std::string& failure, bool is_needed) {
   const std::string name = program_path[0] != '\0' ? program_path : location.path;
   // By default, Fortran opens its inputs with O_RDWR.
-  const bool is_input = (location.is_unchanged_input || location.contents_hash != 0) &&
+  const bool is_input = location.is_unchanged_input &&
                         ((flags & O_ACCMODE) == O_RDONLY ||
                          ((flags & (O_ACCMODE | O_APPEND)) == O_RDWR && location.size != 0));
-  const auto refuse_local_file = [&] {
+  if (is_on_other_host(location) && !is_input) {
     failure = fmt::format("the open file {} is on a local file system of the failed host", name);
     return -1;
-  };
-  if (is_on_other_host(location) && !is_input) return refuse_local_file();
+  }
   auto [paths, is_removed_directory] = follow_path_changes(location.path);
   if (location.directory.is_removed || (location.inode == 0 && is_removed_directory)) {
     const long descriptor = is_needed ? open_removed_directory(paths.front(), flags) : -ENOENT;
@@ -339,12 +337,6 @@ long open_located_file(const FileLocation& location, const char* program_path, i
     if (is_found && (flags & O_PATH) != 0) return handle;
     if (is_found) result = open_new_description(handle, flags);
     call_kernel(SYS_close, handle);
-    if (result >= 0 && location.contents_hash != 0 && is_on_other_host(location) &&
-        hash_file_contents(read_descriptor_path(static_cast<int>(result))) !=
-            location.contents_hash) {
-      call_kernel(SYS_close, result);
-      return refuse_local_file();
-    }
     if (result >= 0) return result;
     is_replaced |= !is_found;
   }

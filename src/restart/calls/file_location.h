@@ -35,13 +35,11 @@ struct FileLocation {
   bool is_open_for_writing = false;
   // The file has not changed since the rank's first process started.
   bool is_unchanged_input = false;
-  // Zero unless add_input_hash() has set it.
-  uint64_t contents_hash = 0;
   DirectoryIdentity directory;
 
   TIDEMARK_FIELDS(path, host_id, inode, device, program_inode, birth_time_ns, size, permissions,
                   is_on_read_only_mount, mount_id, modification_time_ns, is_open_for_writing,
-                  is_unchanged_input, contents_hash, directory)
+                  is_unchanged_input, directory)
 };
 
 // A rename() or link() of the log, or an rmdir(), which has no target. Both paths are like

@@ -12,7 +12,6 @@
 #include "restart/calls/file_locks.h"
 #include "restart/calls/high_descriptors.h"
 #include "restart/calls/hints.h"
-#include "restart/calls/input_copies.h"
 #include "restart/calls/library_identities.h"
 #include "restart/calls/local_outputs.h"
 #include "restart/calls/lost_files.h"
@@ -50,9 +49,6 @@ DescriptorStatus inspect_descriptor(const Call& call) {
   // The C library seeks back in its open streams at the exit.
   const bool is_independent = call.number == SYS_lseek && call.arguments[2] <= SEEK_CUR;
   if (call.effect != Effect::close && !is_independent) check_copy_valid(call.get_descriptor());
-  if (call.effect == Effect::write || call.effect == Effect::resize) {
-    check_input_copy_write(call.get_descriptor());
-  }
   if (!transfers_data(call)) return {};
   const DescriptorStatus descriptor = get_descriptor_status(call.get_descriptor());
   if (descriptor.stream >= 0 && is_wrapper_pipe(descriptor.stream)) finish_pipe_watch();
@@ -147,10 +143,8 @@ Bytes track_effect(const Call& call, CallRecord& record, const DescriptorStatus&
     case Effect::open: {
       track_descriptor(result);
       note_opened_file(call, record);
-      if (call.number != SYS_openat) break;
-      FileLocation location = locate_file(result);
-      add_input_hash(result, location, /*is_recorded=*/true);
-      return encode_location(location);
+      if (call.number == SYS_openat) return encode_location(locate_file(result));
+      break;
     }
     case Effect::duplicate:
       get_descriptor_state(result) = get_descriptor_state(call.get_descriptor());

@@ -11,7 +11,6 @@
 #include "restart/calls/file_identities.h"
 #include "restart/calls/file_locks.h"
 #include "restart/calls/file_repair.h"
-#include "restart/calls/input_copies.h"
 #include "restart/calls/output_sizes.h"
 #include "restart/calls/path_changes.h"
 #include "restart/calls/predecessors.h"
@@ -307,7 +306,6 @@ std::optional<std::string> save_descriptors() {
           saved.offset == kInvalidDirectoryOffset;
     }
     if (!S_ISREG(status.st_mode)) continue;
-    add_input_hash(saved.descriptor, saved.location, /*is_recorded=*/false);
     drop_outdated_sample(saved.descriptor, saved.location);
     if (auto reason = save_file(saved, status, contents_size)) return reason;
   }
@@ -389,9 +387,6 @@ void reopen_file(const FileLocation& location, const char* program_path, int fla
     move_descriptor(opened, descriptor, flags);
     DescriptorState& state = track_descriptor(descriptor);
     state.is_host_copy = !is_reduced && is_on_other_host(location);
-    if (state.is_host_copy && location.contents_hash != 0) {
-      state.copy_modification_time_ns = locate_file(descriptor).modification_time_ns;
-    }
     const uint64_t mount_id = location.directory.local_mount_id;
     state.is_directory_copy = mount_id != 0 && is_on_host_local_file_system(descriptor) &&
                               mount_id != locate_file(descriptor).directory.local_mount_id;
@@ -437,10 +432,6 @@ void invalidate_shared_copies() {
 void check_copy_valid(int descriptor) {
   if (!is_application_descriptor(descriptor)) return;
   const DescriptorState& state = get_descriptor_state(descriptor);
-  if (is_input_copy_changed(descriptor)) {
-    fail_replay(FixedMessage("this host's copy of the open file {} has changed since the restart",
-                             get_descriptor_path(descriptor).get_text()));
-  }
   // Another thread may have closed the copy.
   if (state.copy_state != CopyState::outdated || state.identity != read_identity(descriptor))
     return;

@@ -17,7 +17,6 @@
 #include "restart/calls/file_location.h"
 #include "restart/calls/file_repair.h"
 #include "restart/calls/host_dependency.h"
-#include "restart/calls/input_copies.h"
 #include "restart/calls/local_file_table.h"
 #include "restart/calls/path_changes.h"
 #include "restart/calls/path_lock.h"
@@ -280,7 +279,6 @@ void track_setup_outputs() {
 }
 
 void track_writable_mapping(int descriptor) {
-  check_input_copy_write(descriptor);
   const struct stat status = get_descriptor_status(descriptor).status;
   if (!S_ISREG(status.st_mode) || status.st_nlink == 0 ||
       !is_on_host_local_file_system(descriptor) || !can_access_local_files()) {

@@ -21,7 +21,7 @@ int main(int argument_count, char** arguments) {
   const char* scenario = arguments[argument_count - 1];
   const int is_late = strcmp(scenario, "after_init") == 0;
   const int is_written = strcmp(scenario, "written") == 0;
-  if (!is_late) copy_input();
+  if (!is_late && strcmp(scenario, "preinstalled") != 0) copy_input();
   tdm_init_worker(0);
   if (is_late) copy_input();
   const int descriptor = open("local/input", is_late || is_written ? O_RDWR : O_RDONLY);

@@ -9,18 +9,10 @@ echo 7 >input
 
 run_scenario 7 program copied
 run_scenario 7 program after_init
+((failure_count == 0)) || finish_test 1 "BUG: a rank does not continue with another host's equal copy of its input"
 
-# The rank must neither write to another host's copy, nor read one with other contents.
+# The rank must not read a copy that changes after the restore has accepted it.
 accepts_lost_rank=yes
-run_scenario 7 program written
-[ "$(cat disk-[02]/input)" = $'7\n7' ] || finish_test 1 "BUG: the rank has written to another host's file"
-inject_fault() {
-  echo 8 | tee disk-[02]/input >/dev/null
-  (cd "$1" && kill_node 1)
-}
-run_scenario 7 program different
-
-# Nor must it read a copy that changes after the restore has accepted it.
 inject_fault() {
   (cd "$1" && kill_node 1)
   wait_until 45 grep -qx restarted "$1/output" || finish_test 1 "BUG: rank 1 does not restart"
@@ -28,4 +20,4 @@ inject_fault() {
   echo 8 | tee disk-[02]/input >/dev/null
 }
 run_scenario 7 program changed_later
-finish_scenarios "a rank does not continue with another host's equal copy of its input"
+finish_scenarios "the rank reads a copy that has changed since the restore"
