@@ -11,6 +11,7 @@
 #include "restart/calls/descendants.h"
 #include "restart/calls/descriptor_table.h"
 #include "restart/calls/directory_listings.h"
+#include "restart/calls/directory_statuses.h"
 #include "restart/calls/emulated_calls.h"
 #include "restart/calls/high_descriptors.h"
 #include "restart/calls/hints.h"
@@ -237,6 +238,7 @@ void restore_call_state(std::span<const std::byte> committed_records,
   const size_t dropped_size = log_state.reader.load_records(committed_records, tail_records);
   set_removed_inputs(list_removed_inputs());
   load_directory_listings();
+  load_directory_statuses();
   restore_clock_origins();
   restore_processor_usage();
   if (log_state.is_detached) {

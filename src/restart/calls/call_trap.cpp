@@ -95,7 +95,11 @@ long record_or_replay_call(const Call& call) {
 long run_logged_call(const Call& call) {
   if (!is_recorded_thread && call.treatment == Treatment::input) note_unrecorded_input(call);
   if (!is_recorded_thread && call.number == SYS_getdents64) return read_unrecorded_entries(call);
-  if (!is_recorded_thread) return execute_unrecorded_call(call);
+  if (!is_recorded_thread) {
+    const long result = execute_unrecorded_call(call);
+    if (result == 0) finish_unrecorded_input(call);
+    return result;
+  }
   reset_wait_count();
   if (skip_termination_records(&call)) return note_new_lines(call), record_or_replay_call(call);
   const std::optional<long> result = write_without_skipped_lines(call, record_or_replay_call);

@@ -118,6 +118,8 @@ bool log_directory_listing(const FixedMessage& path, ListingVersion& version) {
 
 void count_output() { ++output_count; }
 
+int64_t get_output_count() { return output_count; }
+
 void reset_listing_limit() { logged_size = 0; }
 
 void load_directory_listings() {

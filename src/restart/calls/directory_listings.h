@@ -19,6 +19,7 @@ struct ListingVersion {
 bool log_directory_listing(const FixedMessage& path, ListingVersion& version);
 // Follows those calls, also in a replay.
 void count_output();
+int64_t get_output_count();
 // Precedes a new log.
 void reset_listing_limit();
 

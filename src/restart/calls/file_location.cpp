@@ -259,6 +259,7 @@ FileLocation locate_file(int descriptor) {
   if (std::ranges::count(kGeneratedFileSystems, file_system.f_type) != 0) return location;
   if (S_ISDIR(status.st_mode))
     location.directory = identify_directory(descriptor, status, file_system);
+  location.permissions = status.st_mode & ALLPERMS;
   if (!S_ISREG(status.st_mode)) return location;
   if (is_on_host_local_file_system(descriptor)) location.host_id = get_host_id();
   location.inode = status.st_ino;
@@ -266,7 +267,6 @@ FileLocation locate_file(int descriptor) {
   location.device = program_identity.device;
   location.program_inode = program_identity.inode;
   location.size = status.st_size;
-  location.permissions = status.st_mode & ALLPERMS;
   location.is_on_read_only_mount = (file_system.f_flags & ST_RDONLY) != 0;
   if (has_inode_numbers_per_mount(descriptor, file_system.f_type, status.st_ino)) {
     location.mount_id = get_host_id() + 2 * status.st_dev;

@@ -2,7 +2,6 @@
 
 #include <dirent.h>
 #include <fcntl.h>
-#include <sys/sysmacros.h>
 
 #include <algorithm>
 #include <cstring>
@@ -14,6 +13,7 @@
 #include "restart/calls/local_file_table.h"
 #include "restart/calls/path_changes.h"
 #include "restart/calls/path_lock.h"
+#include "restart/calls/status_calls.h"
 #include "restart/calls/unlogged_outputs.h"
 
 namespace tidemark {
@@ -40,11 +40,6 @@ LocalFileEntry get_placeholder_entry() {
   LocalFileEntry entry;
   run_with_path_lock([&] { entry = *placeholder_entry; });
   return entry;
-}
-
-bool is_status_call(const Call& call) {
-  return call.number == SYS_stat || call.number == SYS_lstat || call.number == SYS_fstat ||
-         call.number == SYS_newfstatat || call.number == SYS_statx;
 }
 
 bool is_access_call(const Call& call) {
@@ -88,38 +83,8 @@ bool try_adopt_copy(const std::string& path, LocalFile file) {
 
 // If `is_present`, the call has returned the status of this host's file, which keeps its identity.
 void write_status(const Call& call, struct stat status, bool is_present) {
-  void* const buffer = call.get_segments().front().iov_base;
   status.st_ino |= kLostInodeBit;
-  if (call.number != SYS_statx) {
-    auto& result = *static_cast<struct stat*>(buffer);
-    if (is_present) {
-      status.st_dev = result.st_dev;
-      status.st_ino = result.st_ino;
-    }
-    result = status;
-    return;
-  }
-  auto& result = *static_cast<struct statx*>(buffer);
-  if (!is_present) {
-    result = {};
-    result.stx_ino = status.st_ino;
-    result.stx_dev_major = major(status.st_dev);
-    result.stx_dev_minor = minor(status.st_dev);
-  }
-  const auto convert_time = [](const timespec& time) {
-    return statx_timestamp{time.tv_sec, static_cast<uint32_t>(time.tv_nsec), 0};
-  };
-  result.stx_mask = STATX_BASIC_STATS;
-  result.stx_blksize = status.st_blksize;
-  result.stx_nlink = status.st_nlink;
-  result.stx_uid = status.st_uid;
-  result.stx_gid = status.st_gid;
-  result.stx_mode = status.st_mode;
-  result.stx_size = status.st_size;
-  result.stx_blocks = status.st_blocks;
-  result.stx_atime = convert_time(status.st_atim);
-  result.stx_mtime = convert_time(status.st_mtim);
-  result.stx_ctime = convert_time(status.st_ctim);
+  write_call_status(call, status, /*keeps_identity=*/is_present);
 }
 
 // Creates those of `path` and its ancestors that the rank has had as directories on an earlier

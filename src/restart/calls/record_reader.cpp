@@ -67,6 +67,7 @@ size_t CallRecordReader::load_records(std::span<const std::byte> committed_recor
       end_ = position;
       ends_in_output_ =
           is_output_open || record.kind == CallRecordKind::intent || record.effect == Effect::write;
+      if (ends_in_output_) output_end_ = position;
       is_output_open = record.kind == CallRecordKind::intent;
     }
   }
@@ -112,6 +113,7 @@ size_t CallRecordReader::apply_discards(std::span<const std::byte> records, size
 // the effect of its failed process need not make the same calls of the library.
 void CallRecordReader::remove_markers() {
   const size_t committed_size = committed_size_;
+  const size_t output_end = output_end_;
   size_t size = 0;
   for (size_t position = 0; position < end_;) {
     const CallRecord record = get_record(position);
@@ -123,6 +125,7 @@ void CallRecordReader::remove_markers() {
     }
     position = next_position;
     if (position <= committed_size) committed_size_ = size;
+    if (position <= output_end) output_end_ = size;
   }
   end_ = size;
 }

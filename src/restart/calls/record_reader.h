@@ -49,6 +49,8 @@ class CallRecordReader {
 
   // Whether the last loaded record is that of an output.
   bool ends_in_output() const { return ends_in_output_; }
+  // Whether the record of an output after the last commit remains.
+  bool has_remaining_output() const { return position_ < output_end_; }
 
   // The first record of the kind `unreplayable`, or null.
   const CallRecord* get_unreplayable_record() const { return unreplayable_record_; }
@@ -86,6 +88,7 @@ class CallRecordReader {
   size_t position_ = 0;
   size_t end_ = 0;
   size_t committed_size_ = 0;
+  size_t output_end_ = 0;
   const CallRecord* unreplayable_record_ = nullptr;
   bool has_locked_intent_ = false;
   bool ends_in_output_ = false;

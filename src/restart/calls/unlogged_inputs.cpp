@@ -7,11 +7,13 @@
 
 #include "restart/calls/descriptor_table.h"
 #include "restart/calls/directory_listings.h"
+#include "restart/calls/directory_statuses.h"
 #include "restart/calls/file_location.h"
 #include "restart/calls/file_repair.h"
 #include "restart/calls/hints.h"
 #include "restart/calls/mapped_files.h"
 #include "restart/calls/path_changes.h"
+#include "restart/calls/status_calls.h"
 #include "restart/calls/write_run.h"
 #include "restart/system/proc_files.h"
 
@@ -56,8 +58,10 @@ struct InputFile {
 struct LoggedFile {
   FileStatus status;
   FixedMessage path;
-  // Its entries are inputs of their own, and so is its listing.
+  // Its entries are inputs of their own, and so are its listing and its status.
   std::optional<DirectoryIdentity> directory;
+  // Of that directory. The result of access() depends on them.
+  uint32_t permissions = 0;
   // The program reads only what the checkpoint has.
   bool is_in_checkpoint = false;
   // For a constant input on the disk of `host_id`, of which another host may have a copy.
@@ -156,6 +160,7 @@ void add_substitutes(InputFile& file, LoggedFile& logged) {
   const PathHandle handle(file.path.get_text());
   const FileLocation location = locate_file(handle.get_descriptor());
   if (logged.status.inode != 0 && location.inode == 0) logged.directory = location.directory;
+  logged.permissions = location.permissions;
   file.logged_access = file.access;
   if (file.logged_access == InputAccess::saved_mapping) {
     logged.is_in_checkpoint = logged.status.get_change_time_ns() < checkpoint_time_ns;
@@ -176,7 +181,8 @@ bool has_substitute(const LoggedFile& logged, const FileStatus& status) {
   const PathHandle handle(logged.path.get_text());
   const FileLocation location = locate_file(handle.get_descriptor());
   if (location.inode == 0) {
-    return logged.directory && is_same_directory(*logged.directory, location.directory);
+    return logged.directory && logged.permissions == location.permissions &&
+           is_same_directory(*logged.directory, location.directory);
   }
   return logged.contents_hash && logged.host_id != get_host_id() &&
          status.size == logged.status.size &&
@@ -269,6 +275,7 @@ void check_live_output(const Call& output) {
       get_descriptor_status(output.get_descriptor()).kind == DescriptorKind::device) {
     return;
   }
+  log_directory_statuses();
   log_input_files(output);
   if (!unverifiable_input.is_set()) return;
   note_unreplayable_operation(FixedMessage("{}, and then called {} before its next commit",
@@ -279,6 +286,7 @@ void verify_file_statuses() {
   for (const CallRecord* record = nullptr;
        (record = log_state.reader.peek_record()) != nullptr && record->kind == CallRecordKind::hint;
        log_state.reader.consume_record()) {
+    if (record->number == kDirectoryStatusNumber) end_write_run();
     if (record->number == kDirectoryListingNumber) {
       end_write_run();
       verify_directory_listing(*record);
@@ -357,6 +365,16 @@ void note_unrecorded_input(const Call& call) {
                       call.number == SYS_getdents64 ? InputAccess::listing : InputAccess::path);
 }
 
+void finish_unrecorded_input(const Call& call) {
+  if (!is_status_call(call) || !S_ISDIR(read_call_status(call).st_mode)) return;
+  const InputFile* const file = find_input_file(get_absolute_path(call).get_text());
+  if (file != nullptr && !track_directory_status(call, file->path.get_text())) {
+    unverifiable_input.set_reason(FixedMessage(
+        "a second thread or a signal handler examined {}, whose status the log cannot take",
+        file->path.get_text()));
+  }
+}
+
 void check_unlogged_inputs(const Call& output) {
   if (log_state.is_detached) return;
   is_replaying() ? verify_file_statuses() : check_live_output(output);
@@ -406,6 +424,7 @@ void forget_logged_statuses() {
     file.listing = {};
   }
   reset_listing_limit();
+  clear_directory_statuses();
   checkpoint_time_ns = read_file_clock_ns();
 }
 

@@ -51,6 +51,8 @@ void note_unlogged_input(const FixedMessage& reason, const char* path = nullptr,
                          InputAccess access = InputAccess::path);
 // For an input call that is not recorded.
 void note_unrecorded_input(const Call& call);
+// Follows such a call if it has returned 0.
+void finish_unrecorded_input(const Call& call);
 
 // Precedes each output of the initial thread. It ends the protection unless a file's status would
 // show every change of the inputs. A replay fails if a status differs.

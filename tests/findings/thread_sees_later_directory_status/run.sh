@@ -6,8 +6,8 @@ source "$support_directory/scenarios.sh"
 select_python
 install "$source_directory/solver.py" program
 
-scenario=thread
-[ "$mode" = control ] && scenario=initial
-mode=trigger run_scenario 1 program $scenario
+scenarios=(thread each_output other_rank after_last_output)
+[ "$mode" = control ] && scenarios=(initial)
+for scenario in "${scenarios[@]}"; do mode=trigger run_scenario 1 program "$scenario"; done
 
 finish_scenarios "a replayed thread saw the modification time of a later output"
