@@ -7,4 +7,6 @@ Finding: `token_holder_misses_dead_waiter`, by the sixth tester of the core (a m
   The waiter has written nothing under the lock, so no data is wrong.
 - **Cause.** Recovery gives the dead owners to the lock's manager, which attaches them to the next `LockRequest`. The holder's
   node restores its token without them, and sends no request.
-- **Test.** The script, in the state `open`.
+- **Fix.** A restored token serves no further acquire. Its node requests the lock from the manager again.
+- **Cost.** One round trip for each lock that was held during a recovery.
+- **Test.** The script.

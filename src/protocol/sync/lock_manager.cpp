@@ -62,7 +62,7 @@ void LockManager::handle_message(NodeId source, const LockQuery& query) {
 
 void LockManager::restore_locks(NodeId source, const std::vector<LockId>& held_locks,
                                 const std::vector<std::pair<LockId, Rank>>& orphaned_locks) {
-  for (const LockId lock : held_locks) queues_[lock] = {{source, 0}};
+  for (const LockId lock : held_locks) queues_[lock] = {{source, kRestoredTicket}};
   for (const auto& [lock, rank] : orphaned_locks) dead_owners_[lock].push_back(rank);
 }
 

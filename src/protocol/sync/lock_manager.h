@@ -20,7 +20,7 @@ class LockManager {
   void handle_message(NodeId source, LockRequest& request);
   void handle_message(NodeId source, const LockReturn& returned);
   void handle_message(NodeId source, const LockQuery& query);
-  // During recovery. A held lock's token has ticket 0.
+  // During recovery.
   void restore_locks(NodeId source, const std::vector<LockId>& held_locks,
                      const std::vector<std::pair<LockId, Rank>>& orphaned_locks);
   // During recovery, before or after restore_locks() names them: no acquirer is told of `orphans`.

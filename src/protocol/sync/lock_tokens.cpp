@@ -49,7 +49,7 @@ void LockTokens::release_token(LockId lock) {
   advance_queue(lock);
 }
 
-void LockTokens::restore_lock(LockId lock) { locks_[lock] = {0, true, true}; }
+void LockTokens::restore_lock(LockId lock) { locks_[lock] = {kRestoredTicket, true, true}; }
 
 void LockTokens::request_token(LockId lock, TokenState& token) {
   token.ticket = ++ticket_count_;
@@ -60,7 +60,9 @@ void LockTokens::request_token(LockId lock, TokenState& token) {
 void LockTokens::advance_queue(LockId lock) {
   TokenState& token = locks_.at(lock);
   if (!token.has_token || token.is_held) return;
-  if (!token.waiters.empty() &&
+  // The manager knows the lock's dead owners, so the first acquire of an epoch must pass it.
+  const bool is_restored = token.ticket == kRestoredTicket;
+  if (!is_restored && !token.waiters.empty() &&
       (!token.successor || token.handover_count < node_.options.max_local_handover_count)) {
     if (token.successor) ++token.handover_count;
     token.is_held = true;
@@ -71,12 +73,15 @@ void LockTokens::advance_queue(LockId lock) {
     races_.merge_timestamp(rank, token.rank_timestamp);
     return listener_.handle_lock_granted(rank, lock, std::exchange(token.dead_owners, {}));
   }
-  if (!token.successor) {
+  if (token.successor) {
+    send_grant(std::move(*token.successor), token);
+  } else if (is_restored) {
+    restored_timestamps_[lock] = std::move(token.rank_timestamp);
+  } else {
     if (token.dead_owners.empty()) idle_locks_.insert(lock);
     if (idle_locks_.size() > node_.options.max_idle_lock_count) return_idle_tokens();
     return;
   }
-  send_grant(std::move(*token.successor), token);
   idle_locks_.erase(lock);
   if (token.waiters.empty()) {
     locks_.erase(lock);
@@ -114,7 +119,10 @@ void LockTokens::handle_message(NodeId /*source*/, LockForward& forward) {
   const LockId lock = forward.lock;
   const auto entry = locks_.find(lock);
   if (entry == locks_.end() || entry->second.ticket != forward.predecessor_ticket) {
-    return send_grant(std::move(forward), {});
+    TokenState token;
+    if (auto restored = restored_timestamps_.extract(lock))
+      token.rank_timestamp = std::move(restored.mapped());
+    return send_grant(std::move(forward), token);
   }
   entry->second.successor = std::move(forward);
   advance_queue(lock);

@@ -69,6 +69,8 @@ class LockTokens {
   SyncListener& listener_;
   std::unordered_map<LockId, TokenState> locks_;
   std::set<LockId> idle_locks_;
+  // Of the restored tokens that were released before their successor was known.
+  std::map<LockId, RankTimestamp> restored_timestamps_;
   uint64_t ticket_count_ = 0;
   std::map<Rank, OpenQuery> queries_;
   uint64_t query_count_ = 0;

@@ -44,6 +44,9 @@ struct LockReturn {
   TIDEMARK_FIELDS(tickets, notices)
 };
 
+// The ticket of a lock that was held at the start of the epoch.
+inline constexpr uint64_t kRestoredTicket = 0;
+
 // A node in a lock's queue, with the ticket of its LockRequest.
 struct LockQueueEntry {
   NodeId node{};
