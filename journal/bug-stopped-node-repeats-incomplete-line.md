@@ -1,0 +1,21 @@
+# `SIGTERM` to a `tidemark node` repeats a rank's whole incomplete line
+
+Findings: `stopped_node_repeats_incomplete_line`. Found by the tester of the operator's tools, a model.
+
+## Symptom
+
+A rank has printed a long line, or binary data without a newline, over 20 committed steps, and its node gets `SIGTERM`.
+All those writes appear twice, not only the last one.
+
+## Cause
+
+`OutputForwarder::finish_output` writes the incomplete lines unless the job has succeeded. The log counts them as
+unwritten, so the rank's successor writes them too.
+
+## Fix
+
+None yet.
+
+## Test
+
+The script.
