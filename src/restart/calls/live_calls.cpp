@@ -112,7 +112,6 @@ bool add_write_precondition(const Call& call, CallRecord& record,
 
 void track_write(const Call& call, CallRecord& record, const DescriptorStatus& descriptor) {
   if (descriptor.kind != DescriptorKind::file) return;
-  if (record.follows_termination) log_modification_time(call.get_descriptor());
   DescriptorState& state = get_descriptor_state(call.get_descriptor());
   // Another process may have appended since the intent.
   if (!call.has_offset()) {
@@ -312,8 +311,11 @@ long record_call(const Call& call) {
     append_record_with_attachment(record, attachment);
     replicate_synced_records();
   }
-  return finish_record(call, record, descriptor, execute_with_sync(call), attachment,
-                       /*is_repetition=*/false);
+  const bool may_be_undone = record.follows_termination && call.effect == Effect::write &&
+                             (record.extends_file || record.has_output_lock);
+  const long result =
+      may_be_undone ? execute_termination_extension(call, record.offset) : execute_with_sync(call);
+  return finish_record(call, record, descriptor, result, attachment, /*is_repetition=*/false);
 }
 
 long record_intent_result(const Call& call, CallRecord intent, long result,

@@ -2,7 +2,9 @@
 
 #include <fcntl.h>
 
+#include <ratio>
 #include <set>
+#include <utility>
 
 #include "restart/calls/attachment.h"
 #include "restart/calls/deferred_signals.h"
@@ -13,6 +15,7 @@
 #include "restart/calls/reserved_descriptors.h"
 #include "restart/calls/saved_descriptors.h"
 #include "restart/calls/skipped_lines.h"
+#include "restart/calls/termination_deferral.h"
 #include "restart/calls/write_run.h"
 #include "restart/image/kernel_state.h"
 
@@ -60,37 +63,66 @@ int64_t get_modification_time(const DescriptorStatus& status) {
   return to_duration(status.status.st_mtim).count();
 }
 
+bool set_modification_time(int descriptor, int64_t time_ns) {
+  const timespec times[] = {{0, UTIME_OMIT}, {time_ns / std::nano::den, time_ns % std::nano::den}};
+  return call_kernel(SYS_utimensat, descriptor, nullptr, times, 0) == 0;
+}
+
+// It succeeds only if the file has no other open file description. Until release_lease(), each
+// open() of the file then waits.
+bool try_acquire_lease(int descriptor) {
+  // A lease does not exclude other hosts.
+  if (!get_descriptor_state(descriptor).is_host_local && log_state.options.has_other_hosts) {
+    return false;
+  }
+  // Such an open() sends this signal, which unlike SIGIO is ignored by default.
+  return call_kernel(SYS_fcntl, descriptor, F_SETSIG, SIGURG) == 0 &&
+         call_kernel(SYS_fcntl, descriptor, F_SETLEASE, F_WRLCK) == 0;
+}
+
+// Returns false if the lease has expired.
+bool release_lease(int descriptor) {
+  return call_kernel(SYS_fcntl, descriptor, F_SETLEASE, F_UNLCK) == 0;
+}
+
 struct Extension {
   Call write;
   int64_t offset;
-  // The log has none for an intent.
-  std::optional<int64_t> modification_time;
+  // The hint with kModificationTimeNumber, or null.
+  const CallRecord* times;
 };
 
-// Another rank may have written the same bytes, which only the modification time shows.
-// `truncated_inodes` has the files whose time this replay has changed.
-void undo_extension(const Extension& extension, std::set<ino_t>& truncated_inodes) {
-  const auto& [write, offset, modification_time] = extension;
+// The contents do not show whether another rank has written the same bytes. Only the two leases,
+// and an unchanged modification time between them, exclude that.
+bool try_truncate_extension(const Extension& extension, int64_t file_size) {
+  const auto& [write, offset, times] = extension;
   const int descriptor = write.get_descriptor();
   const size_t size = write.get_buffer_size();
+  if (times == nullptr || std::cmp_not_equal(file_size - offset, size) ||
+      get_descriptor_state(descriptor).is_host_copy ||
+      !has_equal_bytes(descriptor, write.get_segments(), size, offset) ||
+      !try_acquire_lease(descriptor)) {
+    return false;
+  }
+  const bool is_truncated =
+      get_modification_time(get_descriptor_status(descriptor)) == times->result &&
+      call_kernel(SYS_ftruncate, descriptor, offset) == 0 &&
+      set_modification_time(descriptor, times->offset);
+  return release_lease(descriptor) && is_truncated;
+}
+
+void undo_extension(const Extension& extension) {
+  const int descriptor = extension.write.get_descriptor();
   DescriptorStatus status = get_descriptor_status(descriptor);
   // It excludes the appends of other ranks, and updates the size.
-  acquire_output_lock(write, status);
-  const bool has_other_writer = truncated_inodes.insert(status.status.st_ino).second &&
-                                modification_time && !get_descriptor_state(descriptor).is_rebuilt &&
-                                !is_appending(descriptor) &&
-                                std::cmp_equal(status.status.st_size - offset, size) &&
-                                *modification_time != get_modification_time(status);
-  if (status.kind != DescriptorKind::file || has_other_writer ||
-      (status.status.st_size > offset &&
-       (std::cmp_greater(status.status.st_size - offset, size) ||
-        get_descriptor_state(descriptor).is_host_copy ||
-        !has_equal_bytes(descriptor, write.get_segments(), status.status.st_size - offset,
-                         offset) ||
-        call_kernel(SYS_ftruncate, descriptor, offset) != 0))) {
+  acquire_output_lock(extension.write, status);
+  if (status.kind != DescriptorKind::file ||
+      (status.status.st_size > extension.offset &&
+       !try_truncate_extension(extension, status.status.st_size))) {
     fail_replay(
-        FixedMessage("the program's write after SIGTERM at offset {} of {} cannot be undone",
-                     offset, get_descriptor_path(descriptor).get_text()));
+        FixedMessage("the program's write after SIGTERM at offset {} of {} cannot be undone, "
+                     "because another process may have written there",
+                     extension.offset, get_descriptor_path(descriptor).get_text()));
   }
   release_output_lock();
 }
@@ -136,11 +168,11 @@ class RecordSkipper {
   // Returns the hint with the bytes of the next record, or null.
   const CallRecord* consume_hints() {
     const CallRecord* output = nullptr;
-    modification_time_.reset();
+    modification_times_ = nullptr;
     for (; reader_.peek_record()->kind == CallRecordKind::hint; reader_.consume_record()) {
       const CallRecord* const hint = reader_.peek_record();
       if (hint->number == kTerminationOutputNumber) output = hint;
-      if (hint->number == kModificationTimeNumber) modification_time_ = hint->result;
+      if (hint->number == kModificationTimeNumber) modification_times_ = hint;
     }
     return output;
   }
@@ -182,7 +214,7 @@ class RecordSkipper {
     const size_t size = record.kind == CallRecordKind::intent ? output->data_size : record.result;
     if (record.stream >= 0) return print_skipped_write(*output, size), true;
     note_change(record);
-    extensions_.push_back({build_write(*output, size), record.offset, modification_time_});
+    extensions_.push_back({build_write(*output, size), record.offset, modification_times_});
     return record.extends_file || record.has_output_lock;
   }
 
@@ -204,10 +236,7 @@ class RecordSkipper {
 
   // A later replay must not undo the extensions again.
   void finish_log() {
-    std::set<ino_t> truncated_inodes;
-    for (; !extensions_.empty(); extensions_.pop_back()) {
-      undo_extension(extensions_.back(), truncated_inodes);
-    }
+    for (; !extensions_.empty(); extensions_.pop_back()) undo_extension(extensions_.back());
     append_record(
         {.number = kTerminationOutputNumber, .finishes_output = true, .follows_termination = true});
     replicate_synced_records();
@@ -221,7 +250,7 @@ class RecordSkipper {
   // The first skipped call that has changed a descriptor of the program. No later result is valid.
   const CallRecord* first_change_ = nullptr;
   // From the hints of the next record.
-  std::optional<int64_t> modification_time_;
+  const CallRecord* modification_times_ = nullptr;
   std::vector<Extension> extensions_;
 };
 
@@ -254,10 +283,23 @@ long record_call_with_termination_output(const Call& call) {
   return result;
 }
 
-void log_modification_time(int descriptor) {
-  append_record({.number = kModificationTimeNumber,
-                 .kind = CallRecordKind::hint,
-                 .result = get_modification_time(get_descriptor_status(descriptor))});
+long execute_termination_extension(const Call& call, int64_t offset) {
+  const ExecutionScope scope(call);
+  const int descriptor = call.get_descriptor();
+  if (!try_acquire_lease(descriptor)) return call.execute_call();
+  const DescriptorStatus old_status = get_descriptor_status(descriptor);
+  const long result = call.execute_call();
+  // A later write within the same tick of the clock must change the time too.
+  const bool has_unique_time = set_modification_time(
+      descriptor, get_modification_time(get_descriptor_status(descriptor)) - 1);
+  const DescriptorStatus new_status = get_descriptor_status(descriptor);
+  if (release_lease(descriptor) && has_unique_time && old_status.status.st_size == offset) {
+    append_record({.number = kModificationTimeNumber,
+                   .kind = CallRecordKind::hint,
+                   .result = get_modification_time(new_status),
+                   .offset = get_modification_time(old_status)});
+  }
+  return result;
 }
 
 bool skip_termination_records(const Call* next_call) {

@@ -3,7 +3,7 @@
 // call, the replay skips the record:
 //   - A write to a standard stream is printed; see skipped_lines.h.
 //   - A write that has extended one of the program's open files is undone, unless another process
-//     has written to that file since.
+//     may have written to that file too.
 //   - Any other effect, such as a rename or a lock, fails the replay.
 #pragma once
 
@@ -13,8 +13,9 @@ namespace tidemark {
 
 // record_call() that also logs the bytes of a write after SIGTERM.
 long record_call_with_termination_output(const Call& call);
-// Precedes the record of such a write to a file.
-void log_modification_time(int descriptor);
+// Executes such a write at `offset`, where its file ends. It logs the modification times that the
+// undoing needs, unless another process may have the file open.
+long execute_termination_extension(const Call& call, int64_t offset);
 // Skips the optional records up to that of `next_call`, which is null for a commit or a mapping.
 // Returns whether the next record is an optional one of `next_call`.
 bool skip_termination_records(const Call* next_call);

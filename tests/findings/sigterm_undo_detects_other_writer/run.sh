@@ -13,6 +13,8 @@ inject_fault() {
 
 # The loss of the rank is sigterm_undo_removes_equal_bytes.
 accepts_lost_rank=yes
-run_scenario 9 program shared_equal_late
-[ "$(stat -c %s data-1/shared.txt)" = 9 ] || ((++failure_count))
+for variant in "" _coarse _tail _brief _brief_tail; do
+  run_scenario 9 program shared_equal_late$variant
+  [ "$(stat -c %s data-$job_count/shared.txt)" = 9 ] || ((++failure_count))
+done
 finish_scenarios "a restart has removed the bytes of another rank"

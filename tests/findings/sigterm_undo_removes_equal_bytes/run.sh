@@ -5,4 +5,4 @@ scenario_source=termination_effects.c
 source "$support_directory/termination_scenarios.sh"
 
 run_scenario 9 program shared_equal
-finish_scenarios "a restart has removed the bytes of another rank"
+finish_scenarios "the rank is lost, or a restart has removed the bytes of another rank"

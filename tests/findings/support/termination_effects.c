@@ -10,7 +10,10 @@
  *   shared:   the exit flushes a line and a trailer. Rank 2 then writes zeros after that line.
  *   equal:    rank 2 writes the same trailer instead.
  *   header:   the line follows a header of 4 bytes, which rank 2 writes instead.
- *   late:     it does so while rank 1 waits between its flush and its exit. */
+ *   late:     it does so while rank 1 waits between its flush and its exit.
+ *   coarse:   that write leaves the modification time unchanged, as within one tick of the clock.
+ *   brief:    rank 2 opens the file only for that write, and rank 0 does not keep it open.
+ *   tail:     rank 1 has O_APPEND. */
 #include <fcntl.h>
 #include <signal.h>
 #include <string.h>
@@ -57,7 +60,12 @@ static void write_after_line(void) {
   while (get_shared_size() == 0 && access(getenv("CONTINUE_PATH"), F_OK) != 0) usleep(100);
   if (has_word("late")) wait_for_path(getenv("CONTINUE_PATH"));
   const off_t offset = has_word("header") ? 0 : 5;
-  if (pwrite(fileno(shared_file), has_word("equal") ? "end\n" : "\0\0\0", 4, offset) != 4) abort();
+  const int descriptor = has_word("brief") ? open("shared.txt", O_WRONLY) : fileno(shared_file);
+  struct stat status;
+  if (fstat(descriptor, &status) != 0) abort();
+  if (pwrite(descriptor, has_word("equal") ? "end\n" : "\0\0\0", 4, offset) != 4) abort();
+  if (has_word("coarse")) futimens(descriptor, (struct timespec[]){status.st_atim, status.st_mtim});
+  if (has_word("brief")) close(descriptor);
   if (has_word("late")) write_value("overwritten", "w", 1);
 }
 
@@ -86,7 +94,8 @@ int main(int argument_count, char** arguments) {
   tdm_init_worker(0);
   const int rank = tdm_get_rank();
   const int descriptor = open(arguments[0], O_RDONLY);
-  shared_file = fopen("shared.txt", "w");
+  shared_file = fopen(rank != 1 && has_word("brief") ? "/dev/null" : "shared.txt",
+                      rank == 1 && has_word("tail") ? "a" : "w");
   if (descriptor < 0 || shared_file == NULL) abort();
   if (rank == 1) write_value("running.txt", "w", 1);
   if (rank == 1 && has_word("existing")) write_value("state.txt", "w", 7);
