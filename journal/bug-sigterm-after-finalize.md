@@ -1,0 +1,9 @@
+# An exit on SIGTERM after finalizing counted as success
+
+Found by the tester of the operator's tools (a model).
+
+- **Symptom.** A handler exited with 0 while rank 0 wrote its result after `tdm_finalize_worker`. The job exited with 0 and a truncated file.
+- **Cause.** An exit after `SIGTERM` counted as a kill only before finalizing, so that ranks can agree to stop.
+- **Fix.** It also counts if the signal has arrived since `tdm_finalize_worker` began.
+- **Cost.** A rank that handles such a signal and still finishes its work is restarted too, or lost if it is unprotected. Its exit looks the same.
+- **Test.** `sigterm_after_finalize_truncates_result`.
