@@ -13,6 +13,7 @@
 #include "restart/calls/directory_listings.h"
 #include "restart/calls/directory_statuses.h"
 #include "restart/calls/emulated_calls.h"
+#include "restart/calls/handled_signals.h"
 #include "restart/calls/high_descriptors.h"
 #include "restart/calls/hints.h"
 #include "restart/calls/library_identities.h"
@@ -96,6 +97,7 @@ std::optional<std::string> install_call_filter(const CallLogOptions& options) {
   is_recorded_thread = true;
   redirect_clock_functions();
   redirect_system_function();
+  redirect_backtrace_function();
   redirect_vdso();
   return std::nullopt;
 }
@@ -211,7 +213,6 @@ void start_call_log() {
 
 void clear_replay_events() {
   log_state.is_commit_checkpoint_required = false;
-  log_state.has_unrecorded_hint = false;
   clear_unlogged_inputs();
 }
 

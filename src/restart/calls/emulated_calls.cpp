@@ -172,7 +172,10 @@ void run_wrapped_handler(int signal, siginfo_t* info, void* context) {
   const auto handler = reinterpret_cast<SignalHandler>(wrapped_handlers[signal].load());
   const HandlerScope scope(signal, is_application_signal);
   if (needs_record) log_handled_signal(*info);
+  const bool was_repeatable =
+      std::exchange(is_in_repeatable_handler, is_application_signal && is_repeatable_signal(*info));
   run_cancellable_handler(handler, signal, info, context);
+  is_in_repeatable_handler = was_repeatable;
 }
 
 long change_signal_mask(const Call& call, unsigned long& signal_mask) {

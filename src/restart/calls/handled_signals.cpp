@@ -1,5 +1,12 @@
 #include "restart/calls/handled_signals.h"
 
+#include <execinfo.h>
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+
+#include "interpose/redirection.h"
 #include "restart/calls/deferred_signals.h"
 #include "restart/calls/hints.h"
 #include "restart/calls/signal_timers.h"
@@ -69,7 +76,30 @@ void repeat_signals(RepetitionPoint point) {
   }
 }
 
+// A repeated signal interrupts other frames of the library, so the log has its handler's result.
+int wrap_backtrace(void** frames, int capacity) {
+  if (capacity <= 0) return 0;
+  // The result omits the frame of this function. A crash handler must not allocate, so that costs
+  // the outermost frame if the stack fills a larger buffer than this one.
+  std::array<void*, 257> own_buffer{};
+  const bool uses_own_buffer = capacity < std::ssize(own_buffer);
+  void** const buffer = uses_own_buffer ? own_buffer.data() : frames;
+  // The first call loads a library, also in a replay.
+  const int count = std::max(::backtrace(buffer, uses_own_buffer ? capacity + 1 : capacity) - 1, 0);
+  std::memmove(frames, buffer + 1, count * sizeof *frames);
+  if (!is_recorded_thread || !is_in_repeatable_handler) return count;
+  return static_cast<int>(run_hint(kBacktraceNumber, capacity, "backtrace",
+                                   {frames, count * sizeof *frames}, [&] { return count; }));
+}
+
 }  // namespace
+
+void redirect_backtrace_function() { redirect_functions({{"backtrace", wrap_backtrace}}); }
+
+bool is_repeatable_signal(const siginfo_t& info) {
+  // Elsewhere, the program may set the timer again before its next record.
+  return info.si_signo != SIGTERM && (!is_timer_signal(info) || synchronization_position % 2 != 0);
+}
 
 void log_handled_signal(const siginfo_t& info) {
   if (is_replaying()) {
@@ -77,9 +107,7 @@ void log_handled_signal(const siginfo_t& info) {
       early_timer_mask |= to_signal_bit(info.si_signo);
     return;
   }
-  // Elsewhere, the program may set the timer again before its next record.
-  if (is_timer_signal(info) && synchronization_position % 2 == 0) return;
-  if (info.si_signo == SIGTERM || !is_recorded_thread || !is_log_active() ||
+  if (!is_repeatable_signal(info) || !is_recorded_thread || !is_log_active() ||
       is_inside_library_heap() || RecordWriter::is_interrupted()) {
     return;
   }

@@ -8,6 +8,13 @@
 
 namespace tidemark {
 
+// Whether the log has such a signal of another process or a timer.
+bool is_repeatable_signal(const siginfo_t& info);
+// Set during the handler of such a signal, in which the result of backtrace() is a hint.
+inline constinit thread_local bool is_in_repeatable_handler [[gnu::tls_model("initial-exec")]] =
+    false;
+void redirect_backtrace_function();
+
 // Precedes the handler of a signal that no SignalWait has logged, and that no replay has sent.
 void log_handled_signal(const siginfo_t& info);
 // Precedes the handler of each timer's signal, and log_handled_signal().

@@ -52,9 +52,12 @@ constexpr uint16_t kLocalOutputNumber = 0xfff6;
 constexpr uint16_t kWaitSignalNumber = 0xffe0;
 // The handler of a signal begins; see handled_signals.h.
 constexpr uint16_t kHandledSignalNumber = 0xffe1;
+// The data is the result of backtrace().
+constexpr uint16_t kBacktraceNumber = 0xffe2;
 // A handler of another process's SIGTERM begins (result 0) or returns (result 1).
 constexpr uint16_t kTerminationHandlerNumber = 0xffd0;
-// The result is the modification time of a file after the next write, which follows SIGTERM.
+// The next write follows SIGTERM, and no other process had its file open. `offset` is the file's
+// modification time before that write, and `result` the time after it.
 constexpr uint16_t kModificationTimeNumber = 0xffd1;
 // An effect of the library follows.
 constexpr uint16_t kEffectNumber = 0xfff8;

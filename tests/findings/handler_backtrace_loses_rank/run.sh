@@ -11,4 +11,5 @@ inject_fault() {
 }
 
 run_scenario 1 program backtrace
+run_scenario 1 program unwind
 finish_scenarios "the replay of a handler has printed another stack"
