@@ -4,10 +4,11 @@ Finding: `openmp_single_barrier_unprotects_rank`, by the tester of the clients (
 
 - **Symptom.** A rank timed its barrier inside `omp single`, became unprotected, and was lost at a crash.
 - **Cause.** The reading required a commit checkpoint, which only the initial thread can take. So did threads that lacked a processor for 100 ms.
-- **Fix.** Such a reading requires that checkpoint only at the initial thread's next commit. No output changes a clock, so a replay
-  that reads it again and has equal commits and outputs is a valid execution. Another thread waits 2 s for the others to block, until that has timed out once.
-  The first 32 synchronizations after other threads have run also wait up to 100 ms for them, until that has timed out once: a thread that spun
-  through a commit checkpoint made the next commit need one, on whichever thread.
-- **Cost.** Those waits. A rank that commits such a reading on a second thread counts as protected, and its replay fails: `committed_thread_clock_loses_rank`.
-- **Open.** Threads that spin beyond those waits, and other events, still end the protection: `thread_barrier_after_sleep_unprotects_rank`. Checkpoints on other threads were not attempted.
-- **Test.** The finding's script.
+- **First attempt.** Such a reading required that checkpoint only at the initial thread's next commit. A rank that committed the reading
+  then counted as protected, but its replay failed: `committed_thread_clock_loses_rank`. That exemption is deleted.
+- **Fix.** The synchronizing thread signals the initial one, which takes the checkpoint in the handler and stays there until the commit has ended.
+  Images and restores are therefore unchanged. The handler accepts only if it has interrupted a futex wait of the program, where no call is being recorded.
+- **Cost.** Like any other, such a rank takes a commit checkpoint at each commit after other threads have run.
+- **Open.** An initial thread that does not block ends the protection: `thread_barrier_after_sleep_unprotects_rank`. It could be inside an allocator or
+  a recorded call, and its records would race with the other thread's grants.
+- **Test.** The two findings' scripts, and `second_thread_commits_after_events`.

@@ -516,6 +516,13 @@ The tester of those fixes (a model) reviewed their tests. None was deleted or we
 a directory's present status, and lets a protected rank fail on a thread's clock reading. R1 and R7 allow neither, so
 `thread_sees_later_directory_status` and `committed_thread_clock_loses_rank` are open.
 
+## Partial fixes of signals and threads
+
+`handler_backtrace_loses_rank`, `timed_acquires_exceed_call_log` and `thread_barrier_after_sleep_unprotects_rank` passed after partial fixes.
+They stay open with the remaining triggers: another unwinder, clock readings, and a spinning initial thread. `handler_backtrace_is_replayed`,
+`timed_acquires_are_all_logged` and `second_thread_commits_after_events` have the fixed ones. `sigterm_handler_prints_and_exits` is unchanged and open
+again, and `sigterm_handler_message_appears_once` has its four jobs that pass. No other helper has reviewed this.
+
 ## The kill in a wrapped rank's replay
 
 `restart_jobs.solver.wrapped_program_survives_a_kill_in_its_replay` raised `ProcessLookupError` in 10 of 121 runs, although its job reported no

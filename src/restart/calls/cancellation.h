@@ -16,6 +16,14 @@ namespace tidemark {
 constexpr int kCancelSignal = 32;
 constexpr greg_t kSystemCallInstructionSize = 2;
 
+// Whether the system call `number` continues after the signal handler with `context`. Its
+// instruction has left its end in RCX, and the kernel has moved RIP back to its start.
+inline bool is_restarting_call(long number, const void* context) {
+  const greg_t* registers = static_cast<const ucontext_t*>(context)->uc_mcontext.gregs;
+  return registers[REG_RAX] == number &&
+         registers[REG_RIP] + kSystemCallInstructionSize == registers[REG_RCX];
+}
+
 // The address of the system call instruction of the innermost trap, or 0.
 greg_t get_trapped_call_address();
 

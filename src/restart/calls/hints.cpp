@@ -91,11 +91,14 @@ void skip_optional_hints() {
 
 void append_hint(int number, uint64_t checksum, long result, const iovec& data) {
   if (is_replaying()) return;
-  if (++log_state.hint_count == kMaxHintCountPerInterval) {
-    note_unreproducible_event(
-        FixedMessage("the program read clocks {} times in one interval", kMaxHintCountPerInterval));
+  // The input log has a record of each acquire anyway.
+  if (number != kAcquireNumber && ++log_state.hint_count >= kMaxHintCountPerInterval) {
+    if (log_state.hint_count == kMaxHintCountPerInterval) {
+      note_unreproducible_event(FixedMessage("the program read clocks {} times in one interval",
+                                             kMaxHintCountPerInterval));
+    }
+    return;
   }
-  if (log_state.hint_count >= kMaxHintCountPerInterval) return;
   append_record({.number = static_cast<uint16_t>(number),
                  .kind = CallRecordKind::hint,
                  .data_size = data.iov_len,
@@ -106,9 +109,8 @@ void append_hint(int number, uint64_t checksum, long result, const iovec& data) 
 
 void note_unrecorded_hint(const char* name) {
   // Threads may read a clock in a tight loop.
-  if (log_state.has_unrecorded_hint && log_state.unreproducible_reason.is_set()) return;
-  note_unrebuildable_event(FixedMessage("a second thread called {}", name));
-  log_state.has_unrecorded_hint = true;
+  if (log_state.is_commit_checkpoint_required && log_state.unreproducible_reason.is_set()) return;
+  note_unreproducible_event(FixedMessage("a second thread called {}", name));
 }
 
 long run_hint_call(const Call& call) {

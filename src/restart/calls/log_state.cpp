@@ -96,10 +96,7 @@ void note_unreproducible_event(const FixedMessage& reason) {
   log_state.is_commit_checkpoint_required = true;
 }
 
-bool is_commit_checkpoint_required() {
-  return log_state.is_commit_checkpoint_required ||
-         (log_state.has_unrecorded_hint && get_real_thread_id() == log_state.process_id);
-}
+bool is_commit_checkpoint_required() { return log_state.is_commit_checkpoint_required; }
 
 FixedMessage describe_overflow() {
   return FixedMessage("the results of the program's system calls in one interval exceed {} bytes",

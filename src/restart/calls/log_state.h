@@ -73,8 +73,6 @@ struct LogState {
   FirstReason unreproducible_reason;
   // It lasts until clear_replay_events().
   std::atomic<bool> is_commit_checkpoint_required = false;
-  // Likewise. It requires that checkpoint only of the initial thread, since no other can take one.
-  std::atomic<bool> has_unrecorded_hint = false;
   // Since the last commit.
   size_t hint_count = 0;
   std::atomic<uint64_t> binding_record_count = 0;

@@ -20,11 +20,8 @@ bool allows_nested_records(const Call* call) {
   return call != nullptr && (call->effect == Effect::read || call->effect == Effect::lock);
 }
 
-// The instruction has left its end in RCX, and the kernel has moved RIP back to its start.
 bool is_restarting(const Call* call, const void* context) {
-  const greg_t* registers = static_cast<const ucontext_t*>(context)->uc_mcontext.gregs;
-  return call != nullptr && registers[REG_RAX] == call->number &&
-         registers[REG_RIP] + kSystemCallInstructionSize == registers[REG_RCX];
+  return call != nullptr && is_restarting_call(call->number, context);
 }
 
 void log_handler_marker(bool has_returned) {

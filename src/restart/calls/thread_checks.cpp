@@ -34,9 +34,11 @@ constinit std::atomic<long> monitored_wait_count = 0;
 // Whether a MonitoredWait has ended since inspect_threads_before_checkpoint().
 constinit std::atomic<bool> has_wakeup = false;
 
-// Whether other threads have once stayed busy for all of kReleaseTimeout.
+// The result of the last inspection in interrupt_idle_initial_thread(), if all threads were idle.
+// Never destroyed.
+constinit std::vector<IdleThread>* interrupted_threads = nullptr;
+// Whether the initial thread has once stayed busy for all of kReleaseTimeout.
 constinit bool has_exceeded_release_timeout = false;
-constinit int remaining_early_wait_count = 32;
 
 // Returns -1 if the thread has ended.
 int64_t read_run_time(int thread_id) {
@@ -123,24 +125,6 @@ bool wait_for_idle_threads(Clock::time_point deadline, bool blocks_faults = fals
   return true;
 }
 
-// On another thread than the initial one, a timeout ends the protection. So that thread also waits
-// for threads that lack a processor, until that has been in vain once.
-bool wait_for_spinning_threads() {
-  if (get_real_thread_id() == log_state.process_id || has_exceeded_release_timeout) {
-    return wait_for_idle_threads(Clock::now() + kSpinTimeout);
-  }
-  has_exceeded_release_timeout = !wait_for_idle_threads(Clock::now() + kReleaseTimeout);
-  return !has_exceeded_release_timeout;
-}
-
-// A thread that spins through a checkpoint makes the next commit need one too. With `omp single`,
-// another thread than the initial one makes one of the first commits, and cannot take it.
-void wait_before_early_checkpoint() {
-  if (remaining_early_wait_count == 0) return;
-  --remaining_early_wait_count;
-  if (!wait_for_idle_threads(Clock::now() + kSpinTimeout)) remaining_early_wait_count = 0;
-}
-
 std::multiset<std::string> get_blocking_calls() {
   std::multiset<std::string> calls;
   for (const IdleThread& thread : *idle_threads) calls.insert(thread.blocking_call);
@@ -188,6 +172,30 @@ void start_thread_checks() {
   }
 }
 
+void interrupt_idle_initial_thread(bool may_wait, bool (*try_interrupt)()) {
+  const auto deadline =
+      Clock::now() + (has_exceeded_release_timeout ? kSpinTimeout : kReleaseTimeout);
+  if (interrupted_threads == nullptr) interrupted_threads = new std::vector<IdleThread>;
+  do {
+    if (is_untimed_futex_call(read_blocking_call(log_state.process_id))) {
+      // The inspection must not hide that a thread has run, because the checkpoint may be omitted.
+      const bool has_activity = detect_thread_activity();
+      *interrupted_threads = inspect_threads() ? *idle_threads : std::vector<IdleThread>();
+      if (has_activity) were_threads_idle = false;
+      if (try_interrupt()) return;
+    }
+    if (!may_wait) return;
+    call_kernel(SYS_nanosleep, &kPollInterval, nullptr);
+  } while (Clock::now() < deadline);
+  has_exceeded_release_timeout = true;
+}
+
+void restart_thread_checks() {
+  *idle_threads = *interrupted_threads;
+  were_threads_idle = !idle_threads->empty();
+  start_thread_checks();
+}
+
 void note_thread_start() { note_thread_activity(); }
 
 bool detect_thread_activity() {
@@ -202,13 +210,8 @@ void check_other_threads(ThreadRule rule) {
     if (detect_thread_activity()) wait_for_idle_threads(Clock::time_point::max());
     return;
   }
-  const bool is_required = log_state.is_commit_checkpoint_required;
-  if ((is_required && remaining_early_wait_count == 0) || !detect_thread_activity()) return;
-  if (is_required || rule == ThreadRule::strict) {
-    wait_before_early_checkpoint();
-  } else if (wait_for_spinning_threads()) {
-    return;
-  }
+  if (log_state.is_commit_checkpoint_required || !detect_thread_activity()) return;
+  if (rule == ThreadRule::relaxed && wait_for_idle_threads(Clock::now() + kSpinTimeout)) return;
   log_state.is_commit_checkpoint_required = true;
 }
 

@@ -23,6 +23,11 @@ class MonitoredWait {
 void inspect_threads_before_checkpoint();
 // Follows the release of the threads, also in a restored process.
 void start_thread_checks();
+// For another thread. It calls `try_interrupt` if the initial thread is idle. If `may_wait`, it
+// repeats that until the call succeeds, or until a timeout.
+void interrupt_idle_initial_thread(bool may_wait, bool (*try_interrupt)());
+// start_thread_checks() for that thread, after the end of an interruption with a checkpoint.
+void restart_thread_checks();
 // Precedes the creation of a thread. Thread-safe.
 void note_thread_start();
 // Returns whether another application thread has run or been woken since all were last seen idle.

@@ -2,6 +2,7 @@
 #include "restart/calls/call_log.h"
 #include "restart/calls/descendants.h"
 #include "restart/calls/guarded_outputs.h"
+#include "restart/calls/initial_thread_scope.h"
 
 namespace tidemark {
 namespace {
@@ -40,6 +41,10 @@ std::optional<std::string> get_unreplayable_reason() { return kReason; }
 std::optional<std::string> find_unreproducible_event() { return kReason; }
 void check_other_threads(ThreadRule) {}
 bool is_commit_checkpoint_required() { return false; }
+InitialThreadScope::InitialThreadScope(bool) {}
+InitialThreadScope::~InitialThreadScope() = default;
+void run_on_initial_thread(const std::function<void()>& function) { function(); }
+bool handle_initial_thread_request(const siginfo_t&, const void*) { return false; }
 void clear_replay_events() {}
 void start_event_detection() {}
 std::optional<std::string> prepare_call_checkpoint() { return kReason; }

@@ -86,9 +86,9 @@ ThreadRule Checkpointer::get_thread_rule() {
 }
 
 ThreadRule Checkpointer::select_thread_rule() {
-  // The cost is known only if this thread can take checkpoints.
-  const bool can_take_checkpoint = context_.recorder.get_policy().get_checkpoint_cost() != 0 &&
-                                   is_initial_thread() && !may_be_exiting();
+  const bool can_take_checkpoint = (context_.recorder.get_policy().get_checkpoint_cost() != 0 ||
+                                    has_committed_on_other_thread_) &&
+                                   !may_be_exiting();
   return can_take_checkpoint ? ThreadRule::strict : ThreadRule::relaxed;
 }
 
@@ -137,7 +137,9 @@ void Checkpointer::record_commit(const Committed& reply) {
   record_reply(reply);
   // No replay would read the page records of an interval that needs a commit checkpoint.
   if (!std::exchange(has_commit_checkpoint_, false) || !context_.log.is_recording()) return;
-  if (select_thread_rule() == ThreadRule::strict) check_other_threads(ThreadRule::strict);
+  if (is_initial_thread() && select_thread_rule() == ThreadRule::strict) {
+    check_other_threads(ThreadRule::strict);
+  }
   if (is_commit_checkpoint_required()) context_.recorder.require_commit_checkpoint();
 }
 
@@ -213,7 +215,9 @@ void Checkpointer::postpone_checkpoint(CheckpointKind kind, const std::string& o
 
 std::optional<std::string> Checkpointer::find_temporary_obstacle(CheckpointKind kind) {
   const WorkerLock lock(context_.mutex);
-  if (!is_initial_thread()) return "it synchronizes on another thread than its initial one";
+  if (!is_initial_thread()) {
+    return "it synchronizes on another thread than its initial one, which is not blocked";
+  }
   if (context_.failure) return "it has failed";
   if (has_unconsumed_records()) return "it has not repeated all output of its previous process";
   if (kind == CheckpointKind::commit) return std::nullopt;

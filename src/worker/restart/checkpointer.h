@@ -108,7 +108,7 @@ class Checkpointer {
   bool has_reported_host_dependency_ = false;
   // An operation has ended the protection, and no checkpoint was attempted after its end.
   bool should_retry_at_commit_ = false;
-  // Such a commit cannot have a checkpoint.
+  // Such a commit cannot always have a checkpoint; see InitialThreadScope.
   bool has_committed_on_other_thread_ = false;
 };
 

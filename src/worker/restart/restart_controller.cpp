@@ -5,6 +5,7 @@
 #include <sys/wait.h>
 
 #include "restart/calls/call_log.h"
+#include "restart/calls/initial_thread_scope.h"
 #include "restart/system/disk_calls.h"
 #include "restart/system/raw_system_call.h"
 #include "worker/process/code_files.h"
@@ -49,7 +50,7 @@ void RestartController::install_call_log() {
   install_signal_handler(SIGSYS, handle_call_trap);
   install_signal_handler(kSuspendSignal, [](const siginfo_t& info, void* context) {
     enlarge_signal_stack(context);
-    return handle_suspend_signal(info, context);
+    return handle_initial_thread_request(info, context) || handle_suspend_signal(info, context);
   });
   options_.unsupported_reason = install_call_filter(
       {.replicate_records = [] { replicate_log(OutputRequest{}); },
@@ -134,10 +135,12 @@ Granted RestartController::acquire_lock(LockId lock_id, const SignalBlocker& sig
 void RestartController::commit_interval(CommitRequest request) {
   check_threads();
   repeat_termination_outputs_before_commit();
+  std::optional<InitialThreadScope> initial_thread_scope;
   WorkerLock session_lock(session_.mutex, std::defer_lock);
   if (LiveEngine* engine = live_engine_; engine == nullptr) {
     session_lock.lock();
   } else if (engine->begin_commit()) {
+    initial_thread_scope.emplace(/*may_wait=*/true);
     take_checkpoint(CheckpointKind::commit,
                     engine->is_awaiting_condition() ? AwaitedGrant::condition : AwaitedGrant::none,
                     session_lock);
@@ -163,6 +166,7 @@ void RestartController::take_checkpoint_if_due(AwaitedGrant awaited_grant) {
     if (options_.unsupported_reason) {
       return get_live_engine()->get_checkpointer().refuse_checkpoint(*options_.unsupported_reason);
     }
+    const InitialThreadScope initial_thread_scope(/*may_wait=*/false);
     WorkerLock session_lock(session_.mutex, std::defer_lock);
     if (!take_checkpoint(CheckpointKind::regular, awaited_grant, session_lock)) return;
     if (get_replayer().is_finished()) finish_replay();
@@ -175,10 +179,15 @@ bool RestartController::take_checkpoint(CheckpointKind kind, AwaitedGrant awaite
              .awaited_grant = awaited_grant,
              .restart_count = restart_count_};
   restored_termination_count_ = get_termination_count();
-  const auto restore_message = get_live_engine()->get_checkpointer().take_checkpoint(
-      kind, session_.regions, origin_, session_lock);
-  if (restore_message) start_replay(*restore_message);
-  return restore_message.has_value();
+  bool is_restored = false;
+  // The C library lets the calling thread unlock a plain mutex that another thread has locked.
+  run_on_initial_thread([&] {
+    const auto restore_message = get_live_engine()->get_checkpointer().take_checkpoint(
+        kind, session_.regions, origin_, session_lock);
+    if (restore_message) start_replay(*restore_message);
+    is_restored = restore_message.has_value();
+  });
+  return is_restored;
 }
 
 // It starts no thread and calls no malloc(), so the program's allocations get their old addresses.

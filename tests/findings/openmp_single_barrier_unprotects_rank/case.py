@@ -7,7 +7,8 @@ import os
 from harness import IS_CONTROL, Job, PROGRAM, exit_with_verdict, require_condition, write_text
 
 job = Job("job")
-job.environment.update(OMP_WAIT_POLICY="passive")
+wait_policy = "passive" if IS_CONTROL else os.environ.get("THREAD_WAIT_POLICY", "passive")
+job.environment.update(OMP_WAIT_POLICY=wait_policy)
 events = [] if IS_CONTROL else os.environ.get("THREAD_EVENTS", "clock").split()
 job.start_launcher(["--nodes", 3], [PROGRAM, *events])
 job.wait_for_line("waiting")
