@@ -19,7 +19,8 @@ Findings: `thread_writes_during_last_replayed_commit`, `thread_writes_during_pag
   of 20 steps rose from 54 to 231 ms if the threads only read that memory, and from 48 to 3,610 ms if they write it.
   At a load of about 100 on 32 cores, the five jobs of `thread_in_fault_handler_counts_as_idle` took 47 s before, and now exceeded the script's
   150 s twice. One such job alone survived its kill in 38 s. The script's limit is unchanged.
-- **Open.** A sum that is printed before its commit still differs: `printed_openmp_sum`.
+- **Open.** A sum that is printed before its commit still differs: `printed_openmp_sum`. A later fixer (a model) built none of three remedies.
+  A checkpoint at the output would need the uncommitted pages. Accepting the other digits breaks R6. Repeating the replay until it matches does not end with many sums.
 - **Cost.** See `docs/restart.md`.
 - **Test.** `restart_jobs.event`, and the findings' scripts.
 - **Rejected.** A commit checkpoint after every thread, at any size: a throwaway patch took 4 to 7 s per step with 500 MB.
