@@ -19,6 +19,16 @@ of earlier fixes; `closed_local_file_on_other_host`, by reading. All were models
 - **Still open.** `subprocess_local_file_on_other_host` and `shorter_refill_loses_rank`, which need the calls of the subprocess.
 - **Tests.** The findings' scripts, `local_file_of_command_on_other_host` and `local_file_status_on_other_host`. `netcdf_probe_loses_rank` needs conda-forge's netCDF, so CI has its calls as `signature_probe`.
 
+## The operands of a command
+
+- **Symptom.** On another host, `cat FILE` and `cp -r DIRECTORY` ran without the rank's files, and the job exited with 0. So did a rank whose command had
+  written to `$TMPDIR/FILE`. A rank was lost after `cd DIRECTORY; rm -f FILE`.
+- **Fix.** `command_syntax.cpp` splits a script of `sh -c` into commands, and expands environment variables. A lost file that is an operand, and that the
+  command has not written, loses the rank when the command ends. An `rm -f` counts in a list with only `;` or only `&&`, if that has exited with 0.
+- **Cost.** A rank is lost although its command may have ignored the operand. Each word's path is resolved twice, which was not measured.
+- **Rejected.** An empty file or a dangling link at each lost path, to observe a script's calls: `cp` or `mv` would replace a shared file with it.
+- **Tests.** `command_reads_lost_local_file`, `compound_removal_loses_rank`, and `output_by_variable` in `local_file_of_command_on_other_host`.
+
 ## The first attempt
 
 Commits d200a55 and 84e1558 were undone, because a tester of that change, a model, found six regressions. Their scripts guard the present fix, and that of

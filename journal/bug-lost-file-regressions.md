@@ -14,10 +14,21 @@ Found by the tester (a model) of the fix in bug-local-changes-not-tracked.md. Ea
   loss by a file with zeros for the earlier data.
 - **Tests.** `fortran_open_of_lost_file` and `unneeded_local_file_loses_rank`.
 
+## A file that another process has removed
+
+`stat` answered from the table, with status 0, although a script or another process had removed the file. No record can have a removal that directly
+precedes the crash. Undoing the table would silently report every lost file as absent, which is wrong more often.
+
+- **Fix.** After `stat`, `access` or a probing `open` of a lost file, the next commit loses the rank, unless it has written, renamed or removed that file.
+- **Cost.** A correct rank that only examines its local file is lost. Two such jobs moved to `optional_local_cache_loses_rank`. Outputs before that commit
+  can show the wrong answer, and the job then fails.
+- **Rejected.** Failing at the `stat` loses each Fortran or netCDF rank that replaces a local file. Failing after a listing loses each Python rank that
+  imports a module late, if its script's directory has a lost file. Both continued in 0.2.0.
+- **Test.** `stat_reports_removed_local_file`.
+
 ## Still open
 
-Both scripts pass before that fix, which reported every lost file as absent. Undoing it would restore that wrong answer for each file that still exists.
-
-- `removed_local_file_exists_on_other_host`, a silent wrong answer. Nothing records another process's change on the failed host, and a script's `rm` of an
-  absent file leaves no trace. Refusing `stat` after each subprocess would lose every Fortran rank that runs a command and then replaces a local file. No fix was tried.
-- `optional_local_cache_loses_rank`. A program that accumulates a total makes the same calls as one that reads a cache. No fix was tried for `chmod`.
+- `removed_local_file_exists_on_other_host`, a silent wrong answer, for the two rejected cases. From reading, it also remains if no commit follows
+  the `stat`: after `tdm_finalize_worker`, or with a second failure before that commit.
+- `optional_local_cache_loses_rank`. A program that accumulates a total makes the same calls as one that reads a cache. Logging the contents of small
+  files would repeat bug-changed-local-input.md. Only `__pycache__` is now omitted from the table; `compound_removal_loses_rank` tests that. No fix was tried for `chmod`.

@@ -541,3 +541,10 @@ acknowledged later. It now keeps the count of each epoch, and selects one at the
 
 `equal_local_input_loses_rank` is open again. Its jobs `written` and `different` moved unchanged to `changed_setup_input_is_replaced`, and so did the
 job of `changed_local_input_is_replaced`. That script stays open, with an input that is older than the program.
+
+## The existence of a lost file
+
+A `stat` of a lost file that the rank keeps now loses it. The jobs `rename` of `local_file_status_on_other_host` and `unrelated_command` of
+`local_file_of_command_on_other_host` were right, and moved unchanged to the open `optional_local_cache_loses_rank`. Both scripts are less strict:
+the first accepts a lost rank in that job, and the second checks only the listing. The jobs of three open findings that now pass moved to
+`stat_reports_removed_local_file`, which accepts a lost rank, `command_reads_lost_local_file` and `compound_removal_loses_rank`. Those findings stay open with other jobs.

@@ -123,7 +123,7 @@ void mark_commit() {
   is_checkpoint_in_progress = false;
   end_write_run();
   clear_skipped_commands();
-  check_placeholder_closed();
+  check_lost_files_before_commit();
   log_state.hint_count = 0;
   if (!is_log_active()) return;
   skip_optional_hints();

@@ -210,7 +210,10 @@ void run_trapped_call(int number, ucontext_t& user_context) {
       track_written_path(call);
       track_host_dependency(call);
       if (call.number == SYS_wait4 && registers[REG_RAX] > 0) {
-        track_subprocess_outputs(/*is_recorded=*/is_in_shell_command());
+        const auto* const wait_status = reinterpret_cast<const int*>(call.arguments[1]);
+        track_subprocess_outputs(/*is_recorded=*/is_in_shell_command(),
+                                 /*has_succeeded=*/wait_status != nullptr && *wait_status == 0);
+        check_subprocess_inputs();
       }
       record_library_identity(call);
       if (call.number == SYS_chdir || call.number == SYS_fchdir) note_directory_change();

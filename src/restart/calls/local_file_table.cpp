@@ -53,6 +53,8 @@ void apply_hint(const CallRecord& record) {
 
 bool LocalFile::is_on_earlier_host() const { return host_id != get_host_id(); }
 
+bool LocalFile::has_own_substitute() const { return rewriting_host_id == get_host_id(); }
+
 bool can_access_local_files() {
   return !is_inside_library_heap() && get_real_process_id() == log_state.process_id;
 }
@@ -83,7 +85,8 @@ std::vector<LocalFileEntry> list_local_files(
 }
 
 void store_local_file(const std::string& path, const LocalFile& file, bool is_recorded) {
-  if (path.empty()) return;
+  // Python validates its cached bytecode, and compiles a module again if that is absent.
+  if (path.empty() || path.find("/__pycache__/") != std::string::npos) return;
   access_table([&](Table& table) { insert_entry(table, path, file); });
   if (!is_recorded) return;
   const std::array segments{iovec{const_cast<LocalFile*>(&file), sizeof file},
@@ -110,6 +113,7 @@ void move_local_files(const std::string& source, const std::string& target) {
       removed_file.host_id = file.host_id;
       insert_entry(table, path, removed_file);
       file.state = LocalFileState::changed;
+      file.is_existence_assumed = false;
       if (!target.empty()) insert_entry(table, target + path.substr(source.size()), file);
     }
   });

@@ -28,6 +28,9 @@ struct LocalFile {
   struct stat status {};
   // A subprocess on another host may have tried to change the file since `status`.
   bool is_status_outdated = false;
+  // Since the last commit, a call has reported that this lost file exists. Another process may have
+  // removed it unnoticed.
+  bool is_existence_assumed = false;
   // For a directory that the rank has renamed, but not created.
   bool has_unknown_entries = false;
   // Before the last subprocess, this host had the result of get_enclosing_directory().
@@ -50,6 +53,8 @@ struct LocalFile {
 
   bool has_exact_status() const { return status.st_size >= 0 && !is_status_outdated; }
   bool is_on_earlier_host() const;
+  // Whether the rank has opened this lost file for writing on this host.
+  bool has_own_substitute() const;
   bool is_lost() const { return state == LocalFileState::changed && is_on_earlier_host(); }
 };
 

@@ -31,6 +31,10 @@ constinit LocalFileEntry* placeholder_entry = nullptr;
 constinit std::atomic<int> listing_descriptor = -1;
 // That listing continues at this path. Only the user of `listing_descriptor` accesses it.
 constinit std::string* next_listing_path = nullptr;
+// An entry may have LocalFile::is_existence_assumed.
+constinit std::atomic<bool> has_assumed_existence = false;
+// The path of a lost file that a subprocess has needed.
+constinit FirstReason lost_subprocess_input;
 
 [[noreturn, gnu::noinline]] void report_lost_file(const std::string& path) {
   fail_replay(FixedMessage("the file {} is on a local file system of a failed host", path));
@@ -111,9 +115,17 @@ bool create_lost_directories(const std::string& path, bool is_needed = true) {
   return has_created;
 }
 
+// Precedes a result that requires the existence of the lost `file`.
+void assume_existence(const std::string& path, LocalFile file) {
+  if (!file.has_exact_status()) report_lost_file(path);
+  file.is_existence_assumed = true;
+  store_local_file(path, file, /*is_recorded=*/false);
+  has_assumed_existence = true;
+}
+
 long open_placeholder(const LocalFileEntry& entry, int flags) {
   check_placeholder_closed();
-  if (!entry.second.has_exact_status()) report_lost_file(entry.first);
+  assume_existence(entry.first, entry.second);
   const long descriptor = call_kernel(SYS_open, "/dev/null", O_PATH | (flags & O_CLOEXEC));
   bool is_first = false;
   run_with_path_lock([&] {
@@ -139,8 +151,8 @@ long open_placeholder(const LocalFileEntry& entry, int flags) {
   return static_cast<long>(size);
 }
 
-long open_lost_file(Call call, const LocalFileEntry& entry) {
-  const auto& [path, file] = entry;
+long open_lost_file(Call call, LocalFileEntry entry) {
+  auto& [path, file] = entry;
   const int flags = call.get_open_flags();
   if ((flags & O_DIRECTORY) != 0) return -ENOTDIR;
   const bool is_empty =
@@ -154,6 +166,11 @@ long open_lost_file(Call call, const LocalFileEntry& entry) {
   }
   create_lost_directories(path);
   const long result = call.execute_call();
+  if (result >= 0 && (flags & O_ACCMODE) != O_RDONLY && !file.has_own_substitute()) {
+    file.rewriting_host_id = get_host_id();
+    file.rewritten_size = 0;
+    store_local_file(path, file, /*is_recorded=*/false);
+  }
   try_adopt_copy(path, file);
   return result;
 }
@@ -189,7 +206,7 @@ long open_lost_file(Call call, const LocalFileEntry& entry) {
   if (file && is_open) return open_lost_file(call, {path, *file});
   long result = call.execute_call();
   if (file && is_query && (result == 0 || result == -ENOENT)) {
-    if (!file->has_exact_status()) report_lost_file(path);
+    assume_existence(path, *file);
     if (is_status_call(call)) return write_status(call, file->status, result == 0), 0;
     const long denied_modes = call.arguments[call.path_index + 1] & ~(file->status.st_mode >> 6);
     return (denied_modes & (R_OK | W_OK | X_OK)) != 0 ? -EACCES : 0;
@@ -339,6 +356,27 @@ void prepare_lost_files_for_subprocess() {
     if (std::exchange(file.had_directory, has_directory) != has_directory) {
       store_local_file(path, file, /*is_recorded=*/false);
     }
+  }
+}
+
+void note_lost_subprocess_input(const std::string& path, const LocalFile& file) {
+  if (!try_adopt_copy(path, file)) lost_subprocess_input.set_reason(FixedMessage("{}", path));
+}
+
+void check_subprocess_inputs() {
+  if (lost_subprocess_input.is_set()) report_lost_file(lost_subprocess_input.get_text());
+}
+
+void check_lost_files_before_commit() {
+  check_placeholder_closed();
+  check_subprocess_inputs();
+  if (!has_assumed_existence.exchange(false)) return;
+  for (auto& [path, file] : list_local_files("/", &LocalFile::is_existence_assumed)) {
+    if (file.is_lost() && !file.has_own_substitute() && !log_state.is_detached) {
+      report_lost_file(path);
+    }
+    file.is_existence_assumed = false;
+    store_local_file(path, file, /*is_recorded=*/false);
   }
 }
 

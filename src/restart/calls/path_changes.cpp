@@ -197,6 +197,11 @@ std::string resolve_directory(int directory, const char* path) {
   return result;
 }
 
+std::string resolve_file_path(int directory, const char* path) {
+  const std::string resolved_path = resolve_directory(directory, path);
+  return resolved_path.empty() ? resolve_entry_path(directory, path) : resolved_path;
+}
+
 std::string resolve_entry_path(int directory, const char* path) {
   return resolve_path({directory, path});
 }

@@ -16,6 +16,8 @@ std::string resolve_directory(int directory, const char* path);
 // Likewise for Call::get_path(), which need not exist. Its last component is not followed.
 std::string resolve_call_path(const Call& call);
 std::string resolve_entry_path(int directory, const char* path);
+// Also follows a symbolic link at `path`, which need not exist.
+std::string resolve_file_path(int directory, const char* path);
 // Likewise for the target of a rename. It is empty for another call.
 std::string resolve_rename_target(const Call& call);
 

@@ -1,23 +1,27 @@
 #include "restart/calls/unlogged_outputs.h"
 
 #include <fcntl.h>
-#include <fnmatch.h>
 #include <linux/magic.h>
 #include <sys/statfs.h>
 
 #include <algorithm>
 #include <climits>
 #include <set>
+#include <span>
+#include <string_view>
+#include <vector>
 
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
 #include "restart/calls/call_filter.h"
+#include "restart/calls/command_syntax.h"
 #include "restart/calls/descriptor_table.h"
 #include "restart/calls/file_location.h"
 #include "restart/calls/file_repair.h"
 #include "restart/calls/host_dependency.h"
 #include "restart/calls/local_file_table.h"
+#include "restart/calls/lost_files.h"
 #include "restart/calls/path_changes.h"
 #include "restart/calls/path_lock.h"
 #include "restart/system/proc_files.h"
@@ -34,6 +38,7 @@ constinit std::set<std::string>* setup_paths = nullptr;
 constinit std::atomic<bool> has_mapped_file = false;
 // Of the first subprocess that may have run since track_subprocess_outputs(), or 0.
 constinit std::atomic<int64_t> subprocess_start_time_ns = 0;
+constinit std::atomic<size_t> subprocess_count = 0;
 // For each command: its working directory, its arguments and an empty string. A child writes it,
 // which must not allocate.
 constinit std::array<char, size_t{64} << 10> command_lines{};
@@ -71,66 +76,20 @@ LocalFile describe_output(const std::string& path, const struct stat& status, bo
           .contents_hash = needs_hash ? hash_file_contents(path) : std::nullopt};
 }
 
-// `path` need not exist.
-std::string resolve_file_path(int directory, const char* path) {
-  const std::string resolved_path = resolve_directory(directory, path);
-  return resolved_path.empty() ? resolve_entry_path(directory, path) : resolved_path;
-}
-
 struct CommandPaths {
   // Each word of a command line may be a path.
   std::set<std::string> named_paths;
-  // The operands of `rm -f`, as patterns for fnmatch().
-  std::set<std::string> removal_patterns;
+  CommandOperands operands;
 };
 
-// `text` begins with a command's arguments in `command_lines`. Returns its words, or none if it has
-// any shell syntax other than the wildcards of `sh -c`.
-std::vector<std::string_view> parse_simple_command(std::string_view text) {
-  using namespace std::string_view_literals;
-  text = text.substr(0, text.find("\0\0"sv));
-  if (text.starts_with("sh\0-c\0"sv) || text.starts_with("/bin/sh\0-c\0"sv)) {
-    text.remove_prefix(text.find("-c") + "-c\0"sv.size());
-    if (text.starts_with("--\0"sv)) take_word(text, "\0"sv);
-    if (text.find('\0') != std::string_view::npos) return {};
-  } else if (text.find_first_of(" *?") != std::string_view::npos) {
-    return {};
-  }
-  if (text.find_first_of("\t\n;&|<>()[{'\"`$\\~#") != std::string_view::npos) return {};
-  std::vector<std::string_view> words;
-  for (std::string_view word; !(word = take_word(text, " \0"sv)).empty();) words.push_back(word);
-  return words;
-}
-
-CommandPaths list_command_paths() {
-  CommandPaths command_paths;
-  std::set<std::string>& paths = command_paths.named_paths;
-  bool is_directory_creation = false;
-  std::string_view text(command_lines.data(), command_lines_size);
-  std::string directory;
-  const auto make_absolute_path = [&](std::string_view word) {
-    return word.starts_with('/') ? std::string(word) : fmt::format("{}/{}", directory, word);
-  };
+void add_named_paths(std::string directory, std::span<const std::string_view> arguments,
+                     std::set<std::string>& paths) {
   const auto resolve_word = [&](std::string_view word) {
-    return resolve_file_path(AT_FDCWD, make_absolute_path(word).c_str());
+    const std::string path =
+        word.starts_with('/') ? std::string(word) : fmt::format("{}/{}", directory, word);
+    return resolve_file_path(AT_FDCWD, path.c_str());
   };
-  while (!text.empty()) {
-    std::string_view argument = text.substr(0, text.find('\0'));
-    text.remove_prefix(std::min(argument.size() + 1, text.size()));
-    if (directory.empty() || argument.empty()) {
-      directory = argument;
-      if (directory.empty()) continue;
-      const std::vector<std::string_view> words = parse_simple_command(text);
-      is_directory_creation = !words.empty() && words[0] == "mkdir";
-      if (words.size() > 2 && words[0] == "rm" && (words[1] == "-f" || words[1] == "-rf")) {
-        for (const std::string_view word : std::span(words).subspan(2)) {
-          command_paths.removal_patterns.insert(
-              resolve_entry_path(AT_FDCWD, make_absolute_path(word).c_str()));
-        }
-      }
-      continue;
-    }
-    if (is_directory_creation) continue;
+  for (std::string_view argument : arguments) {
     if (argument.size() < PATH_MAX &&
         argument.find_first_of(kWordSeparators) != std::string_view::npos) {
       paths.insert(resolve_word(argument));
@@ -143,7 +102,42 @@ CommandPaths list_command_paths() {
       }
     }
   }
+}
+
+CommandPaths list_command_paths(bool has_succeeded) {
+  CommandPaths command_paths;
+  std::vector<std::string> fields;
+  for (std::string_view text(command_lines.data(), command_lines_size); !text.empty();) {
+    const std::string_view field = text.substr(0, text.find('\0'));
+    text.remove_prefix(std::min(field.size() + 1, text.size()));
+    if (!field.empty()) {
+      const bool is_script = fields.size() > 2 && fields[1].ends_with("sh") && fields[2] == "-c";
+      fields.push_back(is_script ? expand_variables(field) : std::string(field));
+    } else if (!fields.empty()) {
+      const std::string& directory = fields[0];
+      const std::vector<std::string_view> arguments(fields.begin() + 1, fields.end());
+      if (add_command_operands(directory, arguments, has_succeeded, command_paths.operands)) {
+        add_named_paths(directory, arguments, command_paths.named_paths);
+      }
+      fields.clear();
+    }
+  }
   return command_paths;
+}
+
+// Requires that all subprocesses have ended.
+void find_lost_inputs(const CommandOperands& operands, int64_t start_time_ns) {
+  for (const auto& [path, file] : list_local_files("/", &LocalFile::is_lost)) {
+    if (!S_ISREG(file.status.st_mode) || !matches_any_pattern(operands.possible_inputs, path) ||
+        matches_any_pattern(operands.truncated_paths, path)) {
+      continue;
+    }
+    const std::optional<struct stat> status = read_status(path);
+    // The rank's own write can have the same timestamp as the start of the subprocess.
+    const bool is_output =
+        status && get_change_time_ns(*status) >= start_time_ns && !file.has_own_substitute();
+    if (!is_output) note_lost_subprocess_input(path, file);
+  }
 }
 
 // A word names the paths below it too. One with wildcards may name any path with its prefix.
@@ -156,11 +150,10 @@ bool may_name_path(std::string_view word, std::string_view path) {
 void update_after_subprocess(const std::string& path, LocalFile& file, int64_t start_time_ns,
                              const CommandPaths& command_paths, bool is_recorded) {
   const std::optional<struct stat> status = read_status(path);
-  const bool is_removed =
-      !status && S_ISREG(file.status.st_mode) &&
-      std::ranges::any_of(command_paths.removal_patterns, [&](const std::string& pattern) {
-        return fnmatch(pattern.c_str(), path.c_str(), FNM_PATHNAME | FNM_PERIOD) == 0;
-      });
+  const CommandOperands& operands = command_paths.operands;
+  const bool has_removal =
+      S_ISREG(file.status.st_mode) && matches_any_pattern(operands.removed_paths, path);
+  const bool is_removed = !status && has_removal;
   // If the subprocess has removed the directory of a lost file, that file is removed too.
   if (file.is_on_earlier_host() && !is_removed &&
       (!file.had_directory || read_status(get_enclosing_directory(path, file)))) {
@@ -169,7 +162,8 @@ void update_after_subprocess(const std::string& path, LocalFile& file, int64_t s
     const bool is_named = std::ranges::any_of(
         command_paths.named_paths,
         [&](const std::string& pattern) { return may_name_path(pattern, path); });
-    if (is_changed && file.has_unlogged_change) {
+    if (is_changed && (file.has_unlogged_change || has_removal ||
+                       matches_any_pattern(operands.truncated_paths, path))) {
       file = describe_output(path, *status, /*needs_hash=*/false);
     } else if ((!is_changed && !is_named) || std::exchange(file.is_status_outdated, true)) {
       return;
@@ -301,6 +295,7 @@ void track_writable_mapping(int descriptor) {
 }
 
 void note_subprocess_start() {
+  ++subprocess_count;
   int64_t no_time = 0;
   subprocess_start_time_ns.compare_exchange_strong(no_time, read_file_clock_ns());
 }
@@ -328,13 +323,15 @@ void save_command_line(const SystemCallArguments& arguments) {
   *end = '\0';
 }
 
-void track_subprocess_outputs(bool is_recorded) {
+void track_subprocess_outputs(bool is_recorded, bool has_succeeded) {
   const int64_t start_time_ns = subprocess_start_time_ns;
   if (start_time_ns == 0 || !can_access_local_files()) return;
-  const CommandPaths command_paths = list_command_paths();
+  const CommandPaths command_paths = list_command_paths(has_succeeded && subprocess_count == 1);
   if (!has_child_process()) {
     subprocess_start_time_ns = 0;
+    subprocess_count = 0;
     command_lines_size = 0;
+    find_lost_inputs(command_paths.operands, start_time_ns);
   }
   const auto is_changed = [](const LocalFile& file) {
     return file.state == LocalFileState::changed;
@@ -357,7 +354,7 @@ void track_subprocess_outputs(bool is_recorded) {
 void track_unlogged_outputs() {
   track_mapped_outputs();
   hash_thread_outputs();
-  track_subprocess_outputs(/*is_recorded=*/false);
+  track_subprocess_outputs(/*is_recorded=*/false, /*has_succeeded=*/false);
 }
 
 }  // namespace tidemark

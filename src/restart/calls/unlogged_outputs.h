@@ -27,8 +27,9 @@ void note_subprocess_start();
 // memory. Each word also goes to adapt_child_address_layout().
 void save_command_line(const SystemCallArguments& arguments);
 // Follows the end of a subprocess. It examines the files of the table, and those that the saved
-// command lines name. For `is_recorded`, see store_local_file().
-void track_subprocess_outputs(bool is_recorded);
+// command lines name. For `is_recorded`, see store_local_file(). `has_succeeded` means that the
+// exit status is known to be 0.
+void track_subprocess_outputs(bool is_recorded, bool has_succeeded);
 // For a checkpoint, while the other threads are suspended.
 void track_unlogged_outputs();
 

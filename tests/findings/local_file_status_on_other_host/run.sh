@@ -6,7 +6,6 @@ source "$support_directory/local_file_scenarios.sh"
 
 run_with_input 'input work' listing
 run_with_input input tree_removal
-run_with_input 'False 5' rename
 run_with_input 'EEXIST EEXIST ENOTEMPTY' errors
 run_with_input False removed_input
 run_with_input 42 temporary_directory
@@ -14,6 +13,7 @@ run_with_input 7 shorter_rewrite
 run_with_input 12345678 signature_probe
 run_with_input 5 append_offset
 accepts_lost_rank=yes
+run_with_input 'False 5' rename
 run_with_input 72345 partial_rewrite
 run_with_input 12345 update_or_create
 for node in 0 1 2; do mount -t tmpfs tmpfs disk-$node || finish_test 2 "NOT REACHED: no tmpfs mount"; done

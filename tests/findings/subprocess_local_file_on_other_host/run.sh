@@ -6,6 +6,6 @@ source "$support_directory/local_file_scenarios.sh"
 
 accepts_lost_rank=yes
 run_scenario 1 program unnamed_output
-run_scenario 12345 program subprocess_input
+run_scenario 12345 program unnamed_input
 
 finish_scenarios "a rank or its subprocess has continued without a local file"

@@ -1,5 +1,6 @@
 #!/usr/bin/python3
 import errno
+import importlib
 import mmap
 import os
 import shutil
@@ -137,7 +138,58 @@ def check_existence_after(*arguments):
     return FILE.exists()
 
 
+def replace_after_test():
+    did_exist = FILE.exists()
+    print("replacing", FILE, flush=True)
+    Path("local/temporary").write_text("7")
+    os.replace("local/temporary", FILE)
+    return did_exist, FILE.read_text()
+
+
+def rename_after_test():
+    if FILE.exists():
+        FILE.rename("local/renamed")
+    return list_entries()
+
+
+def run_commands(*commands):
+    """Returns the output of the last command."""
+    return [subprocess.getoutput(command) for command in commands][-1]
+
+
+def import_module():
+    sys.dont_write_bytecode = False
+    sys.path.append("local")
+    sys.modules.pop("parameters", None)
+    Path("local/parameters.py").write_text("VALUE = 7")
+    importlib.invalidate_caches()
+    return importlib.import_module("parameters").VALUE
+
+
 SCENARIOS = {
+    "replacement_after_test": (write_file, lambda: replace_after_test()[1]),
+    "existence_before_replacement": (write_file, lambda: replace_after_test()[0]),
+    "rename_after_test": (write_file, rename_after_test),
+    "entry_count": (write_file, lambda: len(os.listdir(DIRECTORY))),
+    "output_by_variable": (lambda: os.system('printf 1 >"$SCRATCH/output"'), read_output),
+    "input_by_variable": (write_file, lambda: run_commands("cat ${SCRATCH}/work/file")),
+    "listing_after_command": (
+        write_file,
+        lambda: run_commands("cd local/work && touch ../new") + list_entries(),
+    ),
+    "equal_subprocess_input": (read_output, lambda: run_commands("cat local/output")),
+    "redirection_then_input": (write_file, lambda: run_commands(f"echo 7 >{FILE}", f"cat <{FILE}")),
+    "directory_copy": (write_file, lambda: run_commands(f"cp -r {DIRECTORY} copy", "ls copy")),
+    "removal_in_sequence": (
+        write_file,
+        lambda: check_existence_after("sh", "-c", f"cd '{DIRECTORY}'; rm -f f* 2>/dev/null"),
+    ),
+    "recreated_directory": (
+        write_file,
+        lambda: check_existence_after("sh", "-c", f"rm -rf {DIRECTORY} && mkdir {DIRECTORY}"),
+    ),
+    "cached_bytecode": (import_module, import_module),
+    "refill_after_script": (write_file, lambda: refill_file("sh ../cleanup.sh")),
     "offset_after_append": (write_file, append_and_get_offset),
     "large_listing": (write_frames, count_and_remove_frames),
     "equal_thread_output": (write_in_thread, FILE.read_text),
@@ -173,14 +225,18 @@ SCENARIOS = {
     ),
     "unnamed_output": (lambda: os.system("name=output; printf 1 >local/$name"), read_output),
     "subprocess_input": (write_file, lambda: subprocess.getoutput(f"cat {FILE} 2>/dev/null")),
+    "unnamed_input": (write_file, lambda: run_commands("name=file; cat local/work/$name 2>&-")),
     "shorter_refill": (write_file, lambda: refill_file(f"rm -f {FILE}")),
     "refill_after_compound_command": (write_file, lambda: refill_file(f"true && rm -f {FILE}")),
     "mapped_increment": (increment_mapped_byte, INPUT.read_text),
 }
 
+os.environ["SCRATCH"] = os.path.abspath("local")
 scenario = sys.argv[1]
 is_other_rank = os.environ["TIDEMARK_RANK"] != "1"
-if scenario == "copy_before_init" or (scenario == "copy_by_subprocess" and is_other_rank):
+if scenario in ("copy_before_init", "equal_subprocess_input") or (
+    scenario == "copy_by_subprocess" and is_other_rank
+):
     shutil.copy(INPUT, "local/output")
 if scenario == "equal_thread_output" and is_other_rank:
     write_file()
