@@ -21,8 +21,6 @@ constexpr unsigned kMaxInlineChangeCount = 64;
 constexpr size_t kRecordCostBytes = 256;
 
 constexpr uint32_t kBlocksPerHugePage = kHugePageSize / kBlockSize;
-// A huge page at most doubles the memory of the pages that it replaces.
-constexpr unsigned kMinCollapsePageCount = kBlocksPerHugePage * kPagesPerBlock / 2;
 
 // The heap is trimmed whenever the replicas have grown by this fraction, and by this many pages.
 constexpr size_t kTrimGrowthDivisor = 32;
@@ -101,7 +99,8 @@ std::byte* SharedPageStore::prepare_pages(PageSet pages) {
   return memory_.get_block(Area::replica, pages.block);
 }
 
-// Allocates memory with fewer calls than a fault per page, and as a huge page where it is dense.
+// Allocates memory with fewer calls than a fault per page. Only a complete range becomes a huge
+// page, because the memory budget counts stored pages.
 void SharedPageStore::populate_pages(PageSet pages) {
   const uint32_t first_block = to_index(pages.block) / kBlocksPerHugePage * kBlocksPerHugePage;
   unsigned page_count = 0;
@@ -109,12 +108,9 @@ void SharedPageStore::populate_pages(PageSet pages) {
     page_count += count_pages(get_block_mask(populated_pages_, BlockId{block}));
   }
   trim_heap(count_pages(pages.pages));
-  if (page_count >= kMinCollapsePageCount &&
+  if (page_count == kBlocksPerHugePage * kPagesPerBlock &&
       collapse_memory(memory_.get_block(Area::replica, BlockId{first_block}))) {
-    for (uint32_t block = first_block; block < first_block + kBlocksPerHugePage; ++block) {
-      get_block_mask(populated_pages_, BlockId{block}) = kAllPages;
-    }
-    return trim_heap(kBlocksPerHugePage * kPagesPerBlock - page_count);
+    return;
   }
   std::byte* block = memory_.get_block(Area::replica, pages.block);
   for_each_run(pages.pages, [&](unsigned first, unsigned count) {
