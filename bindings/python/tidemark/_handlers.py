@@ -1,15 +1,45 @@
 """Identifies the exception handlers in which the calling thread runs."""
 
 import dis
+import functools
 import inspect
 import sys
 from collections.abc import Iterator
-from types import FrameType
+from types import CodeType, FrameType
+
+_SETUP_OPNAMES = ("SETUP_FINALLY", "SETUP_WITH", "SETUP_ASYNC_WITH")
+_TERMINATOR_OPNAMES = ("JUMP_ABSOLUTE", "JUMP_FORWARD", "RAISE_VARARGS", "RERAISE", "RETURN_VALUE")
+
+
+@functools.lru_cache
+def _map_active_handlers(code: CodeType) -> dict[int, tuple[int, ...]]:
+    """Maps each bytecode offset to the offsets of its active handlers, in Python 3.9 and 3.10."""
+    instructions = {instruction.offset: instruction for instruction in dis.get_instructions(code)}
+    handlers_by_offset: dict[int, tuple[int, ...]] = {}
+    worklist: list[tuple[int, tuple[int, ...]]] = [(0, ())]
+    while worklist:
+        offset, handlers = worklist.pop()
+        instruction = instructions.pop(offset, None)
+        if instruction is None:
+            continue
+        handlers_by_offset[offset] = handlers
+        if instruction.opname in _SETUP_OPNAMES:
+            worklist.append((instruction.argval, (*handlers, instruction.argval)))
+        elif instruction.opcode in dis.hasjrel + dis.hasjabs:
+            worklist.append((instruction.argval, handlers))
+        elif instruction.opname in ("POP_EXCEPT", "END_ASYNC_FOR"):
+            handlers = handlers[:-1]
+        if instruction.opname not in _TERMINATOR_OPNAMES:
+            worklist.append((offset + 2, handlers))
+    return handlers_by_offset
 
 
 def _iterate_cleanup_offsets(frame: FrameType) -> Iterator[int]:
-    """Yields the bytecode offset of the cleanup block of each handler that `frame` is executing."""
+    """Yields a bytecode offset that identifies each handler that `frame` is executing."""
     # The exception table exists from Python 3.11.
+    if sys.version_info < (3, 11):
+        yield from _map_active_handlers(frame.f_code).get(frame.f_lasti, ())
+        return
     entries = getattr(dis.Bytecode(frame.f_code), "exception_entries", ())
     bytecode = frame.f_code.co_code
     offset = frame.f_lasti
