@@ -6,7 +6,6 @@ that all ranks append to under a lock. They end at step STEP_COUNT, or once the 
 """
 
 import collections
-import contextlib
 import os
 import random
 import signal
@@ -80,16 +79,13 @@ class FaultInjector:
         node_id = self.job.get_node_process_id(rank["node"])
         old_ids = set(list_descendants(node_id))
         self.kill_worker(rank)
-        while True:
-            new_ids = self.job.wait_until(
-                lambda: [process_id for process_id in list_descendants(node_id)
-                         if process_id not in old_ids and is_restored(process_id)], "a restore")
-            step = self.job.get_step()
-            time.sleep(self.generator.uniform(0, 0.01))
-            # The restore that lists a wrapped rank's outputs precedes the successor, and exits.
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(new_ids[0], signal.SIGKILL)
-                return self.job.get_step() == step
+        new_ids = self.job.wait_until(
+            lambda: [process_id for process_id in list_descendants(node_id)
+                     if process_id not in old_ids and is_successor(process_id)], "a restore")
+        step = self.job.get_step()
+        time.sleep(self.generator.uniform(0, 0.01))
+        os.kill(new_ids[0], signal.SIGKILL)
+        return self.job.get_step() == step
 
 
 def list_descendants(process_id: int) -> list[int]:
@@ -101,9 +97,13 @@ def list_descendants(process_id: int) -> list[int]:
     return children + [other for child in children for other in list_descendants(child)]
 
 
-def is_restored(process_id: int) -> bool:
+def is_successor(process_id: int) -> bool:
     """A restored process has its libraries as anonymous memory."""
     try:
+        parent_id = Path(f"/proc/{process_id}/stat").read_text().rpartition(") ")[2].split()[1]
+        # This parent's child only lists the rank's outputs for the wrapper's guard, and exits.
+        if b"TIDEMARK_GUARD_START=" in Path(f"/proc/{parent_id}/environ").read_bytes():
+            return False
         mappings = Path(f"/proc/{process_id}/maps").read_text()
     except OSError:
         return False
