@@ -4,7 +4,6 @@
 source "$(dirname "$0")/../support/common.sh"
 source "$support_directory/scenarios.sh"
 build_program "$source_directory/program.c"
-accepts_lost_rank=yes
 accepts_unprotected_rank=yes
 
 scenario=before_init

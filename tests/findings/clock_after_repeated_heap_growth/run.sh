@@ -23,6 +23,5 @@ start_job output --nodes 4 --workers 4 -- ./program "$arena_size"
 launcher_pid=$!
 kill_node_of_rank_one first 4
 kill_node_of_rank_one second 3
-cp output output_before_failure
 wait_for_launcher
 check_survival done

@@ -11,4 +11,4 @@ wait_for_failure_point
 [ "$mode" = control ] || kill_node 1 || finish_test 2 "NOT REACHED: node 1 is not running"
 touch killed
 wait_for_launcher
-check_result "locked ranges: 1 1 1"
+check_survival "locked ranges: 1 1 1"

@@ -10,4 +10,4 @@ head -c 65536 /dev/zero | tr '\0' '\1' >terrain.bin
 start_launcher 60 -- ./program "$mode"
 kill_node_at_failure_point
 wait_for_launcher
-check_result "sum 1966080"
+check_survival "sum 1966080"

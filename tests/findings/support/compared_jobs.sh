@@ -11,7 +11,7 @@ run_job() {
   job_id=$!
   while [ ! -e ../ready ] && kill -0 "$job_id" 2>/dev/null; do sleep 0.05; done
   [ -e ../ready ] || { cat ../stderr; finish_test 2 "NOT REACHED: the job did not reach the failure step"; }
-  [ "$2" = 1 ] && cp ../stderr ../stderr_before_failure && kill -KILL -- -"$(cat ../run/node-1.pid)"
+  [ "$2" = 1 ] && kill -KILL -- -"$(cat ../run/node-1.pid)"
   touch ../continue
   wait "$job_id"
   exit_status=$?

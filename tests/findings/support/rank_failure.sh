@@ -14,7 +14,6 @@ wait_for_failure_point() {
   done
   grep -qs '^READY' output || { cat output; finish_test 2 "NOT REACHED: the job did not reach the failure point"; }
   sleep 0.5
-  cp output output_before_failure
 }
 
 kill_node_at_failure_point() {
@@ -32,25 +31,9 @@ wait_for_launcher() {
   result=$(sed -n 's/^RESULT //p' output)
 }
 
-accept_unprotected_rank() {
-  grep -q 'rank 1 is not protected' output_before_failure &&
-    finish_test 0 "PASS: rank 1 was reported as unprotected before the failure"
-}
-
-# Usage: check_survival EXPECTED_RESULT. A protected rank must survive.
+# Usage: check_survival EXPECTED_RESULT
 check_survival() {
   [ "$job_status" = 0 ] && [ "$result" = "$1" ] && finish_test 0 "PASS: the job survived the failure"
-  accept_unprotected_rank
   [ "$job_status" = 124 ] || [ "$job_status" = 137 ] && finish_test 1 "BUG: the job hung after one node's failure"
-  finish_test 1 "BUG: one node's failure ended the job with status $job_status and result '$result', although rank 1 counted as protected"
-}
-
-# Usage: check_result EXPECTED_RESULT. The job may lose the rank, but must not print another result.
-check_result() {
-  [ "$job_status" = 0 ] && [ "$result" = "$1" ] && finish_test 0 "PASS: the result is correct"
-  [ -n "$result" ] && [ "$result" != "$1" ] &&
-    finish_test 1 "BUG: the result is '$result' instead of '$1', and the job status is $job_status"
-  accept_unprotected_rank
-  grep -q 'rank 1 is lost' output && finish_test 0 "PASS: rank 1 was reported as lost, and gave no wrong result"
-  finish_test 1 "BUG: the job gave no result, and its status is $job_status"
+  finish_test 1 "BUG: after one node's failure, the job has status $job_status and the result '$result'; expected 0 and '$1'"
 }

@@ -9,4 +9,4 @@ compile_program cc -O1 "$source_directory/program.c" -o program -pthread
 start_launcher 60 -- ./program "$mode"
 kill_node_at_failure_point
 wait_for_launcher
-check_result "sum 45"
+check_survival "sum 45"
