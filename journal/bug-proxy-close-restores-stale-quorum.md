@@ -10,7 +10,7 @@ meanwhile. The job printed step 110 after step 150.
 
 **Fix.** The authenticated request that opens the connection names the sender's port. A FIN counts only if that is the peer's port.
 
-**Limit.** A proxy that keeps the source port would still fake the proof (from reading).
+**Limit.** A proxy that keeps the source port would still fake the proof.
 
 **Cost.** Behind a proxy, or a NAT that changes ports, the loss of two of three voters is final, as it was before.
 

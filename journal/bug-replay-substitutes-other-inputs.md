@@ -7,7 +7,7 @@ losses before [that fix](bug-unlogged-inputs-lose-ordinary-ranks.md). The findin
   replay was served from the log. Now one that began before the checkpoint is too.
 - **`updated_host_mapping_is_stale`.** Another process updated a host's mapped file after the rank's first output, and the replay
   read the checkpoint's contents. Now each output compares the status of every input for which a copy may stand in, and a change
-  fails the replay. That loss stays open under `append_to_mapped_file_loses_rank`. The cost is three system calls per such input and output; its time was not measured.
+  fails the replay. That loss stays open under `updated_host_mapping_loses_rank`. The cost is three system calls per such input and output; its time was not measured.
 - **`thread_sees_later_directory_status`.** A thread read a directory's later modification time, so the rank kept an outdated
   file count. Comparing the status again would lose every rank whose thread calls `glob` or `Path.resolve` beside its outputs.
   `directory_statuses.cpp` instead logs each new result of a thread's `stat`, `fstat` or `statx` before the next output, by the

@@ -530,6 +530,9 @@ second failure. The restored process that it had selected had already exited. It
 A reviewer (a model) confirmed that a short restore precedes the successor, and that the assertions are as strict. Two gaps remain: the retry could
 hide a successor that dies by itself within 10 ms, and, as before, the kill can hit the short restore instead of the replay.
 
+The auditor below has since removed the retry. The test ignores the child of the guard's starter, so it kills only the successor, and fails if that
+has died by itself. It passed 60 times in a row, each time with the kill before the job's next step. No second reviewer has checked this change.
+
 ## The simulator's count of reported dead owners
 
 The checker rejected seed 205082 with `--conditions-and-snapshots --link-stalls`, and that was first taken for a repeated `TDM_OWNER_DIED`.
@@ -548,3 +551,39 @@ A `stat` of a lost file that the rank keeps now loses it. The jobs `rename` of `
 `local_file_of_command_on_other_host` were right, and moved unchanged to the open `optional_local_cache_loses_rank`. Both scripts are less strict:
 the first accepts a lost rank in that job, and the second checks only the listing. The jobs of three open findings that now pass moved to
 `stat_reports_removed_local_file`, which accepts a lost rank, `command_reads_lost_local_file` and `compound_removal_loses_rank`. Those findings stay open with other jobs.
+
+## Review of all changes from 324e841e to 82332ed9
+
+The auditor of the known issues, a model, wrote none of them. It read each change to a test, also to those that are new in this range.
+Only one had to be made strict again.
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| `frozen_tmpdir_stalls_recovery` | Yes. It passed at the warning, before its crash | It allows 30 s for the warning instead of 10 s, which nothing promises. It now requires both the warning and a recovery |
+| `process_group_after_restart`, `own_seccomp_filter_loses_rank`, `long_file_path_loses_rank` | The first required an unprotected rank | Stricter: each requires the protection, a kill and the result |
+| `replaced_working_directory`, `renamed_working_directory_loses_rank` | No | Yes, with the same fault. The own ext4 hides file systems without birth times, which the known issues name |
+| `AnAbsentWorkingDirectoryIsNamed` | Yes. It required a loss after a rename | Yes, with the same status and message |
+| The simulator's `max_unconfirmed_request_count` | No, the option is new | Yes. It draws no random number, so the seeds keep their scenarios. 60% get a window of 1 to 3, which can change their schedules, and the others the default |
+| `crash_node_of_rank` | Yes. A move back added a restart | Yes for the counts. Those tests no longer have a returning node, which the users of `crash_node` keep |
+| The retry in `kill_in_replay` | Yes | **No**; see [its section](#the-kill-in-a-wrapped-ranks-replay) |
+| `EXCLUSIVE_TESTS`, and the order of `.ci/run` | No | The assertions are the same, but the tests meet less load |
+| `run_scenario`, `mlockall_in_worker`, `output_with_read_only_mode`, `restart_file_replaced_while_open`, `zero_copy_send_from_shared_array`, `process_substitution_after_restart`, `EmptyArrival` | Yes. They accepted a refusal, or omitted their fault | Stricter |
+| `SplitBarrierRestart.*` | Yes, in its fixture | Yes, since 6bdf4b0a |
+| `directory_listing_skips_entries_on_other_host`, `replaced_output_on_fuse`, `firewalled_etcd_ports_go_unnoticed`, `DirectoryTest` | No | Yes. Only their setup has moved or changed |
+| `one_host_drops_large_packets` is open again | No | The script is the same, but CI no longer requires it to pass |
+
+All other changes only add scenarios.
+
+## Fixed scripts that accepted an unprotected or lost rank
+
+The same auditor compared them with the manual at b9f3803.
+
+| Script | That manual | Result |
+|---|---|---|
+| `background_command_before_init_dies_silently` | "A subprocess" unprotects until it has ended | Stays fixed. It no longer accepts the loss of a protected rank |
+| `high_pipe_from_setup_is_lost` | So does "An open socket or pipe" | Stays fixed |
+| `descriptors_from_900_are_not_restored` | Reserves "descriptors from 900", and lists one as a reason | Stays fixed |
+| `lowered_descriptor_limit_loses_rank` | "`ulimit -n` below 1024" is never protected | Stays fixed |
+| `unshared_semaphore_unprotects_rank` | Excludes a mapping "that is shared with another process" | That covers `shared`, but not `named`, which is the open `named_semaphore_unprotects_rank` |
+| `updated_host_mapping_is_stale` | Excludes only writable mappings | The loss is the open `updated_host_mapping_loses_rank` |
+| The 13 users of `check_survival` and `check_result` | | All continue today, so `rank_failure.sh` now requires that |

@@ -10,8 +10,8 @@ source "$support_directory/local_disks.sh"
 for node in 0 1 2; do echo 1 >disk-$node/forcing; done
 (wait_until 60 test -e request && for node in 0 1 2; do echo 2 1<>disk-$node/forcing; done && touch response) &
 scenario=read
-# The loss of the rank belongs to append_to_mapped_file_loses_rank.
-[ "$mode" = control ] || scenario=map accepts_lost_rank=yes
+# The loss of the rank is updated_host_mapping_loses_rank.
+[ "$mode" = control ] || scenario=map accepts_lost_rank=${ACCEPTS_LOST_RANK:-yes}
 mode=trigger run_scenario 2 program $scenario
 
-finish_scenarios "a replay read a mapping's contents from before its update"
+finish_scenarios "a replay failed, or read a mapping's contents from before its update"
