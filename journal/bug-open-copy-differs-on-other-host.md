@@ -10,4 +10,10 @@ Findings: `open_file_changes_inode_on_other_host` and `directory_listing_skips_e
 - **Tests.** The findings' scripts, `tmpfs_listing_on_other_host`, `file_identity_changes_at_close` and `abandoned_listing_loses_rank`.
 
 **Compared with the manual of 0.2.0.** Files "Open again at the same offsets", if the new machine reaches them "by the same
-paths". So the loss of a rank inside a listing is the open `directory_listing_loses_rank`.
+paths". So the loss of a rank inside a listing is a bug, `directory_listing_loses_rank`.
+
+- **Fix.** If the first `getdents64` of a local directory fills its buffer, the log gets a hash of all its names, and the rank keeps a hash of each
+  returned name. A copy with the same names then supplies the remaining entries. Any other copy still loses the rank.
+- **Cost, not measured.** Such a directory is read twice, and each returned entry takes 8 bytes. Each `getdents64` takes two more system calls.
+- **Tests.** `directory_listing_skips_entries_on_other_host` and `tmpfs_listing_on_other_host`, whose first jobs no longer accept a lost rank.
+- **Not covered.** A listing on another thread, or after `seekdir`, still loses the rank. So the finding stays open, with a job for `seekdir`.

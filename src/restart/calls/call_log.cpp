@@ -18,6 +18,7 @@
 #include "restart/calls/hints.h"
 #include "restart/calls/library_identities.h"
 #include "restart/calls/live_calls.h"
+#include "restart/calls/local_listings.h"
 #include "restart/calls/local_outputs.h"
 #include "restart/calls/lost_files.h"
 #include "restart/calls/mapped_files.h"
@@ -261,6 +262,7 @@ void restore_call_state(std::span<const std::byte> committed_records,
     restore_mappings();
     restore_process_attributes();
     restore_local_outputs();
+    clear_resumed_listings();
     reserve_logged_descriptors();
   }
   if (auto reason = restore_filters()) {

@@ -15,6 +15,7 @@
 #include "restart/calls/host_dependency.h"
 #include "restart/calls/library_identities.h"
 #include "restart/calls/live_calls.h"
+#include "restart/calls/local_listings.h"
 #include "restart/calls/lost_files.h"
 #include "restart/calls/processor_usage.h"
 #include "restart/calls/replayed_calls.h"
@@ -149,6 +150,10 @@ long run_application_call(const Call& call) {
   switch (call.treatment) {
     case Treatment::input:
     case Treatment::output:
+      if (is_recorded_thread && call.number == SYS_getdents64) {
+        return run_listing_call(call, run_logged_call);
+      }
+      invalidate_local_listing(call);
       return run_logged_call(call);
     case Treatment::hint:
       return call.number == SYS_getrusage || call.number == SYS_times ? run_usage_call(call)

@@ -4,6 +4,7 @@
 
 #include "restart/calls/descriptor_table.h"
 #include "restart/calls/file_location.h"
+#include "restart/calls/local_listings.h"
 #include "restart/calls/lost_files.h"
 
 namespace tidemark {
@@ -55,6 +56,7 @@ void check_directory_offset(const Call& call) {
       call.number == SYS_lseek && call.arguments[1] == 0 && call.arguments[2] == SEEK_SET;
   if (is_rewind || call.effect == Effect::close) state.has_invalid_offset = false;
   if (call.number != SYS_getdents && call.number != SYS_getdents64) return;
+  if (try_resume_listing(call)) return;
   fail_replay(FixedMessage(
       "it was listing the directory {}, which is on a local file system of the failed host",
       get_descriptor_path(call.get_descriptor()).get_text()));

@@ -35,20 +35,6 @@ constinit const std::vector<Listing>* listings = nullptr;
 // By descriptor: the listing from which its last read was served.
 constinit std::array<std::atomic<const Listing*>, kFirstLibraryDescriptor> open_listings{};
 
-// The result is empty if the directory cannot be opened.
-std::string read_entries(const char* path) {
-  const long descriptor = call_kernel(SYS_open, path, O_RDONLY | O_DIRECTORY | O_CLOEXEC);
-  std::string entries;
-  for (long result = 1; result > 0;) {
-    const size_t size = entries.size();
-    entries.resize(size + kChunkSize);
-    result = call_kernel(SYS_getdents64, descriptor, &entries[size], kChunkSize);
-    entries.resize(size + std::max(result, 0L));
-  }
-  call_kernel(SYS_close, descriptor);
-  return entries;
-}
-
 Listing decode_listing(const CallRecord& record) {
   const std::string_view data(reinterpret_cast<const char*>(record.get_data()), record.data_size);
   return {record.result, FixedMessage("{}", data.substr(0, data.find('\0'))),
@@ -92,6 +78,19 @@ long serve_entries(const Call& call, std::string_view entries, int64_t position)
 }
 
 }  // namespace
+
+std::string read_entries(const char* path) {
+  const long descriptor = call_kernel(SYS_open, path, O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  std::string entries;
+  for (long result = 1; result > 0;) {
+    const size_t size = entries.size();
+    entries.resize(size + kChunkSize);
+    result = call_kernel(SYS_getdents64, descriptor, &entries[size], kChunkSize);
+    entries.resize(size + std::max(result, 0L));
+  }
+  call_kernel(SYS_close, descriptor);
+  return entries;
+}
 
 bool log_directory_listing(const FixedMessage& path, ListingVersion& version) {
   const FileStatus status = read_file_status(path.get_text());

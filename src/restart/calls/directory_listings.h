@@ -3,6 +3,8 @@
 // each output at which it has changed, and a replay's threads read that.
 #pragma once
 
+#include <string>
+
 #include "restart/calls/call.h"
 #include "restart/calls/log_state.h"
 
@@ -14,6 +16,9 @@ struct ListingVersion {
   // Zero if the directory can change and keep this time.
   int64_t change_time_ns = 0;
 };
+
+// Returns the results of getdents64(), which are empty if the directory cannot be opened.
+std::string read_entries(const char* path);
 
 // Precedes a live output. Returns false if the log cannot take the listing.
 bool log_directory_listing(const FixedMessage& path, ListingVersion& version);

@@ -13,6 +13,7 @@
 #include "restart/calls/high_descriptors.h"
 #include "restart/calls/hints.h"
 #include "restart/calls/library_identities.h"
+#include "restart/calls/local_listings.h"
 #include "restart/calls/local_outputs.h"
 #include "restart/calls/lost_files.h"
 #include "restart/calls/output_locks.h"
@@ -171,6 +172,7 @@ Bytes track_effect(const Call& call, CallRecord& record, const DescriptorStatus&
 long execute_with_translation(Call call) {
   if (call.effect == Effect::open) check_descriptor_path(call.get_path(), call.get_open_flags());
   if (!log_state.is_restored) return call.execute_call();
+  if (const std::optional<long> result = read_resumed_listing(call)) return *result;
   PathBuffer buffer;
   if (*call.get_path() != '\0') {
     call.arguments[call.path_index] =

@@ -39,6 +39,8 @@ constexpr uint16_t kInputFileNumber = 0xfff2;
 constexpr uint16_t kDirectoryListingNumber = 0xffb0;
 // See directory_statuses.h.
 constexpr uint16_t kDirectoryStatusNumber = 0xffb8;
+// The result is a hash of the names in a directory; see local_listings.h.
+constexpr uint16_t kNamesHashNumber = 0xffb9;
 // The next output changes a file that was mapped. The preceding `result` bytes have its contents.
 constexpr uint16_t kChangedInputNumber = 0xffb1;
 // The bytes at `offset` of the file that the next call maps or removes.

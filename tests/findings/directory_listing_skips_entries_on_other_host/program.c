@@ -1,12 +1,13 @@
 /* Processes each tile of an input directory, with a barrier after every 400. */
 #include <dirent.h>
+#include <string.h>
 #include <tidemark/tidemark.h>
 
 #include "scenarios.h"
 
 enum { kTileCount = 4000, kTilesPerStep = 400 };
 
-int main(void) {
+int main(int argument_count, char** arguments) {
   static int visit_counts[kTileCount];
   tdm_init_worker(0);
   DIR* directory = opendir("local/tiles");
@@ -14,6 +15,9 @@ int main(void) {
     const struct dirent* entry = NULL;
     for (int count = 0; count < kTilesPerStep && (entry = readdir(directory)) != NULL; ++count) {
       if (entry->d_name[0] != '.') ++visit_counts[atoi(entry->d_name)];
+    }
+    if (strcmp(arguments[argument_count - 1], "seekdir") == 0) {
+      seekdir(directory, telldir(directory));
     }
     tdm_wait_barrier();
     if (step == 2) wait_for_script(tdm_get_rank() == 1);

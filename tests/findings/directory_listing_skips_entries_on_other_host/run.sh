@@ -4,13 +4,10 @@
 source "$(dirname "$0")/../support/common.sh"
 source "$source_directory/setup.sh"
 
-# The loss of the rank is directory_listing_loses_rank.
-accepts_lost_rank=yes
 mode=trigger run_scenario '0 skipped, 0 repeated' program listing
 
 # The C library's buffer has the last entries of this listing at the failure, so the rank must continue.
 rm disk-?/tiles/{1300..3999}
-accepts_lost_rank=no
 mode=trigger run_scenario '2700 skipped, 0 repeated' program buffered_listing
 
 finish_scenarios "on another host, a directory listing has skipped or repeated entries"

@@ -10,6 +10,10 @@ for node in 0 1 2; do
   mount -t tmpfs tmpfs disk-$node && mkdir disk-$node/tiles || finish_test 2 "NOT REACHED: no tmpfs mount"
   if [[ $node = 1 && $mode != control ]]; then touch disk-$node/tiles/{3999..0}; else touch disk-$node/tiles/{0..3999}; fi
 done
+mode=trigger run_scenario '0 skipped, 0 repeated' program listing
+
+# The copies lack an entry that the listing has not returned yet.
+rm disk-[02]/tiles/2000
 accepts_lost_rank=yes
 mode=trigger run_scenario '0 skipped, 0 repeated' program listing
 
