@@ -43,6 +43,8 @@ struct InputReader::State {
 
   bool is_seekable() const { return start_position >= 0 && ::isatty(descriptor) == 0; }
 
+  bool has_whole_input() const { return read_size <= kReplicatedInputSize + retained_bytes.size(); }
+
   // Other nodes may share the descriptor's file offset.
   ssize_t read_file(uint64_t offset, std::span<char> buffer) const {
     return TEMP_FAILURE_RETRY(::pread(descriptor, buffer.data(), buffer.size(),
@@ -131,6 +133,9 @@ struct InputReader::State {
   const off_t start_position;
   const size_t base_retained_size;
   size_t max_retained_size = base_retained_size;
+  // The last argument of unblock_source(), and the time of the first call with it.
+  uint64_t stalled_offset = 0;
+  std::chrono::steady_clock::time_point stall_time;
   // Only the thread of `tasks` changes the next two members, with this mutex.
   std::mutex position_mutex;
   uint64_t read_size = 0;
@@ -167,10 +172,13 @@ void InputReader::consume_pipe(uint64_t end_offset) {
              [state = state_.get(), end_offset] { state->consume_chunks(end_offset); });
 }
 
-void InputReader::unblock_source(uint64_t offset) {
-  if (state_->start_position >= 0 || state_->base_retained_size == 0) return;
-  asio::post(state_->tasks, [state = state_.get(), offset] {
+void InputReader::unblock_source(uint64_t offset, std::chrono::milliseconds discard_delay) {
+  if (state_->start_position >= 0) return;
+  const auto call_time = std::chrono::steady_clock::now();
+  asio::post(state_->tasks, [state = state_.get(), offset, discard_delay, call_time] {
     if (state->read_size >= offset + kReplicatedInputSize) return;
+    if (std::exchange(state->stalled_offset, offset) != offset) state->stall_time = call_time;
+    if (state->has_whole_input() && call_time - state->stall_time < discard_delay) return;
     const size_t size = state->base_retained_size;
     state->max_retained_size = 2 * size;
     state->consume_chunks(offset + size);

@@ -7,6 +7,7 @@
 
 #include <sys/types.h>
 
+#include <chrono>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -52,8 +53,9 @@ class InputReader {
 
   // Another reader of the same source waits for the byte at `offset`. If this one could be the
   // cause, it consumes beyond that, and doubles its retained size so that it loses none of the
-  // bytes before. With a retained size of 0 it would lose them, and does nothing.
-  void unblock_source(uint64_t offset);
+  // retained bytes before. A reader that still has the whole input does so only once the calls have
+  // repeated one `offset` for `discard_delay`.
+  void unblock_source(uint64_t offset, std::chrono::milliseconds discard_delay);
 
   // A pipe can repeat only its retained bytes. Any thread may call this.
   void request_chunk(uint64_t offset, Handler on_chunk);

@@ -178,6 +178,8 @@ void start_receiving_commands(std::shared_ptr<SupervisorConnection> supervisor,
 class OwnInput {
  public:
   void start_reading(const JobDescription& job, NodeId node) {
+    // A start in main needs the whole input, which a short pause of a producer must not discard.
+    if (job.restart.mode == RestartMode::phases) discard_delay_ = std::chrono::seconds(10);
     reader_ =
         std::make_unique<InputReader>(STDIN_FILENO, get_retained_input_size(job), create_handler());
     // Rank 0 starts on node 0.
@@ -193,7 +195,8 @@ class OwnInput {
   InputReader::Handler create_handler() { return std::bind_front(&InputCache::add_chunk, &cache_); }
 
   InputCache cache_{[this](uint64_t offset) { reader_->request_chunk(offset, create_handler()); },
-                    [this](uint64_t offset) { reader_->unblock_source(offset); }};
+                    [this](uint64_t offset) { reader_->unblock_source(offset, discard_delay_); }};
+  std::chrono::milliseconds discard_delay_{};
   std::unique_ptr<InputReader> reader_;
 };
 

@@ -70,8 +70,7 @@ std::string find_node_network_address(const JobDescription& job, NodeId node) {
 size_t get_retained_input_size(const JobDescription& job) {
   constexpr uint64_t kMaxSize = uint64_t{64} << 20;
   constexpr uint64_t kMemoryLimitDivisor = 64;
-  if (job.restart.mode != RestartMode::automatic) return 0;
-  if (job.has_launcher) return kMaxSize;
+  if (job.has_launcher) return job.restart.mode == RestartMode::automatic ? kMaxSize : 0;
   // The bytes count towards the memory of a standalone node.
   return std::min(kMaxSize,
                   (job.memory_limit_bytes != 0 ? job.memory_limit_bytes : get_host_memory_bytes()) /

@@ -70,7 +70,7 @@ inline bool can_replace_lost_job(const JobDescription& job) {
 std::string find_node_network_address(const JobDescription& job, NodeId node);
 
 // Returns how much of a piped standard input is kept for a replay of rank 0, which continues where
-// its input log ends.
+// its input log ends. A standalone node also keeps it for a start in main.
 size_t get_retained_input_size(const JobDescription& job);
 
 // The decoders throw std::exception.

@@ -5,8 +5,9 @@ source "$(dirname "$0")/../support/common.sh"
 sed 's/tdm_init_worker(0)/tdm_init_worker(TDM_RESTARTABLE)/; /tdm_wait_barrier/d' \
   "$source_directory/../broadcast_input_blocks_nodes/program.c" >program.c
 build_program program.c
+print_numbers() { seq -f "${NUMBER_FORMAT:-%.0f}" "$@"; }
 for node in 0 1 2; do
-  { seq 60000; [[ $node != 0 || $mode == control ]] || sleep infinity; seq 60001 100000; } |
+  { print_numbers 60000; [[ $node != 0 || $mode == control ]] || sleep infinity; print_numbers 60001 100000; } |
     tidemark node --restart phases --hosts "$(seq -s, -f 127.0.0.1:%g 7000 7002)" --node-index $node -- \
       sh -c 'echo $$ >rank.$TIDEMARK_RANK; exec ./program' >>job.log 2>&1 &
 done
