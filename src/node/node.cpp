@@ -25,6 +25,7 @@ NodeResult run_incarnations(const NodeOptions& options, const FileDescriptor& li
   for (unsigned eviction_count = 0;; ++eviction_count) {
     NodeRuntime runtime(options, listener, store, eviction_count, network_fault, output, metrics,
                         profiler, resume_point, move_refusal);
+    if (eviction_count == 0 && options.on_initialized) options.on_initialized();
     signal_context.poll();
     if (stop_signal != 0) std::raise(stop_signal);
     if (std::optional<NodeResult> result = runtime.run_event_loop()) {

@@ -46,6 +46,8 @@ struct NodeOptions {
   std::optional<std::chrono::milliseconds> failure_timeout;
   std::chrono::milliseconds start_timeout{60'000};
   std::function<bool(NodeId)> has_launch_failed;
+  // If set, it is called once, when the node has its resources and begins to contact its peers.
+  std::function<void()> on_initialized;
   // See MembershipOptions::is_resuming.
   bool can_replace_lost_job = false;
   // How long calls wait during an outage before they fail with TDM_ERROR_UNAVAILABLE.

@@ -88,6 +88,7 @@ struct NodeInputs {
   InputCache& standard_input;
   std::function<bool(NodeId)> has_launch_failed;
   DeliveryTracker* deliveries = nullptr;
+  std::function<void()> on_initialized;
 };
 
 NodeResult run_program(const JobDescription& job, NodeId node,
@@ -97,6 +98,7 @@ NodeResult run_program(const JobDescription& job, NodeId node,
   if (node == NodeId{0}) warn_about_core_binding(options);
   options.input = &inputs.standard_input;
   options.has_launch_failed = inputs.has_launch_failed;
+  options.on_initialized = inputs.on_initialized;
   if (job.has_launcher) {
     options.launcher_deliveries = inputs.deliveries;
     options.send_stream_text = [node](const StreamText& piece) {
@@ -237,7 +239,8 @@ int run_supervised_node(NodeId node, const std::vector<std::string>& command) {
       return failed_launches->at(to_index(other)).load();
     };
     result = serve_job(job, node, command, listener, *scratch_directory,
-                       {*input, has_launch_failed, deliveries.get()});
+                       {*input, has_launch_failed, deliveries.get(),
+                        [supervisor] { supervisor->send_event(ControlKind::initialized, {}); }});
   } catch (const std::exception& error) {
     result = {1, error.what(), nullptr};
   }

@@ -53,6 +53,8 @@ enum class ControlKind : char {
   // The text says how the node has exited.
   exited = 'x',
   restarted = 's',
+  // See NodeOptions::on_initialized. This event ends at the node's parent.
+  initialized = 'n',
   // These two report changes of NodeSet::is_node_active().
   activated = '+',
   deactivated = '-',

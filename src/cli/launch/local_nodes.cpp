@@ -13,7 +13,7 @@ namespace tidemark {
 namespace {
 
 // A file in the run directory with this extension requests a node's restart. It is removed once the
-// node runs again.
+// node is initialized, and becomes the error file if the node exits before that.
 constexpr std::string_view kRestartRequestExtension = "restart";
 // This file has the error of the last attempt, if that has failed.
 constexpr std::string_view kRestartErrorExtension = "restart-error";
@@ -53,8 +53,11 @@ void LocalNodes::start_node(NodeId node, const FileDescriptor& listener) {
   // The ranks' streams are events too, but on the pipe that back-pressure pauses.
   if (job_.has_launcher) options.event_descriptors.insert(STDOUT_FILENO);
   options.command.insert(options.command.end(), command_.begin(), command_.end());
-  options.on_event = [this](const ControlMessage& event) {
+  options.on_event = [this, node](const ControlMessage& event) {
     last_activity_time_ = Clock::now();
+    if (event.kind == ControlKind::initialized) return finish_restart(node, std::nullopt);
+    if (event.kind == ControlKind::result && restart_deadlines_.contains(node))
+      finish_restart(node, decode_result(event.text).reason);
     on_event_(event);
   };
   processes_[node] = std::make_unique<ChildProcess>(io_context_, options);
@@ -80,17 +83,36 @@ void LocalNodes::restart_node_on_request(NodeId node) {
     start_node(node, open_node_listener(job_.addresses.at(to_index(node))));
     on_event_({ControlKind::restarted, node});
     std::filesystem::remove(error_path, ignored_error);
-    std::filesystem::remove(request_path, ignored_error);
+    restart_deadlines_[node] = Clock::now() + std::chrono::milliseconds(job_.start_timeout_ms);
   } catch (const std::exception& error) {
-    // The attempts continue until the command withdraws its request. A new modification time of the
-    // request restarts the command's timeout.
-    if (has_exiting_processes(node)) {
-      std::filesystem::last_write_time(request_path, std::filesystem::file_time_type::clock::now(),
-                                       ignored_error);
-    }
+    // The attempts continue until the command withdraws its request.
+    if (has_exiting_processes(node)) extend_restart_timeout(node);
     if (std::filesystem::exists(error_path, ignored_error)) return;
     std::ofstream(error_path) << error.what();
   }
+}
+
+// A new modification time of the request restarts the timeout of restart_node().
+void LocalNodes::extend_restart_timeout(NodeId node) const {
+  std::error_code ignored_error;
+  std::filesystem::last_write_time(
+      get_node_file_path(job_.run_directory, node, kRestartRequestExtension),
+      std::filesystem::file_time_type::clock::now(), ignored_error);
+}
+
+void LocalNodes::finish_restart(NodeId node, const std::optional<std::string>& error) {
+  if (restart_deadlines_.erase(node) == 0) return;
+  const auto request_path = get_node_file_path(job_.run_directory, node, kRestartRequestExtension);
+  std::error_code ignored_error;
+  if (!error) {
+    std::filesystem::remove(request_path, ignored_error);
+    return;
+  }
+  // A full disk can lose the text, but not the failure.
+  std::ofstream(request_path) << *error;
+  std::filesystem::rename(request_path,
+                          get_node_file_path(job_.run_directory, node, kRestartErrorExtension),
+                          ignored_error);
 }
 
 void LocalNodes::send_command(const ControlMessage& command) {
@@ -121,6 +143,9 @@ void LocalNodes::set_output_paused(bool is_paused) {
 
 void LocalNodes::check_processes() {
   if (is_output_paused_) last_activity_time_ = Clock::now();
+  for (const auto& [node, deadline] : restart_deadlines_) {
+    if (Clock::now() < deadline) extend_restart_timeout(node);
+  }
   for (auto& [node, process] : processes_) {
     if (!process) {
       if (!has_job_ended_) restart_node_on_request(node);
@@ -128,6 +153,7 @@ void LocalNodes::check_processes() {
       killed_groups_[node] = {process->get_process_id(), Clock::now()};
       const int wait_status = process->collect_exit().value();
       process.reset();
+      finish_restart(node, "its process " + describe_wait_status(wait_status));
       on_event_({ControlKind::exited, node, describe_wait_status(wait_status)});
     } else if (has_job_ended_ && Clock::now() > last_activity_time_ + 2 * kExitTimeout) {
       // A thread that waits for a hung file system may be uninterruptible.
@@ -178,7 +204,13 @@ int restart_node(const std::filesystem::path& run_directory, NodeId node) {
     std::this_thread::sleep_for(std::chrono::milliseconds(10));
     revalidate_directory(run_directory);
   }
-  return 0;
+  revalidate_directory(run_directory);
+  std::ifstream error_file(error_path);
+  if (!error_file) return 0;
+  std::string reason;
+  if (!std::getline(error_file, reason)) reason = "see the launcher's output";
+  std::filesystem::remove(error_path);
+  throw std::runtime_error(fmt::format("node {} failed to start: {}", to_index(node), reason));
 }
 
 }  // namespace tidemark

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "cli/job/files.h"
 #include "cli/job/job_description.h"
 #include "cli/launch/child_process.h"
@@ -25,6 +27,9 @@ class LocalNodes final : public NodeSet {
  private:
   void start_node(NodeId node, const FileDescriptor& listener);
   void restart_node_on_request(NodeId node);
+  void extend_restart_timeout(NodeId node) const;
+  // Answers the request for the restart of `node`, if one is in progress.
+  void finish_restart(NodeId node, const std::optional<std::string>& error);
   bool has_exiting_processes(NodeId node) const;
 
   asio::io_context& io_context_;
@@ -39,6 +44,8 @@ class LocalNodes final : public NodeSet {
   std::map<NodeId, std::unique_ptr<ChildProcess>> processes_;
   // The process groups of the nodes that have exited, and the times of those exits.
   std::map<NodeId, std::pair<pid_t, Clock::time_point>> killed_groups_;
+  // The restarted nodes that are not initialized yet, and the ends of their start timeouts.
+  std::map<NodeId, Clock::time_point> restart_deadlines_;
   bool has_job_ended_ = false;
   bool is_output_paused_ = false;
   // Nodes that are still delivering output are not killed.
@@ -46,7 +53,7 @@ class LocalNodes final : public NodeSet {
 };
 
 // `tidemark restart`: asks the LocalNodes of a node that has exited to start it again, and waits
-// until it has. Returns the process's exit status.
+// until the node is initialized. Returns the process's exit status.
 int restart_node(const std::filesystem::path& run_directory, NodeId node);
 
 }  // namespace tidemark
