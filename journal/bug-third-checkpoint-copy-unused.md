@@ -9,6 +9,8 @@ Findings: `restart_waits_for_hung_disk`, and `third_checkpoint_copy_unused`, whi
 - **Cost.** One more restart of the rank, and one more field in `ChangeRequest`.
 - **Limits, from reading.** A rebuild of unsent pages under `--replication replay` still waits for the first backup's disk. A disk that has hung
   for 30 s still makes all replicas discard the checkpoint.
-- **Open.** If the disk never returns, the finished job does not exit, because a worker's disk thread is in an uninterruptible call.
-  Accepting an exit without reaping the process was not tried.
-- **Tests.** `restart_waits_for_hung_disk`, and `Failure.RelocatedRankRestartsOnItsBackupAndKeepsItsReplicas`.
+- **Second fix.** If the disk never returned, the finished job did not exit, because a worker's disk thread was in an uninterruptible call.
+  A node now reads a finalized worker's status from `/proc` if only that thread remains, with `SIGKILL` pending.
+- **Open.** A wrapper still waits for such a worker. The process of that disk's node cannot exit either, and only a launcher abandons it.
+  Both would need disk accesses in a separate process, which was not tried.
+- **Tests.** `restart_waits_for_hung_disk`, `hung_disk_blocks_worker_exit`, `blocked_disk_thread_hides_exit_status`, and `Failure.RelocatedRankRestartsOnItsBackupAndKeepsItsReplicas`.

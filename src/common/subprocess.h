@@ -69,8 +69,8 @@ class Subprocess {
   // The status from waitpid(), or nothing while the child runs. Does not block.
   std::optional<int> poll_status();
   int wait_for_status();
-  // Gives up a child that the kernel does not end: from now on its status is that of SIGKILL.
-  void abandon_process() { status_ = SIGKILL; }
+  // Gives up a child that the kernel does not end: from now on its status is `wait_status`.
+  void abandon_process(int wait_status = SIGKILL) { status_ = wait_status; }
 
  private:
   pid_t process_id_;

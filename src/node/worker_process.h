@@ -24,6 +24,9 @@ class WorkerProcess {
   // The ID may name another process once this one has exited.
   pid_t get_process_id() const { return process_.get_process_id(); }
   bool has_exited() { return process_.poll_status().has_value(); }
+  // Reports the exit if only the thread of disk_calls.h remains. While that waits for a hung disk,
+  // waitpid() does not return the process.
+  void detect_blocked_exit();
 
  private:
   void report_exit();

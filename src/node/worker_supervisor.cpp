@@ -292,6 +292,7 @@ void WorkerSupervisor::fail_replay(Rank rank, const std::string& reason) {
 void WorkerSupervisor::advance_time(ReplayWatchdog::Duration tick) {
   for (auto& [rank, worker] : workers_) {
     worker.running_time += tick;
+    if (worker.is_finalized) worker.process->detect_blocked_exit();
     if (!worker.watchdog) continue;
     if (const auto reason = worker.watchdog->advance_time(tick))
       return fail_replay(Rank{rank}, *reason);

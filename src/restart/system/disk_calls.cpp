@@ -43,7 +43,7 @@ void wake_other_thread() { call_kernel(SYS_futex, &call_state, FUTEX_WAKE_PRIVAT
 void start_disk_thread(const std::atomic<bool>& is_disk_hung) {
   hung_disk_flag = &is_disk_hung;
   if (call_state != CallState::no_thread) return;
-  LibraryThread("tidemark-disk", [](const std::stop_token&) {
+  LibraryThread(kDiskThreadName, [](const std::stop_token&) {
     while (call_state == CallState::no_thread) wait_for_change(CallState::no_thread, nullptr);
     serve_calls();
   }).detach();

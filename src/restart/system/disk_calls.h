@@ -8,6 +8,8 @@
 
 namespace tidemark {
 
+inline constexpr const char* kDiskThreadName = "tidemark-disk";
+
 // Does nothing if the thread runs. See LibraryThread for when it may be called. While
 // `is_disk_hung` is set, calls time out early, so that the timeouts of a node's workers do not add
 // up.

@@ -1,5 +1,6 @@
 #!/bin/bash
 # Four nodes with --replicas 3. The checkpoint disk of node 1 hangs for good, and node 0 crashes.
+# WRAPPER is a command that starts the program and waits for it.
 # In the control, node 1 crashes instead of its disk hanging.
 source "$(dirname "$0")/../support/common.sh"
 require_commands fsfreeze mkfs.ext4
@@ -13,7 +14,7 @@ for node in 0 1 3 2; do
   ((node != 1)) || checkpoint_directory=$work_directory/disk
   setsid timeout 120 tidemark node --hosts 127.0.0.2,127.0.0.3,127.0.0.4,127.0.0.5 --node-index $node --replicas 3 \
     --membership-directory membership --run-directory run --unavailable-timeout 45 \
-    --checkpoint-directory "$checkpoint_directory" -- ./program 200 50000 65536 </dev/null >>job.log 2>&1 &
+    --checkpoint-directory "$checkpoint_directory" -- ${WRAPPER-timeout --foreground 600} ./program 200 50000 65536 </dev/null >>job.log 2>&1 &
   process_ids+=($!)
 done
 wait_until_healthy 4
