@@ -14,8 +14,6 @@ constexpr Duration kFallbackInterval = 2s;
 constexpr size_t kLargeJobMonitoredRingDistance = 2;
 // The number of links that are tested at a time.
 constexpr size_t kMaxTestedLinkCount = 48;
-// Larger than a jumbo frame.
-constexpr size_t kLargeProbeSize = 10'000;
 constexpr Duration kLargeProbeInterval = 500ms;
 constexpr Duration kMaxContactSilence = 2s;
 constexpr Duration kMinContactTimeout = 1s;
@@ -120,7 +118,7 @@ void Admission::send_due_large_probes() {
         view_.now - time < kLargeProbeInterval)
       continue;
     time = view_.now;
-    view_.send_datagram(node, LargeProbe{std::string(kLargeProbeSize, '\0')});
+    view_.send_datagram(node, LargeProbe{});
   }
 }
 

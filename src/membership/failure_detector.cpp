@@ -29,6 +29,34 @@ void FailureDetector::handle_tick(const std::vector<LinkStall>& stalls, Duration
   std::erase_if(stall_report_times_, has_expired);
   std::erase_if(long_stall_report_times_, has_expired);
   send_due_heartbeats();
+  check_large_replies();
+  send_due_large_probes();
+}
+
+bool FailureDetector::has_recent_stall_report() const {
+  return view_.now - last_stall_report_time_ <= view_.get_failure_timeout() / 2;
+}
+
+// One stalled link does not show which end is faulty, so both ends test their other links. A lost
+// LargeProbe blocks the later messages of its connection: a node that loses large packets becomes
+// silent to its whole sample, before the stall itself leads to an eviction.
+void FailureDetector::send_due_large_probes() {
+  if (!has_recent_stall_report() ||
+      view_.now - large_probe_delay_start_time_ < 3 * view_.get_failure_timeout() / 2)
+    return;
+  large_probe_delay_start_time_ = view_.now;
+  for (const NodeId node : view_.get_sample(kMajoritySampleSize))
+    view_.send_datagram(node, LargeProbe{});
+  large_reply_deadline_ = view_.now + 2 * view_.get_suspicion_timeout();
+  large_reply_count_ = 0;
+}
+
+// A leader of the store whose heartbeats pass is never replaced, but cannot replicate a record.
+void FailureDetector::check_large_replies() {
+  if (!large_reply_deadline_ || view_.now < *large_reply_deadline_) return;
+  large_reply_deadline_.reset();
+  if (2 * large_reply_count_ < view_.get_sample(kMajoritySampleSize).size())
+    view_.host.resign_store_leadership();
 }
 
 void FailureDetector::send_due_heartbeats() {
@@ -63,6 +91,8 @@ std::vector<NodeId> FailureDetector::find_long_stalls() const {
 
 void FailureDetector::handle_stall_report(NodeId source, const StallReport& report) {
   reported_link_counts_[source] = report.impaired_link_count;
+  if (!has_recent_stall_report()) large_probe_delay_start_time_ = view_.now;
+  last_stall_report_time_ = view_.now;
   if (report.is_reply) return;
   long_stall_report_times_[source] = view_.now;
   view_.send_datagram(source, StallReport{count_impaired_links(), true});

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "membership/prober.h"
 
 namespace tidemark::membership {
@@ -24,6 +26,7 @@ class FailureDetector {
   void handle_busy_reply(NodeId source);
   void handle_relayed_probe(NodeId witness, const RelayedProbe& probe);
   void handle_stall_report(NodeId source, const StallReport& report);
+  void handle_large_reply() { ++large_reply_count_; }
   // Chooses the prober's targets. With `needs_sample`, it has some even if nothing is suspect.
   void update_targets(bool needs_sample);
 
@@ -42,6 +45,9 @@ class FailureDetector {
 
  private:
   void send_due_heartbeats();
+  bool has_recent_stall_report() const;
+  void send_due_large_probes();
+  void check_large_replies();
   // The reachable peers whose links have been stalled for longer than back-pressure explains.
   std::vector<NodeId> find_long_stalls() const;
   // Each peer for which there is direct evidence of a failure, with its silence.
@@ -67,6 +73,12 @@ class FailureDetector {
   // When each peer last sent a StallReport that is no reply, and the count in its last one.
   std::map<NodeId, Duration> long_stall_report_times_;
   std::map<NodeId, uint32_t> reported_link_counts_;
+  // When the last StallReport arrived from any peer, replies included.
+  Duration last_stall_report_time_ = kDistantPast;
+  // When the current series of such reports began, or last caused large probes.
+  Duration large_probe_delay_start_time_{};
+  std::optional<Duration> large_reply_deadline_;
+  size_t large_reply_count_ = 0;
   Duration send_time_ = kDistantPast;
 };
 

@@ -49,6 +49,8 @@ class MachineHost {
   // Installs `record` if the store's version is `record->version - 1`.
   virtual void swap_record(std::shared_ptr<const JobRecord> record) = 0;
   virtual void set_store_members(uint64_t version, std::vector<NodeId> members) = 0;
+  // See MembershipStore::resign_leadership().
+  virtual void resign_store_leadership() = 0;
   // See MembershipStore::is_restoring_redundancy().
   virtual bool is_store_restoring(const std::vector<Member>& members) = 0;
 

@@ -38,6 +38,7 @@ class MarkedStore final : public MembershipStore {
   bool has_unfinished_job() const override { return had_unfinished_marker_; }
   bool is_writing_marker() const override { return is_writing_marker_; }
   bool has_finished_job() const override { return had_finished_marker_; }
+  void resign_leadership() override { store_->resign_leadership(); }
   void announce_exit() override { store_->announce_exit(); }
   void finish_job() override;
   void save_job_end(const RecordedEnd& end) override { store_->save_job_end(end); }

@@ -205,6 +205,7 @@ void MembershipMachine::process_body(Member source, const Message& message) {
                      detector_.handle_stall_report(source.node, report);
                  },
                  [&](const LargeProbe& probe) {
+                   if (probe.is_reply && view_.is_member) return detector_.handle_large_reply();
                    if (probe.is_reply) return admission_.handle_large_reply(source);
                    view_.send_datagram(source.node, LargeProbe{probe.padding, true});
                  },

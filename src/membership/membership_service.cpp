@@ -134,6 +134,7 @@ struct MembershipService::Implementation final : membership::MachineHost {
   void send_datagram(NodeId destination, Message message) override {
     transport.send_datagram(destination, Service::membership, encode_value(message));
   }
+  void resign_store_leadership() override { store->resign_leadership(); }
   void redial_node(NodeId node) override { transport.redial_node(node); }
   void open_idle_connection(Member peer) override {
     if (!idle_connection_peers.insert(peer).second) return;

@@ -67,6 +67,8 @@ class MembershipStore {
   virtual bool has_finished_job() const { return false; }
   // Returns the job's exit status if a node of a later run has reported that it has ended.
   virtual std::optional<int> find_missed_exit_status() const { return std::nullopt; }
+  // This host loses large packets, so a replica of the store on it must not remain the leader.
+  virtual void resign_leadership() {}
   // This node is about to exit. A store that ends with it must not be offered to the next run.
   virtual void announce_exit() {}
 };

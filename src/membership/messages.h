@@ -102,7 +102,8 @@ struct StallReport {
 
 // Tests whether a path carries packets of the full size. The recipient returns it as a reply.
 struct LargeProbe {
-  std::string padding;
+  // Larger than a jumbo frame.
+  std::string padding = std::string(10'000, '\0');
   bool is_reply = false;
   TIDEMARK_FIELDS(padding, is_reply)
 };

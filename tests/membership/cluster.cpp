@@ -112,6 +112,9 @@ class Cluster::Node final : public MachineHost, public std::enable_shared_from_t
     ++get_history().message_count;
     const uint32_t index = to_index(destination);
     const Duration contact_delay = cluster_.use_link(index_, index);
+    if (cluster_.small_packet_links_.contains({index_, index}) &&
+        encode_value(message).size() > 1500)
+      cluster_.block_link(index_, index);
     const auto max_size = cluster_.max_datagram_sizes_.find(index);
     if (max_size != cluster_.max_datagram_sizes_.end() &&
         encode_value(message).size() > max_size->second)
@@ -122,6 +125,8 @@ class Cluster::Node final : public MachineHost, public std::enable_shared_from_t
                        contact_delay + cluster_.draw_duration(100us, 3ms));
     }
   }
+
+  void resign_store_leadership() override { ++get_history().resignation_count; }
 
   // Datagrams need no connection in this model.
   void redial_node(NodeId /*node*/) override {}

@@ -33,6 +33,7 @@ struct NodeHistory {
   std::optional<JobResult> result;
   Duration remaining_lease_at_result{};
   unsigned eviction_count = 0;
+  unsigned resignation_count = 0;
   uint64_t message_count = 0;
   // Sent, as opposed to deltas.
   uint64_t whole_record_count = 0;
@@ -77,6 +78,11 @@ class Cluster {
   }
   // Datagrams of more than `size` bytes to the node are lost.
   void limit_datagram_size(uint32_t index, size_t size) { max_datagram_sizes_[index] = size; }
+  // A datagram of more than 1,500 bytes from `source` to `destination` blocks that link for good,
+  // as a lost segment blocks a TCP connection.
+  void drop_large_packets(uint32_t source, uint32_t destination) {
+    small_packet_links_.emplace(source, destination);
+  }
   // A failing store takes some swaps without saying so, and a hung one completes calls later.
   void set_store_state(StoreState state) { store_state_ = state; }
   void disconnect_store(uint32_t index);
@@ -132,6 +138,7 @@ class Cluster {
   // The value says whether the link rejects connections.
   std::map<Link, bool> blocked_links_;
   std::set<Link> datagramless_links_;
+  std::set<Link> small_packet_links_;
   std::map<uint32_t, size_t> max_datagram_sizes_;
   bool has_local_firewall_ = false;
   std::multimap<uint32_t, uint32_t> required_links_;

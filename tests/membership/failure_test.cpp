@@ -129,6 +129,18 @@ TEST_P(Failure, NodeThatReceivesNoLargePacketsIsEvictedUntilItDoes) {
   expect_settled(3s);
 }
 
+TEST_P(Failure, NodeThatLosesLargePacketsIsEvictedWithOnlyOneStalledLink) {
+  for (const bool is_sender : {false, true}) {
+    Cluster& cluster = start_job({create_layout(3, 3)});
+    for (const uint32_t peer : {1, 2})
+      cluster.drop_large_packets(is_sender ? 0 : peer, is_sender ? peer : 0);
+    cluster.set_congestion(is_sender ? 0 : 1, is_sender ? 1 : 0, true);
+    expect_eviction({0}, 11s);
+    for (const uint32_t index : {0, 1, 2})
+      EXPECT_EQ(cluster.get_history(index).resignation_count, index == 0 ? 1 : 0);
+  }
+}
+
 TEST_P(Failure, BackPressureOfABusyNodeIsNoCongestion) {
   Cluster& cluster = start_job({.layout = create_layout(5, 5), .rejoins = false});
   cluster.get_machine(3).set_protocol_busy(true);

@@ -3,11 +3,15 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <atomic>
+#include <condition_variable>
+#include <csignal>
 #include <fstream>
 #include <thread>
 
 #include "common/files.h"
 #include "etcd/client/crypto.h"
+#include "etcd/client/etcd_api.h"
 #include "etcd/client/etcd_store.h"
 #include "etcd/managed/bootstrap.h"
 #include "etcd/managed/member_process.h"
@@ -33,6 +37,8 @@ constexpr milliseconds kResourceTimeout{2000};
 constexpr unsigned kReportedFailureCount = 5;
 // A member that cannot run fails sooner than this after its previous failure.
 constexpr milliseconds kFailureExpiry{5000};
+// Covers three elections.
+constexpr milliseconds kResignationPause{3000};
 
 // Reports a port conflict or a full disk at the start, and not when the node is needed as a member.
 // The member of a node that has just been killed may hold both a little longer than its node.
@@ -115,6 +121,7 @@ class ManagedStore final : public MembershipStore {
     discovery_.get_exit_monitor().announce_version(version);
     state_.set_job_members(version, members);
   }
+  void resign_leadership() override { is_resignation_requested_ = true; }
   void announce_exit() override { state_.announce_exit(); }
   void save_job_end(const RecordedEnd& end) override try {
     const ClusterView view = state_.get_status().view;
@@ -248,6 +255,7 @@ class ManagedStore final : public MembershipStore {
         interval = kRestartDelay;
       } else {
         try {
+          if (is_resignation_requested_.exchange(false) && member) pause_leader(*member, token);
           if (member) restorer.permit_restart();
           if (member) pair.verify_log();
           const bool is_urgent = member && replacement.advance_replacement();
@@ -259,6 +267,19 @@ class ManagedStore final : public MembershipStore {
       std::unique_lock lock(mutex_);
       stop_requested.wait_for(lock, token, interval, [] { return false; });
     }
+  }
+
+  // If `member` is the leader, makes the other voters elect another. A transfer of the leadership
+  // would first have to replicate the pending entries.
+  void pause_leader(MemberProcess& member, const std::stop_token& token) {
+    if (state_.get_status().view.get_voters().size() < kMinRedundantVoterCount) return;
+    EtcdClient client(
+        get_member_client_options(member_layout_, member_layout_.get_self(), get_credentials()));
+    if (!read_member_status(client).is_leader) return;
+    member.send_signal(SIGSTOP);
+    std::unique_lock lock(mutex_);
+    std::condition_variable_any().wait_for(lock, token, kResignationPause, [] { return false; });
+    member.send_signal(SIGCONT);
   }
 
   // Returns the options of the member that this node is to run, or nothing.
@@ -338,6 +359,7 @@ class ManagedStore final : public MembershipStore {
   // Used by the calling thread only.
   std::unique_ptr<EtcdStore> store_;
   uint64_t replicated_version_ = 0;
+  std::atomic<bool> is_resignation_requested_ = false;
   // Protects the four members that follow it.
   std::mutex mutex_;
   std::string waiting_reason_;

@@ -7,6 +7,7 @@
 #include <sys/wait.h>
 
 #include <algorithm>
+#include <csignal>
 #include <thread>
 
 #include "common/detached_task.h"
@@ -121,6 +122,10 @@ bool MemberProcess::check_disk() {
   disk_check_ =
       start_detached_task([file = check_file_] { return ::pwrite(file->get(), "", 1, 0) == 1; });
   return is_writable;
+}
+
+void MemberProcess::send_signal(int signal_number) {
+  if (!process_.poll_status()) ::kill(process_.get_process_id(), signal_number);
 }
 
 void check_member_ports(const ClusterLayout& layout) {

@@ -40,6 +40,7 @@ class MemberProcess {
   // Returns false if the previous write is blocked or has failed. Unless it is blocked, starts
   // another on a thread of its own. An idle etcd does not access its disk, so it notices neither.
   bool check_disk();
+  void send_signal(int signal_number);
 
  private:
   DataDirectory directory_;

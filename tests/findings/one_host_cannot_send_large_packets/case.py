@@ -1,12 +1,14 @@
 """Three hosts use jumbo frames. The packets of more than 1,500 bytes that host 0 sends are lost,
 while it still receives such packets. In the control, they are lost in both directions.
 """
+import os
 import time
 
 from harness import IS_CONTROL, WORK_DIRECTORY, exit_with_verdict, require_condition, run_shell
 from hosts import Cluster
 
-cluster = Cluster(WORK_DIRECTORY, [0, 1, 2], ["--", "./worker", 10**9, 50000, 1 << 20])
+options = ["--workers", os.environ.get("WORKER_COUNT", 3)]
+cluster = Cluster(WORK_DIRECTORY, [0, 1, 2], options + ["--", "./worker", 10**9, 50000, 1 << 20])
 for host in range(3):
     cluster.run_on_host(host, "ip link set eth0 mtu 9000")
     run_shell(f"ip link set {cluster.holders[host].link_name} mtu 9000")
