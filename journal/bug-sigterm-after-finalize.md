@@ -7,3 +7,5 @@ Found by the tester of the operator's tools (a model).
 - **Fix.** It also counts if the signal has arrived since `tdm_finalize_worker` began.
 - **Cost.** A rank that handles such a signal and still finishes its work is restarted too, or lost if it is unprotected. Its exit looks the same.
 - **Test.** `sigterm_after_finalize_truncates_result`.
+- **Wrappers.** The same tester lost a slow filter's last lines, because a stopping node accepted the status 0 of a finalized rank's wrapper.
+  That exception is deleted: every exit in the grace period counts as interrupted. Test: `shutdown_truncates_filter_output`.

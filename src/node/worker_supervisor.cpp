@@ -341,7 +341,8 @@ void WorkerSupervisor::schedule_exit_report(Rank rank, const WorkerExit& exit,
 
 void WorkerSupervisor::report_exit(Rank rank, const WorkerExit& exit) {
   const bool has_succeeded = exit.kind == WorkerExit::Kind::succeeded;
-  if (grace_deadline_ && !(has_succeeded && workers_.at(rank).is_finalized)) {
+  // SIGTERM may have ended a handler, a wrapper or a filter early, and still with status 0.
+  if (grace_deadline_) {
     // The channel stays open for a program that outlives its wrapper.
     has_interrupted_rank_ = true;
     return;
@@ -352,7 +353,7 @@ void WorkerSupervisor::report_exit(Rank rank, const WorkerExit& exit) {
   }
   if (has_succeeded) {
     Worker& worker = workers_.at(rank);
-    if (!grace_deadline_ && worker.streams->has_unfinished_filter()) {
+    if (worker.streams->has_unfinished_filter()) {
       return schedule_exit_report(rank, exit, kFilterPollInterval);
     }
     worker.deferred_requests.clear();
