@@ -9,3 +9,5 @@ Found by the tester of the operator's tools (a model).
 - **Test.** `sigterm_after_finalize_truncates_result`.
 - **Wrappers.** The same tester lost a slow filter's last lines, because a stopping node accepted the status 0 of a finalized rank's wrapper.
   That exception is deleted: every exit in the grace period counts as interrupted. Test: `shutdown_truncates_filter_output`.
+- **`sigwait`.** The call filter notes a `SIGTERM` that it returns. Test: `sigwait_after_finalize_truncates_result`. Nothing observes
+  `signalfd`, or `sigwait` without that filter, so only a stopping node detects those exits.

@@ -403,7 +403,14 @@ void prepare_call_emulation() {
 
 long emulate_call(Call call, ucontext_t& context) {
   unsigned long& signal_mask = context.uc_sigmask.__val[0];
-  if (call.mask_index != kNoArgument || call.number == SYS_pselect6) return wait_with_mask(call);
+  if (call.mask_index != kNoArgument || call.number == SYS_pselect6) {
+    const long result = wait_with_mask(call);
+    if (call.number == SYS_rt_sigtimedwait && result == SIGTERM &&
+        !has_raised_termination.exchange(false)) {
+      accepted_termination_process_id = get_real_process_id();
+    }
+    return result;
+  }
   switch (call.number) {
     case SYS_rt_sigprocmask:
       return change_signal_mask(call, signal_mask);
