@@ -6,6 +6,4 @@ Finding: `barrier_updates_exceed_memory_limit`, by the sixth tester of the core 
   2 Gbit/s (3 runs), 349 MiB without a rate limit, and 66 MiB with two readers. `doctor` says that the grid fits.
 - **Cause.** Two diffs of a page exceed `max_logged_page_size`, so the barrier sends it whole. `Publisher::send_updates` encodes it
   again for each subscriber, and queues all messages at once.
-- **Related.** With one commit per step the peak was 154 to 161 MiB, also in a job of one step. From reading, the replies to
-  fetches have no bound over all readers either.
 - **Test.** The script, in the state `open`.
