@@ -126,14 +126,19 @@ bool track_rewrite(const Call& call, long result, int64_t size, LocalFile& file)
   if (call.effect == Effect::remove_path)
     return move_local_files(path, resolve_rename_target(call));
   const std::optional<struct stat> status = find_path_status(call);
-  if (!status || S_ISLNK(status->st_mode)) return;
+  if (!status || (S_ISLNK(status->st_mode) && call.effect != Effect::create_path)) return;
   std::optional<LocalFile> file = find_local_file(path);
   const bool is_truncation = call.number == SYS_truncate;
   if (is_truncation && status->st_size != 0 && file && file->is_lost()) {
     file = {.host_id = file->host_id, .status = *status};
   } else if (is_truncation || call.effect == Effect::create_path) {
-    if (!may_be_host_local(call.get_directory(), call.get_path())) return;
+    // The target of a symbolic link may be on another file system.
+    const bool is_local = S_ISLNK(status->st_mode)
+                              ? may_be_host_local(AT_FDCWD, path.substr(0, path.rfind('/') + 1))
+                              : may_be_host_local(call.get_directory(), call.get_path());
+    if (!is_local) return;
     file = {.host_id = get_host_id(), .status = *status};
+    if (S_ISLNK(status->st_mode)) file->contents_hash = hash_link_target(path);
   } else if (file && file->state == LocalFileState::changed && file->has_exact_status() &&
              !file->is_on_earlier_host() && !file->is_mapped) {
     file->status = *status;

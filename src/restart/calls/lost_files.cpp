@@ -175,8 +175,25 @@ long open_lost_file(Call call, LocalFileEntry entry) {
   return result;
 }
 
+// Fails the replay if `path` leads through a lost symbolic link, unless this host has an equal one.
+// The rank may examine such a link if it then replaces that.
+void check_lost_links(const Call& call, const std::string& path) {
+  for (size_t end = 0; end != std::string::npos;) {
+    end = path.find('/', end + 1);
+    const std::string prefix = path.substr(0, end);
+    const std::optional<LocalFile> file = find_local_file(prefix);
+    if (!file || !file->is_lost() || !S_ISLNK(file->status.st_mode) ||
+        hash_link_target(prefix) == file->contents_hash) {
+      continue;
+    }
+    if (end != std::string::npos || call.effect == Effect::open) report_lost_file(prefix);
+    if (call.effect != Effect::remove_path) assume_existence(prefix, *file);
+  }
+}
+
 [[gnu::noinline]] long execute_path_call(const Call& call) {
   const std::string path = resolve_call_path(call);
+  check_lost_links(call, path);
   std::optional<LocalFile> file = find_local_file(path);
   const bool is_query = is_status_call(call) || is_access_call(call);
   const bool is_open = call.effect == Effect::open;
@@ -189,6 +206,7 @@ long open_lost_file(Call call, LocalFileEntry entry) {
     file->status.st_size = 0;
     store_local_file(path, *file, /*is_recorded=*/false);
   }
+  const bool is_lost_link = file && file->is_lost() && S_ISLNK(file->status.st_mode);
   if (file && (!file->is_lost() || !S_ISREG(file->status.st_mode) ||
                ((is_query || is_open) && try_adopt_copy(path, *file)))) {
     file.reset();
@@ -218,7 +236,8 @@ long open_lost_file(Call call, LocalFileEntry entry) {
   const bool has_created = !target_directory.empty() && create_lost_directories(target_directory);
   if (create_lost_directories(path) || has_created) result = call.execute_call();
   // The removal or rename of a lost file changes only the table.
-  const bool is_removal = file && result == -ENOENT && call.effect == Effect::remove_path &&
+  const bool is_removal = (file || is_lost_link) && result == -ENOENT &&
+                          call.effect == Effect::remove_path &&
                           call_kernel(SYS_access, (target_directory + '/').c_str(), F_OK) == 0;
   return is_removal ? 0 : result;
 }
@@ -243,7 +262,8 @@ long open_lost_file(Call call, LocalFileEntry entry) {
     }
     if (parent_size > directory.size()) continue;
     if (has_obsolete_copy(path, file)) report_lost_file(path);
-    if (!file.is_lost() || call_kernel(SYS_access, path.c_str(), F_OK) != -ENOENT) continue;
+    struct stat status {};
+    if (!file.is_lost() || call_kernel(SYS_lstat, path.c_str(), &status) != -ENOENT) continue;
     const auto entry_size =
         static_cast<uint16_t>((offsetof(dirent64, d_name) + name.size() + 8) & ~7);
     if (file.is_status_outdated) report_lost_file(path);

@@ -70,10 +70,12 @@ LocalFile describe_removed_file() {
 
 // Programs use their setup and their subprocesses to copy the same input to each host.
 LocalFile describe_output(const std::string& path, const struct stat& status, bool needs_hash) {
+  const std::optional<uint64_t> contents_hash =
+      needs_hash ? hash_file_contents(path) : std::nullopt;
   return {.host_id = get_host_id(),
           .status = status,
           .has_unlogged_change = true,
-          .contents_hash = needs_hash ? hash_file_contents(path) : std::nullopt};
+          .contents_hash = S_ISLNK(status.st_mode) ? hash_link_target(path) : contents_hash};
 }
 
 struct CommandPaths {
@@ -152,7 +154,7 @@ void update_after_subprocess(const std::string& path, LocalFile& file, int64_t s
   const std::optional<struct stat> status = read_status(path);
   const CommandOperands& operands = command_paths.operands;
   const bool has_removal =
-      S_ISREG(file.status.st_mode) && matches_any_pattern(operands.removed_paths, path);
+      !S_ISDIR(file.status.st_mode) && matches_any_pattern(operands.removed_paths, path);
   const bool is_removed = !status && has_removal;
   // If the subprocess has removed the directory of a lost file, that file is removed too.
   if (file.is_on_earlier_host() && !is_removed &&
@@ -162,7 +164,7 @@ void update_after_subprocess(const std::string& path, LocalFile& file, int64_t s
     const bool is_named = std::ranges::any_of(
         command_paths.named_paths,
         [&](const std::string& pattern) { return may_name_path(pattern, path); });
-    if (is_changed && (file.has_unlogged_change || has_removal ||
+    if (is_changed && (file.has_unlogged_change || S_ISLNK(file.status.st_mode) || has_removal ||
                        matches_any_pattern(operands.truncated_paths, path))) {
       file = describe_output(path, *status, /*needs_hash=*/false);
     } else if ((!is_changed && !is_named) || std::exchange(file.is_status_outdated, true)) {
@@ -246,6 +248,12 @@ std::optional<uint64_t> hash_file_contents(const std::string& path) {
     }
   }
   return hash;
+}
+
+std::optional<uint64_t> hash_link_target(const std::string& path) {
+  std::vector<char> target(PATH_MAX);
+  const long size = call_kernel(SYS_readlink, path.c_str(), target.data(), target.size());
+  return size < 0 ? std::nullopt : std::optional<uint64_t>(XXH3_64bits(target.data(), size));
 }
 
 void add_setup_path(int directory, const char* path) {

@@ -12,6 +12,8 @@ namespace tidemark {
 
 // Of a regular file. Returns nothing if that cannot be read.
 std::optional<uint64_t> hash_file_contents(const std::string& path);
+// Returns nothing unless `path` is a symbolic link.
+std::optional<uint64_t> hash_link_target(const std::string& path);
 
 // Before the call filter exists: the program may have changed `path`, which is relative to the
 // descriptor `directory`.

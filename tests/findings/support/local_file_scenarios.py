@@ -14,6 +14,7 @@ from two_steps import run_steps
 INPUT = Path("local/input")
 DIRECTORY = Path("local/work")
 FILE = DIRECTORY / "file"
+LINK = DIRECTORY / "link"
 
 
 def write_file():
@@ -166,7 +167,19 @@ def import_module():
     return importlib.import_module("parameters").VALUE
 
 
+def replace_link():
+    DIRECTORY.mkdir(exist_ok=True)
+    if LINK.exists():
+        LINK.unlink()
+    LINK.symlink_to("../input")
+    return LINK.read_text()
+
+
 SCENARIOS = {
+    "replaced_link": (replace_link, replace_link),
+    "equal_link": (replace_link, LINK.read_text),
+    "removed_link": (replace_link, remove_tree),
+    "link_existence": (replace_link, LINK.exists),
     "replacement_after_test": (write_file, lambda: replace_after_test()[1]),
     "existence_before_replacement": (write_file, lambda: replace_after_test()[0]),
     "rename_after_test": (write_file, rename_after_test),
@@ -240,4 +253,6 @@ if scenario in ("copy_before_init", "equal_subprocess_input") or (
     shutil.copy(INPUT, "local/output")
 if scenario == "equal_thread_output" and is_other_rank:
     write_file()
+if scenario == "equal_link" and is_other_rank:
+    replace_link()
 run_steps(*SCENARIOS[scenario])
