@@ -12,7 +12,12 @@ Findings: `export_truncates_standard_output`. Found by the tester of the operato
 
 ## Fix
 
-None yet.
+A path that leads to one of the command's own descriptors of a regular file is written through that descriptor. Pipes and
+devices are still opened again. A failed write of the list of regions, which was ignored, now gives status 1.
+
+## Cost
+
+A caller that passes a descriptor of a longer file must truncate it, as the shell's `>` does.
 
 ## Test
 

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
+#include <unistd.h>
 
 #include <CLI/CLI.hpp>
 #include <charconv>
@@ -109,15 +110,15 @@ void copy_range(const Generation& generation, uint64_t begin, uint64_t end,
   }
 }
 
-// Follows symbolic links, also to a target that does not exist yet. Returns nothing for a device, a
-// pipe or an open descriptor such as /dev/stdout, which a rename cannot replace.
-std::optional<std::filesystem::path> resolve_output_path(std::filesystem::path path) {
+// Follows symbolic links, also to a target that does not exist yet. It stops at a link in /proc,
+// which stands for an open descriptor such as /dev/stdout.
+std::filesystem::path resolve_output_path(std::filesystem::path path) {
   namespace fs = std::filesystem;
   // This throws for a cycle of links.
-  if (fs::is_other(path)) return std::nullopt;
+  if (fs::is_other(path)) return path;
   while (fs::is_symlink(path)) {
     const fs::path directory = fs::canonical(fs::absolute(path).parent_path());
-    if (directory.string().starts_with("/proc/")) return std::nullopt;
+    if (directory.string().starts_with("/proc/")) return directory / path.filename();
     path = directory / fs::read_symlink(path);
   }
   return path;
@@ -128,9 +129,16 @@ void write_export_file(const std::string& path, const std::function<void(const B
   const auto write_contents = [&](int descriptor) {
     write([&](std::span<const std::byte> bytes) { write_bytes(descriptor, bytes, path); });
   };
-  if (const std::optional<std::filesystem::path> target = resolve_output_path(path)) {
-    publish_file(*target, write_contents, {.mode = 0666, .is_durable = true});
+  const std::filesystem::path target = resolve_output_path(path);
+  // A rename cannot replace a device, a pipe or a descriptor.
+  if (!std::filesystem::is_symlink(target) && !std::filesystem::is_other(target)) {
+    publish_file(target, write_contents, {.mode = 0666, .is_durable = true});
     return;
+  }
+  // Opening the file again would ignore the descriptor's offset and O_APPEND.
+  if (std::filesystem::is_regular_file(target) &&
+      target.parent_path() == std::filesystem::canonical("/proc/self/fd")) {
+    return write_contents(std::stoi(target.filename().string()));
   }
   const FileDescriptor file(
       check_system_call(::open(path.c_str(), O_WRONLY | O_TRUNC | O_CLOEXEC), path));
@@ -176,7 +184,7 @@ void add_export_options(CLI::App& app, ExportOptions& options) {
 int export_region(const ExportOptions& options) {
   Generation generation = open_newest_generation(options.snapshot_directory);
   if (options.output_path.empty()) {
-    fmt::print("{}\n", describe_regions(generation));
+    write_text(STDOUT_FILENO, describe_regions(generation) + "\n", "writing the list of regions");
     return 0;
   }
   generation.keep_parts_open();

@@ -16,4 +16,8 @@ for attempt in 1 2; do
 done
 cat region.bin region.bin | cmp - series.bin ||
   finish_test 1 "BUG: two exports of $(wc -c <region.bin) bytes have left $(wc -c <series.bin)"
+[[ $mode == control ]] && finish_test 0 "PASS: the file has both exports"
+{ echo header >&3; export_region /dev/fd/3; echo footer >&3; } 3>framed.bin
+{ echo header; cat region.bin; echo footer; } | cmp - framed.bin || finish_test 1 "BUG: the export has ignored the offset of descriptor 3"
+tidemark export snapshots >/dev/full && finish_test 1 "BUG: status 0 although the list of regions was not written"
 finish_test 0 "PASS: the file has both exports"
