@@ -14,7 +14,13 @@ that do not map the position are never compared.
 
 ## Fix
 
-None yet.
+Each rank compares every position that has advanced, so the resume is refused with both positions. Initial positions are still
+divided among the ranks, so a position that only rank 0 maps continues as before. A region of the series now counts as
+used if any rank has inherited its position there. Only rank 0's flag was read, which had the same effect after two changes.
+
+## Cost
+
+After a change of the worker count, each rank reads one page per earlier rank, once for each position. That was not measured.
 
 ## Test
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <functional>
 #include <stdexcept>
 
@@ -47,12 +48,15 @@ void check_arena_size(RegionHost& host, size_t arena_size, uint32_t worker_count
   host.map_region(name, arena_size / kPageSize);
 }
 
-// The new ranks together compare every earlier position with the first.
+// Other ranks may never map the position, so each rank compares all that have advanced with the
+// first. The ranks divide the comparison of the initial ones, which may be unused.
 void check_positions_are_equal(std::span<const Position> positions, const std::string& name,
                                Rank rank, uint32_t worker_count) {
   const Position& first = positions.front();
-  for (size_t index = to_index(rank); index < positions.size(); index += worker_count) {
+  for (size_t index = 0; index < positions.size(); ++index) {
     const Position& other = positions[index];
+    const bool is_initial = other.step == 0 && other.next_phase == 0;
+    if (is_initial && index % worker_count != to_index(rank)) continue;
     if (other.step == first.step && other.next_phase == first.next_phase) continue;
     throw std::invalid_argument(fmt::format(
         "\"{}\" cannot resume with {} workers, because the snapshot's ranks are at different "
@@ -118,7 +122,9 @@ uint64_t* map_position(RegionHost& host, const std::string& name, Rank rank,
 
   // A snapshot may have a region to which no rank had committed yet.
   std::span<const Position> earlier = series[--index];
-  while (index != 0 && earlier.front().is_inherited == 0) earlier = series[--index];
+  while (index != 0 && std::ranges::none_of(earlier, &Position::is_inherited)) {
+    earlier = series[--index];
+  }
   check_positions_are_equal(earlier, name, rank, worker_count);
   position.step = earlier.front().step;
   position.next_phase = earlier.front().next_phase;

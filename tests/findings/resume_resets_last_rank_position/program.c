@@ -1,13 +1,14 @@
-/* The last rank adds three inputs to a total, with a position that no other rank maps. All ranks
- * then run steps until the file "stop" exists. */
+/* Usage: program RANK INPUT_COUNT. That rank adds the inputs to a total, with a position that no
+ * other rank maps. All ranks then run steps until the file "stop" exists. */
 #include <stdio.h>
+#include <stdlib.h>
 #include <tidemark/tidemark.h>
 #include <unistd.h>
 
-static void add_inputs(long* total) {
+static void add_inputs(long* total, int input_count) {
   tdm_position* position;
   tdm_map_position("inputs", &position);
-  while (position->step < 3) {
+  while (position->step < input_count) {
     int should_run;
     tdm_begin_phase(position, 0, &should_run);
     if (should_run) {
@@ -20,11 +21,12 @@ static void add_inputs(long* total) {
   }
 }
 
-int main(void) {
+int main(int argc, char** argv) {
+  if (argc != 3) return 2;
   tdm_init_worker(TDM_RESTARTABLE);
   long* total;
   tdm_map_region("total", sizeof(*total), (void**)&total);
-  if (tdm_get_rank() == tdm_get_worker_count() - 1) add_inputs(total);
+  if (tdm_get_rank() == atoi(argv[1])) add_inputs(total, atoi(argv[2]));
   tdm_position* position;
   tdm_map_position("steps", &position);
   for (double should_stop = 0; should_stop == 0; tdm_get_reduction(0, TDM_SUM, &should_stop)) {
