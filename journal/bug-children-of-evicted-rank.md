@@ -16,6 +16,6 @@ short pause, and the job with it. A traced process now gets no signal from the n
 **Cost.** About two scans of `/proc` per expiry, and a `SIGCONT` for the workers afterwards. A job with leases pays nothing.
 
 **Still open.** A node that is paused or
-hung itself stops nothing.
+hung itself stops nothing until it continues: `woken_child_writes_files`.
 
 **Test.** `evicted_rank_child_writes_files`.

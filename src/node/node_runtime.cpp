@@ -221,6 +221,7 @@ std::optional<NodeResult> NodeRuntime::run_event_loop() {
     }
   }
   if (!result_ || result_->exit_status != 0) stop_signals_.end_node_if_signalled();
+  if (!result_) workers_.update_fence(/*is_evicted=*/true);
   profiler_.stop_timelines();
   launcher_.end_processes();
   if (result_) {

@@ -368,8 +368,8 @@ void WorkerSupervisor::report_exit(Rank rank, const WorkerExit& exit) {
   handlers_.on_error(exit.exit_status, exit.reason);
 }
 
-void WorkerSupervisor::update_fence() {
-  const bool has_lease = handlers_.has_lease();
+void WorkerSupervisor::update_fence(bool is_evicted) {
+  const bool has_lease = !is_evicted && handlers_.has_lease();
   const auto now = std::chrono::steady_clock::now();
   const auto previous_time = std::exchange(fence_time_, now);
   const auto has_stalled_output = [&](const auto& entry) {

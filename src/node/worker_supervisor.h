@@ -62,8 +62,8 @@ class WorkerSupervisor {
                     const ReplayFiles& files = {});
   // Fails the replays that have made no progress; see ReplayWatchdog.
   void advance_time(ReplayWatchdog::Duration tick);
-  // Call it at each tick; see ProcessFence.
-  void update_fence();
+  // Call it at each tick, and at an eviction, which can precede the next one; see ProcessFence.
+  void update_fence(bool is_evicted = false);
   bool has_replayed(Rank rank) const { return workers_.at(rank).has_replayed; }
   void kill_worker(Rank rank) { workers_.erase(rank); }
   void send_reply(Rank rank, const WorkerReply& reply);
