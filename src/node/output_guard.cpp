@@ -2,13 +2,18 @@
 
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
+#include <algorithm>
 #include <array>
+#include <cctype>
+#include <filesystem>
 #include <fstream>
-#include <optional>
+#include <string>
 
 #include "node/output_filters.h"
 #include "output_guard/guard_table.h"
+#include "restart/system/proc_files.h"
 
 namespace tidemark {
 namespace {
@@ -25,26 +30,59 @@ std::string get_table_locator(int table_descriptor) {
   return fmt::format("{}{}", status.st_ino, get_descriptor_path(table_descriptor));
 }
 
-// Returns the contents of a file that has at most one short line.
-std::optional<std::string> read_single_line(const std::filesystem::path& path) {
-  std::array<char, 256> line{};
-  std::ifstream file(path);
-  if (!file.getline(line.data(), line.size()) || file.peek() != EOF) return std::nullopt;
-  return line.data();
-}
-
-// An earlier restart of the wrapper may have written a process ID or a host name.
-bool has_new_value(const std::filesystem::path& shadow, const std::filesystem::path& original) {
-  const auto value = read_single_line(shadow);
-  const auto previous_value = read_single_line(original);
-  return value && previous_value && value != previous_value;
-}
-
 // The size is limited because the node's event loop waits for the read.
 std::string read_file_prefix(const std::filesystem::path& path) {
   std::string bytes(size_t{256} << 10, '\0');
   bytes.resize(std::ifstream(path).read(bytes.data(), std::ssize(bytes)).gcount());
   return bytes;
+}
+
+// `./solver & echo $! >pid` writes after the program's start, as another rank does.
+bool is_own_process_id(const std::string& text) {
+  const auto process_id = parse_integer<pid_t>(text);
+  return process_id > 0 && text == fmt::format("{}\n", process_id) &&
+         ::getpgid(process_id) == ::getpgrp();
+}
+
+// The wrappers of all ranks may write a time or a host name to one file. A short number is neither.
+bool has_same_line_format(const std::string& text, const std::string& previous_text) {
+  constexpr size_t kMinLineSize = 5;
+  return text.size() >= kMinLineSize && text.find('\n') == text.size() - 1 &&
+         std::ranges::equal(text, previous_text, [](unsigned char first, unsigned char second) {
+           return first == second || (std::isdigit(first) != 0 && std::isdigit(second) != 0);
+         });
+}
+
+// Whether `original` has an earlier wrapper's version of the contents of `shadow`.
+bool is_wrapper_file(const GuardTable& table, const std::filesystem::path& shadow,
+                     const std::filesystem::path& original, uintmax_t shadow_size) {
+  struct stat status {};
+  if (::stat(original.c_str(), &status) != 0) return false;
+  const std::string text = read_file_prefix(shadow);
+  const std::string previous_text = read_file_prefix(original);
+  const bool is_shorter = static_cast<uintmax_t>(status.st_size) < shadow_size;
+  // A failure may have interrupted a copy.
+  if (text.starts_with(previous_text)) return is_shorter;
+  // A rank's write can precede the timestamp, if it happened while that wrapper ran.
+  const bool has_same_line_count =
+      previous_text.ends_with('\n') && previous_text.find('\0') == std::string::npos &&
+      std::ranges::count(text, '\n') == std::ranges::count(previous_text, '\n');
+  if (table.has_wrapper_timestamp(status)) return is_shorter || has_same_line_count;
+  return has_same_line_count &&
+         (is_own_process_id(text) || has_same_line_format(text, previous_text));
+}
+
+void set_wrapper_timestamp(GuardTable& table, const std::filesystem::path& path) {
+  const uint64_t flags = table.get_flags(GuardTable::get_key(path.c_str()));
+  const std::array<timespec, 2> times{{{.tv_nsec = UTIME_OMIT}, table.get_wrapper_timestamp()}};
+  struct stat status {};
+  // Copied inputs keep their times, if they are large or come from `cp -p`.
+  constexpr off_t kMaxFileSize = 64 << 10;
+  if ((flags & (GuardTable::created | GuardTable::replaced)) != 0 &&
+      ::stat(path.c_str(), &status) == 0 && status.st_mtim.tv_sec >= times[1].tv_sec &&
+      status.st_size <= kMaxFileSize) {
+    ::utimensat(AT_FDCWD, path.c_str(), times.data(), 0);
+  }
 }
 
 void resolve_shadow_file(GuardTable& table, const std::filesystem::path& shadow, ShadowPhase phase,
@@ -62,7 +100,7 @@ void resolve_shadow_file(GuardTable& table, const std::filesystem::path& shadow,
     if (is_open_in_process_group(shadow)) {
       if (phase == restore && size == 0) return;
       replaces_original = true;
-    } else if (size <= fs::file_size(original, error) && !has_new_value(shadow, original)) {
+    } else if (!is_wrapper_file(table, shadow, original, size)) {
       replaces_original = false;
       if ((follows_epilogue && size != fs::file_size(original, error)) ||
           !read_file_prefix(original).starts_with(read_file_prefix(shadow))) {
@@ -113,8 +151,11 @@ FileDescriptor add_output_guard(SubprocessOptions& process, const ReplaySettings
 void resolve_shadow_files(int table_descriptor, ShadowPhase phase, bool follows_epilogue) {
   GuardTable table;
   if (table_descriptor < 0 || !table.map_file(get_table_locator(table_descriptor).c_str())) return;
-  table.for_each_shadow_path(
-      [&](const char* path) { resolve_shadow_file(table, path, phase, follows_epilogue); });
+  table.for_each_shadow_path([&](const char* path) {
+    resolve_shadow_file(table, path, phase, follows_epilogue);
+    if (phase == ShadowPhase::restore || phase == ShadowPhase::restore_with_filter_input)
+      set_wrapper_timestamp(table, std::filesystem::path(path).replace_extension());
+  });
   table.unmap_file();
 }
 

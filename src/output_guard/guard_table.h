@@ -8,9 +8,11 @@
 #include <sys/mman.h>
 #include <sys/stat.h>
 
+#include <array>
 #include <climits>
 #include <cstdint>
 #include <cstring>
+#include <span>
 
 #include "restart/system/raw_system_call.h"
 
@@ -24,6 +26,15 @@ inline constexpr const char* kGuardStartVariable = "TIDEMARK_GUARD_START";
 
 // The label of an image has this bit if the job's command is not the program itself.
 inline constexpr uint64_t kWrappedLabelBit = uint64_t{1} << 63;
+
+// The state of one of the rank's outputs before the wrapper has run again.
+struct OutputSample {
+  // GuardTable::get_key() of the path, or 0 if the file could not be read.
+  uint64_t key = 0;
+  uint64_t inode = 0;
+  int64_t size = 0;
+  std::array<char, 64> last_bytes{};
+};
 
 // A lock-free hash table in a memory file of the node, from keys to flags.
 class GuardTable {
@@ -58,9 +69,11 @@ class GuardTable {
   };
   static constexpr size_t kSlotCount = size_t{1} << 19;
   static constexpr size_t kMaxShadowCount = 4096;
+  static constexpr size_t kMaxSampleCount = 4096;
   // The indices of the words that follow the slots.
   enum WordIndex : size_t { active = kSlotCount, start_time, shadow_count, shadow_paths };
-  static constexpr size_t kFileSize = shadow_paths * sizeof(uint64_t) + kMaxShadowCount * PATH_MAX;
+  static constexpr size_t kFileSize = shadow_paths * sizeof(uint64_t) + kMaxShadowCount * PATH_MAX +
+                                      kMaxSampleCount * sizeof(OutputSample);
 
   static uint64_t get_key(const char* text, uint64_t number = 0) {
     constexpr uint64_t kMultiplier = 0x9e3779b97f4a7c15;
@@ -115,6 +128,14 @@ class GuardTable {
   // When the rank's first program started, in nanoseconds of CLOCK_REALTIME.
   uint64_t get_start_time() const { return load_slot(start_time); }
   void set_start_time(uint64_t time_ns) { slots_[start_time] = time_ns; }
+  // The modification time that the node gives to a repeated wrapper's own files at the restore. Any
+  // later write changes it. It has whole seconds, which each file system can store.
+  timespec get_wrapper_timestamp() const {
+    return {.tv_sec = static_cast<time_t>(get_start_time() / 1'000'000'000)};
+  }
+  bool has_wrapper_timestamp(const struct stat& status) const {
+    return status.st_mtim.tv_sec == get_wrapper_timestamp().tv_sec && status.st_mtim.tv_nsec == 0;
+  }
 
   // A shadow file has the path of its original and one more extension. Returns false if the list is
   // full. `path` is absolute, and shorter than PATH_MAX.
@@ -125,12 +146,16 @@ class GuardTable {
     __atomic_store_n(get_path_buffer(index), '/', __ATOMIC_SEQ_CST);
     return true;
   }
-  bool has_shadow_paths() const { return load_slot(shadow_count) != 0; }
+  size_t get_shadow_count() const { return load_slot(shadow_count); }
   void for_each_shadow_path(const auto& visit_path) const {
     for (size_t index = 0; index < load_slot(shadow_count) && index < kMaxShadowCount; ++index) {
       const char* const path = get_path_buffer(index);
       if (__atomic_load_n(path, __ATOMIC_SEQ_CST) != '\0') visit_path(path);
     }
+  }
+
+  std::span<OutputSample> get_samples() const {
+    return {reinterpret_cast<OutputSample*>(get_path_buffer(kMaxShadowCount)), kMaxSampleCount};
   }
 
   uint64_t get_flags(uint64_t key) { return update_flags(key, 0); }

@@ -5,7 +5,8 @@
 //   The removal happens if the wrapper creates another file there, unless that is an output.
 // - A truncation or replacement of another file that has changed since the rank's program first
 //   started goes to a shadow file, because any rank may have written it. See node/output_guard.h.
-// Nothing has to be undone, so the wrapper may be killed at any time.
+// - A rename of a file that this run has not created only hides it. An absent target becomes a
+// copy. Nothing has to be undone, so the wrapper may be killed at any time.
 #include <dirent.h>
 #include <dlfcn.h>
 #include <unistd.h>
@@ -14,17 +15,13 @@
 #include <cstdio>
 #include <cstdlib>
 
-#include "output_guard/guard_table.h"
+#include "output_guard/entry.h"
 
 namespace tidemark {
 namespace {
 
 using enum GuardTable::Flag;
 
-// The index of an argument that a function does not have.
-constexpr int kNone = -1;
-
-constinit GuardTable table;
 // The name of the memory files that receive discarded writes.
 constinit char table_locator[128] = {};
 // It has the rank, so that a later run reuses the shadow files that a crash has left.
@@ -38,84 +35,6 @@ constinit char shadow_extension[32] = {};
   std::snprintf(shadow_extension, sizeof shadow_extension, ".tidemark-%d",
                 rank == nullptr ? 0 : std::atoi(rank));
   if (table.is_active()) table.mark_own_program_loaded();
-}
-
-// All interposed functions take at most six integers or pointers, and return one.
-struct LibraryCall {
-  long (*function)(...);
-  long arguments[6];
-
-  long execute_call() const {
-    return function(arguments[0], arguments[1], arguments[2], arguments[3], arguments[4],
-                    arguments[5]);
-  }
-  const char* get_text(int index) const { return reinterpret_cast<const char*>(arguments[index]); }
-};
-
-struct DescriptorPath {
-  explicit DescriptorPath(long descriptor) {
-    std::snprintf(text, sizeof text, "/proc/self/fd/%d", static_cast<int>(descriptor));
-  }
-
-  char text[32];
-};
-
-struct PathArgument {
-  PathArgument(const LibraryCall& call, int path_index, int directory_index = kNone)
-      : directory(directory_index == kNone ? AT_FDCWD : call.arguments[directory_index]),
-        text(call.get_text(path_index)) {}
-  PathArgument(int descriptor, const char* name) : directory(descriptor), text(name) {}
-  explicit PathArgument(const DescriptorPath& path) : text(path.text) {}
-
-  long directory = AT_FDCWD;
-  const char* text;
-};
-
-// It has no mode and no flags if the path does not exist.
-struct Entry {
-  explicit Entry(const PathArgument& path, int open_flags = O_NOFOLLOW) {
-    const long handle =
-        call_kernel(SYS_openat, path.directory, path.text, O_PATH | O_CLOEXEC | open_flags);
-    if (handle < 0) return;
-    call_kernel(SYS_readlinkat, AT_FDCWD, DescriptorPath(handle).text, canonical_path, PATH_MAX);
-    call_kernel(SYS_fstat, handle, &status);
-    call_kernel(SYS_close, handle);
-    key = GuardTable::get_key(canonical_path);
-    flags = table.get_flags(key);
-  }
-
-  bool has_flag(uint64_t mask) const { return (flags & mask) != 0; }
-  bool is_directory() const { return S_ISDIR(status.st_mode); }
-  // Returns the result of a successful call.
-  long update_flags(uint64_t added_flags, uint64_t removed_flags = 0) const {
-    if (key != 0) table.update_flags(key, added_flags, removed_flags);
-    return 0;
-  }
-
-  char canonical_path[PATH_MAX + 1] = {};
-  struct stat status {};
-  uint64_t key = 0;
-  uint64_t flags = 0;
-};
-
-// The contents of a created directory count too, because its rename changes their keys.
-bool is_created(Entry entry) {
-  char* const path = entry.canonical_path;
-  while (char* const separator = std::strrchr(path, '/')) {
-    if ((table.get_flags(GuardTable::get_key(path)) & created) != 0) return true;
-    *separator = '\0';
-  }
-  return false;
-}
-
-// Whether another rank, a subprocess or the program's setup may have written the file.
-bool may_be_output(const Entry& entry) {
-  const timespec& time = entry.status.st_mtim;
-  return S_ISREG(entry.status.st_mode) && entry.status.st_size != 0 && entry.status.st_nlink != 0 &&
-         !entry.has_flag(inherited | replaced) &&
-         time.tv_sec * 1'000'000'000 + time.tv_nsec > static_cast<long>(table.get_start_time()) &&
-         table.get_flags(GuardTable::get_device_key(entry.status.st_dev)) != 0 &&
-         !is_created(entry);
 }
 
 struct ShadowPath {
@@ -134,7 +53,7 @@ struct ShadowPath {
 // Precedes a call that discards the contents of `entry`. Returns whether it has a shadow file.
 bool prepare_shadow_file(const Entry& entry) {
   if (entry.has_flag(shadowed)) return true;
-  if (!may_be_output(entry)) return false;
+  if (entry.status.st_size == 0 || !may_be_output(entry)) return false;
   const ShadowPath shadow(entry);
   call_kernel(SYS_unlinkat, AT_FDCWD, shadow.text, 0);
   if (!table.add_shadow_path(shadow.text)) return false;
@@ -150,9 +69,28 @@ bool prepare_shadow_file(const Entry& entry) {
   return true;
 }
 
-long fail_call(int error) {
-  errno = error;
-  return -1;
+// Follows a call that may have given `path` new contents, and returns `result`. The node gives the
+// listed files the wrapper's timestamp. Shadow files need most of that list.
+long add_wrapper_file(const PathArgument& path, long result) {
+  if (table.get_shadow_count() >= GuardTable::kMaxShadowCount / 16) return result;
+  const Entry entry(path, 0);
+  if (S_ISREG(entry.status.st_mode) && entry.has_flag(created | replaced) &&
+      !entry.has_flag(output | inherited | shadowed)) {
+    call_kernel(SYS_unlinkat, AT_FDCWD, ShadowPath(entry).text, 0);
+    table.add_shadow_path(ShadowPath(entry).text);
+  }
+  return result;
+}
+
+// Precedes an open with `flags`. A hidden file that has at most a header keeps its inode, because
+// another rank may have opened it and buffered its output.
+void reuse_hidden_file(const Entry& entry, long flags) {
+  constexpr long kMaxHeaderSize = 4096;
+  if (entry.has_flag(hidden) && (flags & (O_CREAT | O_EXCL)) == O_CREAT &&
+      entry.status.st_nlink == 1 && entry.status.st_size <= kMaxHeaderSize &&
+      call_kernel(SYS_truncate, entry.canonical_path, 0) == 0) {
+    entry.update_flags(replaced, hidden);
+  }
 }
 
 // For a path that is no output.
@@ -213,9 +151,11 @@ long open_file(LibraryCall call, int path_index, int directory_index, long flags
         ((flags & discarding_flag) != 0 && prepare_shadow_file(entry))) {
       return ShadowPath(entry).redirect_call(call, path_index).execute_call();
     }
+    reuse_hidden_file(entry, flags);
     if ((flags & O_TRUNC) != 0) entry.update_flags(replaced);
-    return (flags & O_CREAT) != 0 ? create_entry(call, path, 0)
-                                  : open_existing_entry(call, path_index, directory_index, flags);
+    if ((flags & O_CREAT) == 0)
+      return open_existing_entry(call, path_index, directory_index, flags);
+    return add_wrapper_file(path, create_entry(call, path, 0));
   }
   const bool is_redirection = (flags & O_APPEND) != 0 && entry.has_flag(inherited);
   if ((flags & O_TRUNC) == 0 && (is_redirection || !entry.has_flag(hidden | replaced))) {
@@ -236,6 +176,7 @@ long open_stream(const LibraryCall& call) {
   const char* mode = call.get_text(1);
   long flags = std::strchr(mode, '+') != nullptr ? O_RDWR : O_RDONLY;
   if (mode[0] != 'r') flags = O_RDWR | O_CREAT | (mode[0] == 'w' ? O_TRUNC : O_APPEND);
+  if (std::strchr(mode, 'x') != nullptr) flags |= O_EXCL;
   return open_file(call, 0, kNone, flags, kNone);
 }
 
@@ -255,8 +196,7 @@ long remove_entry(const LibraryCall& call, const PathArgument& path, bool accept
   if (entry.has_flag(hidden)) return fail_call(ENOENT);
   const mode_t mode = entry.status.st_mode;
   const bool is_kept = ((accepts_file && S_ISREG(mode)) || (accepts_directory && S_ISDIR(mode))) &&
-                       !is_created(entry) &&
-                       table.get_flags(GuardTable::get_device_key(entry.status.st_dev)) != 0;
+                       is_from_earlier_run(entry);
   if (is_kept && entry.has_flag(shadowed))
     call_kernel(SYS_unlinkat, AT_FDCWD, ShadowPath(entry).text, 0);
   return is_kept ? entry.update_flags(hidden, shadowed) : call.execute_call();
@@ -289,16 +229,59 @@ long merge_directory(const PathArgument& source, const PathArgument& target) {
   return ::unlinkat(static_cast<int>(source.directory), source.text, AT_REMOVEDIR);
 }
 
+// Its open of `target` passes through this guard.
+long copy_file(const Entry& source, const PathArgument& target) {
+  const long reader = call_kernel(SYS_openat, AT_FDCWD, source.canonical_path, O_CLOEXEC);
+  if (reader < 0) return fail_call(static_cast<int>(-reader));
+  const int writer =
+      ::openat(static_cast<int>(target.directory), target.text,
+               O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, source.status.st_mode & ACCESSPERMS);
+  long result = writer < 0 ? -errno : 1;
+  for (long size = source.status.st_size; size > 0 && result > 0; size -= result) {
+    result = call_kernel(SYS_sendfile, writer, reader, nullptr, size);
+  }
+  call_kernel(SYS_close, reader);
+  call_kernel(SYS_close, writer);
+  return result < 0 ? fail_call(static_cast<int>(-result)) : 0;
+}
+
+// The earlier run has done this rename, so a target from that run has the correct contents.
+long rename_earlier_file(const Entry& source, const PathArgument& target) {
+  const Entry previous(target);
+  // An unguarded program of this run may have created the source.
+  if (has_earlier_contents(previous) && !table.has_unguarded_program()) {
+    previous.update_flags(0, hidden);
+  } else if (copy_file(source, target) != 0) {
+    return -1;
+  }
+  return source.update_flags(hidden);
+}
+
+long rename_earlier_directory(const PathArgument& source, const PathArgument& target) {
+  const mode_t mode = (Entry(source).status.st_mode & ALLPERMS) | S_IRWXU;
+  if (::mkdirat(static_cast<int>(target.directory), target.text, mode) != 0) return -1;
+  const int error = Entry(source).find_rename_error(Entry(target));
+  if (error == 0) return merge_directory(source, target);
+  call_kernel(SYS_unlinkat, target.directory, target.text, AT_REMOVEDIR);
+  return fail_call(error);
+}
+
 long rename_entry(const LibraryCall& call, const PathArgument& source, const PathArgument& target,
                   unsigned flags = 0) {
   const Entry source_entry(source);
   if (source_entry.has_flag(output | output_directory)) return source_entry.update_flags(hidden);
+  if (source_entry.has_flag(hidden)) return fail_call(ENOENT);
   if (source_entry.has_flag(shadowed)) {
     const int result = ::renameat(AT_FDCWD, ShadowPath(source_entry).text,
                                   static_cast<int>(target.directory), target.text);
     return result == 0 ? source_entry.update_flags(hidden, shadowed) : result;
   }
   const Entry target_entry(target);
+  const bool is_target_absent = target_entry.key == 0 || target_entry.has_flag(hidden);
+  if (has_earlier_contents(source_entry) && source_entry.key != target_entry.key &&
+      (is_target_absent || (flags == 0 && S_ISREG(target_entry.status.st_mode)))) {
+    return rename_earlier_file(source_entry, target);
+  }
   if (target_entry.has_flag(output)) {
     call_kernel(SYS_unlinkat, source.directory, source.text, 0);
     return target_entry.update_flags(replaced, hidden);
@@ -311,10 +294,16 @@ long rename_entry(const LibraryCall& call, const PathArgument& source, const Pat
     if (result == 0) return 0;
     return fail_call(static_cast<int>(-result));
   }
-  if (!source_entry.is_directory()) return create_entry(call, target);
+  if (!source_entry.is_directory()) {
+    const auto result = static_cast<int>(create_entry(call, target));
+    if (result == 0) target_entry.update_flags(replaced);
+    return add_wrapper_file(target, result);
+  }
   if (target_entry.is_directory() && target_entry.has_flag(hidden)) {
     return merge_directory(source, target) == 0 ? target_entry.update_flags(0, hidden) : -1;
   }
+  if (target_entry.key == 0 && is_from_earlier_run(source_entry))
+    return rename_earlier_directory(source, target);
   const long result = create_entry(call, target);
   // An older directory may contain the files of other ranks.
   if (!is_created(source_entry)) Entry(target).update_flags(0, created);
@@ -380,7 +369,8 @@ long spawn_program(LibraryCall call) {
 bool is_guarded(const char* function_name) {
   return table.is_active() ||
          (table_locator[0] != '\0' && std::strstr(function_name, "open") != nullptr &&
-          std::strcmp(function_name, "opendir") != 0 && (table.has_shadow_paths() || is_filter()));
+          std::strcmp(function_name, "opendir") != 0 &&
+          (table.get_shadow_count() != 0 || is_filter()));
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "restart/calls/guarded_outputs.h"
 
+#include <algorithm>
 #include <chrono>
 #include <map>
 #include <utility>
@@ -38,6 +39,31 @@ void add_output(GuardTable& table, std::string path) {
   }
 }
 
+// The result has the bytes before `end_offset`, or before the end of a shorter file.
+OutputSample read_output_sample(const std::string& path, int64_t end_offset = INT64_MAX) {
+  struct stat status {};
+  if (call_kernel(SYS_stat, path.c_str(), &status) != 0 || !S_ISREG(status.st_mode)) return {};
+  const RawFile file(path.c_str());
+  // The open has revalidated the cached attributes of a network file system.
+  if (call_kernel(SYS_fstat, file.get(), &status) != 0) return {};
+  OutputSample sample{GuardTable::get_key(path.c_str()), status.st_ino, status.st_size};
+  end_offset = std::min(end_offset, sample.size);
+  const int64_t size = std::min<int64_t>(end_offset, std::ssize(sample.last_bytes));
+  const long result =
+      call_kernel(SYS_pread64, file.get(), sample.last_bytes.data(), size, end_offset - size);
+  return result == size ? sample : OutputSample{};
+}
+
+// Other ranks may extend a shared file, fill its holes, and overwrite their parts of it.
+bool is_rewritten(const std::string& path, const OutputSample& previous) {
+  const OutputSample present = read_output_sample(path, previous.size);
+  const auto is_kept = [](char previous_byte, char present_byte) {
+    return previous_byte == 0 || previous_byte == present_byte;
+  };
+  return present.key != 0 && (present.inode != previous.inode || present.size > previous.size) &&
+         !std::ranges::equal(previous.last_bytes, present.last_bytes, is_kept);
+}
+
 bool has_guard() { return guard_locator != nullptr && !guard_locator->empty(); }
 
 }  // namespace
@@ -59,7 +85,12 @@ void activate_output_guard(const std::string& locator, std::span<const std::byte
   if (!table.map_file(locator.c_str())) return;
   log_state.reader.load_records(committed_records, tail_records);
   prepare_file_search({});
-  for (const std::string& path : list_output_paths(list_path_changes())) add_output(table, path);
+  size_t sample_count = 0;
+  for (const std::string& path : list_output_paths(list_path_changes())) {
+    add_output(table, path);
+    if (sample_count < GuardTable::kMaxSampleCount)
+      table.get_samples()[sample_count++] = read_output_sample(path);
+  }
   // Other ranks may write there although this one does not.
   if (!log_state.options.has_other_hosts ||
       !is_on_host_local_file_system(static_cast<int>(RawFile(".").get()))) {
@@ -84,6 +115,26 @@ void check_substitutes_closed() {
         "process {} of its wrapper tries to replace a file of the program, and keeps it open",
         process_id));
   });
+}
+
+std::set<std::string> list_destroyed_outputs(const std::set<std::string>& paths) {
+  std::set<std::string> destroyed_paths;
+  GuardTable table;
+  if (!has_guard() || !table.map_file(guard_locator->c_str())) return destroyed_paths;
+  if (table.has_unguarded_program()) {
+    const std::span<OutputSample> samples = table.get_samples();
+    for (const std::string& path : paths) {
+      const uint64_t key = GuardTable::get_key(path.c_str());
+      if ((table.get_flags(key) & GuardTable::output) == 0) continue;
+      const auto sample = std::ranges::find(samples, key, &OutputSample::key);
+      if (call_kernel(SYS_access, path.c_str(), F_OK) == -ENOENT ||
+          (sample != samples.end() && is_rewritten(path, *sample))) {
+        destroyed_paths.insert(path);
+      }
+    }
+  }
+  table.unmap_file();
+  return destroyed_paths;
 }
 
 void erase_guarded_outputs(std::set<std::string>& paths) {

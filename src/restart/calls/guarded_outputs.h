@@ -19,6 +19,9 @@ void activate_output_guard(const std::string& locator, std::span<const std::byte
 void set_guard_locator(const std::string& locator);
 // Fails the replay if a process of the wrapper could still write to the substitute of an output.
 void check_substitutes_closed();
+// If a program of the wrapper has run without the guard, returns those of the canonical `paths`
+// that have been removed or rewritten since activate_output_guard().
+std::set<std::string> list_destroyed_outputs(const std::set<std::string>& paths);
 // Erases the canonical paths that the guard has kept all programs of the wrapper from changing.
 void erase_guarded_outputs(std::set<std::string>& paths);
 

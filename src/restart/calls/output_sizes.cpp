@@ -28,6 +28,8 @@ struct ChangedFile {
   // It has no inode if the file is missing.
   FileLocation location;
   bool is_in_new_directory = false;
+  // See list_destroyed_outputs().
+  bool is_destroyed = false;
 };
 
 struct OutputSizes {
@@ -149,12 +151,12 @@ bool is_damaged(const OutputFile& file) {
       change == output_sizes->changed_files.end()) {
     return false;
   }
-  const auto& [present, is_in_new_directory] = change->second;
+  const auto& [present, is_in_new_directory, is_destroyed] = change->second;
   // Other ranks keep running, and may rename their own version to the same path. That gives another
   // file with contents, whereas a truncation keeps the inode.
   const bool is_superseded =
       file.is_rename_target && present.size != 0 && !is_same_file(expected, present);
-  return present.size < expected.size && (!is_superseded || is_in_new_directory);
+  return (present.size < expected.size || is_destroyed) && (!is_superseded || is_in_new_directory);
 }
 
 }  // namespace
@@ -208,6 +210,12 @@ void inspect_output_files(const std::vector<PathChange>& path_changes) {
   }
   erase_guarded_outputs(paths);
   for (const std::string& path : paths) inspect_path(path);
+  for (const std::string& path : list_destroyed_outputs(paths)) {
+    if (output_sizes->saved_paths.contains(path)) continue;
+    ChangedFile& file = output_sizes->changed_files[path];
+    file.location = locate_path(path);
+    file.is_destroyed = true;
+  }
 }
 
 void update_output_sizes(const Call& call, const CallRecord& record) {

@@ -1,5 +1,5 @@
 // Detects output files that a wrapper, or other code that has run again before a restore, has
-// truncated or removed with their directory. A replay repeats no finished write, so their contents
+// truncated, rewritten or removed. A replay repeats no finished write, so their contents
 // would be missing. It skips the files that guarded_outputs.h vouches for. Only the initial thread
 // calls these functions.
 #pragma once
