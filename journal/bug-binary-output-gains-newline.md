@@ -1,20 +1,10 @@
-# Output that does not end with a newline gains one
+# Binary output gained a newline
 
-Findings: `binary_output_gains_newline`. Found by the tester of the operator's tools, a model.
+The tester of the operator's tools, a model, found it.
 
-## Symptom
+**Symptom and cause.** `tidemark run -- ./solver >result.bin` wrote one byte too many. `LineMerger::close_source` completed each source's last line.
 
-`tidemark run -- ./solver >result.bin`, or `tidemark node`, with one rank that writes binary data. The file is one byte
-longer than the program's output. No failure is needed.
+**Fix.** The newline is added only before further text if the launcher's standard output is neither a terminal nor the file of its standard error, or if the source has a null byte.
+A `tidemark node` cannot know whether other nodes share its output, so it still completes a last line of output without a null byte, as the promise of whole lines requires.
 
-## Cause
-
-`LineMerger::close_source` completes a source's last line even if no other text follows.
-
-## Fix
-
-None yet.
-
-## Test
-
-The script.
+**Test.** `binary_output_gains_newline`.

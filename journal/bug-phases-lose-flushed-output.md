@@ -1,21 +1,10 @@
-# With `--restart phases`, a crash loses output that was flushed before a commit
+# A crash lost flushed output with `--restart phases`
 
-Findings: `phases_lose_flushed_output`. Found by the tester of the operator's tools, a model.
+The tester of the operator's tools, a model, found it.
 
-## Symptom
+**Symptom and cause.** With a slow reader, a crash lost 67 of 300 lines, with status 0. A commit did not wait for the delivery of earlier output, which a start in `main` does not repeat.
 
-Under `tidemark node --restart phases`, a program flushes its output before each commit, as rule 6 of
-docs/restartable.md demands. The reader is slow, and the node crashes: 67 of 300 lines were lost.
+**Fix.** In that mode a commit waits as a checkpoint does. That costs each commit about ten system calls in the node, and after output a round trip to the launcher.
+From reading, a flushed incomplete line is still lost without a launcher, and so is the undelivered output of an unprotected restartable rank under `--restart auto`.
 
-## Cause
-
-`WorkerSupervisor::requires_delivery` delays only checkpoints and input logs until the output is delivered. A commit,
-after which a start in `main` does not repeat the output, does not wait.
-
-## Fix
-
-None yet.
-
-## Test
-
-The script.
+**Test.** `phases_lose_flushed_output`.

@@ -18,3 +18,10 @@ streams.
 **Cost.** The launcher holds up to 32 KiB more per stream.
 
 **Tests.** `setup_output_repeated`, and `StreamMergerTest.RepeatedSetupPrintsOnlyNewAndChangedLines`.
+
+**Second fix** (`repeated_setup_append_exits_with_0`). The successor alone cannot detect the repetition: with two ranks, one line in a log is either its predecessor's or the
+other rank's. So each process reports the size of the first 64 files that it opens with `O_APPEND`, through a pipe of its node, and in `tdm_init_worker` which of them it may have written.
+The launcher names a file that has grown between the opens of two runs of one setup, and exits with 1. That costs two descriptors per worker in the node.
+
+It misses the report of a node that fails within a round trip of the open, and Fortran's appends, which seek instead. It is wrong if the predecessor had opened a shared
+log but not yet flushed its line, another process has appended since, and the successor writes or closes before `tdm_init_worker`. Truncating the file instead would delete other ranks' lines.

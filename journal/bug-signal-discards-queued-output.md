@@ -1,21 +1,9 @@
-# A signal to the launcher discards the queued output of a finished job
+# A signal discarded queued output with status 0
 
-Findings: `signal_discards_queued_output`. Found by the tester of the operator's tools, a model.
+The tester of the operator's tools, a model, found it.
 
-## Symptom
+**Symptom and cause.** The launcher of a finished job got `SIGTERM` while it waited for a slow reader, and exited with 0 after 57 of 300 lines. Its status did not depend on the queue.
 
-The reader of the launcher's output is slow, the job has finished, and the launcher gets `SIGTERM`. It exits with 0
-after 10 s, having written 57 of 300 lines.
+**Fix.** Queued output at the exit gives status 1, and a message if the standard error is writable.
 
-## Cause
-
-`JobSupervisor::wait_for_output` gives up at the abort time, but the exit status does not depend on what is still
-queued.
-
-## Fix
-
-None yet.
-
-## Test
-
-The script.
+**Test.** `signal_discards_queued_output`.

@@ -1,21 +1,9 @@
-# `job.sbatch` succeeds although a node has reported damaged output
+# `job.sbatch` ignored damaged output
 
-Findings: `slurm_ignores_output_error`. Found by the tester of the operator's tools, a model.
+The tester of the operator's tools, a model, found it.
 
-## Symptom
+**Symptom and cause.** A node reported repeated lines and exited with 1, but Slurm recorded `COMPLETED`. The script skipped each node whose status was not 0, as it must for a failed machine.
 
-Under `job.sbatch`, workers run as `./solver | tee -a log`, and one node crashes. The node that continues the rank
-reports the repeated lines and exits with 1, but Slurm records the job as `COMPLETED`.
+**Fix.** Such a node's report has `output_error`, for which the script exits with 1.
 
-## Cause
-
-The script succeeds if any report has status 0, and skips the nodes with another status. `run_node` turns only the
-affected node's status into 1.
-
-## Fix
-
-None yet.
-
-## Test
-
-The script.
+**Test.** `slurm_ignores_output_error`.

@@ -28,7 +28,8 @@ offset that it has written. A checkpoint carries the incomplete line.
 Without a launcher, a write can still appear twice. A node that crashes just before its `write` and one that
 crashes just after it leave the same state on all other nodes. The successor must act alike in both cases, so it
 either loses the line in the first or repeats it in the second. It repeats it. Only a receiver that removes
-duplicates, such as the launcher, can do better, so the script of `k06_node_output_repeated` still fails.
+duplicates, such as the launcher, can do better, so the script of `k06_node_output_repeated` still fails. For the same reason the
+successor cannot report only the real repetitions: status 1 would also fail each job whose node crashed just before the `write`.
 
 ## Cost
 

@@ -34,8 +34,15 @@ shadow file beside it. At the restore the node keeps the original, unless the sh
 single line (a PID file), or is still being written (a log). The empty file of a silent rank's `tee` waits for its first bytes. This is a heuristic, and it
 compares a file server's clock with the host's. From a second restart on, a wrapper's own file of several lines can keep the previous run's contents.
 
-**Remaining** (`wrapper_renames_unknown_output`). A rename of a file that the rank's log does not name looks like the rotation of a filter's log. Other ranks would
-have to report their paths. A program that loads the guard but makes raw system calls escapes both the guard and the check.
+**Fourth fix** (`wrapper_rotates_other_rank_output`, `unguarded_wrapper_removes_output`). A rename is now treated like a removal: the earlier run has done it, so the
+source is only hidden, and an existing target stays. An absent target becomes a copy, because the wrapper may use it. That costs the copy's time and space.
+The process that fills the guard's table also notes the size, inode and last 64 bytes of up to 4,096 outputs, at five system calls each. After an unguarded
+program, a file that has disappeared, or has grown or been replaced without those bytes, loses the rank. Unlike the failed attempt below, this compares with the
+state just before the wrapper, and spares guarded wrappers. Another rank's removal or rewrite while an unguarded wrapper runs loses the rank too.
+
+**Remaining** (`wrapper_renames_unknown_output`, `unguarded_wrapper_destroys_output`). A file that the wrapper keeps open beside the program looks like its own log. Other ranks
+would have to report their paths. An unguarded overwrite of the same size looks like other ranks' writes to a shared file, which continue during the restart, so an error
+would fail most such jobs in containers. A program that loads the guard but makes raw system calls escapes both the guard and the check.
 
 **Failed attempt.** Two further rules blamed the wrapper for a file that was missing from a changed directory, and for new contents
 no larger than all that the wrapper had written. Correct jobs meet both conditions. The tester of that fix, a model, lost ranks

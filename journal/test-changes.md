@@ -590,3 +590,20 @@ The same auditor compared them with the manual at b9f3803.
 | `unshared_semaphore_unprotects_rank` | Excludes a mapping "that is shared with another process" | That covers `shared`, but not `named`, which is the open `named_semaphore_unprotects_rank` |
 | `updated_host_mapping_is_stale` | Excludes only writable mappings | The loss is the open `updated_host_mapping_loses_rank` |
 | The 13 users of `check_survival` and `check_result` | | All continue today, so `rank_failure.sh` now requires that |
+
+
+
+## Wrappers, filters and setups
+
+Four open scripts passed after partial fixes, and now have a trigger that remains. Their earlier triggers are in fixed scripts.
+
+| Open script | Its trigger now | The earlier trigger |
+|---|---|---|
+| `unguarded_wrapper_destroys_output` | Also an overwrite of the same size | `unguarded_wrapper_removes_output` |
+| `wrapper_renames_unknown_output` | The wrapper keeps the new file open | `wrapper_rotates_other_rank_output` |
+| `wrapper_reads_stale_file`, and so `stale_wrapper_file_exits_with_0` | Fewer lines in each run | `second_restart_keeps_wrapper_file` |
+| `filter_with_variable_width_repeats_lines` | More letters instead of digits | `filter_with_wider_numbers_repeats_lines` |
+
+`kill_during_setup_before_init`, and so `setup_output_repeated`, expects status 1 if the job reports the repeated append.
+`StreamMergerTest.LineThatAFilterRepeatsWithALongerTimeIsADivergence` expected an error. `RestartedFilterMayAddTimesOfAnotherWidth` replaces it, and requires the exact output.
+`Output.IncompleteLineAppearsWhileTheJobRuns` expected the added newline of `binary_output_gains_newline`. It now expects exactly the program's bytes.

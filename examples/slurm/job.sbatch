@@ -240,6 +240,10 @@ fi
 
 # The status of a lost node's srun is not 0, so ask the nodes that saw the end.
 if has_program_succeeded; then
+  if grep -qs '^ *"output_error": true' "$run_directory"/report-*.json; then
+    echo "the program has finished, but a node has reported lost or repeated output" >&2
+    exit 1
+  fi
   for index in "${!hosts[@]}"; do
     has_success_report "$run_directory/report-$index.json" || continue
     ! kill -0 "${step_process_ids[index]}" 2>/dev/null && wait "${step_process_ids[index]}" && continue

@@ -76,7 +76,9 @@ struct ReplayStarted {
   bool repeats_filter_input = false;
   // The standard input is a pipe from a process of the wrapper, which may be reading the node's.
   bool is_input_from_wrapper = false;
-  TIDEMARK_FIELDS(repeats_filter_input, is_input_from_wrapper)
+  // The program has written to its standard error before the checkpoint.
+  bool has_error_output = false;
+  TIDEMARK_FIELDS(repeats_filter_input, is_input_from_wrapper, has_error_output)
 };
 
 // The replay has repeated another commit. No reply.

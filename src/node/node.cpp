@@ -51,6 +51,8 @@ NodeResult run_node(const NodeOptions& options, const FileDescriptor& listener,
       error != 0 ? "writing the job's output: " + std::generic_category().message(error)
                  : output.get_stream_error();
   if (!message.empty()) {
+    // The other nodes report a success, so job.sbatch looks for this.
+    if (result.exit_status == 0) result.report["output_error"] = true;
     result.reason = result.exit_status == 0 ? message : result.reason + "; " + message;
     if (result.exit_status == 0) result.exit_status = 1;
   }

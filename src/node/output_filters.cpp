@@ -105,9 +105,8 @@ void OutputFilters::record_pipes(pid_t process_id, const std::set<ino_t>& node_i
   for (const OpenDescriptor& end : list_descriptors(process_id)) {
     if (end.inode == 0) {
       program_files_[end.target].insert(end.number);
-    } else if (end.is_writable() && (end.flags & O_CLOEXEC) == 0 &&
-               !node_inodes.contains(end.inode)) {
-      pipe_inodes_.insert(end.inode);
+    } else if (end.is_writable() && (end.flags & O_CLOEXEC) == 0) {
+      (node_inodes.contains(end.inode) ? program_output_inodes_ : pipe_inodes_).insert(end.inode);
     }
   }
 }

@@ -31,6 +31,8 @@ class OutputFilters {
   // Returns whether that pipe is also the standard output of a process that is neither a filter nor
   // an ancestor of the process `program_id`.
   bool has_background_writer(ino_t inode, pid_t program_id) const;
+  // Returns whether the program itself has a write end of that pipe of the node.
+  bool is_program_output(ino_t inode) const { return program_output_inodes_.contains(inode); }
   bool has_pipes() const { return !pipe_inodes_.empty(); }
   // Returns whether a process of this process group reads a recorded pipe that has no writer left.
   // The reader of any other pipe may never get an end of file.
@@ -38,6 +40,7 @@ class OutputFilters {
 
  private:
   std::set<ino_t> pipe_inodes_;
+  std::set<ino_t> program_output_inodes_;
   // The files that the program had open in record_pipes(), and their descriptors.
   std::map<std::string, std::set<int>> program_files_;
 };

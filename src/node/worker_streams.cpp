@@ -9,6 +9,7 @@
 #include <filesystem>
 
 #include "channel/program_pipes.h"
+#include "channel/setup_append.h"
 #include "node/output_guard.h"
 
 namespace tidemark {
@@ -25,14 +26,15 @@ ino_t get_inode(int descriptor) {
 WorkerStreams::WorkerStreams(asio::io_context& io_context, const NodeOptions& options,
                              OutputForwarder& output, Rank rank, const WorkerStart& start,
                              std::function<void(const std::string&)> on_input_error)
-    : forwarder_(output), start_(start), has_launcher_(options.send_stream_text != nullptr) {
+    : forwarder_(output),
+      start_(start),
+      has_launcher_(options.send_stream_text != nullptr),
+      has_replays_(options.restart.mode != RestartMode::phases) {
   using enum OutputPipe::Kind;
-  OutputPipe::Kind kind = start.replay ? replayed : original;
-  if (options.restart.mode == RestartMode::phases && !has_launcher_) kind = unnumbered;
+  const OutputPipe::Kind kind = start.replay ? replayed : original;
   // Without a call log, output after tdm_init_worker is no effect, and would count as the setup's.
-  const uint32_t setup_incarnation = options.restart.mode == RestartMode::phases
-                                         ? start.first_incarnation
-                                         : start.setup_incarnation;
+  const uint32_t setup_incarnation =
+      has_replays_ ? start.setup_incarnation : start.first_incarnation;
   const auto open_output = [&](int target) {
     Pipe pipe = create_pipe();
     worker_ends_[target] = std::move(pipe.write_end);
@@ -44,6 +46,8 @@ WorkerStreams::WorkerStreams(asio::io_context& io_context, const NodeOptions& op
   };
   output_ = open_output(STDOUT_FILENO);
   error_ = open_output(STDERR_FILENO);
+  setup_pipe_ = std::make_shared<SetupPipe>(io_context, output, output_->get_stream());
+  setup_pipe_->forward_records();
   if (rank != Rank{0} || options.input == nullptr) return;
   Pipe pipe = create_pipe();
   start_input_ = [this, &io_context, cache = options.input, on_error = std::move(on_input_error)](
@@ -60,7 +64,12 @@ WorkerStreams::WorkerStreams(asio::io_context& io_context, const NodeOptions& op
 WorkerStreams::~WorkerStreams() {
   if (!has_finished_) send_filter_event(FilterEvent::program_failed);
   resolve_shadow_files(guard_table_.get(), ShadowPhase::exited);
-  for (const auto& pipe : {output_, error_}) forwarder_.suspend_stream(pipe->get_stream());
+  for (const auto& pipe : {output_, error_}) {
+    forwarder_.suspend_stream(pipe->get_stream());
+    // No other process will write the incomplete line.
+    if (!has_replays_ && !has_launcher_)
+      forwarder_.finish_stream(pipe->get_stream(), pipe->get_end_offset());
+  }
 }
 
 void WorkerStreams::seek_input(uint64_t offset) {
@@ -79,6 +88,9 @@ void WorkerStreams::add_environment_entries(std::vector<std::string>& entries) c
   entries.push_back(
       fmt::format("{}={} {} {}", kPipeInodesVariable, get_inode(input_read_end_.get()),
                   get_inode(output_->get_descriptor()), get_inode(error_->get_descriptor())));
+  entries.push_back(fmt::format(
+      "{}={}/{} {}", kSetupPipeVariable, std::filesystem::canonical("/proc/self/fd").string(),
+      setup_pipe_->get_descriptor(), get_inode(setup_pipe_->get_descriptor())));
   entries.push_back(fmt::format("{0}={1}/{2} {4} {1}/{3} {5}", kProgramPipesVariable,
                                 std::filesystem::canonical("/proc/self/fd").string(),
                                 output_->get_program_descriptor(), error_->get_program_descriptor(),
@@ -107,7 +119,7 @@ void WorkerStreams::send_filter_event(FilterEvent event) {
 
 void WorkerStreams::record_finalization() {
   check_filter_files();
-  if (start_.replay) send_filter_event(FilterEvent::program_finalized);
+  send_filter_event(FilterEvent::program_finalized);
 }
 
 void WorkerStreams::check_filter_files() {
@@ -159,6 +171,8 @@ void WorkerStreams::start_repetition(const ReplayStarted& report, pid_t process_
   }
   if (repeats_filter_input_ && !lacks_filter_input_ &&
       !filters_.has_background_writer(get_inode(output_->get_descriptor()), process_id)) {
+    if (report.has_error_output && filters_.is_program_output(get_inode(output_->get_descriptor())))
+      send_filter_event(FilterEvent::filter_bypassed);
     send_filter_event(FilterEvent::repetition_started);
   }
   const StreamOffsets printed = has_launcher_ ? StreamOffsets{} : start_.logged_streams;

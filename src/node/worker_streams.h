@@ -4,6 +4,7 @@
 #include "common/subprocess.h"
 #include "node/node.h"
 #include "node/output_filters.h"
+#include "node/setup_pipe.h"
 #include "protocol/types/replay_host.h"
 #include "stdio/input_pipe.h"
 #include "stdio/output_forwarder.h"
@@ -73,6 +74,7 @@ class WorkerStreams {
   const WorkerStart start_;
   // Without a launcher, nobody knows what another node has printed.
   const bool has_launcher_;
+  const bool has_replays_;
   std::map<int, FileDescriptor> worker_ends_;
   OutputFilters filters_;
   FileDescriptor guard_table_;
@@ -95,6 +97,7 @@ class WorkerStreams {
   FileDescriptor input_read_end_;
   std::shared_ptr<OutputPipe> output_;
   std::shared_ptr<OutputPipe> error_;
+  std::shared_ptr<SetupPipe> setup_pipe_;
 };
 
 }  // namespace tidemark

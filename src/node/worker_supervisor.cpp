@@ -125,9 +125,8 @@ uint32_t WorkerSupervisor::find_free_slot() const {
 void WorkerSupervisor::receive_request(Rank rank, WorkerRequest request) {
   Worker& worker = workers_.at(rank);
   if (worker.is_exit_deferred) return;
-  if (worker.deferred_requests.empty() && (!requires_delivery(request) || check_delivery(worker))) {
+  if (worker.deferred_requests.empty() && (!requires_delivery(request) || check_delivery(worker)))
     return handle_request(rank, std::move(request));
-  }
   worker.deferred_requests.push_back(std::move(request));
   worker.channel->pause_requests();
 }
@@ -135,6 +134,8 @@ void WorkerSupervisor::receive_request(Rank rank, WorkerRequest request) {
 // A launcher removes the repetitions of a replay. Without one, a replay omits what the log has.
 bool WorkerSupervisor::requires_delivery(const WorkerRequest& request) const {
   return std::holds_alternative<CheckpointRequest>(request) ||
+         (options_.restart.mode == RestartMode::phases &&
+          std::holds_alternative<CommitRequest>(request)) ||
          (!options_.send_stream_text && std::holds_alternative<InputLogRequest>(request));
 }
 

@@ -5,19 +5,10 @@
 namespace tidemark {
 namespace {
 
-constexpr size_t kHeadSize = 4096;
+constexpr size_t kLineKeySize = 6;
 constexpr size_t kMaxLineSize = 8192;
 
 bool is_digit(char character) { return character >= '0' && character <= '9'; }
-
-// All digits count as equal.
-uint64_t extend_hash(uint64_t hash, std::string_view text) {
-  constexpr uint64_t kMultiplier = 0x100000001b3;
-  for (const char character : text) {
-    hash = (hash ^ static_cast<unsigned char>(is_digit(character) ? '0' : character)) * kMultiplier;
-  }
-  return hash;
-}
 
 // Extends `line` by `text` without its digits, and passes on each complete line.
 void split_lines(std::string& line, std::string_view text, const auto& on_line) {
@@ -33,48 +24,84 @@ void split_lines(std::string& line, std::string_view text, const auto& on_line) 
 }  // namespace
 
 void FilterRepetition::apply_event(FilterEvent event) {
-  if (event == FilterEvent::program_failed) may_have_epilogue_ = true;
+  using enum FilterEvent;
+  may_have_other_lines_ |= event == program_failed || event == filter_bypassed;
   // Without an earlier epilogue, a slow filter may still repeat the stream after the finalization.
-  is_repeating_ =
-      event == FilterEvent::repetition_started || (is_repeating_ && !may_have_epilogue_);
-  if (event == FilterEvent::repetition_started) repeated_hash_.reset();
-  mismatched_lines_.clear();
+  is_repeating_ = event == repetition_started || (is_repeating_ && !may_have_other_lines_);
+  if (event == repetition_started) follows_finalization_ = has_finalized_;
+  has_finalized_ |= event == program_finalized;
+  // The next filter repeats the withheld bytes.
+  if (event != program_finalized) alignment_.reset();
+  mismatched_keys_.clear();
 }
 
-void FilterRepetition::extend_prefix(std::string_view text) {
-  head_ += text.substr(0, kHeadSize - head_.size());
-  prefix_size_ += text.size();
-  prefix_hash_ = extend_hash(prefix_hash_, text);
+std::optional<FilterRepetition::Piece> FilterRepetition::align_piece(StreamHistory& history,
+                                                                     uint64_t offset,
+                                                                     std::string_view text) {
+  // A repetition begins after the wrapper's own first lines. A paused node's piece may precede it.
+  if (is_repeating_ && !may_have_other_lines_ && offset <= history.head.size() &&
+      offset < (alignment_ ? alignment_->start_offset : history.end_offset)) {
+    alignment_ = Alignment{.start_offset = offset};
+    alignment_->history.append_text(std::string_view(history.head).substr(0, offset));
+    alignment_->digest = alignment_->history.compute_digest();
+  }
+  if (!alignment_ || offset != alignment_->history.end_offset) return std::nullopt;
+  Alignment& alignment = *alignment_;
+  if (std::exchange(alignment.expected_size, history.end_offset) != history.end_offset)
+    alignment.expected_digest = history.compute_digest();
+  if (offset == alignment.start_offset || offset < history.get_tail_offset())
+    alignment.withheld_piece = {offset};
+  alignment.withheld_piece.text += text;
+
+  const TextDigest& expected = alignment.expected_digest;
+  size_t size = 0;
+  for (TextDigest next = alignment.digest; size < text.size(); ++size) {
+    next.append_text(text.substr(size, 1));
+    if (next.position > expected.position) break;
+    if (next.position.token_count == history.prefix_digest.position.token_count &&
+        next.hash != history.prefix_digest.hash) {
+      return cancel_alignment();
+    }
+    alignment.digest = next;
+  }
+  alignment.history.append_text(text.substr(0, size));
+  if (size == text.size() && alignment.digest.position != expected.position) return Piece{};
+  if (alignment.digest.hash != expected.hash) return cancel_alignment();
+  history = std::move(alignment.history);
+  alignment_.reset();
+  return Piece{history.end_offset, std::string(text.substr(size))};
 }
 
-void FilterRepetition::record_piece(uint64_t offset, std::string_view text) {
-  if (!is_repeating_) return;
-  if (!repeated_hash_) repeated_hash_ = extend_hash(0, std::string_view(head_).substr(0, offset));
-  if (offset < prefix_size_)
-    repeated_hash_ = extend_hash(*repeated_hash_, text.substr(0, prefix_size_ - offset));
+FilterRepetition::Piece FilterRepetition::cancel_alignment() {
+  Piece piece = alignment_ ? std::move(alignment_->withheld_piece) : Piece{};
+  alignment_.reset();
+  return piece;
 }
 
-bool FilterRepetition::is_same_byte(char taken, char repeated) const {
-  return taken == repeated ||
-         (is_repeating_ && !may_have_epilogue_ && repeated_hash_ == prefix_hash_ &&
-          is_digit(taken) && is_digit(repeated));
+std::set<std::string> FilterRepetition::list_line_keys(const std::string& line) const {
+  if (compares_whole_lines_ || line.size() < kLineKeySize) return {line};
+  return {line.substr(0, kLineKeySize), line.substr(line.size() - kLineKeySize) + '\n'};
 }
 
 void FilterRepetition::record_mismatch(std::string_view lines) {
   if (!is_repeating_) return;
+  // An epilogue may begin or end like a line of the program.
+  compares_whole_lines_ = may_have_other_lines_ || follows_finalization_;
   std::string line;
-  split_lines(line, lines, [this](std::string text) { mismatched_lines_.insert(std::move(text)); });
+  split_lines(line, lines,
+              [this](const std::string& text) { mismatched_keys_.merge(list_line_keys(text)); });
   incomplete_line_.clear();
 }
 
 bool FilterRepetition::check_new_text(std::string_view text) {
-  if (std::exchange(is_repeating_, false)) may_have_epilogue_ = false;
-  if (mismatched_lines_.empty()) return false;
+  if (std::exchange(is_repeating_, false)) may_have_other_lines_ = false;
+  if (mismatched_keys_.empty()) return false;
   bool has_repeated_line = false;
   split_lines(incomplete_line_, text, [&](const std::string& line) {
-    has_repeated_line |= mismatched_lines_.contains(line);
+    for (const std::string& key : list_line_keys(line))
+      has_repeated_line |= mismatched_keys_.contains(key);
   });
-  if (has_repeated_line) mismatched_lines_.clear();
+  if (has_repeated_line) mismatched_keys_.clear();
   return has_repeated_line;
 }
 

@@ -13,6 +13,7 @@ constexpr size_t kMaxLineSize = size_t{16} << 20;
 constexpr size_t kMinBlockSize = 4096;
 constexpr auto kInteractiveDelay = 50ms;
 constexpr auto kSoleSourceDelay = 1s;
+constexpr LineMerger::SourceId kClosedSourceId = UINT64_MAX;
 
 }  // namespace
 
@@ -24,14 +25,21 @@ std::string LineMerger::append_text(SourceId source_id, std::string_view text, T
   source.is_redrawing = (source.is_redrawing && !has_line_end) ||
                         last_line.find_first_of("\r\b") != std::string_view::npos;
   source.is_end_of_block = text.size() >= kMinBlockSize;
+  source.has_null_byte |= text.find('\0') != std::string_view::npos;
   const size_t size = source.pending_text.append(text).size();
   if (size > kMaxLineSize) return take_text(source_id, size);
   return has_line_end ? take_text(source_id, size - last_line.size()) : "";
 }
 
 std::string LineMerger::close_source(SourceId source_id) {
-  const bool is_incomplete = line_owner_ == source_id || !sources_[source_id].pending_text.empty();
-  std::string text = is_incomplete ? append_text(source_id, "\n", {}) : "";
+  const Source& source = sources_[source_id];
+  std::string text;
+  if (is_sole_writer_ || source.has_null_byte) {
+    if (!source.pending_text.empty()) text = take_text(source_id, source.pending_text.size());
+    if (line_owner_ == source_id) line_owner_ = kClosedSourceId;
+  } else if (line_owner_ == source_id || !source.pending_text.empty()) {
+    text = append_text(source_id, "\n", {});
+  }
   sources_.erase(source_id);
   return text;
 }

@@ -19,10 +19,13 @@ class LineMerger {
   using SourceId = uint64_t;
   using TimePoint = std::chrono::steady_clock::time_point;
 
-  explicit LineMerger(bool is_interactive) : is_interactive_(is_interactive) {}
+  // With `is_sole_writer`, no text other than this merger's can follow its last line.
+  explicit LineMerger(bool is_interactive, bool is_sole_writer = false)
+      : is_interactive_(is_interactive), is_sole_writer_(is_sole_writer) {}
 
   [[nodiscard]] std::string append_text(SourceId source_id, std::string_view text, TimePoint now);
-  // Completes the source's last line.
+  // Completes the source's last line. For a sole writer or binary data, the newline is added only
+  // before further text.
   [[nodiscard]] std::string close_source(SourceId source_id);
   // Returns the incomplete lines that are due. The owner calls it periodically.
   [[nodiscard]] std::string take_due_text(TimePoint now);
@@ -43,11 +46,13 @@ class LineMerger {
     // If true, the line was probably cut by a full buffer of the writer.
     bool is_end_of_block = false;
     bool is_suspended = false;
+    bool has_null_byte = false;
   };
 
   std::string take_text(SourceId source_id, size_t size);
 
   bool is_interactive_;
+  bool is_sole_writer_;
   // The map has the open sources that have printed something.
   std::map<SourceId, Source> sources_;
   // The stream ends with an incomplete line of this source.

@@ -16,8 +16,6 @@ namespace tidemark {
 class OutputPipe {
  public:
   enum class Kind : uint8_t {
-    // No replay repeats these bytes, so they need no offsets.
-    unnumbered,
     original,
     // The stream begins at start_repetition(). Earlier bytes come from a wrapper or the dynamic
     // loader. They are dropped from the standard output, and unnumbered in the standard error.

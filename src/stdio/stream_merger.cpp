@@ -9,9 +9,8 @@
 namespace tidemark {
 namespace {
 
-constexpr size_t kTailSize = 4096;
 // A repetition that matches this many bytes of the tail is taken to have the right offsets.
-constexpr size_t kVerifiedSize = kTailSize / 2;
+constexpr size_t kVerifiedSize = StreamHistory::kTailSize / 2;
 // Later lines of a setup are repeated.
 constexpr size_t kMaxSetupLineCount = 4096;
 
@@ -25,7 +24,16 @@ std::string StreamMerger::append_stream_text(const StreamText& piece, TimePoint 
   const SourceId source_id = get_source_id(piece.stream.rank, piece.stream.first_incarnation);
   std::string output = streams_.contains(source_id) ? "" : open_stream(piece.stream);
   Stream& stream = streams_[source_id];
-  const uint64_t tail_offset = stream.end_offset - stream.tail.size();
+  if (piece.setup_append) {
+    stream.appended_file_sizes.emplace(piece.setup_append->file_id,
+                                       piece.setup_append->initial_size);
+    return output;
+  }
+  // No later piece repeats the withheld bytes.
+  if (piece.is_end_marker || piece.requires_overlap) {
+    const auto [offset, text] = stream.filter.cancel_alignment();
+    if (!text.empty()) output += merge_text(source_id, offset, text, now);
+  }
   stream.requires_overlap |= piece.requires_overlap;
   if (piece.requires_overlap || !piece.error.empty()) return output;
   if (piece.filter_event != FilterEvent::none) {
@@ -37,24 +45,33 @@ std::string StreamMerger::append_stream_text(const StreamText& piece, TimePoint 
     has_divergence_ |= piece.offset < stream.end_offset && stream.has_unverified_repetition;
     return output;
   }
-  stream.filter.record_piece(piece.offset, piece.text);
-  if (piece.offset < tail_offset) stream.has_unverified_repetition = true;
-  if (piece.offset >= stream.end_offset) stream.has_unverified_repetition = false;
-  if (piece.offset > stream.end_offset) {
+  const auto aligned = stream.filter.align_piece(stream, piece.offset, piece.text);
+  if (!aligned) return output + merge_text(source_id, piece.offset, piece.text, now);
+  if (aligned->text.empty()) return output;
+  return output + merge_text(source_id, aligned->offset, aligned->text, now);
+}
+
+std::string StreamMerger::merge_text(SourceId source_id, uint64_t start_offset,
+                                     std::string_view text, TimePoint now) {
+  Stream& stream = streams_.at(source_id);
+  const uint64_t tail_offset = stream.get_tail_offset();
+  std::string output;
+  if (start_offset < tail_offset) stream.has_unverified_repetition = true;
+  if (start_offset >= stream.end_offset) stream.has_unverified_repetition = false;
+  if (start_offset > stream.end_offset) {
     output += close_source(source_id);
-    stream.end_offset = piece.offset;
+    stream.end_offset = start_offset;
     stream.tail.clear();
   }
-  if (piece.offset + piece.text.size() <= tail_offset) return output;
+  if (start_offset + text.size() <= tail_offset) return output;
 
-  std::string_view text = piece.text;
   std::string line_start;
-  if (piece.offset < stream.end_offset) {
-    const uint64_t offset = std::max(piece.offset, tail_offset);
-    text.remove_prefix(offset - piece.offset);
-    const auto [taken, repeated] = std::mismatch(
-        stream.tail.begin() + static_cast<ptrdiff_t>(offset - tail_offset), stream.tail.end(),
-        text.begin(), text.end(), std::bind_front(&FilterRepetition::is_same_byte, &stream.filter));
+  if (start_offset < stream.end_offset) {
+    const uint64_t offset = std::max(start_offset, tail_offset);
+    text.remove_prefix(offset - start_offset);
+    const auto [taken, repeated] =
+        std::mismatch(stream.tail.begin() + static_cast<ptrdiff_t>(offset - tail_offset),
+                      stream.tail.end(), text.begin(), text.end());
     text.remove_prefix(repeated - text.begin());
     if (taken == stream.tail.end() ||
         std::cmp_greater_equal(taken - stream.tail.begin(), kVerifiedSize)) {
@@ -75,19 +92,25 @@ std::string StreamMerger::append_stream_text(const StreamText& piece, TimePoint 
     }
   }
   has_divergence_ |= std::exchange(stream.requires_overlap, false);
-  stream.end_offset += text.size();
-  stream.tail += text;
-  if (stream.tail.size() > 2 * kTailSize) {
-    const size_t size = stream.tail.size() - kTailSize;
-    stream.filter.extend_prefix(std::string_view(stream.tail).substr(0, size));
-    stream.tail.erase(0, size);
-  }
+  stream.append_text(text);
   line_start += text;
   has_divergence_ |= stream.filter.check_new_text(line_start);
   return output + append_new_lines(source_id, line_start, now);
 }
 
 std::string StreamMerger::take_error(const StreamText& piece) {
+  if (const auto& append = piece.setup_append; append && !append->written_path.empty()) {
+    const Stream& stream =
+        streams_.at(get_source_id(piece.stream.rank, piece.stream.first_incarnation));
+    const auto earlier = stream.earlier_file_sizes.find(append->file_id);
+    if (earlier != stream.earlier_file_sizes.end() &&
+        earlier->second < stream.appended_file_sizes.at(append->file_id)) {
+      return fmt::format(
+          "rank {} has run its code before tdm_init_worker again, and has repeated its appends to "
+          "{}",
+          to_index(piece.stream.rank), append->written_path);
+    }
+  }
   if (!take_divergence()) return piece.error;
   return fmt::format(
       "the standard {} of rank {} does not repeat that before its restart, so lines may be missing "
@@ -98,13 +121,16 @@ std::string StreamMerger::take_error(const StreamText& piece) {
 
 std::string StreamMerger::open_stream(const StreamId& stream) {
   const SourceId source_id = get_source_id(stream.rank, stream.first_incarnation);
-  Stream new_stream{.setup_incarnation = stream.setup_incarnation};
+  Stream new_stream;
+  new_stream.setup_incarnation = stream.setup_incarnation;
   std::string output;
   const auto first = streams_.lower_bound(get_source_id(stream.rank, 0));
   const auto last = streams_.lower_bound(source_id);
   for (auto earlier = first; earlier != last; ++earlier) {
     if (earlier->second.setup_incarnation == stream.setup_incarnation) {
       new_stream.line_hashes = std::move(earlier->second.line_hashes);
+      new_stream.earlier_file_sizes.merge(earlier->second.earlier_file_sizes);
+      new_stream.earlier_file_sizes.merge(earlier->second.appended_file_sizes);
       discard_pending_text(earlier->first);
     }
     output += close_source(earlier->first);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -24,6 +26,14 @@ struct StreamId {
   auto operator<=>(const StreamId&) const = default;
 };
 
+// See channel/setup_append.h.
+struct SetupAppend {
+  uint64_t file_id = 0;
+  uint64_t initial_size = 0;
+  std::string written_path;
+  TIDEMARK_FIELDS(file_id, initial_size, written_path)
+};
+
 struct StreamText {
   StreamId stream;
   uint64_t offset = 0;
@@ -36,7 +46,9 @@ struct StreamText {
   // Describes output that a restart has lost or repeated. The job must not exit with status 0.
   std::string error;
   FilterEvent filter_event = FilterEvent::none;
-  TIDEMARK_FIELDS(stream, offset, text, is_end_marker, requires_overlap, error, filter_event)
+  std::optional<SetupAppend> setup_append;
+  TIDEMARK_FIELDS(stream, offset, text, is_end_marker, requires_overlap, error, filter_event,
+                  setup_append)
 
   // An end marker counts as one byte, so that it has an acknowledgement of its own.
   uint64_t get_end_offset() const { return offset + (is_end_marker ? 1 : text.size()); }
@@ -66,10 +78,7 @@ class StreamMerger : public LineMerger {
   [[nodiscard]] std::string close_streams();
 
  private:
-  struct Stream {
-    uint64_t end_offset = 0;
-    // The last bytes before `end_offset`.
-    std::string tail;
+  struct Stream : StreamHistory {
     // A repetition has begun before `tail`, and has not yet matched its first bytes.
     bool has_unverified_repetition = false;
     // See StreamText.
@@ -79,10 +88,16 @@ class StreamMerger : public LineMerger {
     // The hashes of the first lines. Those from `line_count` on are from an earlier setup.
     std::vector<size_t> line_hashes;
     size_t line_count = 0;
+    // By SetupAppend::file_id: the size when this setup, and an earlier one, first opened the file.
+    std::map<uint64_t, uint64_t> appended_file_sizes;
+    std::map<uint64_t, uint64_t> earlier_file_sizes;
   };
 
   // Ends the rank's earlier streams, because it has started again in main.
   std::string open_stream(const StreamId& stream);
+  // Passes on the part of `text`, which begins at `start_offset`, that the stream does not have.
+  std::string merge_text(SourceId source_id, uint64_t start_offset, std::string_view text,
+                         TimePoint now);
   std::string append_new_lines(SourceId source_id, std::string_view text, TimePoint now);
 
   // The keys are the sources of the LineMerger. They are above the 32-bit ones of other text, and

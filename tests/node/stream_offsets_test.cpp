@@ -65,11 +65,54 @@ TEST_F(StreamMergerTest, RestartedFilterMayAddOtherTimes) {
   EXPECT_FALSE(merger_.take_divergence());
 }
 
-TEST_F(StreamMergerTest, LineThatAFilterRepeatsWithALongerTimeIsADivergence) {
-  append_text(0, "8 one\n9 two\n");
+TEST_F(StreamMergerTest, RestartedFilterMayAddTimesOfAnotherWidth) {
+  append_text(0, "wrapper\n 8 one\n 9 two\n");
   send_filter_event(FilterEvent::repetition_started);
-  append_text(0, "10 one\n10 two\n");
+  EXPECT_EQ(append_text(8, "100 one\n10"), "");
+  EXPECT_EQ(append_text(18, "0 two\n100 0.12"), "");
+  send_filter_event(FilterEvent::repetition_started);
+  EXPECT_EQ(append_text(8, "0 one\n0 two\n0 0.1234\n"), "100 0.1234\n");
+  EXPECT_EQ(append_text(29, "1 four\n"), "1 four\n");
+  EXPECT_FALSE(merger_.take_divergence());
+}
+
+TEST_F(StreamMergerTest, FailureDuringALongFilterRepetitionLosesNoLine) {
+  const auto build_lines = [](const std::string& time, int line_count) {
+    std::string text;
+    for (int line = 0; line < line_count; ++line) text += time + std::to_string(line) + "\n";
+    return text;
+  };
+  append_text(0, build_lines("10 ", 9000));
+  send_filter_event(FilterEvent::repetition_started);
+  EXPECT_EQ(append_text(0, build_lines("1000 ", 8999)), "");
+  send_filter_event(FilterEvent::repetition_started);
+  EXPECT_EQ(append_text(0, build_lines("1 ", 9001)), "1 9000\n");
+  EXPECT_FALSE(merger_.take_divergence());
+}
+
+TEST_F(StreamMergerTest, LineThatAFilterRepeatsWithOtherLettersIsADivergence) {
+  append_text(0, "Jan 31 first step\n");
+  send_filter_event(FilterEvent::repetition_started);
+  append_text(0, "Feb 01 first step\n");
   EXPECT_TRUE(merger_.take_divergence());
+}
+
+TEST_F(StreamMergerTest, ShorterEpilogueOfAFinalizedProgramIsPrinted) {
+  append_text(0, "one\n");
+  send_filter_event(FilterEvent::program_finalized);
+  append_text(4, "finished on gamma\n");
+  send_filter_event(FilterEvent::repetition_started);
+  EXPECT_EQ(append_text(0, "one\nfinished on pi\n"), "");
+  EXPECT_EQ(merger_.append_stream_text({{Rank{0}, 0, STDOUT_FILENO}, 19, "", true}, {}),
+            "finished on pi\n");
+  EXPECT_FALSE(merger_.take_divergence());
+}
+
+TEST_F(StreamMergerTest, LineThatBypassesTheFilterIsNotTakenForARepetition) {
+  append_text(0, "step 9\n");
+  send_filter_event(FilterEvent::filter_bypassed);
+  send_filter_event(FilterEvent::repetition_started);
+  EXPECT_EQ(append_text(0, "step 10\n"), "step 10\n");
 }
 
 TEST_F(StreamMergerTest, SummaryAfterAKilledProgramDoesNotHideTheFinalOne) {

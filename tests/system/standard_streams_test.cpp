@@ -95,7 +95,7 @@ TEST(Output, IncompleteLineAppearsWhileTheJobRuns) {
                          text}});
     job.wait_for_output(text);
     write_file(job.get_path() / "stop", "");
-    EXPECT_EQ(job.wait_for_exit().output, text + "\n");
+    EXPECT_EQ(job.wait_for_exit().output, text);
   }
 }
 

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 #include <fmt/ranges.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <asio/post.hpp>
 #include <atomic>
@@ -17,8 +19,18 @@ struct JobOutput::Writer {
   std::atomic<int> error = 0;
 };
 
+// The error stream may share the file of the standard output, and a shell's prompt its terminal.
+static bool is_sole_output_writer() {
+  struct stat output {};
+  struct stat error {};
+  ::fstat(STDOUT_FILENO, &output);
+  ::fstat(STDERR_FILENO, &error);
+  return ::isatty(STDOUT_FILENO) == 0 &&
+         (output.st_dev != error.st_dev || output.st_ino != error.st_ino);
+}
+
 JobOutput::JobOutput(bool is_interactive)
-    : mergers_{{STDOUT_FILENO, StreamMerger(is_interactive)},
+    : mergers_{{STDOUT_FILENO, StreamMerger(is_interactive, is_sole_output_writer())},
                {STDERR_FILENO, StreamMerger(is_interactive)}} {}
 
 JobOutput::~JobOutput() {

@@ -1,6 +1,7 @@
 #include "cli/launch/job_supervisor.h"
 
 #include <fcntl.h>
+#include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
 
@@ -64,6 +65,13 @@ class JobSupervisor {
       if (exit_status == 0) exit_status = 1;
     }
     if (output_.has_missing_output() && exit_status == 0) exit_status = 1;
+    if (output_.get_queued_size() != 0 && exit_status == 0) {
+      exit_status = 1;
+      // The error stream may be the blocked one.
+      pollfd request{.fd = STDERR_FILENO, .events = POLLOUT};
+      if (::poll(&request, 1, 0) == 1)
+        spdlog::error("the job has finished, but a signal has discarded the end of its output");
+    }
     reporter_.write_reports(outcome_.take_node_reports(), exit_status);
     return exit_status;
   }

@@ -232,8 +232,9 @@ void RestartController::start_replay(const std::string& restore_message) {
     restore_call_state(calls.committed_records, calls.tail_records,
                        replay.is_detached ? ReplayMode::detached : ReplayMode::attached);
     if (has_output_transcript_gap()) get_channel().send_replay_report(FilterInputGap{});
-    get_channel().send_replay_report(
-        ReplayStarted{repeats_filter_input(), inputs.is_input_from_wrapper});
+    get_channel().send_replay_report(ReplayStarted{repeats_filter_input(),
+                                                   inputs.is_input_from_wrapper,
+                                                   get_stream_offsets()[STDERR_FILENO] != 0});
     unwrap_reply<Acknowledged>(get_channel().receive_reply());
     if (!replay.is_detached) repeat_output_transcript();
   } catch (const std::exception& error) {

@@ -24,6 +24,7 @@
 #include "restart/image/process_image.h"
 #include "restart/system/proc_files.h"
 #include "worker/restart/log_reader.h"
+#include "worker/restart/setup_appends.h"
 #include "worker/restart/standard_streams.h"
 
 namespace tidemark {
@@ -276,6 +277,7 @@ void restore_checkpoint_if_requested(char** arguments, char** environment) {
     if (std::getenv(kChannelVariable) != nullptr) begin_setup_tracking(is_unwrapped_script());
     note_inherited_files();
     record_initial_streams();
+    begin_append_tracking();
     if (std::getenv(kChannelVariable) != nullptr) mark_future_descendants();
     return start_pipe_watch(find_wrapper_pipes());
   }
@@ -300,6 +302,7 @@ void restore_deferred_checkpoint() {
 }
 
 void prepare_standard_streams() {
+  end_append_tracking();
   if (std::getenv(kChannelVariable) == nullptr || is_restore_requested()) return;
   record_stream_duplicates();
   start_pipe_watch(find_wrapper_pipes());

@@ -13,10 +13,11 @@ kill_node 0
 wait $job_pid
 status=$?
 cat errors output runs.log
-grep -q 'evicted node 0' errors && [ $status = 0 ] || finish_test 2 "NOT REACHED: status $status"
+expected_status=$(grep -c 'repeated its appends to .*/runs.log' errors)
+grep -q 'evicted node 0' errors && [ $status = "$expected_status" ] || finish_test 2 "NOT REACHED: status $status"
 printf 'reading the bathymetry\ndone\n' >output.expected
 echo 'run started' >runs.log.expected
 for name in ${CHECKED_FILES:-output runs.log}; do
-  diff "$name.expected" "$name" || finish_test 1 "BUG: $name differs from that of an undisturbed run, and the status is 0"
+  diff "$name.expected" "$name" || finish_test 1 "BUG: $name differs from that of an undisturbed run, and the status is $status"
 done
 finish_test 0 "PASS: each line appears once"
