@@ -26,3 +26,6 @@ its run failed before the restore, or if the file server's clock is ahead.
 
 **Not built.** `F_SETSIG` on a pipe of the program could kill the wrapper before its epilogue, without a race. It would also fire at an `exec`, and skip the wrapper's
 cleanup after a crash. The time of a write does not identify an epilogue, because the other ranks finish their step in the same milliseconds.
+
+**A race** (`filter_opens_log_during_restore`). `recreated_filter_log_fails_job` failed once on a busy machine. A filter that opened its log after the guard's end, but before the node
+had decided about the shadow file, appended to the old log. That open now waits. From reading, later commands of a pipeline still have the race, which gives status 1.

@@ -14,7 +14,8 @@ unwritten, so the rank's successor writes them too.
 
 ## Fix
 
-None yet.
+A node that ends while its job may continue on others leaves the incomplete lines to the successors. If all nodes get `SIGTERM`, there are none,
+so the output of that failed job lacks its ranks' incomplete last lines.
 
 ## Test
 

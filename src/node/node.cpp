@@ -46,7 +46,8 @@ NodeResult run_node(const NodeOptions& options, const FileDescriptor& listener,
                          options.send_stream_text ? *options.launcher_deliveries : own_deliveries,
                          options.send_stream_text);
   NodeResult result = run_incarnations(options, listener, store, output);
-  const int error = output.finish_output(result.exit_status == 0);
+  const bool may_job_continue = !result.is_job_result && options.addresses.size() > 1;
+  const int error = output.finish_output(result.exit_status == 0 || may_job_continue);
   const std::string message =
       error != 0 ? "writing the job's output: " + std::generic_category().message(error)
                  : output.get_stream_error();

@@ -153,8 +153,10 @@ void resolve_shadow_files(int table_descriptor, ShadowPhase phase, bool follows_
   if (table_descriptor < 0 || !table.map_file(get_table_locator(table_descriptor).c_str())) return;
   table.for_each_shadow_path([&](const char* path) {
     resolve_shadow_file(table, path, phase, follows_epilogue);
-    if (phase == ShadowPhase::restore || phase == ShadowPhase::restore_with_filter_input)
-      set_wrapper_timestamp(table, std::filesystem::path(path).replace_extension());
+    if (phase != ShadowPhase::restore && phase != ShadowPhase::restore_with_filter_input) return;
+    const std::filesystem::path original = std::filesystem::path(path).replace_extension();
+    set_wrapper_timestamp(table, original);
+    table.update_flags(GuardTable::get_key(original.c_str()), 0, GuardTable::shadowed);
   });
   table.unmap_file();
 }

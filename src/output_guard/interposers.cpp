@@ -9,6 +9,7 @@
 // copy. Nothing has to be undone, so the wrapper may be killed at any time.
 #include <dirent.h>
 #include <dlfcn.h>
+#include <poll.h>
 #include <unistd.h>
 
 #include <climits>
@@ -117,7 +118,16 @@ long open_existing_entry(LibraryCall call, int path_index, int directory_index, 
 
 bool is_filter() { return table.get_flags(GuardTable::get_pipe_key(STDIN_FILENO)) != 0; }
 
+// The node decides about a shadow file only at the end of the restore. The wait also ends if the
+// program has failed, and so has closed the filter's input.
+void wait_for_shadow_file(const PathArgument& path) {
+  pollfd input{.fd = STDIN_FILENO};
+  while (Entry(path, 0).has_flag(shadowed) && call_kernel(SYS_poll, &input, 1, 1) <= 0) {
+  }
+}
+
 long open_after_restore(const LibraryCall& call, const PathArgument& path, long flags) {
+  if ((flags & O_CREAT) != 0 && is_filter()) wait_for_shadow_file(path);
   const Entry entry(path, 0);
   // A filter gets all of its input again, so the removal or truncation of its file has to happen.
   if ((flags & O_CREAT) != 0 && is_filter()) {

@@ -53,9 +53,9 @@ OutputForwarder::OutputForwarder(bool is_interactive, DeliveryTracker& deliverie
       on_stream_text_(std::move(on_stream_text)),
       thread_([this] { io_context_.run(); }) {}
 
-OutputForwarder::~OutputForwarder() { finish_output(/*has_job_succeeded=*/false); }
+OutputForwarder::~OutputForwarder() { finish_output(/*has_successors=*/false); }
 
-int OutputForwarder::finish_output(bool has_job_succeeded) {
+int OutputForwarder::finish_output(bool has_successors) {
   if (!thread_.joinable()) return write_error_;
   asio::post(io_context_, [this] { io_context_.stop(); });
   thread_.join();
@@ -64,7 +64,7 @@ int OutputForwarder::finish_output(bool has_job_succeeded) {
     finish_line(source);
   }
   for (const StreamId& stream : open_streams_) {
-    if (has_job_succeeded) mergers_.at(stream.target).discard_incomplete_line(stream);
+    if (has_successors) mergers_.at(stream.target).discard_incomplete_line(stream);
   }
   for (auto& [target, merger] : mergers_) print_text(target, merger.close_streams());
   return write_error_;

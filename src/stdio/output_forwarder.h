@@ -30,9 +30,9 @@ class OutputForwarder {
   ~OutputForwarder();
 
   // Copies what the pipes still hold, and stops. Returns errno of the first failed write other than
-  // to a closed pipe, or 0. If the job has succeeded, other nodes have written the incomplete lines
+  // to a closed pipe, or 0. With `has_successors`, other nodes write the incomplete lines
   // of the streams that have not finished here.
-  int finish_output(bool has_job_succeeded);
+  int finish_output(bool has_successors);
   // Follows finish_output(). Returns the last result of StreamMerger::take_error(), or "".
   const std::string& get_stream_error() const { return stream_error_; }
 
