@@ -524,8 +524,10 @@ They stay open with the remaining triggers: another unwinder, clock readings, an
 again, and `sigterm_handler_message_appears_once` has its four jobs that pass. No other helper has reviewed this.
 
 ## The exit beside a hung checkpoint disk
+
 `hung_disk_blocks_worker_exit` runs the unchanged scenario of `third_checkpoint_copy_unused`, and passes. The latter stays open, and now
 starts its program through a wrapper, with which the job still waits for the disk.
+
 ## The kill in a wrapped rank's replay
 
 `restart_jobs.solver.wrapped_program_survives_a_kill_in_its_replay` raised `ProcessLookupError` in 10 of 121 runs, although its job reported no

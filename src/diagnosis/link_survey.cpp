@@ -1,5 +1,7 @@
 #include "diagnosis/link_survey.h"
 
+#include <fmt/format.h>
+
 #include <map>
 
 #include "diagnosis/json_messages.h"
@@ -64,7 +66,8 @@ class Survey {
     return nodes;
   }
 
-  double measure_rate(Clock::duration timeout) {
+  // Appends to `errors` if the successor answers pings, but receives no chunk.
+  double measure_rate(Clock::duration timeout, json& errors) {
     if (node_count_ == 1 || round_trips_.at(get_successor(1)).empty()) return 0;
     chunk_ = Bytes::create(kChunkSize, [](std::span<std::byte> bytes) {
       std::fill(bytes.begin(), bytes.end(), std::byte{});
@@ -74,6 +77,11 @@ class Survey {
     run_until(timeout + kTransferTime,
               [&] { return received_chunk_count_ != 0 && Clock::now() > start + kTransferTime; });
     chunk_ = {};
+    if (received_chunk_count_ == 0) {
+      errors.push_back(fmt::format(
+          "node {} answers small messages, but none of {} KiB (see the MTU and --start-timeout)",
+          to_index(get_successor(1)), kChunkSize >> 10));
+    }
     return static_cast<double>(received_chunk_count_ * kChunkSize) /
            ((Clock::now() - start) / 1.0s);
   }
@@ -171,7 +179,7 @@ SurveyResult survey_links(const FileDescriptor& listener, const TransportOptions
                           const PeerCheck& check_peers) {
   Survey survey(listener, options);
   json entry = survey.measure_round_trips(timeout);
-  entry["bytes_per_second"] = survey.measure_rate(timeout);
+  entry["bytes_per_second"] = survey.measure_rate(timeout, host_findings["errors"]);
   if (check_peers) {
     for (const std::string& error : check_peers(survey.get_reachable_nodes()))
       host_findings["errors"].push_back(error);
