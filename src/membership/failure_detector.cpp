@@ -6,6 +6,10 @@ namespace {
 constexpr Duration kMaxHeartbeatInterval = 100ms;
 constexpr size_t kMaxRingDistance = 16;
 
+std::vector<NodeId> list_large_probe_targets(const NodeView& view) {
+  return view.get_sample(view.is_large_job() ? kMajoritySampleSize : view.get_node_count());
+}
+
 }  // namespace
 
 void FailureDetector::handle_tick(const std::vector<LinkStall>& stalls, Duration elapsed) {
@@ -44,9 +48,19 @@ void FailureDetector::send_due_large_probes() {
   if (!has_recent_stall_report() ||
       view_.now - large_probe_delay_start_time_ < 3 * view_.get_failure_timeout() / 2)
     return;
-  large_probe_delay_start_time_ = view_.now;
-  for (const NodeId node : view_.get_sample(kMajoritySampleSize))
-    view_.send_datagram(node, LargeProbe{});
+  send_large_probes();
+}
+
+// The nodes of a host share its fault, and must become silent together.
+void FailureDetector::handle_large_probe(NodeId source) {
+  if (!view_.is_large_job() && view_.is_on_same_host(source) &&
+      view_.now - large_probe_time_ >= view_.get_failure_timeout())
+    send_large_probes();
+}
+
+void FailureDetector::send_large_probes() {
+  large_probe_time_ = large_probe_delay_start_time_ = view_.now;
+  for (const NodeId node : list_large_probe_targets(view_)) view_.send_datagram(node, LargeProbe{});
   large_reply_deadline_ = view_.now + 2 * view_.get_suspicion_timeout();
   large_reply_count_ = 0;
 }
@@ -55,7 +69,7 @@ void FailureDetector::send_due_large_probes() {
 void FailureDetector::check_large_replies() {
   if (!large_reply_deadline_ || view_.now < *large_reply_deadline_) return;
   large_reply_deadline_.reset();
-  if (2 * large_reply_count_ < view_.get_sample(kMajoritySampleSize).size())
+  if (2 * large_reply_count_ < list_large_probe_targets(view_).size())
     view_.host.resign_store_leadership();
 }
 

@@ -26,6 +26,7 @@ class FailureDetector {
   void handle_busy_reply(NodeId source);
   void handle_relayed_probe(NodeId witness, const RelayedProbe& probe);
   void handle_stall_report(NodeId source, const StallReport& report);
+  void handle_large_probe(NodeId source);
   void handle_large_reply() { ++large_reply_count_; }
   // Chooses the prober's targets. With `needs_sample`, it has some even if nothing is suspect.
   void update_targets(bool needs_sample);
@@ -47,6 +48,7 @@ class FailureDetector {
   void send_due_heartbeats();
   bool has_recent_stall_report() const;
   void send_due_large_probes();
+  void send_large_probes();
   void check_large_replies();
   // The reachable peers whose links have been stalled for longer than back-pressure explains.
   std::vector<NodeId> find_long_stalls() const;
@@ -77,6 +79,7 @@ class FailureDetector {
   Duration last_stall_report_time_ = kDistantPast;
   // When the current series of such reports began, or last caused large probes.
   Duration large_probe_delay_start_time_{};
+  Duration large_probe_time_ = kDistantPast;
   std::optional<Duration> large_reply_deadline_;
   size_t large_reply_count_ = 0;
   Duration send_time_ = kDistantPast;

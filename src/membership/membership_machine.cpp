@@ -208,6 +208,7 @@ void MembershipMachine::process_body(Member source, const Message& message) {
                    if (probe.is_reply && view_.is_member) return detector_.handle_large_reply();
                    if (probe.is_reply) return admission_.handle_large_reply(source);
                    view_.send_datagram(source.node, LargeProbe{probe.padding, true});
+                   if (view_.is_member && is_from_member) detector_.handle_large_probe(source.node);
                  },
                  [&](const ChangeRequest& request) {
                    if (is_current && is_from_member) proposer_.handle_request(source.node, request);

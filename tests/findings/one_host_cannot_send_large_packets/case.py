@@ -8,7 +8,8 @@ from harness import IS_CONTROL, WORK_DIRECTORY, exit_with_verdict, require_condi
 from hosts import Cluster
 
 options = ["--workers", os.environ.get("WORKER_COUNT", 3)]
-cluster = Cluster(WORK_DIRECTORY, [0, 1, 2], options + ["--", "./worker", 10**9, 50000, 1 << 20])
+node_hosts = sorted([0, 1, 2] * int(os.environ.get("NODES_PER_HOST", 1)))
+cluster = Cluster(WORK_DIRECTORY, node_hosts, options + ["--", "./worker", 10**9, 50000, 1 << 20])
 for host in range(3):
     cluster.run_on_host(host, "ip link set eth0 mtu 9000")
     run_shell(f"ip link set {cluster.holders[host].link_name} mtu 9000")
