@@ -163,8 +163,8 @@ void Publisher::handle_message(NodeId source, const PageFetch& fetch) {
   // The requester asks again when it learns that homes have moved.
   if (fetch.placement_version != placement_version_) return;
   const auto read_update = [this, version = node_.clock.get_time()](const PageFetch::Item& item) {
-    return VersionedUpdate::from_image(replicas_.get_replica(item.home).read_pages(item.pages),
-                                       version);
+    return VersionedUpdate::from_image(
+        images_.share_image(replicas_.get_replica(item.home).read_pages(item.pages)), version);
   };
   const auto send_reply = [this, source, placement_version = placement_version_](
                               std::vector<VersionedUpdate> updates, size_t size) {
@@ -275,8 +275,8 @@ void Publisher::send_update(NodeId node, uint64_t version, Copysets::Changes cha
     }
     VersionedUpdate patch = build_patch(node, pages, version);
     if (const PageSet rest{pages.block, pages.pages & ~patch.pages.pages}; rest.pages != 0) {
-      part.updates.push_back(
-          VersionedUpdate::from_image(replicas_.read_primary_pages(rest), version));
+      part.updates.push_back(VersionedUpdate::from_image(
+          images_.share_image(replicas_.read_primary_pages(rest)), version));
       size += part.updates.back().count_bytes();
     }
     if (patch.pages.pages != 0) size += part.updates.emplace_back(std::move(patch)).count_bytes();

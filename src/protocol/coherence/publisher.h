@@ -5,6 +5,7 @@
 #include "protocol/coherence/diff_log.h"
 #include "protocol/coherence/messages.h"
 #include "protocol/coherence/page_use_observer.h"
+#include "protocol/coherence/shared_images.h"
 #include "protocol/commit/sequencer.h"
 
 namespace tidemark {
@@ -65,6 +66,7 @@ class Publisher final : public SealObserver {
   PageUseObserver& uses_;
   Copysets copysets_;
   DiffLog pushed_diffs_;
+  SharedImages images_;
   // Those of the sealed intervals that are not yet applied, still without diffs.
   std::map<IntervalKey, std::vector<std::pair<NodeId, PageUpdate>>> early_updates_;
   uint64_t placement_version_ = 0;

@@ -97,11 +97,12 @@ std::string RegionDirectory::check_capacity(const HomeMap& map,
   }
   if (is_charged_by_use(request.name)) return "";
   const JobShape job = node_.get_job_shape(map.get_charged_page_count() * kPageSize + request.size);
-  const uint64_t node_size = job.mapped_bytes * job.replica_count / job.node_count;
+  const uint64_t node_size = job.mapped_bytes * job.get_load().shard_count / job.worker_count;
   const MemoryBudget budget(node_.options.memory_limit_bytes);
   if (node_size <= budget.get_max_replica_bytes()) return "";
   return fmt::format(
-      "{} brings all regions to {} bytes; {} copies need {} bytes on each of {} nodes, which "
+      "{} brings all regions to {} bytes; {} copies need {} bytes on the fullest of {} nodes, "
+      "which "
       "exceeds the {} bytes that replicas may take of the memory limit of {} bytes "
       "(--memory-limit, or the cgroup or physical memory)",
       subject, job.mapped_bytes, job.replica_count, node_size, job.node_count,
