@@ -11,7 +11,8 @@ has a reader without a writer. The first version looked for writers only in the 
 `timeout`. The tester of this fix, a model, found that as `background_command_blocks_filter_exit`. The node now polls the pipe for `POLLHUP`.
 
 **Remaining.** It does not wait if a background command of the wrapper keeps the pipe open, because that filter may never end.
-It also misses a filter in another process group.
+That is `unawaited_filter_loses_last_output`. Waiting until the pipe is empty would miss the filter's own buffer, and killing the pipe's writers
+could kill a second filter that has inherited it, so neither was built. A filter in another process group was missed too; the node now scans its session.
 
 **Cost.** Such a rank's exit scans `/proc` every 100 ms until its filters have ended.
 

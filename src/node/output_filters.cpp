@@ -49,11 +49,12 @@ std::vector<OpenDescriptor> list_descriptors(pid_t process_id) {
   return descriptors;
 }
 
-// Has one element for each other process of this process group.
-std::vector<std::vector<OpenDescriptor>> list_group_descriptors() {
+// Has one element for each other process with the same result of `get_group_id` as this one.
+std::vector<std::vector<OpenDescriptor>> list_group_descriptors(
+    pid_t (*get_group_id)(pid_t) = ::getpgid) {
   std::vector<std::vector<OpenDescriptor>> processes;
   for_each_numeric_entry("/proc", [&](pid_t process_id) {
-    if (process_id > 0 && process_id != ::getpid() && ::getpgid(process_id) == ::getpgrp())
+    if (process_id > 0 && process_id != ::getpid() && get_group_id(process_id) == get_group_id(0))
       processes.push_back(list_descriptors(process_id));
   });
   return processes;
@@ -164,7 +165,8 @@ bool OutputFilters::has_background_writer(ino_t inode, pid_t program_id) const {
 
 bool OutputFilters::has_unfinished_filter() const {
   if (pipe_inodes_.empty()) return false;
-  for (const std::vector<OpenDescriptor>& descriptors : list_group_descriptors()) {
+  // `timeout` gives its command another process group.
+  for (const std::vector<OpenDescriptor>& descriptors : list_group_descriptors(::getsid)) {
     for (const OpenDescriptor& end : descriptors) {
       if (pipe_inodes_.contains(end.inode) && !has_writer(end)) return true;
     }
