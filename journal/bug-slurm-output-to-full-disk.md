@@ -14,7 +14,8 @@ marker confirms only that the output has reached `srun`.
 
 ## Fix
 
-None yet.
+Each step's standard output passes through `sed`, whose failure fails the step and then the batch job. The program still runs to its end.
+A write error of only the standard error remains undetected (from reading).
 
 ## Test
 

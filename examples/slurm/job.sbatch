@@ -146,6 +146,15 @@ run_node_step() {
   return "$srun_status"
 }
 
+# Copies whole lines, and fails after a write error, which srun would ignore. The job continues.
+copy_output() {
+  trap '' HUP INT TERM USR1 USR2
+  # The command w flushes each line. Under stdbuf, sed would ignore the error too.
+  LC_ALL=C sed -n 'w /dev/stdout' && return
+  cat >/dev/null
+  return 1
+}
+
 # The srun of a machine that has lost power never exits. Once a node has reported, this function waits
 # only for machines that are not down. After a success it waits at most a minute, or six for a node
 # that has reported the success itself.
@@ -217,7 +226,7 @@ trap 'kill "$watcher_process_id" 2>/dev/null' EXIT
 step_process_ids=()
 end_marker=tidemark-end-of-output-$SLURM_JOB_ID-$RANDOM
 for index in "${!hosts[@]}"; do
-  run_node_step "$index" "$@" &
+  (set -o pipefail && run_node_step "$index" "$@" | copy_output) &
   step_process_ids+=($!)
 done
 batch_host=$SLURMD_NODENAME batch_process_id=$$
