@@ -37,10 +37,10 @@ class Error : public std::runtime_error {
 namespace detail {
 
 // An exception has left a critical section or a phase. The worker's uncommitted writes cannot be
-// undone, and any commit would include them.
-inline bool has_incomplete_writes = false;
+// undone, and any commit would include them. Libraries with hidden symbols share both variables.
+[[gnu::visibility("default")]] inline bool has_incomplete_writes = false;
 // The action of a phase is running. A commit would include half of it.
-inline bool is_phase_running = false;
+[[gnu::visibility("default")]] inline bool is_phase_running = false;
 
 inline tdm_status check_status(tdm_status status) {
   if (status < 0) throw Error(status, tdm_get_error_message());

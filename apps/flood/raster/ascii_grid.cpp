@@ -60,16 +60,9 @@ class AsciiGridReader {
     while (read_line() && is_header_line()) parse_header_line();
     const int column_count = get_count("ncols");
     const int row_count = get_count("nrows");
-    std::array<double, 6> transform = compute_transform(row_count);
-    std::vector<float> values = read_values(column_count, row_count);
-    GDALDatasetUniquePtr dataset(GetGDALDriverManager()->GetDriverByName("MEM")->Create(
-        "", column_count, row_count, 1, GDT_Float32, nullptr));
-    require(dataset != nullptr && dataset->SetGeoTransform(transform.data()) == CE_None &&
-                dataset->GetRasterBand(1)->RasterIO(GF_Write, 0, 0, column_count, row_count,
-                                                    values.data(), column_count, row_count,
-                                                    GDT_Float32, 0, 0, nullptr) == CE_None,
-            "cannot store the values of '{}': {}", path_, CPLGetLastErrorMsg());
-    return dataset;
+    const std::array<double, 6> transform = compute_transform(row_count);
+    return create_memory_grid(path_, column_count, row_count, transform,
+                              read_values(column_count, row_count));
   }
 
  private:
@@ -185,6 +178,19 @@ class AsciiGridReader {
 };
 
 }  // namespace
+
+GDALDatasetUniquePtr create_memory_grid(const std::string& path, int column_count, int row_count,
+                                        std::array<double, 6> transform,
+                                        std::vector<float> values) {
+  GDALDatasetUniquePtr dataset(GetGDALDriverManager()->GetDriverByName("MEM")->Create(
+      "", column_count, row_count, 1, GDT_Float32, nullptr));
+  require(dataset != nullptr && dataset->SetGeoTransform(transform.data()) == CE_None &&
+              dataset->GetRasterBand(1)->RasterIO(GF_Write, 0, 0, column_count, row_count,
+                                                  values.data(), column_count, row_count,
+                                                  GDT_Float32, 0, 0, nullptr) == CE_None,
+          "cannot store the values of '{}': {}", path, CPLGetLastErrorMsg());
+  return dataset;
+}
 
 bool has_ascii_grid_header(const std::string& path) {
   const GDALOpenInfo file(path.c_str(), GA_ReadOnly);

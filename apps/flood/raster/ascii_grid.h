@@ -3,7 +3,9 @@
 
 #include <gdal_priv.h>
 
+#include <array>
 #include <string>
+#include <vector>
 
 namespace tidemark::flood {
 
@@ -15,5 +17,9 @@ bool has_ascii_grid_header(const std::string& path);
 // indented header line or a leading NaN, and moves a grid with unknown origin keys to 0,0. Throws
 // std::runtime_error with the line and the cause.
 GDALDatasetUniquePtr read_ascii_grid(const std::string& path);
+
+// Returns a dataset in memory with `values`, row by row. Its std::runtime_error names `path`.
+GDALDatasetUniquePtr create_memory_grid(const std::string& path, int column_count, int row_count,
+                                        std::array<double, 6> transform, std::vector<float> values);
 
 }  // namespace tidemark::flood

@@ -8,12 +8,18 @@ namespace tidemark::flood {
 namespace {
 
 // GDAL prints the attributes of a variable with single precision in that precision.
-bool is_equal_as_float(double left, double right) {
+// Packed integers can be valid directly beside the fill value, so they need `is_exact`.
+bool is_equal_value(double left, double right, bool is_exact) {
+  if (is_exact) return left == right;
   return ARE_REAL_EQUAL(static_cast<float>(left), static_cast<float>(right));
 }
 
 bool is_zarr_band(GDALRasterBand& band) {
   return EQUAL(band.GetDataset()->GetDriverName(), "Zarr");
+}
+
+bool is_array_band(GDALRasterBand& band) {
+  return is_zarr_band(band) || EQUAL(band.GetDataset()->GetDriverName(), "netCDF");
 }
 
 // GDAL ignores missing_value if a netCDF variable also has a _FillValue, and both in Zarr.
@@ -25,16 +31,20 @@ std::vector<double> list_missing_values(GDALRasterBand& band) {
   return values;
 }
 
-// GDAL applies these attributes of a variable only if they have a numeric type.
+// GDAL applies these attributes of a variable only if they have a numeric type. Its conversions
+// copy them, also after unpacking the values to a floating-point type.
 void check_packing_attributes(const std::string& path, GDALRasterBand& band) {
-  if (!is_zarr_band(band) && !EQUAL(band.GetDataset()->GetDriverName(), "netCDF")) return;
+  const bool may_be_packed = GDALDataTypeIsInteger(band.GetRasterDataType()) != 0 &&
+                             band.GetScale() == 1 && band.GetOffset() == 0;
+  if (!is_array_band(band) && !may_be_packed) return;
   for (const auto& [name, applied_value] :
        {std::pair{"scale_factor", band.GetScale()}, {"add_offset", band.GetOffset()}}) {
     const char* text = CSLFetchNameValue(band.GetMetadata(), name);
     if (text == nullptr) continue;
     require(
         std::abs(CPLAtofM(text) - applied_value) <= 1e-5 * std::abs(applied_value),
-        "'{}' has the attribute {}=\"{:.40}\", which GDAL does not apply; store it as one number",
+        "'{}' has the attribute {}=\"{:.40}\", which GDAL does not apply; store it as one number "
+        "in the original variable, or remove it if the values are unpacked",
         path, name, text);
   }
 }
@@ -45,12 +55,14 @@ BandReader::BandReader(std::string path, GDALRasterBand& band, const Opener& ope
                        const SourceReplacer& replace_source)
     : path_(std::move(path)),
       type_(band.GetRasterDataType()),
+      is_packed_(GDALDataTypeIsInteger(type_) != 0 && band.GetScale() != 1),
       is_signed_byte_(
           type_ == GDT_Byte &&
           EQUAL(CSLFetchNameValueDef(band.GetMetadata("IMAGE_STRUCTURE"), "PIXELTYPE", ""),
                 "SIGNEDBYTE")),
       ignores_unsigned_attribute_(
-          is_zarr_band(band) && GDALDataTypeIsInteger(type_) != 0 &&
+          (is_zarr_band(band) || GDALGetDataTypeSizeBits(type_) >= 32) &&
+          GDALDataTypeIsInteger(type_) != 0 &&
           CPLTestBool(CSLFetchNameValueDef(band.GetMetadata(), "_Unsigned", "false"))),
       missing_values_(list_missing_values(band)),
       valid_range_(path_, band),
@@ -88,7 +100,7 @@ bool BandReader::changes_values() const {
 }
 
 bool BandReader::is_no_data(double value) const {
-  return no_data_value_ && is_equal_as_float(value, *no_data_value_);
+  return no_data_value_ && is_equal_value(value, *no_data_value_, is_packed_);
 }
 
 std::vector<double> BandReader::read_cells(GDALRasterBand& band, int row, int first_column,
@@ -113,7 +125,7 @@ double BandReader::convert_value(double value) const {
   if (is_signed_byte_ && value > INT8_MAX && !is_no_data(value)) value -= UINT8_MAX + 1;
   if (is_no_data(value)) return value;
   const auto is_equal = [&](double missing_value) {
-    return is_equal_as_float(value, missing_value);
+    return is_equal_value(value, missing_value, is_packed_);
   };
   if (std::ranges::any_of(missing_values_, is_equal)) return NAN;
   require(value >= 0 || !ignores_unsigned_attribute_,

@@ -34,6 +34,7 @@ class BandReader {
 
   std::string path_;
   GDALDataType type_;
+  bool is_packed_;
   // GDAL before 3.7 has no such type.
   bool is_signed_byte_;
   bool ignores_unsigned_attribute_;

@@ -1,5 +1,11 @@
 #include "flood/raster/dataset_opener.h"
 
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <utility>
+#include <vector>
+
 #include "flood/raster/array_variable.h"
 #include "flood/raster/ascii_grid.h"
 #include "flood/raster/gdal_scope.h"
@@ -14,8 +20,10 @@ namespace {
 // Copies what GDAL has read from an ASCII grid's .prj, .aux.xml and .msk files.
 void copy_declarations(GDALDataset& source, GDALDataset& destination) {
   destination.SetSpatialRef(source.GetSpatialRef());
+  destination.SetMetadata(source.GetMetadata());
   GDALRasterBand& source_band = *source.GetRasterBand(1);
   GDALRasterBand& band = *destination.GetRasterBand(1);
+  band.SetDescription(source_band.GetDescription());
   band.SetMetadata(source_band.GetMetadata());
   band.SetUnitType(source_band.GetUnitType());
   band.SetScale(source_band.GetScale());
@@ -33,6 +41,18 @@ GDALDatasetUniquePtr open_with_gdal(const std::string& name, CSLConstList open_o
       name.c_str(), GDAL_OF_RASTER | GDAL_OF_VERBOSE_ERROR, nullptr, open_options));
   require(dataset != nullptr, "cannot open raster '{}': {}", name, CPLGetLastErrorMsg());
   return dataset;
+}
+
+// GDAL fills omitted points with 0 if it finds no no-data value below all elevations.
+GDALDatasetUniquePtr read_point_list(const std::string& name, GDALDatasetUniquePtr dataset) {
+  std::vector<float> values = read_point_values(name, *dataset);
+  if (std::ranges::none_of(values, [](float value) { return std::isnan(value); })) return dataset;
+  std::array<double, 6> transform{};
+  dataset->GetGeoTransform(transform.data());
+  GDALDatasetUniquePtr grid = create_memory_grid(
+      name, dataset->GetRasterXSize(), dataset->GetRasterYSize(), transform, std::move(values));
+  copy_declarations(*dataset, *grid);
+  return grid;
 }
 
 }  // namespace
@@ -59,7 +79,7 @@ GDALDatasetUniquePtr open_mosaic_source(const std::string& name, CSLConstList op
   const TextValues text = check_text_values(name, format);
   GDALDatasetUniquePtr dataset = open_with_gdal(name, open_options);
   check_file_lengths(*dataset);
-  if (format == "XYZ") check_point_values(name, *dataset);
+  if (format == "XYZ") dataset = read_point_list(name, std::move(dataset));
   const int64_t cell_count = int64_t{dataset->GetRasterXSize()} * dataset->GetRasterYSize();
   require(text.value_count.value_or(cell_count) == cell_count,
           "'{}' has {} values, but its header declares {} cells", name,

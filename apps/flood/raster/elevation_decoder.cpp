@@ -96,6 +96,12 @@ std::vector<std::string> list_value_names(GDALRasterBand& band) {
 
 void check_default_unit(const RasterSource& source, const std::string& path, GDALRasterBand& band,
                         const OGRSpatialReference& reference) {
+  // GDAL's conversions keep this attribute whether or not they have rescaled the values.
+  const std::string attribute = get_attribute(band, "units");
+  require(parse_length_unit(attribute).value_or(1) == 1,
+          "'{}' has the attribute units=\"{:.40}\", which may precede a conversion of its values; "
+          "pass --elevation-units",
+          path, attribute);
   for (const std::string& name : list_value_names(band)) {
     // After a number, as in "DEM 50 cm", the unit is that of the resolution.
     require(!contains_pattern(name, R"([a-z][\W_]+(ft|feet|[cdm]m|fathoms)\W*($| / ))"),

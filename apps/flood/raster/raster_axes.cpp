@@ -124,6 +124,9 @@ void check_source_axes(const RasterSource& source, const OGRSpatialReference& re
           "the source '{}' of '{}' has y as its last dimension, which a VRT takes as x; pass that "
           "file itself, or transpose it",
           name, source.path);
+  for (const auto& axis : {coordinates, find_coordinates(variable, 1)}) {
+    if (axis && axis->GetTotalElementsCount() > 2) read_regular_axis(name, *axis);
+  }
   const std::optional<double> metres = parse_length_unit(coordinates->GetUnit());
   const double assumed_metres =
       (dataset.GetSpatialRef() != nullptr ? own_reference : reference).GetLinearUnits();

@@ -28,7 +28,7 @@ struct RasterAxes {
 RasterAxes read_axes(const RasterSource& source, GDALDataset& dataset);
 
 // Throws std::runtime_error if a mosaic in the system `reference` misplaces the cells of its source
-// `dataset`, because GDAL has ignored the order or the unit of that source's coordinate variables.
+// `dataset`, because GDAL has ignored the order, spacing or unit of its coordinate variables.
 void check_source_axes(const RasterSource& source, const OGRSpatialReference& reference,
                        const std::string& name, GDALDataset& dataset);
 

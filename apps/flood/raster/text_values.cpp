@@ -2,6 +2,7 @@
 
 #include <cpl_string.h>
 
+#include <algorithm>
 #include <array>
 #include <cmath>
 #include <functional>
@@ -250,6 +251,16 @@ TextValues check_grid(LineReader& reader, const std::string& format, const GridS
   return {value_count};
 }
 
+// GDAL takes the smallest spacing for the cell size, and a larger one for omitted points.
+void require_even_spacing(const std::string& path, const char* axis_name,
+                          const std::vector<int64_t>& point_counts, double origin, double spacing) {
+  const int64_t index = std::ranges::find(point_counts, 0) - point_counts.begin();
+  require(index == std::ssize(point_counts),
+          "'{}' is not evenly spaced: no point has {} = {:.10g}; resample it to a regular grid, or "
+          "list a missing point there with the elevation NaN",
+          path, axis_name, origin + (index + 0.5) * spacing);
+}
+
 }  // namespace
 
 TextValues check_text_values(const std::string& path, const std::string& format) {
@@ -267,10 +278,16 @@ TextValues check_text_values(const std::string& path, const std::string& format)
   return values;
 }
 
-void check_point_values(const std::string& path, GDALDataset& dataset) {
+std::vector<float> read_point_values(const std::string& path, GDALDataset& dataset) {
   std::array<double, 6> transform{};
   dataset.GetGeoTransform(transform.data());
   LineReader reader = open_text(path);
+  const int64_t column_count = dataset.GetRasterXSize();
+  std::vector<float> values(column_count * dataset.GetRasterYSize(), NAN);
+  std::vector<int64_t> counts_by_row(dataset.GetRasterYSize());
+  std::vector<int64_t> counts_by_column(column_count);
+  int last_row = 0;
+  int last_column = 0;
   check_points(reader, [&](double x, double y, double elevation) {
     const int column = static_cast<int>((x - transform[0]) / transform[1]);
     const int row = static_cast<int>((y - transform[3]) / transform[5]);
@@ -284,7 +301,22 @@ void check_point_values(const std::string& path, GDALDataset& dataset) {
         "'{}', line {}: GDAL reads the elevation {:g} as {:g}; keep only the columns x, y and z, "
         "with one character between them, and list each point once, row by row",
         path, reader.get_line_number(), elevation, value);
+    values.at(row * column_count + column) = static_cast<float>(value);
+    ++counts_by_row.at(row);
+    ++counts_by_column.at(column);
+    last_row = row;
+    last_column = column;
   });
+  require_even_spacing(path, "x", counts_by_column, transform[0], transform[1]);
+  require_even_spacing(path, "y", counts_by_row, transform[3], transform[5]);
+  const bool lacks_only_last_points =
+      last_column + 1 < column_count && counts_by_row[last_row] == last_column + 1 &&
+      std::ranges::count(counts_by_row, column_count) + 1 == std::ssize(counts_by_row);
+  require(!lacks_only_last_points,
+          "'{}' seems truncated: it ends after {} of the {} points of a row; if it is complete, "
+          "list the others with the elevation NaN",
+          path, last_column + 1, column_count);
+  return values;
 }
 
 }  // namespace tidemark::flood

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <vector>
 
 namespace tidemark::flood {
 
@@ -24,7 +25,8 @@ TextValues check_text_values(const std::string& path, const std::string& format)
 
 // Throws std::runtime_error with the line unless `dataset`, which GDAL has opened from the list of
 // points `path`, has the elevation of every point. GDAL also splits names and fields at spaces, and
-// guesses the decimal separator.
-void check_point_values(const std::string& path, GDALDataset& dataset);
+// guesses the decimal separator. An unevenly spaced or truncated list is refused too. Returns the
+// elevations of all cells, with NaN for omitted points.
+std::vector<float> read_point_values(const std::string& path, GDALDataset& dataset);
 
 }  // namespace tidemark::flood

@@ -3,7 +3,7 @@
 import math
 import operator
 from types import TracebackType
-from typing import Optional, SupportsIndex
+from typing import Iterable, Optional, SupportsIndex
 
 from ._errors import InvalidArgumentError
 from ._handlers import HandlerState
@@ -16,21 +16,34 @@ _NO_TIMEOUT = -1
 # An exception has left a critical section or a phase. The worker's uncommitted writes cannot be
 # undone, and any commit would include them.
 _has_incomplete_writes = False
-_held_lock_ids: set[int] = set()
-# A phase has begun, and neither a commit nor a call of Progress has ended it.
-_is_phase_open = False
+# The handlers that were active at the acquire of each held lock.
+_handlers_by_lock_id: dict[int, HandlerState] = {}
+# Those at the start of a phase that neither a commit nor a call of Progress has ended.
+_open_phase_handlers: Optional[HandlerState] = None
 
 
 def set_phase_open(is_open: bool) -> None:
-    global _is_phase_open
-    _is_phase_open = is_open
+    global _open_phase_handlers
+    _open_phase_handlers = HandlerState() if is_open else None
 
 
 def record_exception() -> None:
     """An exception leaves the open phase and all critical sections, also those without a block."""
     global _has_incomplete_writes
-    if _held_lock_ids or _is_phase_open:
+    if _handlers_by_lock_id or _open_phase_handlers:
         _has_incomplete_writes = True
+
+
+def _has_raised_since(earlier_states: Iterable[Optional[HandlerState]]) -> bool:
+    """A `finally` clause runs as an exception handler."""
+    state = HandlerState()
+    return any(map(state.has_raised_since, filter(None, earlier_states)))
+
+
+def record_active_exception() -> None:
+    """Records the exception being handled if it has left the open phase or a critical section."""
+    if _has_raised_since([_open_phase_handlers, *_handlers_by_lock_id.values()]):
+        record_exception()
 
 
 def check_can_synchronize(function_name: str) -> None:
@@ -81,7 +94,6 @@ class Lock:
     def __init__(self, lock_id: SupportsIndex, *other_lock_ids: SupportsIndex) -> None:
         lock_ids = {operator.index(value) for value in (lock_id, *other_lock_ids)}
         self._lock_ids = sorted(check_unsigned("Lock: lock_id", value) for value in lock_ids)
-        self._handlers_at_acquire = HandlerState()
         #: Whether the last acquire reported TDM_OWNER_DIED.
         self.has_owner_died = False
 
@@ -92,8 +104,7 @@ class Lock:
         for lock_id in self._lock_ids:
             if check_status(load_library().tdm_acquire_lock(lock_id)) == _OWNER_DIED:
                 self.has_owner_died = True
-            _held_lock_ids.add(lock_id)
-        self._handlers_at_acquire = HandlerState()
+            _handlers_by_lock_id[lock_id] = HandlerState()
 
     def try_acquire(self, timeout_s: float = 0) -> bool:
         """Returns whether the lock, which has a single ID, was acquired within `timeout_s`."""
@@ -102,9 +113,8 @@ class Lock:
         check_can_synchronize("Lock.try_acquire")
         status = check_status(load_library().tdm_try_acquire_lock(lock_id, timeout_ms))
         self.has_owner_died = status == _OWNER_DIED
-        self._handlers_at_acquire = HandlerState()
         if status != _TIMED_OUT:
-            _held_lock_ids.add(lock_id)
+            _handlers_by_lock_id[lock_id] = HandlerState()
         return status != _TIMED_OUT
 
     def _get_single_id(self, function_name: str) -> int:
@@ -116,10 +126,8 @@ class Lock:
 
     def release(self) -> None:
         """Commits and releases, except in a handler for an exception raised since the acquire."""
-        global _has_incomplete_writes
-        # A `finally` clause runs as an exception handler.
-        if HandlerState().has_raised_since(self._handlers_at_acquire):
-            _has_incomplete_writes = True
+        if _has_raised_since(map(_handlers_by_lock_id.get, self._lock_ids)):
+            record_exception()
             return
         self._release_locks()
 
@@ -127,7 +135,7 @@ class Lock:
         check_can_synchronize("Lock.release")
         for lock_id in self._lock_ids:
             check_status(load_library().tdm_release_lock(lock_id))
-            _held_lock_ids.discard(lock_id)
+            _handlers_by_lock_id.pop(lock_id, None)
         set_phase_open(False)
 
     def __enter__(self) -> "Lock":

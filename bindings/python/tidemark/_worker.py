@@ -8,7 +8,7 @@ from types import ModuleType, TracebackType
 from typing import Optional
 
 from ._library import check_status, export_variable, load_library
-from ._synchronization import check_can_synchronize, record_exception
+from ._synchronization import check_can_synchronize, record_active_exception, record_exception
 
 _RESTARTABLE = 1
 _RETURN_ERRORS = 2
@@ -66,8 +66,9 @@ class Worker:
         return int(load_library().tdm_get_barrier_count())
 
     def finalize(self) -> None:
-        """The final barrier."""
+        """The final barrier. Raises if an exception has left a critical section or a phase."""
         self._is_finalized = True
+        record_active_exception()
         check_can_synchronize("Worker.finalize")
         check_status(load_library().tdm_finalize_worker())
 
