@@ -87,7 +87,10 @@ class SourceDriver::SourceDataset : public GDALDataset {
     }
   }
 
-  bool changes_values() const { return reader_->changes_values(); }
+  // A dataset in memory replaces a file that GDAL misreads.
+  bool changes_values() const {
+    return reader_->changes_values() || EQUAL(original_->GetDriverName(), "MEM");
+  }
 
  private:
   GDALDatasetUniquePtr original_;

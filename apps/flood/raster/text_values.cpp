@@ -257,7 +257,7 @@ void require_even_spacing(const std::string& path, const char* axis_name,
   const int64_t index = std::ranges::find(point_counts, 0) - point_counts.begin();
   require(index == std::ssize(point_counts),
           "'{}' is not evenly spaced: no point has {} = {:.10g}; resample it to a regular grid, or "
-          "list a missing point there with the elevation NaN",
+          "list a missing point there with the value of --no-data",
           path, axis_name, origin + (index + 0.5) * spacing);
 }
 
@@ -314,7 +314,7 @@ std::vector<float> read_point_values(const std::string& path, GDALDataset& datas
       std::ranges::count(counts_by_row, column_count) + 1 == std::ssize(counts_by_row);
   require(!lacks_only_last_points,
           "'{}' seems truncated: it ends after {} of the {} points of a row; if it is complete, "
-          "list the others with the elevation NaN",
+          "list the others with the value of --no-data",
           path, last_column + 1, column_count);
   return values;
 }

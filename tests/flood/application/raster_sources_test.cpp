@@ -232,18 +232,19 @@ TEST_F(RasterSources, WordAmongTextValuesIsRefused) {
 TEST_F(RasterSources, OmittedPointIsMissingBesideAnyMarker) {
   for (const std::string marker : {"NaN", "-99999"}) {
     const std::string path =
-        write_text("points.xyz", "1000 2010 " + marker +
-                                     "\n1010 2010 2\n1020 2010 3\n1000 2000 0\n1020 2000 6\n");
+        write_text("points.xyz", "x y z\n1000 2010 " + marker +
+                                     "\n1010 2010 2\n1020 2010 3\n1000 2000 0\n1020 2000 6.5\n");
     for (const std::string& level_path : build_levels(path)) {
       EXPECT_THAT(flood::read_raster({.path = level_path, .no_data_value = -99999}).values,
-                  ElementsAre(IsNan(), 2, 3, 0, IsNan(), 6))
+                  ElementsAre(IsNan(), 2, 3, 0, IsNan(), 6.5))
           << level_path;
     }
   }
 }
 
 TEST_F(RasterSources, PointListThatEndsInsideRowIsRefused) {
-  const std::string points = "1000 2010 1\n1010 2010 2\n1020 2010 3\n1000 2000 4\n1010 2000 5.5\n";
+  const std::string points =
+      "x y z\n1000 2010 1\n1010 2010 2\n1020 2010 3\n1000 2000 4\n1010 2000 5.5\n";
   expect_refusals(build_levels(write_text("points.xyz", points)), "truncated");
   expect_values(write_text("points.xyz", points + "1020 2000 NaN\n"),
                 ElementsAre(1, 2, 3, 4, 5.5, IsNan()));
@@ -256,8 +257,10 @@ TEST_F(RasterSources, ConvertedIntegersWithTextualScaleFactorAreRefused) {
   bed.text_attributes.erase("scale_factor");
   bed.numeric_attributes = {{"scale_factor", 0.5}};
   for (const char* arguments : {"", "-unscale -ot Float32"}) {
-    EXPECT_THAT(flood::read_raster({write_tile("tile.tif", arguments)}).values,
-                ElementsAre(0.5, 1, 1.5, 2, 2.5, 3));
+    EXPECT_THAT(
+        flood::read_raster({.path = write_tile("tile.tif", arguments), .coordinate_unit = "m"})
+            .values,
+        ElementsAre(0.5, 1, 1.5, 2, 2.5, 3));
   }
 }
 
