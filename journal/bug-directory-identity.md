@@ -22,3 +22,5 @@ Later entries cover [the parent of a removed directory](bug-parent-of-removed-di
 limit, so the loss of the rank was a bug: `renamed_working_directory_loses_rank`, by the reviewer of changed tests (a model). A restore now
 tries the siblings of the directory and of each ancestor, and requires the same mount, inode number and birth time. An open directory falls under "Absent or
 replaced: The rank is lost, with the path in the message". The fixed script guards against the wrong result.
+
+The open finding `moved_working_directory_loses_rank` shows a remaining case. The auditor of the known issues, a model, wrote it.

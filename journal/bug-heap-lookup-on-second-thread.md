@@ -8,3 +8,5 @@ Finding: `heap_lookup_on_second_thread_unprotects`, by a tester of fixes (a mode
 - **Cause.** The call log cannot record another thread's lookup, so it required a commit checkpoint, which only the initial thread can take.
 - **Fix.** Only the initial thread's lookups enter the call log. The log of pages repeats the others up to the last commit.
 - **Remaining.** After the last commit, a second thread's claims can still get other addresses in a replay.
+
+The open finding `thread_heap_claims_change_addresses` shows a remaining case. The auditor of the known issues, a model, wrote it.

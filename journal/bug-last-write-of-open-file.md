@@ -25,3 +25,5 @@ runs each). A shared file system was not measured.
 **Still open.** The rank fails inside the write, and those bytes are truncated or zeroed before its restart. The file cannot show that.
 
 **Tests.** `AReplayKeepsAnotherProgramsChangeOfTheLastWrite` and `AWriteWithoutAResultIsNotRepeatedOverOtherBytes`.
+
+The open finding `interrupted_call_misjudges_other_change` shows a remaining case. The auditor of the known issues, a model, wrote it.

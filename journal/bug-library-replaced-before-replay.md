@@ -21,3 +21,5 @@ contents only before the rank's own change of the file misses other programs' ch
 hash. A replay keeps the logged ones in memory.
 
 **Tests.** The findings' scripts, `ALargeInstalledLibraryMustBeUnchanged`, and `OpenFileTest` with `overwrite_mapped_library`.
+
+The open finding `changed_large_library_loses_rank` shows a remaining case. The auditor of the known issues, a model, wrote it.

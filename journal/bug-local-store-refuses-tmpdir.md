@@ -13,3 +13,5 @@ Findings: `tmpdir_without_hard_links`, `tmpdir_without_shared_mappings`. Found b
 whose `TMPDIR` is emptied or full (from reading).
 
 **Test.** The scripts.
+
+The open finding `emptied_tmpdir_without_shared_mappings` shows a remaining case. The auditor of the known issues, a model, wrote it.

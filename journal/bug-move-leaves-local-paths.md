@@ -14,3 +14,5 @@ Finding: `move_leaves_setup_file_behind`, by the tester of the fixes to the oper
   does not withdraw, and after a failure the rank stays on its backup's node. Each such call costs a `stat` and a `statfs` until one is local.
 - **Still open.** Paths from raw system calls, from a wrapper under a random name, and from Python before `import tidemark` if it wrote no byte.
 - **Test.** The finding's script, with seven cases.
+
+The open finding `move_leaves_unobserved_path_behind` shows a remaining case. The auditor of the known issues, a model, wrote it.

@@ -23,3 +23,7 @@ others are visible only in `smaps` or by one call per mapping, at every commit c
 **Compared with the manual of 0.2.0.** "When a machine or a worker process fails, its ranks continue", and a program's own filter
 was no reason for an unprotected rank. At first every filter ended the protection. The reviewer of changed tests (a model) showed that
 regression in `own_seccomp_filter_loses_rank`.
+
+The open finding `restart_resets_memory_attributes` shows a remaining case. The auditor of the known issues, a model, wrote it.
+
+The open finding `thread_seccomp_filter_unprotects_rank` shows a remaining case. The auditor of the known issues, a model, wrote it.

@@ -15,3 +15,5 @@ meanwhile. The job printed step 110 after step 150.
 **Cost.** Behind a proxy, or a NAT that changes ports, the loss of two of three voters is final, as it was before.
 
 **Test.** The script.
+
+The open finding `transparent_proxy_restores_stale_quorum` shows a remaining case. The auditor of the known issues, a model, wrote it.

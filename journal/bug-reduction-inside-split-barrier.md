@@ -40,3 +40,5 @@ That rank makes the calls of a correct program that reads after the second half.
 ## Tests
 
 The scripts, `worker.SplitBarrierRestart.*` and `bindings.SplitBarrierPhases.*`.
+
+The open finding `unmarked_split_barrier_reads_next_value` shows a remaining case. The auditor of the known issues, a model, wrote it.

@@ -24,3 +24,5 @@ is the open `overwritten_output_on_fuse_loses_rank`, which passes at b9f3803.
 **Why it stays open.** On such a mount, a file that was overwritten and a new file with the same contents have the same path, size and
 bytes, and both have new timestamps. No test on the new host separates them, and accepting both brings back the wrong result. A fix needs
 the backup to hold the file open before the failure. That was not tried.
+
+The open finding `replaced_equal_output_on_fuse` shows a remaining case. The auditor of the known issues, a model, wrote it.

@@ -7,3 +7,5 @@ Finding: `sparse_heap_exhausts_mappings`. Found by the tester of the core, a mod
 - **Fix.** After 256 chunks of a file, one mapping covers 64 chunks, so a terabyte takes at most 512.
 - **Cost.** More address space. A process with a finite `ulimit -v` therefore keeps single chunks, and the old bound.
 - **Tests.** `ChunkedMapping.GroupedChunksKeepTheirFileOffsets`, and the finding, which is `slow` because it requires the default limit.
+
+The open finding `finite_address_limit_exhausts_mappings` shows a remaining case. The auditor of the known issues, a model, wrote it.

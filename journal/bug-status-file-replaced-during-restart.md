@@ -28,3 +28,5 @@ a truncation of the version that another rank has renamed to that path.
 
 `file_shortened_during_restart` was the remaining case. [The guard](bug-wrapper-changes-outputs.md) has since fixed it, except for
 wrappers with unguarded programs.
+
+The open finding `file_shortened_under_unguarded_wrapper` shows a remaining case. The auditor of the known issues, a model, wrote it.

@@ -9,3 +9,5 @@ Finding: `tqdm_unprotects_rank`, by the tester of the clients (a model).
 - **Cost.** The first checkpoint with it, and the first after each fork or restart, reads `/proc/PID/maps` of all the user's processes. A process
   of another user or PID namespace that has opened the semaphore before its removal is not seen.
 - **Tests.** `unshared_semaphore_unprotects_rank`, and the finding's script, which needs tqdm.
+
+The open finding `named_semaphore_unprotects_rank` shows a remaining case. The auditor of the known issues, a model, wrote it.

@@ -11,3 +11,5 @@ Findings: `held_rank_blocks_barrier_of_moving_rank` and `waiting_rank_blocks_wit
 - **Tests.** The findings, and `waiting_ranks_move_with_exact_result`. The simulator's workers take such checkpoints too. It showed that the hold
   of a rank which exits after the final barrier never ended, and that polling a hold which delays nothing exhausts its limit of events during a long stall.
 - **Still open.** A rank that waits for a lock moves only after its release.
+
+The open finding `lock_waiter_blocks_withdrawal` shows a remaining case. The auditor of the known issues, a model, wrote it.
