@@ -8,6 +8,7 @@
 #include <fstream>
 
 #include "channel/replay_messages.h"
+#include "common/memory_budget.h"
 
 namespace tidemark {
 namespace {
@@ -108,6 +109,24 @@ HostShare compute_host_share(const NodeOptions& options) {
   share.cores_per_node = core_count / share.node_count;
   share.cores_per_worker = share.cores_per_node / share.workers_per_node;
   return share;
+}
+
+bool has_other_hosts(const NodeOptions& options) {
+  return std::ranges::any_of(options.addresses, [&](const NodeAddress& address) {
+    return address.host != options.addresses.front().host;
+  });
+}
+
+WorkerSettings build_worker_settings(const NodeOptions& options, Rank rank) {
+  const HostShare share = compute_host_share(options);
+  return {rank,
+          options.layout.worker_count,
+          options.base_address,
+          MemoryBudget(options.memory_limit_bytes).get_worker_share_bytes(share.workers_per_node),
+          share.cores_per_worker,
+          options.restart,
+          options.diagnosis.is_checking_races,
+          has_other_hosts(options)};
 }
 
 void add_worker_environment(SubprocessOptions& process, const NodeOptions& options, Rank rank,

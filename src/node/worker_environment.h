@@ -1,6 +1,7 @@
 // What a worker's process is told about its rank and its share of the host.
 #pragma once
 
+#include "channel/worker_settings.h"
 #include "common/subprocess.h"
 #include "node/node.h"
 
@@ -20,6 +21,10 @@ struct HostShare {
 uint32_t count_usable_cores();
 
 HostShare compute_host_share(const NodeOptions& options);
+
+bool has_other_hosts(const NodeOptions& options);
+
+WorkerSettings build_worker_settings(const NodeOptions& options, Rank rank);
 
 // Adds the variables that name the rank, and limits OpenMP to the worker's share of the cores.
 // `slot_index` is unique among the node's running workers.

@@ -10,7 +10,6 @@
 #include <set>
 #include <thread>
 
-#include "common/memory_budget.h"
 #include "node/output_guard.h"
 #include "node/process_launcher.h"
 #include "output_guard/guard_table.h"
@@ -31,24 +30,6 @@ constexpr unsigned kMaxTerminationDelayCount = 3;
 constexpr auto kFilterPollInterval = 100ms;
 
 }  // namespace
-
-static bool has_other_hosts(const NodeOptions& options) {
-  return std::ranges::any_of(options.addresses, [&](const NodeAddress& address) {
-    return address.host != options.addresses.front().host;
-  });
-}
-
-WorkerSettings build_worker_settings(const NodeOptions& options, Rank rank) {
-  const HostShare share = compute_host_share(options);
-  return {rank,
-          options.layout.worker_count,
-          options.base_address,
-          MemoryBudget(options.memory_limit_bytes).get_worker_share_bytes(share.workers_per_node),
-          share.cores_per_worker,
-          options.restart,
-          options.diagnosis.is_checking_races,
-          has_other_hosts(options)};
-}
 
 WorkerSupervisor::WorkerSupervisor(asio::io_context& io_context, const NodeOptions& options,
                                    int node_memory_descriptor, OutputForwarder& output,

@@ -18,8 +18,6 @@
 
 namespace tidemark {
 
-WorkerSettings build_worker_settings(const NodeOptions& options, Rank rank);
-
 // Starts, watches and stops the node's worker processes, and connects them to their channels.
 class WorkerSupervisor {
  public:
