@@ -25,3 +25,5 @@ The launcher names a file that has grown between the opens of two runs of one se
 
 It misses the report of a node that fails within a round trip of the open, and Fortran's appends, which seek instead. It is wrong if the predecessor had opened a shared
 log but not yet flushed its line, another process has appended since, and the successor writes or closes before `tdm_init_worker`. Truncating the file instead would delete other ranks' lines.
+The tester of the fix, a model, showed that case (`shared_setup_log_fails_job`). The check stays, because such a job finishes with exact files, whereas the repetition was silent.
+Its message now says "may have". Proof would need a report at each write, and those of a stream are inside the C library.

@@ -17,10 +17,10 @@ A stale file that the wrapper does not open for reading gives only the warning: 
 **Cost.** A wrapper that reads another rank's intact results gets status 1 too, if they do not begin with what it wrote, or if only its program
 was killed. Under a filter, an unused shadow file is visible until the rank exits. The node compares up to 256 KiB of each kept file.
 
-**Later fix** (`second_restart_keeps_wrapper_file`, `wrapper_replaces_shorter_output`). Any longer shadow file, and any single line, had replaced the original, so a
+**Later fix** (`wrapper_replaces_shorter_output`). Any longer shadow file, and any single line, had replaced the original, so a
 wrapper's placeholder silently replaced another rank's result. At a restore the node now sets the modification time of up to 256 small files of the wrapper to
 the second of the program's first start. A file that still has that time at the next restart has not been written since. It is replaced by longer contents, or
-by as many lines. Other contents stay, because a rank may have written them while that wrapper ran; if those have as many lines, they are lost.
+if each has one line. Other contents stay, because a rank may have written them while that wrapper ran; [a rule for equal line counts lost those](bug-second-restart-replaces-rank-output.md).
 Without that time, only an extension, a process ID of the wrapper, or one line with other digits replaces a file. So a wrapper's own file is stale more often than before if
 its run failed before the restore, or if the file server's clock is ahead.
 

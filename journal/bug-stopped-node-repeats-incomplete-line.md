@@ -15,7 +15,11 @@ unwritten, so the rank's successor writes them too.
 ## Fix
 
 A node that ends while its job may continue on others leaves the incomplete lines to the successors. If all nodes get `SIGTERM`, there are none,
-so the output of that failed job lacks its ranks' incomplete last lines.
+so the output of that failed job lacks its ranks' incomplete last lines (`stopped_job_drops_incomplete_line`). A node cannot know whether the others are stopping.
+The fix stays, because that job exits with 143, whereas the repetition had status 0.
+
+The tester of the fix, a model, found that it also dropped the line of an unprotected rank, which no replay repeats. A restartable program then
+exited with 0 (`stopped_node_loses_unprotected_line`). The node now writes the lines of such ranks.
 
 ## Test
 

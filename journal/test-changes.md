@@ -609,3 +609,16 @@ Four open scripts passed after partial fixes, and now have a trigger that remain
 `kill_during_setup_before_init`, and so `setup_output_repeated`, expects status 1 if the job reports the repeated append.
 `StreamMergerTest.LineThatAFilterRepeatsWithALongerTimeIsADivergence` expected an error. `RestartedFilterMayAddTimesOfAnotherWidth` replaces it, and requires the exact output.
 `Output.IncompleteLineAppearsWhileTheJobRuns` expected the added newline of `binary_output_gains_newline`. It now expects exactly the program's bytes.
+
+The tester of these fixes, a model that did not write them, reviewed the changes.
+
+| Test | Verdict |
+|---|---|
+| `unguarded_wrapper_destroys_output`, `filter_with_variable_width_repeats_lines` | As strict. The fixed scripts have the earlier triggers and checks unchanged |
+| `wrapper_renames_unknown_output` | As strict. `wrapper_rotates_other_rank_output` also checks the renamed file |
+| `wrapper_reads_stale_file`, `stale_wrapper_file_exits_with_0` | As strict, but [their fix lost data](bug-second-restart-replaces-rank-output.md). The tester undid it, restored the earlier script, and deleted its copy `second_restart_keeps_wrapper_file` |
+| `kill_during_setup_before_init`, `setup_output_repeated` | Accepted. Status 0 was part of the bug, status 1 needs the message, and the comparisons are unchanged |
+| `RestartedFilterMayAddTimesOfAnotherWidth` | Stricter. `LineThatAFilterRepeatsWithOtherLettersIsADivergence` still covers the error |
+| `Output.IncompleteLineAppearsWhileTheJobRuns` | The old expectation was the bug. The new one is as exact |
+
+The documents' changes weaken no promise. Two losses that they omitted are now the known issues `stopped_job_drops_incomplete_line` and `shared_setup_log_fails_job`.

@@ -38,6 +38,15 @@ NodeResult run_incarnations(const NodeOptions& options, const FileDescriptor& li
 
 }  // namespace
 
+TransportOptions build_transport_options(const NodeOptions& options, uint64_t incarnation) {
+  return {.self = {options.node, incarnation},
+          .addresses = options.addresses,
+          .key = options.key,
+          .bulk_thread_count = count_background_threads(compute_host_share(options)),
+          .is_encrypted = options.is_encrypted,
+          .network_address = options.network_address};
+}
+
 NodeResult run_node(const NodeOptions& options, const FileDescriptor& listener,
                     const std::shared_ptr<MembershipStore>& store) {
   std::signal(SIGPIPE, SIG_IGN);

@@ -56,20 +56,7 @@ ProtocolOptions build_protocol_options(const NodeOptions& options) {
   return protocol;
 }
 
-unsigned count_background_threads(const HostShare& share) {
-  return std::clamp(share.cores_per_node / 2, 1U, 8U);
-}
-
 }  // namespace
-
-TransportOptions build_transport_options(const NodeOptions& options, uint64_t incarnation) {
-  return {.self = {options.node, incarnation},
-          .addresses = options.addresses,
-          .key = options.key,
-          .bulk_thread_count = count_background_threads(compute_host_share(options)),
-          .is_encrypted = options.is_encrypted,
-          .network_address = options.network_address};
-}
 
 template <class Message, class Handler>
 void NodeRuntime::connect_service(Service service, Handler handle_message) {
@@ -230,6 +217,8 @@ std::optional<NodeResult> NodeRuntime::run_event_loop() {
       workers_.terminate_workers_and_wait(
           {TDM_ERROR_UNAVAILABLE, has_job_result() ? "the job has ended" : result_->reason});
     }
+    if (configuration_ && !has_job_result())
+      workers_.record_missing_protection(protocol_.get_rank_statuses());
     if (result_->exit_status == 0) snapshots_.remove_incomplete_snapshots();
     result_->report = metrics_.build_report(protocol_.get_statistics());
     result_->report["node"] = to_index(self_.node);

@@ -37,6 +37,11 @@ std::string read_file_prefix(const std::filesystem::path& path) {
   return bytes;
 }
 
+bool is_single_line(const std::string& text) {
+  return text.ends_with('\n') && std::ranges::count(text, '\n') == 1 &&
+         text.find('\0') == std::string::npos;
+}
+
 // `./solver & echo $! >pid` writes after the program's start, as another rank does.
 bool is_own_process_id(const std::string& text) {
   const auto process_id = parse_integer<pid_t>(text);
@@ -47,7 +52,7 @@ bool is_own_process_id(const std::string& text) {
 // The wrappers of all ranks may write a time or a host name to one file. A short number is neither.
 bool has_same_line_format(const std::string& text, const std::string& previous_text) {
   constexpr size_t kMinLineSize = 5;
-  return text.size() >= kMinLineSize && text.find('\n') == text.size() - 1 &&
+  return text.size() >= kMinLineSize &&
          std::ranges::equal(text, previous_text, [](unsigned char first, unsigned char second) {
            return first == second || (std::isdigit(first) != 0 && std::isdigit(second) != 0);
          });
@@ -64,12 +69,21 @@ bool is_wrapper_file(const GuardTable& table, const std::filesystem::path& shado
   // A failure may have interrupted a copy.
   if (text.starts_with(previous_text)) return is_shorter;
   // A rank's write can precede the timestamp, if it happened while that wrapper ran.
-  const bool has_same_line_count =
-      previous_text.ends_with('\n') && previous_text.find('\0') == std::string::npos &&
-      std::ranges::count(text, '\n') == std::ranges::count(previous_text, '\n');
-  if (table.has_wrapper_timestamp(status)) return is_shorter || has_same_line_count;
-  return has_same_line_count &&
-         (is_own_process_id(text) || has_same_line_format(text, previous_text));
+  const bool are_single_lines = is_single_line(text) && is_single_line(previous_text);
+  if (table.has_wrapper_timestamp(status)) return is_shorter || are_single_lines;
+  return are_single_lines && (is_own_process_id(text) || has_same_line_format(text, previous_text));
+}
+
+// Copies a header into the inode of `original`, which another rank may have open for its output.
+// Returns false if `shadow` is larger, or if `original` is read-only or has other links.
+bool overwrite_header(const std::filesystem::path& shadow, const std::filesystem::path& original) {
+  const std::string text = read_file_prefix(shadow);
+  if (std::ssize(text) > GuardTable::kMaxHeaderSize) return false;
+  const FileDescriptor file(::open(original.c_str(), O_WRONLY | O_CLOEXEC));
+  struct stat status {};
+  return ::fstat(file.get(), &status) == 0 && status.st_nlink == 1 &&
+         ::write(file.get(), text.data(), text.size()) == std::ssize(text) &&
+         (status.st_size <= std::ssize(text) || ::ftruncate(file.get(), std::ssize(text)) == 0);
 }
 
 void set_wrapper_timestamp(GuardTable& table, const std::filesystem::path& path) {
@@ -96,6 +110,7 @@ void resolve_shadow_file(GuardTable& table, const std::filesystem::path& shadow,
   const uint64_t key = GuardTable::get_key(original.c_str());
   bool replaces_original = size != 0 && (table.get_flags(key) & GuardTable::deferred) == 0;
   if (phase == running && !replaces_original) return;
+  bool is_copied = false;
   if (phase == restore || phase == restore_with_filter_input) {
     if (is_open_in_process_group(shadow)) {
       if (phase == restore && size == 0) return;
@@ -114,9 +129,11 @@ void resolve_shadow_file(GuardTable& table, const std::filesystem::path& shadow,
         table.update_flags(key, GuardTable::deferred);
         return;
       }
+    } else {
+      is_copied = replaces_original && overwrite_header(shadow, original);
     }
   }
-  if (replaces_original) {
+  if (replaces_original && !is_copied) {
     // chmod() is not redirected.
     const fs::perms permissions = fs::status(original, error).permissions();
     if (!error) fs::permissions(shadow, permissions, error);

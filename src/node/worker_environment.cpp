@@ -111,6 +111,10 @@ HostShare compute_host_share(const NodeOptions& options) {
   return share;
 }
 
+unsigned count_background_threads(const HostShare& share) {
+  return std::clamp(share.cores_per_node / 2, 1U, 8U);
+}
+
 bool has_other_hosts(const NodeOptions& options) {
   return std::ranges::any_of(options.addresses, [&](const NodeAddress& address) {
     return address.host != options.addresses.front().host;

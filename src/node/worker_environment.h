@@ -22,6 +22,8 @@ uint32_t count_usable_cores();
 
 HostShare compute_host_share(const NodeOptions& options);
 
+unsigned count_background_threads(const HostShare& share);
+
 bool has_other_hosts(const NodeOptions& options);
 
 WorkerSettings build_worker_settings(const NodeOptions& options, Rank rank);

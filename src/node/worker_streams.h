@@ -38,6 +38,8 @@ class WorkerStreams {
     follows_epilogue_ = follows_epilogue;
   }
   void record_finalization();
+  // No replay will repeat the incomplete lines, so the destructor has them written.
+  void record_missing_protection() { has_replays_ = false; }
   // Returns false if a restart could have that effect.
   bool can_restart_filters() const;
   // The positions of the worker's next read and writes.
@@ -74,7 +76,7 @@ class WorkerStreams {
   const WorkerStart start_;
   // Without a launcher, nobody knows what another node has printed.
   const bool has_launcher_;
-  const bool has_replays_;
+  bool has_replays_;
   std::map<int, FileDescriptor> worker_ends_;
   OutputFilters filters_;
   FileDescriptor guard_table_;

@@ -369,6 +369,15 @@ void WorkerSupervisor::update_fence(bool is_evicted) {
   fence_.stop_processes(std::move(process_ids));
 }
 
+void WorkerSupervisor::record_missing_protection(const std::vector<RankStatus>& statuses) {
+  for (const RankStatus& status : statuses) {
+    // The setup or the replay of a starting rank runs again.
+    if (status.is_protected || status.activity == RankActivity::starting) continue;
+    if (workers_.contains(status.rank))
+      workers_.at(status.rank).streams->record_missing_protection();
+  }
+}
+
 void WorkerSupervisor::terminate_workers() {
   if (grace_deadline_) return;
   grace_deadline_ = std::chrono::steady_clock::now() + kGracePeriod;

@@ -5,6 +5,7 @@
 #include <deque>
 #include <map>
 #include <set>
+#include <vector>
 
 #include "node/checkpoint_store.h"
 #include "node/move_requirements.h"
@@ -15,6 +16,7 @@
 #include "node/worker_exit.h"
 #include "node/worker_process.h"
 #include "node/worker_streams.h"
+#include "protocol/types/rank_status.h"
 
 namespace tidemark {
 
@@ -63,6 +65,8 @@ class WorkerSupervisor {
   // Call it at each tick, and at an eviction, which can precede the next one; see ProcessFence.
   void update_fence(bool is_evicted = false);
   bool has_replayed(Rank rank) const { return workers_.at(rank).has_replayed; }
+  // See WorkerStreams::record_missing_protection().
+  void record_missing_protection(const std::vector<RankStatus>& statuses);
   void kill_worker(Rank rank) { workers_.erase(rank); }
   void send_reply(Rank rank, const WorkerReply& reply);
   // Reads requests again from the workers whose input backlog has ended.

@@ -70,6 +70,8 @@ class GuardTable {
   static constexpr size_t kSlotCount = size_t{1} << 19;
   static constexpr size_t kMaxShadowCount = 4096;
   static constexpr size_t kMaxSampleCount = 4096;
+  // A file of up to this size keeps its inode when the wrapper rewrites it.
+  static constexpr long kMaxHeaderSize = 4096;
   // The indices of the words that follow the slots.
   enum WordIndex : size_t { active = kSlotCount, start_time, shadow_count, shadow_paths };
   static constexpr size_t kFileSize = shadow_paths * sizeof(uint64_t) + kMaxShadowCount * PATH_MAX +

@@ -86,9 +86,8 @@ long add_wrapper_file(const PathArgument& path, long result) {
 // Precedes an open with `flags`. A hidden file that has at most a header keeps its inode, because
 // another rank may have opened it and buffered its output.
 void reuse_hidden_file(const Entry& entry, long flags) {
-  constexpr long kMaxHeaderSize = 4096;
   if (entry.has_flag(hidden) && (flags & (O_CREAT | O_EXCL)) == O_CREAT &&
-      entry.status.st_nlink == 1 && entry.status.st_size <= kMaxHeaderSize &&
+      entry.status.st_nlink == 1 && entry.status.st_size <= GuardTable::kMaxHeaderSize &&
       call_kernel(SYS_truncate, entry.canonical_path, 0) == 0) {
     entry.update_flags(replaced, hidden);
   }
@@ -288,7 +287,12 @@ long rename_entry(const LibraryCall& call, const PathArgument& source, const Pat
   }
   const Entry target_entry(target);
   const bool is_target_absent = target_entry.key == 0 || target_entry.has_flag(hidden);
-  if (has_earlier_contents(source_entry) && source_entry.key != target_entry.key &&
+  // The restore rewrites the file of a redirection, but not its predecessor in `target`.
+  const bool rotates_redirection = source_entry.flags == inherited &&
+                                   is_from_earlier_run(source_entry) &&
+                                   has_earlier_contents(target_entry);
+  if ((has_earlier_contents(source_entry) || rotates_redirection) &&
+      source_entry.key != target_entry.key &&
       (is_target_absent || (flags == 0 && S_ISREG(target_entry.status.st_mode)))) {
     return rename_earlier_file(source_entry, target);
   }

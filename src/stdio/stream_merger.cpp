@@ -106,8 +106,8 @@ std::string StreamMerger::take_error(const StreamText& piece) {
     if (earlier != stream.earlier_file_sizes.end() &&
         earlier->second < stream.appended_file_sizes.at(append->file_id)) {
       return fmt::format(
-          "rank {} has run its code before tdm_init_worker again, and has repeated its appends to "
-          "{}",
+          "rank {} has run its code before tdm_init_worker again, and may have repeated its "
+          "appends to {}",
           to_index(piece.stream.rank), append->written_path);
     }
   }

@@ -1,12 +1,10 @@
 #!/bin/bash
-# The wrapper of rank 1 writes a file, and reads it after its program. The file has one line fewer in each run, unless
-# HAS_FIXED_LINE_COUNT is set. The rank's node is killed twice, or once in the control.
-# With ACCEPTS_ERROR, a job that names the file and exits with 1 passes too.
+# The wrapper of rank 1 writes two lines, and reads them after its program. The rank's node is killed twice,
+# or once in the control. With ACCEPTS_ERROR, a job that names the file and exits with 1 passes too.
 source "$(dirname "$0")/../support/common.sh"
 build_program "$source_directory/../wrapper_reads_stale_file/program.c"
 start_job job.log --nodes 4 -- sh -c '[ $TIDEMARK_RANK = 1 ] || exec ./program
-  echo $$ >>wrapper_ids; printf "[wrapper]\nrun=%d\n" $(wc -l <wrapper_ids) >settings
-  [ "$HAS_FIXED_LINE_COUNT" ] || seq $(wc -l <wrapper_ids) 3 >>settings; ./program && cat settings'
+  echo $$ >>wrapper_ids; printf "[wrapper]\nrun=%d\n" $(wc -l <wrapper_ids) >settings; ./program && cat settings'
 health_deadline_seconds=50
 is_rank_protected() {
   tidemark status --run-directory run --json | python3 -c 'import json, sys; assert json.load(sys.stdin)["ranks"][1]["is_protected"]'
