@@ -17,6 +17,12 @@ std::string get_attribute(GDALRasterBand& band, const char* name) {
   return CSLFetchNameValueDef(band.GetMetadata(), name, "");
 }
 
+std::string get_global_attribute(GDALRasterBand& band, const std::string& name) {
+  const std::string key = "NC_GLOBAL#" + name;
+  return CSLFetchNameValueDef(band.GetDataset()->GetMetadata(), key.c_str(),
+                              get_attribute(band, key.c_str()).c_str());
+}
+
 bool contains_pattern(const std::string& text, const char* pattern) {
   return std::regex_search(text, std::regex(pattern, std::regex::icase));
 }
@@ -102,6 +108,11 @@ void check_default_unit(const RasterSource& source, const std::string& path, GDA
           "'{}' has the attribute units=\"{:.40}\", which may precede a conversion of its values; "
           "pass --elevation-units",
           path, attribute);
+  const std::string global_unit = get_global_attribute(band, "geospatial_vertical_units");
+  require(parse_length_unit(global_unit).value_or(1) == 1,
+          "'{}' has geospatial_vertical_units=\"{:.40}\", but its values have no unit; pass "
+          "--elevation-units",
+          path, global_unit);
   for (const std::string& name : list_value_names(band)) {
     // After a number, as in "DEM 50 cm", the unit is that of the resolution.
     require(!contains_pattern(name, R"([a-z][\W_]+(ft|feet|[cdm]m|fathoms)\W*($| / ))"),
@@ -168,8 +179,12 @@ std::vector<Declaration> list_direction_declarations(const std::string& path, GD
 
 // Files with such names use either sign.
 void check_default_direction(const std::string& path, GDALRasterBand& band) {
+  require(!contains_pattern(get_global_attribute(band, "positive"), "down"),
+          "'{}' has the global attribute positive=\"down\", but its values declare no direction; "
+          "pass --positive up or --positive down",
+          path);
   for (const std::string& name : list_value_names(band)) {
-    require(!contains_pattern(name, "depth|bathy"),
+    require(!contains_pattern(name, R"(depth|bathy|positive[\W_]+down)"),
             "'{}' calls its values '{:.60}' and declares no direction; pass --positive up if the "
             "sea floor is negative, or else --positive down",
             path, name);

@@ -62,6 +62,24 @@ TEST_F(NetcdfFile, NegatesDepthsThatTheUnitOrAGlobalAttributeDeclares) {
   EXPECT_EQ(read_raster({write_input()}).values[0], -1);
 }
 
+TEST_F(NetcdfFile, DefaultDirectionIsRefusedIfTheFileContradictsIt) {
+  bed.text_attributes = {{"units", "m"}, {"long_name", "bed level (positive down)"}};
+  expect_refusal({write_input()}, "--positive");
+  bed.text_attributes = {{"units", "m"}};
+  global_attributes = {{"positive", "down"}};
+  expect_refusal({write_input()}, "--positive");
+  bed.text_attributes = {{"units", "m"}, {"positive", "up"}};
+  EXPECT_EQ(read_raster({write_input()}).values[0], 1);
+}
+
+TEST_F(NetcdfFile, DefaultUnitIsRefusedIfAGlobalAttributeContradictsIt) {
+  bed.text_attributes = {};
+  global_attributes = {{"geospatial_vertical_units", "feet"}};
+  expect_refusal({write_input()}, "--elevation-units");
+  global_attributes = {{"geospatial_vertical_units", "meters"}};
+  EXPECT_EQ(read_raster({write_input()}).values[0], 1);
+}
+
 TEST_F(NetcdfFile, MosaicKeepsTheRowOrderOfItsTile) {
   const std::string mosaic = build_mosaic({write_input()});
   EXPECT_THAT(read_raster({.path = mosaic, .coordinate_unit = "degrees"}).values,
