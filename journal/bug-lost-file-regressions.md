@@ -32,3 +32,8 @@ precedes the crash. Undoing the table would silently report every lost file as a
   the `stat`: after `tdm_finalize_worker`, or with a second failure before that commit.
 - `optional_local_cache_loses_rank`. A program that accumulates a total makes the same calls as one that reads a cache. Logging the contents of small
   files would repeat bug-changed-local-input.md. Only `__pycache__` is now omitted from the table; `compound_removal_loses_rank` tests that. No fix was tried for `chmod`.
+- `fortran_delete_loses_rank`, found by the tester of the last fix (a model). It fails before that fix too. No fix was tried.
+
+That tester measured the cost of the check after `stat`. Seven correct solvers finished before it, and are now lost: two with a marker file, one that
+sorts its outputs by time, one with `glob` and `GLOB_MARK`, one that finds the next free name with `INQUIRE`, and two that call `Path.resolve` or `INQUIRE`
+one barrier before they replace the file. The check stays, because its removal would make a reported failure silent again.

@@ -550,12 +550,24 @@ acknowledged later. It now keeps the count of each epoch, and selects one at the
 `equal_local_input_loses_rank` is open again. Its jobs `written` and `different` moved unchanged to `changed_setup_input_is_replaced`, and so did the
 job of `changed_local_input_is_replaced`. That script stays open, with an input that is older than the program.
 
+**Verdict of the tester of these fixes (a model).** The old tests were right. The moved jobs are as strict, and the open scripts still fail.
+CI no longer requires `equal_local_input_loses_rank`, which is the cost of the undo.
+
 ## The existence of a lost file
 
 A `stat` of a lost file that the rank keeps now loses it. The jobs `rename` of `local_file_status_on_other_host` and `unrelated_command` of
 `local_file_of_command_on_other_host` were right, and moved unchanged to the open `optional_local_cache_loses_rank`. Both scripts are less strict:
 the first accepts a lost rank in that job, and the second checks only the listing. The jobs of three open findings that now pass moved to
 `stat_reports_removed_local_file`, which accepts a lost rank, `command_reads_lost_local_file` and `compound_removal_loses_rank`. Those findings stay open with other jobs.
+
+Verdicts of the tester of these fixes (a model):
+
+| Script | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| `local_file_status_on_other_host`, `local_file_of_command_on_other_host` | No | **No.** Two correct jobs that CI required are now lost, against R1. That is a regression, kept as [the cost of a fix](bug-lost-file-regressions.md#still-open), and no correction of a test. Both jobs are unchanged in the open script |
+| `removed_local_file_exists_on_other_host` | No | **No.** Its old jobs required the result, and `stat_reports_removed_local_file` accepts their loss. `shorter_refill_loses_rank` still requires the result of `removal_by_script`, but no script requires that of `existence` |
+| `shorter_refill_loses_rank`, `subprocess_local_file_on_other_host`, `directory_listing_loses_rank` | No | Yes. Scripts that must pass have their old jobs, with the same expectations |
+| `optional_local_cache_loses_rank`, `thread_sees_later_directory_status`, `tmpfs_listing_on_other_host`, `directory_listing_skips_entries_on_other_host` | No | Stricter |
 
 ## Review of all changes from 324e841e to 82332ed9
 

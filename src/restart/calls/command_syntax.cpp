@@ -9,6 +9,7 @@
 #include <cstdlib>
 #include <initializer_list>
 #include <optional>
+#include <set>
 #include <utility>
 
 #include "restart/calls/path_changes.h"
@@ -122,6 +123,31 @@ bool has_run_each_command(const CommandList& list, bool has_succeeded) {
            std::ranges::none_of(list.commands, changes_control_flow)));
 }
 
+void remove_leading_keywords(SimpleCommand& command) {
+  while (!command.words.empty() &&
+         is_one_of(command.words[0].text, {"if", "then", "else", "fi", "do", "done"})) {
+    command.words.erase(command.words.begin());
+  }
+}
+
+// Whether `list` only tests and removes one operand, as `if [ -f FILE ]; then rm FILE; fi` does.
+bool is_conditional_removal(const CommandList& list) {
+  bool has_removal = false;
+  std::set<std::string_view> operands;
+  for (const SimpleCommand& command : list.commands) {
+    if (command.words.empty()) continue;
+    // A loop with more words than `for NAME in PATTERN` may have a command substitution.
+    if (command.words[0].text == "for" && command.words.size() == 4) continue;
+    const std::string_view program = get_program_name(command.words[0].text);
+    if (!is_one_of(program, {"rm", "test", "["})) return false;
+    has_removal |= program == "rm";
+    for (const PathPattern& word : std::span(command.words).subspan(1)) {
+      if (!word.text.starts_with('-') && word.text != "]") operands.insert(word.text);
+    }
+  }
+  return has_removal && operands.size() == 1;
+}
+
 bool has_short_option(const SimpleCommand& command, std::string_view letters) {
   return std::ranges::any_of(command.words, [&](const PathPattern& word) {
     return word.text.starts_with('-') && !word.text.starts_with("--") &&
@@ -154,7 +180,7 @@ PathPattern resolve_pattern(const std::string& directory, PathPattern pattern, b
 void add_operands(std::string directory, const SimpleCommand& command, bool has_run,
                   CommandOperands& operands) {
   const std::string_view program = get_program_name(command.words[0].text);
-  if (is_one_of(program, {"mkdir", "echo", "printf", "touch", "chmod"})) return;
+  if (is_one_of(program, {"mkdir", "echo", "printf", "touch", "chmod", "tee"})) return;
   for (size_t index = 1; index < command.words.size(); ++index) {
     PathPattern word = command.words[index];
     if (word.text.empty() || word.text.size() >= PATH_MAX) continue;
@@ -223,8 +249,10 @@ std::string expand_variables(std::string_view argument) {
 
 bool add_command_operands(std::string directory, std::span<const std::string_view> arguments,
                           bool has_succeeded, CommandOperands& operands) {
-  const CommandList list = parse_arguments(arguments);
+  CommandList list = parse_arguments(arguments);
   const bool has_run = has_run_each_command(list, has_succeeded);
+  std::ranges::for_each(list.commands, remove_leading_keywords);
+  const size_t input_count = operands.possible_inputs.size();
   bool may_use_files = list.has_expansion;
   for (const SimpleCommand& command : list.commands) {
     for (const auto& [token, target] : command.redirections) {
@@ -241,6 +269,7 @@ bool add_command_operands(std::string directory, std::span<const std::string_vie
       add_operands(directory, command, has_run, operands);
     }
   }
+  if (has_succeeded && is_conditional_removal(list)) operands.possible_inputs.resize(input_count);
   return may_use_files;
 }
 

@@ -31,6 +31,8 @@ struct LocalFile {
   // Since the last commit, a call has reported that this lost file exists. Another process may have
   // removed it unnoticed.
   bool is_existence_assumed = false;
+  // A listing has returned this lost symbolic link, so lstat() must find it too.
+  bool is_listed = false;
   // For a directory that the rank has renamed, but not created.
   bool has_unknown_entries = false;
   // Before the last subprocess, this host had the result of get_enclosing_directory().

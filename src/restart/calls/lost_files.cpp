@@ -55,6 +55,12 @@ bool is_directory_removal(const Call& call) {
          (call.number == SYS_unlinkat && (call.arguments[2] & AT_REMOVEDIR) != 0);
 }
 
+bool is_link_status_call(const Call& call) {
+  return call.number == SYS_lstat ||
+         (call.number == SYS_newfstatat && (call.arguments[3] & AT_SYMLINK_NOFOLLOW) != 0) ||
+         (call.number == SYS_statx && (call.arguments[2] & AT_SYMLINK_NOFOLLOW) != 0);
+}
+
 bool is_read_call(const Call& call) {
   return call.effect == Effect::read || call.number == SYS_pread64 || call.number == SYS_preadv;
 }
@@ -207,6 +213,9 @@ void check_lost_links(const Call& call, const std::string& path) {
     store_local_file(path, *file, /*is_recorded=*/false);
   }
   const bool is_lost_link = file && file->is_lost() && S_ISLNK(file->status.st_mode);
+  if (is_lost_link && file->is_listed && is_link_status_call(call) && !find_path_status(call)) {
+    return write_status(call, file->status, /*is_present=*/false), 0;
+  }
   if (file && (!file->is_lost() || !S_ISREG(file->status.st_mode) ||
                ((is_query || is_open) && try_adopt_copy(path, *file)))) {
     file.reset();
@@ -217,7 +226,11 @@ void check_lost_links(const Call& call, const std::string& path) {
     create_lost_directories(path);
   } else if (is_directory_removal(call)) {
     for (const auto& [entry_path, entry] : list_local_files(path, &LocalFile::is_lost, 1)) {
-      if (!entry.has_exact_status()) report_lost_file(entry_path);
+      // stat() does not find a lost link, so the rank may have skipped its removal.
+      if (!entry.has_exact_status() ||
+          (S_ISLNK(entry.status.st_mode) && entry.is_existence_assumed)) {
+        report_lost_file(entry_path);
+      }
       return -ENOTEMPTY;
     }
   }
@@ -251,7 +264,7 @@ void check_lost_links(const Call& call, const std::string& path) {
     clear_partial_listing();
   }
   long size = 0;
-  for (const auto& [path, file] : list_local_files(directory, &LocalFile::is_on_earlier_host)) {
+  for (auto& [path, file] : list_local_files(directory, &LocalFile::is_on_earlier_host)) {
     if (path < first_path) continue;
     const std::string_view name = std::string_view(path).substr(path.rfind('/') + 1);
     const size_t parent_size = path.size() - name.size() - 1;
@@ -273,6 +286,9 @@ void check_lost_links(const Call& call, const std::string& path) {
         report_lost_file(path);
       delete std::exchange(next_listing_path, new std::string(path));
       return size;
+    }
+    if (S_ISLNK(file.status.st_mode) && !std::exchange(file.is_listed, true)) {
+      store_local_file(path, file, /*is_recorded=*/false);
     }
     dirent64 entry{.d_ino = file.status.st_ino | kLostInodeBit,
                    .d_reclen = entry_size,

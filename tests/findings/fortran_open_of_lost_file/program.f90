@@ -25,7 +25,16 @@ program solver
   if (tdm_get_rank() == 1) print '(a, i0)', 'result: ', file_size
   call tdm_finalize_worker()
 contains
+  subroutine delete_state()
+    logical :: does_exist
+    inquire (file=path, exist=does_exist)
+    if (.not. does_exist) return
+    open (newunit=unit, file=path, status='old')
+    close (unit, status='delete')
+  end subroutine
+
   subroutine write_state()
+    if (scenario == 'delete_at_close') call delete_state()
     if (scenario == 'make_directory') call execute_command_line('mkdir -p local/output')
     if (scenario == 'remove_file') call execute_command_line('rm -f '//path)
     if (scenario == 'remove_pattern') call execute_command_line('rm -rf local/output/*.txt')

@@ -175,7 +175,57 @@ def replace_link():
     return LINK.read_text()
 
 
+def remove_listed_links():
+    for path in DIRECTORY.iterdir():
+        if path.is_file() or path.is_symlink():
+            path.unlink()
+    DIRECTORY.rmdir()
+    return list_entries()
+
+
+def read_and_replace_link():
+    contents = LINK.read_text() if LINK.exists() else "absent"
+    replace_link()
+    return contents
+
+
+def replace_after_command(command):
+    os.system(command)
+    FILE.write_text("7")
+    return FILE.read_text()
+
+
+def append_with_tee():
+    append_and_get_offset()
+    return run_commands(f"echo 8 | tee -a {FILE}")
+
+
+def find_newest_file():
+    return max(DIRECTORY.iterdir(), key=os.path.getmtime).name
+
+
 SCENARIOS = {
+    "listed_link": (replace_link, remove_listed_links),
+    "link_before_replacement": (replace_link, read_and_replace_link),
+    "removal_after_test": (
+        write_file,
+        lambda: replace_after_command(f"if [ -f {FILE} ]; then rm {FILE}; fi"),
+    ),
+    "removal_in_branch": (
+        write_file,
+        lambda: replace_after_command(f"if [ -d {DIRECTORY} ]; then rm -f {DIRECTORY}/*; fi"),
+    ),
+    "removal_in_loop": (
+        write_file,
+        lambda: replace_after_command(f"for path in {DIRECTORY}/*; do rm -f $path; done"),
+    ),
+    "removal_of_other_file": (
+        write_file,
+        lambda: run_commands(f"if [ -f {FILE} ]; then rm {FILE} {INPUT}; fi") or INPUT.exists(),
+    ),
+    "append_with_tee": (write_file, append_with_tee),
+    "newest_file": (write_file, find_newest_file),
+    "backup_by_command": (write_file, lambda: replace_after_command(f"mv {FILE} {FILE}.old")),
     "replaced_link": (replace_link, replace_link),
     "equal_link": (replace_link, LINK.read_text),
     "removed_link": (replace_link, remove_tree),
