@@ -20,9 +20,14 @@ a restart needs, and the job ended. The tester of the wrapper fixes, a model, fo
 **Third fix.** The hang remained in that mode (`broadcast_input_blocks_restartable_job`). A standalone node now retains input there too, so up
 to the retained size it has the whole input, and neither blocks `tee` nor loses a restart. Beyond that size it cannot tell a shared producer
 from a slow one. It discards the start of the input once rank 0 has waited at one offset for 10 s (`large_broadcast_input_blocks_restartable_job`),
-but not after a shorter pause (`slow_producer_of_large_input`). So a larger broadcast stalls once for 10 s. With separate producers, a pause of
-10 s beyond the retained size and then a crash end the job with an error. That job survived before, although the manual excluded it.
+but not after a shorter pause (`slow_producer_of_large_input`). So a larger broadcast stalls once for 10 s.
 A file for the discarded bytes was rejected, because a slow producer would fill each node's disk in a job without a failure.
+
+**Its regression.** With separate producers, a pause of 10 s beyond the retained size and then a crash ended the job with an error. That job
+survived before, although the manual excluded it. The tester of the launcher's fixes, a model, reproduced it (`hung_producer_of_large_input`).
+After the 10 s a node now reads only what it can keep in twice the retained size. That unblocks a shared producer, so the node discards nothing
+while rank 0 waits at the same offset (`InputReader.ConsumesOnlyRetainedBytesUntilTheStalledOffsetChanges`). A later pause beyond twice the size
+still discards the start (`repeated_input_pause_loses_rank`, open). The third fix stays, because the hang needed no fault.
 
 **Cost.** Each node holds up to 64 MiB of piped input, and at most 1/64 of its memory limit. A job no longer advances the offset of
 an input file for the commands after it.

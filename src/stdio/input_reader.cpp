@@ -8,6 +8,7 @@
 #include <csignal>
 #include <deque>
 #include <mutex>
+#include <optional>
 #include <thread>
 #include <utility>
 
@@ -136,6 +137,8 @@ struct InputReader::State {
   // The last argument of unblock_source(), and the time of the first call with it.
   uint64_t stalled_offset = 0;
   std::chrono::steady_clock::time_point stall_time;
+  // The argument of unblock_source() for which it has consumed only what can be retained.
+  std::optional<uint64_t> probed_offset;
   // Only the thread of `tasks` changes the next two members, with this mutex.
   std::mutex position_mutex;
   uint64_t read_size = 0;
@@ -178,10 +181,16 @@ void InputReader::unblock_source(uint64_t offset, std::chrono::milliseconds disc
   asio::post(state_->tasks, [state = state_.get(), offset, discard_delay, call_time] {
     if (state->read_size >= offset + kReplicatedInputSize) return;
     if (std::exchange(state->stalled_offset, offset) != offset) state->stall_time = call_time;
-    if (state->has_whole_input() && call_time - state->stall_time < discard_delay) return;
+    const bool needs_whole_input =
+        discard_delay.count() != 0 && state->has_whole_input() && !state->probed_offset;
+    if (needs_whole_input && call_time - state->stall_time < discard_delay) return;
     const size_t size = state->base_retained_size;
-    state->max_retained_size = 2 * size;
-    state->consume_chunks(offset + size);
+    const uint64_t max_whole_size = kReplicatedInputSize + 2 * size;
+    const bool is_first_extension = std::exchange(state->max_retained_size, 2 * size) == size;
+    // If the other reader still waits at `offset` after `size` more bytes, it has another source.
+    if (needs_whole_input && is_first_extension && offset + size > max_whole_size)
+      state->probed_offset = offset;
+    state->consume_chunks(offset == state->probed_offset ? max_whole_size : offset + size);
   });
 }
 

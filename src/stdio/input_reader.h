@@ -54,7 +54,8 @@ class InputReader {
   // Another reader of the same source waits for the byte at `offset`. If this one could be the
   // cause, it consumes beyond that, and doubles its retained size so that it loses none of the
   // retained bytes before. A reader that still has the whole input does so only once the calls have
-  // repeated one `offset` for `discard_delay`.
+  // repeated one `offset` for `discard_delay`. The first time, it keeps the whole input until a
+  // call has another `offset`.
   void unblock_source(uint64_t offset, std::chrono::milliseconds discard_delay);
 
   // A pipe can repeat only its retained bytes. Any thread may call this.

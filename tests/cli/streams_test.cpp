@@ -1,8 +1,12 @@
 // The framing of control messages, and the merging of output.
 #include <fcntl.h>
 #include <gtest/gtest.h>
+#include <sys/ioctl.h>
+#include <unistd.h>
 
+#include <array>
 #include <future>
+#include <string>
 
 #include "cli/launch/control_message.h"
 #include "cli/launch/job_output.h"
@@ -87,6 +91,32 @@ TEST(InputReader, SkipsToTheOffsetAtWhichAnotherNodeHasStopped) {
   };
   EXPECT_EQ(read_chunk(3 * kReplicatedInputSize).bytes, "remainder");
   EXPECT_NE(read_chunk(4 * kReplicatedInputSize).error, "");
+}
+
+TEST(InputReader, ConsumesOnlyRetainedBytesUntilTheStalledOffsetChanges) {
+  constexpr int kRetainedSize = 100;
+  constexpr int kUnreplicatedSize = 1000;
+  std::array<int, 2> descriptors{};
+  ASSERT_EQ(::pipe2(descriptors.data(), O_CLOEXEC), 0);
+  const FileDescriptor read_end(descriptors[0]);
+  const FileDescriptor write_end(descriptors[1]);
+  InputReader reader(read_end.get(), kRetainedSize, [](const InputChunk&) {});
+  const std::string input(kReplicatedInputSize + kUnreplicatedSize, '.');
+  ASSERT_EQ(::write(write_end.get(), input.data(), input.size()), std::ssize(input));
+  // Both offsets are relative to the end of the replicated part.
+  const auto expect_consumption = [&](int stalled_offset, int expected_offset) {
+    int unread_size = 0;
+    test::wait_until(
+        [&] {
+          reader.unblock_source(kReplicatedInputSize + stalled_offset, 1ms);
+          return ::ioctl(read_end.get(), FIONREAD, &unread_size) == 0 &&
+                 unread_size <= kUnreplicatedSize - expected_offset;
+        },
+        "the consumption of the pipe");
+    EXPECT_EQ(kUnreplicatedSize - unread_size, expected_offset);
+  };
+  expect_consumption(500, 2 * kRetainedSize);
+  expect_consumption(600, 600 + kRetainedSize);
 }
 
 }  // namespace
