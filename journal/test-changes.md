@@ -527,6 +527,8 @@ again, and `sigterm_handler_message_appears_once` has its four jobs that pass. N
 
 `hung_disk_blocks_worker_exit` runs the unchanged scenario of `third_checkpoint_copy_unused`, and passes. The latter stays open, and now
 starts its program through a wrapper, with which the job still waits for the disk.
+A reviewer (a model) accepts this: the old scenario keeps its limits and assertions, and the wrapper shows the same cause. Both scripts check only
+node 2's status, so neither shows that the node of the hung disk cannot exit. The README says so.
 
 ## The kill in a wrapped rank's replay
 
@@ -544,6 +546,12 @@ The checker rejected seed 205082 with `--conditions-and-snapshots --link-stalls`
 The trace shows the first report of another failure, which happened after the previous grant had been decided. The checker had attributed it to that
 grant: it advanced a waiter's count only at epochs, and so skipped the epoch in which the grant was decided if the previous holder's release was
 acknowledged later. It now keeps the count of each epoch, and selects one at the grant by the same rule. `protocol.OwnerDied.ReportsALaterFailureToTheNextAcquirer` has the seed.
+A reviewer (a model) accepts this. From reading, the new count is lower than the old one only if the old rule skipped an epoch with an unreported
+failure, and otherwise equal or higher. The old checker rejects the seed. With a token that keeps its dead owners after a grant, the new one still reports P4.
+
+## The pauses of a separate input producer
+
+`slow_input_producer_loses_restartable_rank` has two new variables for its variants. Their defaults keep its input, its delay and its assertions.
 
 ## The comparison of copied inputs is undone
 
