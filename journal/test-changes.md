@@ -521,7 +521,19 @@ a directory's present status, and lets a protected rank fail on a thread's clock
 `handler_backtrace_loses_rank`, `timed_acquires_exceed_call_log` and `thread_barrier_after_sleep_unprotects_rank` passed after partial fixes.
 They stay open with the remaining triggers: another unwinder, clock readings, and a spinning initial thread. `handler_backtrace_is_replayed`,
 `timed_acquires_are_all_logged` and `second_thread_commits_after_events` have the fixed ones. `sigterm_handler_prints_and_exits` is unchanged and open
-again, and `sigterm_handler_message_appears_once` has its four jobs that pass. No other helper has reviewed this.
+again, and `sigterm_handler_message_appears_once` has its four jobs that pass.
+
+The tester of these fixes (a model) reviewed the scripts. None of the old ones was wrong, and each earlier trigger still runs.
+
+| Script | Verdict |
+|---|---|
+| `handler_backtrace_loses_rank`, `sigterm_undo_detects_other_writer` | Stricter: they only gain jobs |
+| `timed_acquires_exceed_call_log` | As strict. Its earlier trigger is `slow`, so CI does not run it |
+| `thread_barrier_after_sleep_unprotects_rank` | As strict. Its control omits the events besides the spinning |
+| `openmp_single_barrier_unprotects_rank` | The same job |
+| `sigterm_handler_prints_and_exits` | CI no longer requires its job `write_exit`. That lost rank is a regression, which replaces lost data with status 0 |
+
+The manual promises no less. Its removed list of exits that lose a rank is in the known issues.
 
 ## The exit beside a hung checkpoint disk
 

@@ -407,7 +407,10 @@ long emulate_call(Call call, ucontext_t& context) {
     const long result = wait_with_mask(call);
     if (call.number == SYS_rt_sigtimedwait && result == SIGTERM &&
         !has_raised_termination.exchange(false)) {
-      accepted_termination_process_id = get_real_process_id();
+      const auto* const info = reinterpret_cast<const siginfo_t*>(call.arguments[1]);
+      if (info == nullptr || info->si_code != SI_TIMER) {
+        accepted_termination_process_id = get_real_process_id();
+      }
     }
     return result;
   }

@@ -65,20 +65,13 @@ bool handle_fault(const void* address, bool is_known_write, bool is_bus_error) {
   }
 }
 
-std::atomic<unsigned> termination_count_at_finalize = 0;
-
-bool has_termination_since_finalize() {
-  return (has_received_termination() && get_termination_count() != termination_count_at_finalize) ||
-         accepted_termination_process_id == get_real_process_id();
-}
-
 void send_exit_notice(int wait_status) {
   const LibraryScope scope;
   // A handler of SIGTERM may exit with any status. An error of the program recurs after the
   // restart. A rank that finalizes after the signal has agreed with the others to stop.
   const bool is_terminated =
       WIFEXITED(wait_status) && ((phase == Phase::running && has_received_termination()) ||
-                                 (phase == Phase::finalized && has_termination_since_finalize()));
+                                 (phase == Phase::finalized && has_external_termination()));
   worker.load()->report_exit(is_terminated ? W_EXITCODE(0, SIGTERM) : wait_status);
 }
 
@@ -133,8 +126,7 @@ tdm_status initialize_worker(unsigned flags) {
 tdm_status finalize_worker() {
   Worker& running_worker = get_running_worker();
   running_worker.check_outside_barrier();
-  termination_count_at_finalize = get_termination_count();
-  accepted_termination_process_id = 0;
+  start_external_termination_detection();
   phase = Phase::finalized;
   // This commit may hold half a step.
   if (get_termination_count() != 0) wait_for_node_shutdown();

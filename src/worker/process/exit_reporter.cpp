@@ -34,6 +34,14 @@ std::atomic<unsigned> termination_count = 0;
 // The kernel's identifiers of the processes in which these have last happened.
 std::atomic<int> terminated_process_id = 0;
 std::atomic<int> visibly_terminated_process_id = 0;
+std::atomic<bool> detects_external_termination = false;
+
+// The kernel fills `information` only for an action with SA_SIGINFO.
+bool is_own_termination(const siginfo_t* information) {
+  struct sigaction action {};
+  return ::sigaction(SIGTERM, nullptr, &action) == 0 && (action.sa_flags & SA_SIGINFO) != 0 &&
+         (information->si_code == SI_TIMER || information->si_pid == get_real_process_id());
+}
 
 template <size_t Index>
 void handle_termination(int signal, siginfo_t* information, void* context) {
@@ -41,6 +49,9 @@ void handle_termination(int signal, siginfo_t* information, void* context) {
   if (!has_raised_termination.exchange(false)) {
     terminated_process_id = get_real_process_id();
     set_terminating(true);
+    if (detects_external_termination && !is_own_termination(information)) {
+      accepted_termination_process_id = get_real_process_id();
+    }
   }
   struct sigaction action {};
   action.sa_handler = termination_handlers[Index];
@@ -125,6 +136,19 @@ void report_exit(int wait_status) {
 unsigned get_termination_count() { return termination_count; }
 
 bool has_received_termination() { return terminated_process_id == get_real_process_id(); }
+
+void start_external_termination_detection() {
+  struct sigaction action {};
+  check_system_call(::sigaction(SIGTERM, nullptr, &action), "sigaction");
+  if (to_application_handler(action.sa_handler) != action.sa_handler) {
+    action.sa_flags |= SA_SIGINFO;
+    check_system_call(::sigaction(SIGTERM, &action, nullptr), "sigaction");
+  }
+  accepted_termination_process_id = 0;
+  detects_external_termination = true;
+}
+
+bool has_external_termination() { return accepted_termination_process_id == get_real_process_id(); }
 
 void mark_terminations_visible() { visibly_terminated_process_id = terminated_process_id.load(); }
 

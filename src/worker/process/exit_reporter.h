@@ -21,6 +21,11 @@ void report_exit(int wait_status);
 unsigned get_termination_count();
 // Whether one has received it from another process, and after the last restore.
 bool has_received_termination();
+// Adds SA_SIGINFO to the application's handler of SIGTERM. Throws std::system_error.
+void start_external_termination_detection();
+// Whether a handler or sigwait() has received SIGTERM since that call and the last restore, other
+// than from this process or its timers.
+bool has_external_termination();
 // Precedes an output or a commit, which a replay might not repeat without the earlier signals.
 void mark_terminations_visible();
 // Whether a handler has received SIGTERM, but none before the last such mark.
