@@ -13,6 +13,9 @@
 set -u
 # The steps need this script's PATH, also under `sbatch --export=NONE`.
 export SLURM_EXPORT_ENV=ALL
+# Only the nodes get this variable. With it, sed would truncate the output, and wait would fail.
+posix_assignment=${POSIXLY_CORRECT+POSIXLY_CORRECT=$POSIXLY_CORRECT}
+unset POSIXLY_CORRECT
 
 state_directory=${STATE_DIRECTORY:-tidemark-$SLURM_JOB_ID}
 run_directory=$state_directory/run
@@ -138,7 +141,8 @@ run_node_step() {
   srun --nodes=1 --ntasks=1 --nodelist="${hosts[$1]}" --cpus-per-task="${SLURM_CPUS_PER_TASK:-1}" \
     --input=all --error=all \
     bash -c "$(declare -p end_marker && declare -f run_node_task); run_node_task \"\$@\"" bash \
-    "$input_path" tidemark node --node-index "$1" "${options[@]}" -- "${@:2}" \
+    "$input_path" env ${posix_assignment:+"$posix_assignment"} \
+    tidemark node --node-index "$1" "${options[@]}" -- "${@:2}" \
     <&"${marker_filter[0]}" 2>&"${marker_filter[1]}"
   srun_status=$?
   exec {marker_filter[1]}>&-

@@ -1,5 +1,7 @@
 #include "flood/raster/dataset_opener.h"
 
+#include <gdal_pam.h>
+
 #include <algorithm>
 #include <array>
 #include <cmath>
@@ -47,6 +49,11 @@ GDALDatasetUniquePtr open_with_gdal(const std::string& name, CSLConstList open_o
 GDALDatasetUniquePtr read_point_list(const std::string& name, GDALDatasetUniquePtr dataset) {
   std::vector<float> values = read_point_values(name, *dataset);
   if (std::ranges::none_of(values, [](float value) { return std::isnan(value); })) return dataset;
+  // The driver's value for omitted points hides the no-data value of the .aux.xml file.
+  auto& band = static_cast<GDALPamRasterBand&>(*dataset->GetRasterBand(1));
+  int has_no_data_value = 0;
+  const double no_data_value = band.GDALPamRasterBand::GetNoDataValue(&has_no_data_value);
+  if (has_no_data_value != 0) std::ranges::replace(values, static_cast<float>(no_data_value), NAN);
   std::array<double, 6> transform{};
   dataset->GetGeoTransform(transform.data());
   GDALDatasetUniquePtr grid = create_memory_grid(

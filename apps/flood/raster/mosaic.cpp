@@ -224,8 +224,10 @@ class MosaicEditor {
     CPLXMLNode* mapping = find_child(CPLGetXMLNode(options, "BandList"), "BandMapping", "dst",
                                      std::to_string(band_.GetBand()));
     if (mapping == nullptr) return false;
-    const MosaicSource source{.band_number = std::atoi(CPLGetXMLValue(mapping, "src", "1")),
-                              .no_data_value = find_number(mapping, "SrcNoDataReal")};
+    const MosaicSource source{
+        .band_number = std::atoi(CPLGetXMLValue(mapping, "src", "1")),
+        .no_data_value = find_number(mapping, "SrcNoDataReal"),
+        .is_geolocated = CPLSearchXMLNode(options, "SrcGeoLocTransformer") != nullptr};
     const bool is_replaced = redirect_source(options, "SourceDataset", source);
     if (is_replaced && !source.no_data_value) CPLSetXMLValue(mapping, "SrcNoDataReal", "nan");
     if (has_child(options, "DstAlphaBand") || has_child(mapping, "DstNoDataReal")) {

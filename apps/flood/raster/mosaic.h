@@ -16,6 +16,8 @@ struct MosaicSource {
   int band_number = 1;
   // The value that the mosaic treats as a missing cell of this source.
   std::optional<double> no_data_value;
+  // A warp locates each cell by its coordinates, as `gdalwarp -geoloc` does.
+  bool is_geolocated = false;
 };
 
 // Returns the name of a dataset that replaces the source, if it needs one.

@@ -135,9 +135,11 @@ Raster read_raster(const RasterSource& source) {
       reference.GetAxesCount() < 3 && declared_system.reference.IsVertical() != 0;
   const ElevationDecoder decoder(source, band,
                                  keeps_vertical_system ? declared_system.reference : reference);
-  SourceDriver driver([&](const std::string& source_name, GDALRasterBand& source_band) {
+  SourceDriver driver([&](const MosaicSource& mosaic_source, GDALRasterBand& source_band) {
+    const std::string& source_name = mosaic_source.name;
     decoder.check_mosaic_source(source_name, source_band);
-    check_source_axes(source, reference, source_name, *source_band.GetDataset());
+    check_source_axes(source, reference, source_name, *source_band.GetDataset(),
+                      mosaic_source.is_geolocated);
     check_coordinate_names(source, reference, source_name, *source_band.GetDataset());
   });
   Raster raster{geometry};

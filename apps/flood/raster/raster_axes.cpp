@@ -110,7 +110,7 @@ RasterAxes read_variable_axes(const RasterSource& source, const ArrayVariable& v
 }  // namespace
 
 void check_source_axes(const RasterSource& source, const OGRSpatialReference& reference,
-                       const std::string& name, GDALDataset& dataset) {
+                       const std::string& name, GDALDataset& dataset, bool is_geolocated) {
   const ArrayVariable variable = open_array_variable(dataset);
   if (!variable.array) return;
   const auto [own_reference, unreadable_mapping_name] = read_declared_system(dataset);
@@ -125,7 +125,7 @@ void check_source_axes(const RasterSource& source, const OGRSpatialReference& re
           "file itself, or transpose it",
           name, source.path);
   for (const auto& axis : {coordinates, find_coordinates(variable, 1)}) {
-    if (axis && axis->GetTotalElementsCount() > 2) read_regular_axis(name, *axis);
+    if (!is_geolocated && axis && axis->GetTotalElementsCount() > 2) read_regular_axis(name, *axis);
   }
   const std::optional<double> metres = parse_length_unit(coordinates->GetUnit());
   const double assumed_metres =

@@ -30,6 +30,6 @@ RasterAxes read_axes(const RasterSource& source, GDALDataset& dataset);
 // Throws std::runtime_error if a mosaic in the system `reference` misplaces the cells of its source
 // `dataset`, because GDAL has ignored the order, spacing or unit of its coordinate variables.
 void check_source_axes(const RasterSource& source, const OGRSpatialReference& reference,
-                       const std::string& name, GDALDataset& dataset);
+                       const std::string& name, GDALDataset& dataset, bool is_geolocated);
 
 }  // namespace tidemark::flood

@@ -72,7 +72,7 @@ class SourceDriver::SourceDataset : public GDALDataset {
             "a VRT refers to band {} of '{}', which has {} bands", source.band_number, source.name,
             original_->GetRasterCount());
     GDALRasterBand& selected_band = *original_->GetRasterBand(source.band_number);
-    driver.check_declarations_(source.name, selected_band);
+    driver.check_declarations_(source, selected_band);
     const auto open_again = [&](CSLConstList options) {
       const CPLStringList all_options(CSLMerge(CSLDuplicate(source.open_options.List()), options));
       return open_mosaic_source(source.name, all_options.List());

@@ -13,7 +13,7 @@ namespace tidemark::flood {
 class SourceDriver : public GDALDriver {
  public:
   // Throws std::runtime_error if the declarations of a source contradict those of the raster.
-  using DeclarationCheck = std::function<void(const std::string& name, GDALRasterBand& band)>;
+  using DeclarationCheck = std::function<void(const MosaicSource& source, GDALRasterBand& band)>;
 
   explicit SourceDriver(DeclarationCheck check_declarations);
   SourceDriver(const SourceDriver&) = delete;
