@@ -13,7 +13,7 @@
 set -u
 # The steps need this script's PATH, also under `sbatch --export=NONE`.
 export SLURM_EXPORT_ENV=ALL
-# Only the nodes get this variable. With it, sed would truncate the output, and wait would fail.
+# Only the nodes get this variable. In POSIX mode, wait would fail and the end marker would not return.
 posix_assignment=${POSIXLY_CORRECT+POSIXLY_CORRECT=$POSIXLY_CORRECT}
 unset POSIXLY_CORRECT
 
@@ -153,8 +153,8 @@ run_node_step() {
 # Copies whole lines, and fails after a write error, which srun would ignore. The job continues.
 copy_output() {
   trap '' HUP INT TERM USR1 USR2
-  # The command w flushes each line. Under stdbuf, sed would ignore the error too.
-  LC_ALL=C sed -n 'w /dev/stdout' && return
+  # -u flushes each line. Under stdbuf, sed would ignore the error too.
+  LC_ALL=C sed -u '' && return
   cat >/dev/null
   return 1
 }
