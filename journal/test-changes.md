@@ -627,6 +627,17 @@ The same auditor compared them with the manual at b9f3803.
 
 
 
+## Verdicts on the tests of the clients and tools
+
+By the tester of the clients' fixes (a model), which wrote none of these changes. Each fixed test passed six runs of six.
+
+| Change | Verdict |
+|---|---|
+| `rank_failure.sh` requires the rank's survival | Accepted, and stricter. It only deletes ways to pass, in its 13 users and in `background_command_before_init_dies_silently`. No script reads the deleted copies of the output |
+| `kill_in_replay` kills only the successor | Accepted. The old test was wrong: it could kill the restore that lists the outputs, and retried if the successor had died. The limits, the workload and the seed are unchanged. It no longer covers a kill of that first restore by chance |
+| `filter_killed_with_last_output`, `export_truncates_standard_output` and `resume_resets_last_rank_position` | Accepted. Each keeps its trigger and adds others. The last now requires the refusal, which was one of its two ways to pass |
+| The open `converted_text_scale_factor_ignored` converts to `Float32` | Accepted. That trigger remains, and `RasterSources.ConvertedIntegersWithTextualScaleFactorAreRefused` has the earlier one |
+
 ## Wrappers, filters and setups
 
 Four open scripts passed after partial fixes, and now have a trigger that remains. Their earlier triggers are in fixed scripts.
