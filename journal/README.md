@@ -62,6 +62,7 @@ The first complete version, tagged `baseline`, is commit `b86ede7aaed59bdeee3793
 | Verification | [simulator](simulator.md) | The seeded simulator, and the bugs that it found and missed |
 | | [fault-check](fault-check.md) | The independent check of the promises |
 | | [test-changes](test-changes.md) | The review of fault tests that were changed |
+| | [bugs](bugs.md) | The bugs that were fixed, tried and left |
 | | [check-time](check-time.md) | Keeping `.ci/run` short |
 | | [packaging](packaging.md) | A tarball for clusters with old systems and without root |
 | | [outside-review](outside-review.md) | Fuzzing, and a review of system calls, defaults and structure |
