@@ -26,7 +26,7 @@ Some scripts pass by a clear error, where the program was not promised to contin
 **`fallback_to_main_without_position`**, **`restart_after_loss_of_all_markers`**, **`k06_node_output_repeated`**,
 **`fortran_target_argument_is_copied`**, `k18_other_host_returns`.
 
-## No fix was built (53)
+## No fix was built (54)
 
 There was no time for these, or the designs that were considered were rejected.
 
@@ -44,7 +44,8 @@ There was no time for these, or the designs that were considered were rejected.
 `sigterm_handler_on_thread_loses_rank`, `thread_heap_claims_change_addresses`, `changed_large_library_loses_rank`,
 `moved_working_directory_loses_rank`, `remounted_output_loses_rank`, `file_shortened_under_unguarded_wrapper`,
 `thread_seccomp_filter_unprotects_rank`, `unlinked_long_path_unprotects_rank`, `repeated_input_pause_loses_rank`,
-`lock_waiter_blocks_withdrawal`, `sparse_extents_exceed_small_memory_limit`, `stopped_job_drops_incomplete_line`,
-`xyz_with_separate_areas_is_refused`, `slurm_requeues_failed_program`, `writer_thread_forces_full_checkpoints`.
+`large_probes_saturate_slow_network`, `lock_waiter_blocks_withdrawal`, `sparse_extents_exceed_small_memory_limit`,
+`stopped_job_drops_incomplete_line`, `xyz_with_separate_areas_is_refused`, `slurm_requeues_failed_program`,
+`writer_thread_forces_full_checkpoints`.
 
-The README's 34 [known issues without a test](../README.md#without-a-test) belong here too.
+The README's 36 [known issues without a test](../README.md#without-a-test) belong here too.
