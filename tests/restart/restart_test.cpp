@@ -127,7 +127,7 @@ TEST(Restart, LogsAnUnchangedPageOnceHoweverOftenItIsEvicted) {
                        {"--memory-limit", "128M", "--max-replay-time", "600"}));
   const ProcessResult result = job.wait_for_exit();
   EXPECT_EQ(result.exit_status, 0) << result;
-  EXPECT_EQ(result.output, "0 0 1 1 2 2 \n");
+  EXPECT_EQ(result.output, "0 0 1 1 2 2 ");
   EXPECT_THAT(result.error_output, HasSubstr("restart count 1\n"));
   const nlohmann::json checkpoints = job.read_report()["nodes"][1]["checkpoints"];
   EXPECT_LT(checkpoints["input_log_bytes"], 2 * (48 << 20)) << checkpoints;
