@@ -40,7 +40,7 @@ LINT_PACKAGES := clang-format clang-tidy-22 clang-tools-14 flake8 git mypy
 FUZZ_PACKAGES := clang libclang-rt-dev
 FUZZ_SECONDS ?= 180
 # A finding runs up to 8 nodes, which mostly wait.
-FINDING_JOBS ?= $(shell echo $$(( ($$(nproc) + 1) / 2 )))
+FINDING_JOBS ?= $(shell echo $$(( ($$(nproc) + 2) / 3 )))
 RECORDED_PROFILES ?= default second+checkpoints storm late three network replay memory
 RECORDED_SEED ?= 1
 RECORDED_ROUNDS ?= 1

@@ -22,3 +22,8 @@ but not the other tests. It takes back an estimated two thirds of the gain.
 
 `PageRebuild.StartsAgainAfterSigkill` took 20 to 113 s. Its recovery takes 2 s, with or without the second kill; the
 rest is 1,500 steps with locks. In the slowest run, the two tests beside it were 5 and 7 times slower too.
+
+While the hypervisor took about a quarter of the processors' time, 46 findings took 1,442 s in all, and four of them failed by their timeouts or missed their
+trigger: `saved_output_descriptor_unprotects_rank`, `unrelated_filter_log_fails_job`, `signal_during_replay_of_outputs` and `filter_killed_with_last_output`.
+Minutes later the same 46 took 537 s with the same build, and none failed. The cause of that difference is not proved, so they count as flaky.
+The findings now run 11 at a time instead of 16, which lengthens the check.

@@ -665,3 +665,12 @@ The tester of these fixes, a model that did not write them, reviewed the changes
 | `Output.IncompleteLineAppearsWhileTheJobRuns` | The old expectation was the bug. The new one is as exact |
 
 The documents' changes weaken no promise. Two losses that they omitted are now the known issues `stopped_job_drops_incomplete_line` and `shared_setup_log_fails_job`.
+
+## The final newline, and the testers' own changes
+
+A reviewer (a model) read and accepted these. `LogsAnUnchangedPageOnceHoweverOftenItIsEvicted` expected a newline that its program does not print.
+`wrapper_reads_stale_file` has its earlier script again. `slow_input_producer_loses_restartable_rank` has parameters with unchanged defaults.
+`converted_text_scale_factor_ignored` has the remaining trigger, and a unit test has the fixed one.
+
+The new second job of `filter_killed_with_last_output` timed out on a slow machine, because its filter started 2,000 processes. That filter now
+prints all lines 3 s after the end of its input. The first job is unchanged.

@@ -7,9 +7,9 @@ filter='while read -r line; do echo "$(date +%T) $line"; done'
 if [ "$mode" = control ]; then wrapper="./program | $filter"; else wrapper="exec > >($filter); ./program"; fi
 
 echo "without a launcher: $(bash -c "$wrapper" | grep -c result) of 2000 lines"
-echo "$filter" >add_times.sh
+echo 'lines=$(cat); sleep 3; echo "$lines"' >delay_output.sh
 wrappers=("$wrapper")
-[ "$mode" = control ] || wrappers+=('exec > >(timeout 100 sh add_times.sh); ./program')
+[ "$mode" = control ] || wrappers+=('exec > >(timeout 100 sh delay_output.sh); ./program')
 for wrapper in "${wrappers[@]}"; do
   start_job job.log --nodes 2 -- bash -c "$wrapper"
   wait_for_job
