@@ -674,3 +674,8 @@ A reviewer (a model) read and accepted these. `LogsAnUnchangedPageOnceHoweverOft
 
 The new second job of `filter_killed_with_last_output` timed out on a slow machine, because its filter started 2,000 processes. That filter now
 prints all lines 3 s after the end of its input. The first job is unchanged.
+
+## Two messages for an absent file
+
+`absent_open_file_is_named_and_not_created` failed once, because the check of output sizes reported the removed file before its reopening did.
+Both messages lose the rank and name the path, as R15 requires, so the test now accepts either.
