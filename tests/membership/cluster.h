@@ -4,7 +4,7 @@
 #include <random>
 
 #include "membership/layouts.h"
-#include "membership/membership_machine.h"
+#include "membership/machine/membership_machine.h"
 
 namespace tidemark::membership {
 

@@ -1,4 +1,4 @@
-#include "membership/directory_store.h"
+#include "membership/store/directory_store.h"
 
 #include <fcntl.h>
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "membership/planner.h"
+#include "membership/planning/planner.h"
 
 namespace tidemark {
 

@@ -1,4 +1,4 @@
-#include "membership/local_store.h"
+#include "membership/store/local_store.h"
 
 #include <sys/wait.h>
 

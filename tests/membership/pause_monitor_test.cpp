@@ -1,4 +1,4 @@
-#include "membership/pause_monitor.h"
+#include "membership/service/pause_monitor.h"
 
 #include <gtest/gtest.h>
 #include <sys/wait.h>

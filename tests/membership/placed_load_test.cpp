@@ -1,4 +1,4 @@
-#include "membership/placed_load.h"
+#include "membership/planning/placed_load.h"
 
 #include <gtest/gtest.h>
 

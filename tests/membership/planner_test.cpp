@@ -1,4 +1,4 @@
-#include "membership/planner.h"
+#include "membership/planning/planner.h"
 
 #include <gmock/gmock.h>
 
@@ -6,8 +6,8 @@
 #include <random>
 #include <set>
 
-#include "membership/backup_placement.h"
 #include "membership/layouts.h"
+#include "membership/planning/backup_placement.h"
 
 namespace tidemark {
 namespace {

@@ -3,10 +3,10 @@
 #include <mutex>
 #include <thread>
 
-#include "membership/directory_store.h"
 #include "membership/directory_test.h"
 #include "membership/layouts.h"
-#include "membership/membership_service.h"
+#include "membership/service/membership_service.h"
+#include "membership/store/directory_store.h"
 
 namespace tidemark {
 namespace {

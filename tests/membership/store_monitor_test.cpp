@@ -1,9 +1,9 @@
-#include "membership/store_monitor.h"
+#include "membership/store/store_monitor.h"
 
 #include <gmock/gmock.h>
 
-#include "membership/directory_store.h"
 #include "membership/directory_test.h"
+#include "membership/store/directory_store.h"
 
 namespace tidemark::membership {
 namespace {

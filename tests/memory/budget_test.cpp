@@ -1,5 +1,5 @@
 #include "memory/measured_job.h"
-#include "node/memory_controller.h"
+#include "node/memory/memory_controller.h"
 
 namespace tidemark::test {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <csignal>
 
-#include "node/memory_usage.h"
+#include "node/memory/memory_usage.h"
 
 namespace tidemark::test {
 namespace {

@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "node/memory_policy.h"
+#include "node/memory/memory_policy.h"
 
 namespace tidemark::test {
 namespace {

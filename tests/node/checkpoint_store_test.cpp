@@ -1,4 +1,4 @@
-#include "node/checkpoint_store.h"
+#include "node/checkpoints/checkpoint_store.h"
 
 #include <gmock/gmock.h>
 #include <sys/resource.h>

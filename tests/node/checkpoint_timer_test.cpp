@@ -1,8 +1,8 @@
-#include "node/checkpoint_timer.h"
+#include "node/checkpoints/checkpoint_timer.h"
 
 #include <gtest/gtest.h>
 
-#include "node/replay_watchdog.h"
+#include "node/workers/replay_watchdog.h"
 
 namespace tidemark {
 namespace {

@@ -1,4 +1,4 @@
-#include "node/event_loop_watchdog.h"
+#include "node/runtime/event_loop_watchdog.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "node/move_requirements.h"
+#include "node/workers/move_requirements.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "node/outage_monitor.h"
+#include "node/runtime/outage_monitor.h"
 
 #include <gtest/gtest.h>
 

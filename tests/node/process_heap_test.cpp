@@ -1,4 +1,4 @@
-#include "node/process_heap.h"
+#include "node/memory/process_heap.h"
 
 #include <gtest/gtest.h>
 
@@ -6,7 +6,7 @@
 #include <fstream>
 #include <thread>
 
-#include "node/memory_usage.h"
+#include "node/memory/memory_usage.h"
 
 namespace tidemark {
 namespace {

@@ -1,4 +1,4 @@
-#include "node/shared_page_store.h"
+#include "node/pages/shared_page_store.h"
 
 #include <gtest/gtest.h>
 #include <sys/stat.h>

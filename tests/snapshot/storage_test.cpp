@@ -2,7 +2,7 @@
 
 #include <cstring>
 
-#include "node/shared_page_store.h"
+#include "node/pages/shared_page_store.h"
 #include "snapshot/owned_directory.h"
 #include "snapshot/part_writer.h"
 #include "snapshot/publication.h"

@@ -13,8 +13,8 @@
 #include "cli/launch/local_nodes.h"
 #include "common/pages.h"
 #include "diagnosis/link_survey.h"
-#include "membership/placed_load.h"
-#include "node/memory_controller.h"
+#include "membership/planning/placed_load.h"
+#include "node/memory/memory_controller.h"
 
 namespace tidemark {
 namespace {

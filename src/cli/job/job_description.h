@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "node/node.h"
+#include "node/runtime/node.h"
 
 namespace tidemark {
 

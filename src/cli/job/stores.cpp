@@ -10,10 +10,10 @@
 #include "cli/job/secret.h"
 #include "etcd/managed/managed_store.h"
 #include "etcd/managed/port_check.h"
-#include "membership/directory_store.h"
-#include "membership/job_record.h"
-#include "membership/local_store.h"
-#include "membership/marked_store.h"
+#include "membership/planning/job_record.h"
+#include "membership/store/directory_store.h"
+#include "membership/store/local_store.h"
+#include "membership/store/marked_store.h"
 
 namespace tidemark {
 namespace {

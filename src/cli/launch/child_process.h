@@ -6,7 +6,7 @@
 #include "cli/launch/async_stream.h"
 #include "cli/launch/control_message.h"
 #include "common/subprocess.h"
-#include "node/worker_exit.h"
+#include "node/workers/worker_exit.h"
 
 namespace tidemark {
 

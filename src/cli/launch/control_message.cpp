@@ -4,7 +4,7 @@
 
 #include <charconv>
 
-#include "membership/string_codec.h"
+#include "membership/store/string_codec.h"
 
 namespace tidemark {
 namespace {

@@ -3,7 +3,7 @@
 #include <string>
 
 #include "etcd/client/etcd_client.h"
-#include "membership/membership_store.h"
+#include "membership/store/membership_store.h"
 
 namespace tidemark::etcd {
 

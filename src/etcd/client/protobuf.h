@@ -6,7 +6,7 @@
 #include <memory>
 #include <string>
 
-#include "membership/membership_store.h"
+#include "membership/store/membership_store.h"
 
 namespace tidemark::etcd {
 

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "membership/membership_store.h"
+#include "membership/store/membership_store.h"
 
 namespace tidemark {
 

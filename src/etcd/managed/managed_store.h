@@ -4,7 +4,7 @@
 #include <filesystem>
 
 #include "etcd/client/site_store.h"
-#include "membership/membership_options.h"
+#include "membership/planning/membership_options.h"
 #include "transport/transport.h"
 
 namespace tidemark {

@@ -7,7 +7,7 @@
 #include <csignal>
 
 #include "interpose/scratch_buffer.h"
-#include "restart/calls/call_log.h"
+#include "restart/dispatch/call_log.h"
 #include "worker/process/signal_dispatcher.h"
 
 namespace tidemark {

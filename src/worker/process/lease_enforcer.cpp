@@ -11,7 +11,7 @@
 #include <thread>
 
 #include "common/posix.h"
-#include "restart/calls/call_log.h"
+#include "restart/dispatch/call_log.h"
 #include "restart/image/process_image.h"
 #include "restart/system/library_thread.h"
 #include "restart/system/raw_system_call.h"

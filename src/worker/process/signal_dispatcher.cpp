@@ -8,7 +8,7 @@
 
 #include "common/posix.h"
 #include "interpose/redirection.h"
-#include "restart/calls/call_log.h"
+#include "restart/dispatch/call_log.h"
 #include "restart/system/raw_system_call.h"
 #include "worker/process/exit_reporter.h"
 #include "worker/process/process_identity.h"

@@ -3,8 +3,8 @@
 #include "common/check.h"
 #include "fuzz/targets/fuzz_target.h"
 #include "fuzz/targets/random_reader.h"
-#include "membership/messages.h"
-#include "membership/string_codec.h"
+#include "membership/detection/messages.h"
+#include "membership/store/string_codec.h"
 #include "protocol/engine/messages.h"
 #include "snapshot/peer_messages.h"
 

@@ -2,9 +2,9 @@
 #include "common/files.h"
 #include "diff/page_codec.h"
 #include "fuzz/targets/fuzz_target.h"
-#include "restart/calls/record_reader.h"
 #include "restart/image/image_format.h"
 #include "restart/image/process_image.h"
+#include "restart/log/record_reader.h"
 #include "worker/restart/replayer.h"
 
 namespace tidemark::test {

@@ -10,11 +10,11 @@
 #include <cstring>
 
 #include "common/check.h"
-#include "restart/calls/call_log.h"
-#include "restart/calls/descriptor_table.h"
-#include "restart/calls/thread_checks.h"
+#include "restart/descriptors/descriptor_table.h"
+#include "restart/dispatch/call_log.h"
 #include "restart/image/process_image.h"
 #include "restart/system/raw_system_call.h"
+#include "restart/threads/thread_checks.h"
 
 namespace tidemark::test {
 namespace {

@@ -1,8 +1,8 @@
 #include "simulator/scaling/counting_cluster.h"
 
 #include "common/serialization.h"
-#include "membership/node_view.h"
-#include "membership/record_delta.h"
+#include "membership/detection/node_view.h"
+#include "membership/planning/record_delta.h"
 #include "protocol/engine/node_protocol.h"
 #include "protocol/types/member_tree.h"
 #include "simulator/scenario.h"

@@ -3,7 +3,7 @@
 #include <memory>
 #include <set>
 
-#include "membership/job_record.h"
+#include "membership/planning/job_record.h"
 #include "simulator/scaling/scripted_worker.h"
 
 namespace tidemark::simulator {

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "membership/detection/node_view.h"
+
+namespace tidemark::membership {
+
+// Decides whether this member asks to leave a restartable job because it pauses repeatedly. It does
+// so only if most of a sample of the members did not pause in the same period, and if the
+// other members have the memory for its share.
+class Withdrawal {
+ public:
+  explicit Withdrawal(const NodeView& view) : view_(view) {}
+
+  void set_load_cost(const LoadCost& cost) { load_cost_ = cost; }
+  // Requires that this node is a member.
+  void handle_tick();
+  void handle_report(NodeId source, const PauseReport& report);
+  const std::optional<WithdrawalRequest>& get_request() const { return request_; }
+
+ private:
+  bool has_memory_for_withdrawal() const;
+
+  const NodeView& view_;
+  LoadCost load_cost_;
+  // As of the latest query.
+  bool has_memory_ = false;
+  std::optional<WithdrawalRequest> request_;
+  // The paused time of the sampled members that have answered the latest query.
+  std::map<NodeId, Duration> reports_;
+  Duration query_time_ = kDistantPast;
+};
+
+// Whether the view's record permits the member `node` to withdraw: the job is restartable, lacks no
+// copy, keeps its number of copies, and has a spare or few withdrawn nodes.
+bool can_withdraw_node(const NodeView& view, NodeId node);
+
+}  // namespace tidemark::membership

@@ -1,0 +1,34 @@
+#include "membership/planning/topology.h"
+
+#include <numeric>
+#include <set>
+
+#include "common/check.h"
+
+namespace tidemark {
+
+Topology::Topology(const JobLayout& layout, const std::vector<Member>& members,
+                   std::optional<NodeId> excluded_node)
+    : machines_(layout.host_indices), rank_counts_(layout.rank_counts) {
+  TIDEMARK_CHECK(!members.empty() && to_index(members.back().node) < machines_.size());
+  TIDEMARK_CHECK(layout.spare_count < machines_.size() && layout.replica_count > 0);
+  if (std::equal(machines_.begin() + 1, machines_.end(), machines_.begin())) {
+    std::iota(machines_.begin(), machines_.end(), 0);
+  }
+  std::set<uint32_t> member_machines;
+  for (const Member& member : members) {
+    if (member.node == excluded_node) continue;
+    nodes_.push_back(member.node);
+    member_machines.insert(get_machine(member.node));
+  }
+  active_node_count_ = get_node_count() - layout.spare_count;
+  copy_count_ = std::min<uint32_t>(layout.replica_count, member_machines.size());
+  is_under_replicated_ = layout.replica_count > 1 && copy_count_ == 1;
+}
+
+bool Topology::contains_machine_of(const std::vector<NodeId>& nodes, NodeId node) const {
+  return std::any_of(nodes.begin(), nodes.end(),
+                     [&](NodeId other) { return get_machine(other) == get_machine(node); });
+}
+
+}  // namespace tidemark

@@ -1,0 +1,432 @@
+#include "node/checkpoints/checkpoint_store.h"
+
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+#include <asio/post.hpp>
+
+#include "channel/unnamed_file.h"
+#include "common/files.h"
+#include "common/serialization.h"
+#include "node/checkpoints/file_delta.h"
+#include "restart/image/process_image.h"
+
+namespace tidemark {
+namespace {
+
+// Smaller inputs are collected, so that a commit does not wake the disk thread.
+constexpr size_t kInputBufferSize = size_t{64} << 10;
+// Only a failure reads these files, so they should not displace the program's in the page cache.
+constexpr uint64_t kMaxCachedBytes = uint64_t{32} << 20;
+
+struct StoredFile {
+  void write_at(uint64_t offset, const Bytes& bytes, const std::string& directory) {
+    check_file_size_limit(offset + bytes.size());
+    check_system_call(::lseek(descriptor.get(), static_cast<off_t>(offset), SEEK_SET), "lseek");
+    write_bytes(descriptor.get(), bytes.get_view(), "a file in " + directory);
+    limit_cache(bytes.size());
+  }
+
+  Bytes read_at(uint64_t offset, size_t size) {
+    limit_cache(size);
+    return read_cached(offset, size);
+  }
+
+  // Dropping the base of a delta from the cache would first write it to the disk.
+  Bytes read_cached(uint64_t offset, size_t size) const {
+    return Bytes::create(size, [&](std::span<std::byte> target) {
+      const ssize_t read_size = check_system_call(
+          ::pread(descriptor.get(), target.data(), size, static_cast<off_t>(offset)),
+          "reading the checkpoint");
+      if (static_cast<size_t>(read_size) != size)
+        throw std::runtime_error("the checkpoint is truncated");
+    });
+  }
+
+  // The advice starts the writeback of dirty pages, and drops those that have become clean.
+  void limit_cache(size_t accessed_size) {
+    cached_bytes += accessed_size;
+    if (cached_bytes < kMaxCachedBytes) return;
+    cached_bytes = 0;
+    ::posix_fadvise(descriptor.get(), 0, 0, POSIX_FADV_DONTNEED);
+  }
+
+  FileDescriptor open_again(int access_mode = O_RDONLY) const {
+    const std::string path = fmt::format("/proc/self/fd/{}", descriptor.get());
+    return FileDescriptor(
+        check_system_call(::open(path.c_str(), access_mode | O_CLOEXEC), "opening the checkpoint"));
+  }
+
+  FileDescriptor descriptor;
+  uint64_t cached_bytes = 0;
+};
+
+}  // namespace
+
+// Only the disk thread accesses these.
+struct CheckpointStore::Files {
+  StoredFile& get_file(CheckpointFile file) {
+    return file == CheckpointFile::image ? checkpoint : log;
+  }
+
+  BaseReader get_base_reader() const {
+    return std::bind_front(&StoredFile::read_cached, &checkpoint);
+  }
+
+  void share_file(const Files& base) {
+    if (!base.error.empty()) throw std::runtime_error(base.error);
+    if (!std::exchange(has_file_of_base, true)) checkpoint = {base.checkpoint.open_again(O_RDWR)};
+  }
+
+  // Keeps `bytes` in memory if this or an earlier call fails to write them. Returns the first
+  // error.
+  std::optional<std::string> append_inputs(uint64_t offset, const Bytes& bytes,
+                                           const std::string& directory) {
+    if (bytes.empty()) return std::nullopt;
+    try {
+      if (unwritten_inputs.empty()) return log.write_at(offset, bytes, directory), std::nullopt;
+    } catch (const std::exception& write_error) {
+      unwritten_inputs[offset] = bytes;
+      return write_error.what();
+    }
+    unwritten_inputs[offset] = bytes;
+    return std::nullopt;
+  }
+
+  FileDescriptor open_log() const {
+    if (unwritten_inputs.empty()) return log.open_again();
+    StoredFile copy{create_memory_file("tidemark-input-log", 0)};
+    const uint64_t written_size = unwritten_inputs.begin()->first;
+    for (uint64_t offset = 0; offset < written_size; offset += kInputBufferSize) {
+      const size_t size = std::min<uint64_t>(kInputBufferSize, written_size - offset);
+      copy.write_at(offset, log.read_cached(offset, size), "memory");
+    }
+    for (const auto& [offset, bytes] : unwritten_inputs) copy.write_at(offset, bytes, "memory");
+    return copy.open_again();
+  }
+
+  StoredFile checkpoint;
+  bool has_file_of_base = false;
+  // It exists once a newer checkpoint has used this one as its base.
+  std::optional<FileDeltaEncoder> encoder;
+  StoredFile log;
+  // The end of the log, by offset.
+  std::map<uint64_t, Bytes> unwritten_inputs;
+  std::string error;
+};
+
+CheckpointStore::CheckpointStore(asio::io_context& io_context, Options options,
+                                 std::function<void(ShardId)> on_error)
+    : io_context_(io_context),
+      options_(std::move(options)),
+      on_error_(std::move(on_error)),
+      is_in_memory_(is_memory_file_system(options_.directory)),
+      disk_thread_(io_context, options_.directory) {}
+
+void CheckpointStore::post_task(std::function<DiskThread::Continuation()> task) {
+  ++queued_task_count_;
+  disk_thread_.post_task_with_continuation([this, task = std::move(task)] {
+    return [this, on_done = task()] {
+      --queued_task_count_;
+      stall_time_ = {};
+      if (on_done) on_done();
+    };
+  });
+}
+
+void CheckpointStore::release_files(std::shared_ptr<void> files) {
+  post_task([files = std::move(files)]() mutable {
+    files.reset();
+    return DiskThread::Continuation();
+  });
+}
+
+void CheckpointStore::run_task(ShardId shard, CheckpointId checkpoint,
+                               std::function<void(Files&)> task, std::function<void()> on_done) {
+  post_task([=, this, files = shards_.at(shard).checkpoints.at(checkpoint).files,
+             task = std::move(task), on_done = std::move(on_done)]() -> DiskThread::Continuation {
+    if (!files->error.empty()) return {};
+    try {
+      task(*files);
+      return on_done;
+    } catch (const std::exception& error) {
+      files->error = error.what();
+      return std::bind_front(&CheckpointStore::fail_checkpoint, this, shard, checkpoint,
+                             files->error);
+    }
+  });
+}
+
+std::string CheckpointStore::describe_timeout() const {
+  return fmt::format("the disk of {} has completed no write for {} s", options_.directory,
+                     std::chrono::floor<std::chrono::seconds>(stall_time_).count());
+}
+
+void CheckpointStore::advance_time(Clock::duration tick) {
+  if (queued_task_count_ == 0) return;
+  stall_time_ += tick;
+  if (!is_write_overdue()) return;
+  for (const auto& [shard, entry] : shards_) check_size(shard);
+  if (stall_time_ < options_.replay_timeout) return;
+  // A callback may call open_replay_files().
+  for (size_t index = 0, count = opening_callbacks_.size(); index < count; ++index) {
+    if (const auto on_opened = std::exchange(opening_callbacks_[index], {}))
+      on_opened({.error = describe_timeout()});
+  }
+}
+
+bool CheckpointStore::is_open(ShardId shard, CheckpointId checkpoint) const {
+  const auto entry = shards_.find(shard);
+  return entry != shards_.end() && entry->second.checkpoints.contains(checkpoint);
+}
+
+void CheckpointStore::fail_checkpoint(ShardId shard, CheckpointId checkpoint,
+                                      const std::string& error) {
+  if (!is_open(shard, checkpoint) || !get_error(shard).empty()) return;
+  shards_.at(shard).error = error;
+  on_error_(shard);
+}
+
+void CheckpointStore::fail_shard(ShardId shard, std::string error) {
+  shards_.at(shard).error = std::move(error);
+  asio::post(io_context_, [this, shard] {
+    if (shards_.contains(shard)) on_error_(shard);
+  });
+}
+
+bool CheckpointStore::check_size(ShardId shard) {
+  if (!shards_.at(shard).error.empty()) return false;
+  if (is_write_overdue()) return fail_shard(shard, describe_timeout()), false;
+  if (!is_in_memory_ || count_bytes() <= options_.max_memory_bytes) return true;
+  fail_shard(shard, fmt::format("{} is in memory, where --memory-limit allows them {} MiB; set "
+                                "--checkpoint-directory to a local disk",
+                                options_.directory, options_.max_memory_bytes >> 20));
+  return false;
+}
+
+void CheckpointStore::open_checkpoint(ShardId shard, CheckpointId checkpoint,
+                                      const InputLogSummary& earlier_inputs) {
+  if (shards_.contains(shard)) write_inputs(shard, {});
+  shards_[shard].checkpoints[checkpoint] = {
+      .files = std::make_shared<Files>(),
+      .file_id = checkpoint,
+      .log_size = earlier_inputs.size_bytes,
+      .last_commit_time = Clock::now() - std::chrono::nanoseconds(earlier_inputs.current_gap_ns),
+      .longest_input_gap = std::chrono::nanoseconds(earlier_inputs.longest_gap_ns)};
+  if (is_write_overdue()) {
+    shards_[shard].checkpoints[checkpoint].is_incomplete = !check_size(shard);
+    return;
+  }
+  run_task(shard, checkpoint, [directory = options_.directory](Files& files) {
+    files.checkpoint = {create_unnamed_file(directory)};
+    files.log = {create_unnamed_file(directory)};
+  });
+}
+
+InputLogSummary CheckpointStore::summarize_input_log(ShardId shard, CheckpointId checkpoint) const {
+  const StoredCheckpoint& stored = shards_.at(shard).checkpoints.at(checkpoint);
+  const auto to_nanoseconds = [](std::chrono::nanoseconds duration) {
+    return static_cast<uint64_t>(duration.count());
+  };
+  return {stored.log_size, to_nanoseconds(stored.longest_input_gap),
+          to_nanoseconds(Clock::now() - stored.last_commit_time)};
+}
+
+void CheckpointStore::adopt_checkpoint(ShardId shard, CheckpointId checkpoint, FileDescriptor file,
+                                       uint64_t size) {
+  auto& checkpoints = shards_.at(shard).checkpoints;
+  StoredCheckpoint& stored = checkpoints.at(checkpoint);
+  stored.size = size;
+  stored.is_incomplete |= !check_size(shard);
+  if (stored.is_incomplete) return release_file(std::move(file));
+  if (struct stat status{}; ::fstat(file.get(), &status) == 0) {
+    for (const auto& [id, other] : checkpoints) {
+      if (other.inode == status.st_ino) stored.file_id = other.file_id;
+    }
+    stored.inode = status.st_ino;
+  }
+  run_task(shard, checkpoint,
+           [file = std::make_shared<FileDescriptor>(std::move(file))](Files& files) {
+             if (file->get() < 0) throw std::runtime_error("it has no free descriptor (ulimit -n)");
+             files.checkpoint = {std::move(*file)};
+           });
+}
+
+void CheckpointStore::read_part(const PartAddress& address, size_t size,
+                                std::function<void(Bytes)> on_read) {
+  if (address.file == CheckpointFile::input_log) write_inputs(address.shard, {});
+  if (!get_error(address.shard).empty()) return;
+  const auto& checkpoints = shards_.at(address.shard).checkpoints;
+  const StoredCheckpoint base = address.base ? checkpoints.at(*address.base) : StoredCheckpoint{};
+  // The shared pages at the end of a regular checkpoint are of no use.
+  const uint64_t base_size = std::min(base.size, 2 * checkpoints.at(address.checkpoint).size);
+  const bool extends_base =
+      base.files && base.file_id == checkpoints.at(address.checkpoint).file_id;
+  const auto part = std::make_shared<Bytes>();
+  run_task(
+      address.shard, address.checkpoint,
+      [=](Files& files) {
+        const auto shared_size = static_cast<uint32_t>(
+            extends_base
+                ? std::clamp(base.size, address.offset, address.offset + size) - address.offset
+                : 0);
+        *part =
+            files.get_file(address.file).read_at(address.offset + shared_size, size - shared_size);
+        if (extends_base) *part = encode_value(FileDelta{{{*part}}, shared_size});
+        if (extends_base || !base.files) return;
+        std::optional<FileDeltaEncoder>& encoder = base.files->encoder;
+        if (!encoder) encoder.emplace(base.files->get_base_reader(), base_size);
+        *part = encode_value(encoder->encode_bytes(*part));
+      },
+      [part, on_read = std::move(on_read)] { on_read(*part); });
+}
+
+void CheckpointStore::store_part(const PartAddress& address, Bytes bytes,
+                                 std::function<void()> on_stored) {
+  if (!is_open(address.shard, address.checkpoint)) return;
+  const bool is_image = address.file == CheckpointFile::image;
+  auto& checkpoints = shards_.at(address.shard).checkpoints;
+  StoredCheckpoint& stored = checkpoints.at(address.checkpoint);
+  const std::optional<FileDelta> delta =
+      address.base ? decode_value<FileDelta>(bytes) : FileDelta{{{bytes}}};
+  if (!delta || (address.base && !is_open(address.shard, *address.base))) {
+    stored.is_incomplete = true;
+    return fail_shard(address.shard, "a part of the checkpoint is malformed or lacks its base");
+  }
+  const std::shared_ptr<Files> base = address.base ? checkpoints.at(*address.base).files : nullptr;
+  const uint64_t offset = address.offset + delta->shared_size.value_or(0);
+  if (delta->shared_size) stored.file_id = checkpoints.at(*address.base).file_id;
+  if (is_image) stored.size = std::max(stored.size, offset + delta->get_decoded_size());
+  stored.is_incomplete |= !check_size(address.shard);
+  if (stored.is_incomplete) return;
+  run_task(
+      address.shard, address.checkpoint,
+      [directory = options_.directory, address, offset, is_image, base, delta = *delta,
+       bytes = std::move(bytes)](Files& files) mutable {
+        if (delta.shared_size) files.share_file(*base);
+        if (base) bytes = delta.decode_bytes(base->get_base_reader());
+        // A backup that could not restore the checkpoint says so while the rank is healthy.
+        if (is_image && offset == 0) check_image_processor(bytes.get_view());
+        files.get_file(address.file).write_at(offset, bytes, directory);
+      },
+      std::move(on_stored));
+}
+
+bool CheckpointStore::has_input_backlog() const { return is_queue_full() && !is_write_overdue(); }
+
+void CheckpointStore::store_inputs(ShardId shard, const Bytes& bytes) {
+  const auto entry = shards_.find(shard);
+  if (entry == shards_.end()) return;
+  if (!check_size(shard)) entry->second.input_bytes_since_error += bytes.size();
+  if (entry->second.input_bytes_since_error > options_.max_memory_bytes) return drop_inputs(shard);
+  const Clock::time_point now = Clock::now();
+  for (auto& [checkpoint, stored] : entry->second.checkpoints) {
+    stored.log_size += bytes.size();
+    stored.longest_input_gap = std::max(stored.longest_input_gap, now - stored.last_commit_time);
+  }
+  if (bytes.size() >= kInputBufferSize) return write_inputs(shard, bytes);
+  std::vector<std::byte>& buffer = entry->second.buffered_inputs;
+  buffer.insert(buffer.end(), bytes.data(), bytes.data() + bytes.size());
+  if (buffer.size() >= kInputBufferSize) write_inputs(shard, {});
+}
+
+void CheckpointStore::record_commit(ShardId shard) {
+  const auto entry = shards_.find(shard);
+  if (entry == shards_.end()) return;
+  const Clock::time_point now = Clock::now();
+  for (auto& [checkpoint, stored] : entry->second.checkpoints) stored.last_commit_time = now;
+}
+
+void CheckpointStore::drop_inputs(ShardId shard) {
+  for (auto& [checkpoint, stored] : shards_.at(shard).checkpoints) stored.is_incomplete = true;
+}
+
+// While a checkpoint is pending, the inputs go into two logs. A replay thus reads a single file.
+void CheckpointStore::write_inputs(ShardId shard, const Bytes& last_bytes) {
+  Shard& entry = shards_.at(shard);
+  const Bytes buffered = Bytes::copy_from(std::exchange(entry.buffered_inputs, {}));
+  const size_t size = buffered.size() + last_bytes.size();
+  if (size == 0) return;
+  if (is_queue_full() && is_write_overdue()) {
+    check_size(shard);
+    return drop_inputs(shard);
+  }
+  for (const auto& [checkpoint, stored] : entry.checkpoints) {
+    if (stored.is_incomplete) continue;
+    const auto error = std::make_shared<std::optional<std::string>>();
+    run_task(
+        shard, checkpoint,
+        [directory = options_.directory, buffered, last_bytes, error,
+         offset = stored.log_size - size](Files& files) mutable {
+          for (const Bytes& bytes : {buffered, last_bytes}) {
+            if (auto reason = files.append_inputs(offset, bytes, directory)) *error = reason;
+            offset += bytes.size();
+          }
+        },
+        [this, shard, id = checkpoint, error] {
+          if (*error) fail_checkpoint(shard, id, **error);
+        });
+  }
+  queued_bytes_ += size;
+  post_task([this, size] { return [this, size] { queued_bytes_ -= size; }; });
+}
+
+void CheckpointStore::retain_checkpoints(ShardId shard,
+                                         const std::vector<CheckpointId>& checkpoints) {
+  const auto entry = shards_.find(shard);
+  if (entry == shards_.end()) return;
+  auto& stored = entry->second.checkpoints;
+  for (auto next = stored.begin(); next != stored.end();) {
+    const auto candidate = next++;
+    if (std::ranges::find(checkpoints, candidate->first) != checkpoints.end()) continue;
+    release_files(std::move(stored.extract(candidate).mapped().files));
+  }
+  if (stored.empty()) shards_.erase(entry);
+}
+
+std::string CheckpointStore::get_error(ShardId shard) const {
+  const auto entry = shards_.find(shard);
+  return entry == shards_.end() ? "" : entry->second.error;
+}
+
+void CheckpointStore::open_replay_files(ShardId shard, CheckpointId checkpoint,
+                                        std::function<void(ReplayFiles)> on_opened) {
+  write_inputs(shard, {});
+  const StoredCheckpoint stored = shards_.at(shard).checkpoints.at(checkpoint);
+  opening_callbacks_.push_back(std::move(on_opened));
+  post_task([this, stored, shard_error = get_error(shard)] {
+    ReplayFiles files{.error = stored.is_incomplete ? shard_error : stored.files->error};
+    try {
+      if (files.error.empty()) {
+        files = {stored.files->checkpoint.open_again(), stored.files->open_log(), stored.size,
+                 stored.log_size, stored.longest_input_gap};
+      }
+    } catch (const std::exception& error) {
+      files.error = error.what();
+    }
+    return [this, result = std::make_shared<ReplayFiles>(std::move(files))] {
+      const auto callback = std::move(opening_callbacks_.front());
+      opening_callbacks_.pop_front();
+      if (callback) callback(std::move(*result));
+    };
+  });
+}
+
+void CheckpointStore::release_file(FileDescriptor file) {
+  if (file.get() >= 0) release_files(std::make_shared<FileDescriptor>(std::move(file)));
+}
+
+uint64_t CheckpointStore::count_bytes() const {
+  uint64_t size = 0;
+  for (const auto& [shard, entry] : shards_) {
+    std::map<CheckpointId, uint64_t> file_sizes;
+    for (const auto& [checkpoint, stored] : entry.checkpoints) {
+      file_sizes[stored.file_id] = std::max(file_sizes[stored.file_id], stored.size);
+      size += stored.log_size;
+    }
+    for (const auto& [file_id, file_size] : file_sizes) size += file_size;
+  }
+  return size;
+}
+
+}  // namespace tidemark

@@ -1,0 +1,231 @@
+#include "node/memory/memory_controller.h"
+
+#include <spdlog/spdlog.h>
+
+#include "membership/planning/placed_load.h"
+#include "node/memory/memory_usage.h"
+#include "node/memory/process_heap.h"
+
+namespace tidemark {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kUpdateInterval = 5ms;
+// Samples are frequent while the node uses more than half of its limit.
+constexpr auto kFrequentSampleInterval = 50ms;
+constexpr auto kMinSampleInterval = 500ms;
+constexpr auto kMaxSampleInterval = 5s;
+// The intervals between samples and between trims are at least these multiples of their processor
+// time.
+constexpr int kSampleCostFactor = 200;
+constexpr int kTrimCostFactor = 20;
+// Diffs that wait for a background thread may take this fraction of the pool.
+constexpr uint64_t kMaxBacklogDivisor = 8;
+// The reserve covers page tables up to this fraction of the limit. The node's process keeps half.
+constexpr uint64_t kReservedTableDivisor = 32;
+constexpr unsigned kWarningSampleCount = 20;
+constexpr unsigned kWarningBarrierCount = 16;
+// The forecast waits this long for further regions, unless a barrier comes first.
+constexpr auto kForecastDelay = 200ms;
+
+// The elapsed time would include the waits for a core, and so delay the samples of a busy node.
+std::chrono::nanoseconds measure_processor_time(const std::function<void()>& action) {
+  timespec start{};
+  timespec end{};
+  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &start);
+  action();
+  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &end);
+  return (end.tv_sec - start.tv_sec) * 1s + (end.tv_nsec - start.tv_nsec) * 1ns;
+}
+
+}  // namespace
+
+JobShape get_initial_shape(const JobLayout& layout, bool has_snapshots) {
+  std::map<uint32_t, uint64_t> node_counts;
+  uint64_t nodes_per_host = 0;
+  for (const uint32_t host : layout.host_indices) {
+    nodes_per_host = std::max(nodes_per_host, ++node_counts[host]);
+  }
+  return {.worker_count = layout.worker_count,
+          .replica_count = layout.replica_count,
+          .node_count = layout.host_indices.size() - layout.spare_count,
+          .nodes_per_machine = node_counts.size() == 1 ? 1 : nodes_per_host,
+          .has_snapshots = has_snapshots,
+          .has_several_hosts = node_counts.size() > 1};
+}
+
+MemoryController::MemoryController(const NodeOptions& options, int memory_descriptor,
+                                   NodeProtocol& protocol)
+    : options_(options),
+      memory_descriptor_(memory_descriptor),
+      protocol_(protocol),
+      budget_(options.memory_limit_bytes),
+      ledger_(memory_descriptor),
+      state_{options.node,
+             get_initial_shape(options.layout, !options.snapshots.directory.empty())} {
+  state_.shape.has_detached_replays = options.restart.replication == ReplicationMode::replay;
+}
+
+void MemoryController::handle_configuration(const Configuration& configuration) {
+  state_.load = count_loads(options_.layout, configuration)[to_index(options_.node)];
+  state_.shape.node_count = std::min(configuration.members.size(),
+                                     options_.addresses.size() - options_.layout.spare_count);
+  is_root_ = configuration.get_primary(configuration.get_metadata_shard()) == options_.node;
+  state_.is_transitional = configuration.is_transitional();
+  if (!state_.is_transitional)
+    state_.shape.placed_load = forecast_placed_load(options_.layout, configuration, options_.node);
+  publish_limits();
+}
+
+// A replay grows faster than the other workers evict. Its account therefore holds at least an
+// estimate until the worker is live.
+void MemoryController::add_worker(Rank rank) {
+  ledger_.open_account(rank);
+  ledger_.publish_usage(ledger_.find_account(rank).value(),
+                        {budget_.get_restart_bytes(state_.shape)});
+}
+
+std::optional<std::string> MemoryController::update_limits() {
+  const HomeMap& map = protocol_.get_home_map();
+  const uint64_t mapped_bytes =
+      estimate_mapped_bytes(state_, map.get_charged_page_count() * kPageSize,
+                            map.get_total_page_count() * kPageSize, protocol_.is_running());
+  const Clock::time_point now = Clock::now();
+  if (std::exchange(state_.shape.mapped_bytes, mapped_bytes) != mapped_bytes) {
+    forecast_time_ = now + kForecastDelay;
+  } else if (now < next_update_time_) {
+    return std::nullopt;
+  }
+  next_update_time_ = now + kUpdateInterval;
+  protocol_.free_superseded_diffs();
+  MemoryDecision decision = publish_limits();
+  const bool is_after_barrier =
+      std::exchange(barrier_count_, protocol_.get_barrier_count()) != protocol_.get_barrier_count();
+  if (is_after_barrier) {
+    measure_ranks();
+    warn_if_evictions_persist();
+  }
+  if (is_after_barrier || now >= forecast_time_) warn_if_recovery_is_at_risk();
+  return std::move(decision.failure_reason);
+}
+
+void MemoryController::measure_node() {
+  const uint64_t cache_bytes = get_cache_bytes();
+  ledger_.publish_usage(MemoryLedger::kCacheAccount, {cache_bytes});
+  state_.stored_bytes = subtract_saturating(measure_file(memory_descriptor_), cache_bytes);
+  backlog_bytes_ = 0;
+  // The file lags behind the diffs that are applied in the background. Counting the pages visits
+  // every block, so it is done only where a growing heap approaches the limit.
+  if (const HomeMap& map = protocol_.get_home_map();
+      state_.stored_bytes > budget_.get_usable_bytes() / 3 &&
+      map.get_charged_page_count() < map.get_total_page_count()) {
+    backlog_bytes_ = subtract_saturating(protocol_.get_statistics().replica_page_count * kPageSize,
+                                         state_.stored_bytes);
+    state_.stored_bytes += backlog_bytes_;
+  }
+  state_.resident_heap_bytes = measure_anonymous_memory(::getpid());
+  state_.usage = ledger_.get_total_usage();
+  state_.allocated_heap_bytes =
+      is_allocated_heap_relevant(budget_, state_) && ledger_.is_under_pressure()
+          ? measure_allocated_heap()
+          : 0;
+}
+
+MemoryDecision MemoryController::publish_limits() {
+  measure_node();
+  MemoryDecision decision = decide_memory_limits(budget_, state_);
+  ledger_.set_limits(decision.limits);
+  protocol_.set_cache_limit(ledger_.get_allowance(MemoryLedger::kCacheAccount) / kPageSize + 1);
+  if (!ledger_.is_under_pressure()) return decision;
+  ledger_.notify_accounts();
+  // The heap keeps freed receive buffers.
+  if (const Clock::time_point start = Clock::now();
+      start >= next_trim_time_ && decision.is_heap_trimmable) {
+    next_trim_time_ = start + kTrimCostFactor * measure_processor_time(trim_process_heap);
+  }
+  return decision;
+}
+
+LoadCost MemoryController::get_load_cost() const {
+  const JobShape& shape = state_.shape;
+  const uint64_t private_bytes =
+      subtract_saturating(state_.untracked_child_bytes, budget_.get_etcd_bytes(shape));
+  return {
+      budget_.get_pool_bytes(shape, state_.load.rank_count + 1, 0), shape.get_shard_bytes(),
+      shape.get_rewrite_bytes() + private_bytes / std::max<uint64_t>(state_.load.rank_count, 1)};
+}
+
+bool MemoryController::is_diff_backlog_excessive() const {
+  return backlog_bytes_ > ledger_.get_limits().hard_bytes / kMaxBacklogDivisor;
+}
+
+void MemoryController::measure_ranks() {
+  const uint64_t rank_bytes =
+      ledger_.take_peak_required_bytes() / std::max<uint64_t>(state_.load.rank_count, 1);
+  peak_rank_bytes_.front() = std::max(peak_rank_bytes_.front(), rank_bytes);
+  std::ranges::sort(peak_rank_bytes_);
+  state_.shape.measured_rank_bytes = peak_rank_bytes_.front();
+}
+
+void MemoryController::warn_if_recovery_is_at_risk() {
+  if (state_.is_transitional || state_.shape.mapped_bytes <= warned_bytes_ + warned_bytes_ / 4)
+    return;
+  const std::optional<std::string> warning =
+      describe_recovery_risk(budget_, state_, is_root_ || state_.shape.placed_load);
+  if (!warning) return;
+  warned_bytes_ = state_.shape.mapped_bytes;
+  spdlog::warn("{}", *warning);
+}
+
+void MemoryController::warn_if_evictions_persist() {
+  if (!ledger_.take_eviction_flag() || ++evicting_barrier_count_ != kWarningBarrierCount) return;
+  spdlog::warn(
+      "the workers of node {} keep evicting pages, which slows the job; the limit is {} MiB "
+      "(--memory-limit, or the cgroup or physical memory), and the machine has {} MiB available",
+      to_index(options_.node), budget_.get_limit_bytes() >> 20, measure_available_memory() >> 20);
+}
+
+bool MemoryController::has_excess_page_tables() const {
+  return measure_page_tables(::getpid()) > budget_.get_limit_bytes() / kReservedTableDivisor / 2;
+}
+
+uint64_t MemoryController::sample_memory() {
+  const Clock::time_point start = Clock::now();
+  ledger_.publish_usage(MemoryLedger::kCacheAccount, {get_cache_bytes()});
+  const uint64_t node_bytes =
+      measure_anonymous_memory(::getpid()) + measure_file(memory_descriptor_);
+  uint64_t child_bytes = 0;
+  const auto cost = measure_processor_time([&] {
+    const std::vector<pid_t> process_ids = list_descendants(::getpid());
+    uint64_t table_bytes = measure_page_tables(::getpid());
+    for (const pid_t process_id : process_ids) table_bytes += measure_page_tables(process_id);
+    child_bytes =
+        measure_memory(process_ids, memory_descriptor_) +
+        subtract_saturating(table_bytes, budget_.get_limit_bytes() / kReservedTableDivisor);
+  });
+  const MemoryUsage usage = ledger_.get_total_usage();
+  state_.untracked_child_bytes =
+      subtract_saturating(child_bytes + usage.mirrored_bytes + get_cache_bytes(), usage.used_bytes);
+  // Other jobs may share the machine, whose whole memory is the default limit.
+  state_.available_pool_bytes = usage.used_bytes + measure_available_memory() / 2;
+
+  const uint64_t total_bytes = node_bytes + child_bytes;
+  if (total_bytes > budget_.get_limit_bytes() && ++exceeding_sample_count_ == kWarningSampleCount) {
+    spdlog::warn(
+        "node {} and its workers use {} MiB, of which {} MiB are the program's private memory and "
+        "page tables, but "
+        "the limit is {} MiB (--memory-limit, or the cgroup or physical memory)",
+        to_index(options_.node), total_bytes >> 20, state_.untracked_child_bytes >> 20,
+        budget_.get_limit_bytes() >> 20);
+  }
+  next_sample_time_ =
+      start + std::clamp<Clock::duration>(kSampleCostFactor * cost,
+                                          total_bytes > budget_.get_limit_bytes() / 2
+                                              ? kFrequentSampleInterval
+                                              : kMinSampleInterval,
+                                          kMaxSampleInterval);
+  return total_bytes;
+}
+
+}  // namespace tidemark

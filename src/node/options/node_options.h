@@ -1,0 +1,67 @@
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "diagnosis/diagnosis_options.h"
+#include "membership/planning/planner.h"
+#include "protocol/types/restart_options.h"
+#include "snapshot/snapshot_options.h"
+#include "stencil/service/stencil_policy.h"
+#include "transport/transport.h"
+
+namespace tidemark {
+
+class DeliveryTracker;
+class InputCache;
+struct StreamText;
+
+struct NodeOptions {
+  NodeId node{};
+  // Indexed by NodeId.
+  std::vector<NodeAddress> addresses;
+  JobLayout layout;
+  JobKey key{};
+  // TransportOptions describes these two.
+  bool is_encrypted = true;
+  std::string network_address;
+  // The workers' program, which is searched in PATH, and its arguments.
+  std::vector<std::string> command;
+  // The cache supplies the standard input of rank 0, which is empty without one.
+  InputCache* input = nullptr;
+  // See LineMerger.
+  bool is_interactive = false;
+  // If set, a launcher merges the ranks' streams. See OutputForwarder::StreamHandler.
+  std::function<void(const StreamText&)> send_stream_text;
+  // With `send_stream_text`: the launcher's acknowledgements of those streams.
+  DeliveryTracker* launcher_deliveries = nullptr;
+  // See MembershipOptions.
+  std::optional<std::chrono::milliseconds> failure_timeout;
+  std::chrono::milliseconds start_timeout{60'000};
+  std::function<bool(NodeId)> has_launch_failed;
+  // If set, it is called once, when the node has its resources and begins to contact its peers.
+  std::function<void()> on_initialized;
+  // See MembershipOptions::is_resuming.
+  bool can_replace_lost_job = false;
+  // How long calls wait during an outage before they fail with TDM_ERROR_UNAVAILABLE.
+  std::chrono::milliseconds unavailable_timeout{600'000};
+  // Memory for this node and its workers.
+  uint64_t memory_limit_bytes = 0;
+  // The cores that a scheduler has allocated to this node, or 0.
+  uint32_t allocated_core_count = 0;
+  // Start of the shared address space in every worker; a multiple of kHugePageSize.
+  uint64_t base_address = uint64_t{1} << 45;
+  StencilPolicy stencil_policy = StencilPolicy::if_faster;
+  RestartOptions restart;
+  // The caller of run_node() has called reserve_snapshot_signal().
+  SnapshotOptions snapshots;
+  DiagnosisOptions diagnosis;
+  // Where `tidemark status` and `tidemark snapshot` may leave requests; see request_files.h.
+  std::vector<std::filesystem::path> request_directories;
+};
+
+}  // namespace tidemark

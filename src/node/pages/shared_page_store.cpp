@@ -1,0 +1,172 @@
+#include "node/pages/shared_page_store.h"
+
+#include "common/check.h"
+#include "common/memory_advice.h"
+#include "common/progress.h"
+#include "node/memory/process_heap.h"
+#include "protocol/types/page_image.h"
+
+namespace tidemark {
+namespace {
+
+// The calling thread applies diffs up to this size itself. Larger ones, even of a few pages, come
+// in thousands with tiles, and would delay its messages.
+constexpr size_t kMaxInlineDiffSize = 256;
+// Up to this many new pages are allocated by their faults.
+constexpr unsigned kMaxFaultedPageCount = 4;
+constexpr unsigned kMaxInlineCopyPageCount = 4;
+// More small changes in one event belong to a bulk commit.
+constexpr unsigned kMaxInlineChangeCount = 64;
+// A record takes as long to apply as this many of its bytes, however small it is.
+constexpr size_t kRecordCostBytes = 256;
+
+constexpr uint32_t kBlocksPerHugePage = kHugePageSize / kBlockSize;
+
+// The heap is trimmed whenever the replicas have grown by this fraction, and by this many pages.
+constexpr size_t kTrimGrowthDivisor = 32;
+constexpr size_t kMinTrimPageCount = 1024;
+
+std::atomic<PageMask>& get_block_mask(const Mapping& masks, BlockId block) {
+  return reinterpret_cast<std::atomic<PageMask>*>(masks.data())[to_index(block)];
+}
+
+}  // namespace
+
+SharedPageStore::SharedPageStore(unsigned thread_count)
+    : file_(create_memory_file("tidemark-node", NodeMemory::kInitialFileSize)),
+      memory_(file_.get(), PROT_READ | PROT_WRITE),
+      populated_pages_(kBlockCount * sizeof(PageMask), PROT_READ | PROT_WRITE,
+                       MAP_PRIVATE | MAP_ANONYMOUS),
+      changes_(memory_, thread_count, [this](const PageChange& change) { write_change(change); }) {}
+
+void SharedPageStore::apply_diff(const BlockDiff& diff) {
+  queue_change(diff.block, diff, diff.bytes.size() + count_pages(diff.pages) * kRecordCostBytes,
+               diff.bytes.size() <= kMaxInlineDiffSize);
+}
+
+void SharedPageStore::prefetch_bytes(Area area, const BlockDiff& diff) {
+  prefetch_changed_bytes(diff, memory_.get_block(area, diff.block));
+}
+
+void SharedPageStore::attach_worker(Rank rank, FileDescriptor file) {
+  worker_views_[rank] = std::make_shared<WorkerView>(std::move(file));
+}
+
+const std::byte* SharedPageStore::get_worker_block(Rank rank, BlockId block) {
+  return worker_views_.at(rank)->mapping.get_address(to_index(block) * kBlockSize);
+}
+
+void SharedPageStore::copy_worker_pages(Rank rank, PageSet pages) {
+  // A critical section that writes few such pages again must not wait behind the bulk copies.
+  queue_change(pages.block,
+               WorkerPages{pages, {worker_views_.at(rank), get_worker_block(rank, pages.block)}},
+               count_pages(pages.pages) * kPageSize,
+               count_pages(pages.pages) <= kMaxInlineCopyPageCount);
+}
+
+void SharedPageStore::queue_change(BlockId block, PageChange change, size_t size_bytes,
+                                   bool is_small) {
+  record_progress();
+  if (is_small && inline_change_count_ < kMaxInlineChangeCount &&
+      memory_.get_block_state(block).pending_diff_count == 0) {
+    ++inline_change_count_;
+    return write_change(change);
+  }
+  // A background thread could not report a failure to map the block.
+  memory_.get_block(Area::replica, block);
+  changes_.add_change(block, std::move(change), size_bytes);
+}
+
+void SharedPageStore::start_background_diffs() {
+  inline_change_count_ = 0;
+  changes_.submit_changes();
+}
+
+void SharedPageStore::write_change(const PageChange& change) {
+  if (const auto* diff = std::get_if<BlockDiff>(&change)) {
+    TIDEMARK_CHECK(is_well_formed(*diff) &&
+                   tidemark::apply_diff(*diff, prepare_pages({diff->block, diff->pages})));
+    return;
+  }
+  const auto& source = std::get<WorkerPages>(change);
+  copy_pages(prepare_pages(source.pages), source.block.get(), source.pages.pages);
+}
+
+std::byte* SharedPageStore::prepare_pages(PageSet pages) {
+  const PageMask new_pages =
+      pages.pages & ~get_block_mask(populated_pages_, pages.block).fetch_or(pages.pages);
+  if (count_pages(new_pages) > kMaxFaultedPageCount) populate_pages({pages.block, new_pages});
+  return memory_.get_block(Area::replica, pages.block);
+}
+
+// Allocates memory with fewer calls than a fault per page. Only a complete range becomes a huge
+// page, because the memory budget counts stored pages.
+void SharedPageStore::populate_pages(PageSet pages) {
+  const uint32_t first_block = to_index(pages.block) / kBlocksPerHugePage * kBlocksPerHugePage;
+  unsigned page_count = 0;
+  for (uint32_t block = first_block; block < first_block + kBlocksPerHugePage; ++block) {
+    page_count += count_pages(get_block_mask(populated_pages_, BlockId{block}));
+  }
+  trim_heap(count_pages(pages.pages));
+  if (page_count == kBlocksPerHugePage * kPagesPerBlock &&
+      collapse_memory(memory_.get_block(Area::replica, BlockId{first_block}))) {
+    return;
+  }
+  std::byte* block = memory_.get_block(Area::replica, pages.block);
+  for_each_run(pages.pages, [&](unsigned first, unsigned count) {
+    ::madvise(block + first * kPageSize, count * kPageSize, MADV_POPULATE_WRITE);
+  });
+}
+
+// The heap keeps freed receive buffers for the next step. While the replicas grow, those are the
+// large diffs of first writes, which would stay resident beside the pages made from them.
+void SharedPageStore::trim_heap(size_t new_page_count) {
+  const size_t page_count = populated_page_count_ += new_page_count;
+  size_t threshold = next_trim_page_count_;
+  const size_t next_threshold =
+      page_count + std::max(page_count / kTrimGrowthDivisor, kMinTrimPageCount);
+  if (page_count >= threshold &&
+      next_trim_page_count_.compare_exchange_strong(threshold, next_threshold)) {
+    trim_process_heap();
+  }
+}
+
+std::byte* SharedPageStore::get_block(Area area, BlockId block) {
+  record_progress();
+  if (area == Area::replica) changes_.finish_block(block);
+  return memory_.get_block(area, block);
+}
+
+void SharedPageStore::discard_pages(Area area, PageSet pages) {
+  record_progress();
+  if (area == Area::replica) {
+    changes_.finish_block(pages.block);
+    get_block_mask(populated_pages_, pages.block) &= ~pages.pages;
+  }
+  ++memory_.get_block_state(pages.block).discard_count;
+  for_each_run(pages.pages, [&](unsigned first, unsigned count) {
+    punch_hole(file_.get(), NodeMemory::get_offset(area, pages.block) + first * kPageSize,
+               count * kPageSize);
+  });
+}
+
+void SharedPageStore::free_blocks(BlockRange blocks) {
+  // A huge page also covers pages that no replica stored.
+  memory_.free_blocks(blocks);
+  populated_pages_.clear_part(to_index(blocks.begin) * sizeof(PageMask),
+                              blocks.size() * sizeof(PageMask));
+}
+
+uint32_t SharedPageStore::get_discard_count(BlockId block) const {
+  return memory_.get_block_state(block).discard_count;
+}
+
+PageMask SharedPageStore::get_pinned_pages(BlockId block) const {
+  return memory_.get_block_state(block).pinned_pages;
+}
+
+void SharedPageStore::set_pinned_pages(BlockId block, PageMask pages) {
+  memory_.get_block_state(block).pinned_pages = pages;
+}
+
+}  // namespace tidemark

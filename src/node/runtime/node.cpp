@@ -1,0 +1,72 @@
+#include "node/runtime/node.h"
+
+#include <csignal>
+
+#include "node/runtime/node_runtime.h"
+#include "transport/address_prefetcher.h"
+
+namespace tidemark {
+namespace {
+
+NodeResult run_incarnations(const NodeOptions& options, const FileDescriptor& listener,
+                            const std::shared_ptr<MembershipStore>& store,
+                            OutputForwarder& output) {
+  ResumePoint resume_point(options.snapshots, options.base_address);
+  const AddressPrefetcher prefetcher(build_transport_options(options, /*incarnation=*/0));
+  NodeMetrics metrics;
+  Profiler profiler(options.diagnosis, options.addresses.size());
+  NetworkFault network_fault = NetworkFault::none;
+  std::string move_refusal;
+  // An eviction stops the runtime's event loop, which may not have dispatched a signal yet.
+  asio::io_context signal_context;
+  int stop_signal = 0;
+  const SignalWatcher signals(signal_context, list_stop_signals(),
+                              [&](int signal_number) { stop_signal = signal_number; });
+  for (unsigned eviction_count = 0;; ++eviction_count) {
+    NodeRuntime runtime(options, listener, store, eviction_count, network_fault, output, metrics,
+                        profiler, resume_point, move_refusal);
+    if (eviction_count == 0 && options.on_initialized) options.on_initialized();
+    signal_context.poll();
+    if (stop_signal != 0) std::raise(stop_signal);
+    if (std::optional<NodeResult> result = runtime.run_event_loop()) {
+      result->is_job_result = runtime.has_job_result();
+      return std::move(*result);
+    }
+    network_fault = runtime.get_network_fault();
+  }
+}
+
+}  // namespace
+
+TransportOptions build_transport_options(const NodeOptions& options, uint64_t incarnation) {
+  return {.self = {options.node, incarnation},
+          .addresses = options.addresses,
+          .key = options.key,
+          .bulk_thread_count = count_background_threads(compute_host_share(options)),
+          .is_encrypted = options.is_encrypted,
+          .network_address = options.network_address};
+}
+
+NodeResult run_node(const NodeOptions& options, const FileDescriptor& listener,
+                    const std::shared_ptr<MembershipStore>& store) {
+  std::signal(SIGPIPE, SIG_IGN);
+  DeliveryTracker own_deliveries;
+  OutputForwarder output(options.is_interactive,
+                         options.send_stream_text ? *options.launcher_deliveries : own_deliveries,
+                         options.send_stream_text);
+  NodeResult result = run_incarnations(options, listener, store, output);
+  const bool may_job_continue = !result.is_job_result && options.addresses.size() > 1;
+  const int error = output.finish_output(result.exit_status == 0 || may_job_continue);
+  const std::string message =
+      error != 0 ? "writing the job's output: " + std::generic_category().message(error)
+                 : output.get_stream_error();
+  if (!message.empty()) {
+    // The other nodes report a success, so job.sbatch looks for this.
+    if (result.exit_status == 0) result.report["output_error"] = true;
+    result.reason = result.exit_status == 0 ? message : result.reason + "; " + message;
+    if (result.exit_status == 0) result.exit_status = 1;
+  }
+  return result;
+}
+
+}  // namespace tidemark

@@ -1,0 +1,493 @@
+#include "node/runtime/node_runtime.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <asio/post.hpp>
+#include <random>
+
+#include "common/progress.h"
+#include "common/serialization.h"
+#include "node/memory/process_heap.h"
+#include "node/workers/move_requirements.h"
+
+namespace tidemark {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kTickInterval = 100ms;
+// With a core to spare, polling this long avoids the cost of sleeping between messages.
+constexpr auto kPollTime = 200us;
+// For refused workers to handle their error.
+constexpr auto kFencedExitTimeout = 10'000ms;
+// Outside the step that a recovery has delayed, the buffers of its copies are released.
+constexpr auto kHeapTrimDelay = 1s;
+// The output rate of DeltaEffort::smallest on one core.
+constexpr double kEncodedBytesPerSecond = 1.5e9;
+// If prediction saves this part of the bytes, few of the workers' own records cross the link. Both
+// ends then gain more from the processor time of DeltaEffort::fastest.
+constexpr double kMinPredictedSaving = 0.2;
+
+uint64_t generate_incarnation() {
+  std::random_device device;
+  return std::uniform_int_distribution<uint64_t>(1)(device);
+}
+
+ProtocolOptions build_protocol_options(const NodeOptions& options) {
+  const MemoryBudget budget(options.memory_limit_bytes);
+  ProtocolOptions protocol{.memory_limit_bytes = options.memory_limit_bytes,
+                           .max_diff_log_bytes = budget.get_max_diff_log_bytes(),
+                           .max_notice_count = budget.get_max_notice_count(),
+                           .replication = options.restart.replication};
+  // Both ends of a transfer hold its window, which the memory budget does not include.
+  constexpr uint64_t kCheckpointWindowDivisor = 256;
+  protocol.urgent_checkpoint_window_part_count = static_cast<unsigned>(std::clamp<uint64_t>(
+      options.memory_limit_bytes / kCheckpointWindowDivisor / protocol.checkpoint_part_size,
+      protocol.checkpoint_window_part_count, protocol.urgent_checkpoint_window_part_count));
+  constexpr uint64_t kInputWindowDivisor = 128;
+  protocol.max_unacknowledged_input_bytes = std::min(
+      protocol.max_unacknowledged_input_bytes, options.memory_limit_bytes / kInputWindowDivisor);
+  if (options.diagnosis.is_checking_races) {
+    protocol.is_checking_races = true;
+    protocol.max_combined_page_count = 0;
+    protocol.max_idle_lock_count = SIZE_MAX;
+  }
+  return protocol;
+}
+
+}  // namespace
+
+template <class Message, class Handler>
+void NodeRuntime::connect_service(Service service, Handler handle_message) {
+  transport_.set_handler(service, [this, handle_message](Peer source, Bytes bytes) {
+    // Replicas and diffs could exceed the memory limit until the store has recorded the job's end.
+    if (has_job_failed_) return;
+    try {
+      auto message = decode_value<Message>(resume_point_.check_id(std::move(bytes)));
+      if (message) return handle_message(source.node, std::move(*message));
+      end_job(1, fmt::format("node {} sent a message that node {} cannot decode",
+                             to_index(source.node), to_index(self_.node)));
+    } catch (const ResumeError& error) {
+      end_job(1, error.what());
+    }
+  });
+}
+
+NodeRuntime::NodeRuntime(const NodeOptions& options, const FileDescriptor& listener,
+                         const std::shared_ptr<MembershipStore>& store, unsigned eviction_count,
+                         NetworkFault network_fault, OutputForwarder& output, NodeMetrics& metrics,
+                         Profiler& profiler, ResumePoint& resume_point, std::string& move_refusal)
+    : options_(options),
+      move_refusal_(move_refusal),
+      metrics_(metrics),
+      profiler_(profiler),
+      share_(compute_host_share(options)),
+      self_{options.node, generate_incarnation()},
+      store_(count_background_threads(share_)),
+      resume_point_(resume_point),
+      snapshots_(io_context_, store_, resume_point,
+                 {options.snapshots, options.node, options.base_address,
+                  MemoryBudget(options.memory_limit_bytes).get_max_snapshot_bytes(), options.key,
+                  options.addresses.size(), options.start_timeout},
+                 {[this] { request_snapshot(); },
+                  [this](std::string part) { protocol_.handle_snapshot_part(std::move(part)); }}),
+      membership_(io_context_, listener, store,
+                  {.transport = build_transport_options(options, self_.incarnation),
+                   .membership = {self_, options.layout, options.failure_timeout,
+                                  options.start_timeout, eviction_count, network_fault,
+                                  /*is_restarted=*/false, options.has_launch_failed,
+                                  /*has_finished_job=*/false,
+                                  /*is_resuming=*/options.can_replace_lost_job},
+                   .hung_exit_timeout = options.unavailable_timeout,
+                   .lease_deadline = store_.get_node_state().lease_deadline},
+                  build_membership_handlers()),
+      protocol_(options.node, build_protocol_options(options), *this, snapshots_.get_store(),
+                &snapshots_, &replays_),
+      workers_(io_context_, options, store_.get_descriptor(), output, metrics,
+               build_worker_handlers()),
+      status_(
+          options.node, options.layout.replica_count, options.addresses,
+          options.request_directories, std::chrono::milliseconds(options.diagnosis.long_wait_ms),
+          profiler, transport_,
+          {[this] { return get_node_status(); }, [this] { return request_snapshot(); },
+           [this] { return options_.input ? options_.input->poll_stalled_offset() : std::nullopt; },
+           [this](uint64_t offset) {
+             if (options_.input) options_.input->unblock_source(offset);
+           }}),
+      stop_signals_(io_context_, options.node, workers_, build_stop_handlers()),
+      tick_timer_(io_context_),
+      outages_(options.node, options.unavailable_timeout, 5 * kTickInterval) {
+  store_.get_node_state().delta_effort = DeltaEffort::smallest;
+  connect_service<Envelope>(Service::protocol,
+                            std::bind_front(&StencilService::receive_envelope, &stencils_));
+  connect_service<StencilMessage>(Service::stencil,
+                                  std::bind_front(&StencilService::handle_message, &stencils_));
+  snapshots_.connect_peers(
+      transport_, {[this](const auto& continuation) { protocol_.run_continuation(continuation); },
+                   [this](const std::string& reason) { end_job(1, reason); }});
+  schedule_tick();
+}
+
+MembershipHandlers NodeRuntime::build_membership_handlers() {
+  return {[this](std::shared_ptr<const Configuration> configuration) {
+            handle_configuration(std::move(configuration));
+          },
+          [this](NetworkFault network_fault) {
+            network_fault_ = network_fault;
+            io_context_.stop();
+          },
+          std::bind_front(&NodeRuntime::end_node, this)};
+}
+
+StopSignalHandler::Handlers NodeRuntime::build_stop_handlers() {
+  return {
+      [this] { return configuration_ != nullptr; }, std::bind_front(&NodeRuntime::end_job, this),
+      std::bind_front(&NodeRuntime::end_node, this), [this] { membership_.report_stop_signal(); }};
+}
+
+void NodeRuntime::end_node(int exit_status, const std::string& reason) {
+  result_ = {exit_status, reason};
+  io_context_.stop();
+}
+
+WorkerSupervisor::Handlers NodeRuntime::build_worker_handlers() {
+  return {[this](Rank rank, WorkerRequest request) { handle_request(rank, std::move(request)); },
+          [this](Rank rank) {
+            remove_worker(rank);
+            if (fencing_reason_) return;
+            protocol_.handle_worker_exit(rank);
+          },
+          [this](Rank rank) {
+            remove_worker(rank);
+            membership_.report_worker_failure(rank, protocol_.handle_worker_failure(rank));
+          },
+          [this](int exit_status, const std::string& reason) {
+            if (!fencing_reason_) end_job(exit_status, reason);
+          },
+          [this] { return memory_.is_pool_exceeded(); },
+          std::bind_front(&ReplayService::offer_checkpoint, &replays_),
+          [this](Rank rank, const std::string& reason) {
+            remove_worker(rank);
+            protocol_.handle_replay_failure(rank, reason);
+          },
+          std::bind_front(&SharedPageStore::attach_worker, &store_),
+          [this](Rank rank) { return protocol_.has_input_backlog(rank); },
+          [this] { return BootClock::now() < store_.get_node_state().lease_deadline.load(); },
+          [this] { return membership_.get_setup_time(); },
+          std::bind_front(&NodeRuntime::undo_move, this)};
+}
+
+// A trial restore cannot run the job's wrapper, which may have effects. The job survives the end of
+// this incarnation like any failure, and the rank's backup continues it.
+bool NodeRuntime::undo_move(Rank rank, const std::string& reason) {
+  const ShardPlacement& placement = configuration_->get_placement(to_shard(rank));
+  if (!placement.has_moved || options_.layout.replica_count < 2 || configuration_->is_degraded)
+    return false;
+  move_refusal_ = fmt::format("rank {} failed to start on node {} ({})", to_index(rank),
+                              to_index(self_.node), reason);
+  spdlog::warn("{}; that node leaves, and joins again without ranks", move_refusal_);
+  io_context_.stop();
+  return true;
+}
+
+void NodeRuntime::remove_worker(Rank rank) {
+  profiler_.record_stop(rank);
+  memory_.remove_worker(rank);
+  replays_.remove_worker(rank);
+}
+
+std::optional<NodeResult> NodeRuntime::run_event_loop() {
+  const bool can_poll = share_.cores_per_node > share_.workers_per_node;
+  while (io_context_.run_one() != 0) {
+    flush_batch();
+    for (auto deadline = Clock::now() + kPollTime; can_poll && Clock::now() < deadline;) {
+      if (io_context_.poll_one() == 0) continue;
+      flush_batch();
+      deadline = Clock::now() + kPollTime;
+    }
+  }
+  if (!result_ || result_->exit_status != 0) stop_signals_.end_node_if_signalled();
+  if (!result_) workers_.update_fence(/*is_evicted=*/true);
+  profiler_.stop_timelines();
+  launcher_.end_processes();
+  if (result_) {
+    // The ranks of a fenced node may run elsewhere, so their handlers must not write files.
+    if (!fencing_reason_) {
+      workers_.terminate_workers_and_wait(
+          {TDM_ERROR_UNAVAILABLE, has_job_result() ? "the job has ended" : result_->reason});
+    }
+    if (configuration_ && !has_job_result())
+      workers_.record_missing_protection(protocol_.get_rank_statuses());
+    if (result_->exit_status == 0) snapshots_.remove_incomplete_snapshots();
+    result_->report = metrics_.build_report(protocol_.get_statistics());
+    result_->report["node"] = to_index(self_.node);
+    profiler_.extend_report(result_->report, protocol_.get_home_map());
+    result_->report["counters"].update(stencil_runner_.build_counters());
+    const TransportStatistics transport = membership_.get_transport_statistics();
+    result_->report["counters"].update(
+        {{"received_bytes", transport.received_bytes},
+         {"received_message_count", transport.received_message_count},
+         {"connection_count", transport.connection_count},
+         {"rejected_connection_count", transport.rejected_connection_count}});
+  }
+  return std::move(result_);
+}
+
+bool NodeRuntime::request_snapshot() {
+  if (options_.snapshots.directory.empty()) return false;
+  protocol_.request_snapshot();
+  return true;
+}
+
+void NodeRuntime::handle_configuration(std::shared_ptr<const Configuration> configuration) {
+  metrics_.record_epoch(*configuration);
+  is_recovering_ = true;
+  heap_trim_time_ =
+      configuration->is_transitional() ? Clock::time_point::max() : Clock::now() + kHeapTrimDelay;
+  configuration_ = configuration;
+  status_.set_configuration(configuration);
+  memory_.handle_configuration(*configuration);
+  try {
+    snapshots_.handle_configuration(*configuration);
+    stencils_.handle_configuration(configuration);
+    protocol_.handle_configuration(std::move(configuration));
+  } catch (const ResumeError& error) {
+    // This node's recovery stays incomplete, so no worker of the job starts.
+    end_job(1, error.what());
+  }
+}
+
+void NodeRuntime::handle_request(Rank rank, WorkerRequest request) {
+  profiler_.record_request(rank, request, Clock::now());
+  if (const auto* initialize = std::get_if<InitializeRequest>(&request)) {
+    membership_.report_worker_mode(initialize->is_restartable || initialize->takes_checkpoints,
+                                   workers_.get_setup_time(rank));
+    if (initialize->takes_checkpoints) replays_.add_worker(rank, workers_.has_replayed(rank));
+  } else if (const auto* stage = std::get_if<StageRequest>(&request)) {
+    staged_bytes_ += stage->diff.bytes.size();
+  } else if (std::holds_alternative<AcquireRequest>(request) ||
+             std::holds_alternative<CommitRequest>(request)) {
+    adapt_delta_effort();
+    stencils_.finish_stages(rank);
+  }
+  // Memory use is usually highest at the end, which periodic samples may miss.
+  const auto* commit = std::get_if<CommitRequest>(&request);
+  if (commit != nullptr && commit->kind == CommitKind::finalize &&
+      !std::exchange(has_final_memory_sample_, true)) {
+    sample_memory();
+  }
+  protocol_.handle_request(rank, std::move(request));
+}
+
+// The link is the bottleneck if what is still queued at the end of an interval takes longer to send
+// than the interval took to encode.
+void NodeRuntime::adapt_delta_effort() {
+  const uint64_t staged_bytes = std::exchange(staged_bytes_, 0);
+  const BulkLoad load = transport_.get_bulk_load();
+  if (staged_bytes < 4 * kBlockSize || load.bytes_per_second == 0) return;
+  const double backlog_seconds =
+      static_cast<double>(load.backlog_bytes + stencils_.count_queued_bytes()) /
+      load.bytes_per_second;
+  const double encoding_seconds = static_cast<double>(staged_bytes) / kEncodedBytesPerSecond;
+  const bool is_predicting = stencils_.get_saved_fraction() >= kMinPredictedSaving;
+  if (!is_predicting && backlog_seconds > 2 * encoding_seconds) {
+    store_.get_node_state().delta_effort = DeltaEffort::smallest;
+  } else if (is_predicting || backlog_seconds < encoding_seconds) {
+    store_.get_node_state().delta_effort = DeltaEffort::fastest;
+  }
+}
+
+void NodeRuntime::flush_batch() {
+  record_progress();
+  if (const std::optional<std::string> reason = memory_.update_limits()) end_job(1, *reason);
+  protocol_.flush_messages();
+  stencils_.flush_messages();
+  transport_.flush_messages();
+  workers_.resume_requests();
+  store_.start_background_diffs();
+  if (memory_.is_diff_backlog_excessive()) store_.finish_pending_diffs();
+  if (!protocol_.is_running()) return;
+  if (std::exchange(is_recovering_, false)) metrics_.record_recovery();
+  if (barrier_count_ != protocol_.get_barrier_count()) {
+    barrier_count_ = protocol_.get_barrier_count();
+    metrics_.record_barrier(barrier_count_, protocol_.get_event_counts());
+  }
+}
+
+void NodeRuntime::schedule_tick() {
+  tick_timer_.expires_after(kTickInterval);
+  tick_timer_.async_wait([this](std::error_code) {
+    workers_.update_fence();
+    watch_outage(Clock::now());
+    if (const std::optional<Rank> rank = workers_.find_uninitialized_worker()) {
+      end_job(1, fmt::format("rank {} has not called tdm_init_worker within {} s (--start-timeout)",
+                             to_index(*rank), options_.start_timeout / 1000.0ms));
+    }
+    if (Clock::now() >= heap_trim_time_) {
+      heap_trim_time_ = Clock::time_point::max();
+      trim_process_heap();
+    }
+    release_idle_heap_pages();
+    if (memory_.is_sample_due()) sample_memory();
+    if (!membership_.get_outage_reason()) workers_.advance_time(kTickInterval);
+    for (const Rank rank : replays_.take_stalled_ranks(configuration_.get())) {
+      remove_worker(rank);
+      const uint32_t incarnation = protocol_.handle_worker_failure(rank);
+      membership_.report_worker_failure(rank, incarnation, /*must_relocate=*/true);
+    }
+    replays_.handle_tick(kTickInterval);
+    store_.get_node_state().is_disk_hung = replays_.is_disk_hung();
+    membership_.report_protection(!protocol_.has_unprotected_rank() &&
+                                  !workers_.has_unrestartable_shell_command());
+    membership_.report_load_cost(memory_.get_load_cost());
+    status_.handle_tick(Clock::now(), barrier_count_, membership_.get_outage_reason().has_value());
+    schedule_tick();
+  });
+}
+
+void NodeRuntime::sample_memory() {
+  if (memory_.has_excess_page_tables()) store_.remap_files();
+  const uint64_t size_bytes = memory_.sample_memory();
+  if (options_.diagnosis.is_measuring_memory) metrics_.record_memory(size_bytes);
+}
+
+nlohmann::json NodeRuntime::get_node_status() const {
+  nlohmann::json status{{"barrier_count", protocol_.get_barrier_count()},
+                        {"ranks", nlohmann::json::array()},
+                        {"outage", nullptr},
+                        {"last_snapshot", nullptr}};
+  if (const auto reason = membership_.get_outage_reason()) status["outage"] = *reason;
+  if (const auto fault = membership_.get_store_fault()) status["store_fault"] = *fault;
+  if (const auto& outcome = snapshots_.get_last_outcome()) {
+    status["last_snapshot"] = {{"barrier_count", outcome->barrier_count},
+                               {"manifest_path", outcome->manifest_path},
+                               {"error", outcome->error}};
+  }
+  if (!configuration_) return status;
+  const std::map<Rank, pid_t> process_ids = workers_.get_process_ids();
+  for (RankStatus& rank : protocol_.get_rank_statuses()) {
+    if (rank.is_protected && workers_.is_in_shell_command(rank.rank)) {
+      rank.is_protected = false;
+      rank.unprotected_reason = "the program started a subprocess, which has not ended";
+    }
+    nlohmann::json& entry = status["ranks"].emplace_back(
+        encode_rank_status(rank, profiler_.get_phase_duration(rank.rank, Clock::now()) / 1.0s));
+    if (process_ids.contains(rank.rank)) entry["process_id"] = process_ids.at(rank.rank);
+  }
+  return status;
+}
+
+void NodeRuntime::watch_outage(Clock::time_point now) {
+  outages_.advance_time(now);
+  if (fencing_reason_) {
+    if (!workers_.has_workers() || outages_.get_elapsed_time() > kFencedExitTimeout) {
+      end_job(1, *fencing_reason_);
+    }
+    return;
+  }
+  const std::optional<std::string> reason = membership_.get_outage_reason();
+  if (!outages_.check_outage(reason, !configuration_)) return;
+  fencing_reason_ = fmt::format("unavailable for {} s (--unavailable-timeout): {}",
+                                options_.unavailable_timeout / 1000.0ms, *reason);
+  membership_.extend_lease_for_exit();
+  workers_.refuse_requests({TDM_ERROR_UNAVAILABLE, *fencing_reason_});
+}
+
+void NodeRuntime::send_message(NodeId destination, Envelope envelope, bool is_bulk) {
+  stencils_.send_envelope(destination, std::move(envelope), is_bulk);
+}
+
+void NodeRuntime::send_pieces(NodeId destination, Service service, TrafficClass traffic,
+                              std::vector<Bytes> pieces, bool is_bulk) {
+  resume_point_.append_id(pieces);
+  const std::vector<Member>& members = configuration_->members;
+  const Member& member = *std::lower_bound(members.begin(), members.end(), Member{destination, 0});
+  size_t size = 0;
+  for (const Bytes& piece : pieces) size += piece.size();
+  record_progress();
+  metrics_.record_message(traffic, size);
+  transport_.send_message({member.node, member.incarnation}, service,
+                          is_bulk ? Lane::bulk : Lane::control, std::move(pieces));
+}
+
+void NodeRuntime::start_worker(Rank rank, const WorkerStart& start) {
+  if (fencing_reason_ || is_ending_) return;
+  memory_.add_worker(rank);
+  const bool is_restart = configuration_->get_placement(to_shard(rank)).incarnation != 0;
+  if (is_restart && !start.replay && options_.restart.mode == RestartMode::automatic) {
+    spdlog::warn(
+        "rank {} starts again without a checkpoint, so it may repeat output and writes to files",
+        to_index(rank));
+  }
+  if (!start.replay) return workers_.start_worker(rank, is_restart, start);
+  replays_.prepare_replay(*start.replay, [=, this](const ReplayFiles& files) {
+    if (!fencing_reason_ && !is_ending_) workers_.start_worker(rank, is_restart, start, files);
+  });
+}
+
+void NodeRuntime::kill_worker(Rank rank) {
+  workers_.kill_worker(rank);
+  store_.detach_worker(rank);
+  remove_worker(rank);
+}
+
+void NodeRuntime::send_reply(Rank rank, WorkerReply reply) {
+  if (std::holds_alternative<Acknowledged>(reply)) replays_.withdraw_checkpoint(rank);
+  workers_.send_reply(rank, reply);
+  profiler_.record_reply(rank, reply, Clock::now());
+}
+
+void NodeRuntime::report_worker_failure(Rank rank, uint32_t incarnation) {
+  membership_.report_worker_failure(rank, incarnation);
+}
+
+void NodeRuntime::report_unprotected_rank(Rank rank, const std::string& reason) {
+  if (protocol_.get_replica(to_shard(rank)).get_record().mode == RankMode::plain)
+    membership_.report_protection(false);
+  replays_.handle_lost_protection(rank, reason);
+}
+
+void NodeRuntime::report_diff_fallback(Rank rank, const std::string& reason) {
+  spdlog::warn("rank {} is replicated by diffs: {}", to_index(rank), reason);
+}
+
+void NodeRuntime::report_missed_replay(Rank /*rank*/, const std::string& description) {
+  spdlog::warn("{}", description);
+}
+
+MoveRequirements NodeRuntime::get_move_requirements(Rank rank) {
+  const LoadCost cost = memory_.get_load_cost();
+  MoveRequirements requirements = workers_.get_move_requirements(rank);
+  requirements.shard_bytes = cost.shard_bytes;
+  requirements.rank_bytes = cost.rank_bytes;
+  requirements.missing_bytes = cost.get_missing_bytes(memory_.get_load());
+  return requirements;
+}
+
+std::string NodeRuntime::check_move_requirements(const MoveRequirements& requirements) {
+  if (!move_refusal_.empty()) return move_refusal_;
+  return find_unmet_requirement(
+      requirements, options_.command.front(), memory_.get_load_cost().available_bytes,
+      count_loads_after_moves(options_.layout, *configuration_)[to_index(self_.node)]);
+}
+
+void NodeRuntime::report_cancelled_move(const std::string& description) {
+  spdlog::warn("{}", description);
+}
+
+void NodeRuntime::report_race(const std::string& description) {
+  profiler_.record_race(description);
+}
+
+void NodeRuntime::report_copies_complete(Epoch epoch, bool can_move_ranks) {
+  membership_.report_copies_complete(epoch, can_move_ranks);
+}
+
+void NodeRuntime::end_job(int exit_status, const std::string& reason) {
+  if (std::exchange(is_ending_, true)) return;
+  has_job_failed_ = exit_status != 0;
+  membership_.end_job(exit_status, reason);
+}
+
+}  // namespace tidemark

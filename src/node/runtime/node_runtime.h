@@ -1,0 +1,134 @@
+#pragma once
+
+#include <asio/steady_timer.hpp>
+
+#include "diagnosis/status_service.h"
+#include "node/memory/memory_controller.h"
+#include "node/pages/shared_page_store.h"
+#include "node/replay/replay_service.h"
+#include "node/runtime/membership_thread.h"
+#include "node/runtime/outage_monitor.h"
+#include "node/runtime/stencil_runner.h"
+#include "node/runtime/stop_signal_handler.h"
+#include "node/workers/worker_supervisor.h"
+#include "protocol/engine/node_protocol.h"
+#include "snapshot/snapshot_service.h"
+
+namespace tidemark {
+
+// One incarnation of a node: connects the protocol to the network, the membership service, the
+// page store and the workers, on one event loop.
+class NodeRuntime final : private NodeHost {
+ public:
+  NodeRuntime(const NodeOptions& options, const FileDescriptor& listener,
+              const std::shared_ptr<MembershipStore>& store, unsigned eviction_count,
+              NetworkFault network_fault, OutputForwarder& output, NodeMetrics& metrics,
+              Profiler& profiler, ResumePoint& resume_point, std::string& move_refusal);
+
+  // Returns the job's result, or nothing after an eviction.
+  std::optional<NodeResult> run_event_loop();
+  // After run_event_loop() has returned a result: see NodeResult::is_job_result.
+  bool has_job_result() const {
+    return configuration_ && !fencing_reason_ && !stop_signals_.is_ending_node_alone();
+  }
+  // Returns the argument for the next incarnation after an eviction.
+  NetworkFault get_network_fault() const { return network_fault_; }
+
+  // Asks for a snapshot at the next barrier that allows one. Returns false if the job has no
+  // snapshot directory.
+  bool request_snapshot();
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  void send_message(NodeId destination, Envelope envelope, bool is_bulk) override;
+  void start_worker(Rank rank, const WorkerStart& start) override;
+  void kill_worker(Rank rank) override;
+  void send_reply(Rank rank, WorkerReply reply) override;
+  void report_worker_failure(Rank rank, uint32_t incarnation) override;
+  void report_unprotected_rank(Rank rank, const std::string& reason) override;
+  void report_diff_fallback(Rank rank, const std::string& reason) override;
+  void report_missed_replay(Rank rank, const std::string& description) override;
+  MoveRequirements get_move_requirements(Rank rank) override;
+  std::string check_move_requirements(const MoveRequirements& requirements) override;
+  void report_cancelled_move(const std::string& description) override;
+  void report_copies_complete(Epoch epoch, bool can_move_ranks) override;
+  void report_race(const std::string& description) override;
+  void end_job(int exit_status, const std::string& reason) override;
+
+  MembershipHandlers build_membership_handlers();
+  WorkerSupervisor::Handlers build_worker_handlers();
+  StopSignalHandler::Handlers build_stop_handlers();
+  void end_node(int exit_status, const std::string& reason);
+  void handle_configuration(std::shared_ptr<const Configuration> configuration);
+  // Decodes a `Message`, and calls handle_message(source node, the message).
+  template <class Message, class Handler>
+  void connect_service(Service service, Handler handle_message);
+  void send_pieces(NodeId destination, Service service, TrafficClass traffic,
+                   std::vector<Bytes> pieces, bool is_bulk);
+  void handle_request(Rank rank, WorkerRequest request);
+  // Ends the accounts of a worker whose process has ended.
+  bool undo_move(Rank rank, const std::string& reason);
+  void remove_worker(Rank rank);
+
+  // Sends what the last event has produced.
+  void flush_batch();
+  void adapt_delta_effort();
+  void schedule_tick();
+  void watch_outage(Clock::time_point now);
+  void sample_memory();
+  nlohmann::json get_node_status() const;
+
+  const NodeOptions& options_;
+  // Why no rank may move to this node, if that is so. It outlives the incarnation.
+  std::string& move_refusal_;
+  NetworkFault network_fault_ = NetworkFault::none;
+  NodeMetrics& metrics_;
+  Profiler& profiler_;
+  const HostShare share_;
+  const Member self_;
+  asio::io_context io_context_{1};
+  SharedPageStore store_;
+  ResumePoint& resume_point_;
+  SnapshotService snapshots_;
+  MembershipThread membership_;
+  Transport& transport_ = membership_.get_protocol_transport();
+  ProcessLauncher launcher_{io_context_};
+  ReplayService replays_{io_context_,
+                         options_,
+                         protocol_,
+                         launcher_,
+                         store_.get_descriptor(),
+                         profiler_,
+                         metrics_.get_checkpoint_statistics()};
+  NodeProtocol protocol_;
+  MemoryController memory_{options_, store_.get_descriptor(), protocol_};
+  StencilRunner stencil_runner_{io_context_,
+                                options_,
+                                protocol_,
+                                store_,
+                                transport_,
+                                memory_,
+                                std::bind_front(&NodeRuntime::send_pieces, this)};
+  StencilService& stencils_ = stencil_runner_.get_service();
+  WorkerSupervisor workers_;
+  StatusService status_;
+  StopSignalHandler stop_signals_;
+  asio::steady_timer tick_timer_;
+
+  std::shared_ptr<const Configuration> configuration_;
+  std::optional<NodeResult> result_;
+  bool is_recovering_ = false;
+  bool is_ending_ = false;
+  bool has_job_failed_ = false;
+  uint64_t barrier_count_ = 0;
+  // Since the last acquire or commit.
+  uint64_t staged_bytes_ = 0;
+  Clock::time_point heap_trim_time_ = Clock::time_point::max();
+  bool has_final_memory_sample_ = false;
+  OutageMonitor outages_;
+  // Set when the workers have been refused.
+  std::optional<std::string> fencing_reason_;
+};
+
+}  // namespace tidemark

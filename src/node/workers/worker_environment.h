@@ -1,0 +1,36 @@
+// What a worker's process is told about its rank and its share of the host.
+#pragma once
+
+#include "channel/worker_settings.h"
+#include "common/subprocess.h"
+#include "node/options/node_options.h"
+
+namespace tidemark {
+
+// This node's share of its host.
+struct HostShare {
+  uint32_t workers_per_node = 1;
+  uint32_t cores_per_node = 0;
+  uint32_t cores_per_worker = 0;
+  // These two count the nodes that divide this node's affinity mask among them.
+  uint32_t node_count = 1;
+  uint32_t node_index = 0;
+};
+
+// Returns the number of cores in this process's affinity mask.
+uint32_t count_usable_cores();
+
+HostShare compute_host_share(const NodeOptions& options);
+
+unsigned count_background_threads(const HostShare& share);
+
+bool has_other_hosts(const NodeOptions& options);
+
+WorkerSettings build_worker_settings(const NodeOptions& options, Rank rank);
+
+// Adds the variables that name the rank, and limits OpenMP to the worker's share of the cores.
+// `slot_index` is unique among the node's running workers.
+void add_worker_environment(SubprocessOptions& process, const NodeOptions& options, Rank rank,
+                            uint32_t slot_index, bool is_replay);
+
+}  // namespace tidemark

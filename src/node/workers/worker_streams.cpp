@@ -1,0 +1,234 @@
+#include "node/workers/worker_streams.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <array>
+#include <filesystem>
+
+#include "channel/program_pipes.h"
+
+namespace tidemark {
+namespace {
+
+ino_t get_inode(int descriptor) {
+  struct stat status {};
+  ::fstat(descriptor, &status);
+  return status.st_ino;
+}
+
+}  // namespace
+
+WorkerStreams::WorkerStreams(asio::io_context& io_context, const NodeOptions& options,
+                             OutputForwarder& output, Rank rank, const WorkerStart& start,
+                             std::function<void(const std::string&)> on_input_error)
+    : forwarder_(output),
+      start_(start),
+      has_launcher_(options.send_stream_text != nullptr),
+      has_replays_(options.restart.mode != RestartMode::phases) {
+  using enum OutputPipe::Kind;
+  const OutputPipe::Kind kind = start.replay ? replayed : original;
+  // Without a call log, output after tdm_init_worker is no effect, and would count as the setup's.
+  const uint32_t setup_incarnation =
+      has_replays_ ? start.setup_incarnation : start.first_incarnation;
+  const auto open_output = [&](int target) {
+    Pipe pipe = create_pipe();
+    worker_ends_[target] = std::move(pipe.write_end);
+    auto read_end = std::make_shared<OutputPipe>(
+        std::move(pipe.read_end),
+        StreamId{rank, start.first_incarnation, target, setup_incarnation}, kind);
+    output.add_pipe(read_end);
+    return read_end;
+  };
+  output_ = open_output(STDOUT_FILENO);
+  error_ = open_output(STDERR_FILENO);
+  if (rank != Rank{0} || options.input == nullptr) return;
+  Pipe pipe = create_pipe();
+  start_input_ = [this, &io_context, cache = options.input, on_error = std::move(on_input_error)](
+                     FileDescriptor write_end, uint64_t offset) {
+    input_ = std::make_unique<InputPipeWriter>(io_context, *cache, std::move(write_end), on_error,
+                                               offset);
+  };
+  start_input_(std::move(pipe.write_end), 0);
+  input_read_end_ = FileDescriptor(check_system_call(
+      ::fcntl(pipe.read_end.get(), F_DUPFD_CLOEXEC, 0), "duplicating a descriptor"));
+  worker_ends_[STDIN_FILENO] = std::move(pipe.read_end);
+}
+
+WorkerStreams::~WorkerStreams() {
+  for (const auto& pipe : {output_, error_}) {
+    forwarder_.suspend_stream(pipe->get_stream());
+    // No other process will write the incomplete line.
+    if (!has_replays_ && !has_launcher_)
+      forwarder_.finish_stream(pipe->get_stream(), pipe->get_end_offset());
+  }
+}
+
+void WorkerStreams::seek_input(uint64_t offset) {
+  // The first write end is closed if the whole input has fitted into the pipe.
+  const std::string path = fmt::format("/proc/self/fd/{}", input_read_end_.get());
+  FileDescriptor pipe(check_system_call(::open(path.c_str(), O_RDWR | O_NONBLOCK | O_CLOEXEC),
+                                        "reopening the standard input"));
+  input_.reset();
+  std::array<char, 65536> buffer;
+  while (::read(pipe.get(), buffer.data(), buffer.size()) > 0) {
+  }
+  start_input_(std::move(pipe), offset);
+}
+
+void WorkerStreams::add_environment_entries(std::vector<std::string>& entries) const {
+  entries.push_back(
+      fmt::format("{}={} {} {}", kPipeInodesVariable, get_inode(input_read_end_.get()),
+                  get_inode(output_->get_descriptor()), get_inode(error_->get_descriptor())));
+  entries.push_back(fmt::format("{0}={1}/{2} {4} {1}/{3} {5}", kProgramPipesVariable,
+                                std::filesystem::canonical("/proc/self/fd").string(),
+                                output_->get_program_descriptor(), error_->get_program_descriptor(),
+                                get_inode(output_->get_program_descriptor()),
+                                get_inode(error_->get_program_descriptor())));
+}
+
+void WorkerStreams::inspect_wrapper(pid_t command_id, pid_t program_id) {
+  filters_.record_pipes(
+      program_id,
+      {get_inode(output_->get_descriptor()), get_inode(error_->get_descriptor()),
+       get_inode(output_->get_program_descriptor()), get_inode(error_->get_program_descriptor())});
+  if (!has_replays_ || !unverified_reason_.empty()) return;
+  if (filters_.get_pipe_count() == 1)
+    tee_ = find_tee_filter(program_id, get_inode(output_->get_descriptor()));
+  const std::string remainder =
+      filters_.get_pipe_count() != 0 && !tee_
+          ? "another process reads the program's output"
+          : find_wrapper_remainder(command_id, program_id, tee_ ? tee_->process_id : 0);
+  if (remainder.empty()) return;
+  unverified_reason_ = fmt::format("its wrapper did not finish ({})", remainder);
+}
+
+void WorkerStreams::report_unverified_result(const std::string& reason) {
+  if (!error_message_.empty()) return;
+  unverified_reason_ = reason;
+  error_message_ = fmt::format("the result of rank {} is unverified: {}",
+                               to_index(output_->get_stream().rank), reason);
+  if (!has_launcher_) return spdlog::error("{}", error_message_);
+  forwarder_.add_stream_text({.stream = output_->get_stream(), .error = error_message_});
+}
+
+void WorkerStreams::start_repetition() {
+  if (input_) seek_input(start_.logged_streams.input);
+  if (!start_.checkpoint_streams.unverified_reason.empty())
+    report_unverified_result(start_.checkpoint_streams.unverified_reason);
+  if (const std::string& path = start_.checkpoint_streams.tee_path; !path.empty()) {
+    tee_file_ = FileDescriptor(::open(path.c_str(), O_WRONLY | O_CLOEXEC));
+    const auto offset = static_cast<off_t>(start_.checkpoint_streams.tee_offset);
+    // TODO: compare the file's identity, as open_located_file() does.
+    if (::lseek(tee_file_.get(), 0, SEEK_END) < offset) {
+      report_unverified_result(fmt::format("{}, which tee wrote, is absent or shorter", path));
+    } else {
+      ::lseek(tee_file_.get(), offset, SEEK_SET);
+      output_->set_copy_file(FileDescriptor(::fcntl(tee_file_.get(), F_DUPFD_CLOEXEC, 0)));
+    }
+  }
+  const StreamOffsets printed = has_launcher_ ? StreamOffsets{} : start_.logged_streams;
+  const auto start_output = [this](OutputPipe& pipe, uint64_t offset,
+                                   const std::string& unwritten_text, uint64_t printed_offset) {
+    const uint64_t end_offset = offset + unwritten_text.size();
+    const uint64_t first_offset = std::max(offset, printed_offset);
+    pipe.start_repetition(end_offset, first_offset);
+    if (first_offset >= end_offset) return;
+    forwarder_.add_stream_text(
+        {pipe.get_stream(), first_offset, unwritten_text.substr(first_offset - offset)});
+  };
+  const StreamOffsets& checkpoint = start_.checkpoint_streams;
+  start_output(*output_, checkpoint.output, checkpoint.unwritten_output, printed.output);
+  start_output(*error_, checkpoint.error, checkpoint.unwritten_error, printed.error);
+}
+
+StreamOffsets WorkerStreams::get_offsets() const {
+  return {input_ ? input_->get_offset() - count_unread_bytes(input_read_end_.get()) : 0,
+          output_->get_end_offset(), error_->get_end_offset()};
+}
+
+bool WorkerStreams::are_unused_since(const StreamOffsets& offsets, pid_t process_id) const {
+  const auto is_known = [&](int descriptor) {
+    const std::string path = fmt::format("/proc/{}/fd/{}", process_id, descriptor);
+    std::error_code error;
+    const std::string target = std::filesystem::read_symlink(path, error);
+    const auto is_pipe = [&](int node_descriptor) {
+      return target == fmt::format("pipe:[{}]", get_inode(node_descriptor));
+    };
+    return is_pipe(input_read_end_.get()) || is_pipe(output_->get_descriptor()) ||
+           is_pipe(error_->get_descriptor()) || is_pipe(output_->get_program_descriptor()) ||
+           is_pipe(error_->get_program_descriptor()) || target == "/dev/null" ||
+           std::filesystem::is_regular_file(path, error);
+  };
+  const StreamOffsets current = get_offsets();
+  return current.input == offsets.input && current.output == offsets.output &&
+         current.error == offsets.error &&
+         std::ranges::all_of(std::array{STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}, is_known);
+}
+
+bool WorkerStreams::is_delivered(const StreamOffsets& offsets) const {
+  const auto is_pipe_delivered = [this](OutputPipe& pipe, uint64_t offset) {
+    return offset <= pipe.get_min_offset() ||
+           offset <= forwarder_.get_deliveries().get_progress(pipe.get_stream()).end_offset;
+  };
+  return is_pipe_delivered(*output_, offsets.output) && is_pipe_delivered(*error_, offsets.error);
+}
+
+StreamOffsets WorkerStreams::get_delivered_offsets() const {
+  const auto limit_offset = [this](OutputPipe& pipe, uint64_t& offset) {
+    const uint64_t written_offset =
+        forwarder_.get_deliveries().get_progress(pipe.get_stream()).written_offset;
+    offset = std::min(offset, std::max(pipe.get_min_offset(), written_offset));
+  };
+  StreamOffsets offsets = get_offsets();
+  limit_offset(*output_, offsets.output);
+  limit_offset(*error_, offsets.error);
+  return offsets;
+}
+
+StreamOffsets WorkerStreams::record_checkpoint() {
+  const auto take_line = [this](OutputPipe& pipe, uint64_t& offset) {
+    std::string line = forwarder_.get_deliveries().get_incomplete_line(
+        pipe.get_stream(), pipe.get_min_offset(), offset);
+    offset -= line.size();
+    return line;
+  };
+  StreamOffsets offsets = get_offsets();
+  if (tee_) {
+    const std::optional<uint64_t> offset = tee_->flush_file();
+    if (!offset) unverified_reason_ = "its wrapper's tee was blocked at a checkpoint";
+    offsets.tee_path = offset ? tee_->path : "";
+    offsets.tee_offset = offset.value_or(0);
+  } else if (tee_file_.get() >= 0) {
+    ::fdatasync(tee_file_.get());
+    offsets.tee_path = start_.checkpoint_streams.tee_path;
+    offsets.tee_offset = ::lseek(tee_file_.get(), 0, SEEK_CUR);
+  }
+  offsets.unwritten_output = take_line(*output_, offsets.output);
+  offsets.unwritten_error = take_line(*error_, offsets.error);
+  offsets.unverified_reason = unverified_reason_;
+  return offsets;
+}
+
+StreamOffsets WorkerStreams::finish_output() {
+  StreamOffsets offsets = get_offsets();
+  forwarder_.finish_stream(output_->get_stream(), offsets.output);
+  forwarder_.finish_stream(error_->get_stream(), offsets.error);
+  return offsets;
+}
+
+bool WorkerStreams::is_output_finished(const StreamOffsets& end_offsets) const {
+  const auto is_pipe_finished = [this](const OutputPipe& pipe, uint64_t end_offset) {
+    const DeliveryTracker::Progress progress =
+        forwarder_.get_deliveries().get_progress(pipe.get_stream());
+    return has_launcher_ ? progress.end_offset > end_offset
+                         : progress.written_offset == progress.end_offset;
+  };
+  return is_pipe_finished(*output_, end_offsets.output) &&
+         is_pipe_finished(*error_, end_offsets.error);
+}
+
+}  // namespace tidemark

@@ -1,0 +1,89 @@
+#pragma once
+
+#include "channel/replay_messages.h"
+#include "common/subprocess.h"
+#include "node/options/node_options.h"
+#include "node/wrappers/output_filters.h"
+#include "node/wrappers/wrapper_probe.h"
+#include "protocol/types/replay_host.h"
+#include "stdio/input_pipe.h"
+#include "stdio/output_forwarder.h"
+
+namespace tidemark {
+
+// The pipes of one worker's standard streams, and their offsets in the streams of its rank.
+class WorkerStreams {
+ public:
+  // `on_input_error` is that of InputPipeWriter. Throws std::system_error.
+  WorkerStreams(asio::io_context& io_context, const NodeOptions& options, OutputForwarder& output,
+                Rank rank, const WorkerStart& start,
+                std::function<void(const std::string&)> on_input_error);
+  WorkerStreams(const WorkerStreams&) = delete;
+  ~WorkerStreams();
+
+  // Returns the process's ends of the pipes, by their numbers in the process.
+  std::map<int, FileDescriptor> take_worker_ends() { return std::move(worker_ends_); }
+  // Answers ReplayStarted. Until then the input has its first bytes, for a wrapper that reads them.
+  void start_repetition();
+  // See kPipeInodesVariable and kProgramPipesVariable.
+  void add_environment_entries(std::vector<std::string>& entries) const;
+  // For the rank's first process; see find_wrapper_remainder().
+  void inspect_wrapper(pid_t command_id, pid_t program_id);
+  // Precedes the wait for the delivery of a checkpoint's output.
+  void flush_tee() const {
+    if (tee_) tee_->flush_file();
+  }
+  // The rank continues, and the job exits with status 1.
+  void report_unverified_result(const std::string& reason);
+  // Without a launcher, returns the message of report_unverified_result().
+  std::string get_exit_error() const { return has_launcher_ ? "" : error_message_; }
+  bool has_unfinished_filter() const { return filters_.has_unfinished_filter(); }
+  // No replay will repeat the incomplete lines, so the destructor has them written.
+  void record_missing_protection() { has_replays_ = false; }
+  bool can_restart_exactly() const { return unverified_reason_.empty(); }
+  // The positions of the worker's next read and writes.
+  StreamOffsets get_offsets() const;
+  // Returns whether no byte has passed the process's standard streams since get_offsets() was
+  // `offsets`. It is false if one is a pipe, a socket or a terminal that the node does not see.
+  bool are_unused_since(const StreamOffsets& offsets, pid_t process_id) const;
+  // Whether the process has received input that the other nodes lack.
+  bool has_unreplicated_input() const {
+    return input_ && input_->get_offset() > kReplicatedInputSize;
+  }
+  // Returns whether the output before `offsets` is delivered, apart from incomplete lines.
+  bool is_delivered(const StreamOffsets& offsets) const;
+  // Like get_offsets(), but an output offset is that of the first byte which is not delivered.
+  StreamOffsets get_delivered_offsets() const;
+  // Like get_offsets(), but with the incomplete lines as bytes, which a replay writes first.
+  StreamOffsets record_checkpoint();
+  // For a rank that has finished: has its incomplete lines written, or sends the launcher its end
+  // markers. Returns the offsets whose delivery completes that.
+  StreamOffsets finish_output();
+  bool is_output_finished(const StreamOffsets& end_offsets) const;
+
+ private:
+  void seek_input(uint64_t offset);
+
+  OutputForwarder& forwarder_;
+  const WorkerStart start_;
+  // Without a launcher, nobody knows what another node has printed.
+  const bool has_launcher_;
+  bool has_replays_;
+  std::map<int, FileDescriptor> worker_ends_;
+  OutputFilters filters_;
+  // See StreamOffsets.
+  std::string unverified_reason_;
+  std::string error_message_;
+  std::optional<TeeFilter> tee_;
+  // In place of `tee_`, for a restored process.
+  FileDescriptor tee_file_;
+  // Assigns `input_`, which must be empty.
+  std::function<void(FileDescriptor write_end, uint64_t offset)> start_input_;
+  std::unique_ptr<InputPipeWriter> input_;
+  // The write end closes at the end of the input, while bytes may still be unread.
+  FileDescriptor input_read_end_;
+  std::shared_ptr<OutputPipe> output_;
+  std::shared_ptr<OutputPipe> error_;
+};
+
+}  // namespace tidemark

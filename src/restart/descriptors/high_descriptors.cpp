@@ -1,0 +1,103 @@
+#include "restart/descriptors/high_descriptors.h"
+
+#include "restart/descriptors/descriptor_table.h"
+#include "restart/system/proc_files.h"
+
+namespace tidemark {
+namespace {
+
+// By descriptor, from kFirstLibraryDescriptor. The identity shows whether the library has reused a
+// number, because close() is not trapped. All descriptors beyond this table count as the program's.
+constinit std::array<FileIdentity, 4096> program_identities;
+constinit bool has_exceeded_table = false;
+// Like `program_identities`, for the descriptors that the process had when it loaded the library.
+constinit decltype(program_identities) inherited_identities;
+
+[[gnu::constructor]] void note_inherited_high_descriptors() {
+  for_each_numeric_entry("/proc/self/fd", [](int descriptor) {
+    const int index = descriptor - kFirstLibraryDescriptor;
+    if (index >= 0 && index < std::ssize(inherited_identities) &&
+        call_kernel(SYS_fcntl, descriptor, F_GETFD) == 0) {
+      inherited_identities[index] = get_identity(get_descriptor_status(descriptor).status);
+    }
+  });
+}
+
+// A repeated wrapper passes such a descriptor again, and it has no contents or offset to restore.
+bool is_inherited_without_state(int descriptor) {
+  const struct stat status = get_descriptor_status(descriptor).status;
+  if (inherited_identities[descriptor - kFirstLibraryDescriptor] != get_identity(status))
+    return false;
+  if (!S_ISREG(status.st_mode)) {
+    return std::string_view(get_descriptor_path(descriptor).get_text()) == "/dev/null";
+  }
+  return status.st_size == 0 &&
+         (call_kernel(SYS_fcntl, descriptor, F_GETFL) & (O_ACCMODE | O_APPEND)) == O_WRONLY;
+}
+
+void track_high_descriptor(long descriptor) {
+  const long index = descriptor - kFirstLibraryDescriptor;
+  if (index < 0) return;
+  if (index < std::ssize(program_identities)) {
+    program_identities[index] =
+        get_identity(get_descriptor_status(static_cast<int>(descriptor)).status);
+    if (is_inherited_without_state(static_cast<int>(descriptor))) return;
+  } else {
+    has_exceeded_table = true;
+  }
+  note_unreplayable_operation(
+      FixedMessage("the program has a descriptor above {}", kFirstLibraryDescriptor - 1));
+}
+
+bool is_high_descriptor(int descriptor) {
+  const int index = descriptor - kFirstLibraryDescriptor;
+  if (index < 0) return false;
+  if (index >= std::ssize(program_identities)) return has_exceeded_table;
+  return program_identities[index] != FileIdentity{} &&
+         program_identities[index] == get_identity(get_descriptor_status(descriptor).status) &&
+         !is_inherited_without_state(descriptor);
+}
+
+}  // namespace
+
+void track_initial_high_descriptors(const std::string& channel_descriptors) {
+  const std::string channel_list = fmt::format(",{},", channel_descriptors);
+  for_each_numeric_entry("/proc/self/fd", [&](int descriptor) {
+    if (channel_list.find(fmt::format(",{},", descriptor)) == std::string::npos)
+      track_high_descriptor(descriptor);
+  });
+}
+
+void track_high_descriptors(const Call& call, long result) {
+  switch (call.number) {
+    case SYS_pipe:
+    case SYS_pipe2:
+    case SYS_socketpair: {
+      const auto* pair =
+          reinterpret_cast<int*>(call.arguments[call.number == SYS_socketpair ? 3 : 0]);
+      track_high_descriptor(pair[0]);
+      return track_high_descriptor(pair[1]);
+    }
+    case SYS_accept:
+    case SYS_accept4:
+    case SYS_memfd_create:
+    case SYS_signalfd4:
+      return track_high_descriptor(result);
+    default:
+      if (call.effect == Effect::open || call.effect == Effect::duplicate)
+        track_high_descriptor(result);
+  }
+}
+
+std::optional<std::string> find_high_descriptor() {
+  std::optional<std::string> reason;
+  for_each_numeric_entry("/proc/self/fd", [&](int descriptor) {
+    if (reason || !is_high_descriptor(descriptor)) return;
+    reason =
+        fmt::format("the program has a descriptor above {}: {} ({})", kFirstLibraryDescriptor - 1,
+                    descriptor, get_descriptor_path(descriptor).get_text());
+  });
+  return reason;
+}
+
+}  // namespace tidemark

@@ -1,0 +1,269 @@
+#include "restart/dispatch/call_log.h"
+
+#include <sys/time.h>
+
+#include <cstring>
+
+#include "restart/descriptors/descriptor_table.h"
+#include "restart/descriptors/high_descriptors.h"
+#include "restart/descriptors/reserved_descriptors.h"
+#include "restart/descriptors/saved_descriptors.h"
+#include "restart/descriptors/write_run.h"
+#include "restart/dispatch/emulated_calls.h"
+#include "restart/dispatch/live_calls.h"
+#include "restart/dispatch/replayed_calls.h"
+#include "restart/dispatch/shell_commands.h"
+#include "restart/files/directory_listings.h"
+#include "restart/files/directory_statuses.h"
+#include "restart/files/host_paths.h"
+#include "restart/files/library_identities.h"
+#include "restart/files/local_listings.h"
+#include "restart/files/mapped_files.h"
+#include "restart/files/path_changes.h"
+#include "restart/files/saved_mappings.h"
+#include "restart/files/scratch_directory.h"
+#include "restart/files/unlogged_inputs.h"
+#include "restart/image/process_image.h"
+#include "restart/log/hints.h"
+#include "restart/log/strict_mode.h"
+#include "restart/process/call_filter.h"
+#include "restart/process/clocks.h"
+#include "restart/process/code_scan.h"
+#include "restart/process/descendants.h"
+#include "restart/process/process_attributes.h"
+#include "restart/process/processor_usage.h"
+#include "restart/process/program_filters.h"
+#include "restart/signals/deferred_signals.h"
+#include "restart/signals/handled_signals.h"
+#include "restart/threads/thread_checks.h"
+#include "restart/threads/thread_masks.h"
+
+namespace tidemark {
+namespace {
+
+constexpr const char* kChildProcessReason = "the program has a child process";
+
+// The suspension makes the idle threads run. If the checkpoint fails, the next commit reports that.
+constinit bool is_checkpoint_in_progress = false;
+
+void append_unreplayable_record(std::vector<std::byte>& records, const std::string& reason) {
+  const CallRecord record{.kind = CallRecordKind::unreplayable, .data_size = reason.size() + 1};
+  const size_t position = records.size();
+  records.resize(position + record.get_total_size());
+  std::memcpy(&records[position], &record, sizeof record);
+  std::memcpy(&records[position + sizeof record], reason.data(), reason.size());
+}
+
+void activate_log() {
+  log_state.has_started = true;
+  ++log_state.log_number;
+  log_state.unreplayable_reason.clear_reason();
+  log_state.has_taken_unreplayable_record = false;
+}
+
+// Frees what only a replay needs.
+void finish_replay() {
+  if (!log_state.reader.has_records() || is_replaying()) return;
+  log_state.reader.clear_records();
+  close_stream_copies();
+}
+
+}  // namespace
+
+std::optional<std::string> install_call_filter(const CallLogOptions& options) {
+  if (get_real_thread_id() != get_real_process_id()) {
+    return "a thread other than the initial one initialized the worker";
+  }
+  if (auto reason = prepare_filter(options.is_strict)) return reason;
+  log_state.options = options;
+  log_state.original_process_id = log_state.process_id = get_real_process_id();
+  log_state.writer.map_buffer(options.max_pending_size_bytes);
+  identify_standard_streams();
+  count_setup_filters();
+  prepare_call_emulation();
+  record_loaded_libraries();
+  record_first_host();
+  record_scratch_directory();
+  const unsigned long signals = to_signal_bit(SIGSYS);
+  call_kernel(SYS_rt_sigprocmask, SIG_UNBLOCK, &signals, nullptr, sizeof signals);
+  if (auto reason = apply_filter()) return reason;
+  // An untrapped sigwait() could take kSuspendSignal.
+  unblock_library_signals();
+  // The trap of this query enlarges the calling thread's stack.
+  stack_t signal_stack{};
+  ::sigaltstack(nullptr, &signal_stack);
+  is_recorded_thread = true;
+  redirect_clock_functions();
+  redirect_system_function();
+  redirect_backtrace_function();
+  redirect_vdso();
+  return std::nullopt;
+}
+
+std::vector<std::byte> take_records() {
+  // The reason is read first, because no record may follow its own.
+  const bool has_stopped = log_state.unreplayable_reason.is_set();
+  std::vector<std::byte> records = log_state.writer.take_records();
+  if (has_stopped && !log_state.has_taken_unreplayable_record.exchange(true)) {
+    append_unreplayable_record(records, *get_unreplayable_reason());
+  }
+  return records;
+}
+
+uint64_t get_binding_record_count() { return log_state.binding_record_count; }
+
+void mark_grant() {
+  end_write_run();
+  invalidate_shared_copies();
+}
+
+void mark_commit() {
+  is_checkpoint_in_progress = false;
+  end_write_run();
+  log_state.hint_count = 0;
+  if (!is_log_active()) return;
+  skip_optional_hints();
+  if (is_replaying()) {
+    finish_interval_paths();
+    expect_record(CallRecordKind::commit, 0, 0, "a commit");
+    log_state.reader.consume_record();
+    return;
+  }
+  finish_replay();
+  if (!is_recorded_thread && get_real_thread_id() == log_state.process_id) {
+    is_recorded_thread = true;
+    log_state.unreplayable_reason.set_reason(
+        FixedMessage("a signal handler left a system call with longjmp"));
+  }
+  finish_interval_writes();
+  const CallRecord record{.kind = CallRecordKind::commit};
+  // The caller holds locks that replicate_records() needs, and takes the records next.
+  if (is_log_active() && !log_state.writer.append_record(record)) {
+    log_state.unreplayable_reason.set_reason(describe_overflow());
+  }
+}
+
+std::optional<std::string> get_unreplayable_reason() {
+  return log_state.unreplayable_reason.get_reason();
+}
+
+std::optional<std::string> find_unreproducible_event() {
+  if (!log_state.options.is_strict) return "the call log is not strict";
+  if (!log_state.has_started) return "the rank has no checkpoint";
+  if (log_state.is_detached) return std::nullopt;
+  if (!is_checkpoint_in_progress) detect_thread_activity();
+  if (auto reason = log_state.unreproducible_reason.get_reason()) return reason;
+  return get_unreplayable_reason();
+}
+
+bool is_unreplayable_operation_in_progress() {
+  return is_unrecorded_effect_in_progress() || has_child_process();
+}
+
+std::optional<std::string> prepare_call_checkpoint() {
+  if (is_replaying()) return "the replay has not ended";
+  if (has_child_process()) return kChildProcessReason;
+  // A failure cannot be reported inside save_call_state(), whose caller holds the worker's mutex.
+  check_outputs_restored();
+  finish_replay();
+  sync_open_files();
+  if (log_state.options.is_strict) scan_loaded_code();
+  if (log_state.has_started) detect_thread_activity();
+  inspect_threads_before_checkpoint();
+  is_checkpoint_in_progress = true;
+  return std::nullopt;
+}
+
+std::optional<std::string> save_call_state() {
+  if (is_unrecorded_effect_in_progress()) {
+    return "a thread other than the initial one is writing output or reading the standard input";
+  }
+  // Another thread may have started one since prepare_call_checkpoint().
+  if (has_child_process()) return kChildProcessReason;
+  clear_descendant_mark();
+  if (auto reason = find_high_descriptor()) return reason;
+  if (auto reason = save_program_filters()) return reason;
+  if (auto reason = save_process_attributes()) return reason;
+  save_clock_origins();
+  save_processor_usage();
+  if (auto reason = save_scratch_directory()) return reason;
+  if (auto reason = save_mappings()) return reason;
+  if (auto reason = save_descriptors()) return reason;
+  // Another thread's first call after its release already belongs to the new log.
+  activate_log();
+  log_state.unreproducible_reason.clear_reason();
+  set_terminating(false);
+  forget_logged_statuses();
+  forget_logged_library();
+  note_saved_mappings();
+  note_untrappable_code();
+  return std::nullopt;
+}
+
+void start_call_log() {
+  discard_saved_descriptors();
+  discard_saved_scratch_directory();
+  start_event_detection();
+}
+
+void clear_replay_events() {
+  log_state.is_commit_checkpoint_required = false;
+  clear_unlogged_inputs();
+}
+
+void start_event_detection() {
+  is_checkpoint_in_progress = false;
+  if (log_state.is_detached) return;
+  // The vDSO's own functions execute RDTSC.
+  if (log_state.options.is_strict && is_vdso_redirected()) set_timestamp_trap(true);
+  start_thread_checks();
+}
+
+std::array<uint64_t, 3> get_stream_offsets() {
+  return {log_state.stream_offsets[0], log_state.stream_offsets[1], log_state.stream_offsets[2]};
+}
+
+void restore_call_state(std::span<const std::byte> committed_records,
+                        std::span<const std::byte> tail_records, ReplayMode mode) {
+  log_state.process_id = get_real_process_id();
+  log_state.is_restored = true;
+  log_state.is_detached = mode != ReplayMode::attached;
+  set_timestamp_trap(false);
+  redirect_vdso();
+  log_state.writer.map_buffer(log_state.options.max_pending_size_bytes);
+  const size_t dropped_size = log_state.reader.load_records(committed_records, tail_records);
+  set_removed_inputs(list_removed_inputs());
+  load_directory_listings();
+  load_directory_statuses();
+  restore_clock_origins();
+  restore_processor_usage();
+  if (log_state.is_detached) {
+    // The default action of an alarm would end a replay that is slower than the original.
+    const itimerval never{};
+    call_kernel(SYS_setitimer, ITIMER_REAL, &never, nullptr);
+    if (mode == ReplayMode::trial) {
+      check_saved_descriptors();
+      restore_mappings();
+    }
+  } else {
+    if (const CallRecord* record = log_state.reader.get_unreplayable_record()) {
+      fail_replay(FixedMessage("after the last checkpoint, {}",
+                               reinterpret_cast<const char*>(record->get_data())));
+    }
+    begin_signal_deferral();
+    append_record({.kind = CallRecordKind::discard, .result = static_cast<int64_t>(dropped_size)});
+    restore_scratch_directory();
+    restore_descriptors();
+    restore_mappings();
+    restore_process_attributes();
+    clear_resumed_listings();
+    reserve_logged_descriptors();
+  }
+  if (auto reason = restore_filters()) {
+    fail_replay(FixedMessage("{}", *reason));
+  }
+}
+
+bool has_unconsumed_records() { return !log_state.reader.is_at_end(); }
+
+}  // namespace tidemark

@@ -1,0 +1,372 @@
+#include "restart/dispatch/live_calls.h"
+
+#include <fcntl.h>
+#include <sys/sysmacros.h>
+
+#include <memory>
+
+#include "restart/descriptors/descriptor_offsets.h"
+#include "restart/descriptors/descriptor_table.h"
+#include "restart/descriptors/file_identities.h"
+#include "restart/descriptors/file_locks.h"
+#include "restart/descriptors/high_descriptors.h"
+#include "restart/descriptors/saved_descriptors.h"
+#include "restart/descriptors/wrapper_descriptors.h"
+#include "restart/descriptors/write_run.h"
+#include "restart/descriptors/write_samples.h"
+#include "restart/files/host_paths.h"
+#include "restart/files/library_identities.h"
+#include "restart/files/local_listings.h"
+#include "restart/files/output_locks.h"
+#include "restart/files/path_changes.h"
+#include "restart/files/termination_outputs.h"
+#include "restart/log/attachment.h"
+#include "restart/log/hints.h"
+#include "restart/process/translated_calls.h"
+#include "restart/signals/termination_deferral.h"
+
+namespace tidemark {
+namespace {
+
+// The only descriptor that can have writes that are not synced, or -1.
+constinit std::atomic<int> last_written_descriptor = -1;
+// That of the last write since the last commit, or -1.
+constinit std::atomic<int> last_output_descriptor = -1;
+constinit std::atomic<int> unrecorded_effect_count = 0;
+constinit FirstReason host_local_output;
+constinit bool has_wrapper_input = false;
+
+// For a call that reads or writes through a descriptor.
+bool transfers_data(const Call& call) {
+  return call.effect == Effect::read || call.effect == Effect::write;
+}
+
+DescriptorStatus inspect_descriptor(const Call& call) {
+  mark_descriptor_used(call.get_descriptor());
+  if (call.effect != Effect::close) check_descriptor_restored(call.get_descriptor());
+  check_directory_offset(call);
+  // The C library seeks back in its open streams at the exit.
+  const bool is_independent = call.number == SYS_lseek && call.arguments[2] <= SEEK_CUR;
+  if (call.effect != Effect::close && !is_independent) check_copy_valid(call.get_descriptor());
+  if (!transfers_data(call)) return {};
+  const DescriptorStatus descriptor = get_descriptor_status(call.get_descriptor());
+  if (descriptor.stream == STDIN_FILENO && has_wrapper_input && log_state.is_restored) {
+    fail_replay(
+        FixedMessage("its standard input is a pipe from its wrapper; redirect a file instead"));
+  }
+  if (descriptor.kind == DescriptorKind::other) {
+    note_unreplayable_operation(
+        FixedMessage("the program called {} on descriptor {} ({})", call.name,
+                     call.get_descriptor(), get_descriptor_path(call.get_descriptor()).get_text()));
+  }
+  return descriptor;
+}
+
+bool has_external_effect(const Call& call, const DescriptorStatus& descriptor) {
+  return call.treatment == Treatment::output && descriptor.kind != DescriptorKind::device;
+}
+
+// Whether another program may take the file over after the call. A successor must then neither
+// repeat the last output nor need the file.
+bool finishes_output(const Call& call) {
+  const bool is_replacement = call.number == SYS_dup2 || call.number == SYS_dup3;
+  if (is_replacement || call.effect == Effect::close || call.number == SYS_fsync ||
+      call.number == SYS_fdatasync) {
+    const long descriptor = is_replacement ? call.arguments[1] : call.get_descriptor();
+    return descriptor >= 0 && descriptor == last_output_descriptor;
+  }
+  return call.treatment == Treatment::output && call.effect != Effect::write;
+}
+
+// Precedes each transfer of records to the backup. A replay repeats no write whose result it has,
+// because other descriptors and other ranks may have changed the same bytes since.
+void sync_last_write() {
+  const int descriptor = last_written_descriptor.exchange(-1);
+  if (descriptor < 0 || sync_descriptor(descriptor)) return;
+  // Only a checkpoint has DescriptorState::sync_error.
+  log_state.unreplayable_reason.set_reason(
+      FixedMessage("fdatasync of {} failed", get_descriptor_path(descriptor).get_text()));
+}
+
+void mark_descriptor_dirty(int descriptor) {
+  get_descriptor_state(descriptor).is_dirty = true;
+  last_output_descriptor = last_written_descriptor = descriptor;
+}
+
+// Returns whether the write continues a run.
+bool add_write_precondition(const Call& call, CallRecord& record,
+                            const DescriptorStatus& descriptor) {
+  if (call.effect != Effect::write || descriptor.kind != DescriptorKind::file) return false;
+  const int64_t file_size = descriptor.status.st_size;
+  if (is_appending(call.get_descriptor())) {
+    record.offset = file_size;
+    return false;
+  }
+  record.offset = call.has_offset() ? call.arguments[3]
+                                    : call_kernel(SYS_lseek, call.get_descriptor(), 0, SEEK_CUR);
+  const bool is_continuation = continues_write_run(call, record, file_size);
+  record.extends_file = is_continuation || record.offset == file_size;
+  // The file would not show a successor whether another program has changed these bytes since.
+  record.finishes_output = descriptor.status.st_nlink != 0;
+  return is_continuation;
+}
+
+void track_write(const Call& call, CallRecord& record, const DescriptorStatus& descriptor) {
+  if (descriptor.kind != DescriptorKind::file) return;
+  DescriptorState& state = get_descriptor_state(call.get_descriptor());
+  // Another process may have appended since the intent.
+  if (!call.has_offset()) {
+    record.offset = call_kernel(SYS_lseek, call.get_descriptor(), 0, SEEK_CUR) - record.result;
+  }
+  mark_descriptor_dirty(call.get_descriptor());
+  if (state.is_host_local && descriptor.status.st_nlink != 0 && !host_local_output.is_set()) {
+    host_local_output.set_reason(get_descriptor_path(call.get_descriptor()));
+  }
+}
+
+Bytes encode_location(const FileLocation& location) {
+  if (location.path.empty()) {
+    note_unreplayable_operation(FixedMessage("the program opened a file whose path is too long"));
+  }
+  return encode_value(location);
+}
+
+// For a successful call. Returns the attachment of its record, if any.
+Bytes track_effect(const Call& call, CallRecord& record, const DescriptorStatus& descriptor) {
+  const int result = static_cast<int>(record.result);
+  if ((call.effect == Effect::open || call.effect == Effect::duplicate) &&
+      !is_application_descriptor(result)) {
+    track_high_descriptors(call, result);
+    return {};
+  }
+  switch (call.effect) {
+    case Effect::open: {
+      track_descriptor(result);
+      note_opened_file(call, record);
+      if (call.number == SYS_openat) return encode_location(locate_file(result));
+      break;
+    }
+    case Effect::duplicate:
+      get_descriptor_state(result) = get_descriptor_state(call.get_descriptor());
+      break;
+    case Effect::seek:
+      record.offset = call.number == SYS_lseek ? record.result : read_offset(call.get_descriptor());
+      break;
+    case Effect::write:
+      track_write(call, record, descriptor);
+      break;
+    case Effect::resize:
+      mark_descriptor_dirty(call.get_descriptor());
+      break;
+    case Effect::set_attribute:
+      record.changes_directory = call.number == SYS_chdir || call.number == SYS_fchdir;
+      if (record.changes_directory) return encode_location(locate_working_directory());
+      break;
+    default:
+      break;
+  }
+  return {};
+}
+
+// A restored program keeps its first process identifier, and the device numbers of its first host.
+long execute_with_translation(Call call) {
+  if (call.effect == Effect::open) check_descriptor_path(call.get_path(), call.get_open_flags());
+  if (!log_state.is_restored) return call.execute_call();
+  if (const std::optional<long> result = read_resumed_listing(call)) return *result;
+  PathBuffer buffer;
+  if (*call.get_path() != '\0') {
+    call.arguments[call.path_index] =
+        reinterpret_cast<long>(translate_proc_path(call.get_path(), buffer));
+  }
+  const long result = call.execute_call();
+  if (result != 0) return result;
+  if (call.number == SYS_statx) {
+    auto& status = *static_cast<struct statx*>(call.get_segments().front().iov_base);
+    const auto [device, inode] =
+        translate_identity({makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino});
+    status.stx_ino = inode;
+    status.stx_dev_major = major(device);
+    status.stx_dev_minor = minor(device);
+  } else if (call.number == SYS_stat || call.number == SYS_lstat || call.number == SYS_fstat ||
+             call.number == SYS_newfstatat) {
+    auto& status = *static_cast<struct stat*>(call.get_segments().front().iov_base);
+    const auto [device, inode] = translate_identity(get_identity(status));
+    status.st_dev = device;
+    status.st_ino = inode;
+    translate_library_identity(call);
+  }
+  return result;
+}
+
+long execute_with_sync(const Call& call) {
+  const ExecutionScope scope(call);
+  const int descriptor = call.get_descriptor();
+  if (call.effect == Effect::lock) return execute_lock_call(call);
+  const bool is_sync = call.number == SYS_fsync || call.number == SYS_fdatasync;
+  const bool is_replacement =
+      (call.number == SYS_dup2 || call.number == SYS_dup3) && call.arguments[1] != descriptor;
+  if (is_replacement && is_application_descriptor(call.arguments[1])) {
+    sync_descriptor(static_cast<int>(call.arguments[1]));
+  }
+  if (!is_application_descriptor(descriptor) || (!is_sync && call.effect != Effect::close)) {
+    return execute_with_translation(call);
+  }
+  // Replay does not touch a file that the log closes.
+  if (!is_sync) sync_descriptor(descriptor);
+  DescriptorState& state = get_descriptor_state(descriptor);
+  const int sync_error = std::exchange(state.sync_error, 0);
+  if (!is_sync) state = {};
+  const long result = call.execute_call();
+  return result == 0 ? -sync_error : result;
+}
+
+CallRecord begin_record(const Call& call, const DescriptorStatus& descriptor) {
+  return {.number = static_cast<uint16_t>(call.number),
+          .effect = call.effect,
+          .descriptor = static_cast<int16_t>(std::max(call.get_descriptor(), -1)),
+          .stream = static_cast<int8_t>(descriptor.stream),
+          .follows_termination = log_state.is_terminating,
+          .checksum = call.compute_checksum()};
+}
+
+long finish_record(const Call& call, CallRecord& record, const DescriptorStatus& descriptor,
+                   long result, Bytes attachment, bool is_repetition) {
+  record.kind = CallRecordKind::call;
+  record.result = result;
+  record.follows_termination |= log_state.is_terminating;
+  record.data_size = call.get_result_size(result);
+  if (call.number == SYS_connect && (result == 0 || result == -EINPROGRESS || result == -EINTR)) {
+    note_unreplayable_operation(FixedMessage("the program connected a socket"));
+  }
+  if (result >= 0 && attachment.empty()) attachment = track_effect(call, record, descriptor);
+  if (record.has_lock_state) attachment = encode_value(read_file_locks(call.get_descriptor()));
+  if (attachment.empty()) {
+    append_record(record, call.get_segments());
+  } else {
+    append_record_with_attachment(record, attachment);
+  }
+  update_write_run(record, is_repetition);
+  update_write_sample(call, record);
+  count_stream_bytes(call, descriptor.stream, result);
+  if (record.has_output_lock) {
+    sync_last_write();
+    release_output_lock();
+  } else if (record.finishes_output) {
+    replicate_synced_records();
+  }
+  return result;
+}
+
+}  // namespace
+
+void replicate_synced_records() {
+  if (!is_log_active()) return replicate_unreplayable_reason();
+  sync_last_write();
+  replicate_records();
+}
+
+std::optional<struct stat> find_path_status(const Call& call) {
+  struct stat status {};
+  if (call_kernel(SYS_newfstatat, call.get_directory(), call.get_path(), &status,
+                  AT_SYMLINK_NOFOLLOW) != 0) {
+    return std::nullopt;
+  }
+  return status;
+}
+
+void mark_wrapper_input() { has_wrapper_input = true; }
+
+void count_stream_bytes(const Call&, int stream, long result) {
+  if (stream < 0 || result <= 0) return;
+  log_state.stream_offsets[stream] += result;
+}
+
+long record_call(const Call& call) {
+  check_outputs_restored();
+  DescriptorStatus descriptor = inspect_descriptor(call);
+  check_host_path(call);
+  CallRecord record = begin_record(call, descriptor);
+  record.has_lock_state = affects_file_locks(call);
+  record.finishes_output = finishes_output(call);
+  // A successor must not repeat a write that the next holder of the lock has replaced.
+  if (record.has_lock_state && last_written_descriptor >= 0) replicate_synced_records();
+  // The request for the lock takes the records.
+  if (needs_output_lock(call, descriptor)) {
+    sync_last_write();
+    acquire_output_lock(call, descriptor);
+    record.has_output_lock = true;
+  }
+  Bytes attachment;
+  if (has_external_effect(call, descriptor) && !add_write_precondition(call, record, descriptor)) {
+    record.did_path_exist =
+        (has_path_precondition(call) || (call.get_open_flags() & O_CREAT) != 0) &&
+        find_path_status(call).has_value();
+    attachment = describe_path_call(call);
+    record.kind = CallRecordKind::intent;
+    append_record_with_attachment(record, attachment);
+    replicate_synced_records();
+  }
+  const bool may_be_undone = record.follows_termination && call.effect == Effect::write &&
+                             (record.extends_file || record.has_output_lock);
+  const long result =
+      may_be_undone ? execute_termination_extension(call, record.offset) : execute_with_sync(call);
+  return finish_record(call, record, descriptor, result, attachment, /*is_repetition=*/false);
+}
+
+long record_intent_result(const Call& call, CallRecord intent, long result,
+                          const Bytes& attachment) {
+  check_outputs_restored();
+  return finish_record(call, intent, inspect_descriptor(call), result, attachment,
+                       /*is_repetition=*/true);
+}
+
+long execute_unrecorded_call(const Call& call) {
+  if (log_state.is_detached) report_divergence(FixedMessage("another thread called {}", call.name));
+  DescriptorStatus descriptor = inspect_descriptor(call);
+  check_host_path(call);
+  if (call.effect == Effect::lock && is_recorded_thread) return execute_lock_call(call);
+  if (!has_external_effect(call, descriptor) && descriptor.kind != DescriptorKind::stream) {
+    return execute_with_translation(call);
+  }
+  // The successors of other ranks rely on the lock while this rank is unprotected.
+  if (is_recorded_thread && log_state.has_started && needs_output_lock(call, descriptor) &&
+      get_real_process_id() == log_state.process_id) {
+    const RecordingScope scope;
+    acquire_output_lock(call, descriptor);
+    const long result = execute_with_translation(call);
+    release_output_lock();
+    return result;
+  }
+  // Cancellation unwinds this function.
+  ++unrecorded_effect_count;
+  const std::unique_ptr<std::atomic<int>, void (*)(std::atomic<int>*)> guard(
+      &unrecorded_effect_count, [](std::atomic<int>* count) { --*count; });
+  note_unreplayable_operation(FixedMessage(
+      "a signal handler, or a thread other than the initial one, called {}", call.name));
+  const long result = execute_with_translation(call);
+  count_stream_bytes(call, descriptor.stream, result);
+  return result;
+}
+
+void announce_library_effect(bool has_effect) {
+  const bool is_live_effect = has_effect && !is_replaying();
+  if (is_recorded_thread && is_log_active()) {
+    const RecordingScope scope;
+    end_write_run();
+    if (is_live_effect) append_record({.number = kEffectNumber, .kind = CallRecordKind::hint});
+  }
+  if (is_live_effect) replicate_synced_records();
+}
+
+bool is_unrecorded_effect_in_progress() { return unrecorded_effect_count != 0; }
+
+void finish_interval_writes() {
+  check_outputs_restored();
+  sync_last_write();
+  last_output_descriptor = -1;
+  finish_interval_paths();
+}
+
+std::optional<std::string> find_host_local_file() { return host_local_output.get_reason(); }
+
+}  // namespace tidemark

@@ -1,0 +1,159 @@
+#include "restart/process/program_filters.h"
+
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sys/prctl.h>
+#include <unistd.h>
+
+#include <utility>
+#include <vector>
+
+#include "interpose/redirection.h"
+#include "restart/image/process_image.h"
+#include "restart/log/log_state.h"
+#include "restart/process/call_filter.h"
+#include "restart/system/proc_files.h"
+
+namespace tidemark {
+namespace {
+
+constexpr unsigned kRestorableFlags = SECCOMP_FILTER_FLAG_LOG | SECCOMP_FILTER_FLAG_SPEC_ALLOW;
+
+struct ProgramFilter {
+  unsigned flags = 0;
+  std::vector<sock_filter> code;
+};
+
+// Those of the initial thread, in their order. Never destroyed: exit handlers make system calls
+// too.
+constinit std::vector<ProgramFilter>* program_filters = nullptr;
+// The first `setup_filter_count` precede the call filter. All threads of the program have the first
+// `shared_filter_count`.
+constinit size_t setup_filter_count = 0;
+constinit size_t shared_filter_count = 0;
+constinit unsigned long inherited_filter_count = 0;
+constinit std::atomic<bool> has_unrestorable_filter = false;
+
+// Before Linux 5.9 there is only the mode, which tells no filter from any.
+unsigned long count_seccomp_filters() {
+  return read_status_field("Seccomp_filters:", 10) + read_status_field("Seccomp:", 10);
+}
+
+// Returns 0 before Linux 5.9.
+size_t count_thread_filters(int thread_id) {
+  size_t count = 0;
+  for_each_line(FixedMessage("/proc/self/task/{}/status", thread_id).get_text(),
+                [&](std::string_view line) {
+                  if (take_word(line) == "Seccomp_filters:") count = parse_integer(take_word(line));
+                });
+  return count;
+}
+
+// The command of a restored process installs these again.
+[[gnu::constructor]] void count_inherited_filters() {
+  inherited_filter_count = count_seccomp_filters();
+}
+
+[[gnu::noinline]] long install_program_filter(long number, long first, long second, long third) {
+  const long result = ::syscall(number, first, second, third);
+  // Later calls pass through the trap.
+  if (result >= 0 && log_state.process_id == 0)
+    record_program_filter(number, {first, second, third}, result);
+  return result;
+}
+
+long wrap_syscall(long number, long first, long second, long third, long fourth, long fifth,
+                  long sixth) {
+  if (installs_seccomp_filter(number, first))
+    return install_program_filter(number, first, second, third);
+  return ::syscall(number, first, second, third, fourth, fifth, sixth);
+}
+
+int wrap_prctl(int operation, long first, long second, long third, long fourth) {
+  if (operation != PR_SET_SECCOMP) return ::prctl(operation, first, second, third, fourth);
+  return static_cast<int>(install_program_filter(SYS_prctl, operation, first, second));
+}
+
+std::optional<std::string> install_filters(size_t begin_index, size_t end_index) {
+  for (size_t index = begin_index; index < end_index; ++index) {
+    auto& [flags, code] = (*program_filters)[index];
+    const sock_fprog program{static_cast<unsigned short>(code.size()), code.data()};
+    if (index == 0) call_kernel(SYS_prctl, PR_SET_NO_NEW_PRIVS, 1);
+    const long result = call_kernel(
+        SYS_seccomp, SECCOMP_SET_MODE_FILTER,
+        flags | (index < shared_filter_count ? SECCOMP_FILTER_FLAG_TSYNC : 0), &program);
+    if (result != 0) {
+      return fmt::format("seccomp() returned {} for the program's filter {}", result, index);
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+void redirect_filter_functions() {
+  static constinit bool is_redirected = false;
+  if (std::exchange(is_redirected, true)) return;
+  redirect_functions({{"prctl", wrap_prctl}, {"syscall", wrap_syscall}});
+}
+
+bool installs_seccomp_filter(long number, long first_argument) {
+  const auto operation = static_cast<unsigned>(first_argument);
+  return (number == SYS_prctl && operation == PR_SET_SECCOMP) ||
+         (number == SYS_seccomp && operation <= SECCOMP_SET_MODE_FILTER);
+}
+
+void record_program_filter(long number, const SystemCallArguments& arguments, long result) {
+  const bool is_prctl = number == SYS_prctl;
+  const auto flags =
+      static_cast<unsigned>(is_prctl ? 0 : arguments[1] & ~SECCOMP_FILTER_FLAG_TSYNC);
+  const bool has_code = is_prctl ? arguments[1] == SECCOMP_MODE_FILTER
+                                 : static_cast<unsigned>(arguments[0]) == SECCOMP_SET_MODE_FILTER;
+  if (!has_code || (flags & ~kRestorableFlags) != 0 ||
+      get_real_thread_id() != get_real_process_id()) {
+    // count_setup_filters() finds an earlier one that has reached the initial thread.
+    if (log_state.process_id != 0) has_unrestorable_filter = true;
+    return;
+  }
+  // With SECCOMP_FILTER_FLAG_TSYNC, a positive `result` is the thread that has made the call fail.
+  if (result != 0 || (log_state.process_id != 0 && get_real_process_id() != log_state.process_id)) {
+    return;
+  }
+  const auto& program = *reinterpret_cast<const sock_fprog*>(arguments[2]);
+  if (program_filters == nullptr) program_filters = new std::vector<ProgramFilter>;
+  program_filters->push_back({flags, {program.filter, program.filter + program.len}});
+}
+
+void count_setup_filters() {
+  setup_filter_count = program_filters != nullptr ? program_filters->size() : 0;
+  unsigned long expected_count = inherited_filter_count + setup_filter_count;
+  if (inherited_filter_count == 0 && setup_filter_count != 0) expected_count += SECCOMP_MODE_FILTER;
+  if (count_seccomp_filters() != expected_count) has_unrestorable_filter = true;
+}
+
+std::optional<std::string> save_program_filters() {
+  constexpr const char* kReason =
+      "the program has installed a seccomp filter that a restart cannot install again";
+  if (has_unrestorable_filter) return kReason;
+  if (program_filters == nullptr) return std::nullopt;
+  // Each other thread has the filters up to its creation, or up to the last synchronized one.
+  const size_t own_filter_count = count_thread_filters(get_real_thread_id());
+  std::optional<size_t> other_filter_count;
+  for (const int thread_id : list_suspended_thread_ids()) {
+    const size_t count = count_thread_filters(thread_id);
+    if (count == 0 || count != other_filter_count.value_or(count)) return kReason;
+    other_filter_count = count;
+  }
+  shared_filter_count =
+      program_filters->size() + other_filter_count.value_or(own_filter_count) - own_filter_count;
+  return std::nullopt;
+}
+
+std::optional<std::string> restore_filters() {
+  if (auto reason = install_filters(0, setup_filter_count)) return reason;
+  if (auto reason = apply_filter()) return reason;
+  return install_filters(setup_filter_count,
+                         program_filters != nullptr ? program_filters->size() : 0);
+}
+
+}  // namespace tidemark

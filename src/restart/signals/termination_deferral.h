@@ -1,0 +1,46 @@
+// The calls of a handler that has interrupted a RecordingScope cannot be logged. The handler of
+// another process's or a timer's signal therefore runs after that scope, or inside its wait.
+#pragma once
+
+#include <csignal>
+#include <optional>
+
+#include "restart/log/call.h"
+#include "restart/log/library_scope.h"
+
+namespace tidemark {
+
+// Covers the execution of a call that is being recorded.
+class ExecutionScope {
+ public:
+  explicit ExecutionScope(const Call& call);
+  ExecutionScope(const ExecutionScope&) = delete;
+  ExecutionScope& operator=(const ExecutionScope&) = delete;
+  ~ExecutionScope();
+};
+
+// Covers the application's handler of `signal`, which may leave it with longjmp().
+class HandlerScope {
+ public:
+  // Unless `is_application_signal`, the handler counts as part of the code that it has interrupted.
+  HandlerScope(int signal, bool is_application_signal);
+  HandlerScope(const HandlerScope&) = delete;
+  HandlerScope& operator=(const HandlerScope&) = delete;
+  ~HandlerScope();
+
+ private:
+  const Call* interrupted_call_;
+  // The return from the handler blocks these signals again.
+  unsigned long outer_blocked_mask_;
+  bool was_deferring_;
+  bool is_recorded_;
+  // The log has the entry of this handler; see kTerminationHandlerNumber.
+  bool has_marker_ = false;
+  std::optional<ApplicationScope> application_scope_;
+};
+
+// Returns whether the signal is pending again, and blocked until send_deferred_termination() or
+// the end of the interrupted allocation.
+bool try_block_signal(const siginfo_t& info, void* context);
+
+}  // namespace tidemark
