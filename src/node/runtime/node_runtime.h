@@ -7,6 +7,7 @@
 #include "node/pages/shared_page_store.h"
 #include "node/replay/replay_service.h"
 #include "node/runtime/membership_thread.h"
+#include "node/runtime/node.h"
 #include "node/runtime/outage_monitor.h"
 #include "node/runtime/stencil_runner.h"
 #include "node/runtime/stop_signal_handler.h"
