@@ -8,74 +8,74 @@ The first complete version, tagged `baseline`, is commit `b86ede7aaed59bdeee3793
 
 | Area | Entry | Subject |
 |---|---|---|
-| Background | [reading](reading.md) | TreadMarks and home-based lazy release consistency |
-| Protocol | [protocol](protocol.md) | Seals, logs, twins, notices, barriers and homes |
-| | [combined-pages](combined-pages.md) | Pages that every node uses |
-| | [page-pushes](page-pushes.md) | Patches, early diffs, and push against prefetch |
-| | [shared-pages](shared-pages.md) | Layers, and tiles and columns at the users' size |
-| | [small-diffs](small-diffs.md) | The protocol thread's cost for each diff of a column strip, and the start |
-| | [checked-records](checked-records.md) | Delta records for pages with several writers, and backups that write them |
-| | [first-writes](first-writes.md) | The start and the end of a job: claims, gaps and pins |
-| | [regions](regions.md) | Freeing and mapping many regions |
-| | [locks](locks.md) | Handovers, many locks, and pages in grants |
-| | [round-trips](round-trips.md) | The sequential round trips of a step |
-| | [reductions](reductions.md) | Many reductions at one barrier |
-| | [shadows](shadows.md) | Replicating a step by running it again |
-| Diffs | [diff-predictors](diff-predictors.md) | Predictors and packing of delta records |
-| | [diff-speed](diff-speed.md) | Speed of encoding and applying |
-| | [stencil-prediction](stencil-prediction.md) | Predicting diffs from neighbouring cells and arrays |
-| Workers | [write-tracking](write-tracking.md) | Spans, huge pages and the mapping budget |
-| | [worker-read-ahead](worker-read-ahead.md) | Read-ahead, and which pages a worker keeps |
-| | [worker-channel](worker-channel.md) | The channel between a worker and its node |
-| | [system-calls](system-calls.md) | System calls and foreign `SIGSEGV` handlers |
-| | [memory-budget](memory-budget.md) | One budget for a node and its workers, through a failure |
-| | [address-space](address-space.md) | Chunked views, resource limits and valgrind |
-| | [heap](heap.md) | The shared heap |
-| | [bindings](bindings.md) | Fortran and Python |
-| | [phases](phases.md) | Commits that a position does not describe, and resumes that do not fit |
-| Transport | [transport-connections](transport-connections.md) | Connections, resets and stalls |
-| | [transport-performance](transport-performance.md) | Latency, rate and memory |
-| | [encryption](encryption.md) | Encryption between nodes, and its cost |
-| | [address-selection](address-selection.md) | `--network`, and hosts with several addresses |
-| Membership | [membership](membership.md) | Forming and ending a job |
-| | [failure-detection](failure-detection.md) | Deciding whom to evict |
-| | [liveness](liveness.md) | Heartbeats under load, and hung protocol threads |
-| | [fencing](fencing.md) | Keeping an evicted rank from writing to its files |
-| | [recovery](recovery.md) | Copying shards while the job runs |
-| | [placement](placement.md) | Placement of shards |
-| | [slow-machines](slow-machines.md) | Machines that pause, return or start late |
-| | [delayed-swaps](delayed-swaps.md) | Evictions that the store executes late |
-| | [membership-directory-store](membership-directory-store.md) | Compare-and-swap in a directory |
-| | [etcd](etcd.md) | The store on etcd members that the nodes run |
-| | [Checking the store](store-checks.md) | How a job and `doctor` prove that the membership store would work |
-| Restart | [automatic-restart](automatic-restart.md) | The input log and the replay of a worker |
-| | [process-image](process-image.md) | Saving and restoring a process without privileges |
-| | [call-log](call-log.md) | Output that happens once, and enforced determinism |
-| | [checkpoint-transfer](checkpoint-transfer.md) | Getting checkpoints and inputs to the backups, reserved locks, moves and standard output |
-| | [commit-checkpoints](commit-checkpoints.md) | A checkpoint in place of the input log of column strips |
-| | [replication-by-replay](replication-by-replay.md) | Unsent pages, and where a step's time goes without their diffs |
-| Snapshots | [snapshots](snapshots.md) | Design and cost of snapshots on disk |
-| | [snapshot-local-disks](snapshot-local-disks.md) | Local disks, power loss and other worker counts |
-| Launching | [launching](launching.md) | What survives the launcher |
-| | [signals-and-streams](signals-and-streams.md) | Shutdowns, wrappers, standard input and incomplete lines |
-| | [diagnosis](diagnosis.md) | Diagnosis and Slurm |
-| Verification | [simulator](simulator.md) | The seeded simulator, and the bugs that it found and missed |
-| | [fault-check](fault-check.md) | The independent check of the promises |
-| | [test-changes](test-changes.md) | The review of fault tests that were changed |
-| | [bugs](bugs.md) | The bugs that were fixed, tried and left |
-| | [check-time](check-time.md) | Keeping `.ci/run` short |
-| | [packaging](packaging.md) | A tarball for clusters with old systems and without root |
-| | [outside-review](outside-review.md) | Fuzzing, and a review of system calls, defaults and structure |
-| Measurement | [flood-kernel](flood-kernel.md) | The flood kernel and its solver |
-| | [raster-input](raster-input.md) | Units, directions and axes of real rasters |
-| | [processor-time](processor-time.md) | Row strips on fast links: profile, rooflines and the missed targets |
-| | [heuristics](heuristics.md) | What each heuristic gains alone, and the two that were removed |
-| | [step-time](step-time.md) | Where a step's time goes, and the missed targets |
-| | [site-conventions](site-conventions.md) | OpenMP, Slurm, a start without a launcher, OpenSSL and missing barriers |
-| | [baselines](baselines.md) | The message-passing baselines |
-| | [staged-scheme](staged-scheme.md) | A benchmark in the structure of production solvers |
-| | [breadth](breadth.md) | Workloads beyond the flood solver |
-| | [thousand-machines](thousand-machines.md) | Weak scaling and two faults on 1,000 machines |
-| | [earlier-performance](earlier-performance.md) | The flood benchmark with diffs and shadows, its targets and misses |
-| | [earlier-benchmarks](earlier-benchmarks.md) | Latencies, other workloads, locks and memory growth |
-| | [earlier-scaling](earlier-scaling.md) | Steps and recovery on up to 1,000 machines, and traffic on 10,000 simulated ones |
+| Background | [reading](decisions/reading.md) | TreadMarks and home-based lazy release consistency |
+| Protocol | [protocol](decisions/protocol.md) | Seals, logs, twins, notices, barriers and homes |
+| | [combined-pages](decisions/combined-pages.md) | Pages that every node uses |
+| | [page-pushes](decisions/page-pushes.md) | Patches, early diffs, and push against prefetch |
+| | [shared-pages](decisions/shared-pages.md) | Layers, and tiles and columns at the users' size |
+| | [small-diffs](decisions/small-diffs.md) | The protocol thread's cost for each diff of a column strip, and the start |
+| | [checked-records](decisions/checked-records.md) | Delta records for pages with several writers, and backups that write them |
+| | [first-writes](decisions/first-writes.md) | The start and the end of a job: claims, gaps and pins |
+| | [regions](decisions/regions.md) | Freeing and mapping many regions |
+| | [locks](decisions/locks.md) | Handovers, many locks, and pages in grants |
+| | [round-trips](decisions/round-trips.md) | The sequential round trips of a step |
+| | [reductions](decisions/reductions.md) | Many reductions at one barrier |
+| | [shadows](decisions/shadows.md) | Replicating a step by running it again |
+| Diffs | [diff-predictors](decisions/diff-predictors.md) | Predictors and packing of delta records |
+| | [diff-speed](decisions/diff-speed.md) | Speed of encoding and applying |
+| | [stencil-prediction](decisions/stencil-prediction.md) | Predicting diffs from neighbouring cells and arrays |
+| Workers | [write-tracking](decisions/write-tracking.md) | Spans, huge pages and the mapping budget |
+| | [worker-read-ahead](decisions/worker-read-ahead.md) | Read-ahead, and which pages a worker keeps |
+| | [worker-channel](decisions/worker-channel.md) | The channel between a worker and its node |
+| | [system-calls](decisions/system-calls.md) | System calls and foreign `SIGSEGV` handlers |
+| | [memory-budget](decisions/memory-budget.md) | One budget for a node and its workers, through a failure |
+| | [address-space](decisions/address-space.md) | Chunked views, resource limits and valgrind |
+| | [heap](decisions/heap.md) | The shared heap |
+| | [bindings](decisions/bindings.md) | Fortran and Python |
+| | [phases](decisions/phases.md) | Commits that a position does not describe, and resumes that do not fit |
+| Transport | [transport-connections](decisions/transport-connections.md) | Connections, resets and stalls |
+| | [transport-performance](decisions/transport-performance.md) | Latency, rate and memory |
+| | [encryption](decisions/encryption.md) | Encryption between nodes, and its cost |
+| | [address-selection](decisions/address-selection.md) | `--network`, and hosts with several addresses |
+| Membership | [membership](decisions/membership.md) | Forming and ending a job |
+| | [failure-detection](decisions/failure-detection.md) | Deciding whom to evict |
+| | [liveness](decisions/liveness.md) | Heartbeats under load, and hung protocol threads |
+| | [fencing](decisions/fencing.md) | Keeping an evicted rank from writing to its files |
+| | [recovery](decisions/recovery.md) | Copying shards while the job runs |
+| | [placement](decisions/placement.md) | Placement of shards |
+| | [slow-machines](decisions/slow-machines.md) | Machines that pause, return or start late |
+| | [delayed-swaps](decisions/delayed-swaps.md) | Evictions that the store executes late |
+| | [membership-directory-store](decisions/membership-directory-store.md) | Compare-and-swap in a directory |
+| | [etcd](decisions/etcd.md) | The store on etcd members that the nodes run |
+| | [Checking the store](decisions/store-checks.md) | How a job and `doctor` prove that the membership store would work |
+| Restart | [automatic-restart](decisions/automatic-restart.md) | The input log and the replay of a worker |
+| | [process-image](decisions/process-image.md) | Saving and restoring a process without privileges |
+| | [call-log](decisions/call-log.md) | Output that happens once, and enforced determinism |
+| | [checkpoint-transfer](decisions/checkpoint-transfer.md) | Getting checkpoints and inputs to the backups, reserved locks, moves and standard output |
+| | [commit-checkpoints](decisions/commit-checkpoints.md) | A checkpoint in place of the input log of column strips |
+| | [replication-by-replay](decisions/replication-by-replay.md) | Unsent pages, and where a step's time goes without their diffs |
+| Snapshots | [snapshots](decisions/snapshots.md) | Design and cost of snapshots on disk |
+| | [snapshot-local-disks](decisions/snapshot-local-disks.md) | Local disks, power loss and other worker counts |
+| Launching | [launching](decisions/launching.md) | What survives the launcher |
+| | [signals-and-streams](decisions/signals-and-streams.md) | Shutdowns, wrappers, standard input and incomplete lines |
+| | [diagnosis](decisions/diagnosis.md) | Diagnosis and Slurm |
+| Verification | [simulator](decisions/simulator.md) | The seeded simulator, and the bugs that it found and missed |
+| | [fault-check](measurements/fault-check.md) | The independent check of the promises |
+| | [test-changes](test-changes/README.md) | The review of fault tests that were changed |
+| | [bugs](bugs/README.md) | The bugs that were fixed, tried and left |
+| | [check-time](measurements/check-time.md) | Keeping `.ci/run` short |
+| | [packaging](decisions/packaging.md) | A tarball for clusters with old systems and without root |
+| | [outside-review](measurements/outside-review.md) | Fuzzing, and a review of system calls, defaults and structure |
+| Measurement | [flood-kernel](decisions/flood-kernel.md) | The flood kernel and its solver |
+| | [raster-input](decisions/raster-input.md) | Units, directions and axes of real rasters |
+| | [processor-time](measurements/processor-time.md) | Row strips on fast links: profile, rooflines and the missed targets |
+| | [heuristics](measurements/heuristics.md) | What each heuristic gains alone, and the two that were removed |
+| | [step-time](measurements/step-time.md) | Where a step's time goes, and the missed targets |
+| | [site-conventions](decisions/site-conventions.md) | OpenMP, Slurm, a start without a launcher, OpenSSL and missing barriers |
+| | [baselines](measurements/baselines.md) | The message-passing baselines |
+| | [staged-scheme](measurements/staged-scheme.md) | A benchmark in the structure of production solvers |
+| | [breadth](measurements/breadth.md) | Workloads beyond the flood solver |
+| | [thousand-machines](measurements/thousand-machines.md) | Weak scaling and two faults on 1,000 machines |
+| | [earlier-performance](measurements/earlier-performance.md) | The flood benchmark with diffs and shadows, its targets and misses |
+| | [earlier-benchmarks](measurements/earlier-benchmarks.md) | Latencies, other workloads, locks and memory growth |
+| | [earlier-scaling](measurements/earlier-scaling.md) | Steps and recovery on up to 1,000 machines, and traffic on 10,000 simulated ones |

@@ -1,4 +1,4 @@
-! The Fortran interface over tidemark.h, whose rules on threads apply. See docs/fortran.md.
+! The Fortran interface over tidemark.h, whose rules on threads apply. See docs/guide/fortran.md.
 !
 ! A subroutine stores its tdm_status in the optional argument `status`. If that is absent, an error
 ! stops the program with its message. Integer arguments have 32 or 64 bits, and scalars are class(*),

@@ -1,7 +1,7 @@
 ! Usage: tidemark-example-aquifer [SIDE_LENGTH [STEP_COUNT]]
 !
 ! Groundwater in a closed basin under random rain, with Heun's two stages. It writes gauges.txt and
-! maps.nc, and has no code for restarts. docs/porting.md explains it.
+! maps.nc, and has no code for restarts. docs/guide/porting.md explains it.
 module aquifer_state
   use, intrinsic :: iso_fortran_env, only: real64
   implicit none(type, external)

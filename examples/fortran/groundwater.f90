@@ -1,6 +1,7 @@
 ! Usage: tidemark-example-groundwater [SIDE_LENGTH [STEP_COUNT]]
 !
-! The restartable solver of docs/restartable.md, in column strips, with OpenMP inside each worker.
+! The restartable solver of docs/guide/restartable.md, in column strips, with OpenMP inside
+! each worker.
 program groundwater
   use, intrinsic :: iso_fortran_env, only: int64, real64
   use tidemark

@@ -1,4 +1,4 @@
-// Exactly-once execution for TDM_RESTARTABLE programs. See docs/restartable.md.
+// Exactly-once execution for TDM_RESTARTABLE programs. See docs/guide/restartable.md.
 #pragma once
 
 #include <cstdint>

@@ -1,4 +1,4 @@
-"""The Spack recipe. It is untested: Spack has never run it. See docs/installation.md."""
+"""The Spack recipe. It is untested: Spack has never run it. See docs/guide/installation.md."""
 
 from spack.package import depends_on, license, variant, version
 from spack_repo.builtin.build_systems.cmake import CMakePackage

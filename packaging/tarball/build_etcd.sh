@@ -12,7 +12,7 @@ suite=forky
 
 source /etc/os-release
 if [ "$ID" != debian ]; then
-  echo "Building etcd needs Debian, not $ID. Set ETCD_DIRECTORY; see docs/installation.md." >&2
+  echo "Building etcd needs Debian, not $ID. Set ETCD_DIRECTORY; see docs/guide/installation.md." >&2
   exit 1
 fi
 unpack_packages=$(dirname "$(realpath "$0")")/../../cmake/unpack-debian-packages.sh

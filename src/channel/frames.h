@@ -22,7 +22,8 @@ namespace tidemark {
 // Its value lists descriptors: request socket, grant socket, staging arena, node memory.
 inline constexpr const char* kChannelVariable = "TIDEMARK_CHANNEL";
 
-// How long an end with a spare core polls before it sleeps. See journal/worker-channel.md.
+// How long an end with a spare core polls before it sleeps. See
+// journal/decisions/worker-channel.md.
 inline constexpr std::chrono::microseconds kPollingDuration{200};
 // The same after a request for a lock, because other workers wait while its holder wakes up.
 inline constexpr std::chrono::microseconds kLockPollingDuration{20'000};

@@ -1,5 +1,5 @@
 // The division of --memory-limit, which covers a node with its workers. See
-// journal/memory-budget.md.
+// journal/decisions/memory-budget.md.
 //
 //   limit = reserve + replicas + snapshot copies + etcd member + pool
 //

@@ -1,4 +1,4 @@
-// The result of `tidemark status`. docs/diagnosis.md describes its keys.
+// The result of `tidemark status`. docs/guide/diagnosis.md describes its keys.
 #pragma once
 
 #include <map>

@@ -7,7 +7,7 @@
 
 namespace tidemark {
 
-// Merges the nodes' profiles. docs/diagnosis.md describes the keys.
+// Merges the nodes' profiles. docs/guide/diagnosis.md describes the keys.
 nlohmann::json build_summary(const std::vector<nlohmann::json>& node_reports);
 
 // Whole lines.

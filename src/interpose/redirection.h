@@ -1,5 +1,6 @@
 // Redirects other objects' calls of libc functions at run time. Unlike exported definitions, this
-// does not depend on the link order and works after dlopen(); see journal/system-calls.md.
+// does not depend on the link order and works after dlopen(); see
+// journal/decisions/system-calls.md.
 #pragma once
 
 #include <vector>

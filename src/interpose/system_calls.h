@@ -1,5 +1,5 @@
 // The kernel does not raise SIGSEGV for a protected page but fails with EFAULT, so I/O on shared
-// memory goes through local buffers. docs/system-calls.md states the semantics.
+// memory goes through local buffers. docs/reference/system-calls.md states the semantics.
 #pragma once
 
 #include <fcntl.h>

@@ -1,4 +1,4 @@
-// AES-128-GCM for one direction of one connection. See journal/encryption.md.
+// AES-128-GCM for one direction of one connection. See journal/decisions/encryption.md.
 #pragma once
 
 #include <openssl/ossl_typ.h>

@@ -59,7 +59,7 @@ struct TransportOptions {
   unsigned max_connection_count = 768;
   // If false, TLS only authenticates the peer of a new connection, and frames travel in plaintext
   // with checksums. That saves the processor time of AES-GCM, but lets a host on the path read and
-  // change messages, so it suits only a trusted fabric. See journal/encryption.md.
+  // change messages, so it suits only a trusted fabric. See journal/decisions/encryption.md.
   bool is_encrypted = true;
   // If not empty, the IP address of this node that carries its messages. A peer that connects to
   // another address is redirected to this one, so only the node itself needs to know it.

@@ -1,4 +1,4 @@
-// The programs of docs/tutorial.md, docs/restartable.md and docs/porting.md.
+// The programs of docs/guide/tutorial.md, docs/guide/restartable.md and docs/guide/porting.md.
 #include <csignal>
 #include <functional>
 
@@ -52,9 +52,9 @@ TEST(Tutorial, ListingsEqualTheSources) {
     diff -U 100 parallel.cpp restartable.cpp | tail -n +4)");
   const std::string listings = run_script(directory, R"(
     awk '/^```/ { is_listing = /^```(cpp|diff)$/; next } is_listing' \
-      "$SOURCE_DIRECTORY/docs/tutorial.md"
+      "$SOURCE_DIRECTORY/docs/guide/tutorial.md"
     awk '/^```/ { is_listing = /^```diff$/; next } is_listing' \
-      "$SOURCE_DIRECTORY/docs/restartable.md")");
+      "$SOURCE_DIRECTORY/docs/guide/restartable.md")");
   EXPECT_EQ(listings, expected_listings);
 }
 

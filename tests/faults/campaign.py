@@ -1,4 +1,4 @@
-"""Runs one job under random faults and checks its result; see docs/testing.md.
+"""Runs one job under random faults and checks its result; see docs/design/testing.md.
 
 A fault starts when the job has completed steps after the previous one. With three replicas, half of
 the faults hit two nodes at once. TIDEMARK_BINARY_DIRECTORY names the built programs.

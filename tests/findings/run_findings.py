@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs findings in parallel, each in private namespaces. It needs root; see docs/testing.md.
+"""Runs findings in parallel, each in private namespaces. It needs root; see docs/design/testing.md.
 
 The exit status is 1 unless every finding that ran and is not open has passed.
 """

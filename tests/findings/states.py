@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Sets the state of findings in states.txt. Usage: states.py open|fixed|slow NAME...
 
-For `fixed` and `slow`, it also deletes FINDING.md and the test's entry in the README's known
+For `fixed` and `slow`, it also deletes FINDING.md and the test's entry in the known
 issues, and with an issue's last test the issue.
 """
 
@@ -12,7 +12,7 @@ from pathlib import Path
 
 FINDINGS_DIRECTORY = Path(__file__).resolve().parent
 STATES_PATH = FINDINGS_DIRECTORY / "states.txt"
-README_PATH = FINDINGS_DIRECTORY.parents[1] / "README.md"
+KNOWN_ISSUES_PATH = FINDINGS_DIRECTORY.parents[1] / "docs/reference/known-issues.md"
 STATES = ("open", "fixed", "slow")
 
 Finding = collections.namedtuple("Finding", "state name seconds")
@@ -23,23 +23,16 @@ def read_findings():
     return [Finding(state, name, int(seconds)) for state, name, seconds in rows]
 
 
-def split_readme():
-    """Returns the text before the section "Known issues", which is the last, and that section."""
-    text = README_PATH.read_text()
-    index = text.index("\n## Known issues\n")
-    return text[:index], text[index:]
-
-
 def list_tests_of_known_issues():
-    return re.findall(r"\w+", " ".join(re.findall(r"Test: (.*)", split_readme()[1])))
+    return re.findall(r"\w+", " ".join(re.findall(r"Test: (.*)", KNOWN_ISSUES_PATH.read_text())))
 
 
 def remove_known_issue(name):
-    other_sections, section = split_readme()
+    section = KNOWN_ISSUES_PATH.read_text()
     section = re.sub(rf", `{name}`|`{name}`, |^- .*Test: `{name}`\.\n", "", section,
                      flags=re.MULTILINE)
-    section = re.sub(r"^### .*\n\n+(?=###|\Z)", "", section, flags=re.MULTILINE)
-    README_PATH.write_text(other_sections + section.rstrip() + "\n")
+    section = re.sub(r"^## .*\n\n+(?=##|\Z)", "", section, flags=re.MULTILINE)
+    KNOWN_ISSUES_PATH.write_text(section.rstrip() + "\n")
 
 
 def set_state(name, state):

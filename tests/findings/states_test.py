@@ -1,4 +1,4 @@
-"""Checks that states.txt, the findings' directories and the README's known issues agree."""
+"""Checks that states.txt, the findings' directories and the known issues agree."""
 
 import unittest
 

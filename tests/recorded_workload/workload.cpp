@@ -1,4 +1,4 @@
-// A randomized Tidemark program that records each request and reply. See docs/testing.md.
+// A randomized Tidemark program that records each request and reply. See docs/design/testing.md.
 // Usage: recorded_workload HISTORY_DIRECTORY [key=value ...]. Link with -no-pie.
 #include "grids.h"
 

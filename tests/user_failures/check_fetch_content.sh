@@ -1,6 +1,6 @@
 #!/bin/bash
 # Builds the tutorial's solver in a project that gets this repository's HEAD through FetchContent,
-# as docs/installation.md describes, and compares it with a serial run. It compiles all of Tidemark,
+# as docs/guide/installation.md describes, and compares it with a serial run. It compiles all of Tidemark,
 # so it is not part of ctest.
 set -euo pipefail
 

@@ -1,5 +1,5 @@
 // Compares mprotect spans with asynchronous userfaultfd write protection (Linux 6.7), on a worker's
-// address space. Prints a Markdown table; see journal/write-tracking.md.
+// address space. Prints a Markdown table; see journal/decisions/write-tracking.md.
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <linux/userfaultfd.h>

@@ -14,7 +14,8 @@ from pathlib import Path
 from runner.processes import BenchmarkError, Command, run_commands, stop_process_group
 
 SUBNET = ipaddress.ip_network("198.18.0.0/16")
-# The queue holds the send buffers of 8 streams, so it drops nothing (journal/breadth.md).
+# The queue holds the send buffers of 8 streams, so it drops nothing; see
+# journal/measurements/breadth.md.
 SHAPING = "root tbf rate 1gbit burst 256kb limit 32mb"
 # Debian's default, whatever this host's is. BBR slows the baselines by up to 10%.
 CONGESTION_CONTROL = "cubic"

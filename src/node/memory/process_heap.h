@@ -1,5 +1,5 @@
 // The heap of a node, which jemalloc manages. Its threads have separate arenas, so the membership
-// thread never waits for the allocations of another. See journal/shared-pages.md.
+// thread never waits for the allocations of another. See journal/decisions/shared-pages.md.
 #pragma once
 
 #include <cstdint>

@@ -1,5 +1,5 @@
 // Records the system calls and clock readings of the application's initial thread, and replays them
-// in a restored process so that each output happens once. See journal/call-log.md.
+// in a restored process so that each output happens once. See journal/decisions/call-log.md.
 //
 // Checkpoint:  prepare_call_checkpoint(); suspend threads; save_call_state(); save the image;
 //              release threads; start_call_log().

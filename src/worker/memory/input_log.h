@@ -1,5 +1,5 @@
 // The input log: all that a worker receives after a checkpoint, and hashes of what it commits. Its
-// node stores it as one byte stream. See journal/automatic-restart.md.
+// node stores it as one byte stream. See journal/decisions/automatic-restart.md.
 //
 // A *segment* consists of the records up to the next grant or commit. A replay applies a segment's
 // page records at its start, so the order of faults, read-ahead and eviction does not matter.

@@ -1,5 +1,5 @@
 // Chooses between logging the pages that an interval receives, and a commit checkpoint at its end.
-// See journal/commit-checkpoints.md.
+// See journal/decisions/commit-checkpoints.md.
 #pragma once
 
 #include <cstddef>

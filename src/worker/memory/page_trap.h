@@ -1,5 +1,5 @@
 // Makes pages fault without splitting their mapping, on kernels without guard markers.
-// See journal/write-tracking.md.
+// See journal/decisions/write-tracking.md.
 #pragma once
 
 #include <span>

@@ -1,4 +1,4 @@
-// Decides which pages a write fault makes writable. See journal/write-tracking.md.
+// Decides which pages a write fault makes writable. See journal/decisions/write-tracking.md.
 #pragma once
 
 #include <chrono>

@@ -1,4 +1,4 @@
-// Decides which pages a fault fetches. See journal/worker-read-ahead.md.
+// Decides which pages a fault fetches. See journal/decisions/worker-read-ahead.md.
 #pragma once
 
 #include <list>

@@ -1,5 +1,5 @@
 // Learns which pages a strided access touches: the rows of a tile, or of a column strip.
-// See journal/worker-read-ahead.md.
+// See journal/decisions/worker-read-ahead.md.
 #pragma once
 
 #include <optional>

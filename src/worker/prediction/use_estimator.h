@@ -1,4 +1,4 @@
-// The one estimate of which pages a worker uses. See journal/worker-read-ahead.md.
+// The one estimate of which pages a worker uses. See journal/decisions/worker-read-ahead.md.
 #pragma once
 
 #include "worker/memory/page_table.h"

@@ -1,5 +1,5 @@
 // Reports how the process ends by itself. A wrapper script may hide that status, and the node
-// restarts a wrapped program that ends without a report. See journal/launching.md.
+// restarts a wrapped program that ends without a report. See journal/decisions/launching.md.
 #pragma once
 
 #include <csignal>

@@ -173,7 +173,7 @@ void PositionTracker::refuse_commits(const std::string& reason) {
   refusal_message_ = reason +
                      ". A restarted rank would repeat or skip this part of the program. Put all "
                      "shared writes in phases, with at most one critical section or barrier at the "
-                     "end of each phase; see docs/restartable.md";
+                     "end of each phase; see docs/guide/restartable.md";
   throw_if_refused();
 }
 

@@ -1,5 +1,5 @@
 // Advances the positions of a rank, and refuses commits that they do not describe. A restarted
-// rank would repeat or skip the writes of such a commit. See journal/phases.md.
+// rank would repeat or skip the writes of such a commit. See journal/decisions/phases.md.
 #pragma once
 
 #include <atomic>

@@ -21,7 +21,7 @@ std::string describe_divergence(uint64_t commit_number, const std::string& diffe
   return fmt::format(
       "it diverged at commit {}: {}. Likely causes are a data race on shared memory, "
       "threads whose order changes a result (such as a dynamic OpenMP schedule), uninitialized "
-      "memory, and the instructions RDRAND and RDTSC; see docs/restart.md",
+      "memory, and the instructions RDRAND and RDTSC; see docs/reference/restart.md",
       commit_number, difference);
 }
 

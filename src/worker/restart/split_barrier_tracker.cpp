@@ -124,7 +124,7 @@ void SplitBarrierTracker::prepare_commit(bool is_read_only) {
         "this rank has started again inside a split barrier, where tdm_get_reduction or "
         "tdm_get_barrier_count may have returned the value of another barrier. Use "
         "tdm_begin_split_barrier, and tdm_end_split_barrier outside any phase; see "
-        "docs/restartable.md");
+        "docs/guide/restartable.md");
   }
   if (position_ == nullptr) return;
   PositionState& state = positions_.at(position_);

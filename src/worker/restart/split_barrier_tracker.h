@@ -1,6 +1,6 @@
 // A rank that starts again in main has passed the split barrier at which it had arrived, but runs
 // the phases between its halves, which must see the previous barrier's count and reductions. See
-// journal/bug-reduction-inside-split-barrier.md.
+// journal/bugs/reduction-inside-split-barrier.md.
 #pragma once
 
 #include <atomic>

@@ -144,7 +144,7 @@ contains
     call expect_true(all(cells == step_count), 'cells')
   end subroutine
 
-  ! The forms of I/O that docs/fortran.md recommends, on pages that another worker wrote.
+  ! The forms of I/O that docs/guide/fortran.md recommends, on pages that another worker wrote.
   subroutine transfer_files()
     integer, parameter :: cell_count = 100000
     integer, pointer :: cells(:, :) => null()

@@ -248,7 +248,7 @@ class HistoryChecker:
                     )
 
     def check_fencing(self):
-        """docs/restartable.md: the previous process of a rank is suspended before the rank
+        """docs/guide/restartable.md: the previous process of a rank is suspended before the rank
         restarts.
         """
         last_write_times = {}

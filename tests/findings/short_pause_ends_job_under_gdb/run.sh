@@ -1,5 +1,5 @@
 #!/bin/bash
-# The workers of a two-node job run under gdb, as in docs/diagnosis.md. The process of node 1 pauses for 1.5 s,
+# The workers of a two-node job run under gdb, as in docs/guide/diagnosis.md. The process of node 1 pauses for 1.5 s,
 # which is below the failure timeout. The control pauses it for 0.3 s.
 source "$(dirname "$0")/../support/common.sh"
 require_commands gdb

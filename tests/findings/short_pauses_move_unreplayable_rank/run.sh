@@ -1,6 +1,6 @@
 #!/bin/bash
 # Node 1 pauses for 0.5 s of every second, far below the failure timeout, as in the example of
-# docs/slow-machines.md. No process is killed. Its rank is healthy, but a replay elsewhere fails:
+# docs/guide/slow-machines.md. No process is killed. Its rank is healthy, but a replay elsewhere fails:
 # openmp_sum: it stores a floating-point sum of a dynamic OpenMP schedule;   local_file: it writes a
 # file on its host's disk. Each node has its own boot ID for that, in a               private mount
 # namespace; without root this scenario is left out. `run.sh control` makes one such pause only,

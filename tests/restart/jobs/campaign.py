@@ -1,4 +1,6 @@
-"""Runs solvers under random kills and pauses, and compares their results; see docs/testing.md.
+"""Runs solvers under random kills and pauses, and compares their results.
+
+See docs/design/testing.md.
 
 TIDEMARK_BINARY_DIRECTORY names the built programs. PYTHONPATH has tests/faults and bench/scripts.
 """

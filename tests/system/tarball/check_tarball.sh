@@ -53,7 +53,7 @@ check_symbol_versions() {
 }
 
 check_contents() {
-  ls "$manual"/{LICENSE,docs/tutorial.md,third-party/{asio,etcd,libcurl,libstdcxx,openssl}/*} \
+  ls "$manual"/{LICENSE,docs/guide/tutorial.md,third-party/{asio,etcd,libcurl,libstdcxx,openssl}/*} \
     "$prefix"/share/tidemark/tidemark-*.whl >/dev/null
 }
 
