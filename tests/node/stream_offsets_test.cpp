@@ -15,12 +15,6 @@ class StreamMergerTest : public testing::Test {
         {{Rank{rank}, first_incarnation, STDOUT_FILENO}, offset, std::move(text)}, {});
   }
 
-  void send_filter_event(FilterEvent event) {
-    EXPECT_EQ(merger_.append_stream_text(
-                  {.stream = {Rank{0}, 0, STDOUT_FILENO}, .filter_event = event}, {}),
-              "");
-  }
-
   StreamMerger merger_{false};
 };
 
@@ -55,81 +49,6 @@ TEST_F(StreamMergerTest, RepetitionAtOtherOffsetsIsADivergence) {
   append_text(0, text, 1);
   EXPECT_EQ(append_text(0, "short\n", 1), "");
   EXPECT_EQ(merger_.append_stream_text({{Rank{1}, 0, STDOUT_FILENO}, 6, "", true}, {}), "");
-  EXPECT_TRUE(merger_.take_divergence());
-}
-
-TEST_F(StreamMergerTest, RestartedFilterMayAddOtherTimes) {
-  append_text(0, "10:00 one\n10:01 two\n");
-  send_filter_event(FilterEvent::repetition_started);
-  EXPECT_EQ(append_text(0, "10:05 one\n10:05 two\n10:06 three\n"), "10:06 three\n");
-  EXPECT_FALSE(merger_.take_divergence());
-}
-
-TEST_F(StreamMergerTest, RestartedFilterMayAddTimesOfAnotherWidth) {
-  append_text(0, "wrapper\n 8 one\n 9 two\n");
-  send_filter_event(FilterEvent::repetition_started);
-  EXPECT_EQ(append_text(8, "100 one\n10"), "");
-  EXPECT_EQ(append_text(18, "0 two\n100 0.12"), "");
-  send_filter_event(FilterEvent::repetition_started);
-  EXPECT_EQ(append_text(8, "0 one\n0 two\n0 0.1234\n"), "100 0.1234\n");
-  EXPECT_EQ(append_text(29, "1 four\n"), "1 four\n");
-  EXPECT_FALSE(merger_.take_divergence());
-}
-
-TEST_F(StreamMergerTest, FailureDuringALongFilterRepetitionLosesNoLine) {
-  const auto build_lines = [](const std::string& time, int line_count) {
-    std::string text;
-    for (int line = 0; line < line_count; ++line) text += time + std::to_string(line) + "\n";
-    return text;
-  };
-  append_text(0, build_lines("10 ", 9000));
-  send_filter_event(FilterEvent::repetition_started);
-  EXPECT_EQ(append_text(0, build_lines("1000 ", 8999)), "");
-  send_filter_event(FilterEvent::repetition_started);
-  EXPECT_EQ(append_text(0, build_lines("1 ", 9001)), "1 9000\n");
-  EXPECT_FALSE(merger_.take_divergence());
-}
-
-TEST_F(StreamMergerTest, LineThatAFilterRepeatsWithOtherLettersIsADivergence) {
-  append_text(0, "Jan 31 first step\n");
-  send_filter_event(FilterEvent::repetition_started);
-  append_text(0, "Feb 01 first step\n");
-  EXPECT_TRUE(merger_.take_divergence());
-}
-
-TEST_F(StreamMergerTest, ShorterEpilogueOfAFinalizedProgramIsPrinted) {
-  append_text(0, "one\n");
-  send_filter_event(FilterEvent::program_finalized);
-  append_text(4, "finished on gamma\n");
-  send_filter_event(FilterEvent::repetition_started);
-  EXPECT_EQ(append_text(0, "one\nfinished on pi\n"), "");
-  EXPECT_EQ(merger_.append_stream_text({{Rank{0}, 0, STDOUT_FILENO}, 19, "", true}, {}),
-            "finished on pi\n");
-  EXPECT_FALSE(merger_.take_divergence());
-}
-
-TEST_F(StreamMergerTest, LineThatBypassesTheFilterIsNotTakenForARepetition) {
-  append_text(0, "step 9\n");
-  send_filter_event(FilterEvent::filter_bypassed);
-  send_filter_event(FilterEvent::repetition_started);
-  EXPECT_EQ(append_text(0, "step 10\n"), "step 10\n");
-}
-
-TEST_F(StreamMergerTest, SummaryAfterAKilledProgramDoesNotHideTheFinalOne) {
-  append_text(0, "one\ntotal 200\n");
-  send_filter_event(FilterEvent::program_failed);
-  send_filter_event(FilterEvent::repetition_started);
-  send_filter_event(FilterEvent::program_finalized);
-  EXPECT_EQ(append_text(0, "one\ntotal 300\n"), "total 300\n");
-  EXPECT_FALSE(merger_.take_divergence());
-}
-
-TEST_F(StreamMergerTest, FilterRepetitionThatIsShiftedByWholeLinesIsADivergence) {
-  std::string text;
-  for (int line = 10'000; line < 20'000; ++line) text += std::to_string(line) + "\n";
-  append_text(0, "other\n" + text);
-  send_filter_event(FilterEvent::repetition_started);
-  append_text(0, text + "20000\n20001\n");
   EXPECT_TRUE(merger_.take_divergence());
 }
 

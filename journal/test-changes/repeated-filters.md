@@ -1,0 +1,15 @@
+# Tests of repeated filters
+
+No filter runs twice, so the comparison of a repeated filter's text was deleted. These tests of
+`StreamMergerTest` covered only that comparison, and were deleted with it:
+
+- `RestartedFilterMayAddOtherTimes`
+- `RestartedFilterMayAddTimesOfAnotherWidth`
+- `FailureDuringALongFilterRepetitionLosesNoLine`
+- `LineThatAFilterRepeatsWithOtherLettersIsADivergence`
+- `ShorterEpilogueOfAFinalizedProgramIsPrinted`
+- `LineThatBypassesTheFilterIsNotTakenForARepetition`
+- `SummaryAfterAKilledProgramDoesNotHideTheFinalOne`
+- `FilterRepetitionThatIsShiftedByWholeLinesIsADivergence`
+
+So was `tests/restart/invocation_test.cpp`, which covered the arguments of a repeated wrapper.
