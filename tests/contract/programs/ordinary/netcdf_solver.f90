@@ -1,12 +1,19 @@
 ! Uses a setup command, a log, a named and a nameless scratch file, and one NetCDF-4 file per step.
 program solver
+  use iso_c_binding, only: c_char, c_null_char
   use netcdf
   use tidemark
   implicit none
   integer, pointer, contiguous :: depths(:) => null()
   integer :: rank, step, total, log_unit, work_unit, file_id, dimension_id, variable_id
   character(400) :: scratch_directory, path
-  logical :: may_continue
+
+  interface
+    subroutine reach_crash_point(point) bind(c)
+      import :: c_char
+      character(kind=c_char), intent(in) :: point(*)
+    end subroutine
+  end interface
 
   call tdm_init_worker()
   rank = tdm_get_rank()
@@ -26,7 +33,9 @@ program solver
     rewind (work_unit)
     read (work_unit, *) depths(rank + 1)
     close (work_unit)
+    call reach_crash_point('step'//achar(48 + step)//c_null_char)
     call tdm_wait_barrier()
+    call reach_crash_point('barrier'//achar(48 + step)//c_null_char)
     write (log_unit, *) step, sum(depths)
     flush (log_unit)
     if (rank == 1) then
@@ -39,17 +48,10 @@ program solver
       print *, 'step', step, sum(depths)
       flush (6)
     end if
+    call reach_crash_point('output'//achar(48 + step)//c_null_char)
     call tdm_wait_barrier()
-    if (step == 3 .and. rank == 1) then
-      open (newunit=work_unit, file='ready')
-      close (work_unit)
-      do
-        inquire (file='continue', exist=may_continue)
-        if (may_continue) exit
-        call sleep(1)
-      end do
-    end if
   end do
+  call reach_crash_point('finish'//c_null_char)
   call tdm_finalize_worker()
 
 contains

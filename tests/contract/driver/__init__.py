@@ -1,0 +1,1 @@
+"""Runs the rows of the restart contract on emulated hosts."""

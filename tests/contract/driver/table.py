@@ -1,0 +1,122 @@
+"""The format of the contract's table, which consists of the lists ROWS in rows/*.py."""
+
+import dataclasses
+import importlib
+from collections.abc import Callable, Sequence
+from pathlib import Path
+
+CONTRACT_DIRECTORY = Path(__file__).resolve().parent.parent
+PROGRAMS_DIRECTORY = CONTRACT_DIRECTORY / "programs"
+EXACT, UNVERIFIED, REFUSED = "exact", "unverified", "refused"
+NODE, LAUNCHER = "node", "launcher"
+HOST_KILL, WORKER_KILL, WORKER_SIGTERM, HOST_PAUSE = (
+    "host_kill", "worker_kill", "worker_sigterm", "host_pause")
+STEP_COUNT = 6
+# By module of rows/: the rule's letter and its title in the manual.
+RULES = {
+    "ordinary": ("-", "Ordinary programs"),
+    "wrappers": ("W", "Wrappers"),
+    "second_start": ("S", "Second starts"),
+    "paths": ("L", "Paths and subprocesses"),
+    "output": ("O", "Standard streams"),
+    "process_state": ("A", "Process state"),
+    "ambiguity": ("D", "Ambiguous input"),
+}
+
+
+@dataclasses.dataclass(frozen=True)
+class Fault:
+    """A failure of the process or host that runs `rank` when it calls reach_crash_point(point).
+
+    The solvers have the points `setup`, `init`, then `stepN`, `barrierN` and `outputN` for N from
+    1 to STEP_COUNT, then `finish` and `exit`; see programs/solver/solver.c. With `delay_seconds`,
+    the rank continues for that time before it fails, but not beyond `finish`.
+    """
+
+    kind: str = HOST_KILL
+    point: str = "step3"
+    rank: int = 1
+    delay_seconds: float = 0
+
+    def __str__(self):
+        delay = f"+{self.delay_seconds}" if self.delay_seconds else ""
+        return f"{self.kind}:{self.point}{delay}:{self.rank}"
+
+
+@dataclasses.dataclass(frozen=True)
+class Row:
+    """A command or a program feature, and its outcome after `faults`.
+
+    All hosts share /srv/shared, which contains the working directory /srv/shared/work and the run
+    directory /srv/shared/run. Each has its own /srv/local, /tmp, /var/tmp and /dev/shm. The hosts
+    are named host0, host1 and so on, and rank R starts on host R.
+    """
+
+    name: str
+    # One sentence for the manual.
+    description: str
+    # EXACT: status 0 and no difference. UNVERIFIED: status 1, a message with "unverified" that
+    # matches `cause`, and every rank has reached `finish`. REFUSED: another status than 0, and a
+    # message that matches `cause`.
+    outcome: str = EXACT
+    # A regular expression.
+    cause: str = ""
+    # The job's arguments, or a line for `bash -c`. The program is ./solver, in any language.
+    command: str | Sequence[str] = ("./solver",)
+    # The text of ./wrapper, which then is the default command.
+    script: str = ""
+    # Hooks for the solver: "PATH" or "PATH VARIANT" below programs/, all in Python or all in C and
+    # Fortran. See programs/solver/feature.h and programs/solver/solver.py.
+    features: Sequence[str] = ()
+    # A program below programs/ that replaces the solver. It calls reach_crash_point() with the
+    # points of `faults`, and with "finish" before it finalizes.
+    program: str = ""
+    # Further shell words for the compiler of `features` and `program`.
+    build_flags: str = ""
+    # Further options of `tidemark node` and `tidemark run`.
+    options: Sequence[str] = ()
+    environment: dict[str, str] = dataclasses.field(default_factory=dict)
+    # Shell code that runs before the job, once in the working directory.
+    shared_setup: str = ""
+    # Shell code that runs before the job, on each host in /srv/local, with HOST_INDEX.
+    host_setup: str = ""
+    # Bytes for a pipe to each node or to the launcher, or a file's path in the working directory.
+    standard_input: bytes | str = "/dev/null"
+    faults: Sequence[Fault] = (Fault(),)
+    launch_modes: Sequence[str] = (NODE, LAUNCHER)
+    has_run_directory: bool = True
+    # Otherwise the setups and the job run as the user nobody.
+    runs_as_root: bool = False
+    # Whether the refusal needs no fault. `faults` is then ignored.
+    fails_without_fault: bool = False
+    # Further assertions, on the JobResult of the job with the faults.
+    check_result: Callable | None = None
+    # Whether random combinations may use the row with other rows, faults and options.
+    is_combinable: bool = True
+    # The module in rows/, which load_rows() sets.
+    rule: str = ""
+
+    def get_arguments(self):
+        if isinstance(self.command, str):
+            return ["bash", "-c", self.command]
+        return ["./wrapper"] if self.script and self.command == Row.command else list(self.command)
+
+    def has_own_command(self):
+        return self.get_arguments() != list(Row.command)
+
+    def uses_python(self):
+        return any(path.partition(" ")[0].endswith(".py")
+                   for path in [self.program, *self.features])
+
+
+def load_rows():
+    """Returns the rows of all rules, by name."""
+    rows = {}
+    for rule in RULES:
+        for row in importlib.import_module(f"rows.{rule}").ROWS:
+            assert row.name not in rows, f"two rows are named {row.name}"
+            assert row.outcome in (EXACT, UNVERIFIED, REFUSED), f"{row.name}: unknown outcome"
+            assert bool(row.cause) != (row.outcome == EXACT), (
+                f"{row.name}: a row has a cause if and only if its outcome is not exact")
+            rows[row.name] = dataclasses.replace(row, rule=rule)
+    return rows

@@ -1,0 +1,3 @@
+"""Rule D: ambiguous input is refused unless the user declares its meaning."""
+
+ROWS = []

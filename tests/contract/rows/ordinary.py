@@ -1,0 +1,21 @@
+"""Ordinary programs, which combine several rules."""
+
+from driver.table import HOST_PAUSE, WORKER_KILL, Fault, Row
+
+NETCDF_FORTRAN_FLAGS = "-I/usr/include -lnetcdff"
+PRIVATE_TMPDIR = {"TIDEMARK_SCRATCH_NAME": "rank"}
+
+ROWS = [
+    Row("c_program", "A program in C appends to a log and prints"),
+    Row("killed_worker", "Only the worker process is killed", faults=[Fault(WORKER_KILL)]),
+    Row("paused_host", "A host pauses past the timeout, and continues", faults=[Fault(HOST_PAUSE)]),
+    Row("two_host_failures", "The host of the restarted rank fails too",
+        faults=[Fault(point="step2"), Fault(point="output5")]),
+    Row("shared_counter_file", "Each step reads and rewrites a file on a shared file system",
+        features=["ordinary/counter_file.c ."]),
+    Row("python_netcdf", "Python writes NetCDF-4 files, and imports a module after the restart",
+        features=["ordinary/netcdf_output.py"]),
+    Row("fortran_netcdf", "Fortran runs `mkdir -p`, and writes scratch files and NetCDF-4 files",
+        program="ordinary/netcdf_solver.f90", build_flags=NETCDF_FORTRAN_FLAGS,
+        environment=PRIVATE_TMPDIR),
+]

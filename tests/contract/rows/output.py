@@ -1,0 +1,3 @@
+"""Rule O: output is delivered when a receiver has stored it by offset."""
+
+ROWS = []

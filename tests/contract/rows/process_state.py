@@ -1,0 +1,3 @@
+"""Rule A: process state is an allow list of calls and their arguments."""
+
+ROWS = []
