@@ -4,7 +4,6 @@
 
 #include "restart/descriptors/descriptor_table.h"
 #include "restart/descriptors/file_location.h"
-#include "restart/files/local_listings.h"
 
 namespace tidemark {
 namespace {
@@ -44,20 +43,6 @@ void restore_offset(int descriptor, int64_t offset) {
   DescriptorState& state = get_descriptor_state(descriptor);
   state.has_invalid_offset =
       offset == kInvalidDirectoryOffset || (state.is_directory_copy && offset > 0);
-}
-
-void check_directory_offset(const Call& call) {
-  if (!is_application_descriptor(call.get_descriptor())) return;
-  DescriptorState& state = get_descriptor_state(call.get_descriptor());
-  if (!state.has_invalid_offset) return;
-  const bool is_rewind =
-      call.number == SYS_lseek && call.arguments[1] == 0 && call.arguments[2] == SEEK_SET;
-  if (is_rewind || call.effect == Effect::close) state.has_invalid_offset = false;
-  if (call.number != SYS_getdents && call.number != SYS_getdents64) return;
-  if (try_resume_listing(call)) return;
-  fail_replay(FixedMessage(
-      "it was listing the directory {}, which is on a local file system of the failed host",
-      get_descriptor_path(call.get_descriptor()).get_text()));
 }
 
 }  // namespace tidemark

@@ -12,8 +12,5 @@ constexpr int64_t kInvalidDirectoryOffset = INT64_MIN + 1;
 // system, so the end of a host-local directory has a special value.
 int64_t read_offset(int descriptor);
 void restore_offset(int descriptor, int64_t offset);
-// Precedes each live call. The replay fails if it continues a listing of another host's directory,
-// unless try_resume_listing() succeeds.
-void check_directory_offset(const Call& call);
 
 }  // namespace tidemark

@@ -11,7 +11,7 @@
 #include "restart/descriptors/descriptor_table.h"
 #include "restart/descriptors/file_identities.h"
 #include "restart/descriptors/long_paths.h"
-#include "restart/files/scratch_directory.h"
+#include "restart/descriptors/scratch_root.h"
 #include "restart/process/translated_calls.h"
 #include "restart/system/proc_files.h"
 

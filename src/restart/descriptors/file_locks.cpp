@@ -173,7 +173,7 @@ std::vector<FileLock> get_file_locks() { return get_lock_state().held_locks; }
 
 void restore_file_locks(const std::vector<FileLock>& locks) {
   // Their present holder may be waiting for the lock of that output.
-  if (ends_in_locked_output()) {
+  if (log_state.reader.ends_in_locked_output()) {
     get_lock_state().deferred_locks = locks;
     return get_lock_state().held_locks.clear();
   }

@@ -1,6 +1,7 @@
 #include "restart/descriptors/high_descriptors.h"
 
 #include "restart/descriptors/descriptor_table.h"
+#include "restart/descriptors/interface.h"
 #include "restart/system/proc_files.h"
 
 namespace tidemark {

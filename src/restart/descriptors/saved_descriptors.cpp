@@ -11,12 +11,12 @@
 #include "restart/descriptors/file_identities.h"
 #include "restart/descriptors/file_locks.h"
 #include "restart/descriptors/file_repair.h"
+#include "restart/descriptors/interface.h"
 #include "restart/descriptors/predecessors.h"
+#include "restart/descriptors/scratch_root.h"
 #include "restart/descriptors/wrapper_descriptors.h"
 #include "restart/descriptors/write_samples.h"
 #include "restart/descriptors/written_paths.h"
-#include "restart/files/path_changes.h"
-#include "restart/files/scratch_directory.h"
 #include "restart/system/proc_files.h"
 
 namespace tidemark {
@@ -331,11 +331,11 @@ void check_saved_descriptors() {
   }
 }
 
-void restore_descriptors() {
+void restore_descriptors(std::vector<PathChange> path_changes) {
   const CallRecordReader& reader = log_state.reader;
   forget_lock_holder_mark();
   clear_copy_identities();
-  prepare_file_search(list_path_changes());
+  prepare_file_search(std::move(path_changes));
   enter_working_directory(*checkpoint_directory, !reader.changes_directory());
   identify_standard_streams();
   for (int stream = 0; stream < 3; ++stream) {

@@ -57,7 +57,7 @@ void check_saved_descriptors();
 // Frees the saved contents of files, once the image has them.
 void discard_saved_descriptors();
 // Requires the loaded records, which tell the files that must not be touched.
-void restore_descriptors();
+void restore_descriptors(std::vector<PathChange> path_changes);
 
 // Renumbers `source`. Of `flags`, only O_CLOEXEC counts.
 void move_descriptor(long source, int target, int flags);

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "restart/descriptors/descriptor_table.h"
+#include "restart/descriptors/interface.h"
 #include "restart/log/path_lock.h"
 #include "restart/system/library_heap.h"
 

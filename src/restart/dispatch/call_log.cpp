@@ -4,15 +4,17 @@
 
 #include <cstring>
 
+#include "restart/clocks/clocks.h"
+#include "restart/clocks/processor_usage.h"
 #include "restart/descriptors/descriptor_table.h"
 #include "restart/descriptors/high_descriptors.h"
 #include "restart/descriptors/reserved_descriptors.h"
 #include "restart/descriptors/saved_descriptors.h"
-#include "restart/descriptors/write_run.h"
 #include "restart/dispatch/emulated_calls.h"
 #include "restart/dispatch/live_calls.h"
 #include "restart/dispatch/replayed_calls.h"
 #include "restart/dispatch/shell_commands.h"
+#include "restart/dispatch/termination_outputs.h"
 #include "restart/files/directory_listings.h"
 #include "restart/files/directory_statuses.h"
 #include "restart/files/host_paths.h"
@@ -24,17 +26,18 @@
 #include "restart/files/scratch_directory.h"
 #include "restart/files/unlogged_inputs.h"
 #include "restart/image/process_image.h"
+#include "restart/log/expected_record.h"
 #include "restart/log/hints.h"
 #include "restart/log/strict_mode.h"
+#include "restart/log/write_run.h"
 #include "restart/process/call_filter.h"
-#include "restart/process/clocks.h"
 #include "restart/process/code_scan.h"
 #include "restart/process/descendants.h"
 #include "restart/process/process_attributes.h"
-#include "restart/process/processor_usage.h"
 #include "restart/process/program_filters.h"
 #include "restart/signals/deferred_signals.h"
 #include "restart/signals/handled_signals.h"
+#include "restart/signals/termination_deferral.h"
 #include "restart/threads/thread_checks.h"
 #include "restart/threads/thread_masks.h"
 
@@ -76,6 +79,10 @@ std::optional<std::string> install_call_filter(const CallLogOptions& options) {
   }
   if (auto reason = prepare_filter(options.is_strict)) return reason;
   log_state.options = options;
+  log_state.hooks = {.repeat_signals = repeat_signals_before_record,
+                     .send_deferred_signals = send_deferred_termination,
+                     .skip_termination_handlers = skip_termination_handlers,
+                     .skip_termination_records = skip_termination_records};
   log_state.original_process_id = log_state.process_id = get_real_process_id();
   log_state.writer.map_buffer(options.max_pending_size_bytes);
   identify_standard_streams();
@@ -113,13 +120,13 @@ std::vector<std::byte> take_records() {
 uint64_t get_binding_record_count() { return log_state.binding_record_count; }
 
 void mark_grant() {
-  end_write_run();
+  write_run.end_run();
   invalidate_shared_copies();
 }
 
 void mark_commit() {
   is_checkpoint_in_progress = false;
-  end_write_run();
+  write_run.end_run();
   log_state.hint_count = 0;
   if (!is_log_active()) return;
   skip_optional_hints();
@@ -253,7 +260,7 @@ void restore_call_state(std::span<const std::byte> committed_records,
     begin_signal_deferral();
     append_record({.kind = CallRecordKind::discard, .result = static_cast<int64_t>(dropped_size)});
     restore_scratch_directory();
-    restore_descriptors();
+    restore_descriptors(list_path_changes());
     restore_mappings();
     restore_process_attributes();
     clear_resumed_listings();

@@ -2,14 +2,18 @@
 #include <sched.h>
 #include <ucontext.h>
 
+#include "restart/clocks/processor_usage.h"
 #include "restart/descriptors/descriptor_table.h"
 #include "restart/descriptors/high_descriptors.h"
 #include "restart/descriptors/saved_descriptors.h"
 #include "restart/descriptors/written_paths.h"
+#include "restart/dispatch/call_log.h"
 #include "restart/dispatch/emulated_calls.h"
+#include "restart/dispatch/hint_calls.h"
 #include "restart/dispatch/live_calls.h"
 #include "restart/dispatch/replayed_calls.h"
 #include "restart/dispatch/shell_commands.h"
+#include "restart/dispatch/termination_outputs.h"
 #include "restart/files/directory_listings.h"
 #include "restart/files/exclusive_mappings.h"
 #include "restart/files/host_dependency.h"
@@ -17,7 +21,6 @@
 #include "restart/files/library_identities.h"
 #include "restart/files/local_listings.h"
 #include "restart/files/skipped_lines.h"
-#include "restart/files/termination_outputs.h"
 #include "restart/files/unlogged_inputs.h"
 #include "restart/image/clone_stubs.h"
 #include "restart/image/process_image.h"
@@ -25,7 +28,6 @@
 #include "restart/log/hints.h"
 #include "restart/process/call_filter.h"
 #include "restart/process/descendants.h"
-#include "restart/process/processor_usage.h"
 #include "restart/process/translated_calls.h"
 #include "restart/signals/deferred_signals.h"
 #include "restart/signals/wait_signals.h"
@@ -91,7 +93,8 @@ long record_or_replay_call(const Call& call) {
 
 long run_logged_call(const Call& call) {
   if (!is_recorded_thread && call.treatment == Treatment::input) note_unrecorded_input(call);
-  if (!is_recorded_thread && call.number == SYS_getdents64) return read_unrecorded_entries(call);
+  if (!is_recorded_thread && call.number == SYS_getdents64)
+    return read_unrecorded_entries(call, execute_unrecorded_call);
   if (!is_recorded_thread) {
     const long result = execute_unrecorded_call(call);
     if (result == 0) finish_unrecorded_input(call);

@@ -4,11 +4,12 @@
 #include <sys/prctl.h>
 #include <sys/resource.h>
 
+#include "restart/clocks/clocks.h"
+#include "restart/dispatch/call_log.h"
 #include "restart/image/process_image.h"
 #include "restart/log/cancellation.h"
 #include "restart/log/hints.h"
 #include "restart/log/strict_mode.h"
-#include "restart/process/clocks.h"
 #include "restart/process/process_attributes.h"
 #include "restart/process/translated_calls.h"
 #include "restart/signals/deferred_signals.h"

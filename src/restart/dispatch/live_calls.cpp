@@ -9,29 +9,28 @@
 #include "restart/descriptors/descriptor_table.h"
 #include "restart/descriptors/file_identities.h"
 #include "restart/descriptors/file_locks.h"
+#include "restart/descriptors/file_repair.h"
 #include "restart/descriptors/high_descriptors.h"
+#include "restart/descriptors/last_write.h"
 #include "restart/descriptors/saved_descriptors.h"
 #include "restart/descriptors/wrapper_descriptors.h"
-#include "restart/descriptors/write_run.h"
 #include "restart/descriptors/write_samples.h"
+#include "restart/dispatch/call_log.h"
+#include "restart/dispatch/termination_outputs.h"
 #include "restart/files/host_paths.h"
 #include "restart/files/library_identities.h"
 #include "restart/files/local_listings.h"
 #include "restart/files/output_locks.h"
 #include "restart/files/path_changes.h"
-#include "restart/files/termination_outputs.h"
 #include "restart/log/attachment.h"
 #include "restart/log/hints.h"
+#include "restart/log/write_run.h"
 #include "restart/process/translated_calls.h"
 #include "restart/signals/termination_deferral.h"
 
 namespace tidemark {
 namespace {
 
-// The only descriptor that can have writes that are not synced, or -1.
-constinit std::atomic<int> last_written_descriptor = -1;
-// That of the last write since the last commit, or -1.
-constinit std::atomic<int> last_output_descriptor = -1;
 constinit std::atomic<int> unrecorded_effect_count = 0;
 constinit FirstReason host_local_output;
 constinit bool has_wrapper_input = false;
@@ -73,24 +72,22 @@ bool finishes_output(const Call& call) {
   if (is_replacement || call.effect == Effect::close || call.number == SYS_fsync ||
       call.number == SYS_fdatasync) {
     const long descriptor = is_replacement ? call.arguments[1] : call.get_descriptor();
-    return descriptor >= 0 && descriptor == last_output_descriptor;
+    return descriptor >= 0 && descriptor == last_write.get_interval_descriptor();
   }
   return call.treatment == Treatment::output && call.effect != Effect::write;
 }
 
-// Precedes each transfer of records to the backup. A replay repeats no write whose result it has,
-// because other descriptors and other ranks may have changed the same bytes since.
-void sync_last_write() {
-  const int descriptor = last_written_descriptor.exchange(-1);
-  if (descriptor < 0 || sync_descriptor(descriptor)) return;
-  // Only a checkpoint has DescriptorState::sync_error.
-  log_state.unreplayable_reason.set_reason(
-      FixedMessage("fdatasync of {} failed", get_descriptor_path(descriptor).get_text()));
-}
-
-void mark_descriptor_dirty(int descriptor) {
-  get_descriptor_state(descriptor).is_dirty = true;
-  last_output_descriptor = last_written_descriptor = descriptor;
+// Whether the write of `record` to a file of `file_size` bytes continues the run. Reports a
+// divergence if a predecessor has written other bytes there.
+bool continues_write_run(const Call& call, const CallRecord& record, int64_t file_size) {
+  if (!write_run.is_next_write(record)) return false;
+  if (!write_run.is_repeated()) return record.offset == file_size;
+  if (has_other_bytes(record.descriptor, call.get_segments(), call.get_buffer_size(),
+                      record.offset)) {
+    report_divergence(FixedMessage("{} has other data than the failed process wrote to {}",
+                                   call.name, get_descriptor_path(record.descriptor).get_text()));
+  }
+  return true;
 }
 
 // Returns whether the write continues a run.
@@ -118,7 +115,7 @@ void track_write(const Call& call, CallRecord& record, const DescriptorStatus& d
   if (!call.has_offset()) {
     record.offset = call_kernel(SYS_lseek, call.get_descriptor(), 0, SEEK_CUR) - record.result;
   }
-  mark_descriptor_dirty(call.get_descriptor());
+  last_write.record_write(call.get_descriptor());
   if (state.is_host_local && descriptor.status.st_nlink != 0 && !host_local_output.is_set()) {
     host_local_output.set_reason(get_descriptor_path(call.get_descriptor()));
   }
@@ -156,7 +153,7 @@ Bytes track_effect(const Call& call, CallRecord& record, const DescriptorStatus&
       track_write(call, record, descriptor);
       break;
     case Effect::resize:
-      mark_descriptor_dirty(call.get_descriptor());
+      last_write.record_write(call.get_descriptor());
       break;
     case Effect::set_attribute:
       record.changes_directory = call.number == SYS_chdir || call.number == SYS_fchdir;
@@ -245,11 +242,11 @@ long finish_record(const Call& call, CallRecord& record, const DescriptorStatus&
   } else {
     append_record_with_attachment(record, attachment);
   }
-  update_write_run(record, is_repetition);
+  write_run.add_record(record, is_repetition);
   update_write_sample(call, record);
   count_stream_bytes(call, descriptor.stream, result);
   if (record.has_output_lock) {
-    sync_last_write();
+    last_write.sync_file();
     release_output_lock();
   } else if (record.finishes_output) {
     replicate_synced_records();
@@ -258,12 +255,6 @@ long finish_record(const Call& call, CallRecord& record, const DescriptorStatus&
 }
 
 }  // namespace
-
-void replicate_synced_records() {
-  if (!is_log_active()) return replicate_unreplayable_reason();
-  sync_last_write();
-  replicate_records();
-}
 
 std::optional<struct stat> find_path_status(const Call& call) {
   struct stat status {};
@@ -289,10 +280,10 @@ long record_call(const Call& call) {
   record.has_lock_state = affects_file_locks(call);
   record.finishes_output = finishes_output(call);
   // A successor must not repeat a write that the next holder of the lock has replaced.
-  if (record.has_lock_state && last_written_descriptor >= 0) replicate_synced_records();
+  if (record.has_lock_state && !last_write.is_synced()) replicate_synced_records();
   // The request for the lock takes the records.
   if (needs_output_lock(call, descriptor)) {
-    sync_last_write();
+    last_write.sync_file();
     acquire_output_lock(call, descriptor);
     record.has_output_lock = true;
   }
@@ -352,7 +343,7 @@ void announce_library_effect(bool has_effect) {
   const bool is_live_effect = has_effect && !is_replaying();
   if (is_recorded_thread && is_log_active()) {
     const RecordingScope scope;
-    end_write_run();
+    write_run.end_run();
     if (is_live_effect) append_record({.number = kEffectNumber, .kind = CallRecordKind::hint});
   }
   if (is_live_effect) replicate_synced_records();
@@ -362,8 +353,7 @@ bool is_unrecorded_effect_in_progress() { return unrecorded_effect_count != 0; }
 
 void finish_interval_writes() {
   check_outputs_restored();
-  sync_last_write();
-  last_output_descriptor = -1;
+  last_write.finish_interval();
   finish_interval_paths();
 }
 

@@ -20,8 +20,6 @@ long execute_unrecorded_call(const Call& call);
 // Whether a thread is inside such a call that a restored process must not repeat.
 bool is_unrecorded_effect_in_progress();
 
-// Syncs the last write, and returns once the backup has all records.
-void replicate_synced_records();
 // Precedes the record of a live commit. Syncs the last write.
 void finish_interval_writes();
 

@@ -10,31 +10,19 @@
 #include "restart/descriptors/file_repair.h"
 #include "restart/descriptors/reserved_descriptors.h"
 #include "restart/descriptors/saved_descriptors.h"
-#include "restart/descriptors/write_run.h"
 #include "restart/descriptors/write_samples.h"
+#include "restart/dispatch/call_log.h"
 #include "restart/dispatch/live_calls.h"
 #include "restart/files/host_paths.h"
 #include "restart/files/output_locks.h"
 #include "restart/files/path_changes.h"
 #include "restart/files/scratch_directory.h"
 #include "restart/log/attachment.h"
+#include "restart/log/expected_record.h"
+#include "restart/log/write_run.h"
 
 namespace tidemark {
 namespace {
-
-FixedMessage describe_record(const CallRecord* record) {
-  if (record == nullptr) return FixedMessage("no further record");
-  if (record->kind == CallRecordKind::commit) return FixedMessage("a commit");
-  if (record->kind == CallRecordKind::unreplayable) {
-    return FixedMessage("the note that {}", reinterpret_cast<const char*>(record->get_data()));
-  }
-  if (record->number == kQueryNumber) return FixedMessage("a query of the library");
-  if (record->number == kAcquireNumber) return FixedMessage("an acquire with a timeout");
-  const CallDescription* description = find_call_description(record->number);
-  const char* name = description != nullptr ? description->name : "getcpu";
-  return record->descriptor < 0 ? FixedMessage("{}", name)
-                                : FixedMessage("{} on descriptor {}", name, record->descriptor);
-}
 
 void check_repetition(const Call& call, long result) {
   if (result >= 0) return;
@@ -245,24 +233,6 @@ long repeat_intent(const Call& call, const CallRecord& intent) {
 
 }  // namespace
 
-const CallRecord& expect_record(CallRecordKind kind, int number, uint64_t checksum,
-                                const char* name) {
-  const CallRecord* record = log_state.reader.peek_record();
-  const bool is_same_call = record != nullptr && record->number == number &&
-                            (record->kind == kind || (kind == CallRecordKind::call &&
-                                                      record->kind == CallRecordKind::intent));
-  if (!is_same_call) {
-    report_divergence(FixedMessage("the program reached {}, but the log has {}", name,
-                                   describe_record(record).get_text()));
-  }
-  if (record->checksum != checksum) {
-    report_divergence(FixedMessage("{} has other {} than in the log",
-                                   describe_record(record).get_text(),
-                                   record->effect == Effect::write ? "data" : "arguments"));
-  }
-  return *record;
-}
-
 long replay_call(const Call& call) {
   // A strict detached replay skips no other hint.
   while (!log_state.reader.is_at_end() &&
@@ -295,7 +265,7 @@ long replay_call(const Call& call) {
       restore_file_locks(decode_attachment<std::vector<FileLock>>(record));
     }
   }
-  update_write_run(record, /*is_repetition=*/true);
+  write_run.add_record(record, /*is_repetition=*/true);
   update_write_sample(call, record);
   count_stream_bytes(call, record.stream, record.result);
   log_state.reader.consume_record();

@@ -6,16 +6,20 @@
 
 #include "interpose/redirection.h"
 #include "restart/descriptors/descriptor_table.h"
+#include "restart/descriptors/last_write.h"
 #include "restart/descriptors/saved_descriptors.h"
-#include "restart/descriptors/write_run.h"
+#include "restart/dispatch/call_log.h"
 #include "restart/dispatch/live_calls.h"
 #include "restart/dispatch/replayed_calls.h"
+#include "restart/dispatch/termination_outputs.h"
 #include "restart/files/host_dependency.h"
 #include "restart/files/scratch_directory.h"
-#include "restart/files/termination_outputs.h"
 #include "restart/files/unlogged_inputs.h"
+#include "restart/log/expected_record.h"
 #include "restart/log/hints.h"
+#include "restart/log/write_run.h"
 #include "restart/signals/deferred_signals.h"
+#include "restart/signals/termination_deferral.h"
 #include "restart/system/proc_files.h"
 
 namespace tidemark {
@@ -103,7 +107,7 @@ int run_logged_command(const char* command) {
   note_unreproducible_event(FixedMessage("the program started a subprocess"));
   check_unlogged_inputs(call);
   skip_optional_hints();
-  end_write_run();
+  write_run.end_run();
   return is_replaying() ? replay_command(command, record) : record_command(command, record);
 }
 

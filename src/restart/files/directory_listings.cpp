@@ -8,9 +8,8 @@
 
 #include "restart/descriptors/descriptor_table.h"
 #include "restart/descriptors/file_location.h"
-#include "restart/descriptors/write_run.h"
-#include "restart/dispatch/live_calls.h"
 #include "restart/files/unlogged_inputs.h"
+#include "restart/log/write_run.h"
 
 namespace tidemark {
 namespace {
@@ -104,7 +103,7 @@ bool log_directory_listing(const FixedMessage& path, ListingVersion& version) {
   logged_size += sizeof path + entries.size();
   if (logged_size > kMaxLoggedSize) return false;
   // The output must wait for this record.
-  end_write_run();
+  write_run.end_run();
   const std::array<iovec, 2> segments{
       {{const_cast<FixedMessage*>(&path), sizeof path}, {entries.data(), entries.size()}}};
   append_record({.number = kDirectoryListingNumber,
@@ -139,10 +138,10 @@ void verify_directory_listing(const CallRecord& record) {
                            listing.path.get_text()));
 }
 
-long read_unrecorded_entries(const Call& call) {
+long read_unrecorded_entries(const Call& call, long (*execute_call)(const Call&)) {
   const int descriptor = call.get_descriptor();
   if (listings == nullptr || !is_application_descriptor(descriptor)) {
-    return execute_unrecorded_call(call);
+    return execute_call(call);
   }
   const long position = call_kernel(SYS_lseek, descriptor, 0, SEEK_CUR);
   const FixedMessage path = get_descriptor_path(descriptor);
@@ -151,7 +150,7 @@ long read_unrecorded_entries(const Call& call) {
     open_listings[descriptor] = find_listing(path.get_text());
   }
   const Listing* const listing = open_listings[descriptor];
-  long result = execute_unrecorded_call(call);
+  long result = execute_call(call);
   if (result < 0 || listing == nullptr ||
       std::string_view(listing->path.get_text()) != path.get_text()) {
     return result;

@@ -34,6 +34,6 @@ void load_directory_listings();
 // nor find it unchanged.
 void verify_directory_listing(const CallRecord& record);
 // Executes a getdents64() that is not recorded.
-long read_unrecorded_entries(const Call& call);
+long read_unrecorded_entries(const Call& call, long (*execute_call)(const Call&));
 
 }  // namespace tidemark

@@ -11,10 +11,10 @@
 
 #include "restart/descriptors/file_location.h"
 #include "restart/descriptors/status_calls.h"
-#include "restart/descriptors/write_run.h"
 #include "restart/files/directory_listings.h"
 #include "restart/log/log_state.h"
 #include "restart/log/path_lock.h"
+#include "restart/log/write_run.h"
 #include "restart/system/library_heap.h"
 
 namespace tidemark {
@@ -119,7 +119,7 @@ void log_directory_statuses() {
   });
   for (auto& [path, version] : versions) {
     // The output must wait for this record.
-    end_write_run();
+    write_run.end_run();
     const std::array segments{iovec{&version, sizeof version}, iovec{path.data(), path.size()}};
     append_record({.number = kDirectoryStatusNumber,
                    .kind = CallRecordKind::hint,

@@ -8,6 +8,7 @@
 
 #include "interpose/system_calls.h"
 #include "restart/descriptors/descriptor_table.h"
+#include "restart/files/interface.h"
 #include "restart/process/program_filters.h"
 #include "restart/system/library_heap.h"
 #include "restart/system/proc_files.h"

@@ -153,4 +153,18 @@ void clear_resumed_listings() {
   for (auto& [descriptor, listing] : *listings) listing.resumed_entries.reset();
 }
 
+void check_directory_offset(const Call& call) {
+  if (!is_application_descriptor(call.get_descriptor())) return;
+  DescriptorState& state = get_descriptor_state(call.get_descriptor());
+  if (!state.has_invalid_offset) return;
+  const bool is_rewind =
+      call.number == SYS_lseek && call.arguments[1] == 0 && call.arguments[2] == SEEK_SET;
+  if (is_rewind || call.effect == Effect::close) state.has_invalid_offset = false;
+  if (call.number != SYS_getdents && call.number != SYS_getdents64) return;
+  if (try_resume_listing(call)) return;
+  fail_replay(FixedMessage(
+      "it was listing the directory {}, which is on a local file system of the failed host",
+      get_descriptor_path(call.get_descriptor()).get_text()));
+}
+
 }  // namespace tidemark

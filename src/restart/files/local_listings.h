@@ -21,4 +21,8 @@ std::optional<long> read_resumed_listing(const Call& call);
 // Call in a restored process.
 void clear_resumed_listings();
 
+// Precedes each live call. The replay fails if it continues a listing of another host's directory,
+// unless try_resume_listing() succeeds.
+void check_directory_offset(const Call& call);
+
 }  // namespace tidemark

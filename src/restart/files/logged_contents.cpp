@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "restart/descriptors/file_repair.h"
-#include "restart/dispatch/live_calls.h"
+#include "restart/descriptors/last_write.h"
 #include "restart/log/log_state.h"
 
 namespace tidemark {

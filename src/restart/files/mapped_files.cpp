@@ -9,19 +9,18 @@
 #include "restart/descriptors/descriptor_table.h"
 #include "restart/descriptors/file_location.h"
 #include "restart/descriptors/file_repair.h"
+#include "restart/descriptors/last_write.h"
 #include "restart/descriptors/saved_descriptors.h"
-#include "restart/descriptors/write_run.h"
-#include "restart/dispatch/live_calls.h"
-#include "restart/dispatch/replayed_calls.h"
 #include "restart/files/host_paths.h"
 #include "restart/files/logged_contents.h"
 #include "restart/files/saved_mappings.h"
-#include "restart/files/termination_outputs.h"
 #include "restart/files/unlogged_inputs.h"
 #include "restart/image/image_format.h"
 #include "restart/log/attachment.h"
+#include "restart/log/expected_record.h"
 #include "restart/log/hints.h"
 #include "restart/log/strict_mode.h"
+#include "restart/log/write_run.h"
 
 namespace tidemark {
 namespace {
@@ -188,10 +187,10 @@ int prepare_mapping(const Call& call) {
   if (is_file) check_copy_valid(static_cast<int>(descriptor));
   int copy = -1;
   if (is_file && is_recorded_thread && is_log_active()) {
-    skip_termination_records(nullptr);
+    log_state.hooks.skip_termination_records(nullptr);
     const RecordingScope scope;
     MappedFile file{name.get_text(), is_library, is_read_only};
-    end_write_run();
+    write_run.end_run();
     skip_optional_hints();
     if (is_replaying()) {
       copy = replay_mapping(call, file);

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include "restart/descriptors/file_location.h"
+#include "restart/files/interface.h"
 #include "restart/files/path_changes.h"
 
 namespace tidemark {

@@ -4,7 +4,6 @@
 
 #include "restart/descriptors/file_repair.h"
 #include "restart/descriptors/saved_descriptors.h"
-#include "restart/dispatch/live_calls.h"
 #include "restart/files/saved_mappings.h"
 #include "restart/log/attachment.h"
 #include "restart/process/translated_calls.h"

@@ -9,6 +9,7 @@
 #include "restart/descriptors/file_location.h"
 #include "restart/descriptors/file_repair.h"
 #include "restart/files/exclusive_mappings.h"
+#include "restart/files/interface.h"
 #include "restart/files/mapped_files.h"
 #include "restart/files/unlogged_inputs.h"
 #include "restart/image/image_format.h"

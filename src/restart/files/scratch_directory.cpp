@@ -23,7 +23,6 @@ struct ScratchEntry {
 };
 
 // Never destroyed: exit handlers make system calls too.
-constinit const std::string* root_path = nullptr;
 constinit std::vector<ScratchEntry>* saved_entries = nullptr;
 
 // A directory precedes its entries.
@@ -38,7 +37,7 @@ std::vector<ScratchEntry> list_entries() {
       }
     });
   };
-  if (root_path != nullptr) add_entries(*root_path);
+  if (scratch_root != nullptr) add_entries(*scratch_root);
   for (size_t index = 0; index < entries.size(); ++index) {
     if (S_ISDIR(entries[index].status.st_mode)) add_entries(entries[index].path);
   }
@@ -83,20 +82,11 @@ void record_scratch_directory() {
   saved_entries = new std::vector<ScratchEntry>;
   const char* path = std::getenv("TIDEMARK_SCRATCH_DIRECTORY");
   const std::string resolved_path = path == nullptr ? "" : resolve_directory(AT_FDCWD, path);
-  if (!resolved_path.empty()) root_path = new std::string(resolved_path);
-}
-
-bool is_scratch_path(std::string_view path) {
-  return root_path != nullptr && path.starts_with(*root_path) &&
-         (path.size() == root_path->size() || path[root_path->size()] == '/');
-}
-
-bool is_scratch_ancestor(const std::string& path) {
-  return root_path != nullptr && (path == "/" || root_path->starts_with(path + '/'));
+  if (!resolved_path.empty()) scratch_root = new std::string(resolved_path);
 }
 
 bool is_scratch_call(const Call& call) {
-  if (root_path == nullptr) return false;
+  if (scratch_root == nullptr) return false;
   const LibraryScope scope;
   if (*call.get_path() == '\0') return is_scratch_path(read_descriptor_path(call.get_descriptor()));
   const bool follows_link =
@@ -111,7 +101,7 @@ std::optional<std::string> save_scratch_directory() {
   for (ScratchEntry& entry : *saved_entries) {
     total_size += entry.status.st_size;
     if (total_size > kMaxSavedContentsSize)
-      return fmt::format("{} has over {} bytes", *root_path, kMaxSavedContentsSize);
+      return fmt::format("{} has over {} bytes", *scratch_root, kMaxSavedContentsSize);
     if (!read_contents(entry))
       return fmt::format("{} is unreadable, a special file or a hard link", entry.path);
   }
@@ -123,9 +113,9 @@ void discard_saved_scratch_directory() {
 }
 
 void restore_scratch_directory() {
-  if (root_path == nullptr) return;
-  call_kernel(SYS_mkdir, root_path->c_str(), S_IRWXU);
-  check_result(*root_path, call_kernel(SYS_access, root_path->c_str(), W_OK));
+  if (scratch_root == nullptr) return;
+  call_kernel(SYS_mkdir, scratch_root->c_str(), S_IRWXU);
+  check_result(*scratch_root, call_kernel(SYS_access, scratch_root->c_str(), W_OK));
   const std::vector<ScratchEntry> present_entries = list_entries();
   for (const auto& [path, status, contents] : std::views::reverse(present_entries)) {
     check_result(path, call_kernel(S_ISDIR(status.st_mode) ? SYS_rmdir : SYS_unlink, path.c_str()));

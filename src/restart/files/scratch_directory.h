@@ -5,15 +5,13 @@
 #include <optional>
 #include <string>
 
+#include "restart/descriptors/scratch_root.h"
 #include "restart/log/call.h"
 
 namespace tidemark {
 
 // For the rank's first process.
 void record_scratch_directory();
-// `path` is absolute, and its directories are no symbolic links.
-bool is_scratch_path(std::string_view path);
-bool is_scratch_ancestor(const std::string& path);
 // Whether the path or the descriptor of `call` is in the directory.
 bool is_scratch_call(const Call& call);
 

@@ -9,12 +9,12 @@
 #include "restart/descriptors/file_location.h"
 #include "restart/descriptors/file_repair.h"
 #include "restart/descriptors/status_calls.h"
-#include "restart/descriptors/write_run.h"
 #include "restart/files/directory_listings.h"
 #include "restart/files/directory_statuses.h"
 #include "restart/files/mapped_files.h"
 #include "restart/files/path_changes.h"
 #include "restart/log/hints.h"
+#include "restart/log/write_run.h"
 #include "restart/system/proc_files.h"
 
 namespace tidemark {
@@ -141,7 +141,7 @@ bool wait_for_next_timestamp(const char* path, const FileStatus& status) {
 
 void append_file_record(uint16_t number, LoggedFile logged, uint64_t contents_record_size = 0) {
   // The output must wait for this record.
-  end_write_run();
+  write_run.end_run();
   const iovec data{&logged, sizeof logged};
   append_record({.number = number,
                  .kind = CallRecordKind::hint,
@@ -286,14 +286,14 @@ void verify_file_statuses() {
   for (const CallRecord* record = nullptr;
        (record = log_state.reader.peek_record()) != nullptr && record->kind == CallRecordKind::hint;
        log_state.reader.consume_record()) {
-    if (record->number == kDirectoryStatusNumber) end_write_run();
+    if (record->number == kDirectoryStatusNumber) write_run.end_run();
     if (record->number == kDirectoryListingNumber) {
-      end_write_run();
+      write_run.end_run();
       verify_directory_listing(*record);
     }
     if (record->number != kInputFileNumber && record->number != kChangedInputNumber) continue;
     const LoggedFile logged = decode_file_record(*record);
-    end_write_run();
+    write_run.end_run();
     if (record->number == kChangedInputNumber) {
       note_input_removal(logged.path.get_text(), logged.status);
       continue;

@@ -9,6 +9,8 @@
 
 namespace tidemark {
 
+// Whether the replay fails without the record of a hint.
+bool requires_hints();
 // Consumes and returns the record of this call, or returns null if the call must execute.
 const CallRecord* take_hint(int number, uint64_t checksum, const char* name);
 // Precedes the replay of a call or a commit.
@@ -34,9 +36,5 @@ long run_hint(int number, uint64_t checksum, const char* name, const iovec& buff
   append_hint(number, checksum, result, result < 0 ? iovec{} : buffer);
   return result;
 }
-
-// For the treatments `hint` and `memory`.
-long run_hint_call(const Call& call);
-long run_memory_call(Call call);
 
 }  // namespace tidemark

@@ -20,9 +20,6 @@ class LibraryScope {
   ~LibraryScope() { --library_depth; }
 };
 
-// Precedes and follows each synchronization function of the API; see handled_signals.h.
-void advance_synchronization_position();
-
 // The number of threads in the fault handler. A library thread can end their waits.
 inline constinit std::atomic<int> faulting_thread_count = 0;
 

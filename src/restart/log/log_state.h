@@ -4,10 +4,13 @@
 
 #include <fmt/format.h>
 
+#include <array>
 #include <atomic>
 #include <string_view>
+#include <vector>
 
-#include "restart/dispatch/call_log.h"
+#include "common/posix.h"
+#include "restart/log/interface.h"
 #include "restart/log/record_reader.h"
 #include "restart/log/record_writer.h"
 #include "restart/system/library_thread.h"
@@ -48,8 +51,22 @@ class FirstReason {
   FixedMessage reason_;
 };
 
+class Call;
+
+// The functions of higher layers that run around each record. install_call_filter() sets them.
+struct RecordingHooks {
+  // Sends the logged signals that have preceded the next record; see handled_signals.h.
+  void (*repeat_signals)() = nullptr;
+  // Sends the signals that a RecordingScope has deferred; see termination_deferral.h.
+  void (*send_deferred_signals)() = nullptr;
+  // See termination_outputs.h.
+  void (*skip_termination_handlers)() = nullptr;
+  bool (*skip_termination_records)(const Call* next_call) = nullptr;
+};
+
 struct LogState {
   CallLogOptions options;
+  RecordingHooks hooks;
   // The kernel's identifier of this process, which tells it from its children.
   int process_id = 0;
   // That of the rank's first process, which the program sees.
@@ -87,16 +104,13 @@ inline constinit thread_local bool is_recorded_thread [[gnu::tls_model("initial-
 // See termination_deferral.h.
 inline constinit thread_local bool is_deferring_termination [[gnu::tls_model("initial-exec")]] =
     false;
-void send_deferred_termination();
-// See handled_signals.h.
-void repeat_signals_before_record();
 
 // Covers the recording or replay of one call. A signal handler that interrupts it is treated like
 // another thread.
 class RecordingScope {
  public:
   RecordingScope() {
-    repeat_signals_before_record();
+    log_state.hooks.repeat_signals();
     is_deferring_termination = true;
     set_recorded_thread(false);
   }
@@ -105,7 +119,7 @@ class RecordingScope {
   ~RecordingScope() {
     set_recorded_thread(true);
     is_deferring_termination = false;
-    send_deferred_termination();
+    log_state.hooks.send_deferred_signals();
   }
 
  private:

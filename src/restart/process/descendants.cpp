@@ -4,6 +4,7 @@
 #include <sys/wait.h>
 
 #include "restart/log/log_state.h"
+#include "restart/process/interface.h"
 #include "restart/system/proc_files.h"
 
 namespace tidemark {

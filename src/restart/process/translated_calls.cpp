@@ -5,20 +5,17 @@
 
 #include <csignal>
 
+#include "restart/clocks/clocks.h"
 #include "restart/image/kernel_state.h"
 #include "restart/image/process_image.h"
 #include "restart/log/cancellation.h"
 #include "restart/log/log_state.h"
-#include "restart/process/clocks.h"
 #include "restart/process/process_attributes.h"
 #include "restart/process/program_filters.h"
 #include "restart/system/proc_files.h"
 
 namespace tidemark {
 namespace {
-
-// The kernel's clock identifiers for processor times are ~PID << 3, and a type in the low bits.
-constexpr int kClockTypeBitCount = 3;
 
 // Removes `prefix` and the identifier after it from `path`. Returns their translation.
 FixedMessage take_identifier(std::string_view& path, std::string_view prefix) {
@@ -87,14 +84,6 @@ const char* translate_proc_path(const char* path, PathBuffer& buffer) {
                                             process.get_text(), thread.get_text(), rest);
   *end = '\0';
   return size < buffer.size() ? buffer.data() : path;
-}
-
-int translate_clock_id(int clock) {
-  constexpr int kTypeMask = (1 << kClockTypeBitCount) - 1;
-  constexpr int kDescriptorType = 3;
-  if (clock >= 0 || (clock & kTypeMask) == kDescriptorType) return clock;
-  const int identifier = translate_thread_id(~(clock >> kClockTypeBitCount));
-  return ~identifier << kClockTypeBitCount | (clock & kTypeMask);
 }
 
 long execute_translated_call(long number, SystemCallArguments arguments) {

@@ -10,8 +10,6 @@ using PathBuffer = std::array<char, 256>;
 
 // Returns `path`, or for /proc/PID and /proc/PID/task/TID its translation in `buffer`.
 const char* translate_proc_path(const char* path, PathBuffer& buffer);
-// For the clock of clock_getcpuclockid() or pthread_getcpuclockid().
-int translate_clock_id(int clock);
 // Executes a call of the application that has no CallDescription.
 long execute_translated_call(long number, SystemCallArguments arguments);
 

@@ -5,6 +5,7 @@
 #include "restart/image/process_image.h"
 #include "restart/log/log_state.h"
 #include "restart/signals/handled_signals.h"
+#include "restart/signals/interface.h"
 #include "restart/signals/signal_timers.h"
 #include "restart/system/raw_system_call.h"
 

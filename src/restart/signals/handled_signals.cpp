@@ -7,10 +7,11 @@
 #include <cstring>
 
 #include "interpose/redirection.h"
-#include "restart/descriptors/write_run.h"
 #include "restart/image/pending_signals.h"
 #include "restart/log/hints.h"
+#include "restart/log/write_run.h"
 #include "restart/signals/deferred_signals.h"
+#include "restart/signals/interface.h"
 #include "restart/signals/signal_timers.h"
 #include "restart/signals/wait_signals.h"
 #include "restart/system/library_heap.h"
@@ -68,7 +69,7 @@ void repeat_signals(RepetitionPoint point) {
     // The wait for a grant unblocks what the library has blocked.
     if (is_blocked && point != RepetitionPoint::grant) return;
     reader.consume_record();
-    end_write_run();
+    write_run.end_run();
     if (has_handler(info.si_signo)) repeat_signal(info);
     if (!is_blocked) continue;
     call_kernel(SYS_rt_sigprocmask, SIG_UNBLOCK, &mask, nullptr, sizeof mask);
@@ -112,7 +113,7 @@ void log_handled_signal(const siginfo_t& info) {
     return;
   }
   const RecordingScope scope;
-  end_write_run();
+  write_run.end_run();
   HandledSignal data{info, expiration_counts[info.si_signo]};
   append_hint(kHandledSignalNumber, synchronization_position, get_wait_count(),
               {&data, sizeof data});

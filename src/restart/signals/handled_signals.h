@@ -24,4 +24,7 @@ bool is_logged_expiration(const siginfo_t& info);
 // Sends the logged signals that have preceded the next SignalWait.
 void repeat_signals_before_wait();
 
+// Sends the logged signals that have preceded the next record.
+void repeat_signals_before_record();
+
 }  // namespace tidemark

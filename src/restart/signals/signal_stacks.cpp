@@ -1,6 +1,7 @@
 #include "restart/signals/signal_stacks.h"
 
 #include "restart/log/log_state.h"
+#include "restart/signals/interface.h"
 #include "restart/system/raw_system_call.h"
 
 namespace tidemark {

@@ -79,7 +79,7 @@ bool try_block_signal(const siginfo_t& info, void* context) {
   if (!interrupts_recording) return unblock_signals_after_allocation(mask), true;
   blocked_mask |= mask;
   // The call may have failed with EINTR.
-  if (signal == SIGTERM) set_terminating(true);
+  if (signal == SIGTERM) log_state.is_terminating = true;
   return true;
 }
 

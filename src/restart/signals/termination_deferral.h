@@ -43,4 +43,7 @@ class HandlerScope {
 // the end of the interrupted allocation.
 bool try_block_signal(const siginfo_t& info, void* context);
 
+// Sends and unblocks the signals that try_block_signal() has deferred.
+void send_deferred_termination();
+
 }  // namespace tidemark

@@ -2,8 +2,8 @@
 
 #include <ucontext.h>
 
-#include "restart/descriptors/write_run.h"
 #include "restart/log/hints.h"
+#include "restart/log/write_run.h"
 #include "restart/signals/deferred_signals.h"
 #include "restart/signals/handled_signals.h"
 
@@ -42,7 +42,7 @@ void SignalWait::log_signal(const siginfo_t& info) const {
       is_own_signal(info))
     return;
   const RecordingScope scope;
-  end_write_run();
+  write_run.end_run();
   LoggedSignal signal{info, remaining_time_ != nullptr ? *remaining_time_ : timespec{}};
   append_hint(kWaitSignalNumber, wait_count, 0, {&signal, sizeof signal});
 }
@@ -54,7 +54,7 @@ bool SignalWait::try_repeat_interruption() {
   LoggedSignal signal{};
   std::memcpy(&signal, record->get_data(), sizeof signal);
   log_state.reader.consume_record();
-  end_write_run();
+  write_run.end_run();
   if (remaining_time_ != nullptr) *remaining_time_ = signal.remaining_time;
   // The checkpoint may have it.
   send_repeated_signal(signal.info, /*may_be_pending=*/true);

@@ -5,7 +5,7 @@
 #include <climits>
 #include <utility>
 
-#include "restart/process/clocks.h"
+#include "restart/clocks/clocks.h"
 
 namespace tidemark {
 

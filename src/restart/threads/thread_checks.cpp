@@ -8,6 +8,7 @@
 #include "restart/log/log_state.h"
 #include "restart/log/wakeup_deferral.h"
 #include "restart/system/proc_files.h"
+#include "restart/threads/interface.h"
 
 namespace tidemark {
 namespace {

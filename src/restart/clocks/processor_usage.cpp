@@ -1,10 +1,10 @@
-#include "restart/process/processor_usage.h"
+#include "restart/clocks/processor_usage.h"
 
 #include <sys/resource.h>
 #include <sys/times.h>
 
+#include "restart/clocks/clocks.h"
 #include "restart/log/hints.h"
-#include "restart/process/clocks.h"
 
 namespace tidemark {
 namespace {

@@ -27,4 +27,7 @@ int64_t read_monotonic_time_ns();
 void save_clock_origins();
 void restore_clock_origins();
 
+// Translates the identifier in a clock of clock_getcpuclockid() or pthread_getcpuclockid().
+int translate_clock_id(int clock);
+
 }  // namespace tidemark

@@ -1,4 +1,4 @@
-#include "restart/files/termination_outputs.h"
+#include "restart/dispatch/termination_outputs.h"
 
 #include <fcntl.h>
 
@@ -8,14 +8,16 @@
 
 #include "restart/descriptors/descriptor_table.h"
 #include "restart/descriptors/file_repair.h"
+#include "restart/descriptors/last_write.h"
 #include "restart/descriptors/reserved_descriptors.h"
 #include "restart/descriptors/saved_descriptors.h"
-#include "restart/descriptors/write_run.h"
+#include "restart/dispatch/call_log.h"
 #include "restart/dispatch/live_calls.h"
 #include "restart/files/output_locks.h"
 #include "restart/files/skipped_lines.h"
 #include "restart/image/kernel_state.h"
 #include "restart/log/attachment.h"
+#include "restart/log/write_run.h"
 #include "restart/signals/deferred_signals.h"
 #include "restart/signals/termination_deferral.h"
 
@@ -139,7 +141,7 @@ class RecordSkipper {
            (last_record != nullptr && &record > last_record))) {
         return true;
       }
-      end_write_run();
+      write_run.end_run();
       // The log lacks the hints that the program has requested meanwhile.
       if (reader_.is_in_tail()) note_unreproducible_event(FixedMessage("a replay omitted SIGTERM"));
       const CallRecord* const output = consume_hints();
@@ -263,7 +265,7 @@ bool is_in_termination_output() { return is_in_output; }
 long record_call_with_termination_output(const Call& call) {
   if (!log_state.is_terminating) return record_call(call);
   // The log must have each output that may depend on the signal.
-  end_write_run();
+  write_run.end_run();
   // Ranks that write at offsets may share the file, so a truncation could remove another's bytes.
   if (call.effect != Effect::write || call.has_offset() ||
       call.get_buffer_size() > kMaxOutputSizeBytes) {

@@ -1,4 +1,4 @@
-#include "restart/process/clocks.h"
+#include "restart/clocks/clocks.h"
 
 #include <sched.h>
 #include <sys/random.h>
@@ -8,9 +8,9 @@
 
 #include "common/check.h"
 #include "interpose/redirection.h"
+#include "restart/image/process_image.h"
 #include "restart/image/vdso.h"
 #include "restart/log/hints.h"
-#include "restart/process/translated_calls.h"
 
 namespace tidemark {
 namespace {
@@ -239,6 +239,16 @@ void restore_clock_origins() {
     }
     prevent_decrease(clock);
   }
+}
+
+int translate_clock_id(int clock) {
+  // The kernel's clock identifiers for processor times are ~PID << 3, and a type in the low bits.
+  constexpr int kClockTypeBitCount = 3;
+  constexpr int kTypeMask = (1 << kClockTypeBitCount) - 1;
+  constexpr int kDescriptorType = 3;
+  if (clock >= 0 || (clock & kTypeMask) == kDescriptorType) return clock;
+  const int identifier = translate_thread_id(~(clock >> kClockTypeBitCount));
+  return ~identifier << kClockTypeBitCount | (clock & kTypeMask);
 }
 
 }  // namespace tidemark

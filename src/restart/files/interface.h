@@ -1,0 +1,23 @@
+// The functions of the layer `files` that the worker calls. The rules of call_log.h apply.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+
+#include "common/posix.h"
+
+namespace tidemark {
+
+// These enclose the program's code before install_call_filter(), for find_host_dependency().
+// `has_earlier_code` means that code has already run which no restart runs again.
+void begin_setup_tracking(bool has_earlier_code);
+void end_setup_tracking();
+// Returns why another host may lack a file or a directory of the program. Thread-safe.
+std::optional<std::string> find_host_dependency();
+// The writable shared mappings that save_call_state() has found no other process to have.
+std::span<const AddressRange> get_exclusive_mappings();
+// Whether the remaining records end inside an output under acquire_output_lock().
+bool ends_in_locked_output();
+
+}  // namespace tidemark
