@@ -11,5 +11,6 @@ No filter runs twice, so the comparison of a repeated filter's text was deleted.
 - `LineThatBypassesTheFilterIsNotTakenForARepetition`
 - `SummaryAfterAKilledProgramDoesNotHideTheFinalOne`
 - `FilterRepetitionThatIsShiftedByWholeLinesIsADivergence`
+- `MissingOverlapIsADivergenceIfItIsRequired`
 
 So was `tests/restart/invocation_test.cpp`, which covered the arguments of a repeated wrapper.

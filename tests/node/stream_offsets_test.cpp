@@ -52,17 +52,6 @@ TEST_F(StreamMergerTest, RepetitionAtOtherOffsetsIsADivergence) {
   EXPECT_TRUE(merger_.take_divergence());
 }
 
-TEST_F(StreamMergerTest, MissingOverlapIsADivergenceIfItIsRequired) {
-  const StreamText marker{.stream = {Rank{0}, 0, STDOUT_FILENO}, .requires_overlap = true};
-  append_text(0, "one\ntwo\n");
-  EXPECT_EQ(merger_.append_stream_text(marker, {}), "");
-  EXPECT_EQ(append_text(4, "two\nthree\n"), "three\n");
-  EXPECT_FALSE(merger_.take_divergence());
-  EXPECT_EQ(merger_.append_stream_text(marker, {}), "");
-  EXPECT_EQ(append_text(14, "nine\n"), "nine\n");
-  EXPECT_TRUE(merger_.take_divergence());
-}
-
 TEST_F(StreamMergerTest, MessageOfAWrapperHidesNoOutputOfTheReplay) {
   EXPECT_EQ(append_text(0, "step 1\nKilled\n"), "step 1\nKilled\n");
   EXPECT_EQ(append_text(0, "step 1\nKinetic energy\n"), "Kinetic energy\n");

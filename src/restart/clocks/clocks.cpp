@@ -29,17 +29,28 @@ struct VirtualClock {
   int64_t origin_ns = 0;
 };
 
-constinit VirtualClock virtual_clocks[] = {{CLOCK_MONOTONIC},          {CLOCK_MONOTONIC_RAW},
-                                           {CLOCK_MONOTONIC_COARSE},   {CLOCK_BOOTTIME},
-                                           {CLOCK_PROCESS_CPUTIME_ID}, {CLOCK_THREAD_CPUTIME_ID}};
+class VirtualClocks final : public ProcessResource {
+ public:
+  std::optional<std::string> save_state() override;
+  void restore_state(ReplayMode mode) override;
+  // Returns null for a clock that has the same readings on every host.
+  VirtualClock* find_clock(clockid_t id);
+
+ private:
+  VirtualClock clocks_[6] = {{CLOCK_MONOTONIC},          {CLOCK_MONOTONIC_RAW},
+                             {CLOCK_MONOTONIC_COARSE},   {CLOCK_BOOTTIME},
+                             {CLOCK_PROCESS_CPUTIME_ID}, {CLOCK_THREAD_CPUTIME_ID}};
+};
+
+constinit VirtualClocks virtual_clocks;
 
 constinit bool has_redirected_vdso = false;
 // The age of the initial thread's last reading of the time, if that was replayed.
 constinit int64_t replayed_reading_age_ns = 0;
 
-VirtualClock* find_virtual_clock(clockid_t id) {
-  const auto clock = std::ranges::find(virtual_clocks, id, &VirtualClock::id);
-  return clock != std::end(virtual_clocks) ? clock : nullptr;
+VirtualClock* VirtualClocks::find_clock(clockid_t id) {
+  const auto clock = std::ranges::find(clocks_, id, &VirtualClock::id);
+  return clock != std::end(clocks_) ? clock : nullptr;
 }
 
 bool is_processor_clock(clockid_t id) {
@@ -76,7 +87,7 @@ long read_live_clock(clockid_t id, timespec* time, bool may_use_vdso) {
   const long result = !may_use_vdso || has_redirected_vdso
                           ? call_kernel(SYS_clock_gettime, id, time)
                           : (::clock_gettime(id, time) == 0 ? 0 : -errno);
-  const VirtualClock* clock = find_virtual_clock(id);
+  const VirtualClock* clock = virtual_clocks.find_clock(id);
   if (result == 0 && clock != nullptr) *time = add_nanoseconds(*time, clock->offset_ns);
   return result;
 }
@@ -90,7 +101,7 @@ long read_clock(clockid_t id, timespec* time, bool may_use_vdso) {
     return read_live_clock(id, &value, may_use_vdso);
   });
   if (result != 0) return result;
-  if (VirtualClock* clock = is_live ? nullptr : find_virtual_clock(id)) {
+  if (VirtualClock* clock = is_live ? nullptr : virtual_clocks.find_clock(id)) {
     clock->latest_ns = to_nanoseconds(value);
     prevent_decrease(*clock);
   }
@@ -209,7 +220,7 @@ long read_application_clock(clockid_t clock, timespec* time) {
 }
 
 timespec to_kernel_time(clockid_t id, const timespec& time) {
-  const VirtualClock* clock = find_virtual_clock(id);
+  const VirtualClock* clock = virtual_clocks.find_clock(id);
   return clock != nullptr ? add_nanoseconds(time, -clock->offset_ns) : time;
 }
 
@@ -219,18 +230,19 @@ timespec to_kernel_deadline(clockid_t id, const timespec& deadline) {
 }
 
 int64_t read_monotonic_time_ns() {
-  return read_kernel_clock(CLOCK_MONOTONIC) + find_virtual_clock(CLOCK_MONOTONIC)->offset_ns;
+  return read_kernel_clock(CLOCK_MONOTONIC) + virtual_clocks.find_clock(CLOCK_MONOTONIC)->offset_ns;
 }
 
-void save_clock_origins() {
-  for (VirtualClock& clock : virtual_clocks) {
+std::optional<std::string> VirtualClocks::save_state() {
+  for (VirtualClock& clock : clocks_) {
     clock.latest_ns = read_kernel_clock(clock.id) + clock.offset_ns;
     clock.origin_ns = clock.latest_ns - read_kernel_clock(CLOCK_REALTIME);
   }
+  return std::nullopt;
 }
 
-void restore_clock_origins() {
-  for (VirtualClock& clock : virtual_clocks) {
+void VirtualClocks::restore_state(ReplayMode /*mode*/) {
+  for (VirtualClock& clock : clocks_) {
     const int64_t offset_ns =
         clock.origin_ns + read_kernel_clock(CLOCK_REALTIME) - read_kernel_clock(clock.id);
     if (!is_processor_clock(clock.id) &&
@@ -250,5 +262,7 @@ int translate_clock_id(int clock) {
   const int identifier = translate_thread_id(~(clock >> kClockTypeBitCount));
   return ~identifier << kClockTypeBitCount | (clock & kTypeMask);
 }
+
+ProcessResource& get_clock_resource() { return virtual_clocks; }
 
 }  // namespace tidemark

@@ -5,6 +5,8 @@
 #include <cstdint>
 #include <ctime>
 
+#include "restart/log/process_resource.h"
+
 namespace tidemark {
 
 // Redirects the functions that read clocks or random values without a system call. Call it once.
@@ -24,10 +26,10 @@ timespec to_kernel_deadline(clockid_t clock, const timespec& deadline);
 // The application's CLOCK_MONOTONIC, without a record.
 int64_t read_monotonic_time_ns();
 
-void save_clock_origins();
-void restore_clock_origins();
-
 // Translates the identifier in a clock of clock_getcpuclockid() or pthread_getcpuclockid().
 int translate_clock_id(int clock);
+
+// The origins of the clocks.
+ProcessResource& get_clock_resource();
 
 }  // namespace tidemark

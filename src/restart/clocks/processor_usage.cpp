@@ -25,8 +25,19 @@ struct UsageCounter {
   Times saved_times{};
 };
 
-// RUSAGE_THREAD is that of the initial thread.
-constinit UsageCounter counters[] = {{RUSAGE_SELF}, {RUSAGE_CHILDREN}, {RUSAGE_THREAD}};
+class ProcessorUsage final : public ProcessResource {
+ public:
+  std::optional<std::string> save_state() override;
+  void restore_state(ReplayMode mode) override;
+  // Returns null if the calling thread's `subject` of getrusage() has no counter.
+  UsageCounter* find_counter(int subject);
+
+ private:
+  // RUSAGE_THREAD is that of the initial thread.
+  UsageCounter counters_[3] = {{RUSAGE_SELF}, {RUSAGE_CHILDREN}, {RUSAGE_THREAD}};
+};
+
+constinit ProcessorUsage processor_usage;
 
 Times get_times(const rusage& usage) {
   return {usage.ru_utime.tv_sec * kMicrosecondsPerSecond + usage.ru_utime.tv_usec,
@@ -48,10 +59,10 @@ void prevent_decrease(UsageCounter& counter, const Times& latest_times) {
   }
 }
 
-UsageCounter* find_counter(int subject) {
+UsageCounter* ProcessorUsage::find_counter(int subject) {
   if (subject == RUSAGE_THREAD && get_real_thread_id() != log_state.process_id) return nullptr;
-  const auto counter = std::ranges::find(counters, subject, &UsageCounter::subject);
-  return counter != std::end(counters) ? counter : nullptr;
+  const auto counter = std::ranges::find(counters_, subject, &UsageCounter::subject);
+  return counter != std::end(counters_) ? counter : nullptr;
 }
 
 // These follow a successful call, which has either executed or returned a logged result.
@@ -77,9 +88,12 @@ void adjust_result(const Call& call, bool is_live) {
   if (buffer == nullptr) return;
   if (call.number == SYS_times) {
     tms& ticks = *static_cast<tms*>(buffer);
-    adjust_ticks(*find_counter(RUSAGE_SELF), ticks.tms_utime, ticks.tms_stime, is_live);
-    adjust_ticks(*find_counter(RUSAGE_CHILDREN), ticks.tms_cutime, ticks.tms_cstime, is_live);
-  } else if (UsageCounter* counter = find_counter(static_cast<int>(call.arguments[0]))) {
+    adjust_ticks(*processor_usage.find_counter(RUSAGE_SELF), ticks.tms_utime, ticks.tms_stime,
+                 is_live);
+    adjust_ticks(*processor_usage.find_counter(RUSAGE_CHILDREN), ticks.tms_cutime, ticks.tms_cstime,
+                 is_live);
+  } else if (UsageCounter* counter =
+                 processor_usage.find_counter(static_cast<int>(call.arguments[0]))) {
     adjust_usage(*counter, *static_cast<rusage*>(buffer), is_live);
   }
 }
@@ -103,12 +117,15 @@ long run_usage_call(const Call& call) {
   return result;
 }
 
-void save_processor_usage() {
-  for (UsageCounter& counter : counters) counter.saved_times = read_times(counter);
+std::optional<std::string> ProcessorUsage::save_state() {
+  for (UsageCounter& counter : counters_) counter.saved_times = read_times(counter);
+  return std::nullopt;
 }
 
-void restore_processor_usage() {
-  for (UsageCounter& counter : counters) prevent_decrease(counter, counter.saved_times);
+void ProcessorUsage::restore_state(ReplayMode /*mode*/) {
+  for (UsageCounter& counter : counters_) prevent_decrease(counter, counter.saved_times);
 }
+
+ProcessResource& get_processor_usage_resource() { return processor_usage; }
 
 }  // namespace tidemark

@@ -2,13 +2,13 @@
 #pragma once
 
 #include "restart/log/call.h"
+#include "restart/log/process_resource.h"
 
 namespace tidemark {
 
 // Records or replays one of these calls.
 long run_usage_call(const Call& call);
 
-void save_processor_usage();
-void restore_processor_usage();
+ProcessResource& get_processor_usage_resource();
 
 }  // namespace tidemark

@@ -14,7 +14,7 @@ constinit bool has_exceeded_table = false;
 // Like `program_identities`, for the descriptors that the process had when it loaded the library.
 constinit decltype(program_identities) inherited_identities;
 
-[[gnu::constructor]] void note_inherited_high_descriptors() {
+[[gnu::constructor]] void record_inherited_high_descriptors() {
   for_each_numeric_entry("/proc/self/fd", [](int descriptor) {
     const int index = descriptor - kFirstLibraryDescriptor;
     if (index >= 0 && index < std::ssize(inherited_identities) &&
@@ -46,7 +46,7 @@ void track_high_descriptor(long descriptor) {
   } else {
     has_exceeded_table = true;
   }
-  note_unreplayable_operation(
+  disable_replay(
       FixedMessage("the program has a descriptor above {}", kFirstLibraryDescriptor - 1));
 }
 

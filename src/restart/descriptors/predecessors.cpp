@@ -59,6 +59,6 @@ void mark_lock_holder() {
   call_kernel(SYS_close, file);
 }
 
-void forget_lock_holder_mark() { is_marked = false; }
+void clear_lock_holder_mark() { is_marked = false; }
 
 }  // namespace tidemark

@@ -8,6 +8,6 @@ namespace tidemark {
 // in a process marks that process. In a restored one, it first kills the marked processes.
 void mark_lock_holder();
 // Call in a restored process, which does not have the memory file of its image.
-void forget_lock_holder_mark();
+void clear_lock_holder_mark();
 
 }  // namespace tidemark

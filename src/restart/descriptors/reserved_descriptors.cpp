@@ -46,10 +46,10 @@ void take_reserved_descriptor(int descriptor) {
     }
     call_kernel(SYS_nanosleep, &kReservationInterval, nullptr);
   }
-  forget_reserved_descriptor(descriptor);
+  clear_descriptor_reservation(descriptor);
 }
 
-void forget_reserved_descriptor(int descriptor) { is_reserved[descriptor] = false; }
+void clear_descriptor_reservation(int descriptor) { is_reserved[descriptor] = false; }
 
 void close_replayed_descriptor(int descriptor) {
   // The record is that of a close() which has failed with EBADF.

@@ -10,7 +10,7 @@ void reserve_logged_descriptors();
 // dup3(). The replay fails if another thread keeps that number.
 void take_reserved_descriptor(int descriptor);
 // Likewise for dup2() and dup3(), whose target may be in use.
-void forget_reserved_descriptor(int descriptor);
+void clear_descriptor_reservation(int descriptor);
 // Repeats close().
 void close_replayed_descriptor(int descriptor);
 

@@ -26,14 +26,26 @@ namespace {
 constexpr int64_t kMaxSavedStreamSize = int64_t{64} << 20;
 constexpr std::string_view kDeletedSuffix = " (deleted)";
 
-// Never destroyed: exit handlers make system calls too.
-constinit std::vector<SavedDescriptor>* checkpoint_descriptors = nullptr;
-constinit const FileLocation* checkpoint_directory = nullptr;
+class OpenDescriptors final : public ProcessResource {
+ public:
+  std::optional<std::string> save_state() override;
+  void discard_saved_state() override;
+  void restore_state(ReplayMode mode) override;
+
+ private:
+  std::optional<std::string> save_file(SavedDescriptor& saved, const struct stat& status,
+                                       int64_t& contents_size);
+  void check_files() const;
+  void reopen_files();
+
+  std::vector<SavedDescriptor>* descriptors_ = nullptr;
+};
+
+constinit OpenDescriptors open_descriptors;
+
 constinit std::array<FileIdentity, kFirstLibraryDescriptor> inherited_identities;
 constinit std::array<int, 3> stream_copies{-1, -1, -1};
 constinit bool has_missing_output = false;
-// Since `checkpoint_directory` was located.
-constinit std::atomic<bool> has_changed_directory = true;
 constinit std::atomic<bool> has_valid_shared_copy = false;
 
 bool is_writable(long flags) { return (flags & O_ACCMODE) != O_RDONLY; }
@@ -44,20 +56,6 @@ FileIdentity read_identity(int descriptor) {
 
 bool is_inherited(int descriptor) {
   return inherited_identities[descriptor] == read_identity(descriptor);
-}
-
-// Returns why the working directory cannot be saved.
-std::optional<std::string> save_working_directory() {
-  std::string path(PATH_MAX, '\0');
-  // In a detached mount, the kernel's path lacks the mount point, so the earlier location stays.
-  if (call_kernel(SYS_getcwd, path.data(), path.size()) > 0 && !path.starts_with('/')) {
-    if (has_changed_directory) return "its working directory is on a detached file system";
-  } else {
-    has_changed_directory = false;
-    delete std::exchange(checkpoint_directory, new FileLocation(locate_working_directory()));
-  }
-  if (checkpoint_directory->path.empty()) return "the path of its working directory is too long";
-  return std::nullopt;
 }
 
 // Two descriptors share a description if a change of one's flags shows in the other's.
@@ -114,8 +112,9 @@ std::optional<std::string> find_other_name(const SavedDescriptor& saved) {
 }
 
 // Returns why the regular file cannot be saved.
-std::optional<std::string> save_file(SavedDescriptor& saved, const struct stat& status,
-                                     int64_t& contents_size) {
+std::optional<std::string> OpenDescriptors::save_file(SavedDescriptor& saved,
+                                                      const struct stat& status,
+                                                      int64_t& contents_size) {
   std::string& path = saved.location.path;
   const bool is_renamed_by_nfs = is_unlinked_nfs_path(path);
   const bool is_unlinked = status.st_nlink <= (is_renamed_by_nfs ? 1 : 0);
@@ -142,7 +141,7 @@ std::optional<std::string> save_file(SavedDescriptor& saved, const struct stat& 
   }
   if (!is_unlinked) return save_contents(saved, saved.descriptor);
   std::vector<SavedDescriptor*> descriptors;
-  for (SavedDescriptor& other : *checkpoint_descriptors) {
+  for (SavedDescriptor& other : *descriptors_) {
     if (read_identity(other.descriptor) == get_identity(status)) descriptors.push_back(&other);
   }
   return save_unlinked_file(descriptors, !is_inherited(saved.descriptor));
@@ -182,7 +181,7 @@ void open_placeholder(int descriptor, int flags) {
   track_descriptor(descriptor);
 }
 
-[[gnu::constructor]] void note_inherited_descriptors() {
+[[gnu::constructor]] void record_inherited_descriptors() {
   for_each_numeric_entry("/proc/self/fd", [](int descriptor) {
     if (is_application_descriptor(descriptor) && call_kernel(SYS_fcntl, descriptor, F_GETFD) == 0) {
       inherited_identities[descriptor] = get_identity(get_descriptor_status(descriptor).status);
@@ -191,8 +190,6 @@ void open_placeholder(int descriptor, int flags) {
 }
 
 }  // namespace
-
-void note_directory_change() { has_changed_directory = true; }
 
 void sync_open_files() {
   for (const int descriptor : list_application_descriptors()) {
@@ -282,13 +279,12 @@ void restore_descriptor(const SavedDescriptor& saved, bool is_needed) {
   if (saved.is_unused) state.open_failure = nullptr;
 }
 
-std::optional<std::string> save_descriptors() {
-  if (checkpoint_descriptors == nullptr) checkpoint_descriptors = new std::vector<SavedDescriptor>;
-  *checkpoint_descriptors = describe_descriptors(list_application_descriptors());
-  if (auto reason = save_working_directory()) return reason;
+std::optional<std::string> OpenDescriptors::save_state() {
+  if (descriptors_ == nullptr) descriptors_ = new std::vector<SavedDescriptor>;
+  *descriptors_ = describe_descriptors(list_application_descriptors());
   read_file_locks(-1);
   int64_t contents_size = 0;
-  for (SavedDescriptor& saved : *checkpoint_descriptors) {
+  for (SavedDescriptor& saved : *descriptors_) {
     const auto [kind, stream, status] = get_descriptor_status(saved.descriptor);
     if (kind == DescriptorKind::other) {
       if (!saved.is_unused) {
@@ -312,14 +308,17 @@ std::optional<std::string> save_descriptors() {
   return std::nullopt;
 }
 
-void discard_saved_descriptors() {
-  if (checkpoint_descriptors != nullptr) checkpoint_descriptors->clear();
+void OpenDescriptors::discard_saved_state() {
+  if (descriptors_ != nullptr) descriptors_->clear();
 }
 
-void check_saved_descriptors() {
-  prepare_file_search({});
-  enter_working_directory(*checkpoint_directory, /*is_needed=*/true);
-  for (const SavedDescriptor& saved : *checkpoint_descriptors) {
+void OpenDescriptors::restore_state(ReplayMode mode) {
+  if (mode == ReplayMode::trial) check_files();
+  if (mode == ReplayMode::attached) reopen_files();
+}
+
+void OpenDescriptors::check_files() const {
+  for (const SavedDescriptor& saved : *descriptors_) {
     if (saved.stream >= 0 || saved.is_unlinked || saved.contents || saved.is_unused ||
         is_scratch_path(saved.location.path)) {
       continue;
@@ -331,20 +330,18 @@ void check_saved_descriptors() {
   }
 }
 
-void restore_descriptors(std::vector<PathChange> path_changes) {
+void OpenDescriptors::reopen_files() {
   const CallRecordReader& reader = log_state.reader;
-  forget_lock_holder_mark();
+  clear_lock_holder_mark();
   clear_copy_identities();
-  prepare_file_search(std::move(path_changes));
-  enter_working_directory(*checkpoint_directory, !reader.changes_directory());
   identify_standard_streams();
   for (int stream = 0; stream < 3; ++stream) {
     stream_copies[stream] =
         static_cast<int>(call_kernel(SYS_fcntl, stream, F_DUPFD_CLOEXEC, kFirstLibraryDescriptor));
   }
   for (const int descriptor : list_application_descriptors()) call_kernel(SYS_close, descriptor);
-  for (const SavedDescriptor& saved : *checkpoint_descriptors) {
-    const bool is_needed = std::ranges::any_of(*checkpoint_descriptors, [&](const auto& other) {
+  for (const SavedDescriptor& saved : *descriptors_) {
+    const bool is_needed = std::ranges::any_of(*descriptors_, [&](const auto& other) {
       return (other.descriptor == saved.descriptor || other.original == saved.descriptor) &&
              reader.is_needed(other.descriptor);
     });
@@ -355,7 +352,7 @@ void restore_descriptors(std::vector<PathChange> path_changes) {
       get_descriptor_state(saved.descriptor).open_failure = open_failure;
     }
   }
-  discard_saved_descriptors();
+  discard_saved_state();
   if (!reader.has_lock_state()) restore_file_locks(get_file_locks());
 }
 
@@ -469,5 +466,7 @@ void check_outputs_restored() {
     if (get_descriptor_state(descriptor).is_missing_output) check_descriptor_restored(descriptor);
   }
 }
+
+ProcessResource& get_descriptor_resource() { return open_descriptors; }
 
 }  // namespace tidemark

@@ -9,6 +9,7 @@
 #include "common/bytes.h"
 #include "restart/descriptors/descriptor_table.h"
 #include "restart/descriptors/file_location.h"
+#include "restart/log/process_resource.h"
 
 namespace tidemark {
 
@@ -45,19 +46,8 @@ std::optional<std::string> save_unlinked_file(const std::vector<SavedDescriptor*
 // Requires the descriptors that `saved` refers to. For `is_needed`, see reopen_file().
 void restore_descriptor(const SavedDescriptor& saved, bool is_needed);
 
-// Follows a successful chdir() or fchdir(), live or replayed, on any thread.
-void note_directory_change();
-
 // Syncs the open files.
 void sync_open_files();
-// Returns why the descriptors cannot be saved.
-std::optional<std::string> save_descriptors();
-// Fails the replay unless the saved working directory and files can be opened. It changes no file.
-void check_saved_descriptors();
-// Frees the saved contents of files, once the image has them.
-void discard_saved_descriptors();
-// Requires the loaded records, which tell the files that must not be touched.
-void restore_descriptors(std::vector<PathChange> path_changes);
 
 // Renumbers `source`. Of `flags`, only O_CLOEXEC counts.
 void move_descriptor(long source, int target, int flags);
@@ -85,5 +75,8 @@ void check_descriptor_restored(int descriptor);
 // Likewise for all files that are open for writing, at the end of the log. Until then, a record can
 // still supply a file.
 void check_outputs_restored();
+
+// In a trial, its restore only checks that the files can be opened.
+ProcessResource& get_descriptor_resource();
 
 }  // namespace tidemark

@@ -5,13 +5,13 @@
 #include <cstring>
 
 #include "restart/clocks/clocks.h"
-#include "restart/clocks/processor_usage.h"
 #include "restart/descriptors/descriptor_table.h"
 #include "restart/descriptors/high_descriptors.h"
 #include "restart/descriptors/reserved_descriptors.h"
 #include "restart/descriptors/saved_descriptors.h"
 #include "restart/dispatch/emulated_calls.h"
 #include "restart/dispatch/live_calls.h"
+#include "restart/dispatch/process_resources.h"
 #include "restart/dispatch/replayed_calls.h"
 #include "restart/dispatch/shell_commands.h"
 #include "restart/dispatch/termination_outputs.h"
@@ -33,7 +33,6 @@
 #include "restart/process/call_filter.h"
 #include "restart/process/code_scan.h"
 #include "restart/process/descendants.h"
-#include "restart/process/process_attributes.h"
 #include "restart/process/program_filters.h"
 #include "restart/signals/deferred_signals.h"
 #include "restart/signals/handled_signals.h"
@@ -189,27 +188,20 @@ std::optional<std::string> save_call_state() {
   if (has_child_process()) return kChildProcessReason;
   clear_descendant_mark();
   if (auto reason = find_high_descriptor()) return reason;
-  if (auto reason = save_program_filters()) return reason;
-  if (auto reason = save_process_attributes()) return reason;
-  save_clock_origins();
-  save_processor_usage();
-  if (auto reason = save_scratch_directory()) return reason;
-  if (auto reason = save_mappings()) return reason;
-  if (auto reason = save_descriptors()) return reason;
+  if (auto reason = save_resources()) return reason;
   // Another thread's first call after its release already belongs to the new log.
   activate_log();
   log_state.unreproducible_reason.clear_reason();
   set_terminating(false);
-  forget_logged_statuses();
-  forget_logged_library();
-  note_saved_mappings();
-  note_untrappable_code();
+  clear_logged_statuses();
+  clear_logged_library();
+  record_saved_mappings();
+  record_untrappable_code();
   return std::nullopt;
 }
 
 void start_call_log() {
-  discard_saved_descriptors();
-  discard_saved_scratch_directory();
+  discard_saved_resources();
   start_event_detection();
 }
 
@@ -242,16 +234,10 @@ void restore_call_state(std::span<const std::byte> committed_records,
   set_removed_inputs(list_removed_inputs());
   load_directory_listings();
   load_directory_statuses();
-  restore_clock_origins();
-  restore_processor_usage();
   if (log_state.is_detached) {
     // The default action of an alarm would end a replay that is slower than the original.
     const itimerval never{};
     call_kernel(SYS_setitimer, ITIMER_REAL, &never, nullptr);
-    if (mode == ReplayMode::trial) {
-      check_saved_descriptors();
-      restore_mappings();
-    }
   } else {
     if (const CallRecord* record = log_state.reader.get_unreplayable_record()) {
       fail_replay(FixedMessage("after the last checkpoint, {}",
@@ -259,15 +245,12 @@ void restore_call_state(std::span<const std::byte> committed_records,
     }
     begin_signal_deferral();
     append_record({.kind = CallRecordKind::discard, .result = static_cast<int64_t>(dropped_size)});
-    restore_scratch_directory();
-    restore_descriptors(list_path_changes());
-    restore_mappings();
-    restore_process_attributes();
+  }
+  if (mode != ReplayMode::detached) prepare_file_search(list_path_changes());
+  restore_resources(mode);
+  if (mode == ReplayMode::attached) {
     clear_resumed_listings();
     reserve_logged_descriptors();
-  }
-  if (auto reason = restore_filters()) {
-    fail_replay(FixedMessage("{}", *reason));
   }
 }
 

@@ -41,7 +41,7 @@ namespace tidemark {
 bool handle_call_trap(const siginfo_t& info, void* context);
 // The handler of a timer with kLibraryTimerValue calls this outside its own LibraryScope. A sleep
 // that the signal has ended then continues; any other such call is an unreproducible event.
-void note_timer_interruption(const void* context);
+void record_timer_interruption(const void* context);
 
 // ---- Recording ----
 
@@ -75,7 +75,7 @@ std::optional<std::string> find_unreproducible_event();
 // ---- Events ----
 
 // Precedes the application's handler of a signal that the library's dispatcher has received.
-void note_forwarded_signal(const siginfo_t& info);
+void record_forwarded_signal(const siginfo_t& info);
 // Precedes save_call_state() if no replay can start from an earlier checkpoint after the next
 // commit.
 void clear_replay_events();

@@ -6,6 +6,7 @@
 #include "restart/descriptors/descriptor_table.h"
 #include "restart/descriptors/high_descriptors.h"
 #include "restart/descriptors/saved_descriptors.h"
+#include "restart/descriptors/working_directory.h"
 #include "restart/descriptors/written_paths.h"
 #include "restart/dispatch/call_log.h"
 #include "restart/dispatch/emulated_calls.h"
@@ -50,14 +51,14 @@ long get_clone_flags(const Call& call) {
                                   : *reinterpret_cast<long*>(call.arguments[0]);
 }
 
-void note_clone(bool is_thread) {
-  if (is_thread) return note_thread_start();
+void record_clone(bool is_thread) {
+  if (is_thread) return record_thread_start();
   check_host_subprocess();
   mark_future_descendants();
   add_subprocess_dependency();
   const FixedMessage reason("the program started a subprocess");
-  if (!is_in_shell_command()) note_unreplayable_operation(reason);
-  note_unreproducible_event(reason);
+  if (!is_in_shell_command()) disable_replay(reason);
+  require_commit_checkpoint(reason);
 }
 
 void redirect_clone(const Call& call, greg_t* registers) {
@@ -69,14 +70,14 @@ void redirect_clone(const Call& call, greg_t* registers) {
     return;
   }
   const bool is_thread = (flags & CLONE_THREAD) != 0;
-  // A checkpoint would clear what note_clone() stores. The return from the trap unblocks the signal
-  // in the stub, where no thread is suspended.
+  // A checkpoint would clear what record_clone() stores. The return from the trap unblocks the
+  // signal in the stub, where no thread is suspended.
   const unsigned long signals = to_signal_bit(kSuspendSignal);
   if (!is_thread) call_kernel(SYS_rt_sigprocmask, SIG_BLOCK, &signals, nullptr, sizeof signals);
-  if (is_application_code()) note_clone(is_thread);
+  if (is_application_code()) record_clone(is_thread);
   if (!is_thread) {
     separate_child_address_layout();
-    forget_exclusive_mappings();
+    clear_exclusive_mappings();
   }
   registers[REG_RAX] = call.number;
   registers[REG_RIP] =
@@ -92,7 +93,7 @@ long record_or_replay_call(const Call& call) {
 }
 
 long run_logged_call(const Call& call) {
-  if (!is_recorded_thread && call.treatment == Treatment::input) note_unrecorded_input(call);
+  if (!is_recorded_thread && call.treatment == Treatment::input) handle_unrecorded_input(call);
   if (!is_recorded_thread && call.number == SYS_getdents64)
     return read_unrecorded_entries(call, execute_unrecorded_call);
   if (!is_recorded_thread) {
@@ -165,7 +166,7 @@ long run_application_call(const Call& call) {
       if (call.number == SYS_wait4 && is_in_shell_command()) return call.execute_call();
       mark_descriptor_used(call.get_descriptor());
       check_host_path(call);
-      note_unreplayable_operation(FixedMessage("the program called {}", call.name));
+      disable_replay(FixedMessage("the program called {}", call.name));
       return call.execute_call();
   }
 }
@@ -189,8 +190,8 @@ long run_unlisted_call(int number, const SystemCallArguments& arguments) {
   }
   if (is_application_code()) {
     const FixedMessage reason("the program made the system call with number {}", number);
-    has_no_external_input(number, arguments) ? note_unreproducible_event(reason)
-                                             : note_unlogged_input(reason);
+    has_no_external_input(number, arguments) ? require_commit_checkpoint(reason)
+                                             : track_unlogged_input(reason);
     const auto execute = [&] { return execute_translated_call(number, arguments); };
     return number == SYS_pause ? SignalWait(nullptr).run_wait(execute) : execute();
   }
@@ -217,7 +218,7 @@ void run_trapped_call(int number, ucontext_t& user_context) {
       track_written_path(call);
       track_host_dependency(call);
       record_library_identity(call);
-      if (call.number == SYS_chdir || call.number == SYS_fchdir) note_directory_change();
+      if (call.number == SYS_chdir || call.number == SYS_fchdir) record_directory_change();
       track_high_descriptors(call, registers[REG_RAX]);
     }
     if (is_recorded_thread) release_signals_after_replay();
@@ -230,7 +231,7 @@ void run_trapped_call(int number, ucontext_t& user_context) {
 
 void announce_fork() {
   ++log_state.forking_thread_count;
-  note_unreplayable_operation(FixedMessage("the program started a subprocess"));
+  disable_replay(FixedMessage("the program started a subprocess"));
 }
 
 void finish_fork() { --log_state.forking_thread_count; }

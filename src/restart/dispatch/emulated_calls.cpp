@@ -26,7 +26,7 @@ namespace {
 
 constexpr int kSignalCount = 64;
 constexpr long kSignalSetSize = sizeof(unsigned long);
-// The library's dispatcher handles these; see note_forwarded_signal().
+// The library's dispatcher handles these; see record_forwarded_signal().
 constexpr unsigned long kUnwrappedSignals = to_signal_bit(SIGSEGV) | to_signal_bit(SIGBUS) |
                                             to_signal_bit(SIGSYS) | to_signal_bit(kSuspendSignal);
 constexpr unsigned long kFaultSignals = to_signal_bit(SIGSEGV) | to_signal_bit(SIGBUS) |
@@ -95,7 +95,7 @@ long wait_for_futex(SystemCallArguments arguments) {
     return invoke_cancellable_call(SYS_futex, arguments);
   };
   if (is_second_thread()) return execute_sleep(wait_until_deadline);
-  note_unreproducible_event(FixedMessage("a thread of the program waited with a deadline"));
+  require_commit_checkpoint(FixedMessage("a thread of the program waited with a deadline"));
   return wait_until_deadline();
 }
 
@@ -120,10 +120,9 @@ bool is_instruction_fault(const siginfo_t& info) {
 // An attached replay repeats raise(). It must omit SIGTERM, which was meant for this process.
 bool is_replayable_signal(int signal) { return raised_signal == signal || signal == SIGTERM; }
 
-void note_handled_signal(int signal) {
+void record_handled_signal(int signal) {
   const FixedMessage reason("the program handled signal {}", signal);
-  is_replayable_signal(signal) ? note_unrebuildable_event(reason)
-                               : note_unreproducible_event(reason);
+  is_replayable_signal(signal) ? disable_page_rebuild(reason) : require_commit_checkpoint(reason);
   raised_signal = 0;
 }
 
@@ -164,7 +163,7 @@ void run_wrapped_handler(int signal, siginfo_t* info, void* context) {
       }
       const bool has_ended_wait = log_wait_interruption(*info, context);
       needs_record = is_external && (!has_ended_wait || is_timer_signal(*info));
-      note_handled_signal(signal);
+      record_handled_signal(signal);
       if (is_timer_signal(*info)) count_timer_expiration(signal);
       // The library may call abort() while it holds a mutex.
       is_application_signal = (is_asynchronous && signal != SIGABRT) || signal == SIGTERM;
@@ -197,7 +196,7 @@ long change_signal_mask(const Call& call, unsigned long& signal_mask) {
   // A trapped RDTSC would be fatal.
   if (is_timestamp_trapped() && is_application_code() &&
       (signal_mask & to_signal_bit(SIGSEGV)) != 0) {
-    note_unrebuildable_event(
+    disable_page_rebuild(
         FixedMessage("the program blocked SIGSEGV, or started a thread or process"));
   }
   return 0;
@@ -268,7 +267,7 @@ long wait_with_mask(Call& call) {
       return execute_sleep(execute);
     });
   }
-  note_unreproducible_event(FixedMessage("the program called {}", call.name));
+  require_commit_checkpoint(FixedMessage("the program called {}", call.name));
   if (call.number == SYS_rt_sigtimedwait) return accept_signal(call);
   return call.number == SYS_rt_sigsuspend ? SignalWait(nullptr).run_wait(execute) : execute();
 }
@@ -286,7 +285,7 @@ long send_signal(Call& call) {
   if (has_thread) call.arguments[1] = translate_thread_id(static_cast<int>(call.arguments[1]));
   if (is_application_code() && call.number != SYS_tkill &&
       call.arguments[0] != log_state.process_id) {
-    note_unreplayable_operation(FixedMessage("the program sent a signal to process {}", target));
+    disable_replay(FixedMessage("the program sent a signal to process {}", target));
   }
   const auto signal = static_cast<int>(call.arguments[has_thread ? 2 : 1]);
   if (signal == SIGTERM && call.arguments[0] == log_state.process_id) has_raised_termination = true;
@@ -362,8 +361,8 @@ long emulate_application_call(Call& call) {
       return run_query(call, {get_pointer(1), sizeof(int)});
     case SYS_prlimit64:
       if (call.arguments[2] != 0) {
-        note_limit_change(static_cast<int>(call.arguments[1]),
-                          *static_cast<rlimit*>(get_pointer(2)));
+        record_limit_change(static_cast<int>(call.arguments[1]),
+                            *static_cast<rlimit*>(get_pointer(2)));
       }
       return run_query(call, {get_pointer(3), call.arguments[3] != 0 ? sizeof(rlimit) : 0});
     default:
@@ -373,20 +372,20 @@ long emulate_application_call(Call& call) {
 
 }  // namespace
 
-void note_forwarded_signal(const siginfo_t& info) {
+void record_forwarded_signal(const siginfo_t& info) {
   if ((kUnwrappedSignals & to_signal_bit(info.si_signo)) != 0 && !is_instruction_fault(info)) {
-    note_handled_signal(info.si_signo);
+    record_handled_signal(info.si_signo);
   }
 }
 
-void note_timer_interruption(const void* context) {
+void record_timer_interruption(const void* context) {
   // The kernel has restarted the other calls.
   const greg_t result = static_cast<const ucontext_t*>(context)->uc_mcontext.gregs[REG_RAX];
   if (result != -EINTR || !is_application_code()) return;
   SleepState expected_state = SleepState::asleep;
   sleep_state.compare_exchange_strong(expected_state, SleepState::interrupted_by_timer);
   if (expected_state == SleepState::awake) {
-    note_unreproducible_event(
+    require_commit_checkpoint(
         FixedMessage("the expiry of its lease interrupted a wait of the program"));
   }
 }

@@ -54,9 +54,9 @@ DescriptorStatus inspect_descriptor(const Call& call) {
         FixedMessage("its standard input is a pipe from its wrapper; redirect a file instead"));
   }
   if (descriptor.kind == DescriptorKind::other) {
-    note_unreplayable_operation(
-        FixedMessage("the program called {} on descriptor {} ({})", call.name,
-                     call.get_descriptor(), get_descriptor_path(call.get_descriptor()).get_text()));
+    disable_replay(FixedMessage("the program called {} on descriptor {} ({})", call.name,
+                                call.get_descriptor(),
+                                get_descriptor_path(call.get_descriptor()).get_text()));
   }
   return descriptor;
 }
@@ -123,7 +123,7 @@ void track_write(const Call& call, CallRecord& record, const DescriptorStatus& d
 
 Bytes encode_location(const FileLocation& location) {
   if (location.path.empty()) {
-    note_unreplayable_operation(FixedMessage("the program opened a file whose path is too long"));
+    disable_replay(FixedMessage("the program opened a file whose path is too long"));
   }
   return encode_value(location);
 }
@@ -139,7 +139,7 @@ Bytes track_effect(const Call& call, CallRecord& record, const DescriptorStatus&
   switch (call.effect) {
     case Effect::open: {
       track_descriptor(result);
-      note_opened_file(call, record);
+      record_opened_file(call, record);
       if (call.number == SYS_openat) return encode_location(locate_file(result));
       break;
     }
@@ -233,7 +233,7 @@ long finish_record(const Call& call, CallRecord& record, const DescriptorStatus&
   record.follows_termination |= log_state.is_terminating;
   record.data_size = call.get_result_size(result);
   if (call.number == SYS_connect && (result == 0 || result == -EINPROGRESS || result == -EINTR)) {
-    note_unreplayable_operation(FixedMessage("the program connected a socket"));
+    disable_replay(FixedMessage("the program connected a socket"));
   }
   if (result >= 0 && attachment.empty()) attachment = track_effect(call, record, descriptor);
   if (record.has_lock_state) attachment = encode_value(read_file_locks(call.get_descriptor()));
@@ -332,8 +332,8 @@ long execute_unrecorded_call(const Call& call) {
   ++unrecorded_effect_count;
   const std::unique_ptr<std::atomic<int>, void (*)(std::atomic<int>*)> guard(
       &unrecorded_effect_count, [](std::atomic<int>* count) { --*count; });
-  note_unreplayable_operation(FixedMessage(
-      "a signal handler, or a thread other than the initial one, called {}", call.name));
+  disable_replay(FixedMessage("a signal handler, or a thread other than the initial one, called {}",
+                              call.name));
   const long result = execute_with_translation(call);
   count_stream_bytes(call, descriptor.stream, result);
   return result;

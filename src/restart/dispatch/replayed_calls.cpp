@@ -101,7 +101,7 @@ void repeat_open(const Call& call, const CallRecord& record) {
   } else {
     reopen_file(location, call.get_path(), flags, record.is_needed, descriptor);
   }
-  note_opened_file(call, record);
+  record_opened_file(call, record);
 }
 
 void repeat_attribute_change(const Call& call, const CallRecord& record) {
@@ -124,7 +124,7 @@ void repeat_duplicate(const Call& call, const CallRecord& record) {
       (call.number == SYS_dup3 && (call.arguments[2] & O_CLOEXEC) != 0);
   if (target == call.get_descriptor()) return;
   if (call.number == SYS_dup2 || call.number == SYS_dup3) {
-    forget_reserved_descriptor(target);
+    clear_descriptor_reservation(target);
   } else {
     take_reserved_descriptor(target);
   }

@@ -55,8 +55,7 @@ bool has_child_signal_handler() {
 int record_command(const char* command, CallRecord record) {
   const FixedMessage reason("the program started a subprocess");
   const std::optional<std::string> files = describe_inherited_files();
-  if (!files || has_child_signal_handler() || log_state.is_terminating)
-    note_unreplayable_operation(reason);
+  if (!files || has_child_signal_handler() || log_state.is_terminating) disable_replay(reason);
   check_outputs_restored();
   const uint64_t scratch_hash = hash_scratch_directory();
   record.kind = CallRecordKind::intent;
@@ -75,7 +74,7 @@ int record_command(const char* command, CallRecord record) {
   if (!log_state.options.end_shell_command() || status < 0 || is_ended_by_signal(status) ||
       log_state.is_terminating || has_child_process() || describe_inherited_files() != files ||
       hash_scratch_directory() != scratch_hash) {
-    note_unreplayable_operation(reason);
+    disable_replay(reason);
   }
   record.kind = CallRecordKind::call;
   record.result = status;
@@ -104,7 +103,7 @@ int run_logged_command(const char* command) {
   const CallRecord record{.number = SYS_wait4,
                           .finishes_output = true,
                           .checksum = std::hash<std::string_view>{}(command)};
-  note_unreproducible_event(FixedMessage("the program started a subprocess"));
+  require_commit_checkpoint(FixedMessage("the program started a subprocess"));
   check_unlogged_inputs(call);
   skip_optional_hints();
   write_run.end_run();

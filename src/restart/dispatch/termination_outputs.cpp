@@ -143,7 +143,7 @@ class RecordSkipper {
       }
       write_run.end_run();
       // The log lacks the hints that the program has requested meanwhile.
-      if (reader_.is_in_tail()) note_unreproducible_event(FixedMessage("a replay omitted SIGTERM"));
+      if (reader_.is_in_tail()) require_commit_checkpoint(FixedMessage("a replay omitted SIGTERM"));
       const CallRecord* const output = consume_hints();
       if (record.number == kTerminationOutputNumber) {
         // This record has replaced the intent of `output`.
@@ -190,7 +190,7 @@ class RecordSkipper {
     }
     const bool is_opened = opened_descriptors_.contains(record.descriptor);
     if (record.effect == Effect::open) return try_skip_open(record);
-    if (record.effect != Effect::none && !is_opened) note_change(record);
+    if (record.effect != Effect::none && !is_opened) record_change(record);
     if (record.effect == Effect::duplicate) add_descriptor(record);
     if (record.effect != Effect::close) return true;
     if (!is_opened) closed_descriptors_.insert(record.descriptor);
@@ -215,12 +215,12 @@ class RecordSkipper {
     if (output == nullptr) return false;
     const size_t size = record.kind == CallRecordKind::intent ? output->data_size : record.result;
     if (record.stream >= 0) return print_skipped_write(*output, size), true;
-    note_change(record);
+    record_change(record);
     extensions_.push_back({build_write(*output, size), record.offset, modification_times_});
     return record.extends_file || record.has_output_lock;
   }
 
-  void note_change(const CallRecord& record) {
+  void record_change(const CallRecord& record) {
     if (first_change_ == nullptr) first_change_ = &record;
   }
 

@@ -21,13 +21,13 @@ void end_setup_tracking() {}
 std::optional<std::string> find_host_dependency() { return std::nullopt; }
 void track_initial_high_descriptors(const std::string&) {}
 bool ends_in_locked_output() { return false; }
-void note_timer_interruption(const void*) {}
+void record_timer_interruption(const void*) {}
 long log_library_value(std::string_view, long value, std::span<char>) { return value; }
 void announce_library_effect(bool) {}
 std::optional<int> take_acquire_status(uint64_t) { return std::nullopt; }
 void append_acquire_status(uint64_t, int) {}
 void enlarge_signal_stack(void*) {}
-void note_forwarded_signal(const siginfo_t&) {}
+void record_forwarded_signal(const siginfo_t&) {}
 void end_signal_deferral() {}
 bool has_child_process() { return false; }
 bool is_unreplayable_operation_in_progress() { return false; }

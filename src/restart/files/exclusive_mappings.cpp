@@ -62,10 +62,10 @@ bool is_exclusive_mapping(AddressRange range, uint64_t inode, std::string_view n
   return true;
 }
 
-void forget_exclusive_mappings() { are_inodes_outdated = true; }
+void clear_exclusive_mappings() { are_inodes_outdated = true; }
 
 long restore_exclusive_mapping(AddressRange range) {
-  forget_exclusive_mappings();
+  clear_exclusive_mappings();
   const long address = call_kernel(SYS_mmap, 0, range.size(), PROT_READ | PROT_WRITE,
                                    MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   if (address < 0) return address;

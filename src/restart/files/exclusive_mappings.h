@@ -12,7 +12,7 @@ namespace tidemark {
 // For a writable line of /proc/self/maps with a shared mapping. Call it while no thread can fork.
 bool is_exclusive_mapping(AddressRange range, uint64_t inode, std::string_view name);
 // Precedes each fork, whose child inherits the mappings. Thread-safe.
-void forget_exclusive_mappings();
+void clear_exclusive_mappings();
 // Makes a restored mapping shared again, for later children. Returns a negated error number.
 long restore_exclusive_mapping(AddressRange range);
 

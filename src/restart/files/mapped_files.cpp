@@ -107,7 +107,7 @@ bool log_library(const Call& call, MappedFile& file) {
   for (int64_t offset = begin; offset < end && is_log_active(); offset += std::ssize(contents)) {
     const size_t size = std::min<size_t>(end - offset, get_max_contents_size());
     if (read_bytes(descriptor, offset, size, contents) < 0 || contents.empty()) {
-      note_unreplayable_operation(FixedMessage("the mapped file {} cannot be read", file.path));
+      disable_replay(FixedMessage("the mapped file {} cannot be read", file.path));
       break;
     }
     file.contents_record_size += log_file_contents(contents, offset);
@@ -173,14 +173,14 @@ int prepare_mapping(const Call& call) {
   const bool is_shared = (flags & MAP_SHARED) != 0;
   const bool is_file = (flags & MAP_ANONYMOUS) == 0;
   if (!is_shared && !is_file) return -1;
-  if (is_shared) note_shared_mapping();
+  if (is_shared) record_shared_mapping();
   FixedMessage name = is_file ? get_descriptor_path(static_cast<int>(descriptor))
                               : FixedMessage("anonymous memory");
   if (is_shared && (protection & PROT_WRITE) != 0) {
-    note_unreplayable_operation(
+    disable_replay(
         FixedMessage("the program made a writable shared mapping of {}", name.get_text()));
   }
-  note_unreproducible_event(FixedMessage("the program mapped {}", name.get_text()));
+  require_commit_checkpoint(FixedMessage("the program mapped {}", name.get_text()));
   // The dynamic loader sets MAP_DENYWRITE.
   bool is_library = (flags & MAP_DENYWRITE) != 0 || is_system_data(name.get_text());
   bool is_read_only = (call_kernel(SYS_fcntl, descriptor, F_GETFL) & O_ACCMODE) == O_RDONLY;
@@ -207,9 +207,9 @@ int prepare_mapping(const Call& call) {
   }
   // A replay does not open a writable file that the log closes, so it cannot map it.
   if (!is_library) {
-    note_unlogged_input(FixedMessage("the program mapped {}", name.get_text()),
-                        is_read_only ? name.get_text() : nullptr,
-                        is_recorded_thread ? InputAccess::new_mapping : InputAccess::path);
+    track_unlogged_input(FixedMessage("the program mapped {}", name.get_text()),
+                         is_read_only ? name.get_text() : nullptr,
+                         is_recorded_thread ? InputAccess::new_mapping : InputAccess::path);
   }
   return copy;
 }
@@ -219,7 +219,7 @@ int copy_removed_file(const std::string& path, int64_t offset, size_t size) {
   return records != nullptr ? create_memory_file("mapping", path, *records, offset, size) : -1;
 }
 
-void forget_logged_library() {
+void clear_logged_library() {
   last_logged_library = {};
   installed_library_size = 0;
 }

@@ -22,6 +22,6 @@ int prepare_mapping(const Call& call);
 int copy_removed_file(const std::string& path, int64_t offset, size_t size);
 
 // Precedes a new log.
-void forget_logged_library();
+void clear_logged_library();
 
 }  // namespace tidemark

@@ -144,7 +144,7 @@ std::optional<std::string> log_mapped_file(const std::string& path, const struct
     attachment.contents_record_size = log_file_contents(contents);
   }
   attachment.mapped_path = path;
-  note_input_removal(path, attachment.mapped_status);
+  record_input_removal(path, attachment.mapped_status);
   return std::nullopt;
 }
 
@@ -155,8 +155,7 @@ void describe_removal(const RelativePath& relative_path, const struct stat& stat
   const std::string path = resolve_path(relative_path);
   if (!is_mapped_input(path)) return;
   if (const auto reason = log_mapped_file(path, status, attachment)) {
-    note_unreplayable_operation(
-        FixedMessage("the program removed the mapped file {}, and {}", path, *reason));
+    disable_replay(FixedMessage("the program removed the mapped file {}, and {}", path, *reason));
   }
 }
 
@@ -225,7 +224,7 @@ int find_rebuilt_descriptor(const Call& call) {
   return -1;
 }
 
-void note_opened_file(const Call& call, const CallRecord& record) {
+void record_opened_file(const Call& call, const CallRecord& record) {
   if ((call.get_open_flags() & O_CREAT) == 0 || record.did_path_exist) return;
   get_descriptor_state(static_cast<int>(record.result)).creation_interval = interval_number;
 }
@@ -329,7 +328,7 @@ Bytes repeat_path_call(const CallRecord& record) {
   if (record.data_size == 0) return {};
   auto attachment = decode_attachment<PathAttachment>(record);
   const bool is_intent = record.kind == CallRecordKind::intent;
-  note_input_removal(attachment.mapped_path, attachment.mapped_status);
+  record_input_removal(attachment.mapped_path, attachment.mapped_status);
   for (SavedDescriptor& saved : attachment.descriptors) {
     // This process or an earlier successor may have linked the file that it had rebuilt.
     const bool is_new_link = is_intent && !saved.is_unlinked;

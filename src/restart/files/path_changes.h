@@ -25,7 +25,7 @@ std::string resolve_rename_target(const Call& call);
 int find_rebuilt_descriptor(const Call& call);
 
 // Follows a successful open(), live or replayed.
-void note_opened_file(const Call& call, const CallRecord& record);
+void record_opened_file(const Call& call, const CallRecord& record);
 // Precedes a live output. Returns the attachment of its records, which is empty unless it is such
 // a call. It logs the contents of an open or mapped file that loses its last name.
 Bytes describe_path_call(const Call& call);

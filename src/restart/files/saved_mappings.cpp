@@ -34,9 +34,20 @@ struct SavedMapping {
   std::vector<uintptr_t> changed_pages;
 };
 
-// Never destroyed: exit handlers make system calls too.
-constinit std::vector<SavedMapping>* saved_mappings = nullptr;
-constinit std::vector<AddressRange>* exclusive_ranges = nullptr;
+class FileMappings final : public ProcessResource {
+ public:
+  std::optional<std::string> save_state() override;
+  void restore_state(ReplayMode mode) override;
+  const std::vector<SavedMapping>& get_data_mappings() const { return *data_mappings_; }
+  std::span<const AddressRange> get_exclusive_ranges() const { return *exclusive_ranges_; }
+
+ private:
+  std::vector<SavedMapping>* data_mappings_ = nullptr;
+  std::vector<AddressRange>* exclusive_ranges_ = nullptr;
+};
+
+constinit FileMappings file_mappings;
+
 // The shared mappings, by address and inode, whose files had no writer on this host. A file without
 // a name gets no new one.
 constinit std::set<std::pair<uintptr_t, uint64_t>>* unwritten_mappings = nullptr;
@@ -179,7 +190,7 @@ void restore_mapping(const SavedMapping& mapping) {
   if (!failure.empty() && host_id == 0 && mapping.is_shared)
     fail_replay(FixedMessage("{}", failure));
   if (file < 0 && mapping.location && is_on_other_host(*mapping.location)) {
-    note_copied_mapping(mapping.name);
+    record_copied_mapping(mapping.name);
   }
   const long descriptor = file >= 0 ? file : copy_mapping(mapping);
   const bool is_shared = mapping.is_shared && file >= 0;
@@ -199,18 +210,18 @@ void restore_mapping(const SavedMapping& mapping) {
 
 }  // namespace
 
-std::optional<std::string> save_mappings() {
-  if (saved_mappings == nullptr) saved_mappings = new std::vector<SavedMapping>;
-  if (exclusive_ranges == nullptr) exclusive_ranges = new std::vector<AddressRange>;
-  *saved_mappings = list_data_mappings();
-  exclusive_ranges->clear();
-  std::erase_if(*saved_mappings, [](const SavedMapping& mapping) {
+std::optional<std::string> FileMappings::save_state() {
+  if (data_mappings_ == nullptr) data_mappings_ = new std::vector<SavedMapping>;
+  if (exclusive_ranges_ == nullptr) exclusive_ranges_ = new std::vector<AddressRange>;
+  *data_mappings_ = list_data_mappings();
+  exclusive_ranges_->clear();
+  std::erase_if(*data_mappings_, [this](const SavedMapping& mapping) {
     const bool is_exclusive = mapping.is_shared && mapping.protection == (PROT_READ | PROT_WRITE) &&
                               is_exclusive_mapping(mapping.range, mapping.inode, mapping.name);
-    if (is_exclusive) exclusive_ranges->push_back(mapping.range);
+    if (is_exclusive) exclusive_ranges_->push_back(mapping.range);
     return is_exclusive;
   });
-  for (SavedMapping& mapping : *saved_mappings) {
+  for (SavedMapping& mapping : *data_mappings_) {
     mapping.location = locate_mapped_file(mapping);
     if (!mapping.location && mapping.is_shared && has_writable_descriptor(mapping)) {
       return fmt::format("the program has mapped {}, and can write to it", mapping.name);
@@ -228,7 +239,9 @@ std::optional<std::string> save_mappings() {
   return std::nullopt;
 }
 
-std::span<const AddressRange> get_exclusive_mappings() { return *exclusive_ranges; }
+std::span<const AddressRange> get_exclusive_mappings() {
+  return file_mappings.get_exclusive_ranges();
+}
 
 std::optional<std::string> find_mapping_writer(const std::string& path) {
   for (const SavedMapping& mapping : list_data_mappings()) {
@@ -239,20 +252,23 @@ std::optional<std::string> find_mapping_writer(const std::string& path) {
   return std::nullopt;
 }
 
-void note_shared_mapping() { has_new_shared_mapping = true; }
+void record_shared_mapping() { has_new_shared_mapping = true; }
 
-void note_saved_mappings() {
-  for (const SavedMapping& mapping : *saved_mappings) {
-    note_unlogged_input(FixedMessage("the program has mapped {}", mapping.name),
-                        mapping.name.c_str(), InputAccess::saved_mapping);
+void record_saved_mappings() {
+  for (const SavedMapping& mapping : file_mappings.get_data_mappings()) {
+    track_unlogged_input(FixedMessage("the program has mapped {}", mapping.name),
+                         mapping.name.c_str(), InputAccess::saved_mapping);
   }
 }
 
-void restore_mappings() {
-  for (const SavedMapping& mapping : *saved_mappings) restore_mapping(mapping);
-  for (const AddressRange range : *exclusive_ranges) {
+void FileMappings::restore_state(ReplayMode mode) {
+  if (mode == ReplayMode::detached) return;
+  for (const SavedMapping& mapping : *data_mappings_) restore_mapping(mapping);
+  for (const AddressRange range : *exclusive_ranges_) {
     check_mapping_step({.name = "of a semaphore"}, restore_exclusive_mapping(range));
   }
 }
+
+ProcessResource& get_mapping_resource() { return file_mappings; }
 
 }  // namespace tidemark

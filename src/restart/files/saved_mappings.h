@@ -5,17 +5,17 @@
 #include <optional>
 #include <string>
 
+#include "restart/log/process_resource.h"
+
 namespace tidemark {
 
-// Call while the other threads are suspended. Returns why a mapping cannot be restored.
-std::optional<std::string> save_mappings();
 // Tells who could change the file at `path`, if that is mapped, after the removal of its name.
 std::optional<std::string> find_mapping_writer(const std::string& path);
 // Precedes mmap() with MAP_SHARED, which can reuse an address and an inode number. Thread-safe.
-void note_shared_mapping();
-// Notes an unlogged input if save_mappings() has found one, because its file can change.
-void note_saved_mappings();
-// Maps the files again. Follows restore_descriptors().
-void restore_mappings();
+void record_shared_mapping();
+// Notes an unlogged input if the checkpoint has found one, because its file can change.
+void record_saved_mappings();
+
+ProcessResource& get_mapping_resource();
 
 }  // namespace tidemark

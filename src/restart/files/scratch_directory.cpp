@@ -22,8 +22,17 @@ struct ScratchEntry {
   std::string contents;
 };
 
-// Never destroyed: exit handlers make system calls too.
-constinit std::vector<ScratchEntry>* saved_entries = nullptr;
+class ScratchDirectory final : public ProcessResource {
+ public:
+  std::optional<std::string> save_state() override;
+  void discard_saved_state() override;
+  void restore_state(ReplayMode mode) override;
+
+ private:
+  std::vector<ScratchEntry>* saved_entries_ = nullptr;
+};
+
+constinit ScratchDirectory scratch_directory;
 
 // A directory precedes its entries.
 std::vector<ScratchEntry> list_entries() {
@@ -79,7 +88,6 @@ void check_result(const std::string& path, long result) {
 }  // namespace
 
 void record_scratch_directory() {
-  saved_entries = new std::vector<ScratchEntry>;
   const char* path = std::getenv("TIDEMARK_SCRATCH_DIRECTORY");
   const std::string resolved_path = path == nullptr ? "" : resolve_directory(AT_FDCWD, path);
   if (!resolved_path.empty()) scratch_root = new std::string(resolved_path);
@@ -95,10 +103,10 @@ bool is_scratch_call(const Call& call) {
                                       : resolve_call_path(call));
 }
 
-std::optional<std::string> save_scratch_directory() {
-  *saved_entries = list_entries();
+std::optional<std::string> ScratchDirectory::save_state() {
+  delete std::exchange(saved_entries_, new auto(list_entries()));
   int64_t total_size = 0;
-  for (ScratchEntry& entry : *saved_entries) {
+  for (ScratchEntry& entry : *saved_entries_) {
     total_size += entry.status.st_size;
     if (total_size > kMaxSavedContentsSize)
       return fmt::format("{} has over {} bytes", *scratch_root, kMaxSavedContentsSize);
@@ -108,11 +116,12 @@ std::optional<std::string> save_scratch_directory() {
   return std::nullopt;
 }
 
-void discard_saved_scratch_directory() {
-  if (saved_entries != nullptr) saved_entries->clear();
+void ScratchDirectory::discard_saved_state() {
+  if (saved_entries_ != nullptr) saved_entries_->clear();
 }
 
-void restore_scratch_directory() {
+void ScratchDirectory::restore_state(ReplayMode mode) {
+  if (mode != ReplayMode::attached) return;
   if (scratch_root == nullptr) return;
   call_kernel(SYS_mkdir, scratch_root->c_str(), S_IRWXU);
   check_result(*scratch_root, call_kernel(SYS_access, scratch_root->c_str(), W_OK));
@@ -120,13 +129,13 @@ void restore_scratch_directory() {
   for (const auto& [path, status, contents] : std::views::reverse(present_entries)) {
     check_result(path, call_kernel(S_ISDIR(status.st_mode) ? SYS_rmdir : SYS_unlink, path.c_str()));
   }
-  for (ScratchEntry& entry : *saved_entries) check_result(entry.path, create_entry(entry));
-  for (const auto& [path, status, contents] : std::views::reverse(*saved_entries)) {
+  for (ScratchEntry& entry : *saved_entries_) check_result(entry.path, create_entry(entry));
+  for (const auto& [path, status, contents] : std::views::reverse(*saved_entries_)) {
     if (!S_ISLNK(status.st_mode)) call_kernel(SYS_chmod, path.c_str(), status.st_mode & ALLPERMS);
     const timespec times[] = {status.st_atim, status.st_mtim};
     call_kernel(SYS_utimensat, AT_FDCWD, path.c_str(), times, AT_SYMLINK_NOFOLLOW);
   }
-  discard_saved_scratch_directory();
+  discard_saved_state();
 }
 
 uint64_t hash_scratch_directory() {
@@ -139,5 +148,7 @@ uint64_t hash_scratch_directory() {
   }
   return hash;
 }
+
+ProcessResource& get_scratch_resource() { return scratch_directory; }
 
 }  // namespace tidemark

@@ -7,6 +7,7 @@
 
 #include "restart/descriptors/scratch_root.h"
 #include "restart/log/call.h"
+#include "restart/log/process_resource.h"
 
 namespace tidemark {
 
@@ -15,13 +16,10 @@ void record_scratch_directory();
 // Whether the path or the descriptor of `call` is in the directory.
 bool is_scratch_call(const Call& call);
 
-// Returns why the tree cannot be saved.
-std::optional<std::string> save_scratch_directory();
-// Frees the saved tree, once the image has it.
-void discard_saved_scratch_directory();
-// Fails the replay unless it can replace the directory's contents with the saved tree.
-void restore_scratch_directory();
 // The result changes with any path, mode or contents in the directory.
 uint64_t hash_scratch_directory();
+
+// Its restore replaces the directory's contents with the saved tree.
+ProcessResource& get_scratch_resource();
 
 }  // namespace tidemark

@@ -37,7 +37,7 @@ struct InputFile {
   // The last output was its removal or change, at `removal_status`.
   std::atomic<bool> is_removed = false;
   FileStatus removal_status;
-  // See note_copied_mapping().
+  // See record_copied_mapping().
   bool is_copied = false;
   bool is_logged = false;
   InputAccess logged_access = InputAccess::saved_mapping;
@@ -243,7 +243,7 @@ bool log_changed_contents(const InputFile& file) {
     return false;
   }
   append_file_record(kChangedInputNumber, {status, file.path}, log_file_contents(contents));
-  note_input_removal(path, status);
+  record_input_removal(path, status);
   return true;
 }
 
@@ -278,8 +278,8 @@ void check_live_output(const Call& output) {
   log_directory_statuses();
   log_input_files(output);
   if (!unverifiable_input.is_set()) return;
-  note_unreplayable_operation(FixedMessage("{}, and then called {} before its next commit",
-                                           unverifiable_input.get_text(), output.name));
+  disable_replay(FixedMessage("{}, and then called {} before its next commit",
+                              unverifiable_input.get_text(), output.name));
 }
 
 void verify_file_statuses() {
@@ -295,7 +295,7 @@ void verify_file_statuses() {
     const LoggedFile logged = decode_file_record(*record);
     write_run.end_run();
     if (record->number == kChangedInputNumber) {
-      note_input_removal(logged.path.get_text(), logged.status);
+      record_input_removal(logged.path.get_text(), logged.status);
       continue;
     }
     const FileStatus status = read_file_status(logged.path.get_text());
@@ -338,8 +338,8 @@ bool has_old_timestamp(const FileStatus& status) {
   return time.tv_sec - status.change_seconds > kTimestampResolutionSeconds;
 }
 
-void note_unlogged_input(const FixedMessage& reason, const char* path, InputAccess access) {
-  note_unreproducible_event(reason);
+void track_unlogged_input(const FixedMessage& reason, const char* path, InputAccess access) {
+  require_commit_checkpoint(reason);
   const std::string_view text = path != nullptr ? path : "";
   // No output changes these, and their timestamps mean nothing.
   if (text.starts_with("/proc/") || text.starts_with("/sys/")) return;
@@ -354,15 +354,15 @@ void note_unlogged_input(const FixedMessage& reason, const char* path, InputAcce
     continue;
 }
 
-void note_unrecorded_input(const Call& call) {
+void handle_unrecorded_input(const Call& call) {
   const FixedMessage reason("a second thread or a signal handler called {}", call.name);
   const bool has_file = *call.get_path() != '\0' ||
                         get_descriptor_status(call.get_descriptor()).kind == DescriptorKind::file;
-  if (!has_file || call.effect == Effect::close) return note_unreproducible_event(reason);
+  if (!has_file || call.effect == Effect::close) return require_commit_checkpoint(reason);
   // The log has listings only in the format of getdents64().
-  if (call.number == SYS_getdents) return note_unlogged_input(reason);
-  note_unlogged_input(reason, get_absolute_path(call).get_text(),
-                      call.number == SYS_getdents64 ? InputAccess::listing : InputAccess::path);
+  if (call.number == SYS_getdents) return track_unlogged_input(reason);
+  track_unlogged_input(reason, get_absolute_path(call).get_text(),
+                       call.number == SYS_getdents64 ? InputAccess::listing : InputAccess::path);
 }
 
 void finish_unrecorded_input(const Call& call) {
@@ -388,7 +388,7 @@ bool is_mapped_input(std::string_view path) {
   return file != nullptr && file->access <= InputAccess::new_mapping;
 }
 
-void note_input_removal(std::string_view path, const FileStatus& status) {
+void record_input_removal(std::string_view path, const FileStatus& status) {
   if (InputFile* const file = find_input_file(path)) {
     file->is_removed = true;
     file->removal_status = status;
@@ -396,7 +396,7 @@ void note_input_removal(std::string_view path, const FileStatus& status) {
   }
 }
 
-void note_copied_mapping(std::string_view path) {
+void record_copied_mapping(std::string_view path) {
   if (InputFile* const file = find_input_file(path)) file->is_copied = true;
 }
 
@@ -418,7 +418,7 @@ const ContentsRecords* find_removed_contents(std::string_view path) {
              : nullptr;
 }
 
-void forget_logged_statuses() {
+void clear_logged_statuses() {
   for (InputFile& file : get_input_files()) {
     file.is_logged = false;
     file.listing = {};

@@ -47,10 +47,10 @@ enum class InputAccess {
 };
 
 // Any thread may call these two. `path` is absolute, or null if the input is no file.
-void note_unlogged_input(const FixedMessage& reason, const char* path = nullptr,
-                         InputAccess access = InputAccess::path);
+void track_unlogged_input(const FixedMessage& reason, const char* path = nullptr,
+                          InputAccess access = InputAccess::path);
 // For an input call that is not recorded.
-void note_unrecorded_input(const Call& call);
+void handle_unrecorded_input(const Call& call);
 // Follows such a call if it has returned 0.
 void finish_unrecorded_input(const Call& call);
 
@@ -62,10 +62,10 @@ bool has_input_files();
 // Whether `path` is an input only through mappings.
 bool is_mapped_input(std::string_view path);
 // Precedes the removal of such a file, live or replayed.
-void note_input_removal(std::string_view path, const FileStatus& status);
+void record_input_removal(std::string_view path, const FileStatus& status);
 
 // The checkpoint's contents stand in for the saved mappings of `path`, which is on another host.
-void note_copied_mapping(std::string_view path);
+void record_copied_mapping(std::string_view path);
 
 // Call in a restored process, with the removals among the loaded records.
 void set_removed_inputs(std::vector<RemovedInput> inputs);
@@ -73,7 +73,7 @@ void set_removed_inputs(std::vector<RemovedInput> inputs);
 const ContentsRecords* find_removed_contents(std::string_view path);
 
 // Both require suspended threads. The first precedes a new log.
-void forget_logged_statuses();
+void clear_logged_statuses();
 void clear_unlogged_inputs();
 
 }  // namespace tidemark

@@ -47,7 +47,7 @@ void append_hint(int number, uint64_t checksum, long result, const iovec& data) 
   // The input log has a record of each acquire anyway.
   if (number != kAcquireNumber && ++log_state.hint_count >= kMaxHintCountPerInterval) {
     if (log_state.hint_count == kMaxHintCountPerInterval) {
-      note_unreproducible_event(FixedMessage("the program read clocks {} times in one interval",
+      require_commit_checkpoint(FixedMessage("the program read clocks {} times in one interval",
                                              kMaxHintCountPerInterval));
     }
     return;
@@ -60,10 +60,10 @@ void append_hint(int number, uint64_t checksum, long result, const iovec& data) 
                 {&data, 1});
 }
 
-void note_unrecorded_hint(const char* name) {
+void handle_unrecorded_hint(const char* name) {
   // Threads may read a clock in a tight loop.
   if (log_state.is_commit_checkpoint_required && log_state.unreproducible_reason.is_set()) return;
-  note_unreproducible_event(FixedMessage("a second thread called {}", name));
+  require_commit_checkpoint(FixedMessage("a second thread called {}", name));
 }
 
 }  // namespace tidemark

@@ -18,7 +18,7 @@ void skip_optional_hints();
 void append_hint(int number, uint64_t checksum, long result, const iovec& data);
 
 // For another thread than the initial one, or a signal handler.
-void note_unrecorded_hint(const char* name);
+void handle_unrecorded_hint(const char* name);
 
 // Returns the result of `execute()`, which fills `buffer`, or the recorded one. Any thread may
 // call it.
@@ -26,7 +26,7 @@ template <class Function>
 long run_hint(int number, uint64_t checksum, const char* name, const iovec& buffer,
               Function&& execute) {
   if (!is_application_code() || !is_log_active()) return execute();
-  if (!is_recorded_thread) return note_unrecorded_hint(name), execute();
+  if (!is_recorded_thread) return handle_unrecorded_hint(name), execute();
   const RecordingScope scope;
   if (const CallRecord* record = take_hint(number, checksum, name)) {
     if (record->data_size != 0) std::memcpy(buffer.iov_base, record->get_data(), record->data_size);

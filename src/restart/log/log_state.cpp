@@ -71,18 +71,18 @@ void replicate_unreplayable_reason() {
   log_state.unprotected_log_number = log_number;
 }
 
-void note_unreplayable_operation(const FixedMessage& reason) {
+void disable_replay(const FixedMessage& reason) {
   if (is_log_active() && get_real_process_id() == log_state.process_id) {
     if (is_replaying()) {
       report_divergence(FixedMessage("{}, which the log does not have", reason.get_text()));
     }
-    note_unreproducible_event(reason);
+    require_commit_checkpoint(reason);
     log_state.unreplayable_reason.set_reason(reason);
   }
   replicate_unreplayable_reason();
 }
 
-void note_unrebuildable_event(const FixedMessage& reason) {
+void disable_page_rebuild(const FixedMessage& reason) {
   if (log_state.is_detached) {
     report_divergence(reason);
   }
@@ -91,8 +91,8 @@ void note_unrebuildable_event(const FixedMessage& reason) {
   set_timestamp_trap(false);
 }
 
-void note_unreproducible_event(const FixedMessage& reason) {
-  note_unrebuildable_event(reason);
+void require_commit_checkpoint(const FixedMessage& reason) {
+  disable_page_rebuild(reason);
   log_state.is_commit_checkpoint_required = true;
 }
 
@@ -106,7 +106,7 @@ FixedMessage describe_overflow() {
 void append_record(const CallRecord& record, std::span<const iovec> segments) {
   if (is_binding(record)) ++log_state.binding_record_count;
   if (is_log_active() && !log_state.writer.append_record(record, segments)) {
-    note_unreplayable_operation(describe_overflow());
+    disable_replay(describe_overflow());
   }
 }
 

@@ -144,12 +144,12 @@ void replicate_records();
 // If any thread has stopped the log, returns once the backup no longer would replay it.
 void replicate_unreplayable_reason();
 // Precedes an operation that replay cannot repeat. In replay it fails.
-void note_unreplayable_operation(const FixedMessage& reason);
+void disable_replay(const FixedMessage& reason);
 // An event that only an attached replay may pass. In a detached one it fails.
-void note_unrebuildable_event(const FixedMessage& reason);
+void disable_page_rebuild(const FixedMessage& reason);
 // Likewise, for a value that no replay may get. The next commit takes a commit checkpoint, so that
 // no replay passes the event on its way to a commit.
-void note_unreproducible_event(const FixedMessage& reason);
+void require_commit_checkpoint(const FixedMessage& reason);
 // The reason for a record that does not fit into the buffer.
 FixedMessage describe_overflow();
 // Appends a record unless recording has stopped. If the buffer is full, it stops the recording.

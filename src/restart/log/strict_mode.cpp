@@ -46,7 +46,7 @@ bool handle_timestamp_fault(const siginfo_t& info, void* context) {
   const bool is_rdtscp = code[0] == 0x0f && code[1] == 0x01 && code[2] == 0xf9;
   if (!is_rdtsc && !is_rdtscp) return false;
   // This also ends the trap, so the instruction succeeds when the handler returns.
-  note_unreproducible_event(FixedMessage("the program read the time-stamp counter"));
+  require_commit_checkpoint(FixedMessage("the program read the time-stamp counter"));
   return true;
 }
 

@@ -70,9 +70,9 @@ void scan_loaded_code() {
   ::dl_iterate_phdr(scan_object, nullptr);
 }
 
-void note_untrappable_code() {
+void record_untrappable_code() {
   if (!untrappable_code.is_set()) return;
-  note_unreproducible_event(FixedMessage("{}", untrappable_code.get_text()));
+  require_commit_checkpoint(FixedMessage("{}", untrappable_code.get_text()));
 }
 
 }  // namespace tidemark

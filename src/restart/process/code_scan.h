@@ -6,6 +6,6 @@ namespace tidemark {
 // Precedes the suspension for a checkpoint. It scans only if a library was loaded or unloaded.
 void scan_loaded_code();
 // Notes an unreproducible event if the last scan has found such an instruction.
-void note_untrappable_code();
+void record_untrappable_code();
 
 }  // namespace tidemark

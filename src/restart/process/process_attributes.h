@@ -7,16 +7,15 @@
 #include <optional>
 #include <string>
 
+#include "restart/log/process_resource.h"
+
 namespace tidemark {
 
 // Precedes madvise() with MADV_WIPEONFORK. Thread-safe.
-void note_wipe_advice();
+void record_wipe_advice();
 // Precedes setrlimit(). Thread-safe.
-void note_limit_change(int resource, const rlimit& limit);
+void record_limit_change(int resource, const rlimit& limit);
 
-// Call while the other threads are suspended. Returns why an attribute cannot be restored.
-std::optional<std::string> save_process_attributes();
-// Follows restore_mappings().
-void restore_process_attributes();
+ProcessResource& get_attribute_resource();
 
 }  // namespace tidemark

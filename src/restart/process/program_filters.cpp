@@ -24,15 +24,28 @@ struct ProgramFilter {
   std::vector<sock_filter> code;
 };
 
-// Those of the initial thread, in their order. Never destroyed: exit handlers make system calls
-// too.
-constinit std::vector<ProgramFilter>* program_filters = nullptr;
-// The first `setup_filter_count` precede the call filter. All threads of the program have the first
-// `shared_filter_count`.
-constinit size_t setup_filter_count = 0;
-constinit size_t shared_filter_count = 0;
-constinit unsigned long inherited_filter_count = 0;
-constinit std::atomic<bool> has_unrestorable_filter = false;
+class ProgramFilters final : public ProcessResource {
+ public:
+  std::optional<std::string> save_state() override;
+  void restore_state(ReplayMode mode) override;
+  void record_filter(long number, const SystemCallArguments& arguments, long result);
+  void count_inherited_filters();
+  void count_setup_filters();
+
+ private:
+  void install_filters(size_t begin_index, size_t end_index);
+
+  // Those of the initial thread, in their order.
+  std::vector<ProgramFilter>* filters_ = nullptr;
+  // The first `setup_filter_count_` precede the call filter. All threads of the program have the
+  // first `shared_filter_count_`.
+  size_t setup_filter_count_ = 0;
+  size_t shared_filter_count_ = 0;
+  unsigned long inherited_filter_count_ = 0;
+  std::atomic<bool> has_unrestorable_filter_ = false;
+};
+
+constinit ProgramFilters program_filters;
 
 // Before Linux 5.9 there is only the mode, which tells no filter from any.
 unsigned long count_seccomp_filters() {
@@ -50,9 +63,11 @@ size_t count_thread_filters(int thread_id) {
 }
 
 // The command of a restored process installs these again.
-[[gnu::constructor]] void count_inherited_filters() {
-  inherited_filter_count = count_seccomp_filters();
+void ProgramFilters::count_inherited_filters() {
+  inherited_filter_count_ = count_seccomp_filters();
 }
+
+[[gnu::constructor]] void count_inherited_filters() { program_filters.count_inherited_filters(); }
 
 [[gnu::noinline]] long install_program_filter(long number, long first, long second, long third) {
   const long result = ::syscall(number, first, second, third);
@@ -74,19 +89,18 @@ int wrap_prctl(int operation, long first, long second, long third, long fourth) 
   return static_cast<int>(install_program_filter(SYS_prctl, operation, first, second));
 }
 
-std::optional<std::string> install_filters(size_t begin_index, size_t end_index) {
+void ProgramFilters::install_filters(size_t begin_index, size_t end_index) {
   for (size_t index = begin_index; index < end_index; ++index) {
-    auto& [flags, code] = (*program_filters)[index];
+    auto& [flags, code] = (*filters_)[index];
     const sock_fprog program{static_cast<unsigned short>(code.size()), code.data()};
     if (index == 0) call_kernel(SYS_prctl, PR_SET_NO_NEW_PRIVS, 1);
     const long result = call_kernel(
         SYS_seccomp, SECCOMP_SET_MODE_FILTER,
-        flags | (index < shared_filter_count ? SECCOMP_FILTER_FLAG_TSYNC : 0), &program);
+        flags | (index < shared_filter_count_ ? SECCOMP_FILTER_FLAG_TSYNC : 0), &program);
     if (result != 0) {
-      return fmt::format("seccomp() returned {} for the program's filter {}", result, index);
+      fail_replay(FixedMessage("seccomp() returned {} for the program's filter {}", result, index));
     }
   }
-  return std::nullopt;
 }
 
 }  // namespace
@@ -104,6 +118,12 @@ bool installs_seccomp_filter(long number, long first_argument) {
 }
 
 void record_program_filter(long number, const SystemCallArguments& arguments, long result) {
+  program_filters.record_filter(number, arguments, result);
+}
+
+void count_setup_filters() { program_filters.count_setup_filters(); }
+
+void ProgramFilters::record_filter(long number, const SystemCallArguments& arguments, long result) {
   const bool is_prctl = number == SYS_prctl;
   const auto flags =
       static_cast<unsigned>(is_prctl ? 0 : arguments[1] & ~SECCOMP_FILTER_FLAG_TSYNC);
@@ -112,7 +132,7 @@ void record_program_filter(long number, const SystemCallArguments& arguments, lo
   if (!has_code || (flags & ~kRestorableFlags) != 0 ||
       get_real_thread_id() != get_real_process_id()) {
     // count_setup_filters() finds an earlier one that has reached the initial thread.
-    if (log_state.process_id != 0) has_unrestorable_filter = true;
+    if (log_state.process_id != 0) has_unrestorable_filter_ = true;
     return;
   }
   // With SECCOMP_FILTER_FLAG_TSYNC, a positive `result` is the thread that has made the call fail.
@@ -120,22 +140,23 @@ void record_program_filter(long number, const SystemCallArguments& arguments, lo
     return;
   }
   const auto& program = *reinterpret_cast<const sock_fprog*>(arguments[2]);
-  if (program_filters == nullptr) program_filters = new std::vector<ProgramFilter>;
-  program_filters->push_back({flags, {program.filter, program.filter + program.len}});
+  if (filters_ == nullptr) filters_ = new std::vector<ProgramFilter>;
+  filters_->push_back({flags, {program.filter, program.filter + program.len}});
 }
 
-void count_setup_filters() {
-  setup_filter_count = program_filters != nullptr ? program_filters->size() : 0;
-  unsigned long expected_count = inherited_filter_count + setup_filter_count;
-  if (inherited_filter_count == 0 && setup_filter_count != 0) expected_count += SECCOMP_MODE_FILTER;
-  if (count_seccomp_filters() != expected_count) has_unrestorable_filter = true;
+void ProgramFilters::count_setup_filters() {
+  setup_filter_count_ = filters_ != nullptr ? filters_->size() : 0;
+  unsigned long expected_count = inherited_filter_count_ + setup_filter_count_;
+  if (inherited_filter_count_ == 0 && setup_filter_count_ != 0)
+    expected_count += SECCOMP_MODE_FILTER;
+  if (count_seccomp_filters() != expected_count) has_unrestorable_filter_ = true;
 }
 
-std::optional<std::string> save_program_filters() {
+std::optional<std::string> ProgramFilters::save_state() {
   constexpr const char* kReason =
       "the program has installed a seccomp filter that a restart cannot install again";
-  if (has_unrestorable_filter) return kReason;
-  if (program_filters == nullptr) return std::nullopt;
+  if (has_unrestorable_filter_) return kReason;
+  if (filters_ == nullptr) return std::nullopt;
   // Each other thread has the filters up to its creation, or up to the last synchronized one.
   const size_t own_filter_count = count_thread_filters(get_real_thread_id());
   std::optional<size_t> other_filter_count;
@@ -144,16 +165,17 @@ std::optional<std::string> save_program_filters() {
     if (count == 0 || count != other_filter_count.value_or(count)) return kReason;
     other_filter_count = count;
   }
-  shared_filter_count =
-      program_filters->size() + other_filter_count.value_or(own_filter_count) - own_filter_count;
+  shared_filter_count_ =
+      filters_->size() + other_filter_count.value_or(own_filter_count) - own_filter_count;
   return std::nullopt;
 }
 
-std::optional<std::string> restore_filters() {
-  if (auto reason = install_filters(0, setup_filter_count)) return reason;
-  if (auto reason = apply_filter()) return reason;
-  return install_filters(setup_filter_count,
-                         program_filters != nullptr ? program_filters->size() : 0);
+void ProgramFilters::restore_state(ReplayMode /*mode*/) {
+  install_filters(0, setup_filter_count_);
+  if (auto reason = apply_filter()) fail_replay(FixedMessage("{}", *reason));
+  install_filters(setup_filter_count_, filters_ != nullptr ? filters_->size() : 0);
 }
+
+ProcessResource& get_filter_resource() { return program_filters; }
 
 }  // namespace tidemark

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "restart/log/process_resource.h"
 #include "restart/system/raw_system_call.h"
 
 namespace tidemark {
@@ -18,10 +19,7 @@ void record_program_filter(long number, const SystemCallArguments& arguments, lo
 // Precedes apply_filter() in the first process.
 void count_setup_filters();
 
-// Call while the other threads are suspended. Returns why a filter cannot be restored.
-std::optional<std::string> save_program_filters();
-// Installs the program's filters and the call filter, in their first order. Returns the reason of a
-// failure.
-std::optional<std::string> restore_filters();
+// Its restore installs the program's filters and the call filter, in their first order.
+ProcessResource& get_filter_resource();
 
 }  // namespace tidemark

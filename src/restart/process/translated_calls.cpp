@@ -87,7 +87,7 @@ const char* translate_proc_path(const char* path, PathBuffer& buffer) {
 }
 
 long execute_translated_call(long number, SystemCallArguments arguments) {
-  if (number == SYS_madvise) note_wipe_advice();
+  if (number == SYS_madvise) record_wipe_advice();
   if (installs_seccomp_filter(number, arguments[0])) {
     const long result = invoke_cancellable_call(number, arguments);
     if (result >= 0) record_program_filter(number, arguments, result);

@@ -79,7 +79,7 @@ InitialThreadScope::~InitialThreadScope() {
   set_state(State::released);
   if (log_state.log_number == log_number_at_request) return;
   // The calling thread has no timestamp trap.
-  note_unrebuildable_event(FixedMessage("a second thread of the program has run"));
+  disable_page_rebuild(FixedMessage("a second thread of the program has run"));
   restart_thread_checks();
 }
 

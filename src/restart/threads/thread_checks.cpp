@@ -132,14 +132,14 @@ std::multiset<std::string> get_blocking_calls() {
   return calls;
 }
 
-void note_thread_activity() {
+void record_thread_activity() {
   were_threads_idle = false;
   // This also ends the timestamp trap, which a new thread would inherit.
-  note_unrebuildable_event(FixedMessage("a second thread of the program has run"));
+  disable_page_rebuild(FixedMessage("a second thread of the program has run"));
 }
 
-void note_wakeup() {
-  note_unreproducible_event(FixedMessage("a second thread has finished a sleep or a wait"));
+void record_wakeup() {
+  require_commit_checkpoint(FixedMessage("a second thread has finished a sleep or a wait"));
 }
 
 }  // namespace
@@ -151,7 +151,7 @@ bool MonitoredWait::try_wakeup() {
   if (log_state.is_detached) return false;
   has_wakeup = true;
   // Either a concurrent commit sees this event, or this thread sees that commit's deferral.
-  note_wakeup();
+  record_wakeup();
   return !are_wakeups_deferred;
 }
 
@@ -162,14 +162,14 @@ void inspect_threads_before_checkpoint() {
 
 void start_thread_checks() {
   // The checkpoint may have cleared the event before the thread ran.
-  if (has_wakeup) note_wakeup();
-  if (!were_threads_idle) return note_thread_activity();
+  if (has_wakeup) record_wakeup();
+  if (!were_threads_idle) return record_thread_activity();
   if (idle_threads->empty()) return;
   // The suspension has made the threads run. Only a signal handler can have run any other code.
   const std::multiset<std::string> blocking_calls = get_blocking_calls();
   if (!wait_for_idle_threads(Clock::now() + kReleaseTimeout, /*blocks_faults=*/true) ||
       get_blocking_calls() != blocking_calls) {
-    note_thread_activity();
+    record_thread_activity();
   }
 }
 
@@ -197,11 +197,11 @@ void restart_thread_checks() {
   start_thread_checks();
 }
 
-void note_thread_start() { note_thread_activity(); }
+void record_thread_start() { record_thread_activity(); }
 
 bool detect_thread_activity() {
   if (were_threads_idle && are_threads_unchanged()) return false;
-  note_thread_activity();
+  record_thread_activity();
   return true;
 }
 

@@ -29,7 +29,7 @@ void interrupt_idle_initial_thread(bool may_wait, bool (*try_interrupt)());
 // start_thread_checks() for that thread, after the end of an interruption with a checkpoint.
 void restart_thread_checks();
 // Precedes the creation of a thread. Thread-safe.
-void note_thread_start();
+void record_thread_start();
 // Returns whether another application thread has run or been woken since all were last seen idle.
 // No page that it has written can then be rebuilt.
 bool detect_thread_activity();

@@ -80,7 +80,7 @@ void set_timers() {
 
 bool wait_for_lease(const siginfo_t& info, void* context) {
   if (!is_library_timer_signal(info)) return false;
-  note_timer_interruption(context);
+  record_timer_interruption(context);
   const LibraryScope scope;
   const auto has_expired = [] { return BootClock::now() >= armed_deadline.load(); };
   if (has_expired()) set_timers();

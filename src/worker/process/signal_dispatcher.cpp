@@ -66,7 +66,7 @@ void forward_signal(int signal, siginfo_t* info, ucontext_t* context) {
   if (action.sa_handler == SIG_DFL || action.sa_handler == SIG_IGN) {
     return take_default_action(signal, is_fault);
   }
-  note_forwarded_signal(*info);
+  record_forwarded_signal(*info);
   if ((action.sa_flags & SA_RESETHAND) != 0) get_application_action(signal).exchange_action({});
   sigset_t blocked_signals;
   ::sigorset(&blocked_signals, &context->uc_sigmask, &action.sa_mask);

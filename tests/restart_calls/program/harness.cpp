@@ -192,7 +192,7 @@ bool requires_commit_checkpoint(int faulting_count) {
   const LibraryScope scope;
   faulting_thread_count = faulting_count;
   clear_replay_events();
-  note_thread_start();
+  record_thread_start();
   check_other_threads(ThreadRule::relaxed);
   return is_commit_checkpoint_required();
 }
