@@ -13,7 +13,7 @@ MAX_PRINTED_LINE_COUNT = 30
 
 
 def describe_job(title, result):
-    lines = result.messages.splitlines()[-MAX_PRINTED_LINE_COUNT:]
+    lines = list(dict.fromkeys(result.messages.splitlines()))[-MAX_PRINTED_LINE_COUNT:]
     return [f"{title}: exit statuses {result.exit_statuses}, finished ranks "
             f"{sorted(result.finished_ranks)}, restarts {result.restarts}",
             *(f"  {line[:400]}" for line in lines)]
@@ -56,7 +56,8 @@ class Runner:
         text = (f"{'FAIL' if violations else 'PASS'} {outcome:10} {launch_mode:8} {row.name} "
                 f"({time.monotonic() - start_time:.1f} s)\n")
         if violations or self.is_verbose:
-            lines = [*violations, f"faults: {' '.join(map(str, row.faults))}", *details]
+            lines = [*violations, f"faults: {' '.join(map(str, row.faults))}; options: "
+                     f"{' '.join(row.options)}", *details]
             text += textwrap.indent("\n".join(lines), "    ") + "\n"
         print(text, end="", flush=True)
         return "FAILED" if violations else outcome

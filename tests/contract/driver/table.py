@@ -12,16 +12,8 @@ NODE, LAUNCHER = "node", "launcher"
 HOST_KILL, WORKER_KILL, WORKER_SIGTERM, HOST_PAUSE = (
     "host_kill", "worker_kill", "worker_sigterm", "host_pause")
 STEP_COUNT = 6
-# By module of rows/: the rule's letter and its title in the manual.
-RULES = {
-    "ordinary": ("-", "Ordinary programs"),
-    "wrappers": ("W", "Wrappers"),
-    "second_start": ("S", "Second starts"),
-    "paths": ("L", "Paths and subprocesses"),
-    "output": ("O", "Standard streams"),
-    "process_state": ("A", "Process state"),
-    "ambiguity": ("D", "Ambiguous input"),
-}
+# The modules of rows/.
+RULES = ("ordinary", "wrappers", "second_start", "paths", "output", "process_state", "ambiguity")
 
 
 @dataclasses.dataclass(frozen=True)

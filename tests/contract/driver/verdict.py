@@ -23,8 +23,8 @@ def normalize_stream(contents):
 
 
 def remove_messages(errors):
-    """Removes Tidemark's messages with their indented lines, and the shell's notice of a kill."""
-    return re.sub(rb"(?m)^(tidemark\b.*\n(  .*\n)*|.*\b(Killed|Terminated)\b.*\n)", b"", errors)
+    """Removes Tidemark's messages and the shell's notice of a kill, with their indented lines."""
+    return re.sub(rb"(?m)^(tidemark\b|.*\b(Killed|Terminated)\b).*\n(  .*\n)*", b"", errors)
 
 
 def describe_difference(name, expected, actual):
