@@ -25,7 +25,7 @@ JOBS ?= $(shell awk -v cores=$$(nproc) \
 # Each test may run several nodes and workers, which mostly wait.
 TEST_JOBS ?= $(shell echo $$(( $$(nproc) * 3 / 4 + 1 )))
 
-BUILD_PACKAGES := g++ cmake ninja-build pkgconf libasio-dev libbenchmark-dev libcairo2-dev \
+BUILD_PACKAGES := g++ ccache cmake ninja-build pkgconf libasio-dev libbenchmark-dev libcairo2-dev \
   libcereal-dev libcli11-dev libcurl4-openssl-dev libfmt-dev libgdal-dev libhwy-dev liblz4-dev \
   libjemalloc-dev libspdlog-dev libssl-dev libxxhash-dev nlohmann-json3-dev python3-pip python3-setuptools \
   libprotobuf-c-dev protobuf-c-compiler protobuf-compiler python3-wheel valgrind
@@ -52,7 +52,10 @@ ASAN_MODULES ?= common diff transport membership worker cli etcd snapshot system
 TSAN_MODULES ?= transport
 
 COMMA := ,
-CONFIGURE = cmake -S . -G Ninja --log-level=WARNING $(CMAKE_OPTIONS)
+# ccache needs this sloppiness for precompiled headers. Its depend mode saves a run of the preprocessor.
+COMPILER_LAUNCHER ?= env;CCACHE_DEPEND=1;CCACHE_SLOPPINESS=pch_defines,time_macros;ccache
+CONFIGURE = cmake -S . -G Ninja --log-level=WARNING \
+  -DCMAKE_CXX_COMPILER_LAUNCHER='$(COMPILER_LAUNCHER)' $(CMAKE_OPTIONS)
 # Debian's default version, 14, also analyzes the system headers, and takes twice as long.
 CLANG_TIDY ?= clang-tidy-22 --quiet
 CTEST = ctest --output-on-failure --no-tests=error -j $(TEST_JOBS)
@@ -131,16 +134,17 @@ test-glibc: build-tests
 	  tests/support/run_with_glibc.sh "$$directory" $(CTEST) --test-dir $(BUILD_DIRECTORY) \
 	  -L '^(restart.*|interpose)$$'
 
-lint: configure-tests
-	@$(INSTALL_PACKAGES) $(LINT_PACKAGES)
+# Clang cannot read GCC's precompiled headers, which would also hide a missing include.
+lint: install-check-packages
+	$(CONFIGURE) -B $(BUILD_DIRECTORY)-lint -DCMAKE_DISABLE_PRECOMPILE_HEADERS=ON
 	@git rev-parse --is-inside-work-tree >/dev/null
 	@echo clang-format; echo $(C_FILES) | xargs -n 16 -P $(JOBS) clang-format --dry-run --Werror
 	$(if $(PYTHON_FILES),flake8 $(PYTHON_FILES))
 	$(if $(PYTHON_SOURCES),mypy $(PYTHON_SOURCES))
 	@echo clang-tidy; echo $(filter %.c %.cpp,$(C_FILES)) | xargs -n 1 -P $(JOBS) sh -c \
-	  'output=$$($(CLANG_TIDY) -p $(BUILD_DIRECTORY) "$$0" 2>&1) || { echo "$$output"; exit 1; }'
+	  'output=$$($(CLANG_TIDY) -p $(BUILD_DIRECTORY)-lint "$$0" 2>&1) || { echo "$$output"; exit 1; }'
 	@echo clang-check; echo $(CLANG_SOURCES) | xargs -n 4 -P $(JOBS) \
-	  clang-check-14 --extra-arg=-w -p $(BUILD_DIRECTORY)
+	  clang-check-14 --extra-arg=-w -p $(BUILD_DIRECTORY)-lint
 
 format:
 	@$(INSTALL_PACKAGES) $(LINT_PACKAGES)
@@ -205,4 +209,4 @@ fuzz:
 	    >$$0.log 2>&1 && echo "$$0: $$(tail -n 1 $$0.log)" || { tail -n 60 $$0.log; exit 1; }'
 
 clean:
-	rm -rf $(BUILD_DIRECTORY) $(addprefix $(BUILD_DIRECTORY)-,asan tsan fuzz tarball)
+	rm -rf $(BUILD_DIRECTORY) $(addprefix $(BUILD_DIRECTORY)-,asan tsan fuzz lint tarball)

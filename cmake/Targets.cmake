@@ -1,3 +1,16 @@
+# Defines the target <name>, whose precompiled header other targets reuse if they have the same code
+# generation options. ARGN: headers besides the common ones. A header with a static initializer, such
+# as <iostream> or Asio's, would add it to each object file of libtidemark.
+function(tidemark_add_precompiled_header name)
+  file(CONFIGURE OUTPUT ${name}.cpp CONTENT "")
+  add_library(${name} OBJECT ${CMAKE_CURRENT_BINARY_DIR}/${name}.cpp)
+  target_link_libraries(${name} PUBLIC tidemark_libraries)
+  target_precompile_headers(
+    ${name} PRIVATE <algorithm> <array> <atomic> <chrono> <deque> <filesystem> <functional> <map>
+    <memory> <mutex> <optional> <set> <span> <string> <thread> <unordered_map> <variant> <vector>
+    <fmt/format.h> <fmt/ranges.h> ${ARGN})
+endfunction()
+
 # Defines the static library tidemark_<name> from the current directory. ARGN: its dependencies.
 function(tidemark_add_module name)
   file(GLOB sources CONFIGURE_DEPENDS *.cpp *.h)
@@ -6,6 +19,7 @@ function(tidemark_add_module name)
   target_include_directories(tidemark_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src
                                                      ${PROJECT_SOURCE_DIR}/include)
   target_link_libraries(tidemark_${name} PUBLIC ${ARGN})
+  target_precompile_headers(tidemark_${name} REUSE_FROM tidemark_module_header)
 endfunction()
 
 # Adds the subdirectories ARGN of src/<module>. Each is one target, and may include only the layers
@@ -34,7 +48,9 @@ function(tidemark_add_tests name)
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)
   add_executable(${name}_tests ${sources})
   target_include_directories(${name}_tests PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-  target_link_libraries(${name}_tests PRIVATE GTest::gmock_main ${ARGUMENT_UNPARSED_ARGUMENTS})
+  target_link_libraries(${name}_tests PRIVATE tidemark_test_header GTest::gmock_main
+                                              ${ARGUMENT_UNPARSED_ARGUMENTS})
+  target_precompile_headers(${name}_tests REUSE_FROM tidemark_test_header)
   list(JOIN ARGUMENT_LONG_TESTS ":" filter)
   list(JOIN ARGUMENT_EXCLUSIVE_TESTS ":" exclusive_filter)
   set(options TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 600 LABELS ${name})

@@ -3,6 +3,8 @@
 #include <cpl_virtualmem.h>
 #include <rawdataset.h>
 
+#include <algorithm>
+
 #include "flood/raster/gdal_scope.h"
 
 namespace tidemark::flood {
