@@ -144,15 +144,18 @@ std::string format_members(const json& status) {
   return text;
 }
 
-std::string format_unprotected_ranks(const json& status) {
+// Returns one line for each rank that has `key`, with `format` applied to its number and that
+// value.
+std::string format_rank_reasons(const json& status, const char* key, const char* format) {
   json ranks = json::array();
   for (const json& rank : status.at("ranks")) {
-    if (rank.contains("unprotected_reason")) ranks.push_back(rank);
+    if (rank.contains(key)) ranks.push_back(rank);
   }
-  return format_list(ranks, "\n", [](const json& rank) {
-    return fmt::format("rank {} is not protected: {}", rank.at("rank").dump(),
-                       rank["unprotected_reason"].get<std::string>());
-  });
+  if (ranks.empty()) return "";
+  return std::string(1, '\n') + format_list(ranks, "\n", [&](const json& rank) {
+           return fmt::format(fmt::runtime(format), rank.at("rank").dump(),
+                              rank[key].get<std::string>());
+         });
 }
 
 std::string format_lock(const json& status, const json& lock) {
@@ -180,6 +183,7 @@ json encode_rank_status(const RankStatus& status, double seconds) {
   }
   entry["is_protected"] = status.is_protected;
   if (!status.unprotected_reason.empty()) entry["unprotected_reason"] = status.unprotected_reason;
+  if (status.unverified_reason) entry["unverified_reason"] = *status.unverified_reason;
   entry["checkpoint_count"] = status.checkpoint_count;
   entry["checkpoint_bytes"] = status.checkpoint_bytes;
   entry["input_log_bytes"] = status.input_log_bytes;
@@ -263,9 +267,9 @@ std::string format_job_status(const json& status) {
   if (!status.at("last_snapshot").is_null()) {
     text.append("\n").append(format_snapshot(status["last_snapshot"]));
   }
-  if (const std::string lines = format_unprotected_ranks(status); !lines.empty()) {
-    text.append("\n").append(lines);
-  }
+  text += format_rank_reasons(status, "unprotected_reason", "rank {} is not protected: {}");
+  text +=
+      format_rank_reasons(status, "unverified_reason", "the result of rank {} is unverified: {}");
   const json& barrier = status.at("barrier");
   if (barrier.at("arrived_count") != 0 && !barrier.at("missing_ranks").empty()) {
     text += fmt::format("\nbarrier {}: {} of {} ranks have arrived; waiting for\n  ",

@@ -17,6 +17,15 @@ void ModelWorker::continue_replay(ReplayPoint point) {
   awaits_granted_ = is_awaiting_barrier_;
 }
 
+bool ModelWorker::run_setup() {
+  if (std::exchange(has_run_setup_, true) || has_replayed_ || !checkpoints_) return false;
+  checker_.record_start_in_main(process_);
+  const unsigned percent = checkpoints_->setup_effect_percent;
+  if (percent == 0 || !loop_.get_random().draw_chance(percent)) return false;
+  send_request(SetupEffectRequest{});
+  return true;
+}
+
 void ModelWorker::start_log() {
   if (!checkpoints_) return;
   if (!has_replayed_) {
@@ -79,6 +88,9 @@ bool ModelWorker::run_checkpoint_actions() {
     loop_.count_branch("checkpoint: unprotected worker");
     is_checkpoint_due_ = false;
     send_request(UnprotectRequest{"it has called fork"});
+  } else if (checkpoints_->marks_per_mille != 0 &&
+             random.draw_below(1000) < checkpoints_->marks_per_mille) {
+    send_request(UnverifiedRequest{"it has used a local file"});
   } else if (can_checkpoint) {
     take_regular_checkpoint();
   } else if (random.draw_chance(checkpoints_->output_percent)) {

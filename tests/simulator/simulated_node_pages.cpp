@@ -78,6 +78,7 @@ void SimulatedNode::write_part(uint64_t barrier_count, std::vector<PageSet> page
 
 void SimulatedNode::complete_snapshot(SnapshotHeader header, std::vector<std::string> parts) {
   loop_.count_branch("snapshot: completed");
+  context_.history_checker.get_mark_checker().check_snapshot(header);
   if (context_.scenario.checks_stored_pages) {
     const std::vector<Cell>& cells = context_.scenario.program.cells;
     std::vector<CellIndex> mapped_cells;

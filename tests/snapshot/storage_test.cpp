@@ -283,11 +283,11 @@ TEST_F(SnapshotStorage, PartsInTheDirectoryOfAnotherJobRemain) {
 
 TEST_F(SnapshotStorage, LaterVersionIsRefusedWithoutFallback) {
   write_generation(1);
-  const std::string text = R"({"version": 2})";
+  const std::string text = R"({"version": 3})";
   const uint64_t checksum = compute_snapshot_checksum(std::as_bytes(std::span(text)));
   write_file(directory_ / format_file_name({2, SnapshotFileKind::manifest, checksum}), text);
   EXPECT_THAT([&] { get_newest_barrier(); },
-              ThrowsMessage<std::runtime_error>(HasSubstr("format version is 2")));
+              ThrowsMessage<std::runtime_error>(HasSubstr("format version is 3")));
 }
 
 TEST_F(SnapshotStorage, NodesThatReadDifferentGenerationsRefuse) {

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
@@ -183,6 +184,9 @@ void add_export_options(CLI::App& app, ExportOptions& options) {
 
 int export_region(const ExportOptions& options) {
   Generation generation = open_newest_generation(options.snapshot_directory);
+  const std::optional<UnverifiedResult>& mark = generation.get_manifest().header.unverified_result;
+  if (mark)
+    spdlog::error("in {}, {}", generation.get_manifest_path().string(), describe_result(*mark));
   if (options.output_path.empty()) {
     write_text(STDOUT_FILENO, describe_regions(generation) + "\n", "writing the list of regions");
     return 0;
@@ -205,7 +209,7 @@ int export_region(const ExportOptions& options) {
     const uint64_t begin = to_index(region.first_block) * kBlockSize + options.offset_bytes;
     copy_range(generation, begin, begin + size, append_bytes);
   });
-  return 0;
+  return mark ? 1 : 0;
 }
 
 }  // namespace tidemark

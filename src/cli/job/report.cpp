@@ -50,10 +50,14 @@ json build_report(const std::vector<json>& node_reports, int exit_status) {
       add_numbers(totals["steady_state"], report["steady_state"]);
     }
   }
-  return {{"nodes", node_reports},
-          {"totals", totals},
-          {"summary", build_summary(node_reports)},
-          {"exit_status", exit_status}};
+  json job_report{{"nodes", node_reports},
+                  {"totals", totals},
+                  {"summary", build_summary(node_reports)},
+                  {"exit_status", exit_status}};
+  for (const json& report : node_reports) {
+    if (report.contains("unverified")) job_report["unverified"] = report["unverified"];
+  }
+  return job_report;
 }
 
 Reporter::OutputFile::OutputFile(const std::string& option_name, const std::string& path)

@@ -147,7 +147,8 @@ StopSignalHandler::Handlers NodeRuntime::build_stop_handlers() {
 }
 
 void NodeRuntime::end_node(int exit_status, const std::string& reason) {
-  result_ = {exit_status, reason};
+  is_unverified_ = exit_status == kUnverifiedJobStatus;
+  result_ = {is_unverified_ ? 1 : exit_status, reason};
   io_context_.stop();
 }
 
@@ -175,7 +176,8 @@ WorkerSupervisor::Handlers NodeRuntime::build_worker_handlers() {
           [this](Rank rank) { return protocol_.has_input_backlog(rank); },
           [this] { return BootClock::now() < store_.get_node_state().lease_deadline.load(); },
           [this] { return membership_.get_setup_time(); },
-          std::bind_front(&NodeRuntime::undo_move, this)};
+          std::bind_front(&NodeRuntime::undo_move, this),
+          std::bind_front(&NodeProtocol::report_unverified_result, &protocol_)};
 }
 
 // A trial restore cannot run the job's wrapper, which may have effects. The job survives the end of
@@ -219,9 +221,10 @@ std::optional<NodeResult> NodeRuntime::run_event_loop() {
     }
     if (configuration_ && !has_job_result())
       workers_.record_missing_protection(protocol_.get_rank_statuses());
-    if (result_->exit_status == 0) snapshots_.remove_incomplete_snapshots();
+    if (result_->exit_status == 0 || is_unverified_) snapshots_.remove_incomplete_snapshots();
     result_->report = metrics_.build_report(protocol_.get_statistics());
     result_->report["node"] = to_index(self_.node);
+    if (is_unverified_) result_->report["unverified"] = result_->reason;
     profiler_.extend_report(result_->report, protocol_.get_home_map());
     result_->report["counters"].update(stencil_runner_.build_counters());
     const TransportStatistics transport = membership_.get_transport_statistics();
@@ -456,6 +459,10 @@ void NodeRuntime::report_missed_replay(Rank /*rank*/, const std::string& descrip
   spdlog::warn("{}", description);
 }
 
+void NodeRuntime::report_unverified_result(const UnverifiedResult& result) {
+  spdlog::error("{}", describe_result(result));
+}
+
 MoveRequirements NodeRuntime::get_move_requirements(Rank rank) {
   const LoadCost cost = memory_.get_load_cost();
   MoveRequirements requirements = workers_.get_move_requirements(rank);
@@ -486,7 +493,7 @@ void NodeRuntime::report_copies_complete(Epoch epoch, bool can_move_ranks) {
 
 void NodeRuntime::end_job(int exit_status, const std::string& reason) {
   if (std::exchange(is_ending_, true)) return;
-  has_job_failed_ = exit_status != 0;
+  has_job_failed_ = exit_status != 0 && exit_status != kUnverifiedJobStatus;
   membership_.end_job(exit_status, reason);
 }
 

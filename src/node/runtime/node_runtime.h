@@ -50,6 +50,7 @@ class NodeRuntime final : private NodeHost {
   void report_unprotected_rank(Rank rank, const std::string& reason) override;
   void report_diff_fallback(Rank rank, const std::string& reason) override;
   void report_missed_replay(Rank rank, const std::string& description) override;
+  void report_unverified_result(const UnverifiedResult& result) override;
   MoveRequirements get_move_requirements(Rank rank) override;
   std::string check_move_requirements(const MoveRequirements& requirements) override;
   void report_cancelled_move(const std::string& description) override;
@@ -122,6 +123,8 @@ class NodeRuntime final : private NodeHost {
   bool is_recovering_ = false;
   bool is_ending_ = false;
   bool has_job_failed_ = false;
+  // The job has ended with kUnverifiedJobStatus.
+  bool is_unverified_ = false;
   uint64_t barrier_count_ = 0;
   // Since the last acquire or commit.
   uint64_t staged_bytes_ = 0;

@@ -24,11 +24,13 @@ ino_t get_inode(int descriptor) {
 
 WorkerStreams::WorkerStreams(asio::io_context& io_context, const NodeOptions& options,
                              OutputForwarder& output, Rank rank, const WorkerStart& start,
-                             std::function<void(const std::string&)> on_input_error)
+                             std::function<void(const std::string&)> on_input_error,
+                             std::function<void(const std::string&)> on_unverified_result)
     : forwarder_(output),
       start_(start),
       has_launcher_(options.send_stream_text != nullptr),
-      has_replays_(options.restart.mode != RestartMode::phases) {
+      has_replays_(options.restart.mode != RestartMode::phases),
+      on_unverified_result_(std::move(on_unverified_result)) {
   using enum OutputPipe::Kind;
   const OutputPipe::Kind kind = start.replay ? replayed : original;
   // Without a call log, output after tdm_init_worker is no effect, and would count as the setup's.
@@ -104,15 +106,6 @@ void WorkerStreams::inspect_wrapper(pid_t command_id, pid_t program_id) {
           : find_wrapper_remainder(command_id, program_id, tee_ ? tee_->process_id : 0);
   if (remainder.empty()) return;
   unverified_reason_ = fmt::format("its wrapper did not finish ({})", remainder);
-}
-
-void WorkerStreams::report_unverified_result(const std::string& reason) {
-  if (!error_message_.empty()) return;
-  unverified_reason_ = reason;
-  error_message_ = fmt::format("the result of rank {} is unverified: {}",
-                               to_index(output_->get_stream().rank), reason);
-  if (!has_launcher_) return spdlog::error("{}", error_message_);
-  forwarder_.add_stream_text({.stream = output_->get_stream(), .error = error_message_});
 }
 
 void WorkerStreams::start_repetition() {

@@ -17,7 +17,8 @@ class WorkerStreams {
   // `on_input_error` is that of InputPipeWriter. Throws std::system_error.
   WorkerStreams(asio::io_context& io_context, const NodeOptions& options, OutputForwarder& output,
                 Rank rank, const WorkerStart& start,
-                std::function<void(const std::string&)> on_input_error);
+                std::function<void(const std::string&)> on_input_error,
+                std::function<void(const std::string&)> on_unverified_result);
   WorkerStreams(const WorkerStreams&) = delete;
   ~WorkerStreams();
 
@@ -34,9 +35,7 @@ class WorkerStreams {
     if (tee_) tee_->flush_file();
   }
   // The rank continues, and the job exits with status 1.
-  void report_unverified_result(const std::string& reason);
-  // Without a launcher, returns the message of report_unverified_result().
-  std::string get_exit_error() const { return has_launcher_ ? "" : error_message_; }
+  void report_unverified_result(const std::string& reason) const { on_unverified_result_(reason); }
   bool has_unfinished_filter() const { return filters_.has_unfinished_filter(); }
   // No replay will repeat the incomplete lines, so the destructor has them written.
   void record_missing_protection() { has_replays_ = false; }
@@ -73,7 +72,7 @@ class WorkerStreams {
   OutputFilters filters_;
   // See StreamOffsets.
   std::string unverified_reason_;
-  std::string error_message_;
+  std::function<void(const std::string&)> on_unverified_result_;
   std::optional<TeeFilter> tee_;
   // In place of `tee_`, for a restored process.
   FileDescriptor tee_file_;

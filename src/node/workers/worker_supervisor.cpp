@@ -56,8 +56,9 @@ void WorkerSupervisor::start_worker(Rank rank, bool is_restart, const WorkerStar
   }
   try {
     Worker worker{.start_time = std::chrono::steady_clock::now(), .is_restart = is_restart};
-    worker.streams = std::make_unique<WorkerStreams>(io_context_, options_, output_, rank, start,
-                                                     std::bind_front(handlers_.on_error, 1));
+    worker.streams = std::make_unique<WorkerStreams>(
+        io_context_, options_, output_, rank, start, std::bind_front(handlers_.on_error, 1),
+        std::bind_front(handlers_.on_unverified_result, rank));
     worker.channel = std::make_unique<NodeChannel>(
         io_context_, settings, node_memory_descriptor_,
         [this, rank](WorkerRequest request) { receive_request(rank, std::move(request)); },
@@ -82,7 +83,7 @@ void WorkerSupervisor::start_worker(Rank rank, bool is_restart, const WorkerStar
                               handlers_.get_setup_time().value_or(0s));
     }
     if (is_restart && !start.replay && options_.restart.mode == RestartMode::automatic)
-      worker.streams->report_unverified_result("its command runs a second time");
+      report_unverified_result(rank, "its command runs a second time");
     worker.process = std::make_unique<WorkerProcess>(
         io_context_, process, *worker.channel,
         [this, rank](int wait_status) { handle_exit(rank, wait_status); });
@@ -152,9 +153,7 @@ void WorkerSupervisor::handle_deferred_events(Rank rank) {
     Worker& worker = workers_.at(rank);
     if (worker.is_exit_deferred) {
       if (!check_delivery(worker)) return;
-      const std::string error = worker.streams->get_exit_error();
       workers_.erase(rank);
-      if (!error.empty()) return handlers_.on_error(1, error);
       return handlers_.on_exit(rank);
     }
     auto& requests = worker.deferred_requests;
@@ -225,8 +224,6 @@ void WorkerSupervisor::handle_replay_report(Rank rank, const ReplayReport& repor
   if (const auto* dependency = std::get_if<HostDependency>(&report))
     worker.host_dependency = dependency->reason;
   if (std::holds_alternative<RestartRequested>(report)) return delay_termination(rank);
-  if (const auto* result = std::get_if<UnverifiedResult>(&report))
-    return worker.streams->report_unverified_result(result->reason);
   if (std::holds_alternative<ShellCommandStarted>(report)) return worker.begin_shell_command();
   if (std::holds_alternative<ShellCommandEnded>(report)) return worker.end_shell_command();
   if (worker.watchdog) worker.watchdog->record_progress();

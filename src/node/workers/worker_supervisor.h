@@ -49,6 +49,8 @@ class WorkerSupervisor {
     std::function<bool(Rank, const std::string& reason)> undo_move = [](Rank, const std::string&) {
       return false;
     };
+    // See NodeProtocol::report_unverified_result().
+    std::function<void(Rank, const std::string& reason)> on_unverified_result;
   };
 
   WorkerSupervisor(asio::io_context& io_context, const NodeOptions& options,
@@ -60,6 +62,11 @@ class WorkerSupervisor {
   // `files` are those of `start.replay`.
   void start_worker(Rank rank, bool is_restart, const WorkerStart& start = {},
                     const ReplayFiles& files = {});
+  // The rank continues, and the job exits with status 1. Call it before the rank's exit is
+  // reported.
+  void report_unverified_result(Rank rank, const std::string& reason) const {
+    handlers_.on_unverified_result(rank, reason);
+  }
   // Fails the replays that have made no progress; see ReplayWatchdog.
   void advance_time(ReplayWatchdog::Duration tick);
   // Call it at each tick, and at an eviction, which can precede the next one; see ProcessFence.

@@ -25,6 +25,7 @@ class EpochState {
   ReplicatedLog& get_log() { return replicator_; }
   RequestHandler& get_requests() { return requests_; }
   Checkpoints& get_checkpoints() { return checkpoints_; }
+  UnverifiedResults& get_results() { return results_; }
   size_t get_cached_page_count() const { return coherence_.get_cached_page_count(); }
   void add_statistics(ProtocolStatistics& statistics) const;
   void collect_diff_sets(std::vector<DiffSet*>& sets) { sequencer_.collect_diff_sets(sets); }
@@ -73,22 +74,24 @@ class EpochState {
   ReplayReplication replay_{replay_endpoint_, replicator_, sequencer_,
                             coherence_,       committer_,  node_.replay_records};
 
+  UnverifiedResults results_{node_.environment, replicator_, node_.unverified_reasons};
+
   const Endpoint<SyncMessage> sync_endpoint_;
   // It only stores the references to the three components that follow it.
   RequestHandler requests_{sync_endpoint_, replicator_,  node_.sessions, coherence_,
                            committer_,     locks_,       conditions_,    barrier_,
-                           regions_,       checkpoints_, replay_};
+                           regions_,       checkpoints_, replay_,        results_};
   LockTokens locks_{sync_endpoint_, coherence_, races_, requests_};
   Conditions conditions_{sync_endpoint_, requests_};
   Barrier barrier_{sync_endpoint_, node_.replicas, node_.barriers, requests_};
   LockManager lock_manager_{sync_endpoint_, coherence_};
 
   const Endpoint<RecoveryMessage> recovery_endpoint_;
-  Snapshots snapshots_{recovery_endpoint_, replicator_, sequencer_, node_.snapshot_host,
-                       node_.is_snapshot_requested};
+  Snapshots snapshots_{recovery_endpoint_, replicator_,         sequencer_,
+                       results_,           node_.snapshot_host, node_.is_snapshot_requested};
   Recovery recovery_{recovery_endpoint_,
                      {replicator_, copier_, transfers_, checkpoint_transfers_, sequencer_,
-                      coherence_, migration_, lock_manager_, locks_, barrier_, snapshots_,
+                      coherence_, migration_, lock_manager_, locks_, barrier_, snapshots_, results_,
                       node_.rebuilder, [this] { node_.sessions.start_workers(); }}};
 
   bool is_running_ = false;

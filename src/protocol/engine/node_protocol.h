@@ -32,6 +32,9 @@ class NodeProtocol {
   // The worker's replay has failed, and the host has killed it. The protocol discards the rank's
   // checkpoint, and then calls JobHost::report_worker_failure().
   void handle_replay_failure(Rank rank, std::string reason);
+  // Marks the result of `rank`, which need not be local. The backups of a local rank have the mark
+  // before its next commit, output or exit takes effect. JobHost::start_worker() may call it.
+  void report_unverified_result(Rank rank, std::string reason);
   // See ReplayHost.
   void handle_storage_error(ShardId shard);
   // Asks a local worker for a checkpoint, unless its last one is still on its way to the backups.

@@ -2,6 +2,7 @@
 
 #include "protocol/commit/sequencer.h"
 #include "protocol/recovery/messages.h"
+#include "protocol/recovery/unverified_results.h"
 #include "protocol/types/snapshot_host.h"
 
 namespace tidemark {
@@ -11,11 +12,12 @@ class Snapshots final : public BarrierParticipant {
  public:
   // `host` is null in a job without snapshots. `is_requested` is cleared when a snapshot begins.
   Snapshots(const Endpoint<RecoveryMessage>& node, ReplicatedLog& log, Sequencer& sequencer,
-            SnapshotHost* host, bool& is_requested)
+            UnverifiedResults& results, SnapshotHost* host, bool& is_requested)
       : node_(node),
         log_(log),
         replicas_(log.get_replicas()),
         sequencer_(sequencer),
+        results_(results),
         host_(host),
         is_requested_(is_requested) {}
 
@@ -46,9 +48,12 @@ class Snapshots final : public BarrierParticipant {
   ReplicatedLog& log_;
   const ReplicaSet& replicas_;
   Sequencer& sequencer_;
+  UnverifiedResults& results_;
   SnapshotHost* host_;
   bool& is_requested_;
   SnapshotHeader header_;
+  // At the root: that of the arrivals at the barrier of `header_`.
+  std::optional<UnverifiedResult> unverified_result_;
   SnapshotParts subtree_;
   // How many of this node and its children have not reported their parts.
   size_t missing_part_count_ = 0;

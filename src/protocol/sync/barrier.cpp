@@ -74,9 +74,13 @@ void Barrier::add_local_ranks(BarrierArrive& total) {
 
 void Barrier::complete_barrier() {
   if (!total_.has_waiting_rank) {
-    if (!state_.lost_rank) return node_.host.end_job(0, "");
-    return node_.host.end_job(1, fmt::format("rank {} was lost, and is not restartable",
-                                             to_index(state_.lost_rank->rank)));
+    if (state_.lost_rank) {
+      return node_.host.end_job(1, fmt::format("rank {} was lost, and is not restartable",
+                                               to_index(state_.lost_rank->rank)));
+    }
+    if (!total_.unverified_result) return node_.host.end_job(0, "");
+    return node_.host.end_job(kUnverifiedJobStatus, "the computation has finished, but " +
+                                                        describe_result(*total_.unverified_result));
   }
   if (total_.exited_rank) {
     return node_.host.end_job(1,

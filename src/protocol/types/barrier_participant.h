@@ -5,6 +5,7 @@
 
 #include "protocol/types/node_environment.h"
 #include "protocol/types/page_image.h"
+#include "protocol/types/unverified_result.h"
 #include "protocol/types/write_runs.h"
 
 namespace tidemark {
@@ -26,10 +27,12 @@ struct BarrierArrive {
   bool is_snapshot_requested = false;
   // A job cannot resume from a barrier that is final, or across which a lock is held.
   bool prevents_snapshot = false;
+  // That of the lowest such rank in the subtree.
+  std::optional<UnverifiedResult> unverified_result;
   size_t count_payload_bytes() const { return proposed_moves.count_bytes(); }
   TIDEMARK_FIELDS(has_waiting_rank, exited_rank, update_counts, proposed_moves, has_first_writes,
                   proposed_combined_pages, combined_writes, contributions, is_snapshot_requested,
-                  prevents_snapshot)
+                  prevents_snapshot, unverified_result)
 };
 
 // Also commits the moves of a preceding MigrationPrepare.

@@ -4,6 +4,7 @@
 
 #include "protocol/types/move_requirements.h"
 #include "protocol/types/replay_host.h"
+#include "protocol/types/unverified_result.h"
 
 namespace tidemark {
 
@@ -28,6 +29,8 @@ class JobHost {
   virtual void report_diff_fallback(Rank /*rank*/, const std::string& /*reason*/) {}
   // A failed rank that takes checkpoints is lost or starts again in main, as `description` says.
   virtual void report_missed_replay(Rank /*rank*/, const std::string& /*description*/) {}
+  // The record of a local rank has received its mark.
+  virtual void report_unverified_result(const UnverifiedResult& /*result*/) {}
 
   // For a local rank that is to move.
   virtual MoveRequirements get_move_requirements(Rank /*rank*/) { return {}; }
