@@ -29,6 +29,13 @@ struct RecordedEnd {
   bool may_be_missed = false;
 };
 
+// A reason why the store of a job that has just formed would not survive one failure.
+struct StartFault {
+  std::string description;
+  // Otherwise it may end by itself.
+  bool is_permanent = false;
+};
+
 // A compare-and-swap register that belongs to one job. One thread at a time calls it. Calls block,
 // and throw StoreUnavailable.
 class MembershipStore {
@@ -43,6 +50,11 @@ class MembershipStore {
                                               const std::string& value) = 0;
   // Throws if reads work, but this host's storage could not take part in a swap or a repair.
   virtual void verify_storage() {}
+  // Called when this node has adopted the job's first record, of `version`. A store that does not
+  // answer is no such fault. Does not throw.
+  virtual std::optional<StartFault> find_start_fault(uint64_t /*version*/) { return std::nullopt; }
+  // Called when this process will adopt no further record. Thread-safe. Does not throw.
+  virtual void leave_job() {}
   // Called when this node has learned the result of the job. Thread-safe. Does not throw.
   virtual void finish_job() {}
   // Called after finish_job() if the store holds that result. Thread-safe. Does not throw.
