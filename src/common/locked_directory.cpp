@@ -26,13 +26,33 @@ bool try_lock_exclusively(const FileDescriptor& directory) {
          get_file_status(directory).st_nlink != 0;
 }
 
-// Children of a killed user may still be creating or removing files in the tree, and remove_all()
-// stops at the first entry that they change.
+// Removes `path`, and the entries below it that are on the file system `device`. It follows no
+// symbolic link. Returns the first error.
+std::error_code remove_entries(const fs::path& path, dev_t device) {
+  struct stat status {};
+  if (::lstat(path.c_str(), &status) != 0) return {};
+  std::error_code first_error;
+  std::error_code error;
+  if (S_ISDIR(status.st_mode) && status.st_dev == device) {
+    if ((status.st_mode & S_IRWXU) != S_IRWXU) ::chmod(path.c_str(), S_IRWXU);
+    for (fs::directory_iterator entry(path, error); !error && entry != fs::directory_iterator();
+         entry.increment(error)) {
+      const std::error_code entry_error = remove_entries(entry->path(), device);
+      if (!first_error) first_error = entry_error;
+    }
+  }
+  fs::remove(path, error);
+  return first_error ? first_error : error;
+}
+
+// Children of a killed user may still be creating or removing files in the tree.
 std::error_code remove_tree(const fs::path& path) {
   constexpr unsigned kMaxAttemptCount = 10'000;
+  struct stat parent {};
+  ::stat(path.parent_path().c_str(), &parent);
   std::error_code error;
   for (unsigned attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
-    fs::remove_all(path, error);
+    error = remove_entries(path, parent.st_dev);
     if (error != std::errc::no_such_file_or_directory && error != std::errc::directory_not_empty) {
       break;
     }

@@ -144,6 +144,17 @@ void add_restart_options(CLI::App& app, RestartOptions& restart) {
               "Time between checkpoints, and so the most work that is repeated (default: 45)");
   add_directory(app, "--checkpoint-directory", restart.directory,
                 "On a local disk of each host (default: TMPDIR, otherwise /var/tmp)");
+  app.add_option_function<std::vector<std::string>>(
+         "--common-directory",
+         [&restart](const std::vector<std::string>& paths) {
+           for (const std::string& path : paths) {
+             require_condition(!path.empty(), "--common-directory is empty");
+             restart.common_directories.push_back(std::filesystem::absolute(path));
+           }
+         },
+         "A local directory whose contents are equal on all hosts; may be repeated")
+      ->type_name("DIR")
+      ->allow_extra_args(false);
   add_replication_option(app, restart);
 }
 

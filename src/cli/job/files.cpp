@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 #include <pwd.h>
+#include <sys/statfs.h>
+
+#include "common/file_systems.h"
 
 namespace tidemark {
 namespace {
@@ -30,7 +33,32 @@ std::filesystem::path get_node_file_path(const std::filesystem::path& run_direct
 }
 
 ScratchDirectory::ScratchDirectory(const std::string& job_fingerprint)
-    : LockedDirectory(get_scratch_prefix(), job_fingerprint) {}
+    : node_directory_(get_scratch_prefix(), job_fingerprint) {
+  struct statfs file_system {};
+  if (::statfs(get_path().c_str(), &file_system) != 0 ||
+      !is_host_local_file_system(file_system.f_type))
+    return;
+  rank_root_.emplace(get_path().parent_path() / fmt::format("tidemark-ranks-{}-", ::geteuid()),
+                     job_fingerprint);
+}
+
+std::filesystem::path ScratchDirectory::get_rank_root() const {
+  return rank_root_ ? rank_root_->get_path() : std::filesystem::path();
+}
+
+void ScratchDirectory::release_directory() const {
+  node_directory_.release_directory();
+  if (rank_root_) rank_root_->release_directory();
+}
+
+void check_common_directories(const std::vector<std::string>& paths) {
+  for (const std::string& path : paths) {
+    std::error_code ignored_error;
+    if (std::filesystem::is_directory(path, ignored_error)) continue;
+    throw std::runtime_error(
+        fmt::format("--common-directory '{}' is not a directory on {}", path, get_host_name()));
+  }
+}
 
 std::vector<std::filesystem::path> find_scratch_directories() {
   return find_own_directories(get_scratch_prefix());

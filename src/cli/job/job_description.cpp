@@ -12,7 +12,8 @@
 namespace tidemark {
 
 // NOLINTBEGIN
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RestartOptions, mode, replication, max_replay_time_ms, directory)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RestartOptions, mode, replication, max_replay_time_ms, directory,
+                                   common_directories)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeAddress, host, port)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SnapshotOptions, directory, interval_ms, signal_number,
                                    resume_directory)

@@ -6,7 +6,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <filesystem>
 #include <fstream>
 
 #include "channel/replay_messages.h"
@@ -66,6 +65,14 @@ std::optional<cpu_set_t> select_cores(const HostShare& share, size_t first_slot,
 bool is_thread_binding_requested() {
   if (const char* policy = std::getenv("OMP_PROC_BIND")) return ::strcasecmp(policy, "false") != 0;
   return std::getenv("OMP_PLACES") != nullptr;
+}
+
+// Returns whether the directory exists.
+bool create_scratch_directory(const std::string& path) {
+  struct stat status {};
+  // mkdir() blocks on a frozen file system, even if the directory exists.
+  return !path.empty() &&
+         (::lstat(path.c_str(), &status) == 0 || ::mkdir(path.c_str(), S_IRWXU) == 0);
 }
 
 }  // namespace
@@ -131,12 +138,11 @@ void add_worker_environment(SubprocessOptions& process, const NodeOptions& optio
   variables.push_back(fmt::format("TIDEMARK_WORKER_COUNT={}", options.layout.worker_count));
   variables.push_back(fmt::format("TIDEMARK_LOCAL_RANK={}", slot_index));
   variables.push_back(fmt::format("{}={}", kCommandHashVariable, hash_command(options.command)));
-  // TODO: derive the name from the job ID, make it the default, and remove the directory at exit.
-  if (const char* name = std::getenv("TIDEMARK_SCRATCH_NAME")) {
-    const std::string path =
-        std::filesystem::temp_directory_path() / fmt::format("{}-{}", name, to_index(rank));
-    ::mkdir(path.c_str(), S_IRWXU);
-    variables.insert(variables.end(), {"TMPDIR=" + path, "TIDEMARK_SCRATCH_DIRECTORY=" + path});
+  // A restore rebuilds the directory that its checkpoint names.
+  if (const std::string path = options.restart.get_scratch_path(to_index(rank));
+      !is_replay && create_scratch_directory(path)) {
+    variables.push_back("TMPDIR=" + path);
+    variables.push_back("TIDEMARK_SCRATCH_DIRECTORY=" + path);
   }
   if (std::getenv("OMP_NUM_THREADS") == nullptr) {
     variables.push_back(fmt::format("OMP_NUM_THREADS={}", std::max(share.cores_per_worker, 1U)));

@@ -28,8 +28,8 @@ bool has_other_hosts(const NodeOptions& options);
 
 WorkerSettings build_worker_settings(const NodeOptions& options, Rank rank);
 
-// Adds the variables that name the rank, and limits OpenMP to the worker's share of the cores.
-// `slot_index` is unique among the node's running workers.
+// Adds the variables that name the rank and its private TMPDIR, which it creates, and limits OpenMP
+// to the worker's share of the cores. `slot_index` is unique among the node's running workers.
 void add_worker_environment(SubprocessOptions& process, const NodeOptions& options, Rank rank,
                             uint32_t slot_index, bool is_replay);
 

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <string>
+#include <vector>
 
 #include "common/fields.h"
 
@@ -28,7 +29,17 @@ struct RestartOptions {
   int64_t max_replay_time_ms = 45'000;
   // For checkpoints and input logs, on each host. A node replaces an empty path by its default.
   std::string directory;
-  TIDEMARK_FIELDS(mode, replication, max_replay_time_ms, directory)
+  // The absolute paths of the directories that the user declares equal on all hosts.
+  std::vector<std::string> common_directories;
+  // The parent of the ranks' private TMPDIR, which each node sets. If it is empty, they have none.
+  std::string scratch_root;
+  TIDEMARK_FIELDS(mode, replication, max_replay_time_ms, directory, common_directories,
+                  scratch_root)
+
+  // Returns an empty path if the rank with `rank_index` has no private TMPDIR.
+  std::string get_scratch_path(uint32_t rank_index) const {
+    return scratch_root.empty() ? "" : scratch_root + '/' + std::to_string(rank_index);
+  }
 };
 
 }  // namespace tidemark

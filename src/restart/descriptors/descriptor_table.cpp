@@ -1,23 +1,18 @@
 #include "restart/descriptors/descriptor_table.h"
 
-#include <linux/magic.h>
 #include <sys/statfs.h>
 #include <sys/sysmacros.h>
 
 #include <algorithm>
 #include <climits>
 
+#include "common/file_systems.h"
 #include "restart/system/proc_files.h"
 
 namespace tidemark {
 namespace {
 
 constexpr unsigned kMemoryDeviceMajor = 1;
-constexpr long kZfsMagic = 0x2fc12fc1;
-constexpr long kXfsMagic = 0x58465342;
-constexpr long kHostLocalFileSystems[] = {
-    EXT4_SUPER_MAGIC, kXfsMagic,   BTRFS_SUPER_MAGIC,     F2FS_SUPER_MAGIC, kZfsMagic,
-    TMPFS_MAGIC,      RAMFS_MAGIC, OVERLAYFS_SUPER_MAGIC, HUGETLBFS_MAGIC};
 
 constinit std::array<FileIdentity, 3> stream_identities;
 constinit std::array<DescriptorState, kFirstLibraryDescriptor> descriptor_states;
@@ -74,10 +69,6 @@ FixedMessage get_descriptor_path(int descriptor) {
   call_kernel(SYS_readlink, FixedMessage("/proc/self/fd/{}", descriptor).get_text(), path.data(),
               path.size() - 1);
   return FixedMessage("{}", path.data());
-}
-
-bool is_host_local_file_system(long type) {
-  return std::ranges::count(kHostLocalFileSystems, type) != 0;
 }
 
 bool is_on_host_local_file_system(int descriptor) {

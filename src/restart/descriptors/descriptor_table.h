@@ -8,6 +8,7 @@
 #include <functional>
 #include <vector>
 
+#include "common/file_systems.h"
 #include "common/posix.h"
 #include "restart/log/log_state.h"
 
@@ -86,8 +87,6 @@ void identify_standard_streams();
 DescriptorStatus get_descriptor_status(int descriptor);
 // The target of /proc/self/fd/N.
 FixedMessage get_descriptor_path(int descriptor);
-// `type` is statfs::f_type.
-bool is_host_local_file_system(long type);
 bool is_on_host_local_file_system(int descriptor);
 // NFS renames a file that is unlinked while it is open.
 bool is_unlinked_nfs_path(std::string_view path);

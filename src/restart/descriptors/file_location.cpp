@@ -12,6 +12,7 @@
 #include "restart/descriptors/file_identities.h"
 #include "restart/descriptors/long_paths.h"
 #include "restart/descriptors/scratch_root.h"
+#include "restart/paths/mount_table.h"
 #include "restart/process/translated_calls.h"
 #include "restart/system/proc_files.h"
 
@@ -21,10 +22,6 @@ namespace {
 // Their inode numbers differ between processes or hosts.
 constexpr long kGeneratedFileSystems[] = {PROC_SUPER_MAGIC, SYSFS_MAGIC, CGROUP_SUPER_MAGIC,
                                           CGROUP2_SUPER_MAGIC, DEBUGFS_MAGIC};
-
-constexpr long kFuseMagic = 0x65735546;
-// With the option noserverino, which the kernel may set by itself.
-constexpr long kSmbFileSystems[] = {0xff534d42, 0xfe534d42};
 
 constexpr size_t kMaxDeviceCount = 256;
 // Linux's device numbers have only 12 bits for the major number.
@@ -59,22 +56,6 @@ int64_t read_clock_ns(clockid_t clock) {
        ++count) {
     call_kernel(SYS_nanosleep, &kWaitInterval, nullptr);
   }
-}
-
-// By default, libfuse reports its node IDs as inode numbers, and assigns them in the order of the
-// lookups. A FUSE file handle begins with the two halves of the node ID.
-bool has_inode_numbers_per_mount(int descriptor, long file_system_type, uint64_t inode) {
-  if (file_system_type != kFuseMagic)
-    return std::ranges::count(kSmbFileSystems, file_system_type) != 0;
-  struct {
-    uint32_t size = sizeof words;
-    int type = 0;
-    std::array<uint32_t, 8> words{};
-  } handle;
-  int mount_id = 0;
-  return call_kernel(SYS_name_to_handle_at, descriptor, "", &handle, &mount_id, AT_EMPTY_PATH) !=
-             0 ||
-         (uint64_t{handle.words[0]} << 32 | handle.words[1]) == inode;
 }
 
 // What the remaining records do to the file or directory at one path.

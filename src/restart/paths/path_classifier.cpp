@@ -1,0 +1,215 @@
+#include "restart/paths/path_classifier.h"
+
+#include <fcntl.h>
+#include <sys/statfs.h>
+
+#include <algorithm>
+#include <climits>
+
+#include "common/file_systems.h"
+#include "restart/system/proc_files.h"
+
+namespace tidemark {
+namespace {
+
+// They store no files, unlike kMemoryDirectories.
+constexpr std::string_view kKernelDirectories[] = {"/dev", "/proc", "/sys"};
+constexpr std::string_view kMemoryDirectories[] = {"/dev/shm", "/dev/mqueue", "/dev/hugepages"};
+// For root, whose permissions do not tell the installation from other files.
+constexpr std::string_view kSystemDirectories[] = {
+    "/bin", "/etc",  "/lib",  "/lib32", "/lib64",       "/nix",
+    "/opt", "/sbin", "/snap", "/usr",   "/run/systemd", "/var/lib/sss"};
+constexpr std::string_view kPrefixDirectories[] = {"bin", "lib", "lib64", "libexec",
+                                                   "share/tidemark"};
+
+constexpr uint64_t kFuseRootInode = 1;
+
+bool is_within_any(std::string_view path, const auto& directories) {
+  return std::ranges::any_of(directories, [&](std::string_view directory) {
+    return is_within_directory(path, directory);
+  });
+}
+
+// An O_PATH descriptor of a prefix of a path.
+class PrefixHandle {
+ public:
+  PrefixHandle(std::string_view path, size_t size) {
+    // A copy of the whole prefix would need much stack.
+    std::array<char, NAME_MAX + 2> part{};
+    descriptor_ = call_kernel(SYS_openat, AT_FDCWD, "/", O_PATH | O_CLOEXEC);
+    for (path = path.substr(0, size); path.size() > 1 && descriptor_ >= 0;) {
+      const size_t end = path.size() <= part.size() ? path.size() : path.rfind('/', part.size());
+      part[path.copy(part.data(), std::min(end - 1, part.size() - 1), 1)] = '\0';
+      const long next = call_kernel(SYS_openat, descriptor_, part.data(), O_PATH | O_CLOEXEC);
+      call_kernel(SYS_close, std::exchange(descriptor_, end == 0 ? -1 : next));
+      path.remove_prefix(end);
+    }
+  }
+  PrefixHandle(const PrefixHandle&) = delete;
+  PrefixHandle& operator=(const PrefixHandle&) = delete;
+  ~PrefixHandle() { call_kernel(SYS_close, descriptor_); }
+
+  int get_descriptor() const { return static_cast<int>(descriptor_); }
+
+  // It is zero for an absent path. statx() reports it only since Linux 5.8.
+  unsigned long read_mount_id() const {
+    constexpr std::string_view kKey = "mnt_id:\t";
+    std::array<char, 128> buffer{};
+    const RawFile file(FixedMessage("/proc/self/fdinfo/{}", descriptor_).get_text());
+    call_kernel(SYS_read, file.get(), buffer.data(), buffer.size() - 1);
+    const std::string_view text = buffer.data();
+    const size_t index = text.find(kKey);
+    return index == std::string_view::npos ? 0 : parse_integer(text.substr(index + kKey.size()));
+  }
+
+  struct stat read_status() const {
+    struct stat status {};
+    call_kernel(SYS_fstat, descriptor_, &status);
+    return status;
+  }
+
+  bool is_modifiable() const {
+    const FixedMessage link("/proc/self/fd/{}", descriptor_);
+    const long result = call_kernel(SYS_faccessat, AT_FDCWD, link.get_text(), W_OK);
+    // The owner can change the mode.
+    return result != -EROFS &&
+           (result != -EACCES || read_status().st_uid == call_kernel(SYS_geteuid));
+  }
+
+ private:
+  long descriptor_;
+};
+
+size_t get_parent_size(std::string_view path, size_t size) { return path.rfind('/', size - 1); }
+
+bool is_on_stable_shared_mount(const PathEntry& entry) {
+  const PrefixHandle handle(entry.path, entry.existing_size);
+  struct statfs file_system {};
+  call_kernel(SYS_fstatfs, handle.get_descriptor(), &file_system);
+  const uint64_t inode = handle.read_status().st_ino;
+  return is_shared_file_system(file_system.f_type) &&
+         ((file_system.f_type == kFuseMagic && inode == kFuseRootInode) ||
+          !has_inode_numbers_per_mount(handle.get_descriptor(), file_system.f_type, inode));
+}
+
+// Whether the user can change neither the entry nor a directory above it in its mount, whose root
+// on the first host is `mount_point`.
+bool is_unmodifiable_entry(const PathEntry& entry, std::string_view mount_point) {
+  const size_t root_size = mount_point == "/" ? 0 : mount_point.size();
+  if (entry.existing_size < root_size) return false;
+  for (size_t size = entry.existing_size;; size = get_parent_size(entry.path, size)) {
+    const PrefixHandle handle(entry.path, size);
+    if (handle.is_modifiable()) return false;
+    if (size == 0) return true;
+    // An empty directory may be in the place of the first host's mount.
+    if (size == root_size) {
+      return handle.read_mount_id() !=
+             PrefixHandle(entry.path, get_parent_size(entry.path, size)).read_mount_id();
+    }
+  }
+}
+
+// Python validates each such file against its source, and ignores a failure to write it.
+bool is_bytecode_cache(std::string_view path) {
+  return path.ends_with("/__pycache__") || path.find("/__pycache__/") != std::string_view::npos;
+}
+
+}  // namespace
+
+PathClassifier::PathClassifier(FirstHost first_host, const ChangedPaths& changed_paths)
+    : first_host_(std::move(first_host)), changed_paths_(changed_paths) {
+  const std::string& prefix = first_host_.installation_prefix;
+  for (const std::string_view name : kPrefixDirectories) {
+    installation_directories_.push_back(fmt::format("{}/{}", prefix == "/" ? "" : prefix, name));
+  }
+  if (call_kernel(SYS_geteuid) != 0) return;
+  installation_directories_.insert(installation_directories_.end(), std::begin(kSystemDirectories),
+                                   std::end(kSystemDirectories));
+}
+
+std::optional<FixedMessage> PathClassifier::check_path(int process_id, int directory,
+                                                       std::string_view path, PathAccess access,
+                                                       bool follows_link) const {
+  PathWalk walk(process_id, directory, path, follows_link);
+  while (const PathEntry* const entry = walk.find_next_entry()) {
+    if (const char* clause = check_entry(*entry, entry->is_target ? access : PathAccess::status)) {
+      return FixedMessage("uses {:.400}, {}", entry->path, clause);
+    }
+  }
+  if (!walk.has_failed()) return std::nullopt;
+  return FixedMessage("uses the path '{:.400}', which cannot be resolved in {} bytes", path,
+                      PATH_MAX);
+}
+
+const char* PathClassifier::check_entry(const PathEntry& entry, PathAccess access) const {
+  const std::string_view path = entry.path;
+  if (S_ISDIR(entry.status.st_mode)) {
+    if (access == PathAccess::create_unnamed) return nullptr;
+    // Only a listing reads a directory.
+    if (access == PathAccess::create_directory || access == PathAccess::read) {
+      access = PathAccess::status;
+    }
+    if (access == PathAccess::status && is_required_directory(entry)) return nullptr;
+  }
+  if (is_within_directory(path, first_host_.scratch_directory) ||
+      (is_within_any(path, kKernelDirectories) && !is_within_any(path, kMemoryDirectories))) {
+    return nullptr;
+  }
+  const MountTable::Mount& mount = first_host_.mounts.find_mount(path);
+  if (mount.may_be_shared && is_on_stable_shared_mount(entry)) return nullptr;
+  if (is_change_missing(entry, access)) return "which the rank has changed on another host's disk";
+  if (is_common_entry(entry) || is_installed_entry(entry, access) ||
+      is_unmodifiable_entry(entry, mount.path)) {
+    return nullptr;
+  }
+  return mount.may_be_shared
+             ? "which is on no shared file system with stable inode numbers here"
+             : "which may differ between hosts (use $TMPDIR, a shared file system or "
+               "--common-directory)";
+}
+
+// Such a directory exists on both hosts.
+bool PathClassifier::is_required_directory(const PathEntry& entry) const {
+  const auto is_within_entry = [&](std::string_view path) {
+    return is_within_directory(path, entry.path);
+  };
+  return entry.is_origin || is_within_entry(first_host_.working_directory) ||
+         is_within_entry(first_host_.scratch_directory) ||
+         std::ranges::any_of(first_host_.common_directories, is_within_entry) ||
+         std::ranges::any_of(installation_directories_, is_within_entry) ||
+         first_host_.mounts.has_shared_mount_within(entry.path);
+}
+
+bool PathClassifier::is_common_entry(const PathEntry& entry) const {
+  return std::ranges::any_of(first_host_.common_directories, [&](const std::string& directory) {
+    return is_within_directory(entry.path, directory) &&
+           PrefixHandle(entry.path, entry.existing_size).read_mount_id() ==
+               PrefixHandle(directory, directory.size()).read_mount_id();
+  });
+}
+
+bool PathClassifier::is_installed_entry(const PathEntry& entry, PathAccess access) const {
+  const bool is_read =
+      access == PathAccess::status || access == PathAccess::read || access == PathAccess::list;
+  if (!is_read && !is_bytecode_cache(entry.path)) return false;
+  const std::string& working_directory = first_host_.working_directory;
+  return std::ranges::any_of(installation_directories_, [&](const std::string& directory) {
+    // A job that runs in /opt/model has its own files there.
+    return is_within_directory(entry.path, directory) &&
+           !(is_within_directory(working_directory, directory) &&
+             is_within_directory(entry.path, working_directory));
+  });
+}
+
+bool PathClassifier::is_change_missing(const PathEntry& entry, PathAccess access) const {
+  const std::string_view path = entry.path;
+  if (is_bytecode_cache(path)) return false;
+  if (access == PathAccess::list) return changed_paths_.is_entry_change_missing(path);
+  if (S_ISDIR(entry.status.st_mode) && access == PathAccess::status) return false;
+  const std::string_view first_absent_path =
+      path.substr(0, path.find('/', entry.existing_size + 1));
+  return (first_absent_path != path && changed_paths_.is_change_missing(first_absent_path)) ||
+         (access != PathAccess::replace && changed_paths_.is_change_missing(path));
+}
+
+}  // namespace tidemark

@@ -1,0 +1,54 @@
+// Decides whether a path means the same on this host as on a rank's first one. The four classes of
+// such paths are described in docs/reference/files.md.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "restart/log/log_state.h"
+#include "restart/paths/changed_paths.h"
+#include "restart/paths/mount_table.h"
+#include "restart/paths/path_arguments.h"
+#include "restart/paths/path_walk.h"
+
+namespace tidemark {
+
+// What the rank's first process has found. The paths are absolute, and have no symbolic links.
+struct FirstHost {
+  MountTable mounts;
+  std::string working_directory;
+  // The parent of the directory that contains libtidemark.
+  std::string installation_prefix;
+  std::vector<std::string> common_directories;
+  // It is empty if the rank has none.
+  std::string scratch_directory;
+};
+
+// Its methods neither allocate nor use thread-local storage. They are thread-safe.
+class PathClassifier {
+ public:
+  PathClassifier(FirstHost first_host, const ChangedPaths& changed_paths);
+
+  // Returns nothing if all entries on the way to `path` are in a class. Otherwise it returns what
+  // the process does, as in "uses /tmp/data, which ...". See PathWalk for the parameters.
+  std::optional<FixedMessage> check_path(int process_id, int directory, std::string_view path,
+                                         PathAccess access, bool follows_link = true) const;
+
+  // In a restored process that cannot create the scratch directory.
+  void clear_scratch_directory() { first_host_.scratch_directory.clear(); }
+
+ private:
+  // Returns null, or a relative clause that tells why `entry` is in no class.
+  const char* check_entry(const PathEntry& entry, PathAccess access) const;
+  bool is_required_directory(const PathEntry& entry) const;
+  bool is_common_entry(const PathEntry& entry) const;
+  bool is_installed_entry(const PathEntry& entry, PathAccess access) const;
+  bool is_change_missing(const PathEntry& entry, PathAccess access) const;
+
+  FirstHost first_host_;
+  std::vector<std::string> installation_directories_;
+  const ChangedPaths& changed_paths_;
+};
+
+}  // namespace tidemark

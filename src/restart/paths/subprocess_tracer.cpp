@@ -1,0 +1,253 @@
+#include "restart/paths/subprocess_tracer.h"
+
+#include <sched.h>
+#include <sys/prctl.h>
+#include <sys/ptrace.h>
+#include <sys/resource.h>
+#include <sys/user.h>
+#include <sys/wait.h>
+
+#include <climits>
+#include <csignal>
+
+#include "restart/system/proc_files.h"
+
+namespace tidemark {
+namespace {
+
+// A child sends it to be traced. Real-time signals are queued, each with its sender.
+constexpr int kAttachSignal = 40;
+// The tracer answers getppid() with this argument by kAttachedResult.
+constexpr long kAttachQuery = 0x7d37'7ace;
+constexpr long kAttachedResult = -EISCONN;
+constexpr timespec kPollInterval{0, 100'000};
+
+constexpr long kTraceOptions = PTRACE_O_TRACESYSGOOD | PTRACE_O_TRACEFORK | PTRACE_O_TRACEVFORK |
+                               PTRACE_O_TRACECLONE | PTRACE_O_TRACEEXEC;
+constexpr int kSystemCallStop = SIGTRAP | 0x80;
+constexpr unsigned long kCodeSegment64 = 0x33;
+
+// The stack grows down from the thread control block, which the stack protector and the dynamic
+// loader access.
+struct alignas(64) TracerMemory {
+  std::array<std::byte, size_t{128} << 10> stack{};
+  std::array<void*, 512> thread_control_block{};
+  std::array<char, PATH_MAX> path{};
+};
+
+constinit TracerMemory tracer_memory;
+
+// The new process has no exit signal, so only a wait with __WCLONE or __WALL reports it.
+long clone_tracer(void (*function)(SubprocessTracer*), SubprocessTracer* argument) {
+  void** const block = tracer_memory.thread_control_block.data();
+  block[0] = block[2] = static_cast<void*>(block);
+  long result = SYS_clone;
+  register long child_id_address asm("r10") = 0;
+  register void** thread_pointer asm("r8") = block;
+  register auto* entry_point asm("r12") = function;
+  register auto* entry_argument asm("r13") = argument;
+  asm volatile(
+      "syscall\n"
+      "test %%rax, %%rax\n"
+      "jnz 1f\n"
+      "mov %%r13, %%rdi\n"
+      "call *%%r12\n"
+      "1:"
+      : "+a"(result)
+      : "D"(long{CLONE_VM | CLONE_SETTLS}), "S"(block), "d"(0L), "r"(child_id_address),
+        "r"(thread_pointer), "r"(entry_point), "r"(entry_argument)
+      : "rcx", "r11", "memory");
+  return result;
+}
+
+// The tracer must keep no pipe, lock or directory of the rank, and not count as its subprocess.
+void release_inherited_state() {
+  call_kernel(SYS_prctl, PR_SET_NAME, "tidemark-tracer");
+  call_kernel(SYS_chdir, "/");
+  rlimit limit{};
+  call_kernel(SYS_prlimit64, 0, RLIMIT_LOCKS, nullptr, &limit);
+  limit.rlim_cur = 0;
+  call_kernel(SYS_prlimit64, 0, RLIMIT_LOCKS, &limit, nullptr);
+  const KernelSignalAction default_action;
+  call_kernel(SYS_rt_sigaction, SIGCHLD, &default_action, nullptr, sizeof default_action.mask);
+  // The listing gets descriptor 0.
+  call_kernel(SYS_close, 0);
+  for_each_numeric_entry("/proc/self/fd", [](int descriptor) {
+    if (descriptor != 0) call_kernel(SYS_close, descriptor);
+  });
+}
+
+// Returns nothing if the path is unreadable. PTRACE_PEEKDATA needs no further permission.
+std::optional<std::string_view> read_tracee_path(int thread_id, uintptr_t address) {
+  std::array<char, PATH_MAX>& path = tracer_memory.path;
+  if (address == 0) return "";
+  for (size_t size = 0; size < path.size();) {
+    std::array<char, sizeof(long)> word{};
+    const size_t offset = (address + size) % word.size();
+    if (call_kernel(SYS_ptrace, PTRACE_PEEKDATA, thread_id, address + size - offset, &word) != 0) {
+      return std::nullopt;
+    }
+    for (const char character : std::span(word).subspan(offset)) {
+      if (character == '\0' || size == path.size()) return std::string_view(path.data(), size);
+      path[size++] = character;
+    }
+  }
+  return std::string_view(path.data(), path.size());
+}
+
+bool is_stop_signal(int signal) {
+  return signal == SIGSTOP || signal == SIGTSTP || signal == SIGTTIN || signal == SIGTTOU;
+}
+
+// It is false for a thread that was killed meanwhile.
+bool is_in_trace_stop(int thread_id) {
+  unsigned long message = 0;
+  return call_kernel(SYS_ptrace, PTRACE_GETEVENTMSG, thread_id, 0, &message) == 0;
+}
+
+}  // namespace
+
+void SubprocessTracer::start_tracer(const PathClassifier& classifier) {
+  // The tracer keeps this mask. A handler on this thread would wait forever below.
+  const unsigned long all_signals = ~0UL;
+  unsigned long previous_signals = 0;
+  call_kernel(SYS_rt_sigprocmask, SIG_BLOCK, &all_signals, &previous_signals, sizeof all_signals);
+  if (!is_requested_.exchange(true)) {
+    classifier_ = &classifier;
+    parent_id_ = get_real_process_id();
+    const long result = clone_tracer(run_tracer, this);
+    siginfo_t info{};
+    while (tracer_id_ == 0) {
+      if (result < 0 ||
+          call_kernel(SYS_waitid, P_PID, result, &info, WEXITED | WNOHANG | __WALL, nullptr) != 0) {
+        tracer_id_ = -1;
+      }
+      call_kernel(SYS_nanosleep, &kPollInterval, nullptr);
+    }
+  }
+  while (tracer_id_ == 0) call_kernel(SYS_nanosleep, &kPollInterval, nullptr);
+  call_kernel(SYS_rt_sigprocmask, SIG_SETMASK, &previous_signals, nullptr, sizeof all_signals);
+}
+
+void SubprocessTracer::attach_calling_process() {
+  if (tracer_id_ <= 0) return;
+  const int process_id = get_real_process_id();
+  if (process_id == parent_id_ || attached_id_.exchange(process_id) == process_id) return;
+  const auto is_attached = [] { return call_kernel(SYS_getppid, kAttachQuery) == kAttachedResult; };
+  // The children of a traced process are traced too.
+  if (is_attached()) return;
+  // Under Yama, only an ancestor may attach by default.
+  call_kernel(SYS_prctl, PR_SET_PTRACER, tracer_id_.load());
+  if (!is_tracer_running()) return;
+  call_kernel(SYS_kill, tracer_id_.load(), kAttachSignal);
+  while (!is_attached() && is_tracer_running()) call_kernel(SYS_nanosleep, &kPollInterval, nullptr);
+}
+
+std::optional<FixedMessage> SubprocessTracer::find_violation() const {
+  if (tracer_id_ == 0 || is_tracer_running()) return std::nullopt;
+  return has_violation_ ? violation_ : FixedMessage("has no tracer for its paths");
+}
+
+void SubprocessTracer::reset_state() {
+  is_requested_ = has_violation_ = false;
+  tracer_id_ = attached_id_ = 0;
+}
+
+bool SubprocessTracer::is_tracer_running() const {
+  char character = 0;
+  // A zombie has no executable. The link is unreadable if the rank is not dumpable.
+  return !has_violation_ && tracer_id_ > 0 &&
+         call_kernel(SYS_readlinkat, AT_FDCWD,
+                     FixedMessage("/proc/{}/exe", tracer_id_.load()).get_text(), &character, 1) > 0;
+}
+
+void SubprocessTracer::run_tracer(SubprocessTracer* tracer) {
+  // The signal also arrives when only the creating thread exits.
+  call_kernel(SYS_prctl, PR_SET_PDEATHSIG, SIGCHLD);
+  release_inherited_state();
+  tracer->tracer_id_ = get_real_process_id();
+  tracer->serve_requests();
+  while (true) call_kernel(SYS_exit, 0);
+}
+
+void SubprocessTracer::serve_requests() {
+  const unsigned long signals = to_signal_bit(SIGCHLD) | to_signal_bit(kAttachSignal);
+  while (call_kernel(SYS_getppid) == parent_id_) {
+    siginfo_t info{};
+    if (call_kernel(SYS_rt_sigtimedwait, &signals, &info, nullptr, sizeof signals) ==
+        kAttachSignal) {
+      const long result = call_kernel(SYS_ptrace, PTRACE_SEIZE, info.si_pid, 0, kTraceOptions);
+      const bool is_traced = call_kernel(SYS_ptrace, PTRACE_INTERRUPT, info.si_pid, 0, 0) == 0;
+      if (!is_traced && result != 0 && result != -ESRCH) {
+        exit_with_violation(FixedMessage("cannot be traced: ptrace() returns error {}", -result));
+      }
+    }
+    int wait_status = 0;
+    const long thread_id = call_kernel(SYS_wait4, -1, &wait_status, WNOHANG | __WALL, nullptr);
+    if (thread_id <= 0) continue;
+    if (WIFSTOPPED(wait_status)) handle_stop(static_cast<int>(thread_id), wait_status);
+    // One SIGCHLD may stand for several events.
+    call_kernel(SYS_kill, tracer_id_.load(), SIGCHLD);
+  }
+}
+
+void SubprocessTracer::handle_stop(int thread_id, int wait_status) {
+  const int signal = WSTOPSIG(wait_status);
+  const int event = wait_status >> 16;
+  if (event == PTRACE_EVENT_STOP && is_stop_signal(signal)) {
+    call_kernel(SYS_ptrace, PTRACE_LISTEN, thread_id, 0, 0);
+    return;
+  }
+  if (signal == kSystemCallStop) check_call(thread_id);
+  // The kernel itself opens the interpreter of a script.
+  if (event == PTRACE_EVENT_EXEC) {
+    check_path(thread_id, AT_FDCWD, "/proc/self/exe", PathAccess::read, /*follows_link=*/true);
+  }
+  const bool is_delivery = event == 0 && signal != kSystemCallStop;
+  call_kernel(SYS_ptrace, PTRACE_SYSCALL, thread_id, 0, is_delivery ? signal : 0);
+}
+
+void SubprocessTracer::check_call(int thread_id) {
+  user_regs_struct registers{};
+  if (call_kernel(SYS_ptrace, PTRACE_GETREGS, thread_id, 0, &registers) != 0) return;
+  if (registers.cs != kCodeSegment64) exit_with_violation(FixedMessage("is a 32-bit program"));
+  const auto number = static_cast<long>(registers.orig_rax);
+  // Only the stop before a call has this value, or one after a call that has had no effect.
+  if (static_cast<long>(registers.rax) != -ENOSYS) {
+    if (number != SYS_getppid || registers.rdi != kAttachQuery) return;
+    registers.rax = kAttachedResult;
+    call_kernel(SYS_ptrace, PTRACE_SETREGS, thread_id, 0, &registers);
+    return;
+  }
+  const PathArguments arguments(number,
+                                {static_cast<long>(registers.rdi), static_cast<long>(registers.rsi),
+                                 static_cast<long>(registers.rdx), static_cast<long>(registers.r10),
+                                 static_cast<long>(registers.r8), static_cast<long>(registers.r9)});
+  if (arguments.is_opaque()) {
+    exit_with_violation(FixedMessage("makes system call {}, whose paths are unknown", number));
+  }
+  for (const PathArgument& argument : arguments.get_paths()) {
+    const std::optional<std::string_view> path = read_tracee_path(thread_id, argument.address);
+    if (!path && is_in_trace_stop(thread_id)) {
+      exit_with_violation(FixedMessage("passes an unreadable path to system call {}", number));
+    }
+    // The descriptor of a status call was checked when it was opened.
+    if (!path || (path->empty() && argument.access == PathAccess::status)) continue;
+    check_path(thread_id, argument.directory, *path, argument.access, argument.follows_link);
+  }
+}
+
+void SubprocessTracer::check_path(int thread_id, int directory, std::string_view path,
+                                  PathAccess access, bool follows_link) {
+  const auto violation = classifier_->check_path(thread_id, directory, path, access, follows_link);
+  if (violation && is_in_trace_stop(thread_id)) exit_with_violation(*violation);
+}
+
+// The exit detaches all subprocesses, which continue.
+void SubprocessTracer::exit_with_violation(const FixedMessage& violation) {
+  violation_ = violation;
+  has_violation_ = true;
+  while (true) call_kernel(SYS_exit, 0);
+}
+
+}  // namespace tidemark

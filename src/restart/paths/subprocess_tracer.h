@@ -1,0 +1,47 @@
+// Checks the paths that a rank's subprocesses use. The tracer is a process of its own, because the
+// program's wait() would take the events of a tracing thread. It shares the rank's memory, but no
+// descriptor, and wait() does not see it. It exits at its first finding, and with the rank.
+#pragma once
+
+#include <atomic>
+#include <optional>
+
+#include "restart/log/log_state.h"
+#include "restart/paths/path_classifier.h"
+
+namespace tidemark {
+
+// Its methods are async-signal-safe.
+class SubprocessTracer {
+ public:
+  // Precedes the creation of a process, on any thread. `classifier` must never be destroyed.
+  void start_tracer(const PathClassifier& classifier);
+  // In a new process, before its system calls. Returns once the tracer sees them, or has exited.
+  void attach_calling_process();
+  // Returns what a subprocess has done outside the classes of paths, or why that is unknown.
+  std::optional<FixedMessage> find_violation() const;
+  // In a restored process, which has no tracer.
+  void reset_state();
+
+ private:
+  [[noreturn]] static void run_tracer(SubprocessTracer* tracer);
+  void serve_requests();
+  void handle_stop(int thread_id, int wait_status);
+  void check_call(int thread_id);
+  void check_path(int thread_id, int directory, std::string_view path, PathAccess access,
+                  bool follows_link);
+  [[noreturn]] void exit_with_violation(const FixedMessage& violation);
+  bool is_tracer_running() const;
+
+  const PathClassifier* classifier_ = nullptr;
+  int parent_id_ = 0;
+  std::atomic<bool> is_requested_ = false;
+  // It is set once the tracer has closed its descriptors, and negative if there is no tracer.
+  std::atomic<int> tracer_id_ = 0;
+  // The last child that has attached itself. A child of vfork() shares it with its parent.
+  std::atomic<int> attached_id_ = 0;
+  std::atomic<bool> has_violation_ = false;
+  FixedMessage violation_;
+};
+
+}  // namespace tidemark
