@@ -39,20 +39,29 @@ TEST_F(MemberFailureTest, HungMemberIsReplaced) {
 
 class LostQuorumTest : public MemberFailureTest {
  protected:
-  void SetUp() override {
-    start_cluster(4, 3);
-    // The nodes connect to the voters in the background.
-    std::this_thread::sleep_for(3s);
-  }
+  void SetUp() override { start_cluster(4, 3); }
 
   void kill_two_voters() {
     for (const unsigned node : {1, 2}) signal_node(node, SIGSTOP);
     for (const unsigned node : {1, 2}) signal_node(node, SIGKILL);
   }
+
+  void shut_down_two_voters() {
+    for (const unsigned node : {1, 2}) send_request(node, {{"leave", true}});
+    kill_two_voters();
+  }
 };
 
-TEST_F(LostQuorumTest, QuorumReturnsOnceEveryNodeAnswers) {
+TEST_F(LostQuorumTest, ClosedConnectionsRestoreNoQuorum) {
+  // This allows the nodes to open any connections in the background.
+  std::this_thread::sleep_for(3s);
   kill_two_voters();
+  for (const unsigned node : {1, 2}) start_node(node);
+  expect_no_cluster(1);
+}
+
+TEST_F(LostQuorumTest, QuorumReturnsOnceEveryNodeAnswers) {
+  shut_down_two_voters();
   start_node(1);
   expect_no_cluster(1);
   start_node(2);
@@ -62,14 +71,14 @@ TEST_F(LostQuorumTest, QuorumReturnsOnceEveryNodeAnswers) {
 
 TEST_F(LostQuorumTest, SurvivorThatMissedAConfigurationRestoresNoQuorum) {
   send_request(1, {{"members", {1, 2}}, {"version", members_version_ + 1}});
-  kill_two_voters();
+  shut_down_two_voters();
   for (const unsigned node : {1, 2}) start_node(node);
   expect_no_cluster(1);
 }
 
 TEST_F(LostQuorumTest, SurvivorThatLacksAVersionRestoresNoQuorum) {
   while (members_version_ <= version_) announce_members();
-  kill_two_voters();
+  shut_down_two_voters();
   for (const unsigned node : {1, 2}) start_node(node);
   expect_no_cluster(1);
 }

@@ -62,4 +62,14 @@ void EtcdStore::verify_storage() {
   write_key_if_unchanged(client_, key_, kUnreachableVersion, "");
 }
 
+std::optional<StartFault> EtcdStore::find_start_fault(uint64_t version) try {
+  if (read_value().value_or(StoredValue{}).version >= version) return std::nullopt;
+  return StartFault{
+      "its etcd cluster lacks the job's record; --etcd-endpoints must lead all nodes to one "
+      "cluster",
+      true};
+} catch (const std::exception&) {
+  return std::nullopt;
+}
+
 }  // namespace tidemark::etcd

@@ -24,6 +24,8 @@ class EtcdStore final : public MembershipStore {
   [[nodiscard]] bool compare_and_swap(uint64_t expected_version, const std::string& value) override;
   // Throws if etcd would refuse a swap, for example for its quota or for a missing permission.
   void verify_storage() override;
+  // Reads are linearizable, so a cluster that lacks `version` is not the one that has stored it.
+  std::optional<StartFault> find_start_fault(uint64_t version) override;
 
  private:
   struct Record {

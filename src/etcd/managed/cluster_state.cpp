@@ -89,6 +89,11 @@ void ClusterState::announce_exit() {
   status_.is_exiting = true;
 }
 
+void ClusterState::finalize_status() {
+  const std::scoped_lock lock(mutex_);
+  status_.is_final = true;
+}
+
 void ClusterState::set_member_hung(bool is_hung) {
   const std::scoped_lock lock(mutex_);
   status_.is_member_hung = is_hung;
@@ -133,6 +138,11 @@ bool ClusterState::are_members_in_known_versions(const std::map<NodeId, uint64_t
          });
 }
 
+std::map<NodeId, uint64_t> ClusterState::get_final_versions() const {
+  const std::scoped_lock lock(mutex_);
+  return final_versions_;
+}
+
 void ClusterState::record_probe(NodeId node, Probe probe) {
   constexpr auto kUnlimitedSilence = std::chrono::steady_clock::duration::max();
   const std::scoped_lock lock(mutex_);
@@ -161,6 +171,8 @@ void ClusterState::record_contact(const NodeStatus& status) {
   if (status.is_sole_survivor) is_store_call_valid_ = false;
   const NodeId node = status.identity.node;
   if (node == status_.identity.node) return;
+  if (status.is_final && status.view.cluster_id == status_.view.cluster_id)
+    final_versions_[node] = std::max(final_versions_[node], status.job_version);
   contacts_[node] = {status.identity,
                      job_members_ && !contains_element(*job_members_, node),
                      status.has_complete_log,

@@ -71,7 +71,7 @@ struct NodeStatus {
   // The node's etcd process does not answer. See MemberWatchdog.
   bool is_member_hung = false;
   EndedJob previous_job;
-  // The node has an etcd process. This field and the next three are for QuorumRestorer.
+  // The node has an etcd process. This field and the next four are for QuorumRestorer.
   bool has_member = false;
   // The highest version that a store call has returned to the node.
   uint64_t returned_version = 0;
@@ -79,6 +79,8 @@ struct NodeStatus {
   bool is_sole_survivor = false;
   // The node that has this identity may exchange it for that of its lost voter.
   MemberIdentity restoring_identity;
+  // The node's process will adopt no configuration after that of `job_version`.
+  bool is_final = false;
 
   // Returns whether the node's process belongs to `job`, and not to a later one in its cluster.
   bool belongs_to_job(const EndedJob& job) const {
@@ -121,6 +123,8 @@ class ClusterState {
   std::optional<int> find_missed_exit_status() const;
 
   void announce_exit();
+  // Sets `is_final`. No call of set_job_members() may follow.
+  void finalize_status();
   void set_member_hung(bool is_hung);
   void set_has_member(bool has_member);
   void set_sole_survivor(bool is_sole_survivor);
@@ -132,6 +136,8 @@ class ClusterState {
   // Returns whether `versions` has, for each member of the job, the version of a configuration that
   // this node has seen and since which the member has stayed in the job.
   bool are_members_in_known_versions(const std::map<NodeId, uint64_t>& versions) const;
+  // Returns for each node the highest `job_version` of its statuses with `is_final`.
+  std::map<NodeId, uint64_t> get_final_versions() const;
 
   // Keeps the probe of `node` that started last.
   void record_probe(NodeId node, Probe probe);
@@ -189,6 +195,7 @@ class ClusterState {
   std::optional<std::vector<NodeId>> job_members_;
   // For each of `job_members_`, the first of the consecutive versions that are known to list it.
   std::map<NodeId, uint64_t> join_versions_;
+  std::map<NodeId, uint64_t> final_versions_;
   bool is_store_call_valid_ = false;
   std::map<NodeId, Contact> contacts_;
   std::map<NodeId, Probe> probes_;

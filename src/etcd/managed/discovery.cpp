@@ -23,7 +23,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeStatus, identity, proposal, view, job_ver
                                    has_complete_log, announced_learner_id, had_complete_log,
                                    pending_removals, live_evicted_members, is_exiting,
                                    is_member_hung, previous_job, has_member, returned_version,
-                                   is_sole_survivor, restoring_identity)
+                                   is_sole_survivor, restoring_identity, is_final)
 
 namespace {
 
@@ -70,11 +70,8 @@ struct Discovery::Implementation {
   }
   ~Implementation() { io_context.stop(); }
 
-  // `exit_connection_port` is the local port if the connection is for ExitMonitor, and otherwise 0.
-  std::string encode_status(const NodeStatus& status, uint16_t exit_connection_port = 0) const {
-    return nlohmann::json{{"status", status},
-                          {"exit_connection_port", exit_connection_port},
-                          {"network_address", layout.get_network_address()}}
+  std::string encode_status(const NodeStatus& status) const {
+    return nlohmann::json{{"status", status}, {"network_address", layout.get_network_address()}}
         .dump();
   }
 
@@ -127,44 +124,7 @@ struct Discovery::Implementation {
   }
 
   void answer_request(TlsSocket& socket, const std::string& request) {
-    const std::optional<NodeStatus> status = merge_status(request);
-    if (!status) return;
-    const NodeStatus own_status = state.get_status();
-    socket.send_message(encode_status(own_status));
-    const nlohmann::json port = nlohmann::json::parse(request)["exit_connection_port"];
-    if (port > 0 && status->view.cluster_id == own_status.view.cluster_id) {
-      std::error_code ignored_error;
-      const bool is_direct = port == socket.get_socket().remote_endpoint(ignored_error).port();
-      exit_monitor.add_incoming_connection(status->identity.node,
-                                           FileDescriptor(socket.get_socket().release()),
-                                           status->job_version, is_direct);
-    }
-  }
-
-  void open_exit_connection(const MemberIdentity& voter) {
-    if (!connecting_voters.insert(voter).second) return;
-    const auto on_connect = [=, this](std::optional<Socket> connection) {
-      if (!connection) {
-        connecting_voters.erase(voter);
-        return;
-      }
-      const auto socket =
-          std::make_shared<TlsSocket>(std::move(*connection), tls_context, TlsRole::client);
-      const NodeStatus own_status = state.get_status();
-      std::error_code ignored_error;
-      socket->send_message(
-          encode_status(own_status, socket->get_socket().local_endpoint(ignored_error).port()));
-      const auto on_response = [=, this](const std::optional<std::string>& response) {
-        const std::optional<NodeStatus> status = response ? merge_status(*response) : std::nullopt;
-        if (status && status->identity.node == voter.node) {
-          exit_monitor.add_outgoing_connection(
-              voter, FileDescriptor(socket->get_socket().release()), own_status.job_version);
-        }
-        connecting_voters.erase(voter);
-      };
-      receive_message_until(socket, steady_clock::now() + kExchangeTimeout, on_response);
-    };
-    connect_to_member(voter.node, layout.get_port(voter.node, Port::discovery), on_connect);
+    if (merge_status(request)) socket.send_message(encode_status(state.get_status()));
   }
 
   // Calls `on_status` exactly once.
@@ -274,8 +234,6 @@ struct Discovery::Implementation {
   uint64_t gossiped_raft_index = 0;
   milliseconds gossip_interval = kMinGossipInterval;
   std::map<NodeId, std::chrono::steady_clock::time_point> poll_times;
-  ExitMonitor exit_monitor;
-  std::set<MemberIdentity> connecting_voters;
   asio::io_context io_context;
   // The connections whose request has not arrived, oldest first.
   std::list<std::shared_ptr<TlsSocket>> accepted_sockets;
@@ -332,14 +290,11 @@ std::vector<std::string> Discovery::poll_blocked_ports(std::set<NodePort> ports)
   return check.describe_failures(kBlockedPortFailureCount, kBlockedPortDuration);
 }
 
-ExitMonitor& Discovery::get_exit_monitor() { return implementation_->exit_monitor; }
-
-void Discovery::connect_exit_monitor(std::vector<MemberIdentity> voters) {
-  Implementation* implementation = implementation_.get();
-  asio::post(implementation->io_context, [implementation, voters = std::move(voters)] {
-    for (const MemberIdentity& voter : implementation->exit_monitor.find_unconnected_voters(voters))
-      implementation->open_exit_connection(voter);
-  });
+std::optional<std::string> Discovery::wait_for_ports(const std::set<NodePort>& ports,
+                                                     milliseconds timeout) {
+  PortCheck& check = implementation_->port_check;
+  asio::post(implementation_->io_context, [&check, ports] { check.start_attempts(ports); });
+  return check.wait_for_ports(ports, timeout);
 }
 
 std::vector<NodeId> sample_nodes(const std::vector<NodeId>& nodes, size_t count) {

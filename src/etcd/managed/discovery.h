@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "etcd/managed/cluster_state.h"
-#include "etcd/managed/exit_monitor.h"
 #include "etcd/managed/port_check.h"
 
 namespace tidemark::etcd {
@@ -35,11 +34,10 @@ class Discovery {
   // Starts a connection to each of `ports` that has never accepted one. Describes those at which
   // the connections of earlier calls have failed persistently. Thread-safe. Does not block.
   std::vector<std::string> poll_blocked_ports(std::set<NodePort> ports);
-
-  ExitMonitor& get_exit_monitor();
-  // Starts an exchange with each of `voters` to which the ExitMonitor has no connection. Both ends
-  // then pass its connection to their ExitMonitor. Thread-safe. Does not block.
-  void connect_exit_monitor(std::vector<MemberIdentity> voters);
+  // Connects to each of `ports` that has never accepted a connection, and describes one that has
+  // still accepted none after `timeout`. Thread-safe.
+  std::optional<std::string> wait_for_ports(const std::set<NodePort>& ports,
+                                            std::chrono::milliseconds timeout);
 
  private:
   struct Implementation;

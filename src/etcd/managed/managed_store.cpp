@@ -115,15 +115,31 @@ class ManagedStore final : public MembershipStore {
       return layout_.get_host(node) == layout_.get_host(layout_.get_self());
     });
     if (!has_local_member) check_free_space(member_options_.state_directory);
-    verify_ports(nodes);
+    const std::vector<std::string> descriptions =
+        discovery_.poll_blocked_ports(list_required_ports(nodes));
+    if (!descriptions.empty()) throw StoreUnavailable(descriptions.front());
+  }
+  std::optional<StartFault> find_start_fault(uint64_t /*version*/) override {
+    // A quorum depends only on the connections between the members.
+    if (!contains_element(layout_.get_initial_nodes(), layout_.get_self())) return std::nullopt;
+    std::vector<NodeId> voter_nodes;
+    for (const MemberIdentity& voter : state_.wait_for_view(kIdleInterval).get_voters())
+      voter_nodes.push_back(voter.node);
+    const std::optional<std::string> description =
+        discovery_.wait_for_ports(list_required_ports(voter_nodes), kIdleInterval);
+    if (!description) return std::nullopt;
+    return StartFault{*description};
   }
   void set_members(uint64_t version, const std::vector<NodeId>& members) override {
-    discovery_.get_exit_monitor().announce_version(version);
     state_.set_job_members(version, members);
   }
   void resign_leadership() override { is_resignation_requested_ = true; }
   void announce_exit() override { state_.announce_exit(); }
+  void leave_job() override {
+    if (!has_job_ended_) send_final_status(layout_, state_, discovery_);
+  }
   void save_job_end(const RecordedEnd& end) override try {
+    has_job_ended_ = true;
     const ClusterView view = state_.get_status().view;
     if (ended_job_path_.empty() || !view.is_known()) return;
     std::filesystem::remove(ended_job_path_);
@@ -173,7 +189,7 @@ class ManagedStore final : public MembershipStore {
   }
 
   // An initial node whose discovery port is blocked does not get into `etcd_nodes`.
-  void verify_ports(const std::vector<NodeId>& etcd_nodes) {
+  std::set<NodePort> list_required_ports(const std::vector<NodeId>& etcd_nodes) const {
     std::set<NodePort> ports;
     for (const NodeId node : state_.get_job_members().value_or(std::vector<NodeId>{})) {
       if (node == layout_.get_self()) continue;
@@ -181,8 +197,7 @@ class ManagedStore final : public MembershipStore {
       if (contains_element(etcd_nodes, node))
         ports.insert({{node, Port::client}, {node, Port::peer}});
     }
-    const std::vector<std::string> descriptions = discovery_.poll_blocked_ports(std::move(ports));
-    if (!descriptions.empty()) throw StoreUnavailable(descriptions.front());
+    return ports;
   }
 
   // Throws StoreUnavailable unless `version` will survive every restart of a voter.
@@ -247,7 +262,6 @@ class ManagedStore final : public MembershipStore {
         const std::scoped_lock lock(mutex_);
         waiting_reason_ = reason;
       }
-      restorer.connect_to_voters();
       const bool has_failed = !update_member(member, pair, restorer);
       state_.set_has_member(member != nullptr);
       member ? watchdog.check_member(*member, member_identity_) : watchdog.reset_checks();
@@ -360,6 +374,7 @@ class ManagedStore final : public MembershipStore {
   std::unique_ptr<EtcdStore> store_;
   uint64_t replicated_version_ = 0;
   std::atomic<bool> is_resignation_requested_ = false;
+  std::atomic<bool> has_job_ended_ = false;
   // Protects the four members that follow it.
   std::mutex mutex_;
   std::string waiting_reason_;

@@ -1,6 +1,7 @@
 // Finds etcd ports that a firewall blocks. A quorum works without them until the next failure.
 #pragma once
 
+#include <condition_variable>
 #include <mutex>
 
 #include "etcd/managed/cluster_layout.h"
@@ -24,6 +25,10 @@ class PortCheck {
   // `min_duration`. Thread-safe.
   std::vector<std::string> describe_failures(unsigned min_count,
                                              std::chrono::seconds min_duration) const;
+  // Waits until all of `ports` have accepted a connection. After `timeout`, describes one that has
+  // not. Thread-safe.
+  std::optional<std::string> wait_for_ports(const std::set<NodePort>& ports,
+                                            std::chrono::milliseconds timeout);
 
  private:
   struct Failures {
@@ -33,12 +38,16 @@ class PortCheck {
   };
 
   void record_attempt(NodePort port, bool has_succeeded);
+  std::string describe_port(NodePort port) const;
 
   const ClusterLayout& layout_;
   HostConnector& connector_;
-  std::set<NodePort> open_ports_;
-  // Protects `failures_`.
+  // When the latest attempt for each port has started, unless one has finished since.
+  std::map<NodePort, std::chrono::steady_clock::time_point> attempt_times_;
+  // Protects the members that follow it. Only the connector's thread changes them.
   mutable std::mutex mutex_;
+  std::condition_variable port_opened_;
+  std::set<NodePort> open_ports_;
   std::map<NodePort, Failures> failures_;
 };
 

@@ -6,10 +6,22 @@
 namespace tidemark::etcd {
 namespace {
 
-// A voter's node has one descriptor for each node.
+// The survivor's node surveys all nodes in each round.
 constexpr size_t kMaxNodeCount = 64;
 
+bool is_restorable(const ClusterLayout& layout, const ClusterView& view) {
+  return layout.get_nodes().size() <= kMaxNodeCount &&
+         view.members.size() == kMinRedundantVoterCount &&
+         view.get_voters().size() == kMinRedundantVoterCount;
+}
+
 }  // namespace
+
+void send_final_status(const ClusterLayout& layout, ClusterState& state, Discovery& discovery) {
+  state.finalize_status();
+  const ClusterView view = state.get_status().view;
+  if (is_restorable(layout, view)) discovery.exchange_statuses(view.get_nodes());
+}
 
 QuorumRestorer::QuorumRestorer(const ClusterLayout& layout, const EtcdCredentials& credentials,
                                ClusterState& state, Discovery& discovery)
@@ -17,20 +29,6 @@ QuorumRestorer::QuorumRestorer(const ClusterLayout& layout, const EtcdCredential
       state_(state),
       discovery_(discovery),
       client_(get_member_client_options(layout, layout.get_self(), credentials)) {}
-
-bool QuorumRestorer::is_applicable(const ClusterView& view) const {
-  return layout_.get_nodes().size() <= kMaxNodeCount &&
-         view.members.size() == kMinRedundantVoterCount &&
-         view.get_voters().size() == kMinRedundantVoterCount;
-}
-
-void QuorumRestorer::connect_to_voters() {
-  const ClusterView view = state_.get_status().view;
-  if (!is_applicable(view)) return;
-  std::vector<MemberIdentity> voters = view.get_voters();
-  std::erase_if(voters, [&](const auto& voter) { return voter.node == layout_.get_self(); });
-  discovery_.connect_exit_monitor(std::move(voters));
-}
 
 std::optional<StatusMap> QuorumRestorer::survey_nodes(const ClusterView& view) {
   StatusMap statuses = discovery_.exchange_statuses(layout_.get_nodes());
@@ -51,7 +49,7 @@ bool QuorumRestorer::is_survivor_current(const ClusterView& view, const StatusMa
   if (!std::ranges::is_permutation(members, view.members)) return false;
 
   const uint64_t applied_version = read_applied_version(client_, get_store_key(view.cluster_id));
-  std::map<NodeId, uint64_t> versions = discovery_.get_exit_monitor().read_exit_versions();
+  std::map<NodeId, uint64_t> versions = state_.get_final_versions();
   for (const auto& [node, status] : statuses) {
     versions[node] = std::max(versions[node], status.job_version);
     if (std::max(versions[node], status.returned_version) > applied_version) return false;
@@ -67,7 +65,7 @@ void QuorumRestorer::permit_restart() {
     return probe && probe->identity && probe->identity != voter;
   };
   const bool is_survivor =
-      is_applicable(status.view) && std::erase(lost_voters, status.identity) != 0 &&
+      is_restorable(layout_, status.view) && std::erase(lost_voters, status.identity) != 0 &&
       std::ranges::all_of(lost_voters, is_replaced) && survey_nodes(status.view).has_value();
   // The other members have ended before the second survey, so they answer no later store call.
   state_.set_sole_survivor(is_survivor);
@@ -82,7 +80,8 @@ std::optional<MemberOptions> QuorumRestorer::plan_restart(MemberOptions options)
   const NodeStatus own_status = state_.get_status();
   options.members = own_status.view.get_voters();
   const auto voter = std::ranges::find(options.members, layout_.get_self(), &MemberIdentity::node);
-  if (!is_applicable(own_status.view) || voter == options.members.end()) return std::nullopt;
+  if (!is_restorable(layout_, own_status.view) || voter == options.members.end())
+    return std::nullopt;
   for (const auto& [node, status] : discovery_.exchange_statuses(own_status.view.get_nodes())) {
     if (status.restoring_identity != own_status.identity ||
         status.view.members != own_status.view.members) {

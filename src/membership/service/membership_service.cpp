@@ -10,6 +10,7 @@
 #include "membership/machine/membership_machine.h"
 #include "membership/service/pause_monitor.h"
 #include "membership/service/store_thread.h"
+#include "membership/store/start_check.h"
 #include "membership/store/store_monitor.h"
 
 namespace tidemark {
@@ -30,6 +31,8 @@ struct MembershipService::Implementation final : membership::MachineHost {
         transport(transport),
         protocol(protocol),
         handlers(std::move(handlers)),
+        node(options.self.node),
+        start_check(options.start_timeout),
         store_monitor(options.self.node, static_cast<uint32_t>(options.layout.host_indices.size())),
         machine(std::move(options), *this),
         store(std::move(store)),
@@ -80,7 +83,23 @@ struct MembershipService::Implementation final : membership::MachineHost {
     });
   }
 
+  void start_due_start_check() {
+    if (!start_check.start_due_check()) return;
+    store_thread.check_start(record_version, [this](const std::optional<StartFault>& fault) {
+      using Action = membership::StartCheck::Action;
+      const Action action = start_check.record_check(tick_time - first_record_time, fault);
+      if (machine.is_finished()) return;
+      if (!fault) return post_pending_configurations();
+      const std::string cause =
+          fmt::format("its membership store would not survive a failure, as node {} reports: {}",
+                      to_index(node), fault->description);
+      if (action == Action::warn) log_warning("the job waits until --start-timeout: " + cause);
+      if (action == Action::refuse) machine.end_job({1, "the job could not start: " + cause});
+    });
+  }
+
   void start_due_store_check() {
+    if (is_initial_member && !start_check.is_complete()) return;
     if (record_version == 0 || !store_monitor.start_due_check(tick_time - first_record_time))
       return;
     store_thread.check_store(record_version, [this](std::optional<std::string> fault) {
@@ -90,11 +109,18 @@ struct MembershipService::Implementation final : membership::MachineHost {
     });
   }
 
-  // No worker starts before every member has its configuration, so the markers of the initial
-  // members precede the first commit. A node that joins later does not delay the job for its own.
+  // No worker starts before every member has its configuration, so the checks and the markers
+  // of the initial members precede the first commit. A node that joins later does not delay the job
+  // for its own.
   void post_pending_configurations() {
     if (pending_configurations.empty()) return;
-    if (pending_configurations.front()->epoch == Epoch{1} && store->is_writing_marker()) {
+    const bool is_first_epoch = pending_configurations.front()->epoch == Epoch{1};
+    if (is_first_epoch) {
+      is_initial_member = true;
+      start_due_start_check();
+      if (!start_check.permits_start(tick_time - first_record_time)) return;
+    }
+    if (is_first_epoch && store->is_writing_marker()) {
       if (tick_time - first_record_time < kMarkerTimeout) return;
       spdlog::warn(
           "a restart of all nodes may not be detected: writing the marker file to --run-directory "
@@ -185,6 +211,10 @@ struct MembershipService::Implementation final : membership::MachineHost {
   std::vector<std::shared_ptr<const Configuration>> pending_configurations;
   std::set<Member> idle_connection_peers;
   MembershipHandlers handlers;
+  const NodeId node;
+  membership::StartCheck start_check;
+  // This node is a member of epoch 1. One that joins later does not check the start.
+  bool is_initial_member = false;
   membership::StoreMonitor store_monitor;
   membership::MembershipMachine machine;
   std::shared_ptr<MembershipStore> store;

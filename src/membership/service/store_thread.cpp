@@ -123,4 +123,11 @@ void StoreThread::check_store(uint64_t version, FaultHandler handle_fault) {
   state_->update_and_notify([&] { state_->check = call; });
 }
 
+void StoreThread::check_start(uint64_t version, StartFaultHandler handle_fault) {
+  const Call call = [state = state_.get(), version, handle_fault = std::move(handle_fault)] {
+    return std::bind_front(handle_fault, state->store->find_start_fault(version));
+  };
+  state_->update_and_notify([&] { state_->check = call; });
+}
+
 }  // namespace tidemark::membership

@@ -25,6 +25,9 @@ class StoreThread {
   // Passes the result of find_store_fault() to `handle_fault`. Other requests go first.
   using FaultHandler = std::function<void(std::optional<std::string>)>;
   void check_store(uint64_t version, FaultHandler handle_fault);
+  // The same for MembershipStore::find_start_fault(). Only one check of either kind may be pending.
+  using StartFaultHandler = std::function<void(std::optional<StartFault>)>;
+  void check_start(uint64_t version, StartFaultHandler handle_fault);
 
  private:
   struct State;

@@ -31,6 +31,10 @@ class MarkedStore final : public MembershipStore {
     return store_->compare_and_swap(version, value);
   }
   void verify_storage() override { store_->verify_storage(); }
+  std::optional<StartFault> find_start_fault(uint64_t version) override {
+    return store_->find_start_fault(version);
+  }
+  void leave_job() override { store_->leave_job(); }
   void set_members(uint64_t version, const std::vector<NodeId>& members) override;
   bool is_restoring_redundancy(const std::vector<Member>& members) override {
     return store_->is_restoring_redundancy(members);

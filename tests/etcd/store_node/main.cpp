@@ -18,6 +18,10 @@ json execute_request(tidemark::MembershipStore& store, const json& request) try 
     store.set_members(request["version"], request["members"]);
     return json::object();
   }
+  if (request.contains("leave")) {
+    store.leave_job();
+    return json::object();
+  }
   if (request.contains("redundancy")) {
     std::vector<tidemark::Member> members;
     for (const json& node : request["redundancy"])
