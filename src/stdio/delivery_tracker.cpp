@@ -38,4 +38,9 @@ void DeliveryTracker::set_listener(std::function<void()> on_delivery) {
   on_delivery_ = std::move(on_delivery);
 }
 
+void DeliveryTracker::notify_listener() {
+  const std::scoped_lock lock(mutex_);
+  if (on_delivery_) std::exchange(on_delivery_, {})();
+}
+
 }  // namespace tidemark

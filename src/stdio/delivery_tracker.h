@@ -25,6 +25,8 @@ class DeliveryTracker {
   std::string get_incomplete_line(const StreamId& stream, uint64_t min_offset, uint64_t end_offset);
   // The next record_delivery() calls `on_delivery`, which may be empty, with the tracker locked.
   void set_listener(std::function<void()> on_delivery);
+  // Calls the listener for other progress, such as that of OutputFiles.
+  void notify_listener();
 
  private:
   struct Stream {

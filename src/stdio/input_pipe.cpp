@@ -5,13 +5,86 @@
 #include <asio/posix/stream_descriptor.hpp>
 #include <asio/post.hpp>
 
+#include "common/checksum.h"
+#include "stdio/output_pipe.h"
+
 namespace tidemark {
+
+void InputCache::set_file(uint64_t size_bytes, std::function<void()> request_hash) {
+  // The prefix is all of a smaller file.
+  if (size_bytes < kReplicatedInputSize) return;
+  const std::scoped_lock lock(mutex_);
+  digest_.file_size = size_bytes;
+  request_hash_ = std::move(request_hash);
+}
+
+void InputCache::request_file_hash() {
+  if (!request_hash_) return;
+  is_hash_pending_ = true;
+  std::exchange(request_hash_, {})();
+}
+
+void InputCache::set_file_hash(uint64_t hash) {
+  const std::scoped_lock lock(mutex_);
+  digest_.file_hash = hash;
+  is_hash_pending_ = false;
+  if (on_chunk_) on_chunk_();
+}
+
+void InputCache::expect_input(const InputDigest& digest) {
+  const std::scoped_lock lock(mutex_);
+  expected_digest_ = digest;
+  comparison_ = Comparison::pending;
+  compare_input();
+}
+
+InputCache::Comparison InputCache::compare_input() {
+  if (comparison_ != Comparison::pending) return comparison_;
+  const InputDigest& expected = *expected_digest_;
+  const auto decide = [this](bool is_equal) {
+    return comparison_ = is_equal ? Comparison::equal : Comparison::different;
+  };
+  if (expected.prefix_size == 0) {
+    // An input that had neither bytes nor an end, such as a terminal, is not an empty one.
+    return decide(expected.has_ended || digest_.prefix_size != 0 || !digest_.has_ended);
+  }
+  if (digest_.prefix_size < expected.prefix_size)
+    return digest_.has_ended || last_chunk_ ? decide(false) : comparison_;
+  if (compute_checksum(replicated_bytes_.data(), expected.prefix_size, 0) != expected.prefix_hash)
+    return decide(false);
+  if (expected.file_size == 0 || digest_.file_size == 0) return decide(true);
+  if (expected.file_size != digest_.file_size) return decide(false);
+  if (expected.file_hash == 0) return decide(true);
+  request_file_hash();
+  return is_hash_pending_ ? comparison_ : decide(expected.file_hash == digest_.file_hash);
+}
+
+InputDigest InputCache::get_digest() {
+  const std::scoped_lock lock(mutex_);
+  if (expected_digest_ && (compare_input() != Comparison::equal || expected_digest_->has_ended ||
+                           expected_digest_->file_hash != 0)) {
+    return *expected_digest_;
+  }
+  request_file_hash();
+  if (digest_.prefix_hash == 0)
+    digest_.prefix_hash = compute_checksum(replicated_bytes_.data(), digest_.prefix_size, 0);
+  return digest_;
+}
+
+bool InputCache::has_other_input() {
+  const std::scoped_lock lock(mutex_);
+  return compare_input() == Comparison::different;
+}
 
 void InputCache::add_chunk(InputChunk chunk) {
   const std::scoped_lock lock(mutex_);
   if (chunk.offset < kReplicatedInputSize && !chunk.bytes.empty()) {
     replicated_bytes_ += chunk.bytes;
+    digest_.prefix_size = replicated_bytes_.size();
+    // get_digest() computes it.
+    digest_.prefix_hash = 0;
   } else {
+    digest_.has_ended |= chunk.offset < kReplicatedInputSize && chunk.error.empty();
     if (requested_offset_ == chunk.offset) requested_offset_.reset();
     last_chunk_ = std::move(chunk);
   }
@@ -20,6 +93,11 @@ void InputCache::add_chunk(InputChunk chunk) {
 
 std::optional<InputChunk> InputCache::find_chunk(uint64_t offset) {
   std::unique_lock lock(mutex_);
+  if (compare_input() != Comparison::equal) return std::nullopt;
+  if (expected_digest_ && expected_digest_->has_ended) {
+    const uint64_t size = expected_digest_->prefix_size;
+    return InputChunk{offset, offset < size ? replicated_bytes_.substr(offset, size - offset) : ""};
+  }
   if (offset < replicated_bytes_.size())
     return InputChunk{offset, replicated_bytes_.substr(offset)};
   if (last_chunk_ && last_chunk_->offset == offset) return last_chunk_;
@@ -48,13 +126,19 @@ struct InputPipeWriter::State : std::enable_shared_from_this<State> {
   void write_next_chunk() {
     if (current_chunk || !pipe.is_open()) return;
     current_chunk = cache.find_chunk(offset);
-    if (!current_chunk) return;
+    if (!current_chunk) return write_sentinel();
     if (!current_chunk->error.empty()) {
       return on_error(fmt::format("the standard input of rank 0 is unavailable after {} bytes: {}",
                                   offset, current_chunk->error));
     }
     if (current_chunk->bytes.empty()) return pipe.close();
     write_chunk();
+  }
+
+  void write_sentinel() {
+    if (has_sentinel || !cache.has_other_input()) return;
+    has_sentinel = ::write(pipe.native_handle(), "", 1) == 1;
+    offset += has_sentinel ? 1 : 0;
   }
 
   // `offset` is exact between the handlers of the event loop, which asio::async_write would not
@@ -79,6 +163,7 @@ struct InputPipeWriter::State : std::enable_shared_from_this<State> {
   asio::posix::stream_descriptor pipe;
   std::function<void(const std::string&)> on_error;
   uint64_t offset = 0;
+  bool has_sentinel = false;
   // The chunk stays set after the end of the input, and after an error.
   std::optional<InputChunk> current_chunk;
 };
@@ -98,6 +183,14 @@ InputPipeWriter::InputPipeWriter(asio::io_context& io_context, InputCache& cache
 }
 
 uint64_t InputPipeWriter::get_offset() const { return state_->offset; }
+
+bool InputPipeWriter::check_sentinel() {
+  if (!state_->has_sentinel || count_unread_bytes(state_->pipe.native_handle()) != 0) return false;
+  state_->on_error(
+      "rank 0 has restarted on a node with another standard input, and reads it; give every "
+      "`tidemark node` the same input");
+  return true;
+}
 
 InputPipeWriter::~InputPipeWriter() {
   state_->cache.set_listener({});

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "common/posix.h"
+#include "common/stream_usage.h"
 #include "stdio/input_reader.h"
 
 namespace tidemark {
@@ -26,6 +27,17 @@ class InputCache {
     if (unblock_source_) unblock_source_(offset);
   }
 
+  // The input is a regular file of this size. `request_hash` is called at most once, and its answer
+  // must arrive through set_file_hash().
+  void set_file(uint64_t size_bytes, std::function<void()> request_hash);
+  void set_file_hash(uint64_t hash);
+  // For a successor of rank 0: the input of its earlier nodes had `digest`.
+  void expect_input(const InputDigest& digest);
+  // Returns what this and the earlier nodes know about the input of rank 0.
+  InputDigest get_digest();
+  // Whether this input differs from the expected one. find_chunk() then returns nothing.
+  bool has_other_input();
+
   void add_chunk(InputChunk chunk);
   // Returns the chunk at `offset`. If it is absent, requests it if necessary.
   std::optional<InputChunk> find_chunk(uint64_t offset);
@@ -33,10 +45,21 @@ class InputCache {
   void set_listener(std::function<void()> on_chunk);
 
  private:
+  enum class Comparison : uint8_t { pending, equal, different };
+
+  // These require the mutex.
+  Comparison compare_input();
+  void request_file_hash();
+
   const std::function<void(uint64_t)> request_chunk_;
   const std::function<void(uint64_t)> unblock_source_;
   std::mutex mutex_;
   std::string replicated_bytes_;
+  InputDigest digest_;
+  std::optional<InputDigest> expected_digest_;
+  Comparison comparison_ = Comparison::equal;
+  std::function<void()> request_hash_;
+  bool is_hash_pending_ = false;
   // This is the last requested chunk, or the end of a short input.
   std::optional<InputChunk> last_chunk_;
   std::optional<uint64_t> requested_offset_;
@@ -50,6 +73,9 @@ class InputPipeWriter {
  public:
   // `on_error` is called if a part of the input is unavailable. The pipe then stays open, so that
   // its reader cannot mistake the error for the end of the input.
+  //
+  // A program that never reads does not depend on InputCache::has_other_input(). So the pipe then
+  // gets one *sentinel* byte, and the error is reported once that has been read.
   InputPipeWriter(asio::io_context& io_context, InputCache& cache, FileDescriptor pipe,
                   std::function<void(const std::string& reason)> on_error, uint64_t offset = 0);
   InputPipeWriter(const InputPipeWriter&) = delete;
@@ -57,6 +83,9 @@ class InputPipeWriter {
 
   // Returns the offset of the first byte that the pipe has not received.
   uint64_t get_offset() const;
+  // Calls `on_error` and returns true if the sentinel has been read. The caller must ask
+  // periodically, and before each effect of the process.
+  bool check_sentinel();
 
  private:
   struct State;

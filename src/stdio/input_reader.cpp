@@ -1,6 +1,7 @@
 #include "stdio/input_reader.h"
 
 #include <poll.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <asio/io_context.hpp>
@@ -11,6 +12,8 @@
 #include <optional>
 #include <thread>
 #include <utility>
+
+#include "common/checksum.h"
 
 namespace tidemark {
 
@@ -192,6 +195,24 @@ void InputReader::unblock_source(uint64_t offset, std::chrono::milliseconds disc
       state->probed_offset = offset;
     state->consume_chunks(offset == state->probed_offset ? max_whole_size : offset + size);
   });
+}
+
+uint64_t InputReader::get_file_size() const {
+  struct stat status {};
+  if (::fstat(state_->descriptor, &status) != 0 || !S_ISREG(status.st_mode)) return 0;
+  return std::max<off_t>(status.st_size - state_->start_position, 0);
+}
+
+void InputReader::request_file_hash(std::function<void(uint64_t hash)> on_hash) {
+  std::thread([state = state_, on_hash = std::move(on_hash)] {
+    std::string bytes(kReplicatedInputSize, '\0');
+    uint64_t hash = 1;
+    ssize_t size = 0;
+    for (uint64_t offset = 0; (size = state->read_file(offset, bytes)) > 0; offset += size) {
+      hash = compute_checksum(bytes.data(), size, hash);
+    }
+    state->deliver_chunk([&](const InputChunk&) { on_hash(size == 0 ? hash : 0); }, {});
+  }).detach();
 }
 
 void InputReader::request_chunk(uint64_t offset, Handler on_chunk) {

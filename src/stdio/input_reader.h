@@ -58,6 +58,11 @@ class InputReader {
   // call has another `offset`.
   void unblock_source(uint64_t offset, std::chrono::milliseconds discard_delay);
 
+  // Returns the size of a regular file from the position at the start, or 0.
+  uint64_t get_file_size() const;
+  // Reads the whole regular file on another thread, and passes its hash, or 0 after an error.
+  void request_file_hash(std::function<void(uint64_t hash)> on_hash);
+
   // A pipe can repeat only its retained bytes. Any thread may call this.
   void request_chunk(uint64_t offset, Handler on_chunk);
 

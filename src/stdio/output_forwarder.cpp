@@ -1,6 +1,7 @@
 #include "stdio/output_forwarder.h"
 
 #include <poll.h>
+#include <sys/stat.h>
 
 #include <asio/posix/stream_descriptor.hpp>
 #include <asio/post.hpp>
@@ -12,6 +13,7 @@ namespace {
 // This bounds the final copy if a process that a worker started keeps writing.
 constexpr unsigned kMaxFinalReadCount = 64;
 constexpr std::chrono::milliseconds kFlushInterval{60};
+constexpr std::chrono::seconds kFinalStorageTimeout{20};
 
 }  // namespace
 
@@ -33,30 +35,54 @@ int write_output(int descriptor, std::string_view text) {
   return 0;
 }
 
+int find_delayed_write_error() {
+  for (const int descriptor : {STDOUT_FILENO, STDERR_FILENO}) {
+    // Each close() flushes the file.
+    const int copy = ::dup(descriptor);
+    if (copy >= 0 && ::close(copy) != 0 && errno != EINTR) return errno;
+  }
+  return 0;
+}
+
+// The error stream may share the file of the standard output, and a shell's prompt its terminal.
+bool is_sole_output_writer() {
+  struct stat output {};
+  struct stat error {};
+  ::fstat(STDOUT_FILENO, &output);
+  ::fstat(STDERR_FILENO, &error);
+  return ::isatty(STDOUT_FILENO) == 0 &&
+         (output.st_dev != error.st_dev || output.st_ino != error.st_ino);
+}
+
 // The number of the pipe's descriptor identifies the source to its LineMerger.
 struct OutputForwarder::Source {
-  Source(asio::io_context& io_context, std::shared_ptr<OutputPipe> output_pipe)
-      : pipe(std::move(output_pipe)), waiter(io_context, pipe->get_poll_descriptor()) {}
+  Source(asio::io_context& io_context, std::shared_ptr<OutputPipe> output_pipe,
+         uint32_t process_incarnation)
+      : pipe(std::move(output_pipe)),
+        incarnation(process_incarnation),
+        waiter(io_context, pipe->get_poll_descriptor()) {}
   Source(const Source&) = delete;
   ~Source() { waiter.release(); }
 
   std::shared_ptr<OutputPipe> pipe;
+  uint32_t incarnation;
   asio::posix::stream_descriptor waiter;
 };
 
-OutputForwarder::OutputForwarder(bool is_interactive, DeliveryTracker& deliveries,
-                                 StreamHandler on_stream_text)
+OutputForwarder::OutputForwarder(Options options, DeliveryTracker& deliveries)
     : work_(io_context_.get_executor()),
-      mergers_{{STDOUT_FILENO, StreamMerger(is_interactive)},
-               {STDERR_FILENO, StreamMerger(is_interactive)}},
+      mergers_{{STDOUT_FILENO, StreamMerger(options.is_interactive)},
+               {STDERR_FILENO, StreamMerger(options.is_interactive)}},
       deliveries_(deliveries),
-      on_stream_text_(std::move(on_stream_text)),
+      options_(std::move(options)),
       thread_([this] { io_context_.run(); }) {}
 
 OutputForwarder::~OutputForwarder() { finish_output(/*has_successors=*/false); }
 
-int OutputForwarder::finish_output(bool has_successors) {
-  if (!thread_.joinable()) return write_error_;
+void OutputForwarder::finish_output(bool has_successors) {
+  if (!thread_.joinable()) return;
+  // The thread may wait for room in the queue of the files.
+  if (options_.files != nullptr) options_.files->flush_text(kFinalStorageTimeout);
   asio::post(io_context_, [this] { io_context_.stop(); });
   thread_.join();
   for (Source& source : sources_) {
@@ -67,18 +93,27 @@ int OutputForwarder::finish_output(bool has_successors) {
     if (has_successors) mergers_.at(stream.target).discard_incomplete_line(stream);
   }
   for (auto& [target, merger] : mergers_) print_text(target, merger.close_streams());
-  return write_error_;
+  if (has_printed_ && write_error_ == 0) write_error_ = find_delayed_write_error();
+  if (options_.files != nullptr) options_.files->flush_text(kFinalStorageTimeout);
+}
+
+std::string OutputForwarder::get_write_error() const {
+  const std::string error = write_error_ != 0 ? std::generic_category().message(write_error_)
+                            : options_.files != nullptr ? options_.files->get_error()
+                                                        : "";
+  return error.empty() ? "" : "writing the job's output: " + error;
 }
 
 void OutputForwarder::print_text(int target, std::string_view text) {
+  has_printed_ |= !text.empty();
   const int error = write_output(target, text);
   if (error != EPIPE && write_error_ == 0) write_error_ = error;
 }
 
-void OutputForwarder::add_pipe(std::shared_ptr<OutputPipe> pipe) {
-  asio::post(io_context_, [this, pipe = std::move(pipe)] {
+void OutputForwarder::add_pipe(std::shared_ptr<OutputPipe> pipe, uint32_t incarnation) {
+  asio::post(io_context_, [this, pipe = std::move(pipe), incarnation] {
     mergers_.at(pipe->get_target()).set_stream_suspended(pipe->get_stream(), false);
-    sources_.emplace_front(io_context_, pipe);
+    sources_.emplace_front(io_context_, pipe, incarnation);
     await_output(sources_.begin());
   });
 }
@@ -95,7 +130,8 @@ void OutputForwarder::finish_stream(const StreamId& stream, uint64_t end_offset)
     for (Source& source : sources_) {
       if (source.pipe->get_stream() == stream) forward_remaining_text(source);
     }
-    if (on_stream_text_) return on_stream_text_({stream, end_offset, {}, /*is_end_marker=*/true});
+    if (options_.on_stream_text)
+      return options_.on_stream_text({stream, end_offset, {}, /*is_end_marker=*/true});
     print_text(stream.target, mergers_.at(stream.target).close_stream(stream));
     open_streams_.erase(stream);
     record_delivery(stream);
@@ -120,17 +156,33 @@ void OutputForwarder::await_output(std::list<Source>::iterator source) {
 }
 
 ssize_t OutputForwarder::forward_text(Source& source) {
-  const OutputPipe::Piece piece = source.pipe->read_piece();
+  OutputPipe::Piece piece = source.pipe->read_piece();
   if (piece.contents.text.empty()) return piece.read_size;
+  if (options_.files != nullptr) store_piece(source, piece);
   const int target = source.pipe->get_target();
   if (piece.is_in_stream) {
-    forward_stream_text(piece.contents);
-  } else {
+    StreamText& contents = piece.contents;
+    const uint64_t offset = std::max(contents.offset, source.pipe->get_min_offset());
+    contents.text.erase(0, offset - contents.offset);
+    contents.offset = offset;
+    if (!contents.text.empty()) forward_stream_text(contents);
+  } else if (options_.is_copying) {
     print_text(target,
                mergers_.at(target).append_text(source.pipe->get_descriptor(), piece.contents.text,
                                                std::chrono::steady_clock::now()));
   }
   return piece.read_size;
+}
+
+void OutputForwarder::store_piece(const Source& source, const OutputPipe::Piece& piece) {
+  if (piece.is_in_stream) {
+    uint32_t& incarnation = stored_incarnations_[piece.contents.stream];
+    // Late text of a failed process must not overwrite that of its successor.
+    if (source.incarnation < incarnation) return;
+    incarnation = source.incarnation;
+  }
+  options_.files->store_text({piece.contents.stream, source.incarnation, piece.is_in_stream},
+                             piece.contents.offset, piece.contents.text);
 }
 
 void OutputForwarder::forward_remaining_text(Source& source) {
@@ -139,7 +191,8 @@ void OutputForwarder::forward_remaining_text(Source& source) {
 }
 
 void OutputForwarder::forward_stream_text(const StreamText& piece) {
-  if (on_stream_text_) return on_stream_text_(piece);
+  if (options_.on_stream_text) return options_.on_stream_text(piece);
+  if (!options_.is_copying) return record_delivery(piece.stream, piece.get_end_offset());
   StreamMerger& merger = mergers_.at(piece.stream.target);
   // The rank has run on another node meanwhile, which has written that line.
   if (piece.offset > deliveries_.get_progress(piece.stream).end_offset) {

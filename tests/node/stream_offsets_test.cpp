@@ -63,19 +63,6 @@ TEST_F(StreamMergerTest, RankThatStartsAgainInMainPrintsEverything) {
   EXPECT_EQ(append_text(0, "start\n", 0, 1), "part\nstart\n");
 }
 
-TEST_F(StreamMergerTest, RepeatedSetupPrintsOnlyNewAndChangedLines) {
-  const auto append_setup_text = [&](uint32_t incarnation, uint64_t offset, std::string text) {
-    return merger_.append_stream_text(
-        {{Rank{0}, incarnation, STDOUT_FILENO, /*setup_incarnation=*/0}, offset, std::move(text)},
-        {});
-  };
-  EXPECT_EQ(append_setup_text(0, 0, "at 9:00\nmesh\nterrain\nwi"), "at 9:00\nmesh\nterrain\n");
-  EXPECT_EQ(append_setup_text(1, 0, "at 9:01\nme"), "at 9:01\n");
-  EXPECT_EQ(append_setup_text(1, 10, "sh\n"), "");
-  EXPECT_EQ(append_setup_text(2, 0, "at 9:02\nmesh\nterrain\nwind\nmesh\n"),
-            "at 9:02\nwind\nmesh\n");
-}
-
 TEST(OutputPipe, NumbersAReplaysBytesFromItsCheckpoint) {
   Pipe ends = create_pipe();
   OutputPipe pipe(std::move(ends.read_end), {Rank{0}, 0, STDOUT_FILENO},
@@ -86,8 +73,9 @@ TEST(OutputPipe, NumbersAReplaysBytesFromItsCheckpoint) {
   EXPECT_EQ(pipe.get_end_offset(), 108);
   EXPECT_EQ(pipe.read_piece().contents.text, "");
   const StreamText piece = pipe.read_piece().contents;
-  EXPECT_EQ(piece.offset, 104);
-  EXPECT_EQ(piece.text, "new\n");
+  EXPECT_EQ(piece.offset, 100);
+  EXPECT_EQ(piece.text, "old\nnew\n");
+  EXPECT_EQ(pipe.get_min_offset(), 104);
   EXPECT_EQ(pipe.get_end_offset(), 108);
 }
 

@@ -133,8 +133,10 @@ Configuration plan_initial_configuration(const JobLayout& layout, std::vector<Me
 
 std::optional<Configuration> plan_change(const JobLayout& layout, const Configuration& current,
                                          const MembershipChange& change) {
-  Configuration next{
-      .epoch = get_next(current.epoch), .members = current.members, .shards = current.shards};
+  Configuration next{.epoch = get_next(current.epoch),
+                     .members = current.members,
+                     .shards = current.shards,
+                     .job_id = current.job_id};
   std::vector<bool> is_lost(layout.host_indices.size());
   for (const NodeId node : change.evicted_nodes) is_lost.at(to_index(node)) = true;
   for (const Member& member : change.joining_members) is_lost.at(to_index(member.node)) = true;
@@ -195,7 +197,8 @@ Configuration plan_withdrawal(const JobLayout& layout, const Configuration& curr
   Configuration next{.epoch = get_next(current.epoch),
                      .state = current.state,
                      .members = current.members,
-                     .shards = current.shards};
+                     .shards = current.shards,
+                     .job_id = current.job_id};
   for (ShardPlacement& shard : next.shards)
     std::erase_if(shard.replicas, [](const Replica& replica) { return !replica.is_in_sync; });
   const Topology topology(layout, current.members, node);
@@ -212,7 +215,8 @@ Configuration plan_completed_copies(const JobLayout& layout, const Configuration
   Configuration next{.epoch = get_next(current.epoch),
                      .state = get_job_state(topology),
                      .members = current.members,
-                     .shards = current.shards};
+                     .shards = current.shards,
+                     .job_id = current.job_id};
   std::erase_if(next.members,
                 [&](const Member& member) { return member.node == withdrawing_node; });
   const ShardNodes target = plan_target(topology, current.shards, can_move_ranks, withdrawing_node);

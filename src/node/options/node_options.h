@@ -39,6 +39,10 @@ struct NodeOptions {
   std::function<void(const StreamText&)> send_stream_text;
   // With `send_stream_text`: the launcher's acknowledgements of those streams.
   DeliveryTracker* launcher_deliveries = nullptr;
+  // Without a launcher: the run directory for OutputFiles, or empty.
+  std::filesystem::path output_directory;
+  // If false, the ranks' streams are only in `output_directory`.
+  bool is_copying_output = true;
   // See MembershipOptions.
   std::optional<std::chrono::milliseconds> failure_timeout;
   std::chrono::milliseconds start_timeout{60'000};

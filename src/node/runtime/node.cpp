@@ -51,16 +51,22 @@ NodeResult run_node(const NodeOptions& options, const FileDescriptor& listener,
                     const std::shared_ptr<MembershipStore>& store) {
   std::signal(SIGPIPE, SIG_IGN);
   DeliveryTracker own_deliveries;
-  OutputForwarder output(options.is_interactive,
-                         options.send_stream_text ? *options.launcher_deliveries : own_deliveries,
-                         options.send_stream_text);
+  std::optional<OutputFiles> files;
+  if (!options.output_directory.empty()) {
+    files.emplace(OutputFiles::Options{options.output_directory, options.node,
+                                       has_other_hosts(options),
+                                       [&own_deliveries] { own_deliveries.notify_listener(); }});
+  }
+  OutputForwarder output({options.is_interactive, options.send_stream_text,
+                          files ? &*files : nullptr, options.is_copying_output},
+                         options.send_stream_text ? *options.launcher_deliveries : own_deliveries);
   NodeResult result = run_incarnations(options, listener, store, output);
   const bool may_job_continue = !result.is_job_result && options.addresses.size() > 1;
-  const int error = output.finish_output(result.exit_status == 0 || may_job_continue);
-  const std::string message =
-      error != 0 ? "writing the job's output: " + std::generic_category().message(error)
-                 : output.get_stream_error();
-  if (!message.empty()) {
+  // Without files, only this copy has the incomplete lines if all nodes are stopping.
+  output.finish_output(/*has_successors=*/result.exit_status == 0 || (may_job_continue && files));
+  std::string message = output.get_write_error();
+  if (message.empty()) message = output.get_stream_error();
+  if (!message.empty() && !result.reason.ends_with(message)) {
     // The other nodes report a success, so job.sbatch looks for this.
     if (result.exit_status == 0) result.report["output_error"] = true;
     result.reason = result.exit_status == 0 ? message : result.reason + "; " + message;

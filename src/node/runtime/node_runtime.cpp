@@ -79,6 +79,7 @@ NodeRuntime::NodeRuntime(const NodeOptions& options, const FileDescriptor& liste
                          NetworkFault network_fault, OutputForwarder& output, NodeMetrics& metrics,
                          Profiler& profiler, ResumePoint& resume_point, std::string& move_refusal)
     : options_(options),
+      output_(output),
       move_refusal_(move_refusal),
       metrics_(metrics),
       profiler_(profiler),
@@ -164,7 +165,9 @@ WorkerSupervisor::Handlers NodeRuntime::build_worker_handlers() {
             membership_.report_worker_failure(rank, protocol_.handle_worker_failure(rank));
           },
           [this](int exit_status, const std::string& reason) {
-            if (!fencing_reason_) end_job(exit_status, reason);
+            if (fencing_reason_) return;
+            has_program_failed_ |= !is_ending_ && !has_reported_loss_;
+            end_job(exit_status, reason);
           },
           [this] { return memory_.is_pool_exceeded(); },
           std::bind_front(&ReplayService::offer_checkpoint, &replays_),
@@ -224,6 +227,7 @@ std::optional<NodeResult> NodeRuntime::run_event_loop() {
     if (result_->exit_status == 0 || is_unverified_) snapshots_.remove_incomplete_snapshots();
     result_->report = metrics_.build_report(protocol_.get_statistics());
     result_->report["node"] = to_index(self_.node);
+    if (has_program_failed_ && has_job_result()) result_->report["program_error"] = true;
     if (is_unverified_) result_->report["unverified"] = result_->reason;
     profiler_.extend_report(result_->report, protocol_.get_home_map());
     result_->report["counters"].update(stencil_runner_.build_counters());
@@ -251,6 +255,7 @@ void NodeRuntime::handle_configuration(std::shared_ptr<const Configuration> conf
   configuration_ = configuration;
   status_.set_configuration(configuration);
   memory_.handle_configuration(*configuration);
+  prepare_job_output(options_, output_, *configuration);
   try {
     snapshots_.handle_configuration(*configuration);
     stencils_.handle_configuration(configuration);
@@ -437,6 +442,8 @@ void NodeRuntime::kill_worker(Rank rank) {
 
 void NodeRuntime::send_reply(Rank rank, WorkerReply reply) {
   if (std::holds_alternative<Acknowledged>(reply)) replays_.withdraw_checkpoint(rank);
+  const auto* granted = std::get_if<Granted>(&reply);
+  has_reported_loss_ |= granted != nullptr && granted->status == TDM_ERROR_WORKER_LOST;
   workers_.send_reply(rank, reply);
   profiler_.record_reply(rank, reply, Clock::now());
 }

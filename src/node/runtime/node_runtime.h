@@ -82,6 +82,7 @@ class NodeRuntime final : private NodeHost {
   nlohmann::json get_node_status() const;
 
   const NodeOptions& options_;
+  OutputForwarder& output_;
   // Why no rank may move to this node, if that is so. It outlives the incarnation.
   std::string& move_refusal_;
   NetworkFault network_fault_ = NetworkFault::none;
@@ -123,6 +124,10 @@ class NodeRuntime final : private NodeHost {
   bool is_recovering_ = false;
   bool is_ending_ = false;
   bool has_job_failed_ = false;
+  // A worker has learned of a lost rank or of an outage, and may fail for that reason.
+  bool has_reported_loss_ = false;
+  // A worker of this node has ended the job without such a reason.
+  bool has_program_failed_ = false;
   // The job has ended with kUnverifiedJobStatus.
   bool is_unverified_ = false;
   uint64_t barrier_count_ = 0;

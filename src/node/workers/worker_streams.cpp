@@ -33,21 +33,29 @@ WorkerStreams::WorkerStreams(asio::io_context& io_context, const NodeOptions& op
       on_unverified_result_(std::move(on_unverified_result)) {
   using enum OutputPipe::Kind;
   const OutputPipe::Kind kind = start.replay ? replayed : original;
-  // Without a call log, output after tdm_init_worker is no effect, and would count as the setup's.
-  const uint32_t setup_incarnation =
-      has_replays_ ? start.setup_incarnation : start.first_incarnation;
   const auto open_output = [&](int target) {
     Pipe pipe = create_pipe();
     worker_ends_[target] = std::move(pipe.write_end);
     auto read_end = std::make_shared<OutputPipe>(
-        std::move(pipe.read_end),
-        StreamId{rank, start.first_incarnation, target, setup_incarnation}, kind);
-    output.add_pipe(read_end);
+        std::move(pipe.read_end), StreamId{rank, start.first_incarnation, target}, kind);
+    output.add_pipe(read_end, start.incarnation);
     return read_end;
   };
   output_ = open_output(STDOUT_FILENO);
   error_ = open_output(STDERR_FILENO);
+  if (!has_launcher_) {
+    checker_.emplace(options, output, rank, start, on_unverified_result_);
+    if (!start.replay) checker_->open_streams(output_->get_stream(), error_->get_stream(), {});
+  }
   if (rank != Rank{0} || options.input == nullptr) return;
+  if (!has_launcher_) {
+    own_input_ = options.input;
+    // Node 0 has the input by definition, until a process of the rank has recorded another.
+    const bool is_first_node =
+        options.node == NodeId{0} && start.stream_usage.input == InputDigest{};
+    if (!is_first_node && !output.has_checked_process(rank, start.incarnation - 1))
+      own_input_->expect_input(start.stream_usage.input);
+  }
   Pipe pipe = create_pipe();
   start_input_ = [this, &io_context, cache = options.input, on_error = std::move(on_input_error)](
                      FileDescriptor write_end, uint64_t offset) {
@@ -136,6 +144,7 @@ void WorkerStreams::start_repetition() {
   const StreamOffsets& checkpoint = start_.checkpoint_streams;
   start_output(*output_, checkpoint.output, checkpoint.unwritten_output, printed.output);
   start_output(*error_, checkpoint.error, checkpoint.unwritten_error, printed.error);
+  if (checker_) checker_->open_streams(output_->get_stream(), error_->get_stream(), get_offsets());
 }
 
 StreamOffsets WorkerStreams::get_offsets() const {
@@ -168,6 +177,25 @@ bool WorkerStreams::is_delivered(const StreamOffsets& offsets) const {
            offset <= forwarder_.get_deliveries().get_progress(pipe.get_stream()).end_offset;
   };
   return is_pipe_delivered(*output_, offsets.output) && is_pipe_delivered(*error_, offsets.error);
+}
+
+std::optional<StreamUsage> WorkerStreams::record_request(const WorkerRequest& request) {
+  if (!checker_) return std::nullopt;
+  checker_->record_request(request, [this] { return get_offsets(); });
+  if (!std::holds_alternative<InitializeRequest>(request) &&
+      !std::holds_alternative<OutputRequest>(request) &&
+      !std::holds_alternative<CheckpointRequest>(request) &&
+      !std::holds_alternative<CommitRequest>(request)) {
+    return std::nullopt;
+  }
+  StreamUsage usage = checker_->get_usage();
+  if (own_input_ != nullptr) usage.input = own_input_->get_digest();
+  if (std::exchange(replicated_usage_, usage) == usage) return std::nullopt;
+  return usage;
+}
+
+void WorkerStreams::record_exit() {
+  if (checker_) checker_->record_exit(get_offsets());
 }
 
 StreamOffsets WorkerStreams::get_delivered_offsets() const {

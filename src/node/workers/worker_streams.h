@@ -3,6 +3,7 @@
 #include "channel/replay_messages.h"
 #include "common/subprocess.h"
 #include "node/options/node_options.h"
+#include "node/workers/output_checker.h"
 #include "node/wrappers/output_filters.h"
 #include "node/wrappers/wrapper_probe.h"
 #include "protocol/types/replay_host.h"
@@ -51,6 +52,21 @@ class WorkerStreams {
   }
   // Returns whether the output before `offsets` is delivered, apart from incomplete lines.
   bool is_delivered(const StreamOffsets& offsets) const;
+  // Returns whether the files in the run directory, if there are any, have that output.
+  bool is_stored(const StreamOffsets& offsets) const {
+    return !checker_ || checker_->is_stored(offsets);
+  }
+  // Precedes the handling of `request`. Returns the rank's usage if the backups need it first.
+  std::optional<StreamUsage> record_request(const WorkerRequest& request);
+  // Follows the delivery of the output of a rank that has finished.
+  void record_exit();
+  // For a periodic call; see OutputChecker::check_output().
+  void check_output() {
+    if (checker_) checker_->check_output();
+  }
+  // See InputPipeWriter::check_sentinel().
+  bool has_read_other_input() const { return input_ && input_->check_sentinel(); }
+  bool can_move_output() const { return !checker_ || checker_->can_move(); }
   // Like get_offsets(), but an output offset is that of the first byte which is not delivered.
   StreamOffsets get_delivered_offsets() const;
   // Like get_offsets(), but with the incomplete lines as bytes, which a replay writes first.
@@ -76,6 +92,10 @@ class WorkerStreams {
   std::optional<TeeFilter> tee_;
   // In place of `tee_`, for a restored process.
   FileDescriptor tee_file_;
+  // These three are unused with a launcher. Only rank 0 has the cache.
+  std::optional<OutputChecker> checker_;
+  InputCache* own_input_ = nullptr;
+  StreamUsage replicated_usage_ = start_.stream_usage;
   // Assigns `input_`, which must be empty.
   std::function<void(FileDescriptor write_end, uint64_t offset)> start_input_;
   std::unique_ptr<InputPipeWriter> input_;

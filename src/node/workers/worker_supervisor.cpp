@@ -106,27 +106,32 @@ void WorkerSupervisor::receive_request(Rank rank, WorkerRequest request) {
   Worker& worker = workers_.at(rank);
   if (worker.is_exit_deferred) return;
   if (std::holds_alternative<CheckpointRequest>(request)) worker.streams->flush_tee();
-  if (worker.deferred_requests.empty() && (!requires_delivery(request) || check_delivery(worker)))
+  if (worker.deferred_requests.empty() &&
+      (!requires_delivery(request) || check_delivery(worker, &request)))
     return handle_request(rank, std::move(request));
   worker.deferred_requests.push_back(std::move(request));
   worker.channel->pause_requests();
 }
 
-// A launcher removes the repetitions of a replay. Without one, a replay omits what the log has.
+// A receiver removes the repetitions of a replay. The nodes' copy omits what the log has.
 bool WorkerSupervisor::requires_delivery(const WorkerRequest& request) const {
   return std::holds_alternative<CheckpointRequest>(request) ||
          (options_.restart.mode == RestartMode::phases &&
           std::holds_alternative<CommitRequest>(request)) ||
-         (!options_.send_stream_text && std::holds_alternative<InputLogRequest>(request));
+         (!options_.send_stream_text && options_.is_copying_output &&
+          std::holds_alternative<InputLogRequest>(request));
 }
 
-bool WorkerSupervisor::check_delivery(Worker& worker) {
+bool WorkerSupervisor::check_delivery(Worker& worker, const WorkerRequest* request) {
+  // A replay repeats the output since its checkpoint, so the files need not have it yet.
+  const bool needs_storage = !std::get_if<InputLogRequest>(request);
   if (!worker.awaited_offsets) worker.awaited_offsets = worker.streams->get_offsets();
   // The workers' handlers of SIGTERM must not wait for a blocked output.
   const auto is_delivered = [&] {
     const StreamOffsets& offsets = *worker.awaited_offsets;
     return grace_deadline_ ||
-           (worker.streams->is_delivered(offsets) &&
+           ((!needs_storage || worker.streams->is_stored(offsets)) &&
+            worker.streams->is_delivered(offsets) &&
             (!worker.is_exit_deferred || worker.streams->is_output_finished(offsets)));
   };
   if (!is_delivered()) {
@@ -152,12 +157,14 @@ void WorkerSupervisor::handle_deferred_events(Rank rank) {
   while (workers_.contains(rank)) {
     Worker& worker = workers_.at(rank);
     if (worker.is_exit_deferred) {
-      if (!check_delivery(worker)) return;
+      if (!check_delivery(worker, nullptr) || worker.streams->has_read_other_input()) return;
+      worker.streams->record_exit();
       workers_.erase(rank);
       return handlers_.on_exit(rank);
     }
     auto& requests = worker.deferred_requests;
-    if (requests.empty() || (requires_delivery(requests.front()) && !check_delivery(worker)))
+    if (requests.empty() ||
+        (requires_delivery(requests.front()) && !check_delivery(worker, &requests.front())))
       return;
     WorkerRequest request = std::move(requests.front());
     requests.pop_front();
@@ -166,6 +173,10 @@ void WorkerSupervisor::handle_deferred_events(Rank rank) {
 }
 
 void WorkerSupervisor::handle_request(Rank rank, WorkerRequest request) {
+  WorkerStreams& streams = *workers_.at(rank).streams;
+  if (streams.has_read_other_input()) return;
+  if (const auto usage = streams.record_request(request))
+    handlers_.on_request(rank, StreamUsageRequest{*usage});
   if (const auto* initialization = std::get_if<InitializeRequest>(&request)) {
     Worker& worker = workers_.at(rank);
     worker.may_have_successor = initialization->is_restartable || initialization->takes_checkpoints;
@@ -274,6 +285,8 @@ void WorkerSupervisor::fail_replay(Rank rank, const std::string& reason) {
 void WorkerSupervisor::advance_time(ReplayWatchdog::Duration tick) {
   for (auto& [rank, worker] : workers_) {
     worker.running_time += tick;
+    worker.streams->check_output();
+    if (worker.streams->has_read_other_input()) return;
     if (worker.is_finalized) worker.process->detect_blocked_exit();
     if (!worker.watchdog) continue;
     if (const auto reason = worker.watchdog->advance_time(tick))
@@ -469,6 +482,9 @@ MoveRequirements WorkerSupervisor::get_move_requirements(Rank rank) const {
       std::chrono::system_clock::now() - (std::chrono::steady_clock::now() - worker.start_time);
   if (const auto path = find_changed_file(worker.code_paths, start_time)) {
     requirements.start_error = fmt::format("{} has changed since the rank's start", *path);
+  }
+  if (!worker.streams->can_move_output()) {
+    requirements.start_error = "it has printed, and the nodes share no --run-directory";
   }
   if (worker.streams->has_unreplicated_input()) {
     requirements.start_error = "it could not read its standard input again";

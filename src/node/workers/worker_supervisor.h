@@ -192,7 +192,8 @@ class WorkerSupervisor {
   bool requires_delivery(const WorkerRequest& request) const;
   // Returns whether the output that the worker had written at the first such call is delivered.
   // Otherwise handle_deliveries() runs after the next delivery.
-  bool check_delivery(Worker& worker);
+  // `request` is null for an exit.
+  bool check_delivery(Worker& worker, const WorkerRequest* request);
   void handle_deliveries();
   void handle_deferred_events(Rank rank);
   void handle_request(Rank rank, WorkerRequest request);

@@ -84,7 +84,8 @@ void ShardReplica::execute(const FailureEntry& entry) {
     restart = {
         .takes_checkpoints = restart.takes_checkpoints,
         .first_incarnation = entry.incarnation,
-        .setup_incarnation = restart.has_effects ? entry.incarnation : restart.setup_incarnation};
+        .setup_incarnation = restart.has_effects ? entry.incarnation : restart.setup_incarnation,
+        .stream_usage = restart.stream_usage};
   }
   retain_checkpoints();
 }

@@ -40,6 +40,8 @@ struct RestartState {
   // The bytes of all inputs so far.
   uint64_t input_log_size = 0;
   StreamOffsets streams;
+  // It outlasts a start in main.
+  StreamUsage stream_usage;
   // Why the last checkpoint was discarded. It is empty while one is selected.
   std::string unprotected_reason;
 
@@ -65,8 +67,8 @@ struct RestartState {
   std::string explain_missing_protection() const;
 
   TIDEMARK_FIELDS(takes_checkpoints, first_incarnation, setup_incarnation, has_effects, selected,
-                  pending, selected_count, input_log_size, streams, unprotected_reason,
-                  committed_locks, reserved_locks, inherited_locks, file_lock)
+                  pending, selected_count, input_log_size, streams, stream_usage,
+                  unprotected_reason, committed_locks, reserved_locks, inherited_locks, file_lock)
 };
 
 }  // namespace tidemark

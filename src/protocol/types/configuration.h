@@ -66,6 +66,8 @@ struct Configuration {
   bool is_degraded = false;
   // The only ranks that the successor may move to another primary, with those primaries.
   std::map<Rank, NodeId> moving_ranks;
+  // JobRecord::job_id, which differs between successive runs of one command line.
+  uint64_t job_id = 0;
 
   uint32_t get_worker_count() const { return static_cast<uint32_t>(shards.size() - 1); }
   ShardId get_metadata_shard() const { return ShardId{get_worker_count()}; }
@@ -95,7 +97,8 @@ struct Configuration {
   }
 
   bool operator==(const Configuration&) const = default;
-  TIDEMARK_FIELDS(epoch, state, members, shards, exit_status, reason, is_degraded, moving_ranks)
+  TIDEMARK_FIELDS(epoch, state, members, shards, exit_status, reason, is_degraded, moving_ranks,
+                  job_id)
 };
 
 }  // namespace tidemark

@@ -1,0 +1,175 @@
+#include "cli/commands/output_command.h"
+
+#include <fmt/format.h>
+#include <poll.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <array>
+#include <fstream>
+
+#include "common/files.h"
+#include "stdio/output_forwarder.h"
+#include "stdio/output_reader.h"
+
+namespace tidemark {
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+
+constexpr int kPollIntervalMs = 200;
+// A rank that prints much delays the others by this many bytes.
+constexpr uint64_t kMaxTurnSizeBytes = uint64_t{16} << 20;
+// A nonstop reader records its offsets this often.
+constexpr auto kRecordInterval = 1s;
+// A read error that lasts this long is not one of a network file system's caches.
+constexpr auto kReadErrorTimeout = 60s;
+constexpr std::string_view kOffsetsFileName = "printed";
+
+class WriteError : public std::system_error {
+ public:
+  explicit WriteError(int error)
+      : std::system_error(error, std::generic_category(), "writing the job's output") {}
+};
+
+void print_text(int target, std::string_view text) {
+  if (const int error = write_output(target, text); error != 0) throw WriteError(error);
+}
+
+void check_delayed_write_errors() {
+  if (const int error = find_delayed_write_error(); error != 0) throw WriteError(error);
+}
+
+// Returns the directories of the jobs, with the latest last.
+std::vector<std::filesystem::path> list_job_directories(const std::string& run_directory) {
+  revalidate_directory(run_directory);
+  std::vector<std::pair<std::filesystem::file_time_type, std::filesystem::path>> jobs;
+  for (const auto& entry : std::filesystem::directory_iterator(run_directory)) {
+    if (!entry.path().filename().string().starts_with(kOutputDirectoryPrefix)) continue;
+    std::error_code error;
+    const auto time = std::filesystem::last_write_time(entry.path() / kIndexDirectoryName, error);
+    if (!error) jobs.emplace_back(time, entry.path());
+  }
+  // A paused node of an earlier job may have written last.
+  std::error_code ignored_error;
+  const std::filesystem::path latest_name = std::filesystem::read_symlink(
+      std::filesystem::path(run_directory) / kOutputLinkName, ignored_error);
+  std::ranges::sort(jobs, {}, [&](const auto& job) {
+    return std::pair(job.second.filename() == latest_name, job.first);
+  });
+  std::vector<std::filesystem::path> directories;
+  for (auto& [time, path] : jobs) directories.push_back(std::move(path));
+  return directories;
+}
+
+// Prints one job's output from the offsets that an earlier follower has recorded.
+class JobFollower {
+ public:
+  explicit JobFollower(const std::filesystem::path& directory)
+      : directory_(directory),
+        offsets_(read_offsets(directory)),
+        reader_(directory, offsets_, ::isatty(STDOUT_FILENO) != 0, /*is_sole_writer=*/false,
+                print_text) {}
+
+  const std::filesystem::path& get_directory() const { return directory_; }
+
+  bool print_new_text() {
+    const bool has_read = reader_.read_new_text(kMaxTurnSizeBytes);
+    if (!has_read || Clock::now() >= record_time_) record_offsets();
+    return has_read;
+  }
+
+  void finish_output() {
+    reader_.finish_streams();
+    record_offsets();
+  }
+
+ private:
+  static OutputReader::Offsets read_offsets(const std::filesystem::path& directory) {
+    OutputReader::Offsets offsets;
+    std::ifstream file(directory / kOffsetsFileName);
+    std::string name;
+    for (uint64_t offset = 0; file >> name >> offset;) offsets[name] = offset;
+    return offsets;
+  }
+
+  void record_offsets() {
+    OutputReader::Offsets offsets = reader_.get_offsets();
+    if (offsets == offsets_) return;
+    // A crash of this machine must not lose text that the record calls printed.
+    for (const int target : {STDOUT_FILENO, STDERR_FILENO}) {
+      if (::fdatasync(target) != 0 && errno != EINVAL && errno != EROFS) throw WriteError(errno);
+    }
+    std::string text;
+    for (const auto& [name, offset] : offsets) text += fmt::format("{} {}\n", name, offset);
+    publish_file(directory_ / kOffsetsFileName, text);
+    offsets_ = std::move(offsets);
+    record_time_ = Clock::now() + kRecordInterval;
+  }
+
+  const std::filesystem::path directory_;
+  OutputReader::Offsets offsets_;
+  OutputReader reader_;
+  Clock::time_point record_time_ = Clock::now() + kRecordInterval;
+};
+
+// Waits up to `timeout_ms` for the end of the standard input, whose bytes it discards.
+bool wait_for_input_end(int timeout_ms) {
+  pollfd input{STDIN_FILENO, POLLIN, 0};
+  std::array<char, 4096> buffer;
+  return ::poll(&input, 1, timeout_ms) > 0 &&
+         ::read(STDIN_FILENO, buffer.data(), buffer.size()) <= 0;
+}
+
+// Only the latest job is followed. The rest of each earlier one is printed before it.
+void update_follower(std::optional<JobFollower>& follower, const std::string& run_directory) {
+  const std::vector<std::filesystem::path> directories = list_job_directories(run_directory);
+  if (directories.empty() || (follower && follower->get_directory() == directories.back())) return;
+  if (follower) follower->finish_output();
+  for (const std::filesystem::path& directory : directories) {
+    follower.emplace(directory);
+    if (directory != directories.back()) follower->finish_output();
+  }
+}
+
+void follow_output(const std::string& run_directory) {
+  std::optional<JobFollower> follower;
+  Clock::time_point success_time = Clock::now();
+  for (bool has_read = false; !wait_for_input_end(has_read ? 0 : kPollIntervalMs);) {
+    try {
+      has_read = false;
+      update_follower(follower, run_directory);
+      has_read = follower && follower->print_new_text();
+      success_time = Clock::now();
+    } catch (const WriteError&) {
+      throw;
+    } catch (const std::exception& error) {
+      if (Clock::now() < success_time + kReadErrorTimeout) continue;
+      spdlog::warn("{}", error.what());
+      success_time = Clock::now();
+    }
+  }
+  update_follower(follower, run_directory);
+  if (follower) follower->finish_output();
+}
+
+}  // namespace
+
+int print_output(const OutputOptions& options) {
+  if (options.is_following) {
+    follow_output(options.run_directory);
+  } else {
+    const std::vector<std::filesystem::path> jobs = list_job_directories(options.run_directory);
+    if (jobs.empty()) {
+      throw std::runtime_error(fmt::format(
+          "--run-directory {} has no output of a job of `tidemark node`", options.run_directory));
+    }
+    OutputReader(jobs.back(), {}, /*is_interactive=*/false, is_sole_output_writer(), print_text)
+        .finish_streams();
+  }
+  check_delayed_write_errors();
+  return 0;
+}
+
+}  // namespace tidemark

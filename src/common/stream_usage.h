@@ -1,0 +1,36 @@
+// What the successor of a rank must know about its standard streams in a job without a launcher.
+#pragma once
+
+#include <cstdint>
+
+#include "common/fields.h"
+
+namespace tidemark {
+
+// Identifies a node's standard input, as far as the node has received it.
+struct InputDigest {
+  // The first bytes, up to kReplicatedInputSize.
+  uint64_t prefix_size = 0;
+  uint64_t prefix_hash = 0;
+  // The prefix is the whole input.
+  bool has_ended = false;
+  // These are 0 unless the input is a regular file that fills the prefix. The hash is also 0 until
+  // the node has read the whole file.
+  uint64_t file_size = 0;
+  uint64_t file_hash = 0;
+  bool operator==(const InputDigest&) const = default;
+  TIDEMARK_FIELDS(prefix_size, prefix_hash, has_ended, file_size, file_hash)
+};
+
+struct StreamUsage {
+  // A process of the rank has written to its standard output or error before a commit.
+  bool has_printed = false;
+  // One has sent an OutputRequest, so it may also have printed after its last commit.
+  bool has_requested_output = false;
+  // Only rank 0 has an input.
+  InputDigest input;
+  bool operator==(const StreamUsage&) const = default;
+  TIDEMARK_FIELDS(has_printed, has_requested_output, input)
+};
+
+}  // namespace tidemark
