@@ -60,6 +60,11 @@ int execute_command(const SubprocessOptions& options, pid_t parent_id, char** ar
       mask && ::sched_setaffinity(0, sizeof *mask, &*mask) != 0) {
     return errno;
   }
+  if (options.lock_limit) {
+    const rlimit limit{*options.lock_limit, *options.lock_limit};
+    // A command without the mark is reported later.
+    ::setrlimit(RLIMIT_LOCKS, &limit);
+  }
   if (options.is_isolated && !set_close_on_exec_for_all()) return errno;
   for (const auto& [number, descriptor] : options.descriptors) {
     // dup2() of a descriptor to its own number leaves FD_CLOEXEC set.

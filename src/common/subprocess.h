@@ -1,6 +1,7 @@
 #pragma once
 
 #include <sched.h>
+#include <sys/resource.h>
 #include <sys/types.h>
 
 #include <csignal>
@@ -51,6 +52,8 @@ struct SubprocessOptions {
   ProcessScope scope = ProcessScope::thread;
   // Without a value the child inherits the mask.
   std::optional<cpu_set_t> affinity_mask;
+  // The child's soft and hard RLIMIT_LOCKS, which must not exceed the parent's hard one.
+  std::optional<rlim_t> lock_limit;
   sigset_t blocked_signals{};
 };
 
@@ -89,7 +92,8 @@ std::vector<pid_t> stop_process_trees(std::vector<pid_t> process_ids);
 
 std::filesystem::path get_own_executable();
 
-// The installed worker that `tidemark doctor` runs. It loads no library but libtidemark.
+// The installed worker that `tidemark doctor` runs. It loads no library but libtidemark, and is
+// also the stub that restores a checkpoint without the job's command.
 std::string get_trial_program();
 
 // Searches libexec/tidemark of this installation and then PATH, unless `name` contains a slash.

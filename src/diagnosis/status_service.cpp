@@ -58,6 +58,7 @@ void StatusService::handle_tick(Clock::time_point now, uint64_t barrier_count, b
   sample_progress(now, barrier_count);
   if (query_ && now > query_->deadline) finish_query();
   if (configuration_) watch_waits(now);
+  send_wrapper_warning();
   if (const auto offset = handlers_.poll_stalled_input(); offset && configuration_) {
     for (const Member& member : configuration_->members) {
       if (member.node != self_) send_message(member.node, {{"stalled_input_offset", *offset}});
@@ -67,6 +68,18 @@ void StatusService::handle_tick(Clock::time_point now, uint64_t barrier_count, b
   const Clock::duration min_age = configuration_ && !has_outage ? 0s : kNonMemberDelay;
   for (const RequestInbox::Message& request : inbox_.poll_requests(min_age))
     handle_request(request);
+}
+
+void StatusService::report_wrapper_warning(std::string text) {
+  if (is_wrapper_warning_logged_ || !pending_wrapper_warning_.empty()) return;
+  pending_wrapper_warning_ = std::move(text);
+  send_wrapper_warning();
+}
+
+void StatusService::send_wrapper_warning() {
+  if (pending_wrapper_warning_.empty() || !configuration_) return;
+  send_message(configuration_->members.front().node,
+               {{"wrapper_warning", pending_wrapper_warning_}});
 }
 
 void StatusService::sample_progress(Clock::time_point now, uint64_t barrier_count) {
@@ -99,6 +112,15 @@ void StatusService::handle_request(const RequestInbox::Message& request) {
 
 void StatusService::handle_message(Peer source, const json& message) {
   if (message.contains("wait_seconds")) return log_long_wait(source.node, message["wait_seconds"]);
+  if (message.contains("wrapper_warning")) {
+    if (!std::exchange(is_wrapper_warning_logged_, true))
+      spdlog::warn("{}", message["wrapper_warning"].get<std::string>());
+    return send_message(source.node, {{"is_wrapper_warning_logged", true}});
+  }
+  if (message.contains("is_wrapper_warning_logged")) {
+    is_wrapper_warning_logged_ = true;
+    return pending_wrapper_warning_.clear();
+  }
   if (message.contains("stalled_input_offset"))
     return handlers_.unblock_input(message["stalled_input_offset"]);
   if (!message.contains("status")) {

@@ -36,6 +36,8 @@ class StatusService {
   void set_configuration(std::shared_ptr<const Configuration> configuration);
   // Called about ten times per second. With `has_outage`, other nodes get requests first.
   void handle_tick(Clock::time_point now, uint64_t barrier_count, bool has_outage);
+  // The first member logs the first such text of all nodes, and no other.
+  void report_wrapper_warning(std::string text);
 
  private:
   struct Query {
@@ -49,6 +51,7 @@ class StatusService {
   void watch_waits(Clock::time_point now);
   void handle_request(const RequestInbox::Message& request);
   void handle_message(Peer source, const nlohmann::json& message);
+  void send_wrapper_warning();
   void log_long_wait(NodeId source, double seconds);
   void send_message(NodeId destination, const nlohmann::json& message);
   nlohmann::json get_node_status() const;
@@ -71,6 +74,9 @@ class StatusService {
   // Doubles while a wait lasts.
   Clock::duration wait_threshold_;
   Clock::time_point next_log_time_;
+  // Each tick repeats it until the first member has answered.
+  std::string pending_wrapper_warning_;
+  bool is_wrapper_warning_logged_ = false;
 };
 
 }  // namespace tidemark

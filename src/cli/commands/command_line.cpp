@@ -155,6 +155,9 @@ void add_restart_options(CLI::App& app, RestartOptions& restart) {
          "A local directory whose contents are equal on all hosts; may be repeated")
       ->type_name("DIR")
       ->allow_extra_args(false);
+  app.add_option("--restore-prefix", restart.restore_prefix,
+                 "A command that executes its further arguments in the program's container")
+      ->type_name("WORDS");
   add_replication_option(app, restart);
 }
 

@@ -33,8 +33,10 @@ struct RestartOptions {
   std::vector<std::string> common_directories;
   // The parent of the ranks' private TMPDIR, which each node sets. If it is empty, they have none.
   std::string scratch_root;
+  // The text of --restore-prefix; see resolve_restore_prefix().
+  std::string restore_prefix;
   TIDEMARK_FIELDS(mode, replication, max_replay_time_ms, directory, common_directories,
-                  scratch_root)
+                  scratch_root, restore_prefix)
 
   // Returns an empty path if the rank with `rank_index` has no private TMPDIR.
   std::string get_scratch_path(uint32_t rank_index) const {

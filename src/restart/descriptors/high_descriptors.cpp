@@ -11,30 +11,6 @@ namespace {
 // number, because close() is not trapped. All descriptors beyond this table count as the program's.
 constinit std::array<FileIdentity, 4096> program_identities;
 constinit bool has_exceeded_table = false;
-// Like `program_identities`, for the descriptors that the process had when it loaded the library.
-constinit decltype(program_identities) inherited_identities;
-
-[[gnu::constructor]] void record_inherited_high_descriptors() {
-  for_each_numeric_entry("/proc/self/fd", [](int descriptor) {
-    const int index = descriptor - kFirstLibraryDescriptor;
-    if (index >= 0 && index < std::ssize(inherited_identities) &&
-        call_kernel(SYS_fcntl, descriptor, F_GETFD) == 0) {
-      inherited_identities[index] = get_identity(get_descriptor_status(descriptor).status);
-    }
-  });
-}
-
-// A repeated wrapper passes such a descriptor again, and it has no contents or offset to restore.
-bool is_inherited_without_state(int descriptor) {
-  const struct stat status = get_descriptor_status(descriptor).status;
-  if (inherited_identities[descriptor - kFirstLibraryDescriptor] != get_identity(status))
-    return false;
-  if (!S_ISREG(status.st_mode)) {
-    return std::string_view(get_descriptor_path(descriptor).get_text()) == "/dev/null";
-  }
-  return status.st_size == 0 &&
-         (call_kernel(SYS_fcntl, descriptor, F_GETFL) & (O_ACCMODE | O_APPEND)) == O_WRONLY;
-}
 
 void track_high_descriptor(long descriptor) {
   const long index = descriptor - kFirstLibraryDescriptor;
@@ -42,7 +18,6 @@ void track_high_descriptor(long descriptor) {
   if (index < std::ssize(program_identities)) {
     program_identities[index] =
         get_identity(get_descriptor_status(static_cast<int>(descriptor)).status);
-    if (is_inherited_without_state(static_cast<int>(descriptor))) return;
   } else {
     has_exceeded_table = true;
   }
@@ -55,8 +30,7 @@ bool is_high_descriptor(int descriptor) {
   if (index < 0) return false;
   if (index >= std::ssize(program_identities)) return has_exceeded_table;
   return program_identities[index] != FileIdentity{} &&
-         program_identities[index] == get_identity(get_descriptor_status(descriptor).status) &&
-         !is_inherited_without_state(descriptor);
+         program_identities[index] == get_identity(get_descriptor_status(descriptor).status);
 }
 
 }  // namespace

@@ -11,6 +11,7 @@
 #include <xxhash.h>
 
 #include "restart/log/cancellation.h"
+#include "restart/log/executable_link.h"
 
 namespace tidemark {
 namespace {
@@ -111,7 +112,13 @@ void Call::refine_ioctl() {
   }
 }
 
-long Call::execute_call() const { return invoke_cancellable_call(number, arguments); }
+long Call::execute_call() const {
+  if (path_index != kNoArgument) {
+    if (const auto result = execute_on_executable_link(number, arguments, path_index))
+      return *result;
+  }
+  return invoke_cancellable_call(number, arguments);
+}
 
 const char* Call::get_path() const {
   if (path_index == kNoArgument || arguments[path_index] == 0) return "";
