@@ -18,7 +18,7 @@ CLI::Validator create_range_check(double min, double max) {
 }
 
 void add_raster_options(CLI::App& parser, RasterSource& source) {
-  parser.add_option("raster", source.path, "Elevations in any GDAL format, or a GeoClaw grid")
+  parser.add_option("raster", source.path, "Elevations in a GDAL format, or a GeoClaw grid")
       ->required();
   parser
       .add_option_function<std::array<double, 4>>(
@@ -34,6 +34,15 @@ void add_raster_options(CLI::App& parser, RasterSource& source) {
                     "Unit of the coordinates: degrees, m, km, ft, ...; by default from the file");
   parser.add_option("--elevation-units", source.elevation_unit,
                     "Unit of the values: m, cm, ft, us-ft, ...; by default from the file, or m");
+  parser
+      .add_option_function<std::array<double, 2>>(
+          "--scale",
+          [&source](const auto& terms) {
+            source.packing = {terms[0], terms[1]};
+          },
+          "A stored value stands for value * FACTOR + OFFSET; by default from the file")
+      ->delimiter(',')
+      ->option_text("FACTOR,OFFSET");
   parser
       .add_option("--positive", source.positive_direction,
                   "Direction in which the values increase; by default from the file, or up")

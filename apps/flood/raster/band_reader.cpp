@@ -18,10 +18,6 @@ bool is_zarr_band(GDALRasterBand& band) {
   return EQUAL(band.GetDataset()->GetDriverName(), "Zarr");
 }
 
-bool is_array_band(GDALRasterBand& band) {
-  return is_zarr_band(band) || EQUAL(band.GetDataset()->GetDriverName(), "netCDF");
-}
-
 // GDAL ignores missing_value if a netCDF variable also has a _FillValue, and both in Zarr.
 std::vector<double> list_missing_values(GDALRasterBand& band) {
   std::vector<double> values = read_numeric_attribute(band, "missing_value");
@@ -29,24 +25,6 @@ std::vector<double> list_missing_values(GDALRasterBand& band) {
     std::ranges::copy(read_numeric_attribute(band, "_FillValue"), std::back_inserter(values));
   }
   return values;
-}
-
-// GDAL applies these attributes of a variable only if they have a numeric type. Its conversions
-// copy them, also after unpacking the values to a floating-point type.
-void check_packing_attributes(const std::string& path, GDALRasterBand& band) {
-  const bool may_be_packed = GDALDataTypeIsInteger(band.GetRasterDataType()) != 0 &&
-                             band.GetScale() == 1 && band.GetOffset() == 0;
-  if (!is_array_band(band) && !may_be_packed) return;
-  for (const auto& [name, applied_value] :
-       {std::pair{"scale_factor", band.GetScale()}, {"add_offset", band.GetOffset()}}) {
-    const char* text = CSLFetchNameValue(band.GetMetadata(), name);
-    if (text == nullptr) continue;
-    require(
-        std::abs(CPLAtofM(text) - applied_value) <= 1e-5 * std::abs(applied_value),
-        "'{}' has the attribute {}=\"{:.40}\", which GDAL does not apply; store it as one number "
-        "in the original variable, or remove it if the values are unpacked",
-        path, name, text);
-  }
 }
 
 }  // namespace
@@ -71,7 +49,6 @@ BandReader::BandReader(std::string path, GDALRasterBand& band, const Opener& ope
                              true}
                 : copy_mosaic(band, replace_source)),
       value_band_(&band) {
-  check_packing_attributes(path_, band);
   if (copy_.dataset) {
     (copy_.has_values ? value_band_ : coverage_band_) =
         copy_.dataset->GetRasterBand(band.GetBand());

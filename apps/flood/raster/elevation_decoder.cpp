@@ -4,6 +4,7 @@
 #include <cmath>
 #include <regex>
 
+#include "flood/raster/accepted_input.h"
 #include "flood/raster/gdal_scope.h"
 #include "flood/raster/georeference.h"
 #include "flood/raster/length_units.h"
@@ -35,6 +36,12 @@ struct Declaration {
 
 // The tolerance covers files that call the US survey foot "ft".
 bool is_same_factor(double left, double right) { return std::abs(left / right - 1) < 1e-5; }
+
+// A VRT has these numbers as text.
+bool is_same_packing(const Packing& left, const Packing& right) {
+  return is_same_factor(left.scale, right.scale) &&
+         (left.offset == right.offset || is_same_factor(left.offset, right.offset));
+}
 
 double get_common_factor(const std::string& path, const std::vector<Declaration>& declarations,
                          const char* option) {
@@ -103,7 +110,9 @@ std::vector<std::string> list_value_names(GDALRasterBand& band) {
 void check_default_unit(const RasterSource& source, const std::string& path, GDALRasterBand& band,
                         const OGRSpatialReference& reference) {
   // GDAL's conversions keep this attribute whether or not they have rescaled the values.
-  const std::string attribute = get_attribute(band, "units");
+  const std::string attribute =
+      CSLFetchNameValueDef(band.GetMetadata(), "units",
+                           CSLFetchNameValueDef(band.GetDataset()->GetMetadata(), "units", ""));
   require(parse_length_unit(attribute).value_or(1) == 1,
           "'{}' has the attribute units=\"{:.40}\", which may precede a conversion of its values; "
           "pass --elevation-units",
@@ -210,10 +219,16 @@ ElevationDecoder::ElevationDecoder(const RasterSource& source, GDALRasterBand& b
                                    const OGRSpatialReference& reference)
     : source_(source),
       sign_(determine_sign(source, band, reference)),
-      metres_per_value_(determine_metres_per_value(source, band, reference)) {
+      metres_per_value_(determine_metres_per_value(source, band, reference)),
+      packing_(source.packing.value_or(Packing{band.GetScale(), band.GetOffset()})) {
+  check_accepted_input(source, source.path, band);
+  require(std::isnormal(packing_.scale) && std::isfinite(packing_.offset),
+          "the scale {} and offset {} of '{}' are invalid; pass --scale with a finite FACTOR other "
+          "than 0, and a finite OFFSET",
+          packing_.scale, packing_.offset, source.path);
   const double factor = sign_.value_or(1) * metres_per_value_.value_or(1);
-  scale_ = band.GetScale() * factor;
-  offset_ = band.GetOffset() * factor;
+  scale_ = packing_.scale * factor;
+  offset_ = packing_.offset * factor;
 }
 
 double ElevationDecoder::decode_value(double stored_value) const {
@@ -224,6 +239,12 @@ double ElevationDecoder::decode_value(double stored_value) const {
 }
 
 void ElevationDecoder::check_mosaic_source(const std::string& name, GDALRasterBand& band) const {
+  check_accepted_input(source_, name, band);
+  const Packing packing{band.GetScale(), band.GetOffset()};
+  require(source_.packing || is_same_packing(packing, {}) || is_same_packing(packing, packing_),
+          "'{}' lacks the scale {} and offset {} of its source '{}', and may or may not have "
+          "unpacked its values; pass --scale FACTOR,OFFSET, which is 1,0 if it has",
+          source_.path, packing.scale, packing.offset, name);
   const OGRSpatialReference reference = read_declared_system(*band.GetDataset()).reference;
   const auto check_declarations = [&](const std::vector<Declaration>& declarations,
                                       std::optional<double> factor, const char* difference) {

@@ -47,6 +47,12 @@ struct Raster {
   }
 };
 
+// A stored value stands for value * scale + offset, in the elevation unit.
+struct Packing {
+  double scale = 1;
+  double offset = 0;
+};
+
 // A file and the options for reading it. An option that is set overrides what the file declares.
 struct RasterSource {
   std::string path;
@@ -58,6 +64,7 @@ struct RasterSource {
   std::string elevation_unit;
   std::string positive_direction;  // "up" or "down".
   std::optional<double> no_data_value;
+  std::optional<Packing> packing;
   // This receives GDAL's messages, and each default that replaces a missing declaration.
   WarningHandler report_warning = print_warning;
 };

@@ -256,12 +256,13 @@ TEST_F(RasterSources, ConvertedIntegersWithTextualScaleFactorAreRefused) {
   expect_refusals(build_levels(write_tile("packed.tif", "")), "scale_factor");
   bed.text_attributes.erase("scale_factor");
   bed.numeric_attributes = {{"scale_factor", 0.5}};
-  for (const char* arguments : {"", "-unscale -ot Float32"}) {
-    EXPECT_THAT(
-        flood::read_raster({.path = write_tile("tile.tif", arguments), .coordinate_unit = "m"})
-            .values,
-        ElementsAre(0.5, 1, 1.5, 2, 2.5, 3));
-  }
+  flood::RasterSource source{.path = write_tile("tile.tif", ""), .coordinate_unit = "m"};
+  EXPECT_THAT(flood::read_raster(source).values, ElementsAre(0.5, 1, 1.5, 2, 2.5, 3));
+  // This file has the attributes of one whose textual scale_factor was not applied.
+  source.path = write_tile("tile.tif", "-unscale -ot Float32");
+  expect_refusal(source, "pass --scale");
+  source.packing = flood::Packing{1, 0};
+  EXPECT_THAT(flood::read_raster(source).values, ElementsAre(0.5, 1, 1.5, 2, 2.5, 3));
 }
 
 }  // namespace

@@ -1,0 +1,110 @@
+#include "flood/raster/accepted_input.h"
+
+#include <algorithm>
+#include <cmath>
+#include <regex>
+
+#include "flood/raster/gdal_scope.h"
+#include "flood/raster/mosaic.h"
+#include "flood/raster/valid_range.h"
+
+namespace tidemark::flood {
+namespace {
+
+// GDAL's names. MEM holds the ASCII grids and point lists that dataset_opener.cpp has parsed.
+constexpr auto kAcceptedDrivers = std::to_array<std::string_view>(
+    {"AAIGrid", "BAG", "EHdr", "ENVI", "GPKG", "GRASSASCIIGrid", "GS7BG",    "GSAG", "GSBG",
+     "GTiff",   "GXF", "HFA",  "ISG",  "MEM",  "netCDF",         "PCRaster", "SAGA", "SRTMHGT",
+     "VRT",     "XYZ", "Zarr", "ZMap"});
+
+// The attributes of a band that may have a numeric value.
+constexpr const char* kAcceptedAttributes =
+    // These are applied or checked.
+    "scale_factor|add_offset|_FillValue|missing_value|valid_(min|max|range)|units|_Unsigned|"
+    "(long|standard)_name|NETCDF_VARNAME|NC_GLOBAL#.*|"
+    // These describe the values, their display or their storage.
+    "actual_(min|max|range)|data_(min|max)|STATISTICS_.*|colorBar.*|COLOR_TABLE_.*|"
+    "(NETCDF_)?DIM_.*|_ChunkSizes|_Netcdf4.*|_Quantize.*|least_significant_digit|"
+    "code|table|param|comment|history|source|.*version|.*epsg.*";
+
+constexpr const char* kScaleRemedy =
+    "pass --scale FACTOR,OFFSET with the conversion of its stored values, which is 1,0 if they "
+    "need none";
+
+bool is_netcdf_conversion(GDALDataset& dataset) {
+  const CPLStringList items(CSLDuplicate(dataset.GetMetadata()));
+  for (int index = 0; index < items.size(); ++index) {
+    // GDAL names an attribute VARIABLE#KEY.
+    const std::string_view item = items[index];
+    if (item.find('#') < item.find('=')) return true;
+  }
+  return false;
+}
+
+void check_format(const RasterSource& source, const std::string& path, GDALRasterBand& band) {
+  if (source.packing && !source.elevation_unit.empty() && !source.positive_direction.empty())
+    return;
+  constexpr const char* kRemedy =
+      "state the meaning of its values with all of --scale, --elevation-units and --positive, as "
+      "in --scale 1,0 --elevation-units m --positive up";
+  GDALDataset& dataset = *band.GetDataset();
+  require(std::ranges::count(kAcceptedDrivers, std::string_view(dataset.GetDriverName())) != 0,
+          "'{}' has the format {}, of which GDAL may not report every declaration; {}", path,
+          dataset.GetDriverName(), kRemedy);
+  // The sources of a mosaic have the attributes, and are checked themselves.
+  require(band.GetMetadataItem("NETCDF_VARNAME") != nullptr || !is_netcdf_conversion(dataset) ||
+              is_mosaic(dataset),
+          "'{}' was converted from netCDF, and its band has lost the variable's attributes, such "
+          "as scale_factor; use the original file, or {}",
+          path, kRemedy);
+}
+
+// GDAL applies these attributes only if they are numbers of a variable. Its conversions copy them,
+// whether or not they unpack the values.
+void check_packing_attributes(const RasterSource& source, const std::string& path,
+                              GDALRasterBand& band) {
+  for (const auto& [name, applied_value] :
+       {std::pair{"scale_factor", band.GetScale()}, {"add_offset", band.GetOffset()}}) {
+    const char* text = band.GetMetadataItem(name);
+    for (const std::string& key : {std::string(name), fmt::format("NC_GLOBAL#{}", name)}) {
+      if (text == nullptr) text = band.GetDataset()->GetMetadataItem(key.c_str());
+    }
+    if (text == nullptr ||
+        std::abs(CPLAtofM(text) - applied_value) <= 1e-5 * std::abs(applied_value)) {
+      continue;
+    }
+    require(source.packing.has_value(),
+            "'{}' has the attribute {}=\"{:.40}\", which GDAL does not apply, and which may "
+            "precede a conversion of its values; {}",
+            path, name, text, kScaleRemedy);
+    require(!ValidRange(path, band).is_declared(),
+            "'{}' has a valid range and the attribute {}=\"{:.40}\", which GDAL does not apply, so "
+            "the unit of that range is unknown; remove the range",
+            path, name, text);
+  }
+}
+
+void check_numeric_attributes(const std::string& path, GDALRasterBand& band) {
+  static const std::regex kAcceptedPattern(kAcceptedAttributes, std::regex::icase);
+  const CPLStringList items(CSLDuplicate(band.GetMetadata()));
+  for (int index = 0; index < items.size(); ++index) {
+    const std::string_view item = items[index];
+    const std::string name(item.substr(0, item.find('=')));
+    require(std::regex_match(name, kAcceptedPattern) ||
+                read_numeric_attribute(band, name.c_str()).empty(),
+            "'{}' has the unknown numeric attribute {:.80}; {}, and --no-data if that attribute "
+            "marks missing cells",
+            path, item, kScaleRemedy);
+  }
+}
+
+}  // namespace
+
+void check_accepted_input(const RasterSource& source, const std::string& path,
+                          GDALRasterBand& band) {
+  check_format(source, path, band);
+  check_packing_attributes(source, path, band);
+  if (!source.packing) check_numeric_attributes(path, band);
+}
+
+}  // namespace tidemark::flood
