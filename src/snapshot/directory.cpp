@@ -52,8 +52,8 @@ void check_single_lineage(const std::filesystem::path& directory,
   }
   if (paths.size() < 2) return;
   throw std::runtime_error(fmt::format(
-      "{} and {} are snapshots of different jobs; move those of the other job out of {} on all "
-      "hosts",
+      "{} and {} are snapshots of different jobs, and neither names the other as its predecessor; "
+      "move those of the unwanted job out of {} on all hosts",
       paths.front(), paths.back(), directory.string()));
 }
 

@@ -243,6 +243,25 @@ TEST_F(SnapshotStorage, LineagesMayShareADirectoryOnlyIfEachContinuesThePrevious
   }
 }
 
+TEST_F(SnapshotStorage, ManifestWithoutLineageIdBeginsTheLineageOfItsJob) {
+  const auto write_manifest = [&](uint64_t barrier, uint64_t job_id, uint64_t lineage_id) {
+    Manifest manifest = write_parts(barrier);
+    manifest.job_id = job_id;
+    manifest.lineage_id = lineage_id;
+    return publish_generation(directory_, manifest);
+  };
+  write_manifest(1, 7, 0);
+  write_manifest(2, 7, 0);
+  EXPECT_EQ(get_newest_barrier(), 2);
+  const fs::path other_path = write_manifest(3, 8, 0);
+  EXPECT_THAT([&] { get_newest_barrier(); },
+              testing::ThrowsMessage<std::runtime_error>(HasSubstr("different jobs")));
+  fs::remove(other_path);
+  // A job of this release has resumed from barrier 2.
+  write_manifest(3, 8, 7);
+  EXPECT_EQ(get_newest_barrier(), 3);
+}
+
 TEST_F(SnapshotStorage, SnapshotWithRemovedPartIsNotConfirmed) {
   write_generation(1);
   Manifest manifest = write_parts(2);
