@@ -43,6 +43,11 @@ TEST(Python, ReleaseInFinallyClauseCommitsNothingAfterException) {
       build_scenario_command({"interrupt_critical_section", "write_half_before_finally"})));
 }
 
+TEST(Python, ReleaseAsCallbackCommitsNothingAfterAnotherCallbackHasRaised) {
+  expect_success(run_with_kill_at_pause(
+      build_scenario_command({"interrupt_critical_section", "write_half_in_stack_callback"})));
+}
+
 TEST(Python, ReleaseCommitsNothingAfterTheHandledExceptionIsRaisedAgain) {
   expect_success(run_scenario("release_inside_handler"));
   for (const char* function : {"write_half_before_bare_raise", "write_half_before_outer_finally"}) {

@@ -1,14 +1,27 @@
 """Identifies the exception handlers in which the calling thread runs."""
 
+import contextlib
 import dis
 import functools
 import inspect
 import sys
 from collections.abc import Iterator
 from types import CodeType, FrameType
+from typing import Optional
 
 _SETUP_OPNAMES = ("SETUP_FINALLY", "SETUP_WITH", "SETUP_ASYNC_WITH")
 _TERMINATOR_OPNAMES = ("JUMP_ABSOLUTE", "JUMP_FORWARD", "RAISE_VARARGS", "RERAISE", "RETURN_VALUE")
+
+
+def _find_callback_wrapper() -> CodeType:
+    """Returns the code of the function through which an `ExitStack` runs its callbacks."""
+    codes: list[CodeType] = []
+    with contextlib.ExitStack() as stack:
+        stack.callback(lambda: codes.append(sys._getframe(1).f_code))
+    return codes[0]
+
+
+_CALLBACK_WRAPPER_CODE = _find_callback_wrapper()
 
 
 @functools.lru_cache
@@ -51,11 +64,29 @@ def _iterate_cleanup_offsets(frame: FrameType) -> Iterator[int]:
         offset = entry.target
 
 
+def _list_stack_exceptions() -> list[BaseException]:
+    """Returns the exceptions for which an `ExitStack` is running a callback on this thread.
+
+    `sys.exc_info()` lacks one that an earlier callback of that stack has raised.
+    """
+    exceptions = []
+    frame: Optional[FrameType] = sys._getframe(1)
+    while frame is not None:
+        if frame.f_code is _CALLBACK_WRAPPER_CODE:
+            # Its parameters are those of `__exit__`.
+            exception = frame.f_locals[frame.f_code.co_varnames[1]]
+            if exception is not None:
+                exceptions.append(exception)
+        frame = frame.f_back
+    return exceptions
+
+
 class HandlerState:
     """The exception being handled, and the active `except`, `finally` and `with` handlers."""
 
     def __init__(self) -> None:
         self._exception = sys.exc_info()[1]
+        self._stack_exceptions = _list_stack_exceptions()
         self._handlers: set[tuple[int, int]] = set()
         frame = None if self._exception is None else inspect.currentframe()
         while frame is not None:
@@ -64,6 +95,9 @@ class HandlerState:
 
     def has_raised_since(self, earlier_state: "HandlerState") -> bool:
         """A bare `raise` changes neither the exception nor its traceback, only the handlers."""
+        earlier_ids = set(map(id, earlier_state._stack_exceptions))
+        if not earlier_ids.issuperset(map(id, self._stack_exceptions)):
+            return True
         return self._exception is not None and not (
             self._exception is earlier_state._exception
             and self._handlers <= earlier_state._handlers

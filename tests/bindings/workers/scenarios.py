@@ -186,6 +186,18 @@ def write_half_before_outer_finally(pair):
         lock.release()
 
 
+def write_half_in_stack_callback(pair):
+    def write_half():
+        pair[0] = 1
+        raise KeyError("incomplete")
+
+    lock = tidemark.Lock(1)
+    with contextlib.ExitStack() as stack:
+        lock.acquire()
+        stack.callback(lock.release)
+        stack.callback(write_half)
+
+
 def exit_in_phase(worker):
     pairs = tidemark.map_array("pairs", (worker.worker_count, 2))
     if tidemark.Progress(worker).begin_phase(0):
