@@ -60,6 +60,20 @@ TEST_F(OpenMp, WorkersDivideTheCoresUnlessTheUserSetsTheThreadCount) {
   EXPECT_EQ(error_output, "");
 }
 
+TEST_F(OpenMp, OtherLibrariesFollowTheThreadCountUnlessTheUserSetsTheirVariables) {
+  const auto read_variables = [&](const std::string& variables) {
+    run_on_two_cores(
+        "-u NUMBA_NUM_THREADS -u RAYON_NUM_THREADS -u HDF5_USE_FILE_LOCKING " + variables,
+        R"(--nodes 2 -- sh -c 'echo "[$NUMBA_NUM_THREADS $RAYON_NUM_THREADS )"
+        R"($HDF5_USE_FILE_LOCKING]" >&2; exec "$0"' "$1")");
+    return error_output;
+  };
+  EXPECT_THAT(read_variables(""), HasSubstr("[1 1 FALSE]"));
+  EXPECT_THAT(read_variables("OMP_NUM_THREADS=3,2"), HasSubstr("[3 3 FALSE]"));
+  EXPECT_THAT(read_variables("NUMBA_NUM_THREADS=4 HDF5_USE_FILE_LOCKING=TRUE"),
+              HasSubstr("[4 1 TRUE]"));
+}
+
 TEST_F(OpenMp, WorkersThatOutnumberTheCoresGetOneThreadAndAWarning) {
   EXPECT_EQ(run_on_two_cores("", R"(--nodes 2 --workers 6 -- "$1")").size(), 6);
   if (::sysconf(_SC_NPROCESSORS_ONLN) > 2) {

@@ -1,5 +1,9 @@
 // The heap of a node, which jemalloc manages. Its threads have separate arenas, so the membership
 // thread never waits for the allocations of another. See journal/decisions/shared-pages.md.
+//
+// This module also defines every form of operator new and operator delete. A library in LD_PRELOAD,
+// which is meant for the workers, may replace only some of them, and jemalloc's others would then
+// receive its pointers.
 #pragma once
 
 #include <cstdint>

@@ -10,6 +10,7 @@
 
 #include "channel/replay_messages.h"
 #include "common/memory_budget.h"
+#include "node/workers/library_variables.h"
 
 namespace tidemark {
 namespace {
@@ -144,9 +145,7 @@ void add_worker_environment(SubprocessOptions& process, const NodeOptions& optio
     variables.push_back("TMPDIR=" + path);
     variables.push_back("TIDEMARK_SCRATCH_DIRECTORY=" + path);
   }
-  if (std::getenv("OMP_NUM_THREADS") == nullptr) {
-    variables.push_back(fmt::format("OMP_NUM_THREADS={}", std::max(share.cores_per_worker, 1U)));
-  }
+  std::ranges::move(list_library_variables(share.cores_per_worker), std::back_inserter(variables));
   if (!is_thread_binding_requested()) return;
   // An OpenMP runtime binds its threads to the first cores of the process's mask.
   const bool has_own_cores = slot_index < share.workers_per_node;
