@@ -67,6 +67,7 @@ The first complete version, tagged `baseline`, is commit `b86ede7aaed59bdeee3793
 | | [packaging](decisions/packaging.md) | A tarball for clusters with old systems and without root |
 | | [outside-review](measurements/outside-review.md) | Fuzzing, and a review of system calls, defaults and structure |
 | Measurement | [flood-kernel](decisions/flood-kernel.md) | The flood kernel and its solver |
+| | [ambiguous-input](decisions/ambiguous-input.md) | Refusing rasters, snapshots, closed connections and stores that have two meanings |
 | | [raster-input](decisions/raster-input.md) | Units, directions and axes of real rasters |
 | | [processor-time](measurements/processor-time.md) | Row strips on fast links: profile, rooflines and the missed targets |
 | | [heuristics](measurements/heuristics.md) | What each heuristic gains alone, and the two that were removed |

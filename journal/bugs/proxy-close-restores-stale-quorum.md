@@ -16,4 +16,4 @@ meanwhile. The job printed step 110 after step 150.
 
 **Test.** The script.
 
-The open finding `transparent_proxy_restores_stale_quorum` shows a remaining case. The auditor of the known issues, a model, wrote it.
+`transparent_proxy_restores_stale_quorum`, by the auditor of the known issues, a model, showed that case. [An authenticated message](../decisions/ambiguous-input.md) has since replaced the FIN.

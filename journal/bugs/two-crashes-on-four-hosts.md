@@ -31,3 +31,5 @@ A node that dies within its first 0.1 s as a member, or while the cluster has a 
 
 **Tests.** The script, and `LostQuorumTest`. `stale_voter_restores_no_quorum` has the partition, and passes without the fix too.
 With the version checks removed, that script and two of those tests failed: the job repeated steps.
+
+The FIN was later [replaced by an authenticated message](../decisions/ambiguous-input.md), which a killed node does not send. The script is now `shutdown_of_two_voters`.

@@ -1,3 +1,6 @@
 #!/bin/bash
-# The scenario of k04_restart_without_markers, in which all three hosts lose their home directories.
-ERASED_NODES="0 1 2" exec "$(dirname "$0")/../k04_restart_without_markers/run.sh" "$@"
+# case.py describes the scenario.
+source "$(dirname "$0")/../support/common.sh"
+require_commands etcd
+compile_program cc -O1 "$source_directory/../k04_restart_without_markers/program.c" -o program
+run_case 172

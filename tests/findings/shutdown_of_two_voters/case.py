@@ -1,7 +1,8 @@
-"""Two hosts crash at once in a job with --replicas 3 and its own etcd on four hosts. The control
+"""Two hosts shut down at once in a job with --replicas 3 and its own etcd on four hosts. The control
 has five hosts.
 """
 import shutil
+import signal
 import time
 
 from harness import (
@@ -32,7 +33,10 @@ voters = [
     if etcd_parent_pids & {job.get_node_pid(node), *list_descendants(job.get_node_pid(node))}
 ]
 require_condition(len(voters) >= 3, f"etcd runs only on the nodes {voters}")
-job.kill_nodes(*voters[1:3])
+for node in voters[1:3]:
+    job.processes[node].send_signal(signal.SIGTERM)
+for node in voters[1:3]:
+    job.processes[node].wait(30)
 time.sleep(5)
 for node in voters[1:3]:
     job.start_node(node)
@@ -43,5 +47,5 @@ status = job.processes[voters[0]].poll()
 job.print_messages()
 exit_with_verdict(
     int(status != 0),
-    f"the nodes {voters[1:3]} crashed and returned after 5 s; node {voters[0]} has status {status}",
+    f"the nodes {voters[1:3]} exited and returned after 5 s; node {voters[0]} has status {status}",
 )

@@ -1,0 +1,75 @@
+# Ambiguous input is refused
+
+**Problem.** Several wrong results with status 0 had one cause: the code chose between two meanings of the same input.
+**Decision.** It refuses such input unless the user declares the meaning. This entry also covers four reports that were said to be no bugs.
+
+## A closed connection proves no exit
+
+After the loss of two of three etcd voters, the survivor may restore the quorum only if the lost nodes have not continued the job alone.
+A TCP FIN served as that proof, and a proxy that restarts sends the same FIN (`transparent_proxy_restores_stale_quorum`).
+
+| Option | Result |
+|---|---|
+| Compare the FIN's source port with the authenticated one | The [previous fix](../bugs/proxy-close-restores-stale-quorum.md). A transparent proxy keeps the port |
+| Delete the restoration | Safe, but also gives up hosts that shut down in order, and nodes that only lose their etcd processes |
+| A helper process that outlives a killed node and reports its exit | Not built. It dies with its host or its control group, so it covers only a kill of one process |
+| **A final status over TLS** | Chosen. A node that leaves a running job sends the last version that it has adopted |
+
+`ExitMonitor` and its idle connections are gone. **Cost:** two voters that are killed at once now end the job even if both return, as after
+a power loss. Five hosts survive that. A node that leaves a running job waits up to 1 s for voters that are silent.
+
+A FIN still shortens the eviction of a node. That needs no proof, because epochs fence a node that is evicted wrongly, and the eviction
+waits for its lease.
+
+## A start without redundancy
+
+With one host's etcd ports blocked, or with a separate etcd cluster for each node, a job ran until its first crash. A warning came after 7 s.
+
+| Option | Result |
+|---|---|
+| The proposer of epoch 1 checks the ports | Any node may propose, also the one behind the firewall, which reaches all others |
+| End the job at the warning | It has started by then, and a short job succeeds or fails by chance |
+| Compare etcd's cluster IDs | etcd derives the ID from its peer URLs, so default installations have equal ones |
+| **Each node holds back epoch 1 until its own check passes** (`StartCheck`) | Chosen. No worker starts before all members have that epoch |
+
+A member that is starting refuses connections too, so a closed port is refused only at `--start-timeout`. A cluster that lacks the job's
+record is refused at once, because its reads are linearizable. A store that does not answer proves nothing, and delays the start by at most 3 s.
+
+## Rasters
+
+A netCDF variable was written with a scale, with centimetres and with `positive = "down"`, converted with `gdal_translate` 3.6 into 32 formats,
+and flooded. Before the change, 16 formats gave another area than the original with status 0 for at least one of them.
+
+| What the conversion leaves | Formats | Decision |
+|---|---|---|
+| The declarations | GeoTIFF, netCDF, VRT, ASCII grid, Surfer, Erdas Imagine, PCRaster; ENVI and EHdr with `units` only as an attribute | Accepted |
+| `scale_factor` as an attribute, whether or not it was applied | Any, with a floating-point type | Needs `--scale`. The file of `-unscale` has the same attributes as that of a textual `scale_factor` |
+| Attributes such as `z#scale_factor` on the file, and none on the band | GeoPackage | Needs `--scale`, `--elevation-units` and `--positive`. Applying them would be a guess at the variable, and at whether they were applied |
+| Some declarations, or resampled values | BT, RST, GRIB, ISIS3, PDS4, FITS and others | Not in the list of formats, so they need the same three options |
+| Nothing | XYZ, SAGA, BAG, Zarr | A valid file with other contents. It is a precondition in flood.md, and the default unit is printed |
+
+A list of all accepted attributes would refuse most published grids, which have free text such as `sdn_parameter_urn`. Only a number
+can be a scale, an offset or a no-data value, so the list covers numeric attributes of the band.
+`--scale` takes both numbers, because a default offset of 0 would silently replace a declared one.
+
+## Snapshots without `lineage_id`
+
+A manifest names its parts by random IDs and checksums, so the parts of two jobs never mixed. But all manifests without `lineage_id` counted
+as one job's, and `--resume` took the one with the highest barrier. Their `job_id`, which 0.1.0 already wrote, now stands for the lineage.
+A single job's directory opens as before. One that has the last generation of an old job and the first of its old successor is refused until one is moved.
+
+## Four reports that were said to be no bugs
+
+| Report | Experiment | Decision |
+|---|---|---|
+| `ExitStack.callback(lock.release)` commits after another callback has raised | Half of a critical section was committed. `sys.exc_info()` is empty there, but the stack passes the exception to the frame that calls the callback | **The argument was wrong.** `release()` now finds that frame, and commits nothing |
+| A `target, contiguous` argument is a copy | Without Tidemark, gfortran 12 passes another address at `-O0`, at `-O2` and with `-fno-inline-arg-packing`, and the same address without `contiguous`. The library sees only a read before the call and a write after it | A precondition in fortran.md. `-fcheck=array-temps` reports exactly the calls that copy. `-Warray-temporaries` gave 3 warnings for that one call, and is too broad to be forced on users as an error |
+| All markers are lost | With a shared run directory the restart is refused. Without one, it prints the lines of a first start | A precondition in guarantees.md. Refusing it would refuse every first start |
+| An XYZ list ends after a row | Its bytes are those of a smaller grid, which floods alike | A precondition in flood.md. Requiring a final newline would find only cuts inside a number, and refuse files that editors write |
+
+## A commit before the detection of a failure
+
+guarantees.md said that no commit is acknowledged after a failure until the copies are complete. A commit that needs no answer from the
+failed machine is acknowledged until the failure is detected. Waiting for every home's backup would not help: the backup can stop just after
+its answer, and the primary's crash still loses the shard. The manual now counts overlapping failures as simultaneous, and
+`second_failure_before_recovery` tests both sides of that boundary.
