@@ -5,8 +5,10 @@
 #   make package    writes the Debian packages to out/
 #   make tarball    writes the portable tarball to out/, with micromamba;
 #                   `make flood-tarball` writes that of tidemark-flood
-#   make test       builds everything and runs all tests
-#   make test-findings  runs the scripts in tests/findings, or those in FINDINGS; it needs root
+#   make test       builds everything and runs the tests of SUITES; see docs/design/testing.md
+#   make check      lints the changed files, and runs the quick tests; it needs root
+#   make test-findings  runs the fixed findings, or those in FINDINGS; it needs root
+#   make test-contract  runs the rows of the restart contract; it needs root
 #   make test-recorded  checks the records of jobs under random faults; it needs root
 #   make test-tarball  checks the tarball on glibc 2.28 and the system calls of Linux 4.18
 #   make test-glibc    runs the tests of automatic restart on glibc 2.41
@@ -19,11 +21,16 @@
 BUILD_DIRECTORY ?= build
 OUTPUT_DIRECTORY ?= out
 INSTALL_PACKAGES ?= cmake/install-packages.sh
-# A compiler needs up to 1 GiB, and CI runs two builds at once.
+# A compiler needs up to 1 GiB, and CI runs three builds at once.
 JOBS ?= $(shell awk -v cores=$$(nproc) \
-  '/^MemTotal/ { n = int($$2 / 2^21); print (n < 1 ? 1 : n < cores ? n : cores) }' /proc/meminfo)
-# Each test may run several nodes and workers, which mostly wait.
-TEST_JOBS ?= $(shell echo $$(( $$(nproc) * 3 / 4 + 1 )))
+  '/^MemTotal/ { n = int($$2 / 3 / 2^20); print (n < 1 ? 1 : n < cores ? n : cores) }' /proc/meminfo)
+# A test occupies as many of these jobs as it keeps cores busy, and at least one.
+TEST_JOBS ?= $(shell nproc)
+SUITES ?= default
+# Options of tests/runner/run_tests.py, such as --failed or --match=REGEX.
+TEST_OPTIONS ?=
+# `make check` lints the files that have changed since the branch left this one.
+BASE_BRANCH ?= main
 
 BUILD_PACKAGES := g++ ccache cmake ninja-build pkgconf libasio-dev libbenchmark-dev libcairo2-dev \
   libcereal-dev libcli11-dev libcurl4-openssl-dev libfmt-dev libgdal-dev libhwy-dev liblz4-dev \
@@ -34,8 +41,9 @@ PACKAGING_PACKAGES := dpkg-dev file
 TEST_PACKAGES := $(PACKAGING_PACKAGES) etcd-client etcd-server fonts-dejavu-core gfortran iproute2 \
   libgmock-dev libgtest-dev libhdf5-dev libnetcdf-dev libopenmpi-dev librapidcheck-dev nftables \
   openmpi-bin openssh-client openssh-server openssl procps python3 python3-numpy python3-venv
-FINDING_PACKAGES := bindfs btrfs-progs e2fsprogs fuse3 gdal-bin gdb libopenblas-dev munge netcdf-bin \
+FINDING_PACKAGES := bindfs btrfs-progs e2fsprogs fuse3 gdal-bin gdb munge netcdf-bin \
   python3-fusepy python3-psutil python3-scipy python3-tqdm slurm-client slurmctld slurmd
+CONTRACT_PACKAGES := bindfs fuse3 libnetcdff-dev numactl python3-h5py python3-netcdf4 time
 LINT_PACKAGES := clang-format clang-tidy-22 clang-tools-14 flake8 git mypy
 FUZZ_PACKAGES := clang libclang-rt-dev
 FUZZ_SECONDS ?= 180
@@ -58,18 +66,24 @@ CONFIGURE = cmake -S . -G Ninja --log-level=WARNING \
   -DCMAKE_CXX_COMPILER_LAUNCHER='$(COMPILER_LAUNCHER)' $(CMAKE_OPTIONS)
 # Debian's default version, 14, also analyzes the system headers, and takes twice as long.
 CLANG_TIDY ?= clang-tidy-22 --quiet
-CTEST = ctest --output-on-failure --no-tests=error -j $(TEST_JOBS)
 list_files = $(wildcard $(shell git ls-files --cached --others --exclude-standard -- $(1)))
-C_FILES = $(call list_files,'*.c' '*.cpp' '*.h' '*.hpp')
+LINT_FILES ?= $(call list_files,'*.c' '*.cpp' '*.h' '*.hpp' '*.py')
+CHANGED_FILES = $(wildcard $(shell git diff --name-only --merge-base $(BASE_BRANCH); \
+  git ls-files --others --exclude-standard))
+C_FILES = $(filter %.c %.cpp %.h %.hpp,$(LINT_FILES))
+# clang-tidy checks a header through the source of the same name.
+TIDY_SOURCES = $(sort $(filter %.c %.cpp,$(C_FILES)) \
+  $(wildcard $(patsubst %.h,%.cpp,$(filter %.h,$(C_FILES)))))
 # The oldest supported Clang must accept the product, and what `make fuzz` builds.
 CLANG_SOURCES = $(filter %.c %.cpp,$(filter-out tests/%,$(C_FILES)) \
   $(filter tests/fuzz/% tests/support/%,$(C_FILES)))
-PYTHON_FILES = $(call list_files,'*.py')
+PYTHON_FILES = $(filter %.py,$(LINT_FILES))
 PYTHON_SOURCES = $(filter-out tests/%,$(PYTHON_FILES))
 
 .PHONY: all demo package tarball flood-tarball install-check-packages configure-tests build-tests \
-  test test-findings test-recorded test-tarball test-glibc lint format sanitize build-asan \
-  build-tsan sanitize-address sanitize-simulator sanitize-thread fuzz clean
+  provide-glibc provide-findings provide-contract test check test-findings test-contract \
+  test-recorded test-tarball test-glibc lint format build-asan build-tsan sanitize sanitize-address \
+  sanitize-simulator sanitize-thread fuzz clean
 .NOTPARALLEL:
 
 all:
@@ -101,7 +115,8 @@ flood-tarball:
 	$(call build_tarball,flood)
 
 install-check-packages:
-	@$(INSTALL_PACKAGES) $(BUILD_PACKAGES) $(TEST_PACKAGES) $(LINT_PACKAGES)
+	@$(INSTALL_PACKAGES) $(sort $(BUILD_PACKAGES) $(TEST_PACKAGES) $(LINT_PACKAGES) \
+	  $(FINDING_PACKAGES) $(CONTRACT_PACKAGES))
 
 configure-tests:
 	@$(INSTALL_PACKAGES) $(BUILD_PACKAGES) $(TEST_PACKAGES)
@@ -110,40 +125,71 @@ configure-tests:
 build-tests: configure-tests
 	cmake --build $(BUILD_DIRECTORY) -j $(JOBS)
 
-test: build-tests
-	$(CTEST) --test-dir $(BUILD_DIRECTORY)
+provide-glibc:
+	tests/support/provide_glibc.sh $(BUILD_DIRECTORY)/glibc
 
-test-findings: build-tests
+provide-findings: provide-glibc
 	@$(INSTALL_PACKAGES) $(FINDING_PACKAGES)
-	GLIBC_DIRECTORY=$$(tests/support/provide_glibc.sh $(BUILD_DIRECTORY)/glibc) && \
-	  export GLIBC_DIRECTORY && python3 -B tests/findings/run_findings.py \
-	  --build-directory $(BUILD_DIRECTORY) --jobs $(FINDING_JOBS) $(FINDINGS)
+	tests/support/provide_openblas.sh $(BUILD_DIRECTORY)/openblas
+
+provide-contract:
+	@$(INSTALL_PACKAGES) $(CONTRACT_PACKAGES)
+
+# The prerequisites of each suite in tests/runner/suites.py.
+default_GOALS := build-tests
+unit_GOALS := build-tests
+glibc_GOALS := build-tests provide-glibc
+tarball_GOALS := build-tests tarball
+asan_GOALS := build-asan
+asan_simulator_GOALS := build-asan
+tsan_GOALS := build-tsan
+findings_GOALS := build-tests provide-findings
+quick_findings_GOALS := $(findings_GOALS)
+contract_GOALS := build-tests provide-contract
+
+# $(1): suites.
+run_suites = python3 -B tests/runner/run_tests.py --build-directory $(BUILD_DIRECTORY) \
+  --output-directory $(OUTPUT_DIRECTORY) --jobs $(TEST_JOBS) --asan-modules '$(ASAN_MODULES)' \
+  --tsan-modules '$(TSAN_MODULES)' --queue-name $@ $(TEST_OPTIONS) $(1)
+
+test: $(foreach suite,$(SUITES),$($(suite)_GOALS))
+	$(call run_suites,$(SUITES))
+
+check: LINT_FILES = $(CHANGED_FILES)
+check: $(unit_GOALS) $(quick_findings_GOALS) lint
+	$(call run_suites,unit quick_findings)
+
+test-glibc: $(glibc_GOALS)
+	$(call run_suites,glibc)
+
+test-tarball: $(tarball_GOALS)
+	$(call run_suites,tarball)
+
+test-contract: $(contract_GOALS)
+	$(call run_suites,contract)
+
+test-findings: $(findings_GOALS)
+	GLIBC_DIRECTORY=$$(tests/support/provide_glibc.sh $(BUILD_DIRECTORY)/glibc) \
+	  python3 -B tests/findings/run_findings.py --build-directory $(BUILD_DIRECTORY) \
+	  --library-directory "$$(tests/support/provide_openblas.sh $(BUILD_DIRECTORY)/openblas)" \
+	  --jobs $(FINDING_JOBS) $(FINDINGS)
 
 test-recorded: build-tests
 	PATH="$(abspath $(BUILD_DIRECTORY))/bin:$$PATH" ROUND_COUNT=$(RECORDED_ROUNDS) \
 	  tests/recorded_workload/campaign.sh $(BUILD_DIRECTORY)/bin/recorded_workload \
 	  $(BUILD_DIRECTORY)/recorded $(RECORDED_SEED) $(RECORDED_PROFILES)
 
-test-tarball: build-tests tarball
-	tests/system/tarball/check_tarball.sh \
-	  "$$(ls -t $(OUTPUT_DIRECTORY)/tidemark-[0-9]*.tar.gz | head -n 1)" \
-	  $(BUILD_DIRECTORY)-tarball/environments/toolchain $(BUILD_DIRECTORY) -j $(TEST_JOBS)
-
-test-glibc: build-tests
-	directory=$$(tests/support/provide_glibc.sh $(BUILD_DIRECTORY)/glibc) && \
-	  tests/support/run_with_glibc.sh "$$directory" $(CTEST) --test-dir $(BUILD_DIRECTORY) \
-	  -L '^(restart.*|interpose)$$'
-
 # Clang cannot read GCC's precompiled headers, which would also hide a missing include.
-lint: install-check-packages
-	$(CONFIGURE) -B $(BUILD_DIRECTORY)-lint -DCMAKE_DISABLE_PRECOMPILE_HEADERS=ON
+lint:
+	@$(INSTALL_PACKAGES) $(BUILD_PACKAGES) $(TEST_PACKAGES) $(LINT_PACKAGES)
 	@git rev-parse --is-inside-work-tree >/dev/null
-	@echo clang-format; echo $(C_FILES) | xargs -n 16 -P $(JOBS) clang-format --dry-run --Werror
-	$(if $(PYTHON_FILES),flake8 $(PYTHON_FILES))
-	$(if $(PYTHON_SOURCES),mypy $(PYTHON_SOURCES))
-	@echo clang-tidy; echo $(filter %.c %.cpp,$(C_FILES)) | xargs -n 1 -P $(JOBS) sh -c \
+	$(CONFIGURE) -B $(BUILD_DIRECTORY)-lint -DCMAKE_DISABLE_PRECOMPILE_HEADERS=ON
+	@echo clang-format; echo $(C_FILES) | xargs -r -n 16 -P $(JOBS) clang-format --dry-run --Werror
+	@echo flake8; echo $(PYTHON_FILES) | xargs -r flake8
+	@echo mypy; echo $(PYTHON_SOURCES) | xargs -r mypy
+	@echo clang-tidy; echo $(TIDY_SOURCES) | xargs -r -n 1 -P $(JOBS) sh -c \
 	  'output=$$($(CLANG_TIDY) -p $(BUILD_DIRECTORY)-lint "$$0" 2>&1) || { echo "$$output"; exit 1; }'
-	@echo clang-check; echo $(CLANG_SOURCES) | xargs -n 4 -P $(JOBS) \
+	@echo clang-check; echo $(CLANG_SOURCES) | xargs -r -n 4 -P $(JOBS) \
 	  clang-check-14 --extra-arg=-w -p $(BUILD_DIRECTORY)-lint
 
 format:
@@ -151,20 +197,13 @@ format:
 	@clang-format -i $(C_FILES)
 
 # $(1): name, $(2): value of -fsanitize=, $(3): modules.
-# xxHash's forced inlining does not compile with -Og. The first ctest writes the lists of tests, which
-# a concurrent one would read while they are incomplete.
+# xxHash's forced inlining does not compile with -Og.
 define build_with_sanitizer
 @$(INSTALL_PACKAGES) $(BUILD_PACKAGES) $(TEST_PACKAGES)
 $(CONFIGURE) -B $(BUILD_DIRECTORY)-$(1) -DTIDEMARK_SANITIZERS=$(2) -DCMAKE_BUILD_TYPE=None \
   -DCMAKE_CXX_FLAGS='-Og -g1 -D_GLIBCXX_ASSERTIONS -DXXH_NO_INLINE_HINTS' -DTIDEMARK_WITH_GDAL=OFF
 cmake --build $(BUILD_DIRECTORY)-$(1) -j $(JOBS) --target $(addsuffix _tests,$(3))
-setarch --addr-no-randomize ctest --test-dir $(BUILD_DIRECTORY)-$(1) --show-only >/dev/null
 endef
-
-# $(1): name, $(2): modules, $(3): further options of ctest.
-# GCC 12's sanitizers fail at random under the address randomization of newer kernels.
-test_with_sanitizer = setarch --addr-no-randomize $(CTEST) --test-dir $(BUILD_DIRECTORY)-$(1) \
-  -L "^($$(echo $(2) | tr ' ' '|'))$$" $(3)
 
 build-asan:
 	$(call build_with_sanitizer,asan,address$(COMMA)undefined,protocol $(ASAN_MODULES))
@@ -172,27 +211,17 @@ build-asan:
 build-tsan:
 	$(call build_with_sanitizer,tsan,thread,$(TSAN_MODULES))
 
-sanitize: sanitize-address sanitize-simulator sanitize-thread
+sanitize: build-asan build-tsan
+	$(call run_suites,asan asan_simulator tsan)
 
-# An installed sanitizer build cannot be linked with ordinary programs.
-ASAN_EXCLUSIONS := ^system.Installation
-# The sanitizer retains freed memory and enlarges stack frames, which these tests measure or limit.
-ASAN_EXCLUSIONS += ^memory.MemoryLimit ^memory.HeapMemory.UnusedParts \
-  ^memory.SupersededStages.AreFreed ^node.ProcessHeapTest map_and_free_cycles \
-  ^interpose.SignalHandlers.LaterHandlers
-# Its runtime starts neither under ulimit and valgrind, nor after the Python interpreter.
-ASAN_EXCLUSIONS += ^memory.ResourceLimits ^interpose.*Python
 sanitize-address: build-asan
-	$(call test_with_sanitizer,asan,$(ASAN_MODULES),-E "$$(echo '$(ASAN_EXCLUSIONS)' | tr ' ' '|')")
+	$(call run_suites,asan)
 
-# The seed sweep takes four minutes of CPU time under the sanitizer, and the other protocol tests run
-# the same code.
 sanitize-simulator: build-asan
-	$(call test_with_sanitizer,asan,protocol,-E '^protocol.FromSeed/')
+	$(call run_suites,asan_simulator)
 
-# ThreadSanitizer has no room for the address space of a real node.
 sanitize-thread: build-tsan
-	$(call test_with_sanitizer,tsan,$(TSAN_MODULES),-E '^etcd.EtcdJobTest')
+	$(call run_suites,tsan)
 
 # The corpora, logs and failing inputs remain in $(BUILD_DIRECTORY)-fuzz/bin. The test harness
 # depends on a C program that the fuzzer never runs, and that lacks the sanitizer's C++ runtime.

@@ -32,12 +32,15 @@ UNSHARE_COMMAND = ["unshare", "--pid", "--net", "--mount", "--fork", "--kill-chi
 
 
 class Runner:
-    def __init__(self, prefix, log_directory, mode):
+    def __init__(self, prefix, log_directory, mode, library_directory):
         self.log_directory, self.mode = log_directory, mode
         self.processes = set()
         self.environment = dict(
             os.environ, PATH=f"{prefix}/bin:{os.environ['PATH']}:/usr/sbin:/sbin",
             PKG_CONFIG_PATH=f"{prefix}/lib/pkgconfig", PYTHONDONTWRITEBYTECODE="1")
+        if library_directory:
+            self.environment.update(LIBRARY_PATH=library_directory,
+                                    LD_LIBRARY_PATH=library_directory)
 
     def get_log_path(self, finding):
         return self.log_directory / f"{finding.name}.log"
@@ -96,10 +99,12 @@ class Runner:
 def parse_arguments(findings):
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", metavar="NAME",
-                        help="a finding or a state (default: open fixed)")
+                        help="a finding or a state (default: fixed)")
     parser.add_argument("--build-directory", type=Path, default=Path("build"))
     parser.add_argument("--prefix", type=Path, help="an installation to test instead of the build")
     parser.add_argument("--log-directory", type=Path, help="default: BUILD_DIRECTORY/findings")
+    parser.add_argument("--library-directory", type=os.path.abspath,
+                        help="libraries that precede the machine's; see provide_openblas.sh")
     parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 2))
     parser.add_argument("--mode", default="trigger",
                         help="the argument of run.sh; `control` omits the trigger")
@@ -116,7 +121,7 @@ def parse_arguments(findings):
 def main():
     findings = read_findings()
     arguments = parse_arguments(findings)
-    names = set(arguments.names or ["open", "fixed"])
+    names = set(arguments.names or ["fixed"])
     findings = sorted((finding for finding in findings if names & {finding.name, finding.state}),
                       key=lambda finding: -finding.seconds)
     log_directory = arguments.log_directory or arguments.build_directory / "findings"
@@ -129,7 +134,7 @@ def main():
             subprocess.run(["cmake", "--install", arguments.build_directory, "--prefix",
                             temporary_prefix], check=True, stdout=subprocess.DEVNULL)
         runner = Runner(Path(arguments.prefix or temporary_prefix).resolve(), log_directory,
-                        arguments.mode)
+                        arguments.mode, arguments.library_directory)
         results = list(zip(findings, runner.run_findings(findings, arguments.jobs)))
     failures = [finding for finding, verdict in results
                 if verdict != "PASS" and finding.state != "open"]

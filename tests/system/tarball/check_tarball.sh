@@ -1,19 +1,17 @@
 #!/usr/bin/env bash
-# Usage: check_tarball.sh TARBALL TOOLCHAIN_PREFIX BUILD_DIRECTORY [CTEST_OPTION...]
+# Usage: check_tarball.sh TARBALL TOOLCHAIN_PREFIX BUILD_DIRECTORY
 #
 # Checks the runtime tarball on glibc 2.28 and on the system calls of Linux 4.18. TOOLCHAIN_PREFIX
-# is the environment that built it, and BUILD_DIRECTORY has the target system_tests.
+# is the environment that built it, and BUILD_DIRECTORY has the target imitate_linux_4_18.
 set -euo pipefail
 
 repository=$(realpath "$(dirname "$0")/../../..")
 tarball=$(realpath "$1") toolchain=$(realpath "$2") build_directory=$(realpath "$3")
-ctest_options=("${@:4}")
-old_libraries=$toolchain/x86_64-conda-linux-gnu/sysroot/lib64
-old_loader=$old_libraries/ld-linux-x86-64.so.2
 old_kernel=$build_directory/bin/imitate_linux_4_18
 
 directory=$(realpath "$(mktemp -d)")
 trap 'rm -rf "$directory"' EXIT
+source "$repository/tests/system/tarball/old_glibc.sh"
 cd "$directory"
 prefix=$directory/prefix
 manual=$prefix/share/doc/tidemark
@@ -22,24 +20,11 @@ mkdir "$prefix"
 tar -xf "$tarball" -C "$prefix" --strip-components 1
 read -ra flags < <(pkg-config --cflags --libs tidemark)
 
-# Compares standard input with the arguments, which are the expected lines.
-expect_lines() { diff --label expected --label actual -u <(for line; do echo "$line"; done) -; }
-
 list_binaries() { find "$prefix" -type f \( -name '*.so*' -o -path '*/bin/*' \); }
 
 # Prints the higher of the symbol version $1_$2 and those of its kind that the other arguments need.
 get_highest_version() {
   { echo "$1_$2"; objdump -p "${@:3}" | grep -E '^ +0x' | grep -oE "\b$1_.*"; } | sort -V | tail -n 1
-}
-
-# Makes an executable load glibc 2.28, and checks that it loads no library of this machine.
-use_old_glibc() {
-  # Patches a copy: writing fails with ETXTBSY while a process of the last job is still exiting.
-  "$toolchain/bin/patchelf" --set-interpreter "$old_loader" --output "$1.patched" "$1"
-  "$toolchain/bin/patchelf" --force-rpath --add-rpath "$old_libraries" "$1.patched"
-  chmod --reference="$1" "$1.patched"
-  mv "$1.patched" "$1"
-  "$old_loader" --list "$1" | sed "\|$directory/|d; \|$toolchain/|d; /linux-vdso/d" | expect_lines
 }
 
 check_symbol_versions() {
@@ -125,17 +110,9 @@ check_killed_ranks_continue_on_old_glibc() {
     "$old_kernel" python3 -B -m unittest solver_test -k test_c_survives -k test_old_kernel
 }
 
-# An earlier check has given the command glibc 2.28. The excluded tests install the build tree.
-check_system_tests_pass_on_old_kernel() {
-  TIDEMARK_TEST_EXECUTABLE=$prefix/bin/tidemark LD_LIBRARY_PATH=$prefix/lib "$old_kernel" \
-    ctest --test-dir "$build_directory" -L '^system$' -E '^system.Installation' \
-    --output-on-failure --no-tests=error "${ctest_options[@]}"
-}
-
 for name in symbol_versions contents etcd_is_maintained_and_static \
   examples_build_with_system_compilers programs_build_with_gcc_8 \
-  several_hosts_need_only_old_glibc killed_ranks_continue_on_old_glibc \
-  system_tests_pass_on_old_kernel; do
+  several_hosts_need_only_old_glibc killed_ranks_continue_on_old_glibc; do
   echo "check_$name"
   "check_$name" </dev/null
 done
