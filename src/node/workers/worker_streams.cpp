@@ -100,37 +100,8 @@ void WorkerStreams::add_environment_entries(std::vector<std::string>& entries) c
                                 get_inode(error_->get_program_descriptor())));
 }
 
-void WorkerStreams::inspect_wrapper(pid_t command_id, pid_t program_id) {
-  filters_.record_pipes(
-      program_id,
-      {get_inode(output_->get_descriptor()), get_inode(error_->get_descriptor()),
-       get_inode(output_->get_program_descriptor()), get_inode(error_->get_program_descriptor())});
-  if (!has_replays_ || !unverified_reason_.empty()) return;
-  if (filters_.get_pipe_count() == 1)
-    tee_ = find_tee_filter(program_id, get_inode(output_->get_descriptor()));
-  const std::string remainder =
-      filters_.get_pipe_count() != 0 && !tee_
-          ? "another process reads the program's output"
-          : find_wrapper_remainder(command_id, program_id, tee_ ? tee_->process_id : 0);
-  if (remainder.empty()) return;
-  unverified_reason_ = fmt::format("its wrapper did not finish ({})", remainder);
-}
-
 void WorkerStreams::start_repetition() {
   if (input_) seek_input(start_.logged_streams.input);
-  if (!start_.checkpoint_streams.unverified_reason.empty())
-    report_unverified_result(start_.checkpoint_streams.unverified_reason);
-  if (const std::string& path = start_.checkpoint_streams.tee_path; !path.empty()) {
-    tee_file_ = FileDescriptor(::open(path.c_str(), O_WRONLY | O_CLOEXEC));
-    const auto offset = static_cast<off_t>(start_.checkpoint_streams.tee_offset);
-    // TODO: compare the file's identity, as open_located_file() does.
-    if (::lseek(tee_file_.get(), 0, SEEK_END) < offset) {
-      report_unverified_result(fmt::format("{}, which tee wrote, is absent or shorter", path));
-    } else {
-      ::lseek(tee_file_.get(), offset, SEEK_SET);
-      output_->set_copy_file(FileDescriptor(::fcntl(tee_file_.get(), F_DUPFD_CLOEXEC, 0)));
-    }
-  }
   const StreamOffsets printed = has_launcher_ ? StreamOffsets{} : start_.logged_streams;
   const auto start_output = [this](OutputPipe& pipe, uint64_t offset,
                                    const std::string& unwritten_text, uint64_t printed_offset) {
@@ -218,19 +189,8 @@ StreamOffsets WorkerStreams::record_checkpoint() {
     return line;
   };
   StreamOffsets offsets = get_offsets();
-  if (tee_) {
-    const std::optional<uint64_t> offset = tee_->flush_file();
-    if (!offset) unverified_reason_ = "its wrapper's tee was blocked at a checkpoint";
-    offsets.tee_path = offset ? tee_->path : "";
-    offsets.tee_offset = offset.value_or(0);
-  } else if (tee_file_.get() >= 0) {
-    ::fdatasync(tee_file_.get());
-    offsets.tee_path = start_.checkpoint_streams.tee_path;
-    offsets.tee_offset = ::lseek(tee_file_.get(), 0, SEEK_CUR);
-  }
   offsets.unwritten_output = take_line(*output_, offsets.output);
   offsets.unwritten_error = take_line(*error_, offsets.error);
-  offsets.unverified_reason = unverified_reason_;
   return offsets;
 }
 

@@ -4,8 +4,6 @@
 #include "common/subprocess.h"
 #include "node/options/node_options.h"
 #include "node/workers/output_checker.h"
-#include "node/wrappers/output_filters.h"
-#include "node/wrappers/wrapper_probe.h"
 #include "protocol/types/replay_host.h"
 #include "stdio/input_pipe.h"
 #include "stdio/output_forwarder.h"
@@ -29,18 +27,8 @@ class WorkerStreams {
   void start_repetition();
   // See kPipeInodesVariable and kProgramPipesVariable.
   void add_environment_entries(std::vector<std::string>& entries) const;
-  // For the rank's first process; see find_wrapper_remainder().
-  void inspect_wrapper(pid_t command_id, pid_t program_id);
-  // Precedes the wait for the delivery of a checkpoint's output.
-  void flush_tee() const {
-    if (tee_) tee_->flush_file();
-  }
-  // The rank continues, and the job exits with status 1.
-  void report_unverified_result(const std::string& reason) const { on_unverified_result_(reason); }
-  bool has_unfinished_filter() const { return filters_.has_unfinished_filter(); }
   // No replay will repeat the incomplete lines, so the destructor has them written.
   void record_missing_protection() { has_replays_ = false; }
-  bool can_restart_exactly() const { return unverified_reason_.empty(); }
   // The positions of the worker's next read and writes.
   StreamOffsets get_offsets() const;
   // Returns whether no byte has passed the process's standard streams since get_offsets() was
@@ -85,13 +73,7 @@ class WorkerStreams {
   const bool has_launcher_;
   bool has_replays_;
   std::map<int, FileDescriptor> worker_ends_;
-  OutputFilters filters_;
-  // See StreamOffsets.
-  std::string unverified_reason_;
   std::function<void(const std::string&)> on_unverified_result_;
-  std::optional<TeeFilter> tee_;
-  // In place of `tee_`, for a restored process.
-  FileDescriptor tee_file_;
   // These three are unused with a launcher. Only rank 0 has the cache.
   std::optional<OutputChecker> checker_;
   InputCache* own_input_ = nullptr;

@@ -11,7 +11,6 @@
 #include <thread>
 
 #include "node/workers/process_launcher.h"
-#include "restart/image/process_image.h"
 
 namespace tidemark {
 namespace {
@@ -25,7 +24,7 @@ constexpr auto kGracePeriod = 5s;
 constexpr auto kShutdownSignalDelay = 500ms;
 // A program that still runs after this many delays is taken to need a commit in order to stop.
 constexpr unsigned kMaxTerminationDelayCount = 3;
-constexpr auto kFilterPollInterval = 100ms;
+constexpr auto kFilterPollInterval = 10ms;
 
 }  // namespace
 
@@ -72,11 +71,10 @@ void WorkerSupervisor::start_worker(Rank rank, bool is_restart, const WorkerStar
     // The rank's previous process can no longer write, but keeps its file locks while it is
     // stopped.
     if (is_restart) process.environment.emplace_back("HDF5_USE_FILE_LOCKING=FALSE");
+    worker.wrapper = create_wrapper_monitor(rank, start);
+    const std::vector<FileDescriptor> wrapper_ends =
+        worker.wrapper->prepare_process(process, files.checkpoint.get());
     if (start.replay) {
-      const uint64_t label = read_image_label(files.checkpoint.get()).value_or(0);
-      if (label == kWrappedImageLabel) process.command = {get_trial_program()};
-      if (const char* prefix = std::getenv(kRestorePrefixVariable))
-        process.command = {prefix, get_trial_program()};
       add_replay_files(process, files);
       worker.has_replayed = true;
       worker.watchdog.emplace(options_.start_timeout, files.longest_input_gap,
@@ -94,6 +92,15 @@ void WorkerSupervisor::start_worker(Rank rank, bool is_restart, const WorkerStar
   }
 }
 
+std::unique_ptr<WrapperMonitor> WorkerSupervisor::create_wrapper_monitor(Rank rank,
+                                                                         const WorkerStart& start) {
+  return std::make_unique<WrapperMonitor>(
+      io_context_, rank, options_.restart, start,
+      WrapperMonitor::Handlers{[this, rank] { handle_deferred_events(rank); },
+                               std::bind_front(handlers_.on_unverified_result, rank),
+                               handlers_.on_wrapper_warning});
+}
+
 uint32_t WorkerSupervisor::find_free_slot() const {
   std::set<uint32_t> used_indices;
   for (const auto& [rank, worker] : workers_) used_indices.insert(worker.slot_index);
@@ -105,12 +112,16 @@ uint32_t WorkerSupervisor::find_free_slot() const {
 void WorkerSupervisor::receive_request(Rank rank, WorkerRequest request) {
   Worker& worker = workers_.at(rank);
   if (worker.is_exit_deferred) return;
-  if (std::holds_alternative<CheckpointRequest>(request)) worker.streams->flush_tee();
-  if (worker.deferred_requests.empty() &&
-      (!requires_delivery(request) || check_delivery(worker, &request)))
+  if (worker.deferred_requests.empty() && prepare_request(worker, request))
     return handle_request(rank, std::move(request));
   worker.deferred_requests.push_back(std::move(request));
   worker.channel->pause_requests();
+}
+
+bool WorkerSupervisor::prepare_request(Worker& worker, const WorkerRequest& request) {
+  return worker.wrapper->prepare_request(request, worker.process->get_process_id(),
+                                         worker.channel->get_connected_process().process_id) &&
+         (!requires_delivery(request) || check_delivery(worker, &request));
 }
 
 // A receiver removes the repetitions of a replay. The nodes' copy omits what the log has.
@@ -163,9 +174,7 @@ void WorkerSupervisor::handle_deferred_events(Rank rank) {
       return handlers_.on_exit(rank);
     }
     auto& requests = worker.deferred_requests;
-    if (requests.empty() ||
-        (requires_delivery(requests.front()) && !check_delivery(worker, &requests.front())))
-      return;
+    if (requests.empty() || !prepare_request(worker, requests.front())) return;
     WorkerRequest request = std::move(requests.front());
     requests.pop_front();
     handle_request(rank, std::move(request));
@@ -182,10 +191,6 @@ void WorkerSupervisor::handle_request(Rank rank, WorkerRequest request) {
     worker.may_have_successor = initialization->is_restartable || initialization->takes_checkpoints;
     worker.is_restartable = initialization->is_restartable;
     worker.is_initialized = true;
-    if (!worker.has_replayed) {
-      worker.streams->inspect_wrapper(worker.process->get_process_id(),
-                                      worker.channel->get_connected_process().process_id);
-    }
     for (const auto& [path, hash] : initialization->code_hashes) worker.code_paths.push_back(path);
     if (FileDescriptor view = worker.channel->take_view_file(); view.get() >= 0) {
       handlers_.on_view_file(rank, std::move(view));
@@ -219,6 +224,7 @@ void WorkerSupervisor::handle_request(Rank rank, WorkerRequest request) {
   if (auto* checkpoint = std::get_if<CheckpointRequest>(&request)) {
     Worker& worker = workers_.at(rank);
     checkpoint->streams = worker.streams->record_checkpoint();
+    checkpoint->streams.wrapper = worker.wrapper->record_checkpoint();
     handlers_.on_checkpoint(rank, *checkpoint, worker.channel->take_checkpoint_file());
   }
   handlers_.on_request(rank, std::move(request));
@@ -240,6 +246,7 @@ void WorkerSupervisor::handle_replay_report(Rank rank, const ReplayReport& repor
   if (worker.watchdog) worker.watchdog->record_progress();
   if (!std::holds_alternative<ReplayStarted>(report)) return;
   try {
+    worker.wrapper->start_repetition();
     worker.streams->start_repetition();
   } catch (const std::system_error& error) {
     return fail_replay(rank, error.what());
@@ -286,6 +293,7 @@ void WorkerSupervisor::advance_time(ReplayWatchdog::Duration tick) {
   for (auto& [rank, worker] : workers_) {
     worker.running_time += tick;
     worker.streams->check_output();
+    worker.wrapper->check_streams();
     if (worker.streams->has_read_other_input()) return;
     if (worker.is_finalized) worker.process->detect_blocked_exit();
     if (!worker.watchdog) continue;
@@ -300,6 +308,8 @@ void WorkerSupervisor::handle_exit(Rank rank, int wait_status) {
   const ConnectedProcess program = worker.channel->get_connected_process();
   const bool is_wrapped =
       program.process_id != 0 && program.process_id != worker.process->get_process_id();
+  if (is_wrapped && !grace_deadline_ && program.wait_status.value_or(SIGTERM) == SIGTERM)
+    worker.wrapper->record_kill(wait_status);
   // A rank that has not finalized cannot succeed, and the program's own status tells why.
   if (is_wrapped && wait_status == 0 && !worker.is_finalized) {
     wait_status = program.wait_status.value_or(0);
@@ -348,7 +358,7 @@ void WorkerSupervisor::report_exit(Rank rank, const WorkerExit& exit) {
   }
   if (has_succeeded) {
     Worker& worker = workers_.at(rank);
-    if (worker.streams->has_unfinished_filter()) {
+    if (!worker.wrapper->prepare_exit()) {
       return schedule_exit_report(rank, exit, kFilterPollInterval);
     }
     worker.deferred_requests.clear();
@@ -489,9 +499,8 @@ MoveRequirements WorkerSupervisor::get_move_requirements(Rank rank) const {
   if (worker.streams->has_unreplicated_input()) {
     requirements.start_error = "it could not read its standard input again";
   }
-  if (!worker.streams->can_restart_exactly()) {
-    requirements.start_error = "its wrapper would not finish";
-  }
+  if (std::string obstacle = worker.wrapper->get_move_obstacle(); !obstacle.empty())
+    requirements.start_error = std::move(obstacle);
   return requirements;
 }
 

@@ -16,6 +16,7 @@
 #include "node/workers/worker_exit.h"
 #include "node/workers/worker_process.h"
 #include "node/workers/worker_streams.h"
+#include "node/wrappers/wrapper_monitor.h"
 #include "protocol/types/rank_status.h"
 
 namespace tidemark {
@@ -51,6 +52,8 @@ class WorkerSupervisor {
     };
     // See NodeProtocol::report_unverified_result().
     std::function<void(Rank, const std::string& reason)> on_unverified_result;
+    // See WrapperMonitor::Handlers.
+    std::function<void(const std::string& text)> on_wrapper_warning;
   };
 
   WorkerSupervisor(asio::io_context& io_context, const NodeOptions& options,
@@ -141,6 +144,7 @@ class WorkerSupervisor {
     std::unique_ptr<NodeChannel> channel;
     // The input closes after the process is killed, which therefore reads no truncated input.
     std::unique_ptr<WorkerStreams> streams;
+    std::unique_ptr<WrapperMonitor> wrapper;
     std::unique_ptr<WorkerProcess> process;
     std::chrono::steady_clock::time_point start_time;
     // The sum of its ticks, which omits the time in which the job was suspended.
@@ -182,6 +186,7 @@ class WorkerSupervisor {
     std::chrono::steady_clock::time_point restart_deadline;
   };
 
+  std::unique_ptr<WrapperMonitor> create_wrapper_monitor(Rank rank, const WorkerStart& start);
   uint32_t find_free_slot() const;
   void delay_termination(Rank rank);
   void handle_replay_report(Rank rank, const ReplayReport& report);
@@ -189,6 +194,8 @@ class WorkerSupervisor {
   bool try_undo_move(Rank rank, const std::string& reason);
   void fail_replay(Rank rank, const std::string& reason);
   void receive_request(Rank rank, WorkerRequest request);
+  // Returns whether the worker's oldest request can be handled now.
+  bool prepare_request(Worker& worker, const WorkerRequest& request);
   bool requires_delivery(const WorkerRequest& request) const;
   // Returns whether the output that the worker had written at the first such call is delivered.
   // Otherwise handle_deliveries() runs after the next delivery.

@@ -1,84 +1,71 @@
 #include "node/wrappers/output_filters.h"
 
-#include <fmt/format.h>
-#include <sys/stat.h>
+#include <fcntl.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <csignal>
-#include <filesystem>
-#include <vector>
-
-#include "common/posix.h"
-#include "restart/system/proc_files.h"
 
 namespace tidemark {
-namespace {
 
-struct OpenDescriptor {
-  int number = 0;
-  // Zero unless it is a pipe.
-  ino_t inode = 0;
-  int flags = 0;
-  // In /proc/PID/fd.
-  std::string link_path;
-  std::string target;
-  pid_t process_id = 0;
-
-  bool is_writable() const { return (flags & O_ACCMODE) != O_RDONLY; }
-};
-
-// It reads the links, because stat() of an unrelated file could wait for a failed server.
-std::vector<OpenDescriptor> list_descriptors(pid_t process_id) {
-  constexpr std::string_view kPrefix = "pipe:[";
-  std::vector<OpenDescriptor> descriptors;
-  const std::string directory = fmt::format("/proc/{}/fd", process_id);
-  for_each_numeric_entry(directory.c_str(), [&](int number) {
-    std::error_code error;
-    const std::string link_path = fmt::format("{}/{}", directory, number);
-    const std::string target = std::filesystem::read_symlink(link_path, error);
-    const auto inode =
-        target.starts_with(kPrefix) ? parse_integer<ino_t>(target.substr(kPrefix.size())) : 0;
-    const auto parse_flags = [&](std::string_view line) {
-      if (take_word(line) != "flags:") return;
-      descriptors.push_back(
-          {number, inode, parse_integer<int>(take_word(line), 8), link_path, target, process_id});
-    };
-    for_each_line(fmt::format("{}info/{}", directory, number).c_str(), parse_flags);
-  });
-  return descriptors;
+OutputFilters::OutputFilters(const std::set<pid_t>& source_ids, rlim_t mark,
+                             std::set<std::string> node_pipes)
+    : source_ids_(source_ids), mark_(mark), node_pipes_(std::move(node_pipes)) {
+  for (const pid_t process_id : source_ids) add_output_pipes(list_descriptors(process_id));
+  if (!pipes_.empty()) update_filters();
 }
 
-}  // namespace
-
-void OutputFilters::record_pipes(pid_t process_id, const std::set<ino_t>& node_inodes) {
-  for (const OpenDescriptor& end : list_descriptors(process_id)) {
-    if (end.inode != 0 && end.is_writable() && (end.flags & O_CLOEXEC) == 0 &&
-        !node_inodes.contains(end.inode)) {
-      pipe_inodes_.insert(end.inode);
+void OutputFilters::add_output_pipes(const std::vector<OpenDescriptor>& descriptors) {
+  for (const OpenDescriptor& descriptor : descriptors) {
+    if (descriptor.is_pipe() && descriptor.is_writable() && (descriptor.flags & O_CLOEXEC) == 0 &&
+        !node_pipes_.contains(descriptor.target)) {
+      pipes_.insert(descriptor.target);
     }
   }
-  // The wrapper has not created a pipe that the node has inherited.
-  for (const OpenDescriptor& end : list_descriptors(::getpid())) pipe_inodes_.erase(end.inode);
 }
 
-bool OutputFilters::has_unfinished_filter() const {
-  if (pipe_inodes_.empty()) return false;
-  bool has_reader = false;
-  for_each_numeric_entry("/proc", [&](pid_t process_id) {
-    bool is_writer = false;
-    bool is_filter = false;
-    for (const OpenDescriptor& end : list_descriptors(process_id)) {
-      if (pipe_inodes_.contains(end.inode)) (end.is_writable() ? is_writer : has_reader) = true;
-      is_filter |= pipe_inodes_.contains(end.inode) && !end.is_writable();
-    }
-    // A background command would keep the filter from its end of file.
-    if (is_writer && !is_filter && process_id > 0 && process_id != ::getpid()) {
-      ::kill(process_id, SIGKILL);
-    }
-  });
-  // TODO: report an unverified result after a timeout.
-  return has_reader;
+std::vector<ProcessInfo> OutputFilters::update_filters() {
+  std::erase_if(filters_, [](const auto& entry) { return !entry.second.is_running(); });
+  struct Candidate {
+    ProcessInfo process;
+    std::vector<OpenDescriptor> descriptors;
+  };
+  std::vector<Candidate> candidates;
+  for (ProcessInfo& process : list_marked_processes(mark_)) {
+    const pid_t process_id = process.process_id;
+    if (process.state != 'Z' && process_id != ::getpid() && !source_ids_.contains(process_id))
+      candidates.push_back({std::move(process), list_descriptors(process_id)});
+  }
+  const auto has_pipe_end = [this](const Candidate& candidate, bool is_write_end) {
+    return std::ranges::any_of(candidate.descriptors, [&](const OpenDescriptor& descriptor) {
+      return descriptor.is_writable() == is_write_end && pipes_.contains(descriptor.target);
+    });
+  };
+  const auto is_filter = [&](const Candidate& candidate) {
+    return filters_.contains(candidate.process.process_id) ||
+           filters_.contains(candidate.process.parent_id) ||
+           has_pipe_end(candidate, /*is_write_end=*/false);
+  };
+  for (auto filter = candidates.begin();
+       (filter = std::ranges::find_if(candidates, is_filter)) != candidates.end();) {
+    filters_.emplace(filter->process.process_id, filter->process);
+    add_output_pipes(filter->descriptors);
+    candidates.erase(filter);
+  }
+  std::vector<ProcessInfo> writers;
+  for (const Candidate& candidate : candidates) {
+    if (has_pipe_end(candidate, /*is_write_end=*/true)) writers.push_back(candidate.process);
+  }
+  return writers;
+}
+
+std::string OutputFilters::finish_filters() {
+  if (filters_.empty()) return {};
+  source_ids_.clear();
+  for (const ProcessInfo& writer : update_filters()) {
+    if (writer.is_running()) ::kill(writer.process_id, SIGKILL);
+  }
+  return filters_.empty() ? "" : filters_.begin()->second.name;
 }
 
 }  // namespace tidemark

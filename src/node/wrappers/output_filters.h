@@ -1,28 +1,42 @@
 #pragma once
 
-#include <sys/types.h>
-
-#include <cstdint>
 #include <map>
 #include <set>
 #include <string>
 #include <vector>
 
+#include "node/wrappers/command_processes.h"
+
 namespace tidemark {
 
-// The processes that read a program's output from pipes. A shell does not wait for those of a
-// process substitution, such as `exec > >(FILTER)`.
+// The processes that read the output of a rank's command from pipes, directly or through each
+// other. A shell does not wait for those of a process substitution, such as `exec > >(FILTER)`.
+// The functions search /proc, and so must not run on an event loop.
 class OutputFilters {
  public:
-  // Records the pipes whose write ends the process has inherited, except for `node_inodes`.
-  void record_pipes(pid_t process_id, const std::set<ino_t>& node_inodes);
-  size_t get_pipe_count() const { return pipe_inodes_.size(); }
-  // Returns whether any process reads a recorded pipe. It kills the background commands that
-  // keep such a pipe open.
-  bool has_unfinished_filter() const;
+  OutputFilters() = default;
+  // `source_ids` are the program and its ancestors, and `mark` is the program's hard RLIMIT_LOCKS.
+  // `node_pipes` has the OpenDescriptor::target of each pipe that the node has open.
+  OutputFilters(const std::set<pid_t>& source_ids, rlim_t mark, std::set<std::string> node_pipes);
+
+  bool is_empty() const { return filters_.empty(); }
+  bool contains_process(pid_t process_id) const { return filters_.contains(process_id); }
+  // For a command that has exited. It kills the background commands that keep the input of a
+  // filter open. Returns the name of a filter that is still running, or "".
+  std::string finish_filters();
 
  private:
-  std::set<ino_t> pipe_inodes_;
+  void add_output_pipes(const std::vector<OpenDescriptor>& descriptors);
+  // Adds the readers of `pipes_` and the children of filters, with their pipes. Returns the other
+  // processes that can write to one of those.
+  std::vector<ProcessInfo> update_filters();
+
+  std::set<pid_t> source_ids_;
+  rlim_t mark_ = 0;
+  std::set<std::string> node_pipes_;
+  std::set<std::string> pipes_;
+  // A process stays a filter after it has closed its input.
+  std::map<pid_t, ProcessInfo> filters_;
 };
 
 }  // namespace tidemark

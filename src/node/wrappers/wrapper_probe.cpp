@@ -3,284 +3,322 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/ioctl.h>
-#include <sys/ptrace.h>
-#include <sys/stat.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
 #include <sys/syscall.h>
-#include <sys/uio.h>
-#include <sys/user.h>
 #include <sys/wait.h>
 
 #include <algorithm>
 #include <csignal>
-#include <filesystem>
-#include <fstream>
 #include <map>
-#include <optional>
-#include <thread>
-#include <vector>
+#include <set>
+#include <stdexcept>
 
-#include "channel/replay_messages.h"
 #include "common/posix.h"
+#include "node/wrappers/traced_process.h"
 #include "restart/system/proc_files.h"
 
 namespace tidemark {
 namespace {
 
-// These calls change nothing outside the calling process, and read no file.
+// These calls change nothing outside the calling process, read no file, and do not block.
 constexpr long kProcessLocalCalls[] = {
-    SYS_rt_sigaction, SYS_rt_sigprocmask, SYS_rt_sigreturn, SYS_sigaltstack, SYS_brk, SYS_munmap,
-    SYS_close,        SYS_timer_delete,   SYS_getrusage,    SYS_dup,         SYS_dup2};
-// The octal digits of O_WRONLY | O_LARGEFILE in fdinfo, read as a decimal number.
-constexpr long kTeeFileFlags = 100001;
+    SYS_rt_sigaction, SYS_rt_sigprocmask, SYS_rt_sigreturn, SYS_sigaltstack, SYS_brk,
+    SYS_munmap,       SYS_close,          SYS_dup,          SYS_dup2,        SYS_getrusage,
+    SYS_getpid,       SYS_gettid,         SYS_getpgrp,      SYS_timer_delete};
 constexpr int kMaxCallCount = 1000;
-constexpr int kMaxPollCount = 200;
-constexpr int kSyscallInstructionSize = 2;
-constexpr int kSyscallStopSignal = SIGTRAP | 0x80;
+constexpr size_t kMaxReadSize = 65536;
 
-long read_field(const std::string& path, std::string_view name) {
-  long value = 0;
-  for_each_line(path.c_str(), [&](std::string_view line) {
-    if (take_word(line) == name) value = parse_integer<long>(take_word(line));
-  });
-  return value;
-}
+// How the wait of a wrapper ends.
+struct Scenario {
+  int child_status = 0;
+  // The wrapper itself receives SIGTERM first, as when its machine shuts down.
+  bool is_terminated = false;
 
-std::string read_proc_line(pid_t process_id, const char* file_name) {
-  std::string line;
-  std::getline(std::ifstream(fmt::format("/proc/{}/{}", process_id, file_name)), line);
-  return line;
-}
+  bool is_failure() const { return child_status != 0 || is_terminated; }
+};
 
-pid_t get_parent_id(pid_t process_id) {
-  return static_cast<pid_t>(read_field(fmt::format("/proc/{}/status", process_id), "PPid:"));
-}
+struct Outcome {
+  // A verb phrase for the first call that may have an effect, which has not executed, or "".
+  std::string effect;
+  // It has written to its standard output, or to another standard error than the node's pipe.
+  bool has_written_message = false;
+  int wait_status = 0;
+};
 
-bool is_child_wait(long number) { return number == SYS_wait4 || number == SYS_rt_sigsuspend; }
-
-bool wait_until_blocked(pid_t process_id) {
-  for (int poll_count = 0; poll_count < kMaxPollCount; ++poll_count) {
-    if (is_child_wait(parse_integer<long>(read_proc_line(process_id, "syscall")))) return true;
-    std::this_thread::sleep_for(std::chrono::milliseconds(1));
-  }
-  return false;
-}
-
-// Delivers the signals that precede the stop. Returns false if the tracee has ended.
-bool run_to_call_stop(pid_t process_id, user_regs_struct& registers) {
-  for (int signal_number = 0;;) {
-    int status = 0;
-    if (::ptrace(PTRACE_SYSCALL, process_id, 0, signal_number) != 0 ||
-        TEMP_FAILURE_RETRY(::waitpid(process_id, &status, __WALL)) < 0 || !WIFSTOPPED(status)) {
-      return false;
-    }
-    if (WSTOPSIG(status) == kSyscallStopSignal)
-      return ::ptrace(PTRACE_GETREGS, process_id, 0, &registers) == 0;
-    signal_number = status >> 16 == 0 ? WSTOPSIG(status) : 0;
-    if (signal_number == SIGTRAP) return false;
+std::string describe_call(long number) {
+  switch (number) {
+    case SYS_clone:
+    case SYS_clone3:
+    case SYS_vfork:
+    case SYS_execve:
+    case SYS_pipe2:
+      return "runs a command";
+    case SYS_write:
+      return "writes output";
+    case SYS_openat:
+    case SYS_stat:
+    case SYS_newfstatat:
+    case SYS_faccessat2:
+      return "uses a file or runs a command";
+    default:
+      return fmt::format("makes system call {}", number);
   }
 }
 
-// Returns a traced and stopped copy of `process_id` that will repeat its blocked call, or -1. The
-// copy has no exit signal, so wait4() of the original does not report it.
-pid_t fork_tracee(pid_t process_id) {
-  if (::ptrace(PTRACE_SEIZE, process_id, 0,
-               PTRACE_O_TRACECLONE | PTRACE_O_TRACESYSGOOD | PTRACE_O_EXITKILL) != 0) {
-    return -1;
-  }
-  ::ptrace(PTRACE_INTERRUPT, process_id, 0, 0);
-  int status = 0;
-  TEMP_FAILURE_RETRY(::waitpid(process_id, &status, __WALL));
-  user_regs_struct original{};
-  ::ptrace(PTRACE_GETREGS, process_id, 0, &original);
-  const bool is_interrupted = status >> 16 == PTRACE_EVENT_STOP;
-  pid_t copy_id = -1;
-  if (is_interrupted && is_child_wait(static_cast<long>(original.orig_rax)) &&
-      static_cast<long>(original.rax) < 0) {
-    original.rip -= kSyscallInstructionSize;
-    original.rax = std::exchange(original.orig_rax, -1);
-    user_regs_struct registers = original;
-    registers.rax = SYS_clone;
-    registers.rdi = registers.rsi = 0;
-    ::ptrace(PTRACE_SETREGS, process_id, 0, &registers);
-    if (run_to_call_stop(process_id, registers) && run_to_call_stop(process_id, registers))
-      copy_id = static_cast<pid_t>(registers.rax);
-    ::ptrace(PTRACE_SETREGS, process_id, 0, &original);
-  }
-  ::ptrace(PTRACE_DETACH, process_id, 0, is_interrupted ? 0 : WSTOPSIG(status));
-  if (copy_id <= 0) return -1;
-  TEMP_FAILURE_RETRY(::waitpid(copy_id, &status, __WALL));
-  ::ptrace(PTRACE_SETREGS, copy_id, 0, &original);
-  return copy_id;
+// Returns why the copy could have an effect, or depend on the time, without a system call.
+std::optional<std::string> isolate_memory(pid_t copy_id) {
+  const FileDescriptor memory(::open(get_proc_path(copy_id, "mem").c_str(), O_WRONLY | O_CLOEXEC));
+  std::optional<std::string> error;
+  const bool is_readable =
+      for_each_line(get_proc_path(copy_id, "maps").c_str(), [&](std::string_view line) {
+        const auto begin = parse_integer<off_t>(take_word(line, "-"), 16);
+        const auto end = parse_integer<off_t>(take_word(line), 16);
+        const std::string_view permissions = take_word(line);
+        if (permissions[1] == 'w' && permissions.ends_with('s'))
+          error = "it has a writable shared mapping";
+        if (!line.ends_with("[vdso]")) return;
+        const std::string breakpoints(end - begin, '\xcc');
+        if (::pwrite(memory.get(), breakpoints.data(), breakpoints.size(), begin) != end - begin)
+          error = "/proc/PID/mem is not writable";
+      });
+  return is_readable ? error : "/proc/PID/maps is not readable";
 }
 
-// The vDSO reads clocks without a system call, and an epilogue may branch on the time.
-bool fill_vdso_with_breakpoints(pid_t process_id) {
-  const FileDescriptor memory(
-      ::open(fmt::format("/proc/{}/mem", process_id).c_str(), O_WRONLY | O_CLOEXEC));
-  bool is_filled = true;
-  for_each_line(fmt::format("/proc/{}/maps", process_id).c_str(), [&](std::string_view line) {
-    if (!line.ends_with("[vdso]")) return;
-    const auto begin = parse_integer<off_t>(line, 16);
-    const std::string code(parse_integer<off_t>(line.substr(line.find('-') + 1), 16) - begin,
-                           '\xcc');
-    is_filled = ::pwrite(memory.get(), code.data(), code.size(), begin) == std::ssize(code);
-  });
-  return is_filled;
-}
-
-// Runs the copy of a wrapper as if its children had exited with status 0.
-class EpilogueProbe {
+// Runs one copy of a wrapper through a Scenario.
+class ScenarioRun {
  public:
-  EpilogueProbe(pid_t copy_id, std::vector<pid_t> child_ids)
-      : copy_id_(copy_id), child_ids_(std::move(child_ids)) {}
-  EpilogueProbe(const EpilogueProbe&) = delete;
-  ~EpilogueProbe() {
-    ::kill(copy_id_, SIGKILL);
-    TEMP_FAILURE_RETRY(::waitpid(copy_id_, nullptr, __WALL));
+  ScenarioRun(SuspendedWaiter& original, const Ancestor& ancestor, Scenario scenario,
+              const std::string& error_pipe)
+      : original_(original),
+        ancestor_(ancestor),
+        scenario_(scenario),
+        error_pipe_(error_pipe),
+        copy_(original.create_copy()),
+        child_statuses_{{ancestor.child_id, scenario.child_status}} {
+    if (ancestor.tee_id != 0) child_statuses_[ancestor.tee_id] = 0;
   }
+  ScenarioRun(const ScenarioRun&) = delete;
+  ~ScenarioRun() { original_.destroy_copy(copy_); }
 
-  // Returns the first call that may have an effect, which does not execute, or "".
-  std::string find_effect() {
-    if (!fill_vdso_with_breakpoints(copy_id_)) return "cannot be traced";
-    ::kill(copy_id_, SIGCHLD);
-    user_regs_struct registers{};
-    for (int count = 0; count < kMaxCallCount && run_to_call_stop(copy_id_, registers); ++count) {
-      const auto number = static_cast<long>(registers.orig_rax);
-      if (number == SYS_exit_group && registers.rdi == 0 && child_ids_.empty()) return {};
-      if (std::ranges::count(kProcessLocalCalls, number) != 0 ||
-          (number == SYS_rt_sigsuspend && count == 0)) {
-        run_to_call_stop(copy_id_, registers);
+  // Throws std::runtime_error.
+  Outcome run_copy() {
+    if (const auto error = isolate_memory(copy_.get_process_id())) throw std::runtime_error(*error);
+    if (scenario_.is_terminated) ::kill(copy_.get_process_id(), SIGTERM);
+    for (int count = 0; count < kMaxCallCount && copy_.run_to_call_stop(registers_); ++count) {
+      const auto number = static_cast<long>(registers_.orig_rax);
+      if (const std::optional<int> status = find_final_status(number)) {
+        outcome_.wait_status = *status;
+        return outcome_;
+      }
+      if (prepare_local_call(number)) {
+        if (!copy_.run_to_call_stop(registers_)) break;
         continue;
       }
-      const std::optional<long> result = emulate_call(number, registers);
-      registers.orig_rax = -1;
-      ::ptrace(PTRACE_SETREGS, copy_id_, 0, &registers);
-      if (!result) return fmt::format("makes system call {} after the program", number);
-      run_to_call_stop(copy_id_, registers);
-      registers.rax = *result;
-      ::ptrace(PTRACE_SETREGS, copy_id_, 0, &registers);
+      const std::optional<long> result = emulate_call(number);
+      // The kernel skips the call with this number.
+      registers_.orig_rax = -1;
+      if (!copy_.set_registers(registers_)) break;
+      if (!result) return {describe_call(number)};
+      if (!copy_.run_to_call_stop(registers_)) break;
+      registers_.rax = *result;
+      if (!copy_.set_registers(registers_)) break;
     }
-    return "reads a clock or does not exit after the program";
+    if (!scenario_.is_terminated || copy_.get_fatal_signal() != SIGTERM)
+      return {"reads a clock or keeps running"};
+    outcome_.wait_status = W_EXITCODE(0, SIGTERM);
+    return outcome_;
   }
 
  private:
-  void write_memory(uint64_t address, void* data, size_t size) const {
-    const iovec source{data, size};
-    const iovec target{reinterpret_cast<void*>(address), size};
-    ::process_vm_writev(copy_id_, &source, 1, &target, 1, 0);
+  // Returns the copy's wait status if the call ends it.
+  std::optional<int> find_final_status(long number) const {
+    if (number == SYS_exit_group) return W_EXITCODE(registers_.rdi & 0xff, 0);
+    if (number != SYS_kill && number != SYS_tgkill) return std::nullopt;
+    const auto target_id = static_cast<pid_t>(registers_.rdi);
+    const auto signal = static_cast<int>(number == SYS_kill ? registers_.rsi : registers_.rdx);
+    if (target_id != copy_.get_process_id() && target_id != ancestor_.process.process_id)
+      return std::nullopt;
+    const auto caught_signals =
+        parse_integer(read_proc_field(copy_.get_process_id(), "status", "SigCgt:"), 16);
+    const bool is_fatal =
+        signal == SIGKILL || (signal == SIGTERM && (caught_signals & 1U << (SIGTERM - 1)) == 0);
+    return is_fatal ? std::optional(W_EXITCODE(0, signal)) : std::nullopt;
   }
 
-  // The copy shares its file offsets with the original, so a read must not advance them.
-  std::optional<long> emulate_read(int descriptor, uint64_t address, size_t size) {
-    const std::string path = fmt::format("/proc/{}/fd/{}", copy_id_, descriptor);
-    struct stat status {};
-    if (::stat(path.c_str(), &status) != 0 || !S_ISREG(status.st_mode)) return std::nullopt;
-    const std::string info_path = fmt::format("/proc/{}/fdinfo/{}", copy_id_, descriptor);
-    long& offset = offsets_.emplace(descriptor, read_field(info_path, "pos:")).first->second;
-    std::vector<char> buffer(std::min<size_t>(size, 65536));
-    const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
-    const long read_size = ::pread(file.get(), buffer.data(), buffer.size(), offset);
-    if (read_size < 0) return std::nullopt;
-    write_memory(address, buffer.data(), read_size);
-    offset += read_size;
-    return read_size;
+  // Returns whether the call may execute.
+  bool prepare_local_call(long number) {
+    if (number == SYS_mmap) return (registers_.r10 & MAP_ANONYMOUS) != 0;
+    if (number == SYS_fcntl) return registers_.rsi == F_GETFD || registers_.rsi == F_GETFL;
+    if (number == SYS_rt_sigsuspend) {
+      uint64_t mask = 0;
+      return !child_statuses_.empty() && copy_.read_memory(registers_.rdi, &mask, sizeof mask) &&
+             (mask & 1U << (SIGCHLD - 1)) == 0 && ::kill(copy_.get_process_id(), SIGCHLD) == 0;
+    }
+    return std::ranges::count(kProcessLocalCalls, number) != 0;
   }
 
-  std::optional<long> emulate_call(long number, const user_regs_struct& registers) {
-    if (number == SYS_read)
-      return emulate_read(static_cast<int>(registers.rdi), registers.rsi, registers.rdx);
-    if (number == SYS_ioctl && registers.rsi == TIOCGWINSZ) return -ENOTTY;
-    if (number != SYS_wait4) return std::nullopt;
-    if (child_ids_.empty()) return -ECHILD;
-    int wait_status = 0;
-    write_memory(registers.rsi, &wait_status, sizeof wait_status);
-    const pid_t child_id = child_ids_.back();
-    child_ids_.pop_back();
+  std::optional<long> emulate_call(long number) {
+    if (number == SYS_wait4) return emulate_wait();
+    if (number == SYS_read) return emulate_script_read();
+    if (number == SYS_ioctl && (registers_.rsi == TIOCGWINSZ || registers_.rsi == TCGETS))
+      return -ENOTTY;
+    return scenario_.is_failure() ? emulate_failure_call(number) : std::nullopt;
+  }
+
+  // The calls with which a shell reports a failure, and with which `timeout` passes it on.
+  std::optional<long> emulate_failure_call(long number) {
+    const auto first_argument = static_cast<int>(registers_.rdi);
+    const bool is_output = first_argument == STDOUT_FILENO || first_argument == STDERR_FILENO;
+    char first_character = 1;
+    switch (number) {
+      case SYS_write: {
+        if (!is_output) return std::nullopt;
+        const auto descriptor = read_descriptor(copy_.get_process_id(), first_argument);
+        if (!descriptor) return -EBADF;
+        outcome_.has_written_message |=
+            descriptor->target != error_pipe_ && descriptor->target != "/dev/null";
+        return static_cast<long>(registers_.rdx);
+      }
+      case SYS_newfstatat:
+        copy_.read_memory(registers_.rsi, &first_character, 1);
+        if (first_character != '\0') return std::nullopt;
+        [[fallthrough]];
+      case SYS_fstat:
+        // The C library then chooses a default size for the stream's buffer.
+        return is_output ? std::optional(-EIO) : std::nullopt;
+      case SYS_openat:
+        return is_locale_path(registers_.rsi) ? std::optional(-ENOENT) : std::nullopt;
+      case SYS_kill:
+        return first_argument == 0 || first_argument == ancestor_.child_id ? std::optional(0)
+                                                                           : std::nullopt;
+      case SYS_prctl:
+        return first_argument == PR_SET_DUMPABLE ? std::optional(0) : std::nullopt;
+      case SYS_fcntl:
+        return registers_.rsi == F_SETFD ? std::optional(0) : std::nullopt;
+      default:
+        return std::nullopt;
+    }
+  }
+
+  // The translation of a message searches these directories.
+  bool is_locale_path(uint64_t address) const {
+    return std::ranges::any_of(
+        std::initializer_list<std::string_view>{"/usr/share/locale", "/usr/lib/locale"},
+        [&](std::string_view prefix) {
+          std::string text(prefix.size(), '\0');
+          return copy_.read_memory(address, text.data(), text.size()) && text == prefix;
+        });
+  }
+
+  std::optional<long> emulate_wait() {
+    const auto awaited_id = static_cast<pid_t>(registers_.rdi);
+    if (awaited_id == -1 && child_statuses_.empty()) return -ECHILD;
+    const auto child =
+        awaited_id == -1 ? child_statuses_.begin() : child_statuses_.find(awaited_id);
+    if (child == child_statuses_.end()) return std::nullopt;
+    const auto [child_id, status] = *child;
+    child_statuses_.erase(child);
+    if (registers_.rsi != 0 && !copy_.write_memory(registers_.rsi, &status, sizeof status))
+      return std::nullopt;
     return child_id;
   }
 
-  const pid_t copy_id_;
-  std::vector<pid_t> child_ids_;
-  std::map<int, long> offsets_;
+  // A shell reads its script from a descriptor that its commands do not inherit. The copy shares
+  // the file offset with the original, so the read must not advance it.
+  std::optional<long> emulate_script_read() {
+    const auto number = static_cast<int>(registers_.rdi);
+    const auto descriptor = read_descriptor(copy_.get_process_id(), number);
+    if (!descriptor || descriptor->is_writable() || (descriptor->flags & O_CLOEXEC) == 0 ||
+        !descriptor->target.starts_with('/') || descriptor->offset == 0) {
+      return std::nullopt;
+    }
+    uint64_t& offset = read_offsets_.emplace(number, descriptor->offset).first->second;
+    const std::string path = get_proc_path(copy_.get_process_id(), fmt::format("fd/{}", number));
+    const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+    std::vector<char> buffer(std::min<size_t>(registers_.rdx, kMaxReadSize));
+    const long size = ::pread(file.get(), buffer.data(), buffer.size(), static_cast<off_t>(offset));
+    if (size < 0 || !copy_.write_memory(registers_.rsi, buffer.data(), size)) return std::nullopt;
+    offset += size;
+    return size;
+  }
+
+  SuspendedWaiter& original_;
+  const Ancestor& ancestor_;
+  const Scenario scenario_;
+  const std::string& error_pipe_;
+  Tracee copy_;
+  user_regs_struct registers_{};
+  // The children that the copy has not waited for.
+  std::map<pid_t, int> child_statuses_;
+  // By descriptor.
+  std::map<int, uint64_t> read_offsets_;
+  Outcome outcome_;
 };
 
-std::string find_epilogue(pid_t process_id, pid_t child_id, pid_t tee_id) {
-  std::vector<pid_t> child_ids{child_id};
-  if (tee_id != 0 && get_parent_id(tee_id) == process_id) child_ids.push_back(tee_id);
-  std::string sibling_name;
-  for_each_numeric_entry("/proc", [&](pid_t other_id) {
-    if (other_id > 0 && other_id != child_id && other_id != tee_id &&
-        get_parent_id(other_id) == process_id &&
-        read_proc_line(other_id, "stat").find(") Z ") == std::string::npos) {
-      sibling_name = read_proc_line(other_id, "comm");
-    }
-  });
-  if (!sibling_name.empty()) return fmt::format("runs {} beside the program", sibling_name);
-  const bool is_waiting = read_field(fmt::format("/proc/{}/status", process_id), "Threads:") == 1 &&
-                          wait_until_blocked(process_id);
-  const pid_t copy_id = is_waiting ? fork_tracee(process_id) : -1;
-  if (copy_id < 0) return is_waiting ? "cannot be traced" : "does not only wait for the program";
-  return EpilogueProbe(copy_id, child_ids).find_effect();
+// The wait statuses with which the child of the next ancestor can end.
+struct FailureStatuses {
+  // After a kill of the program alone.
+  std::set<int> kills{W_EXITCODE(0, SIGKILL), W_EXITCODE(0, SIGTERM)};
+  // After the end of the node, which kills its own child and closes the program's channel.
+  int node_exit = W_EXITCODE(EXIT_FAILURE, 0);
+  // After SIGTERM to all processes.
+  int termination = W_EXITCODE(0, SIGTERM);
+};
+
+// Returns the omitted work as a verb phrase, or "". Replaces `statuses` by the ancestor's own.
+std::string probe_ancestor(SuspendedWaiter& original, const Ancestor& ancestor,
+                           const std::string& error_pipe, FailureStatuses& statuses,
+                           ProbeResult& result) {
+  const auto run_scenario = [&](Scenario scenario) {
+    return ScenarioRun(original, ancestor, scenario, error_pipe).run_copy();
+  };
+  const auto describe_effect = [](const Outcome& outcome, std::string_view event) {
+    return fmt::format("{} after {}", outcome.effect.empty() ? "writes output" : outcome.effect,
+                       event);
+  };
+  Outcome outcome = run_scenario({});
+  if (outcome.effect.empty() && outcome.wait_status != 0) outcome.effect = "fails";
+  if (!outcome.effect.empty()) return describe_effect(outcome, "the program");
+
+  outcome = run_scenario({statuses.termination, /*is_terminated=*/true});
+  if (!outcome.effect.empty() || outcome.has_written_message)
+    return describe_effect(outcome, "SIGTERM");
+  statuses.termination = outcome.wait_status;
+
+  if (ancestor.process.parent_id != ::getpid()) {
+    outcome = run_scenario({statuses.node_exit});
+    if (!outcome.effect.empty() || outcome.has_written_message)
+      return describe_effect(outcome, "a failure of the program");
+    statuses.node_exit = outcome.wait_status;
+  }
+  for (const int child_status : std::exchange(statuses.kills, {})) {
+    outcome = run_scenario({child_status});
+    if (!outcome.effect.empty()) return describe_effect(outcome, "a failure of the program");
+    if (outcome.has_written_message) result.reporting_ancestor = ancestor.process.name;
+    statuses.kills.insert(outcome.wait_status);
+  }
+  return {};
 }
 
 }  // namespace
 
-std::optional<uint64_t> TeeFilter::flush_file() const {
-  const std::string directory = fmt::format("/proc/{}/", process_id);
-  const FileDescriptor input(::open((directory + "fd/0").c_str(), O_NONBLOCK | O_CLOEXEC));
-  const FileDescriptor file(::open((directory + "fd/3").c_str(), O_WRONLY | O_CLOEXEC));
-  for (int poll_count = 0; poll_count < kMaxPollCount; ++poll_count) {
-    int unread_size = -1;
-    ::ioctl(input.get(), FIONREAD, &unread_size);
-    // The line begins with the number and the first argument of read(0, ...).
-    if (unread_size == 0 && read_proc_line(process_id, "syscall").starts_with("0 0x0 ") &&
-        ::fdatasync(file.get()) == 0) {
-      return read_field(directory + "fdinfo/3", "pos:");
+std::optional<ProbeResult> probe_ancestors(const std::vector<Ancestor>& ancestors,
+                                           const std::string& error_pipe) {
+  ProbeResult result;
+  FailureStatuses statuses;
+  for (const Ancestor& ancestor : ancestors) {
+    std::string work;
+    try {
+      SuspendedWaiter original(ancestor.process.process_id);
+      if (!original.is_waiting()) return std::nullopt;
+      work = probe_ancestor(original, ancestor, error_pipe, statuses, result);
+    } catch (const std::runtime_error& error) {
+      work = fmt::format("cannot be examined ({})", error.what());
     }
-    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    if (!work.empty()) return ProbeResult{fmt::format("{} {}", ancestor.process.name, work)};
   }
-  return std::nullopt;
-}
-
-std::optional<TeeFilter> find_tee_filter(pid_t program_id, ino_t node_pipe_inode) {
-  const auto read_link = [](pid_t process_id, const char* name) -> std::string {
-    std::error_code error;
-    return std::filesystem::read_symlink(fmt::format("/proc/{}/{}", process_id, name), error);
-  };
-  std::optional<TeeFilter> filter;
-  for_each_numeric_entry("/proc", [&](pid_t process_id) {
-    struct stat status {};
-    if (read_link(process_id, "exe") == "/usr/bin/tee" &&
-        read_link(process_id, "fd/0") == read_link(program_id, "fd/1") &&
-        read_link(process_id, "fd/1") == fmt::format("pipe:[{}]", node_pipe_inode) &&
-        read_link(process_id, "fd/4").empty() &&
-        ::stat(fmt::format("/proc/{}/fd/3", process_id).c_str(), &status) == 0 &&
-        S_ISREG(status.st_mode) &&
-        read_field(fmt::format("/proc/{}/fdinfo/3", process_id), "flags:") == kTeeFileFlags) {
-      filter = {process_id, read_link(process_id, "fd/3")};
-    }
-  });
-  return filter;
-}
-
-std::string find_wrapper_remainder(pid_t command_id, pid_t program_id, pid_t tee_id) {
-  for (const std::string name : {"ns/mnt", "ns/user", "root"}) {
-    std::error_code error;
-    if (std::getenv(kRestorePrefixVariable) == nullptr &&
-        std::filesystem::read_symlink(fmt::format("/proc/{}/{}", program_id, name), error) !=
-            std::filesystem::read_symlink("/proc/self/" + name, error)) {
-      return fmt::format("the program has another /proc/self/{} than its node", name);
-    }
-  }
-  for (pid_t child_id = program_id; child_id != command_id;) {
-    const pid_t parent_id = get_parent_id(child_id);
-    if (parent_id <= 1 || parent_id == ::getpid())
-      return "its command is no ancestor of its program";
-    if (const std::string epilogue = find_epilogue(parent_id, child_id, tee_id); !epilogue.empty())
-      return fmt::format("{} {}", read_proc_line(parent_id, "comm"), epilogue);
-    child_id = parent_id;
-  }
-  return {};
+  return result;
 }
 
 }  // namespace tidemark

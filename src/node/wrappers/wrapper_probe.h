@@ -1,28 +1,39 @@
-// Decides whether a restore without the rank's wrapper omits any work of that wrapper.
+// Finds out what a wrapper will do after its program, by running copies of it whose system calls
+// have no effect. It parses no shell code.
 #pragma once
 
-#include <sys/types.h>
-
-#include <cstdint>
 #include <optional>
 #include <string>
+#include <vector>
+
+#include "node/wrappers/command_processes.h"
 
 namespace tidemark {
 
-// The command `tee FILE` between a program's standard output and the node's pipe. Its only state is
-// the offset in FILE, so the node of a restored process writes that file itself.
-struct TeeFilter {
-  pid_t process_id = 0;
-  std::string path;
-
-  // Waits until the process has copied its input, and syncs the file. Returns the file offset.
-  std::optional<uint64_t> flush_file() const;
+// A process between a node and the program of a rank.
+struct Ancestor {
+  ProcessInfo process;
+  // The program, or the next ancestor towards it.
+  pid_t child_id = 0;
+  // A second child that is an accepted `tee`, or 0.
+  pid_t tee_id = 0;
 };
-std::optional<TeeFilter> find_tee_filter(pid_t program_id, ino_t node_pipe_inode);
 
-// `command_id` is the node's child, and `program_id` is the process that waits for the reply to its
-// InitializeRequest. Returns the work that a restore omits, or "" if each ancestor of the program
-// only exits with status 0 after its child has done so, and has no other child than `tee_id`.
-std::string find_wrapper_remainder(pid_t command_id, pid_t program_id, pid_t tee_id);
+struct ProbeResult {
+  // See WrapperState::omitted_work.
+  std::string omitted_work;
+  // The name of an ancestor that reports a kill of the program in the rank's output or in a file,
+  // or "". Such a message is an effect only if that ancestor outlives the program.
+  std::string reporting_ancestor;
+};
+
+// `ancestors` begins with the program's parent. `error_pipe` is the OpenDescriptor::target of the
+// node's pipe for the standard error. No work is omitted if each ancestor
+// - exits with status 0 and without any effect, after its children have exited with that status;
+// - has no other effect than a message after its child has failed, or after its own SIGTERM.
+// Returns nothing if an ancestor is not waiting for a child at present. It takes a few
+// milliseconds, and must run on the thread that waits for the node's children.
+std::optional<ProbeResult> probe_ancestors(const std::vector<Ancestor>& ancestors,
+                                           const std::string& error_pipe);
 
 }  // namespace tidemark
