@@ -276,6 +276,13 @@ void add_status_options(CLI::App& app, RequestOptions& request) {
              "Also show the steps per hour");
 }
 
+void add_output_options(CLI::App& app, OutputOptions& output) {
+  add_directory(app, "--run-directory", output.run_directory, "The --run-directory of the job");
+  app.get_option("--run-directory")->required();
+  app.add_flag("--follow", output.is_following,
+               "Print what no earlier --follow has printed, until the standard input ends");
+}
+
 void add_doctor_options(CLI::App& app, CommandLine& result, RawOptions& raw) {
   JobDescription& job = result.launch.job;
   add_text(app, "--grid-size", "SIZE", "Predict the steps per hour for this much shared state",
@@ -313,12 +320,19 @@ void add_subcommands(CLI::App& app, CommandLine& result, RawOptions& raw) {
   add_node_options(*node, result, raw);
   add_job_options(*node, result.launch.job, raw);
   add_program_options(*node, result.launch);
+  node->add_flag_callback(
+          "--no-output-copy", [&result] { result.launch.job.is_copying_output = false; },
+          "Only store the ranks' output in the run directory, for `tidemark output`")
+      ->needs("--run-directory");
 
   add_status_options(*add_subcommand(Subcommand::status, "status", "Show what a job is doing"),
                      result.request);
   add_request_options(*add_subcommand(Subcommand::snapshot, "snapshot",
                                       "Have a job write a snapshot, and wait for it"),
                       result.request);
+  add_output_options(*add_subcommand(Subcommand::output, "output",
+                                     "Print the exact output of a job of `tidemark node`"),
+                     result.output);
   add_doctor_options(*app.add_subcommand("doctor", "Check the hosts and links of a job"), result,
                      raw);
 

@@ -4,6 +4,7 @@
 
 #include "cli/commands/export_command.h"
 #include "cli/commands/job_requests.h"
+#include "cli/commands/output_command.h"
 #include "cli/launch/launch_options.h"
 
 namespace tidemark {
@@ -16,6 +17,7 @@ enum class Subcommand : uint8_t {
   restart,
   status,
   snapshot,
+  output,
   export_region,
   agent,
   relay,
@@ -36,6 +38,7 @@ struct CommandLine {
   std::string job_id_prefix;
   ExportOptions export_options;
   RequestOptions request;
+  OutputOptions output;
 };
 
 // Returns an exit status instead if the help, the version or an error has been printed. Throws

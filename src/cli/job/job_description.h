@@ -37,6 +37,8 @@ struct JobDescription {
   std::string run_directory;
   // `tidemark run` has started the nodes.
   bool has_launcher = false;
+  // For `tidemark node`; see NodeOptions.
+  bool is_copying_output = true;
   bool is_verbose = false;
   // If true, the job's output goes to a terminal.
   bool is_interactive = false;

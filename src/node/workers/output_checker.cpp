@@ -30,7 +30,7 @@ OutputChecker::OutputChecker(const NodeOptions& options, OutputForwarder& forwar
       run_directory_(options.output_directory),
       on_unverified_result_(std::move(on_unverified_result)),
       usage_(start.stream_usage),
-      is_restart_unchecked_(incarnation_ != 0 && files_ != nullptr &&
+      is_restart_unchecked_(incarnation_ != 0 &&
                             !forwarder.has_checked_process(rank, incarnation_ - 1)),
       has_committed_output_(usage_.has_printed),
       // Under --restart phases, a successor prints the interrupted phase again in any case.
@@ -127,8 +127,7 @@ void OutputChecker::finish_restart_check() {
 }
 
 bool OutputChecker::can_move() const {
-  return files_ == nullptr || !usage_.has_printed ||
-         (files_ != nullptr && files_->is_directory_shared());
+  return !usage_.has_printed || (files_ != nullptr && files_->is_directory_shared());
 }
 
 void prepare_job_output(const NodeOptions& options, OutputForwarder& forwarder,
@@ -143,7 +142,7 @@ void prepare_job_output(const NodeOptions& options, OutputForwarder& forwarder,
                  kRemedy);
   };
   OutputFiles* const files = forwarder.get_files();
-  if (files == nullptr) return;
+  if (files == nullptr) return report_missing_receiver();
   std::vector<NodeId> peers;
   for (const Member& member : configuration.members) {
     if (options.node == first_node || member.node == first_node) peers.push_back(member.node);

@@ -145,6 +145,8 @@ class Job:
 
     def start_process(self, command, environment):
         source = self.row.standard_input
+        if self.processes and self.row.other_standard_input is not None:
+            source = self.row.other_standard_input
         is_pipe = isinstance(source, bytes)
         input_descriptor, write_descriptor = os.pipe() if is_pipe else (
             os.open(WORKING_DIRECTORY / source, os.O_RDONLY), None)

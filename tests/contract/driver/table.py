@@ -74,6 +74,8 @@ class Row:
     host_setup: str = ""
     # Bytes for a pipe to each node or to the launcher, or a file's path in the working directory.
     standard_input: bytes | str = "/dev/null"
+    # If set, it replaces `standard_input` for each `tidemark node` but the first.
+    other_standard_input: bytes | str | None = None
     faults: Sequence[Fault] = (Fault(),)
     launch_modes: Sequence[str] = (NODE, LAUNCHER)
     has_run_directory: bool = True
