@@ -20,7 +20,6 @@ from driver.table import (CONTRACT_DIRECTORY, HOST_KILL, HOST_PAUSE, LAUNCHER, W
                           WORKER_SIGTERM, Row)
 
 WORKER_COUNT = 3
-JOB_TIMEOUT_SECONDS = 120
 POLL_INTERVAL_SECONDS = 0.005
 WORKING_DIRECTORY = Path("/srv/shared/work")
 RUN_DIRECTORY = Path("/srv/shared/run")
@@ -99,7 +98,7 @@ def read_tree(directory):
 class Job:
     def __init__(self, request):
         self.request, self.row = request, request.row
-        self.deadline = time.monotonic() + JOB_TIMEOUT_SECONDS
+        self.deadline = time.monotonic() + self.row.timeout_seconds
         # Two copies of the shared memory need two hosts after the last fault.
         failure_count = sum(fault.kind in (HOST_KILL, HOST_PAUSE) for fault in self.row.faults)
         self.hosts = [hosts.Host(index, self.row.runs_as_root)
@@ -255,6 +254,10 @@ class Job:
         has_exited = self.wait_until(
             lambda: all(process.poll() is not None for process in self.processes.values()))
         output, errors = self.read_streams()
+        if not has_exited:
+            with open("/srv/disk/errors", "ab") as messages:
+                subprocess.run(["ps", "--forest", "-eo", "stat,time,wchan:20,args"],
+                               stdout=messages)
         return JobResult(
             exit_statuses=[process.poll() for process in self.list_surviving_processes()],
             has_timed_out=not has_exited, output=output, errors=errors,

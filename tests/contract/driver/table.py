@@ -79,6 +79,8 @@ class Row:
     faults: Sequence[Fault] = (Fault(),)
     launch_modes: Sequence[str] = (NODE, LAUNCHER)
     has_run_directory: bool = True
+    # For each job.
+    timeout_seconds: float = 120
     # Otherwise the setups and the job run as the user nobody.
     runs_as_root: bool = False
     # Whether the refusal needs no fault. `faults` is then ignored.
