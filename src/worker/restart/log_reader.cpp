@@ -51,6 +51,15 @@ InputRecord LogReader::find_commit(size_t offset) const {
 
 InputRecord LogReader::find_next_commit() const { return find_commit(offset_); }
 
+std::vector<PageSet> LogReader::list_dropped_pages() const {
+  std::vector<PageSet> page_sets;
+  for (InputRecord record = peek_record(); record.kind != InputKind::commit;
+       record = read_kept_record(record.end_offset)) {
+    if (record.kind == InputKind::dropped_pages) page_sets.push_back(record.pages);
+  }
+  return page_sets;
+}
+
 std::optional<Granted> LogReader::find_tail_grant() const {
   for (size_t offset = committed_size_; offset < log_.size();) {
     const InputRecord record = read_record(offset);

@@ -40,6 +40,8 @@ class LogReader {
   InputRecord peek_record() const { return read_kept_record(offset_); }
   void skip_record() { offset_ = peek_record().end_offset; }
   InputRecord find_next_commit() const;
+  // Returns the pages of the `dropped_pages` records before that commit.
+  std::vector<PageSet> list_dropped_pages() const;
 
   SystemCalls collect_system_calls() const;
   // Returns the grant with which a failed process completed the barrier or the condition wait of

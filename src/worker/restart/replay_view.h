@@ -7,11 +7,13 @@
 #include "worker/restart/log_reader.h"
 #include "worker/restart/replay_account.h"
 #include "worker/restart/saved_view.h"
+#include "worker/restart/unchanged_pages.h"
 
 namespace tidemark {
 
-// The program gets exactly the rights that the recorded process had at some time of the segment, so
-// the hashes of the opened pages cover all its writes. Not thread-safe.
+// The program may read the pages that were valid in the segment, and write those of them that were
+// opened in the interval. Either the commit's hashes cover such a page, or UnchangedPages verifies
+// it, so any function may throw UnrecordedStore. Not thread-safe.
 class ReplayView {
  public:
   // The checkpoint's file and the records must outlive the view. So must `channel`, which is null
@@ -29,8 +31,10 @@ class ReplayView {
   void begin_segment();
   void end_segment();
   // These enclose an interval.
-  void open_pages(const LoggedCommit& commit);
+  void open_pages(const LoggedCommit& commit, std::span<const PageSet> dropped_pages);
   void close_pages(const LoggedCommit& commit);
+  // Follows close_pages(), once no thread can write.
+  void verify_unhashed_pages(const LoggedCommit& commit);
 
   // Returns false if the recorded process could not make this access.
   bool handle_fault(const PageFault& fault);
@@ -61,6 +65,7 @@ class ReplayView {
   size_t window_page_count_ = 0;
   std::optional<ReplayAccount> account_;
   DeferredPages deferred_pages_{space_, protection_};
+  UnchangedPages unchanged_pages_{space_};
   std::unordered_map<BlockId, Rights> rights_;
   std::vector<BlockId> dropped_blocks_;
 };

@@ -45,10 +45,13 @@ auto Replayer::run_locked(Operation&& operation) {
   const std::scoped_lock lock(mutex_);
   try {
     return operation();
+  } catch (const UnrecordedStore& store) {
+    failure_handler_(
+        describe_divergence(next_commit_number_, describe_store({store.page, store.page + 1})));
   } catch (const std::exception& error) {
     failure_handler_(error.what());
-    std::abort();
   }
+  std::abort();
 }
 
 void Replayer::throw_divergence(const std::string& difference) const {
@@ -57,7 +60,7 @@ void Replayer::throw_divergence(const std::string& difference) const {
 
 void Replayer::begin_interval() {
   next_commit_ = log_.find_next_commit().decode_payload<LoggedCommit>();
-  view_.open_pages(next_commit_);
+  view_.open_pages(next_commit_, log_.list_dropped_pages());
   begin_segment();
 }
 
@@ -156,10 +159,10 @@ void Replayer::verify_commit(const CommitRequest& request) {
   for (const OpenedBlock& opened : next_commit_.blocks) {
     const PageMask pages = opened.hashed_pages;
     if (view_.hash_pages({opened.block, pages}) == opened.hash) continue;
-    throw_divergence("the program has written other values within " +
-                     describe_pages({to_page(opened.block, std::countr_zero(pages)),
+    throw_divergence(describe_store({to_page(opened.block, std::countr_zero(pages)),
                                      to_page(opened.block, std::bit_width(pages))}));
   }
+  view_.verify_unhashed_pages(next_commit_);
   if (hash_contributions(request.contributions) != next_commit_.contribution_hash) {
     throw_divergence("the program has contributed other values to a reduction");
   }
@@ -189,6 +192,10 @@ std::string Replayer::describe_next_operation() const {
   const InputRecord record = log_.peek_record();
   return record.kind == InputKind::grant ? describe_grant(record.decode_payload<LoggedGrant>().lock)
                                          : describe_commit(next_commit_.kind, next_commit_.lock);
+}
+
+std::string Replayer::describe_store(PageRange pages) const {
+  return "the program has written other values within " + describe_pages(pages);
 }
 
 std::string Replayer::describe_pages(PageRange pages) const {

@@ -71,6 +71,7 @@ class Replayer final : public Engine {
   void verify_commit(const CommitRequest& request);
   // Describes the grant or commit that ends the segment.
   std::string describe_next_operation() const;
+  std::string describe_store(PageRange pages) const;
   std::string describe_pages(PageRange pages) const;
   [[noreturn]] void throw_divergence(const std::string& difference) const;
 
