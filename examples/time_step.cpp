@@ -28,7 +28,7 @@ double compute_next_speed(std::span<const double> speeds, size_t cell, double ti
 
 int main(int argc, char** argv) try {
   const uint64_t step_count = parse_argument(argc, argv, 1, "STEP_COUNT", 1, 100);
-  const tidemark::Worker worker(TDM_RESTARTABLE);
+  const tidemark::Worker worker(TDM_RESTARTABLE | TDM_ANY_WORKER_COUNT);
   const size_t first_cell = kCellCount * worker.get_rank() / worker.get_worker_count();
   const size_t end_cell = kCellCount * (worker.get_rank() + 1) / worker.get_worker_count();
   const std::span buffers = tidemark::map_array<double>("speeds", 2 * kCellCount);

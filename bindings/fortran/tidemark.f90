@@ -25,7 +25,8 @@ module tidemark_core
   integer, parameter, public :: TDM_OK = 0, TDM_OWNER_DIED = 1, TDM_TIMED_OUT = 2
   integer, parameter, public :: TDM_ERROR_INVALID_ARGUMENT = -1, TDM_ERROR_OUT_OF_MEMORY = -2
   integer, parameter, public :: TDM_ERROR_UNAVAILABLE = -3, TDM_ERROR_WORKER_LOST = -4
-  integer, parameter, public :: TDM_RESTARTABLE = 1, TDM_RESUMABLE = 4, TDM_NO_TIMEOUT = -1
+  integer, parameter, public :: TDM_RESTARTABLE = 1, TDM_RESUMABLE = 4, TDM_ANY_WORKER_COUNT = 8
+  integer, parameter, public :: TDM_NO_TIMEOUT = -1
   integer, parameter, public :: TDM_MINIMUM = 0, TDM_MAXIMUM = 1, TDM_SUM = 2
   integer, parameter :: return_errors_flag = 2, max_rank = 7, max_message_length = 128
   ! These are values of tdm_element_kind.
@@ -60,7 +61,7 @@ module tidemark_core
 
 contains
 
-  ! `flags` is 0, the default, TDM_RESTARTABLE or TDM_RESUMABLE.
+  ! `flags` is a sum of TDM_RESTARTABLE, TDM_RESUMABLE and TDM_ANY_WORKER_COUNT, by default 0.
   subroutine tdm_init_worker(flags, status)
     class(*), intent(in), optional :: flags
     class(*), intent(inout), optional :: status

@@ -15,7 +15,7 @@ program groundwater
   side = parse_argument(1, 'SIDE_LENGTH', 3, 500)
   step_count = parse_argument(2, 'STEP_COUNT', 1, 300)
 
-  call tdm_init_worker(TDM_RESTARTABLE)
+  call tdm_init_worker(TDM_RESTARTABLE + TDM_ANY_WORKER_COUNT)
   own_rank = tdm_get_rank()
   first_column = side * own_rank / tdm_get_worker_count() + 1
   last_column = side * (own_rank + 1) / tdm_get_worker_count()

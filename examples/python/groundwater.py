@@ -62,7 +62,7 @@ def main() -> None:
     arguments = parser.parse_args()
     if arguments.side_length < 3 or arguments.step_count < 1:
         parser.error(f"{vars(arguments)}: expected side_length >= 3 and step_count >= 1")
-    with tidemark.Worker(restartable=True) as worker:
+    with tidemark.Worker(restartable=True, any_worker_count=True) as worker:
         solve(worker, arguments.side_length, arguments.step_count)
 
 

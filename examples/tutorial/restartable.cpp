@@ -11,7 +11,7 @@ int main(int argc, char** argv) {
   const size_t side_length = parse_argument(argc, argv, 1, "SIDE_LENGTH", 3, 500);
   const uint64_t step_count = parse_argument(argc, argv, 2, "STEP_COUNT", 1, 300);
 
-  const tidemark::Worker worker(TDM_RESTARTABLE);
+  const tidemark::Worker worker(TDM_RESTARTABLE | TDM_ANY_WORKER_COUNT);
   const size_t rank = worker.get_rank();
   const size_t worker_count = worker.get_worker_count();
   const auto heights = tidemark::map_array<double>("heights", side_length, side_length);

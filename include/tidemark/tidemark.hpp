@@ -143,7 +143,7 @@ void run_kernel(const Kernel& kernel) {
 // Membership of this process in the job. One per process; it outlives all use of shared memory.
 class Worker {
  public:
-  // `flags` is 0, TDM_RESTARTABLE or TDM_RESUMABLE. TDM_RETURN_ERRORS is implied.
+  // `flags` combines values of tdm_init_flag. TDM_RETURN_ERRORS is implied.
   explicit Worker(unsigned flags = 0) {
     detail::check_status(tdm_init_worker(flags | TDM_RETURN_ERRORS));
   }

@@ -116,6 +116,7 @@ struct NodeChannel::Implementation : std::enable_shared_from_this<Implementation
     } else if (stage == nullptr) {
       extend_polling(kPollingDuration);
     }
+    awaits_setup_reply |= std::get_if<SetupEffectRequest>(request) != nullptr;
     if (request != nullptr) return on_request(std::move(*request));
     if (on_replay_report) on_replay_report(std::get<ReplayReport>(std::move(frame.request)));
   }
@@ -192,6 +193,8 @@ struct NodeChannel::Implementation : std::enable_shared_from_this<Implementation
   std::map<Notice::Kind, FileDescriptor> files;
   bool has_spare_core;
   bool is_ignoring_requests = false;
+  // See SetupAnnouncer.
+  bool awaits_setup_reply = false;
   bool is_paused = false;
   bool is_receiving = false;
   bool is_polling = false;
@@ -266,7 +269,9 @@ void NodeChannel::send_reply(const WorkerReply& reply) {
   if (const auto* refusal = std::get_if<Refused>(&reply)) return channel.refuse_requests(*refusal);
   if (channel.is_ignoring_requests) return;
   const auto* granted = std::get_if<Granted>(&reply);
-  channel.send_frame(granted != nullptr ? channel.grants : channel.requests, reply);
+  const bool is_setup_reply = std::exchange(channel.awaits_setup_reply, false);
+  channel.send_frame(granted != nullptr || is_setup_reply ? channel.grants : channel.requests,
+                     reply);
   // A computation usually follows a barrier, and its threads need the core.
   if (granted != nullptr && granted->barrier_count > channel.barrier_count) {
     channel.barrier_count = granted->barrier_count;

@@ -39,20 +39,20 @@ std::vector<std::span<std::byte>> map_arenas(RegionHost& host, size_t arena_size
 // start with the values that all earlier ranks had.
 uint64_t* map_position(RegionHost& host, const std::string& name, Rank rank, uint32_t worker_count);
 
-constexpr size_t kMaxReadSiteCount = 256;
-
 // What SplitBarrierTracker keeps beside a position. Snapshots store this layout.
 struct SplitBarrierRecord {
   // The count after the barrier of the last tdm_begin_split_barrier, and the position at that call.
   uint64_t barrier_count;
   uint64_t step;
   uint64_t next_phase;
-  // Unused elements are 0.
-  std::array<uint64_t, kMaxReadSiteCount> read_sites;
+  // Earlier releases have written these words.
+  std::array<uint64_t, 256> reserved_words;
   // 1 if the second half of a barrier that ends a step is known to be in the next step's code.
   uint64_t spans_steps;
   // The second halves that the code of `step` calls before that tdm_begin_split_barrier.
   uint64_t earlier_half_count;
+  // The same as `barrier_count` for an arrival without a mark, which sets the position too.
+  uint64_t unmarked_barrier_count;
 };
 
 // `position` is a result of map_position().

@@ -81,5 +81,23 @@ TEST_F(SplitBarrierRestart, ReadAfterTheSecondHalfOfAnEarlierLoopIsRefused) {
   EXPECT_THROW(tracker_.prepare_commit(), std::invalid_argument);
 }
 
+TEST_F(SplitBarrierRestart, EveryReadAfterAnUnmarkedArrivalIsRefusedUntilTheNextCommit) {
+  SplitBarrierTracker predecessor;
+  predecessor.add_position(get_position(0), 0);
+  *get_position(0) = {3, 1};
+  predecessor.record_unmarked_arrival(6);
+  for (const bool has_committed : {false, true}) {
+    SplitBarrierTracker tracker;
+    tracker.add_position(get_position(0), 7);
+    tracker.prepare_commit(/*is_read_only=*/!has_committed);
+    tracker.record_read();
+    if (has_committed) {
+      EXPECT_NO_THROW(tracker.prepare_commit());
+    } else {
+      EXPECT_THROW(tracker.prepare_commit(), std::invalid_argument);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace tidemark

@@ -13,6 +13,7 @@ from ._synchronization import check_can_synchronize, record_active_exception, re
 _RESTARTABLE = 1
 _RETURN_ERRORS = 2
 _RESUMABLE = 4
+_ANY_WORKER_COUNT = 8
 _STDERR_DESCRIPTOR = 2
 
 
@@ -38,13 +39,15 @@ class Worker:
     the job and discards the uncommitted writes.
     """
 
-    def __init__(self, *, restartable: bool = False, resumable: bool = False) -> None:
+    def __init__(self, *, restartable: bool = False, resumable: bool = False,
+                 any_worker_count: bool = False) -> None:
         library = load_library()
         # An access outside any region then prints a Python traceback.
         if not faulthandler.is_enabled():
             faulthandler.enable(_STDERR_DESCRIPTOR)
         flags = _RETURN_ERRORS | (_RESTARTABLE if restartable else 0)
         flags |= _RESUMABLE if resumable else 0
+        flags |= _ANY_WORKER_COUNT if any_worker_count else 0
         # A rank that starts again in main is refused if one of these files has changed.
         with export_variable("TIDEMARK_MODULES", "\n".join(_list_modules()) if restartable else ""):
             check_status(library.tdm_init_worker(flags))

@@ -424,25 +424,35 @@ void NodeRuntime::start_worker(Rank rank, const WorkerStart& start) {
   if (fencing_reason_ || is_ending_) return;
   memory_.add_worker(rank);
   const bool is_restart = configuration_->get_placement(to_shard(rank)).incarnation != 0;
-  if (is_restart && !start.replay && options_.restart.mode == RestartMode::automatic) {
-    spdlog::warn(
-        "rank {} starts again without a checkpoint, so it may repeat output and writes to files",
-        to_index(rank));
-  }
-  if (!start.replay) return workers_.start_worker(rank, is_restart, start);
+  if (!start.replay) return start_command(rank, is_restart, start);
   replays_.prepare_replay(*start.replay, [=, this](const ReplayFiles& files) {
     if (!fencing_reason_ && !is_ending_) workers_.start_worker(rank, is_restart, start, files);
   });
 }
 
+void NodeRuntime::start_command(Rank rank, bool is_restart, WorkerStart start) {
+  if (options_.restart.mode == RestartMode::phases)
+    return workers_.start_worker(rank, is_restart, start);
+  if (is_restart) spdlog::warn("rank {} starts again without a checkpoint", to_index(rank));
+  start.traps_setup = can_announce_setup_effects(options_.command.front());
+  if (start.traps_setup) return workers_.start_worker(rank, is_restart, start);
+  setup_gate_.delay_start(rank, [=, this] {
+    if (!fencing_reason_ && !is_ending_) workers_.start_worker(rank, is_restart, start);
+  });
+}
+
 void NodeRuntime::kill_worker(Rank rank) {
+  setup_gate_.cancel_start(rank);
   workers_.kill_worker(rank);
   store_.detach_worker(rank);
   remove_worker(rank);
 }
 
 void NodeRuntime::send_reply(Rank rank, WorkerReply reply) {
-  if (std::holds_alternative<Acknowledged>(reply)) replays_.withdraw_checkpoint(rank);
+  if (std::holds_alternative<Acknowledged>(reply)) {
+    if (setup_gate_.handle_acknowledgement(rank)) return;
+    replays_.withdraw_checkpoint(rank);
+  }
   const auto* granted = std::get_if<Granted>(&reply);
   has_reported_loss_ |= granted != nullptr && granted->status == TDM_ERROR_WORKER_LOST;
   workers_.send_reply(rank, reply);

@@ -11,6 +11,7 @@
 #include "node/runtime/outage_monitor.h"
 #include "node/runtime/stencil_runner.h"
 #include "node/runtime/stop_signal_handler.h"
+#include "node/workers/setup_gate.h"
 #include "node/workers/worker_supervisor.h"
 #include "protocol/engine/node_protocol.h"
 #include "snapshot/snapshot_service.h"
@@ -68,6 +69,8 @@ class NodeRuntime final : private NodeHost {
   void connect_service(Service service, Handler handle_message);
   void send_pieces(NodeId destination, Service service, TrafficClass traffic,
                    std::vector<Bytes> pieces, bool is_bulk);
+  // Starts the rank in main.
+  void start_command(Rank rank, bool is_restart, WorkerStart start);
   void handle_request(Rank rank, WorkerRequest request);
   // Ends the accounts of a worker whose process has ended.
   bool undo_move(Rank rank, const std::string& reason);
@@ -115,6 +118,8 @@ class NodeRuntime final : private NodeHost {
                                 std::bind_front(&NodeRuntime::send_pieces, this)};
   StencilService& stencils_ = stencil_runner_.get_service();
   WorkerSupervisor workers_;
+  SetupGate setup_gate_{
+      io_context_, [this](Rank rank) { protocol_.handle_request(rank, SetupEffectRequest{}); }};
   StatusService status_;
   StopSignalHandler stop_signals_;
   asio::steady_timer tick_timer_;

@@ -10,6 +10,7 @@
 #include <set>
 #include <thread>
 
+#include "channel/setup_announcer.h"
 #include "node/workers/process_launcher.h"
 
 namespace tidemark {
@@ -80,8 +81,7 @@ void WorkerSupervisor::start_worker(Rank rank, bool is_restart, const WorkerStar
       worker.watchdog.emplace(options_.start_timeout, files.longest_input_gap,
                               handlers_.get_setup_time().value_or(0s));
     }
-    if (is_restart && !start.replay && options_.restart.mode == RestartMode::automatic)
-      report_unverified_result(rank, "its command runs a second time");
+    process.environment.push_back(fmt::format("{}={:d}", kSetupTrapVariable, start.traps_setup));
     worker.process = std::make_unique<WorkerProcess>(
         io_context_, process, *worker.channel,
         [this, rank](int wait_status) { handle_exit(rank, wait_status); });

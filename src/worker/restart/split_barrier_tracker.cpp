@@ -1,6 +1,5 @@
 #include "worker/restart/split_barrier_tracker.h"
 
-#include <algorithm>
 #include <stdexcept>
 #include <utility>
 
@@ -16,17 +15,18 @@ ReductionKey get_previous_result_key(ReductionKey key) {
 void SplitBarrierTracker::add_position(tdm_position* position, uint64_t barrier_count) {
   if (positions_.contains(position)) return;
   const SplitBarrierRecord& record = get_split_barrier_record(&position->step);
-  PositionState& state = positions_[position];
-  state.inside_sites = {record.read_sites.begin(), std::ranges::find(record.read_sites, 0)};
+  positions_[position] = {};
+  const bool is_at_arrival =
+      record.step == position->step && record.next_phase == position->next_phase;
+  if (is_at_arrival && barrier_count != 0 && record.unmarked_barrier_count == barrier_count)
+    stage_ = Stage::unknown;
   if (position->step == 0 && position->next_phase == 0) {
     // A second half in this new loop says nothing about the reads before it.
     if (stage_ == Stage::ambiguous) has_read_ = false;
     return;
   }
   may_skip_arrival_ = true;
-  if (record.barrier_count != barrier_count || record.step != position->step ||
-      record.next_phase != position->next_phase) {
-    state.restart_phase = position->next_phase;
+  if (record.barrier_count != barrier_count || !is_at_arrival) {
     ++earlier_loop_count_;
     return;
   }
@@ -53,15 +53,7 @@ void SplitBarrierTracker::collect_reads() {
   if (!has_read_.exchange(false) || stage_ == Stage::outside) return;
   has_read_previous_value_ |= stage_ == Stage::repeating;
   has_ambiguous_read_ |= stage_ == Stage::ambiguous;
-  if (position_ == nullptr || location_ == 0) return;
-  PositionState& state = positions_.at(position_);
-  const uint64_t site = (commit_phase_ << 32) + location_;
-  if (stage_ == Stage::unknown) state.unknown_sites.insert(site);
-  if (stage_ == Stage::inside && state.inside_sites.size() < kMaxReadSiteCount) {
-    state.has_new_sites |= state.inside_sites.insert(site).second;
-  }
-  is_refused_ |= state.unknown_sites.contains(site) &&
-                 (stage_ == Stage::inside || state.inside_sites.contains(site));
+  is_refused_ |= stage_ == Stage::unknown;
 }
 
 void SplitBarrierTracker::begin_phase(tdm_position* position, uint64_t phase, bool should_run) {
@@ -69,24 +61,12 @@ void SplitBarrierTracker::begin_phase(tdm_position* position, uint64_t phase, bo
   const auto entry = positions_.find(position);
   if (entry == positions_.end()) return;
   position_ = position;
-  location_ = 2 * (phase + 1) + (should_run ? 1 : 0);
   if (position == marked_position_ && phase + 1 >= marked_next_phase_) {
     marked_position_ = nullptr;
     // The second half of the step's earlier barrier may have ended the repetition.
     if (!should_run) stage_ = Stage::repeating;
   }
   if (stage_ == Stage::inside && commit_phase_ == 0) entry->second.spans_steps = true;
-  if (stage_ != Stage::outside && stage_ != Stage::unknown) return;
-  const PositionState& state = entry->second;
-  stage_ = Stage::outside;
-  if (!state.restart_phase) return;
-  commit_phase_ = *state.restart_phase;
-  if (should_run || phase + 1 == commit_phase_) stage_ = Stage::unknown;
-}
-
-void SplitBarrierTracker::end_phase() {
-  collect_reads();
-  location_ -= location_ % 2;
 }
 
 void SplitBarrierTracker::advance_step(tdm_position* position) {
@@ -95,7 +75,6 @@ void SplitBarrierTracker::advance_step(tdm_position* position) {
   if (position == marked_position_) marked_position_ = nullptr;
   attribute_unmatched_half(position);
   position_ = position;
-  location_ = 0;
 }
 
 void SplitBarrierTracker::attribute_unmatched_half(tdm_position* position) {
@@ -117,6 +96,7 @@ void SplitBarrierTracker::count_second_half() {
 void SplitBarrierTracker::prepare_commit(bool is_read_only) {
   // A critical section that only reads may precede the arrival.
   if (is_read_only && marked_position_ != nullptr && is_repetition_open()) return;
+  if (is_read_only && stage_ == Stage::unknown && !has_read_ && !is_refused_) return;
   end_barrier();
   is_refused_ |= has_read_previous_value_;
   if (is_refused_) {
@@ -126,12 +106,6 @@ void SplitBarrierTracker::prepare_commit(bool is_read_only) {
         "tdm_begin_split_barrier, and tdm_end_split_barrier outside any phase; see "
         "docs/guide/restartable.md");
   }
-  if (position_ == nullptr) return;
-  PositionState& state = positions_.at(position_);
-  state.restart_phase.reset();
-  if (!std::exchange(state.has_new_sites, false)) return;
-  std::ranges::copy(state.inside_sites,
-                    get_split_barrier_record(&position_->step).read_sites.begin());
 }
 
 bool SplitBarrierTracker::mark_arrival(uint64_t barrier_count) {
@@ -147,6 +121,16 @@ bool SplitBarrierTracker::mark_arrival(uint64_t barrier_count) {
   record.step = position->step;
   record.next_phase = position->next_phase;
   return true;
+}
+
+void SplitBarrierTracker::record_unmarked_arrival(uint64_t barrier_count) {
+  for (const auto& [position, state] : positions_) {
+    if (position_ != nullptr && position != position_) continue;
+    SplitBarrierRecord& record = get_split_barrier_record(&position->step);
+    record.unmarked_barrier_count = barrier_count + 1;
+    record.step = position->step;
+    record.next_phase = position->next_phase;
+  }
 }
 
 void SplitBarrierTracker::begin_barrier() {

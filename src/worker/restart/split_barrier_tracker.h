@@ -5,8 +5,6 @@
 
 #include <atomic>
 #include <map>
-#include <optional>
-#include <set>
 
 #include "heap/region_series.h"
 #include "protocol/types/reductions.h"
@@ -17,6 +15,9 @@ namespace tidemark {
 // The key under which a split barrier's results have the previous barrier's result for `key`.
 ReductionKey get_previous_result_key(ReductionKey key);
 
+// The calls tdm_wait_barrier, tdm_arrive_at_barrier and tdm_begin_split_barrier.
+enum class ArrivalKind : uint8_t { whole, unmarked, marked };
+
 // Any thread may call record_read(). One thread at a time calls the other functions.
 class SplitBarrierTracker {
  public:
@@ -25,9 +26,8 @@ class SplitBarrierTracker {
   // Removes the positions at the addresses [begin, end).
   void remove_positions(const void* begin, const void* end);
 
-  // These three follow the functions of tidemark.h with the same names.
+  // These two follow the functions of tidemark.h with the same names.
   void begin_phase(tdm_position* position, uint64_t phase, bool should_run);
-  void end_phase();
   void advance_step(tdm_position* position);
 
   // Precedes each commit of the application, and may write to the pages of the positions. Throws
@@ -36,6 +36,9 @@ class SplitBarrierTracker {
   void prepare_commit(bool is_read_only = false);
   // Follows prepare_commit() in tdm_begin_split_barrier. Returns whether it has marked a position.
   bool mark_arrival(uint64_t barrier_count);
+  // Takes the place of mark_arrival() for any other first half. A rank that starts again there
+  // cannot tell which barrier's value a read needs, so prepare_commit() refuses all of them.
+  void record_unmarked_arrival(uint64_t barrier_count);
   // These precede the commit of any arrival, and the wait for that barrier.
   void begin_barrier();
   void end_barrier();
@@ -53,23 +56,16 @@ class SplitBarrierTracker {
     repeating,
     // It may be past the second half, and gets the latest values unless a second half follows.
     ambiguous,
-    // A restarted rank is between its last commit, which has no mark, and the next.
+    // A restarted rank is between an arrival without a mark and its next commit.
     unknown,
   };
 
   struct PositionState {
-    // An unmarked position's `next_phase` at a restart in main. Empty after a commit.
-    std::optional<uint64_t> restart_phase;
-    // The sites of the reads in the stages `inside` and `unknown`. A site identifies the phase of
-    // the preceding commit and `location_`.
-    std::set<uint64_t> inside_sites;
-    std::set<uint64_t> unknown_sites;
-    bool has_new_sites = false;
     // Step 0 had an unmatched second half, or a phase has begun inside a barrier that ended a step.
     bool spans_steps = false;
   };
 
-  // Attributes the reads since its last call to `stage_` and `location_`.
+  // Attributes the reads since its last call to `stage_`.
   void collect_reads();
   void attribute_unmatched_half(tdm_position* position);
   void count_second_half();
@@ -97,8 +93,6 @@ class SplitBarrierTracker {
   std::atomic<bool> has_read_ = false;
   // The `next_phase` of the commit with which `stage_` began.
   uint64_t commit_phase_ = 0;
-  // 0 before a step's first phase. Otherwise 2 * (phase + 1), plus 1 while that phase runs.
-  uint64_t location_ = 0;
   bool has_read_previous_value_ = false;
   bool has_ambiguous_read_ = false;
   bool is_refused_ = false;

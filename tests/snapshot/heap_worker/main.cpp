@@ -27,7 +27,7 @@ void replace_allocation(uint64_t*& allocation, uint64_t slot, uint64_t step) {
 
 int main(int argument_count, char** /*arguments*/) try {
   using tidemark::Reduction;
-  const tidemark::Worker worker(TDM_RESTARTABLE);
+  const tidemark::Worker worker(TDM_RESTARTABLE | TDM_ANY_WORKER_COUNT);
   const uint64_t rank = worker.get_rank();
   const uint64_t worker_count = worker.get_worker_count();
   tidemark::Progress progress(worker);

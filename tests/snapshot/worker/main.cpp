@@ -49,7 +49,7 @@ void for_each_own_word(Visitor&& visit) {
 }  // namespace
 
 int main() {
-  tdm_init_worker(TDM_RESTARTABLE);
+  tdm_init_worker(TDM_RESTARTABLE | TDM_ANY_WORKER_COUNT);
   void* address = nullptr;
   tdm_map_region("words", kWordCount * sizeof(uint64_t), &address);
   auto* words = static_cast<uint64_t*>(address);
