@@ -193,11 +193,18 @@ struct JobEnd {
   TIDEMARK_FIELDS(result, record_version, is_reply)
 };
 
+// The sender has received a stop signal; see StopNotices.
+struct StopNotice {
+  // A reply is never answered.
+  bool is_reply = false;
+  TIDEMARK_FIELDS(is_reply)
+};
+
 using MessageBody =
     std::variant<Heartbeat, Announcement, AnnouncementReply, StartResult, RecordUpdate, Probe,
                  ProbeReply, RelayedProbe, RelayedReply, ChangeRequest, JoinRequest, JobEnd,
                  PauseQuery, PauseReport, RecordDelta, LeaseRequest, LeaseGrant, LeaseRevocation,
-                 LeaseExpiry, StallReport, LargeProbe>;
+                 LeaseExpiry, StallReport, LargeProbe, StopNotice>;
 
 // The sender's newest record of a running job. All fields are zero if it has none.
 struct MessageHeader {

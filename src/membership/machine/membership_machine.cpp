@@ -76,6 +76,7 @@ void MembershipMachine::handle_tick(Duration elapsed, std::vector<LinkStall> sta
     detector_.handle_tick(stalls, observed);
     detector_.update_targets(requester_.has_result());
     withdrawal_.handle_tick();
+    stop_notices_.handle_tick();
   } else if (view_.record) {
     admission_.handle_tick(was_paused);
   } else if (is_forming()) {
@@ -221,6 +222,9 @@ void MembershipMachine::process_body(Member source, const Message& message) {
                        view_.pauses.get_paused_time(std::chrono::milliseconds(query.window_ms));
                    view_.send_datagram(source.node, PauseReport{to_milliseconds(paused_time)});
                  },
+                 [&](const StopNotice& notice) {
+                   if (is_from_member) stop_notices_.handle_notice(source, notice);
+                 },
                  [&](const PauseReport& report) {
                    if (is_from_member) withdrawal_.handle_report(source.node, report);
                  },
@@ -240,6 +244,11 @@ void MembershipMachine::process_lease_message(NodeId source, const MessageBody& 
   }
   const auto* expiry = std::get_if<LeaseExpiry>(&body);
   proposer_.handle_confirmation(source, expiry != nullptr ? *expiry : LeaseExpiry{});
+}
+
+void MembershipMachine::report_stop_signal() {
+  lease_.report_stop_signal();
+  if (is_active()) stop_notices_.report_stop_signal();
 }
 
 void MembershipMachine::merge_modes(WorkerModes modes) {

@@ -3,6 +3,7 @@
 #include "membership/detection/admission.h"
 #include "membership/detection/lease.h"
 #include "membership/detection/protection_monitor.h"
+#include "membership/detection/stop_notices.h"
 #include "membership/machine/formation.h"
 #include "membership/machine/requester.h"
 #include "membership/machine/termination.h"
@@ -42,7 +43,7 @@ class MembershipMachine {
   void report_copies_complete(Epoch epoch, bool can_move_ranks);
   void end_job(JobResult result);
   void extend_lease_for_exit() { lease_.extend_for_exit(store_); }
-  void report_stop_signal() { lease_.report_stop_signal(); }
+  void report_stop_signal();
 
   Duration get_tick_interval() const;
   Duration get_failure_timeout() const { return view_.get_failure_timeout(); }
@@ -52,6 +53,7 @@ class MembershipMachine {
   bool is_finished() const { return is_finished_; }
   // Whether the result is known, and is being passed on.
   bool is_terminating() const { return termination_.has_value(); }
+  bool is_job_stopping() const { return is_terminating() || stop_notices_.is_job_stopping(); }
   std::optional<RecordedEnd> get_recorded_end() const {
     return termination_ ? termination_->get_recorded_end() : std::nullopt;
   }
@@ -100,6 +102,7 @@ class MembershipMachine {
   LeaseGrantor grantor_{view_, prober_};
   ProtectionMonitor protection_{view_, prober_};
   Withdrawal withdrawal_{view_};
+  StopNotices stop_notices_{view_};
   Proposer proposer_{view_, grantor_};
   Requester requester_{view_, detector_, prober_, proposer_};
   std::optional<Termination> termination_;

@@ -267,6 +267,10 @@ void MembershipService::end_job(int exit_status, const std::string& reason) {
 
 void MembershipService::report_stop_signal() { implementation_->machine.report_stop_signal(); }
 
+bool MembershipService::is_job_stopping() const {
+  return implementation_->machine.is_job_stopping();
+}
+
 void MembershipService::extend_lease_for_exit() {
   implementation_->machine.extend_lease_for_exit();
 }

@@ -76,6 +76,8 @@ class MembershipService {
   void extend_lease_for_exit();
   // See Lease::report_stop_signal().
   void report_stop_signal();
+  // Whether the job has a result, or the other members have a stop signal too; see StopNotices.
+  bool is_job_stopping() const;
 
   // Why the job cannot make progress now: a failed node that cannot be evicted, too few replicas,
   // a store outage during a reconfiguration, or what keeps this node from being admitted.

@@ -117,6 +117,7 @@ ProtocolStatus MembershipThread::poll_protocol() {
   shared_state_.setup_time = service_.get_setup_time();
   shared_state_.outage_reason = service_.get_outage_reason();
   shared_state_.store_fault = service_.get_store_fault();
+  shared_state_.is_job_stopping = service_.is_job_stopping();
   shared_state_.statistics = transport_.get_statistics();
   shared_state_.tick_interval = service_.get_tick_interval();
   return {state != EventLoopState::responsive, shared_state_.protocol_stalls};
@@ -181,6 +182,11 @@ void MembershipThread::end_job(int exit_status, const std::string& reason) {
 
 void MembershipThread::report_stop_signal() {
   asio::post(io_context_, [this] { service_.report_stop_signal(); });
+}
+
+bool MembershipThread::is_job_stopping() const {
+  const std::scoped_lock lock(mutex_);
+  return shared_state_.is_job_stopping;
 }
 
 void MembershipThread::extend_lease_for_exit() {

@@ -48,6 +48,7 @@ class MembershipThread final : private ProtocolHost {
   void end_job(int exit_status, const std::string& reason);
   void extend_lease_for_exit();
   void report_stop_signal();
+  bool is_job_stopping() const;
   std::optional<std::string> get_outage_reason() const;
   std::optional<std::string> get_store_fault() const;
 
@@ -61,6 +62,7 @@ class MembershipThread final : private ProtocolHost {
     std::optional<std::chrono::seconds> setup_time;
     std::optional<std::string> outage_reason;
     std::optional<std::string> store_fault;
+    bool is_job_stopping = false;
     TransportStatistics statistics;
     Clock::duration tick_interval{};
   };

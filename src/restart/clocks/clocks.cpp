@@ -8,6 +8,7 @@
 
 #include "common/check.h"
 #include "interpose/redirection.h"
+#include "restart/clocks/coarse_clocks.h"
 #include "restart/image/process_image.h"
 #include "restart/image/vdso.h"
 #include "restart/log/hints.h"
@@ -96,10 +97,15 @@ long read_clock(clockid_t id, timespec* time, bool may_use_vdso) {
   // `time` may be in shared memory, which a system call cannot write.
   timespec value{};
   bool is_live = false;
-  const long result = run_hint(SYS_clock_gettime, id, "clock_gettime", {&value, sizeof value}, [&] {
+  const auto read_live_value = [&] {
     is_live = true;
     return read_live_clock(id, &value, may_use_vdso);
-  });
+  };
+  const bool is_coarse = is_recorded_thread && is_log_active() && coarse_clocks.count_reading(id);
+  const long result =
+      is_coarse ? coarse_clocks.read_clock(id, value, is_live, read_live_clock, may_use_vdso)
+                : run_hint(SYS_clock_gettime, id, "clock_gettime", {&value, sizeof value},
+                           read_live_value);
   if (result != 0) return result;
   if (VirtualClock* clock = is_live ? nullptr : virtual_clocks.find_clock(id)) {
     clock->latest_ns = to_nanoseconds(value);

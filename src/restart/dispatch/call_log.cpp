@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "restart/clocks/clocks.h"
+#include "restart/clocks/coarse_clocks.h"
 #include "restart/descriptors/descriptor_table.h"
 #include "restart/descriptors/high_descriptors.h"
 #include "restart/descriptors/reserved_descriptors.h"
@@ -14,7 +15,6 @@
 #include "restart/dispatch/process_resources.h"
 #include "restart/dispatch/replayed_calls.h"
 #include "restart/dispatch/shell_commands.h"
-#include "restart/dispatch/termination_outputs.h"
 #include "restart/files/directory_listings.h"
 #include "restart/files/directory_statuses.h"
 #include "restart/files/host_paths.h"
@@ -29,14 +29,17 @@
 #include "restart/log/expected_record.h"
 #include "restart/log/hints.h"
 #include "restart/log/strict_mode.h"
+#include "restart/log/unrestorable_state.h"
 #include "restart/log/write_run.h"
 #include "restart/process/call_filter.h"
 #include "restart/process/code_scan.h"
 #include "restart/process/descendants.h"
 #include "restart/process/program_filters.h"
+#include "restart/process/setup_state.h"
 #include "restart/signals/deferred_signals.h"
 #include "restart/signals/handled_signals.h"
-#include "restart/signals/termination_deferral.h"
+#include "restart/signals/handler_scope.h"
+#include "restart/signals/timer_overruns.h"
 #include "restart/threads/thread_checks.h"
 #include "restart/threads/thread_masks.h"
 
@@ -79,9 +82,7 @@ std::optional<std::string> install_call_filter(const CallLogOptions& options) {
   if (auto reason = prepare_filter(options.is_strict)) return reason;
   log_state.options = options;
   log_state.hooks = {.repeat_signals = repeat_signals_before_record,
-                     .send_deferred_signals = send_deferred_termination,
-                     .skip_termination_handlers = skip_termination_handlers,
-                     .skip_termination_records = skip_termination_records};
+                     .send_deferred_signals = unblock_deferred_signals};
   log_state.original_process_id = log_state.process_id = get_real_process_id();
   log_state.writer.map_buffer(options.max_pending_size_bytes);
   identify_standard_streams();
@@ -95,6 +96,8 @@ std::optional<std::string> install_call_filter(const CallLogOptions& options) {
   if (auto reason = apply_filter()) return reason;
   // An untrapped sigwait() could take kSuspendSignal.
   unblock_library_signals();
+  inspect_setup_state(options.node_process_id);
+  timer_overruns.read_kernel_counts();
   // The trap of this query enlarges the calling thread's stack.
   stack_t signal_stack{};
   ::sigaltstack(nullptr, &signal_stack);
@@ -127,6 +130,8 @@ void mark_commit() {
   is_checkpoint_in_progress = false;
   write_run.end_run();
   log_state.hint_count = 0;
+  log_state.has_dropped_hint = false;
+  coarse_clocks.reset_interval();
   if (!is_log_active()) return;
   skip_optional_hints();
   if (is_replaying()) {
@@ -168,6 +173,7 @@ bool is_unreplayable_operation_in_progress() {
 
 std::optional<std::string> prepare_call_checkpoint() {
   if (is_replaying()) return "the replay has not ended";
+  if (auto reason = unrestorable_state.find_reason()) return reason;
   if (has_child_process()) return kChildProcessReason;
   // A failure cannot be reported inside save_call_state(), whose caller holds the worker's mutex.
   check_outputs_restored();
@@ -186,13 +192,13 @@ std::optional<std::string> save_call_state() {
   }
   // Another thread may have started one since prepare_call_checkpoint().
   if (has_child_process()) return kChildProcessReason;
+  if (auto reason = unrestorable_state.find_reason()) return reason;
   clear_descendant_mark();
   if (auto reason = find_high_descriptor()) return reason;
   if (auto reason = save_resources()) return reason;
   // Another thread's first call after its release already belongs to the new log.
   activate_log();
   log_state.unreproducible_reason.clear_reason();
-  set_terminating(false);
   clear_logged_statuses();
   clear_logged_library();
   record_saved_mappings();

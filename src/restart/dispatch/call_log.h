@@ -82,15 +82,6 @@ void clear_replay_events();
 // Follows the release of the threads in a restored process. start_call_log() includes it.
 void start_event_detection();
 
-// ---- Messages after SIGTERM; see termination_outputs.h ----
-
-// It holds from a handled SIGTERM to the next checkpoint. Async-signal-safe.
-void set_terminating(bool is_terminating);
-// Whether the calling thread's current output is one that a replay can add by itself.
-bool is_in_termination_output();
-// Precedes each commit and its checkpoint, on any thread.
-void repeat_termination_outputs_before_commit();
-
 // ---- Checkpoints ----
 
 // Whether such a process, or another thread's output, prevents a checkpoint until it ends.

@@ -14,22 +14,21 @@
 #include "restart/dispatch/live_calls.h"
 #include "restart/dispatch/replayed_calls.h"
 #include "restart/dispatch/shell_commands.h"
-#include "restart/dispatch/termination_outputs.h"
+#include "restart/dispatch/unlogged_calls.h"
 #include "restart/files/directory_listings.h"
 #include "restart/files/exclusive_mappings.h"
 #include "restart/files/host_dependency.h"
 #include "restart/files/host_paths.h"
 #include "restart/files/library_identities.h"
 #include "restart/files/local_listings.h"
-#include "restart/files/skipped_lines.h"
 #include "restart/files/unlogged_inputs.h"
 #include "restart/image/clone_stubs.h"
 #include "restart/image/process_image.h"
 #include "restart/log/cancellation.h"
+#include "restart/log/executable_link.h"
 #include "restart/log/hints.h"
 #include "restart/process/call_filter.h"
 #include "restart/process/descendants.h"
-#include "restart/process/translated_calls.h"
 #include "restart/signals/deferred_signals.h"
 #include "restart/signals/wait_signals.h"
 #include "restart/system/proc_files.h"
@@ -75,6 +74,7 @@ void redirect_clone(const Call& call, greg_t* registers) {
   const unsigned long signals = to_signal_bit(kSuspendSignal);
   if (!is_thread) call_kernel(SYS_rt_sigprocmask, SIG_BLOCK, &signals, nullptr, sizeof signals);
   if (is_application_code()) record_clone(is_thread);
+  if (is_thread) check_thread_flags(flags);
   if (!is_thread) {
     separate_child_address_layout();
     clear_exclusive_mappings();
@@ -85,11 +85,13 @@ void redirect_clone(const Call& call, greg_t* registers) {
 }
 
 long record_or_replay_call(const Call& call) {
+  if (call.treatment == Treatment::output && log_state.has_dropped_hint)
+    disable_replay(FixedMessage("an output follows more queries than one interval can log"));
   if (!is_log_active()) return execute_unrecorded_call(call);
   const RecordingScope scope;
   if (call.treatment == Treatment::output) check_unlogged_inputs(call);
   skip_optional_hints();
-  return is_replaying() ? replay_call(call) : record_call_with_termination_output(call);
+  return is_replaying() ? replay_call(call) : record_call(call);
 }
 
 long run_logged_call(const Call& call) {
@@ -102,9 +104,7 @@ long run_logged_call(const Call& call) {
     return result;
   }
   reset_wait_count();
-  if (skip_termination_records(&call)) return note_new_lines(call), record_or_replay_call(call);
-  const std::optional<long> result = write_without_skipped_lines(call, record_or_replay_call);
-  return result ? *result : record_or_replay_call(call);
+  return record_or_replay_call(call);
 }
 
 // sendfile() and copy_file_range() become reads and writes, because the log needs the bytes.
@@ -166,15 +166,8 @@ long run_application_call(const Call& call) {
       if (call.number == SYS_wait4 && is_in_shell_command()) return call.execute_call();
       mark_descriptor_used(call.get_descriptor());
       check_host_path(call);
-      disable_replay(FixedMessage("the program called {}", call.name));
-      return call.execute_call();
+      return run_unreplayable_call(call);
   }
-}
-
-// poll() and select() without descriptors are sleeps.
-bool has_no_external_input(int number, const SystemCallArguments& arguments) {
-  return is_process_local_call(number) || number == SYS_sync || number == SYS_syncfs ||
-         (number == SYS_poll && arguments[1] == 0) || (number == SYS_select && arguments[0] == 0);
 }
 
 long run_unlisted_call(int number, const SystemCallArguments& arguments) {
@@ -186,15 +179,10 @@ long run_unlisted_call(int number, const SystemCallArguments& arguments) {
       for (std::string_view text = *word; !text.empty();)
         adapt_child_address_layout(take_word(text, " \t\n;&|<>()=,'\"`"));
     }
+    if (const auto result = execute_on_executable_link(number, arguments, 0)) return *result;
     return invoke_cancellable_call(number, arguments);
   }
-  if (is_application_code()) {
-    const FixedMessage reason("the program made the system call with number {}", number);
-    has_no_external_input(number, arguments) ? require_commit_checkpoint(reason)
-                                             : track_unlogged_input(reason);
-    const auto execute = [&] { return execute_translated_call(number, arguments); };
-    return number == SYS_pause ? SignalWait(nullptr).run_wait(execute) : execute();
-  }
+  if (is_application_code()) return run_unlogged_call(number, arguments);
   return invoke_cancellable_call(number, arguments);
 }
 

@@ -3,9 +3,11 @@
 #include <linux/futex.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
+#include <sys/wait.h>
 
 #include "restart/clocks/clocks.h"
 #include "restart/dispatch/call_log.h"
+#include "restart/dispatch/external_termination.h"
 #include "restart/image/process_image.h"
 #include "restart/log/cancellation.h"
 #include "restart/log/hints.h"
@@ -14,8 +16,9 @@
 #include "restart/process/translated_calls.h"
 #include "restart/signals/deferred_signals.h"
 #include "restart/signals/handled_signals.h"
+#include "restart/signals/handler_scope.h"
 #include "restart/signals/signal_stacks.h"
-#include "restart/signals/termination_deferral.h"
+#include "restart/signals/timer_overruns.h"
 #include "restart/signals/wait_signals.h"
 #include "restart/system/library_heap.h"
 #include "restart/threads/owned_mutexes.h"
@@ -117,8 +120,8 @@ bool is_instruction_fault(const siginfo_t& info) {
   return (kFaultSignals & to_signal_bit(info.si_signo)) != 0 && info.si_code > 0;
 }
 
-// An attached replay repeats raise(). It must omit SIGTERM, which was meant for this process.
-bool is_replayable_signal(int signal) { return raised_signal == signal || signal == SIGTERM; }
+// An attached replay repeats raise().
+bool is_replayable_signal(int signal) { return raised_signal == signal; }
 
 void record_handled_signal(int signal) {
   const FixedMessage reason("the program handled signal {}", signal);
@@ -151,13 +154,14 @@ void run_wrapped_handler(int signal, siginfo_t* info, void* context) {
   if (!is_instruction_fault(*info)) {
     // A restored timer may expire sooner than it did in the intervals that are being replayed.
     if (log_state.is_detached) return;
+    if (signal == SIGTERM) accept_handled_termination(*info, context);
     if (signal != SIGURG || !is_library_timer_signal(*info)) {
       const bool is_asynchronous =
           !is_replayable_signal(signal) && (kThreadingSignals & to_signal_bit(signal)) == 0;
       const bool is_new = is_asynchronous && !take_repeated_signal(signal);
       if (is_new && try_defer_signal(*info)) return revert_delivery(signal);
       const bool is_external = is_new && !is_own_signal(*info);
-      if ((is_external || signal == SIGTERM || (is_new && is_inside_library_heap())) &&
+      if ((is_external || (is_new && is_inside_library_heap())) &&
           try_block_signal(*info, context)) {
         return restore_handler(signal);
       }
@@ -166,11 +170,12 @@ void run_wrapped_handler(int signal, siginfo_t* info, void* context) {
       record_handled_signal(signal);
       if (is_timer_signal(*info)) count_timer_expiration(signal);
       // The library may call abort() while it holds a mutex.
-      is_application_signal = (is_asynchronous && signal != SIGABRT) || signal == SIGTERM;
+      is_application_signal = is_asynchronous && signal != SIGABRT;
     }
   }
   const auto handler = reinterpret_cast<SignalHandler>(wrapped_handlers[signal].load());
-  const HandlerScope scope(signal, is_application_signal);
+  timer_overruns.record_delivery(*info);
+  const HandlerScope scope(is_application_signal);
   if (needs_record) log_handled_signal(*info);
   const bool was_repeatable =
       std::exchange(is_in_repeatable_handler, is_application_signal && is_repeatable_signal(*info));
@@ -219,6 +224,8 @@ long change_signal_action(int signal, const KernelSignalAction* requested_action
       wrapped_handlers[signal] = std::exchange(action.handler, wrapper);
       has_requested_info[signal] = (action.flags & SA_SIGINFO) != 0;
       action.flags |= SA_SIGINFO;
+      // See accept_handled_termination().
+      if (signal == SIGTERM) action.mask |= to_signal_bit(kSuspendSignal);
     }
   }
   const long result =
@@ -226,16 +233,25 @@ long change_signal_action(int signal, const KernelSignalAction* requested_action
                   old_action, kSignalSetSize);
   if (result == 0 && old_action != nullptr && old_action->handler == wrapper) {
     old_action->handler = old_handler;
+    if (signal == SIGTERM) old_action->mask &= ~to_signal_bit(kSuspendSignal);
     if (!had_requested_info) old_action->flags &= ~static_cast<unsigned long>(SA_SIGINFO);
   }
   return result;
 }
 
-long accept_signal(Call call) {
-  siginfo_t info{};
-  if (call.arguments[1] == 0) call.arguments[1] = reinterpret_cast<long>(&info);
+// For rt_sigtimedwait() with a siginfo_t.
+long dequeue_signal(const Call& call) {
+  const int process_id = log_state.process_id;
+  const long result = call.execute_call();
+  if (result <= 0) return result;
+  const auto& info = *reinterpret_cast<const siginfo_t*>(call.arguments[1]);
+  timer_overruns.record_delivery(info);
+  return result != SIGTERM || accept_dequeued_termination(info, process_id) ? result : -EINTR;
+}
+
+long accept_signal(const Call& call) {
   SignalWait wait(nullptr);
-  const long result = wait.run_wait([&] { return call.execute_call(); });
+  const long result = wait.run_wait([&] { return dequeue_signal(call); });
   if (result > 0) wait.log_signal(*reinterpret_cast<siginfo_t*>(call.arguments[1]));
   return result;
 }
@@ -261,15 +277,39 @@ long wait_with_mask(Call& call) {
   if (!is_application_code()) return call.execute_call();
   // The kernel leaves the remaining time in the argument.
   const long timeout_address = call.arguments[call.number == SYS_pselect6 ? 4 : 2];
-  const auto execute = [&] { return call.execute_call(); };
+  const bool is_dequeue = call.number == SYS_rt_sigtimedwait;
+  siginfo_t info{};
+  if (is_dequeue && call.arguments[1] == 0) call.arguments[1] = reinterpret_cast<long>(&info);
+  const auto execute = [&] { return is_dequeue ? dequeue_signal(call) : call.execute_call(); };
   if (is_sleep) {
     return SignalWait(reinterpret_cast<timespec*>(timeout_address)).run_wait([&] {
       return execute_sleep(execute);
     });
   }
   require_commit_checkpoint(FixedMessage("the program called {}", call.name));
-  if (call.number == SYS_rt_sigtimedwait) return accept_signal(call);
+  if (is_dequeue) return accept_signal(call);
   return call.number == SYS_rt_sigsuspend ? SignalWait(nullptr).run_wait(execute) : execute();
+}
+
+// `target` is a process, or a negated process group.
+bool has_child(int target) {
+  siginfo_t info{};
+  return call_kernel(SYS_waitid, target < 0 ? P_PGID : P_PID, std::abs(target), &info,
+                     WEXITED | WNOHANG | WNOWAIT, nullptr) == 0;
+}
+
+// A restored process has lost the relatives of the first one, and its parent is the node. Returns
+// whether the signal may be sent.
+bool check_signal_target(int target, int signal) {
+  if (!log_state.is_restored || signal == 0 || target == 0 || target == -1 || target == INT32_MIN ||
+      std::abs(target) == log_state.process_id || has_child(target)) {
+    return true;
+  }
+  log_state.options.report_unverified_result(
+      FixedMessage("after a restart it sent signal {} to process {}, which is not its child",
+                   signal, target)
+          .get_text());
+  return target != call_kernel(SYS_getppid);
 }
 
 long send_signal(Call& call) {
@@ -283,12 +323,12 @@ long send_signal(Call& call) {
                                                            : translate_thread_id(target);
   }
   if (has_thread) call.arguments[1] = translate_thread_id(static_cast<int>(call.arguments[1]));
+  const auto signal = static_cast<int>(call.arguments[has_thread ? 2 : 1]);
   if (is_application_code() && call.number != SYS_tkill &&
       call.arguments[0] != log_state.process_id) {
     disable_replay(FixedMessage("the program sent a signal to process {}", target));
+    if (!check_signal_target(static_cast<int>(call.arguments[0]), signal)) return 0;
   }
-  const auto signal = static_cast<int>(call.arguments[has_thread ? 2 : 1]);
-  if (signal == SIGTERM && call.arguments[0] == log_state.process_id) has_raised_termination = true;
   // The kernel delivers an unblocked signal to its sender before the call returns.
   if (is_recorded_thread) raised_signal = signal;
   const long result = call.execute_call();
@@ -403,17 +443,7 @@ void prepare_call_emulation() {
 
 long emulate_call(Call call, ucontext_t& context) {
   unsigned long& signal_mask = context.uc_sigmask.__val[0];
-  if (call.mask_index != kNoArgument || call.number == SYS_pselect6) {
-    const long result = wait_with_mask(call);
-    if (call.number == SYS_rt_sigtimedwait && result == SIGTERM &&
-        !has_raised_termination.exchange(false)) {
-      const auto* const info = reinterpret_cast<const siginfo_t*>(call.arguments[1]);
-      if (info == nullptr || info->si_code != SI_TIMER) {
-        accepted_termination_process_id = get_real_process_id();
-      }
-    }
-    return result;
-  }
+  if (call.mask_index != kNoArgument || call.number == SYS_pselect6) return wait_with_mask(call);
   switch (call.number) {
     case SYS_rt_sigprocmask:
       return change_signal_mask(call, signal_mask);

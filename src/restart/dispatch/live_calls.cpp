@@ -16,7 +16,6 @@
 #include "restart/descriptors/wrapper_descriptors.h"
 #include "restart/descriptors/write_samples.h"
 #include "restart/dispatch/call_log.h"
-#include "restart/dispatch/termination_outputs.h"
 #include "restart/files/host_paths.h"
 #include "restart/files/library_identities.h"
 #include "restart/files/local_listings.h"
@@ -26,7 +25,7 @@
 #include "restart/log/hints.h"
 #include "restart/log/write_run.h"
 #include "restart/process/translated_calls.h"
-#include "restart/signals/termination_deferral.h"
+#include "restart/signals/handler_scope.h"
 
 namespace tidemark {
 namespace {
@@ -222,7 +221,6 @@ CallRecord begin_record(const Call& call, const DescriptorStatus& descriptor) {
           .effect = call.effect,
           .descriptor = static_cast<int16_t>(std::max(call.get_descriptor(), -1)),
           .stream = static_cast<int8_t>(descriptor.stream),
-          .follows_termination = log_state.is_terminating,
           .checksum = call.compute_checksum()};
 }
 
@@ -230,7 +228,6 @@ long finish_record(const Call& call, CallRecord& record, const DescriptorStatus&
                    long result, Bytes attachment, bool is_repetition) {
   record.kind = CallRecordKind::call;
   record.result = result;
-  record.follows_termination |= log_state.is_terminating;
   record.data_size = call.get_result_size(result);
   if (call.number == SYS_connect && (result == 0 || result == -EINPROGRESS || result == -EINTR)) {
     disable_replay(FixedMessage("the program connected a socket"));
@@ -297,10 +294,7 @@ long record_call(const Call& call) {
     append_record_with_attachment(record, attachment);
     replicate_synced_records();
   }
-  const bool may_be_undone = record.follows_termination && call.effect == Effect::write &&
-                             (record.extends_file || record.has_output_lock);
-  const long result =
-      may_be_undone ? execute_termination_extension(call, record.offset) : execute_with_sync(call);
+  const long result = execute_with_sync(call);
   return finish_record(call, record, descriptor, result, attachment, /*is_repetition=*/false);
 }
 

@@ -11,7 +11,6 @@
 #include "restart/dispatch/call_log.h"
 #include "restart/dispatch/live_calls.h"
 #include "restart/dispatch/replayed_calls.h"
-#include "restart/dispatch/termination_outputs.h"
 #include "restart/files/host_dependency.h"
 #include "restart/files/scratch_directory.h"
 #include "restart/files/unlogged_inputs.h"
@@ -19,7 +18,7 @@
 #include "restart/log/hints.h"
 #include "restart/log/write_run.h"
 #include "restart/signals/deferred_signals.h"
-#include "restart/signals/termination_deferral.h"
+#include "restart/signals/handler_scope.h"
 #include "restart/system/proc_files.h"
 
 namespace tidemark {
@@ -55,24 +54,24 @@ bool has_child_signal_handler() {
 int record_command(const char* command, CallRecord record) {
   const FixedMessage reason("the program started a subprocess");
   const std::optional<std::string> files = describe_inherited_files();
-  if (!files || has_child_signal_handler() || log_state.is_terminating) disable_replay(reason);
+  if (!files || has_child_signal_handler()) disable_replay(reason);
   check_outputs_restored();
   const uint64_t scratch_hash = hash_scratch_directory();
   record.kind = CallRecordKind::intent;
   append_record(record);
   replicate_synced_records();
   log_state.options.begin_shell_command();
-  // The command may run without limit, so a handler of SIGTERM must not wait for it.
-  is_deferring_termination = false;
-  send_deferred_termination();
+  // The command may run without limit, so a signal handler must not wait for it.
+  is_deferring_handlers = false;
+  unblock_deferred_signals();
   is_command_running = true;
   const int status = std::system(command);  // NOLINT(cert-env33-c,bugprone-command-processor)
   const int saved_errno = errno;
   is_command_running = false;
-  is_deferring_termination = true;
+  is_deferring_handlers = true;
   const LibraryScope scope;
   if (!log_state.options.end_shell_command() || status < 0 || is_ended_by_signal(status) ||
-      log_state.is_terminating || has_child_process() || describe_inherited_files() != files ||
+      has_child_process() || describe_inherited_files() != files ||
       hash_scratch_directory() != scratch_hash) {
     disable_replay(reason);
   }
@@ -96,7 +95,6 @@ int replay_command(const char* command, const CallRecord& expected_record) {
 }
 
 int run_logged_command(const char* command) {
-  skip_termination_records(nullptr);
   const RecordingScope scope;
   // The record has the number of the call that returns the status.
   const Call call(*find_call_description(SYS_wait4), {});

@@ -49,9 +49,7 @@ void start_event_detection() {}
 std::optional<std::string> prepare_call_checkpoint() { return kReason; }
 std::optional<std::string> save_call_state() { return kReason; }
 std::span<const AddressRange> get_exclusive_mappings() { return {}; }
-void set_terminating(bool) {}
-bool is_in_termination_output() { return false; }
-void repeat_termination_outputs_before_commit() {}
+void release_signals_before_commit() {}
 void start_call_log() {}
 std::optional<std::string> find_host_local_file() { return std::nullopt; }
 std::vector<std::string> get_written_paths() { return {}; }

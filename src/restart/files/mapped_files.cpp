@@ -187,7 +187,6 @@ int prepare_mapping(const Call& call) {
   if (is_file) check_copy_valid(static_cast<int>(descriptor));
   int copy = -1;
   if (is_file && is_recorded_thread && is_log_active()) {
-    log_state.hooks.skip_termination_records(nullptr);
     const RecordingScope scope;
     MappedFile file{name.get_text(), is_library, is_read_only};
     write_run.end_run();

@@ -162,6 +162,7 @@ void KernelState::restore_state() {
 
 void KernelState::save_attributes() {
   call_kernel(SYS_prctl, PR_GET_CHILD_SUBREAPER, &is_subreaper_);
+  is_dumpable_ = call_kernel(SYS_prctl, PR_GET_DUMPABLE);
   huge_page_flags_ = call_kernel(SYS_prctl, PR_GET_THP_DISABLE, 0, 0, 0, 0);
   oom_score_adjustment_ = {};
   call_kernel(SYS_read, RawFile(kOomScorePath).get(), oom_score_adjustment_.data(),
@@ -176,6 +177,7 @@ void KernelState::restore_attributes() const {
   call_kernel(SYS_write, descriptor, oom_score_adjustment_.data(),
               std::strlen(oom_score_adjustment_.data()));
   call_kernel(SYS_close, descriptor);
+  call_kernel(SYS_prctl, PR_SET_DUMPABLE, is_dumpable_);
 }
 
 std::optional<nanoseconds> KernelState::compute_remaining_time(nanoseconds saved_time,

@@ -68,6 +68,7 @@ class KernelState {
   unsigned long permitted_register_sets_ = 0;
   long umask_ = 0;
   int is_subreaper_ = 0;
+  long is_dumpable_ = 1;
   long huge_page_flags_ = 0;
   std::array<char, 16> oom_score_adjustment_{};
   // CLOCK_REALTIME.

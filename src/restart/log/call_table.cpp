@@ -9,7 +9,6 @@
 #include <sys/times.h>
 #include <sys/utsname.h>
 
-#include <algorithm>
 #include <array>
 
 namespace tidemark {
@@ -243,59 +242,12 @@ constexpr auto kDescriptionsByNumber = [] {
   return table;
 }();
 
-// futex() is here because another thread that answers it has run, which thread_checks.h detects.
-constexpr int kDeterministicCalls[] = {SYS_futex,           SYS_mprotect, SYS_sched_yield,
-                                       SYS_munmap,          SYS_brk,      SYS_rt_sigreturn,
-                                       SYS_umask,           SYS_exit,     SYS_exit_group,
-                                       SYS_set_robust_list, SYS_rseq,     SYS_set_tid_address,
-                                       SYS_restart_syscall, SYS_mbind};
-
-constexpr int kProcessLocalCalls[] = {SYS_alarm,
-                                      SYS_getitimer,
-                                      SYS_setitimer,
-                                      SYS_timer_create,
-                                      SYS_timer_settime,
-                                      SYS_timer_gettime,
-                                      SYS_timer_getoverrun,
-                                      SYS_timer_delete,
-                                      SYS_pause,
-                                      SYS_rt_sigpending,
-                                      SYS_prctl,
-                                      SYS_arch_prctl,
-                                      SYS_getpriority,
-                                      SYS_setpriority,
-                                      SYS_getrlimit,
-                                      SYS_setrlimit,
-                                      SYS_mlock,
-                                      SYS_munlock,
-                                      SYS_mlockall,
-                                      SYS_munlockall,
-                                      SYS_mincore,
-                                      SYS_madvise,
-                                      SYS_membarrier,
-                                      SYS_get_mempolicy,
-                                      SYS_set_mempolicy,
-                                      SYS_getcpu,
-                                      SYS_getgroups,
-                                      SYS_getresuid,
-                                      SYS_getresgid,
-                                      SYS_getpgid,
-                                      SYS_getsid,
-                                      SYS_sched_get_priority_min,
-                                      SYS_sched_get_priority_max};
-
 }  // namespace
 
 std::span<const CallDescription> get_call_descriptions() { return kDescriptions; }
 
 const CallDescription* find_call_description(long number) {
   return number >= 0 && number < kCallNumberLimit ? kDescriptionsByNumber[number] : nullptr;
-}
-
-std::span<const int> get_deterministic_calls() { return kDeterministicCalls; }
-
-bool is_process_local_call(long number) {
-  return std::ranges::count(kProcessLocalCalls, number) != 0;
 }
 
 }  // namespace tidemark

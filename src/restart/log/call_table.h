@@ -45,9 +45,4 @@ std::span<const CallDescription> get_call_descriptions();
 // Returns null for a call that is not listed. Async-signal-safe.
 const CallDescription* find_call_description(long number);
 
-// The calls that the filter does not trap: their results depend only on the process's own state.
-std::span<const int> get_deterministic_calls();
-// Whether a call without a description neither reads nor changes anything outside the process.
-bool is_process_local_call(long number);
-
 }  // namespace tidemark

@@ -6,7 +6,7 @@
 namespace tidemark {
 namespace {
 
-// A loop that polls a clock must not fill the log.
+// A loop that polls getrusage() or maps memory must not fill the log.
 constexpr size_t kMaxHintCountPerInterval = size_t{1} << 18;
 
 }  // namespace
@@ -28,7 +28,6 @@ void append_acquire_status(uint64_t lock_id, int status) {
 
 const CallRecord* take_hint(int number, uint64_t checksum, const char* name) {
   write_run.end_run();
-  log_state.hooks.skip_termination_handlers();
   const CallRecord* record = requires_hints()
                                  ? &expect_record(CallRecordKind::hint, number, checksum, name)
                                  : log_state.reader.seek_hint(number, checksum);
@@ -44,12 +43,15 @@ void skip_optional_hints() {
 
 void append_hint(int number, uint64_t checksum, long result, const iovec& data) {
   if (is_replaying()) return;
-  // The input log has a record of each acquire anyway.
-  if (number != kAcquireNumber && ++log_state.hint_count >= kMaxHintCountPerInterval) {
+  // The input log has a record of each acquire anyway, and CoarseClocks bounds the readings.
+  const bool is_exempt = number == kAcquireNumber || number == kCoarseClockNumber ||
+                         (number == SYS_clock_gettime && static_cast<int64_t>(checksum) >= 0);
+  if (!is_exempt && ++log_state.hint_count >= kMaxHintCountPerInterval) {
     if (log_state.hint_count == kMaxHintCountPerInterval) {
-      require_commit_checkpoint(FixedMessage("the program read clocks {} times in one interval",
-                                             kMaxHintCountPerInterval));
+      require_commit_checkpoint(
+          FixedMessage("the program made {} queries in one interval", kMaxHintCountPerInterval));
     }
+    log_state.has_dropped_hint |= data.iov_len != 0;
     return;
   }
   append_record({.number = static_cast<uint16_t>(number),

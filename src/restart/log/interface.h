@@ -36,6 +36,13 @@ struct CallLogOptions {
   // whether the standard streams are unused since the first.
   void (*begin_shell_command)() = nullptr;
   bool (*end_shell_command)() = nullptr;
+  // Precedes the application's receipt of another process's SIGTERM, with all signals blocked. It
+  // may end the process if `is_replayable`.
+  void (*accept_termination)(bool is_replayable) = [](bool) {};
+  // A restored process has the user, the capabilities and the root directory of such a node.
+  int node_process_id = 0;
+  // The filter passes madvise() for these addresses.
+  uint64_t shared_base_address = 0;
   // Also traps RDTSC, and the calls of other libraries than the C library and the dynamic loader.
   bool is_strict = false;
   // The job has workers whose descriptors this process cannot see.

@@ -23,12 +23,6 @@ class LibraryScope {
 // The number of threads in the fault handler. A library thread can end their waits.
 inline constinit std::atomic<int> faulting_thread_count = 0;
 
-// Whether the application has sent itself a SIGTERM that no handler has received yet.
-inline constinit std::atomic<bool> has_raised_termination = false;
-// The kernel's identifier of the process in which sigwait() or a handler has received another
-// process's SIGTERM.
-inline constinit std::atomic<int> accepted_termination_process_id = 0;
-
 // Suspends the enclosing LibraryScope objects while the library calls a function of the
 // application.
 class ApplicationScope {

@@ -51,17 +51,12 @@ class FirstReason {
   FixedMessage reason_;
 };
 
-class Call;
-
 // The functions of higher layers that run around each record. install_call_filter() sets them.
 struct RecordingHooks {
   // Sends the logged signals that have preceded the next record; see handled_signals.h.
   void (*repeat_signals)() = nullptr;
-  // Sends the signals that a RecordingScope has deferred; see termination_deferral.h.
+  // Sends the signals that a RecordingScope has deferred; see handler_scope.h.
   void (*send_deferred_signals)() = nullptr;
-  // See termination_outputs.h.
-  void (*skip_termination_handlers)() = nullptr;
-  bool (*skip_termination_records)(const Call* next_call) = nullptr;
 };
 
 struct LogState {
@@ -75,8 +70,6 @@ struct LogState {
   bool has_started = false;
   bool is_restored = false;
   bool is_detached = false;
-  // See set_terminating().
-  std::atomic<bool> is_terminating = false;
   // The threads between announce_fork() and finish_fork().
   std::atomic<int> forking_thread_count = 0;
   RecordWriter writer;
@@ -92,6 +85,8 @@ struct LogState {
   std::atomic<bool> is_commit_checkpoint_required = false;
   // Since the last commit.
   size_t hint_count = 0;
+  // Whether the log lacks the data of a hint since then, so that no replay could repeat an output.
+  bool has_dropped_hint = false;
   std::atomic<uint64_t> binding_record_count = 0;
   std::array<std::atomic<uint64_t>, 3> stream_offsets{};
 };
@@ -101,9 +96,8 @@ inline constinit LogState log_state;
 // Set on the initial thread, except while it is inside a RecordingScope.
 inline constinit thread_local bool is_recorded_thread [[gnu::tls_model("initial-exec")]] = false;
 
-// See termination_deferral.h.
-inline constinit thread_local bool is_deferring_termination [[gnu::tls_model("initial-exec")]] =
-    false;
+// See handler_scope.h.
+inline constinit thread_local bool is_deferring_handlers [[gnu::tls_model("initial-exec")]] = false;
 
 // Covers the recording or replay of one call. A signal handler that interrupts it is treated like
 // another thread.
@@ -111,14 +105,14 @@ class RecordingScope {
  public:
   RecordingScope() {
     log_state.hooks.repeat_signals();
-    is_deferring_termination = true;
+    is_deferring_handlers = true;
     set_recorded_thread(false);
   }
   RecordingScope(const RecordingScope&) = delete;
   RecordingScope& operator=(const RecordingScope&) = delete;
   ~RecordingScope() {
     set_recorded_thread(true);
-    is_deferring_termination = false;
+    is_deferring_handlers = false;
     log_state.hooks.send_deferred_signals();
   }
 

@@ -45,20 +45,14 @@ constexpr uint16_t kNamesHashNumber = 0xffb9;
 constexpr uint16_t kChangedInputNumber = 0xffb1;
 // The bytes at `offset` of the file that the next call maps or removes.
 constexpr uint16_t kFileContentsNumber = 0xfff3;
-// The bytes of the write that follows; see termination_outputs.h. Before an open: that call
-// truncates data. With the kind `call`, it ends the records that a successor has skipped.
-constexpr uint16_t kTerminationOutputNumber = 0xfff7;
 // A signal that has ended a wait; see wait_signals.h.
 constexpr uint16_t kWaitSignalNumber = 0xffe0;
 // The handler of a signal begins; see handled_signals.h.
 constexpr uint16_t kHandledSignalNumber = 0xffe1;
 // The data is the result of backtrace().
 constexpr uint16_t kBacktraceNumber = 0xffe2;
-// A handler of another process's SIGTERM begins (result 0) or returns (result 1).
-constexpr uint16_t kTerminationHandlerNumber = 0xffd0;
-// The next write follows SIGTERM, and no other process had its file open. `offset` is the file's
-// modification time before that write, and `result` the time after it.
-constexpr uint16_t kModificationTimeNumber = 0xffd1;
+// A clock has reached its next value; see coarse_clocks.h.
+constexpr uint16_t kCoarseClockNumber = 0xffd0;
 // An effect of the library follows.
 constexpr uint16_t kEffectNumber = 0xfff8;
 
@@ -84,8 +78,6 @@ struct CallRecord {
   // CallRecordReader sets it. For open: the file is open at the end of the log. Otherwise this is
   // the last record with `has_lock_state`, or with `changes_directory`.
   bool is_needed : 1 = false;
-  // A replay may skip it; see termination_outputs.h.
-  bool follows_termination : 1 = false;
   uint64_t data_size = 0;
   // Of the arguments that select the call's object, and of the bytes that it writes.
   uint64_t checksum = 0;

@@ -149,10 +149,7 @@ void CallRecordReader::compute_outcomes() {
     if (record.has_lock_state) last_lock_record_ = &record;
     if (record.changes_directory) last_directory_record_ = &record;
     const long index = is_tracked(record.descriptor) ? indices[record.descriptor] : -1;
-    if (record.effect == Effect::close && index >= 0) {
-      indices[record.descriptor] = -1;
-      if (record.follows_termination && position >= committed_size_) mark_needed(index);
-    }
+    if (record.effect == Effect::close && index >= 0) indices[record.descriptor] = -1;
     if (record.result < 0) continue;
     if (returns_descriptor(record) && !is_tracked(record.result)) throw_malformed_record(position);
     if (returns_descriptor(record) && record.kind == CallRecordKind::call) {
@@ -212,14 +209,6 @@ std::vector<const CallRecord*> CallRecordReader::list_preceding_records(const Ca
     records.push_back(&get_record(position));
   }
   return records;
-}
-
-const CallRecord* CallRecordReader::peek_record_after_hints() const {
-  for (size_t position = position_; position < end_;
-       position += get_record(position).get_total_size()) {
-    if (get_record(position).kind != CallRecordKind::hint) return &get_record(position);
-  }
-  return nullptr;
 }
 
 void CallRecordReader::skip_hints() {

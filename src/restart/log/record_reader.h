@@ -32,8 +32,6 @@ class CallRecordReader {
 
   // The next record, or null. The only intent among the records is the last one.
   const CallRecord* peek_record() const { return is_at_end() ? nullptr : &get_record(position_); }
-  // The next record that is no hint, or null.
-  const CallRecord* peek_record_after_hints() const;
   void consume_record() { position_ += get_record(position_).get_total_size(); }
   void skip_hints();
   // Skips to the hint for this call, if it is near and only hints precede it. Otherwise returns

@@ -15,7 +15,9 @@
 #include <climits>
 #include <vector>
 
+#include "common/pages.h"
 #include "restart/image/thread_state.h"
+#include "restart/log/allow_list.h"
 #include "restart/log/call_table.h"
 #include "restart/log/log_state.h"
 #include "restart/system/proc_files.h"
@@ -61,10 +63,26 @@ Instructions allow_library_descriptor(int index) {
   return allow_word_range(get_argument_offset(index), kFirstLibraryDescriptor, INT32_MAX);
 }
 
+// For a call whose argument 0 is an address.
+Instructions allow_address_range(uint64_t begin, uint64_t end) {
+  return allow_word_range(get_argument_offset(0) + kHighWordOffset, begin >> 32, end >> 32);
+}
+
+Instructions allow_deterministic_advice() {
+  Instructions code = allow_address_range(kLibraryHeapRange.begin, kLibraryMappingRange.end);
+  const uint64_t base_address = log_state.options.shared_base_address;
+  std::ranges::copy(allow_address_range(base_address, base_address + kAddressSpaceSize),
+                    std::back_inserter(code));
+  code.push_back(load_word(get_argument_offset(2)));
+  for (const AllowedCall& call : get_allowed_calls()) {
+    if (call.number == SYS_madvise && call.rule == StateRule::deterministic)
+      code.insert(code.end(), {jump_if(BPF_JEQ, call.selector, 0, 1), kAllow});
+  }
+  return code;
+}
+
 Instructions allow_library_mapping() {
-  Instructions code =
-      allow_word_range(get_argument_offset(0) + kHighWordOffset, kLibraryHeapRange.begin >> 32,
-                       kLibraryMappingRange.end >> 32);
+  Instructions code = allow_address_range(kLibraryHeapRange.begin, kLibraryMappingRange.end);
   std::ranges::copy(allow_library_descriptor(4), std::back_inserter(code));
   return code;
 }
@@ -140,12 +158,15 @@ class FilterBuilder {
 Instructions build_filter() {
   FilterBuilder builder;
   builder.trap_calls({SYS_futex}, allow_futex_without_deadline());
-  builder.trap_calls({SYS_madvise}, {load_word(get_argument_offset(2)),
-                                     jump_if(BPF_JEQ, MADV_WIPEONFORK, 1, 0), kAllow});
+  builder.trap_calls({SYS_madvise}, allow_deterministic_advice());
   if (log_state.is_restored) builder.trap_calls({SYS_exit});
   // This also passes the library's most frequent calls early on kernels without the cache.
-  const std::span<const int> deterministic_calls = get_deterministic_calls();
-  builder.allow_calls({deterministic_calls.begin(), deterministic_calls.end()});
+  std::vector<int> deterministic_calls;
+  for (const AllowedCall& call : get_allowed_calls()) {
+    if (call.rule == StateRule::deterministic && call.selector_mask == 0)
+      deterministic_calls.push_back(call.number);
+  }
+  builder.allow_calls(deterministic_calls);
   builder.trap_calls({SYS_mmap}, allow_library_mapping());
   std::vector<int> descriptor_calls;
   for (const CallDescription& call : get_call_descriptions()) {

@@ -1,5 +1,5 @@
 // Attributes that only a process which continues the rank gets back: its process group, session,
-// memory locks and MADV_WIPEONFORK. The image has the others.
+// memory locks and the flags of madvise(). The image has the others.
 #pragma once
 
 #include <sys/resource.h>
@@ -11,8 +11,8 @@
 
 namespace tidemark {
 
-// Precedes madvise() with MADV_WIPEONFORK. Thread-safe.
-void record_wipe_advice();
+// Precedes and follows madvise() with StateRule::mapping_flag. Thread-safe.
+void record_memory_advice();
 // Precedes setrlimit(). Thread-safe.
 void record_limit_change(int resource, const rlimit& limit);
 

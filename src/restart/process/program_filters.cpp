@@ -12,6 +12,7 @@
 #include "restart/image/process_image.h"
 #include "restart/log/log_state.h"
 #include "restart/process/call_filter.h"
+#include "restart/process/setup_state.h"
 #include "restart/system/proc_files.h"
 
 namespace tidemark {
@@ -81,12 +82,17 @@ long wrap_syscall(long number, long first, long second, long third, long fourth,
                   long sixth) {
   if (installs_seccomp_filter(number, first))
     return install_program_filter(number, first, second, third);
-  return ::syscall(number, first, second, third, fourth, fifth, sixth);
+  const long result = ::syscall(number, first, second, third, fourth, fifth, sixth);
+  if (result >= 0) record_setup_call(number, {first, second, third, fourth, fifth, sixth});
+  return result;
 }
 
 int wrap_prctl(int operation, long first, long second, long third, long fourth) {
-  if (operation != PR_SET_SECCOMP) return ::prctl(operation, first, second, third, fourth);
-  return static_cast<int>(install_program_filter(SYS_prctl, operation, first, second));
+  if (operation == PR_SET_SECCOMP)
+    return static_cast<int>(install_program_filter(SYS_prctl, operation, first, second));
+  const int result = ::prctl(operation, first, second, third, fourth);
+  if (result >= 0) record_setup_call(SYS_prctl, {operation, first, second, third, fourth});
+  return result;
 }
 
 void ProgramFilters::install_filters(size_t begin_index, size_t end_index) {

@@ -10,7 +10,6 @@
 #include "restart/image/process_image.h"
 #include "restart/log/cancellation.h"
 #include "restart/log/log_state.h"
-#include "restart/process/process_attributes.h"
 #include "restart/process/program_filters.h"
 #include "restart/system/proc_files.h"
 
@@ -87,7 +86,6 @@ const char* translate_proc_path(const char* path, PathBuffer& buffer) {
 }
 
 long execute_translated_call(long number, SystemCallArguments arguments) {
-  if (number == SYS_madvise) record_wipe_advice();
   if (installs_seccomp_filter(number, arguments[0])) {
     const long result = invoke_cancellable_call(number, arguments);
     if (result >= 0) record_program_filter(number, arguments, result);

@@ -114,6 +114,10 @@ void end_signal_deferral() {
   release_signals_after_replay();
 }
 
+void release_signals_before_commit() {
+  if (is_recorded_thread && is_log_active()) release_signals_after_replay();
+}
+
 void release_signals_after_replay() {
   if (deferral != Deferral::except_timers || is_replaying()) return;
   deferral = Deferral::none;

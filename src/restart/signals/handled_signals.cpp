@@ -99,7 +99,7 @@ void redirect_backtrace_function() { redirect_functions({{"backtrace", wrap_back
 
 bool is_repeatable_signal(const siginfo_t& info) {
   // Elsewhere, the program may set the timer again before its next record.
-  return info.si_signo != SIGTERM && (!is_timer_signal(info) || synchronization_position % 2 != 0);
+  return !is_timer_signal(info) || synchronization_position % 2 != 0;
 }
 
 void log_handled_signal(const siginfo_t& info) {

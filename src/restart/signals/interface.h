@@ -10,6 +10,8 @@ void enlarge_signal_stack(void* context);
 void repeat_signals_before_grant();
 // Follows the last commit of an attached replay, before which no asynchronous handler runs.
 void end_signal_deferral();
+// Precedes each commit and its checkpoint, on any thread. A replay may have ended in a hint.
+void release_signals_before_commit();
 // Precedes and follows each synchronization function of the API; see handled_signals.h.
 void advance_synchronization_position();
 

@@ -38,9 +38,7 @@ SignalWait::~SignalWait() {
 
 void SignalWait::log_signal(const siginfo_t& info) const {
   // A restored process has the same timers, and sends its own signals again.
-  if (!is_logged_ || is_replaying() || info.si_signo == SIGTERM || is_timer_signal(info) ||
-      is_own_signal(info))
-    return;
+  if (!is_logged_ || is_replaying() || is_timer_signal(info) || is_own_signal(info)) return;
   const RecordingScope scope;
   write_run.end_run();
   LoggedSignal signal{info, remaining_time_ != nullptr ? *remaining_time_ : timespec{}};

@@ -5,6 +5,7 @@
 // page records at its start, so the order of faults, read-ahead and eviction does not matter.
 #pragma once
 
+#include <atomic>
 #include <span>
 #include <string>
 #include <vector>
@@ -138,7 +139,8 @@ class InputLog {
   void append_record(InputKind kind, PageSet pages, std::span<const std::byte> payload);
 
   WorkerChannel& channel_;
-  bool is_recording_ = false;
+  // The handler of SIGTERM reads it without the mutex.
+  std::atomic<bool> is_recording_ = false;
   std::vector<std::byte> buffer_;
   uint64_t input_offset_ = 0;
   uint64_t buffered_input_bytes_ = 0;

@@ -4,6 +4,8 @@
 
 #include <csignal>
 
+#include "worker/process/termination.h"
+
 namespace tidemark {
 
 // Receives a status in the encoding of waitpid(), and must be async-signal-safe.
@@ -17,22 +19,16 @@ void install_exit_reporter(ExitCallback callback);
 // Runs the callback, unless this is a child process. It is async-signal-safe.
 void report_exit(int wait_status);
 
-// How often a handler of the application has received SIGTERM.
-unsigned get_termination_count();
-// Whether one has received it from another process, and after the last restore.
-bool has_received_termination();
-// Adds SA_SIGINFO to the application's handler of SIGTERM. Throws std::system_error.
-void start_external_termination_detection();
-// Whether a handler or sigwait() has received SIGTERM since that call and the last restore, other
-// than from this process or its timers.
-bool has_external_termination();
-// Precedes an output or a commit, which a replay might not repeat without the earlier signals.
-void mark_terminations_visible();
-// Whether a handler has received SIGTERM, but none before the last such mark.
-bool is_termination_discardable();
-// A machine that shuts down signals its processes in any order. This waits until the node would
-// have its signal too, after which it refuses all requests.
-void wait_for_node_shutdown();
+inline unsigned finalized_termination_count = 0;
+inline bool has_received_termination() { return get_termination_count() != 0; }
+inline bool has_external_termination() {
+  return get_termination_count() != finalized_termination_count;
+}
+inline void start_external_termination_detection() {
+  disable_termination_descriptors();
+  finalized_termination_count = get_termination_count();
+}
+inline void mark_terminations_visible() {}
 
 // A reporting handler replaces SIG_DFL for such signals, and wraps a handler of SIGTERM. These
 // functions convert between the handler that the application sets or gets and the one in the

@@ -12,6 +12,7 @@
 #include "restart/system/raw_system_call.h"
 #include "worker/process/exit_reporter.h"
 #include "worker/process/process_identity.h"
+#include "worker/process/termination.h"
 
 namespace tidemark {
 namespace {
@@ -114,6 +115,7 @@ int exchange_kernel_action(int signal, const SignalAction* action, SignalAction*
   SignalAction kernel_action = action == nullptr ? SignalAction{} : *action;
   kernel_action.sa_handler = to_kernel_handler(signal, kernel_action.sa_handler);
   if (::sigaction(signal, action == nullptr ? nullptr : &kernel_action, old_action) != 0) return -1;
+  if (signal == SIGTERM && action != nullptr) request_termination_sender();
   if (old_action != nullptr)
     old_action->sa_handler = to_application_handler(old_action->sa_handler);
   return 0;
@@ -138,9 +140,15 @@ sighandler_t exchange_handler(int signal, sighandler_t handler, int flags) {
   return wrap_sigaction(signal, &action, &action) == 0 ? action.sa_handler : SIG_ERR;
 }
 
+// Follows the C library's signal().
+sighandler_t finish_handler_change(int signal, sighandler_t old_handler) {
+  if (signal == SIGTERM) request_termination_sender();
+  return to_application_handler(old_handler);
+}
+
 sighandler_t wrap_signal(int signal, sighandler_t handler) {
   if (!is_virtual_signal(signal) || handler == SIG_ERR) {
-    return to_application_handler(::signal(signal, to_kernel_handler(signal, handler)));
+    return finish_handler_change(signal, ::signal(signal, to_kernel_handler(signal, handler)));
   }
   return exchange_handler(signal, handler, SA_RESTART);
 }
@@ -148,7 +156,7 @@ sighandler_t wrap_signal(int signal, sighandler_t handler) {
 // signal() in strict ISO C.
 sighandler_t wrap_sysv_signal(int signal, sighandler_t handler) {
   if (!is_virtual_signal(signal) || handler == SIG_ERR) {
-    return to_application_handler(::sysv_signal(signal, to_kernel_handler(signal, handler)));
+    return finish_handler_change(signal, ::sysv_signal(signal, to_kernel_handler(signal, handler)));
   }
   return exchange_handler(signal, handler, SA_RESETHAND | SA_NODEFER);
 }

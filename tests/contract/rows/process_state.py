@@ -1,3 +1,73 @@
 """Rule A: process state is an allow list of calls and their arguments."""
 
-ROWS = []
+from driver.table import REFUSED, WORKER_SIGTERM, Fault, Row
+
+UNRESTORABLE = "is not protected: .*no restart restores"
+LOST = "rank 1 (is|was) lost"
+
+
+def build_state_row(name, description, variant, cause=UNRESTORABLE, **fields):
+    return Row(name, description, REFUSED, cause, is_combinable=False,
+               features=[f"process_state/unlisted_state.c {variant}"], **fields)
+
+
+def build_sigterm_row(name, description, variant, points, cause="", **fields):
+    return Row(name, description, *([REFUSED, cause] if cause else []), is_combinable=False,
+               features=[f"process_state/termination.c {variant}"],
+               faults=[Fault(WORKER_SIGTERM, point) for point in points], **fields)
+
+
+ROWS = [
+    Row("allowed_calls", "The program makes every call of the allow list",
+        features=["process_state/allowed_calls.c"], is_combinable=False),
+    Row("allowed_calls_before_init", "It changes that state before `tdm_init_worker`",
+        features=["process_state/allowed_calls.c before_init"], is_combinable=False),
+    Row("timer_overruns", "A timer's delivered or pending signal has overruns",
+        features=["process_state/timer_overruns.c"]),
+    Row("priority_mutex", "Threads share a mutex with priority inheritance",
+        features=["process_state/priority_mutex.c"]),
+    Row("failed_unlisted_call", "A call outside the allow list fails",
+        features=["process_state/unlisted_state.c step:failure"], is_combinable=False),
+    build_state_row("unlisted_prctl", "A call outside the allow list succeeds", "step:prctl"),
+    build_state_row("unlisted_call_on_thread", "A second thread makes such a call",
+                    "step_thread:prctl"),
+    build_state_row("unlisted_call_before_init", "Such a call precedes `tdm_init_worker`",
+                    "setup_thread:prctl"),
+    build_state_row("unlisted_call_under_replay", "Such a call occurs under `--replication replay`",
+                    "step:prctl", options=["--replication", "replay"]),
+    build_state_row("descriptor_owner", "The program calls `fcntl` with `F_SETOWN`", "step:fcntl"),
+    build_state_row("descriptor_owner_before_init", "It does so before `tdm_init_worker`",
+                    "setup:fcntl"),
+    build_state_row("semaphore_undo", "The program calls `semop` with `SEM_UNDO`",
+                    "step:semaphore"),
+    build_state_row("changed_group", "The program has another group ID than its node",
+                    "setup:group", "is not protected: .*group IDs", runs_as_root=True),
+    build_state_row("unshared_thread", "A thread has its own working directory",
+                    "setup_thread:unshare", "is not protected: a thread .*working directory"),
+
+    Row("frequent_clock_readings", "An output follows 400,000 clock readings in one interval",
+        features=["process_state/frequent_queries.c clock"], is_combinable=False),
+    Row("frequent_usage_queries", "An output follows as many calls of `getrusage`", REFUSED,
+        "is not protected: an output follows more queries",
+        features=["process_state/frequent_queries.c usage"], is_combinable=False),
+
+    build_sigterm_row("sigterm_handler", "One worker gets `SIGTERM`, whose handler would change "
+                      "files, print and exit", "handler", ["step2", "output4", "exit"]),
+    build_sigterm_row("sigterm_flag", "The handler would set a flag before a commit checkpoint",
+                      "handler_flag", ["step3"]),
+    build_sigterm_row("sigterm_on_thread", "The handler would run on a second thread",
+                      "handler_thread", ["step3", "exit"]),
+    build_sigterm_row("sigterm_by_sigwait", "A second thread would accept the signal with `sigwait`",
+                      "sigwait", ["step3", "exit"]),
+    build_sigterm_row("sigterm_unprotected", "An unprotected, finalized worker handles `SIGTERM` "
+                      "and exits with 0", "handler_pipe", ["exit"], LOST),
+    build_sigterm_row("sigterm_by_signalfd", "It reads the signal from a `signalfd`",
+                      "signalfd", ["exit"], LOST),
+    build_sigterm_row("sigterm_by_sigwait_phases", "It calls `sigwait`, under `--restart phases`",
+                      "sigwait", ["exit"], LOST, options=["--restart", "phases"]),
+    build_sigterm_row("sigterm_by_signalfd_phases", "It has a `signalfd`, under `--restart phases`",
+                      "signalfd", ["exit"], LOST, options=["--restart", "phases"]),
+    Row("sigterm_from_child", "A finalized worker handles its own child's `SIGTERM`, and finishes",
+        REFUSED, r"rank \d is lost", features=["process_state/termination.c handler_flag_child"],
+        fails_without_fault=True, is_combinable=False),
+]

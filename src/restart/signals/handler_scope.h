@@ -19,11 +19,11 @@ class ExecutionScope {
   ~ExecutionScope();
 };
 
-// Covers the application's handler of `signal`, which may leave it with longjmp().
+// Covers the application's handler of a signal, which may leave it with longjmp().
 class HandlerScope {
  public:
   // Unless `is_application_signal`, the handler counts as part of the code that it has interrupted.
-  HandlerScope(int signal, bool is_application_signal);
+  explicit HandlerScope(bool is_application_signal);
   HandlerScope(const HandlerScope&) = delete;
   HandlerScope& operator=(const HandlerScope&) = delete;
   ~HandlerScope();
@@ -34,16 +34,14 @@ class HandlerScope {
   unsigned long outer_blocked_mask_;
   bool was_deferring_;
   bool is_recorded_;
-  // The log has the entry of this handler; see kTerminationHandlerNumber.
-  bool has_marker_ = false;
   std::optional<ApplicationScope> application_scope_;
 };
 
-// Returns whether the signal is pending again, and blocked until send_deferred_termination() or
+// Returns whether the signal is pending again, and blocked until unblock_deferred_signals() or
 // the end of the interrupted allocation.
 bool try_block_signal(const siginfo_t& info, void* context);
 
 // Sends and unblocks the signals that try_block_signal() has deferred.
-void send_deferred_termination();
+void unblock_deferred_signals();
 
 }  // namespace tidemark

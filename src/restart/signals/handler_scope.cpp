@@ -1,9 +1,9 @@
-#include "restart/signals/termination_deferral.h"
+#include "restart/signals/handler_scope.h"
 
 #include <ucontext.h>
 
 #include "restart/log/cancellation.h"
-#include "restart/log/hints.h"
+#include "restart/log/log_state.h"
 #include "restart/system/library_heap.h"
 
 namespace tidemark {
@@ -24,47 +24,35 @@ bool is_restarting(const Call* call, const void* context) {
   return call != nullptr && is_restarting_call(call->number, context);
 }
 
-void log_handler_marker(bool has_returned) {
-  const RecordingScope scope;
-  append_hint(kTerminationHandlerNumber, 0, has_returned ? 1 : 0, {});
-}
-
 }  // namespace
 
 ExecutionScope::ExecutionScope(const Call& call) {
   executing_call = &call;
-  if (allows_nested_records(&call)) send_deferred_termination();
+  if (allows_nested_records(&call)) unblock_deferred_signals();
 }
 
 ExecutionScope::~ExecutionScope() { executing_call = nullptr; }
 
-HandlerScope::HandlerScope(int signal, bool is_application_signal)
+HandlerScope::HandlerScope(bool is_application_signal)
     : interrupted_call_(executing_call.exchange(nullptr)),
       outer_blocked_mask_(blocked_mask),
-      was_deferring_(std::exchange(is_deferring_termination, false)),
+      was_deferring_(std::exchange(is_deferring_handlers, false)),
       is_recorded_(is_application_signal && allows_nested_records(interrupted_call_)) {
   if (is_recorded_) is_recorded_thread = true;
   // The signal may have interrupted a barrier or an acquire.
   if (is_application_signal && !is_inside_library_heap()) application_scope_.emplace();
-  if (signal == SIGTERM && is_recorded_thread && application_scope_) {
-    has_marker_ = !has_raised_termination && is_log_active() && !is_replaying() &&
-                  !RecordWriter::is_interrupted();
-    if (has_marker_) log_handler_marker(/*has_returned=*/false);
-  }
 }
 
 HandlerScope::~HandlerScope() {
-  if (has_marker_) log_handler_marker(/*has_returned=*/true);
   if (is_recorded_) is_recorded_thread = false;
   blocked_mask |= outer_blocked_mask_;
-  is_deferring_termination = was_deferring_;
+  is_deferring_handlers = was_deferring_;
   executing_call = interrupted_call_;
 }
 
 bool try_block_signal(const siginfo_t& info, void* context) {
   const int signal = info.si_signo;
-  const bool interrupts_recording = is_deferring_termination && !is_replaying() &&
-                                    (signal != SIGTERM || !has_raised_termination) &&
+  const bool interrupts_recording = is_deferring_handlers && !is_replaying() &&
                                     !allows_nested_records(executing_call) &&
                                     !is_restarting(executing_call, context);
   if (!interrupts_recording && !is_inside_library_heap()) return false;
@@ -78,12 +66,10 @@ bool try_block_signal(const siginfo_t& info, void* context) {
   static_cast<ucontext_t*>(context)->uc_sigmask.__val[0] |= mask;
   if (!interrupts_recording) return unblock_signals_after_allocation(mask), true;
   blocked_mask |= mask;
-  // The call may have failed with EINTR.
-  if (signal == SIGTERM) log_state.is_terminating = true;
   return true;
 }
 
-void send_deferred_termination() {
+void unblock_deferred_signals() {
   if (blocked_mask == 0) return;
   const unsigned long mask = blocked_mask.exchange(0);
   call_kernel(SYS_rt_sigprocmask, SIG_UNBLOCK, &mask, nullptr, sizeof mask);

@@ -1,0 +1,163 @@
+#include "worker/process/termination.h"
+
+#include <fmt/format.h>
+#include <sys/signalfd.h>
+#include <unistd.h>
+
+#include <array>
+#include <thread>
+#include <utility>
+
+#include "common/posix.h"
+#include "interpose/redirection.h"
+#include "restart/system/proc_files.h"
+
+namespace tidemark {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kShutdownSignalDelay = 500ms;
+// It only bounds the wait for a node that hangs.
+constexpr auto kMaxDecisionTime = 5s;
+constexpr auto kPollInterval = 5ms;
+
+// The application's latest two handlers. Each has its own kernel handler, by which
+// to_application_termination_handler() finds the previous one after it was replaced.
+std::array<std::atomic<sighandler_t>, 2> handlers;
+std::atomic<unsigned> handler_count = 0;
+std::atomic<unsigned> termination_count = 0;
+std::atomic<bool> are_descriptors_disabled = false;
+
+// sigqueue() reports the result of getpid(), which a restore preserves.
+bool is_own_termination(const siginfo_t& info) {
+  return info.si_code == SI_TIMER || info.si_pid == get_real_process_id() ||
+         (info.si_code == SI_QUEUE && info.si_pid == ::getpid());
+}
+
+template <size_t Index>
+void handle_termination(int signal, siginfo_t* info, void* context) {
+  if (!is_own_termination(*info)) count_termination();
+  struct sigaction action {};
+  action.sa_handler = handlers[Index];
+  action.sa_sigaction(signal, info, context);
+}
+
+sighandler_t get_wrapper(size_t index) {
+  struct sigaction action {};
+  action.sa_sigaction = index == 0 ? handle_termination<0> : handle_termination<1>;
+  return action.sa_handler;
+}
+
+int wrap_sigtimedwait(const sigset_t* signals, siginfo_t* info, const timespec* timeout) {
+  siginfo_t own_info{};
+  if (info == nullptr) info = &own_info;
+  const int signal = ::sigtimedwait(signals, info, timeout);
+  if (signal == SIGTERM && !is_own_termination(*info)) count_termination();
+  return signal;
+}
+
+int wrap_sigwaitinfo(const sigset_t* signals, siginfo_t* info) {
+  return wrap_sigtimedwait(signals, info, nullptr);
+}
+
+int wrap_sigwait(const sigset_t* signals, int* signal) {
+  int result = 0;
+  while ((result = wrap_sigwaitinfo(signals, nullptr)) < 0) {
+    if (errno != EINTR) return errno;
+  }
+  *signal = result;
+  return 0;
+}
+
+// The kernel then ends the process before any thread can dequeue the signal.
+void make_termination_fatal() {
+  const KernelSignalAction default_action;
+  const unsigned long mask = to_signal_bit(SIGTERM);
+  call_kernel(SYS_rt_sigaction, SIGTERM, &default_action, nullptr, sizeof mask);
+  call_kernel(SYS_rt_sigprocmask, SIG_UNBLOCK, &mask, nullptr, sizeof mask);
+}
+
+int wrap_signalfd(int descriptor, const sigset_t* signals, int flags) {
+  if (are_descriptors_disabled && ::sigismember(signals, SIGTERM) == 1) make_termination_fatal();
+  return ::signalfd(descriptor, signals, flags);
+}
+
+bool has_termination_descriptor() {
+  unsigned long mask = 0;
+  for_each_numeric_entry("/proc/self/fdinfo", [&](int descriptor) {
+    for_each_line(fmt::format("/proc/self/fdinfo/{}", descriptor).c_str(),
+                  [&](std::string_view line) {
+                    if (take_word(line) == "sigmask:") mask |= parse_integer(take_word(line), 16);
+                  });
+  });
+  return (mask & to_signal_bit(SIGTERM)) != 0;
+}
+
+}  // namespace
+
+void redirect_signal_waits() {
+  static constinit bool is_redirected = false;
+  if (std::exchange(is_redirected, true)) return;
+  redirect_functions({{"sigwait", wrap_sigwait},
+                      {"sigwaitinfo", wrap_sigwaitinfo},
+                      {"sigtimedwait", wrap_sigtimedwait},
+                      {"signalfd", wrap_signalfd}});
+}
+
+void wrap_termination_handler() {
+  struct sigaction action {};
+  check_system_call(::sigaction(SIGTERM, nullptr, &action), "sigaction");
+  action.sa_handler = to_kernel_termination_handler(action.sa_handler);
+  check_system_call(::sigaction(SIGTERM, &action, nullptr), "sigaction");
+  request_termination_sender();
+}
+
+sighandler_t to_kernel_termination_handler(sighandler_t handler) {
+  if (handler == SIG_DFL || handler == SIG_IGN || handler == SIG_ERR) return handler;
+  const size_t index = ++handler_count % handlers.size();
+  handlers[index] = handler;
+  return get_wrapper(index);
+}
+
+sighandler_t to_application_termination_handler(sighandler_t handler) {
+  for (size_t index = 0; index < handlers.size(); ++index) {
+    if (handler == get_wrapper(index)) return handlers[index];
+  }
+  return handler;
+}
+
+void request_termination_sender() {
+  struct sigaction action {};
+  if (::sigaction(SIGTERM, nullptr, &action) != 0 || (action.sa_flags & SA_SIGINFO) != 0 ||
+      to_application_termination_handler(action.sa_handler) == action.sa_handler) {
+    return;
+  }
+  action.sa_flags |= SA_SIGINFO;
+  ::sigaction(SIGTERM, &action, nullptr);
+}
+
+unsigned get_termination_count() { return termination_count; }
+
+void count_termination() { ++termination_count; }
+
+void kill_worker_unless_job_stops(const std::atomic<StopScope>& stop_scope) {
+  for (auto time = 0ms; time < kMaxDecisionTime; time += kPollInterval) {
+    const StopScope scope = stop_scope;
+    if (scope == StopScope::job) return;
+    if (scope == StopScope::node || (scope == StopScope::none && time >= kShutdownSignalDelay))
+      break;
+    const timespec interval{0, std::chrono::nanoseconds(kPollInterval).count()};
+    call_kernel(SYS_nanosleep, &interval, nullptr);
+  }
+  call_kernel(SYS_kill, get_real_process_id(), SIGKILL);
+}
+
+void wait_for_node_shutdown() { std::this_thread::sleep_for(kShutdownSignalDelay); }
+
+void disable_termination_descriptors() {
+  are_descriptors_disabled = true;
+  if (has_termination_descriptor()) make_termination_fatal();
+}
+
+}  // namespace tidemark
