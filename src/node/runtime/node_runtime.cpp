@@ -116,10 +116,12 @@ NodeRuntime::NodeRuntime(const NodeOptions& options, const FileDescriptor& liste
            [this](uint64_t offset) {
              if (options_.input) options_.input->unblock_source(offset);
            }}),
-      stop_signals_(io_context_, options.node, workers_, build_stop_handlers()),
+      stop_signals_(io_context_, options.node, workers_, store_.get_node_state().stop_scope,
+                    build_stop_handlers()),
       tick_timer_(io_context_),
       outages_(options.node, options.unavailable_timeout, 5 * kTickInterval) {
   store_.get_node_state().delta_effort = DeltaEffort::smallest;
+  store_.get_node_state().process_id = ::getpid();
   connect_service<Envelope>(Service::protocol,
                             std::bind_front(&StencilService::receive_envelope, &stencils_));
   connect_service<StencilMessage>(Service::stencil,
@@ -144,7 +146,8 @@ MembershipHandlers NodeRuntime::build_membership_handlers() {
 StopSignalHandler::Handlers NodeRuntime::build_stop_handlers() {
   return {
       [this] { return configuration_ != nullptr; }, std::bind_front(&NodeRuntime::end_job, this),
-      std::bind_front(&NodeRuntime::end_node, this), [this] { membership_.report_stop_signal(); }};
+      std::bind_front(&NodeRuntime::end_node, this), [this] { membership_.report_stop_signal(); },
+      [this] { return membership_.is_job_stopping(); }};
 }
 
 void NodeRuntime::end_node(int exit_status, const std::string& reason) {
@@ -220,6 +223,9 @@ std::optional<NodeResult> NodeRuntime::run_event_loop() {
   if (result_) {
     // The ranks of a fenced node may run elsewhere, so their handlers must not write files.
     if (!fencing_reason_) {
+      std::atomic<StopScope>& stop_scope = store_.get_node_state().stop_scope;
+      if (stop_scope != StopScope::job)
+        stop_scope = has_job_result() ? StopScope::job : StopScope::node;
       workers_.terminate_workers_and_wait(
           {TDM_ERROR_UNAVAILABLE, has_job_result() ? "the job has ended" : result_->reason});
     }

@@ -4,8 +4,6 @@
 
 #include <csignal>
 
-#include "worker/process/termination.h"
-
 namespace tidemark {
 
 // Receives a status in the encoding of waitpid(), and must be async-signal-safe.
@@ -18,17 +16,6 @@ void install_exit_reporter(ExitCallback callback);
 
 // Runs the callback, unless this is a child process. It is async-signal-safe.
 void report_exit(int wait_status);
-
-inline unsigned finalized_termination_count = 0;
-inline bool has_received_termination() { return get_termination_count() != 0; }
-inline bool has_external_termination() {
-  return get_termination_count() != finalized_termination_count;
-}
-inline void start_external_termination_detection() {
-  disable_termination_descriptors();
-  finalized_termination_count = get_termination_count();
-}
-inline void mark_terminations_visible() {}
 
 // A reporting handler replaces SIG_DFL for such signals, and wraps a handler of SIGTERM. These
 // functions convert between the handler that the application sets or gets and the one in the
