@@ -143,7 +143,6 @@ void add_worker_environment(SubprocessOptions& process, const NodeOptions& optio
   if (const std::string path = options.restart.get_scratch_path(to_index(rank));
       !is_replay && create_scratch_directory(path)) {
     variables.push_back("TMPDIR=" + path);
-    variables.push_back("TIDEMARK_SCRATCH_DIRECTORY=" + path);
   }
   std::ranges::move(list_library_variables(share.cores_per_worker), std::back_inserter(variables));
   if (!is_thread_binding_requested()) return;

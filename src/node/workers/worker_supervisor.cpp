@@ -238,8 +238,15 @@ void WorkerSupervisor::handle_replay_report(Rank rank, const ReplayReport& repor
     worker.local_output_path = output->path;
     warn_of_local_file(rank, output->path);
   }
-  if (const auto* dependency = std::get_if<HostDependency>(&report))
+  if (const auto* dependency = std::get_if<HostDependency>(&report)) {
     worker.host_dependency = dependency->reason;
+    // The ranks usually have one working directory.
+    if (rank == Rank{0} && has_other_hosts(options_) && !dependency->directory_warning.empty()) {
+      spdlog::warn(
+          "a rank that restarts on another host cannot use its working directory exactly: it {}",
+          dependency->directory_warning);
+    }
+  }
   if (std::holds_alternative<RestartRequested>(report)) return delay_termination(rank);
   if (std::holds_alternative<ShellCommandStarted>(report)) return worker.begin_shell_command();
   if (std::holds_alternative<ShellCommandEnded>(report)) return worker.end_shell_command();

@@ -58,6 +58,10 @@ struct DescriptorState {
   bool is_path_stale = false;
   // A restore has created the file from the image or empty, so replay repeats all writes.
   bool is_rebuilt = false;
+  // check_host_path() has examined the file's path.
+  bool is_classified = false;
+  // track_host_dependency() has seen a write to the file.
+  bool has_tracked_write = false;
   CopyState copy_state = CopyState::exact;
 };
 

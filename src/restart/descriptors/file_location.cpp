@@ -146,6 +146,17 @@ void add_device_translation(int descriptor, const FileLocation& expected) {
   ++device_count;
 }
 
+long open_scratch_file(const std::string& path, int flags, std::string& failure) {
+  const long handle = open_long_path(path, 0);
+  const long result =
+      handle < 0 || (flags & O_PATH) != 0 ? handle : open_new_description(handle, flags);
+  if (result != handle) call_kernel(SYS_close, handle);
+  if (result >= 0) return result;
+  failure = fmt::format("the open file {} cannot be opened again on this host: {}", path,
+                        std::strerror(static_cast<int>(-result)));
+  return -1;
+}
+
 // Finds a directory after another program has renamed it, or one ancestor, within the same parent.
 // Returns a descriptor with O_PATH, or -1.
 long open_renamed_directory(const FileLocation& location) {
@@ -178,12 +189,15 @@ long open_renamed_directory(const FileLocation& location) {
 
 }  // namespace
 
+uint64_t read_host_id() {
+  uint64_t host_id = 1;
+  for_each_line("/proc/sys/kernel/random/boot_id",
+                [&](std::string_view line) { host_id |= std::hash<std::string_view>()(line); });
+  return host_id;
+}
+
 uint64_t get_host_id() {
-  if (cached_host_id != 0) return cached_host_id;
-  cached_host_id = 1;
-  for_each_line("/proc/sys/kernel/random/boot_id", [](std::string_view line) {
-    cached_host_id |= std::hash<std::string_view>()(line);
-  });
+  if (cached_host_id == 0) cached_host_id = read_host_id();
   return cached_host_id;
 }
 
@@ -277,11 +291,14 @@ void prepare_file_search(std::vector<PathChange> changes) {
 
 long open_located_file(const FileLocation& location, const char* program_path, int flags,
                        std::string& failure, bool is_needed) {
+  // The scratch directory is in the state of the next record, and its files have new inodes.
+  if (is_scratch_path(location.path) && !location.directory.is_removed) {
+    return open_scratch_file(location.path, flags, failure);
+  }
   const std::string name = program_path[0] != '\0' ? program_path : location.path;
   // By default, Fortran opens its inputs with O_RDWR.
-  const bool is_input = location.is_unchanged_input &&
-                        ((flags & O_ACCMODE) == O_RDONLY ||
-                         ((flags & (O_ACCMODE | O_APPEND)) == O_RDWR && location.size != 0));
+  const bool is_input = (flags & O_ACCMODE) == O_RDONLY ||
+                        ((flags & (O_ACCMODE | O_APPEND)) == O_RDWR && location.size != 0);
   if (is_on_other_host(location) && !is_input) {
     failure = fmt::format("the open file {} is on a local file system of the failed host", name);
     return -1;

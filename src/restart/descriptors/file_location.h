@@ -52,6 +52,8 @@ struct PathChange {
 
 // See FileLocation::host_id. The first call in a process needs over 8 KiB of stack.
 uint64_t get_host_id();
+// Likewise, without the cache that prepare_file_search() renews.
+uint64_t read_host_id();
 // No later change of a file has an earlier timestamp.
 int64_t read_file_clock_ns();
 int64_t get_change_time_ns(const struct stat& status);

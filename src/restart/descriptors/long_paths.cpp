@@ -22,20 +22,6 @@ std::string find_entry_name(long directory, const FileIdentity& file) {
   return result;
 }
 
-// Unlike for_each_line(), this accepts lines of any length.
-std::string read_proc_file(const char* path) {
-  constexpr size_t kChunkSize = size_t{64} << 10;
-  const RawFile file(path);
-  std::string text;
-  for (long count = 1; count > 0;) {
-    const size_t size = text.size();
-    text.resize(size + kChunkSize);
-    count = call_kernel(SYS_read, file.get(), &text[size], kChunkSize);
-    text.resize(size + std::max(count, 0L));
-  }
-  return text;
-}
-
 // A file has no link to its directory, but /proc/self/maps reports paths of any length. Returns an
 // empty string if the file cannot be mapped.
 std::string read_mapping_path(int descriptor) {
@@ -67,6 +53,19 @@ std::string read_mapping_path(int descriptor) {
 }
 
 }  // namespace
+
+std::string read_proc_file(const char* path) {
+  constexpr size_t kChunkSize = size_t{64} << 10;
+  const RawFile file(path);
+  std::string text;
+  for (long count = 1; count > 0;) {
+    const size_t size = text.size();
+    text.resize(size + kChunkSize);
+    count = call_kernel(SYS_read, file.get(), &text[size], kChunkSize);
+    text.resize(size + std::max(count, 0L));
+  }
+  return text;
+}
 
 std::string read_long_path(int descriptor) {
   // A thread may have a small stack.

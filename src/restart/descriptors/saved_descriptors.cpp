@@ -15,7 +15,6 @@
 #include "restart/descriptors/predecessors.h"
 #include "restart/descriptors/scratch_root.h"
 #include "restart/descriptors/wrapper_descriptors.h"
-#include "restart/descriptors/write_samples.h"
 #include "restart/descriptors/written_paths.h"
 #include "restart/system/proc_files.h"
 
@@ -302,7 +301,6 @@ std::optional<std::string> OpenDescriptors::save_state() {
           saved.offset == kInvalidDirectoryOffset;
     }
     if (!S_ISREG(status.st_mode)) continue;
-    drop_outdated_sample(saved.descriptor, saved.location);
     if (auto reason = save_file(saved, status, contents_size)) return reason;
   }
   return std::nullopt;
@@ -377,9 +375,10 @@ void adopt_scratch_file(const FileLocation& location, int descriptor) {
 
 void reopen_file(const FileLocation& location, const char* program_path, int flags, bool is_needed,
                  int descriptor) {
-  if (is_scratch_path(location.path)) {
-    const long opened = call_kernel(SYS_open, location.path.c_str(), flags);
-    check_opened(location.path, opened);
+  if (is_scratch_path(location.path) && !location.directory.is_removed) {
+    std::string failure;
+    const long opened = open_located_file(location, "", flags, failure);
+    if (opened < 0) fail_replay(FixedMessage("{}", failure));
     move_descriptor(opened, descriptor, flags);
     return adopt_scratch_file(location, descriptor);
   }
@@ -404,7 +403,14 @@ void reopen_file(const FileLocation& location, const char* program_path, int fla
          translate_identity(state.identity) != program_identity)) {
       assign_copy_identity(descriptor, program_identity);
     }
-    if (is_needed) request_sample_check(descriptor, location);
+    if (is_needed && location.mount_id != 0 &&
+        location.mount_id != locate_file(descriptor).mount_id) {
+      log_state.options.report_unverified_result(
+          FixedMessage("its open file {} is on a file system without stable inode numbers, and may "
+                       "have been replaced",
+                       location.path)
+              .get_text());
+    }
     return;
   }
   // Other threads may write to /dev/null without a record.
@@ -460,7 +466,6 @@ void check_descriptor_restored(int descriptor) {
 
 void check_outputs_restored() {
   reserve_assigned_identities();
-  check_write_samples();
   if (!std::exchange(has_missing_output, false)) return;
   for (const int descriptor : list_application_descriptors()) {
     if (get_descriptor_state(descriptor).is_missing_output) check_descriptor_restored(descriptor);

@@ -1,8 +1,10 @@
-// The location of the rank's private directory; see scratch_directory.h.
+// The location of the rank's private TMPDIR; see files/scratch_directory.h.
 #pragma once
 
 #include <string>
 #include <string_view>
+
+#include "restart/paths/mount_table.h"
 
 namespace tidemark {
 
@@ -11,12 +13,7 @@ inline constinit const std::string* scratch_root = nullptr;
 
 // `path` is absolute, and its directories are no symbolic links.
 inline bool is_scratch_path(std::string_view path) {
-  return scratch_root != nullptr && path.starts_with(*scratch_root) &&
-         (path.size() == scratch_root->size() || path[scratch_root->size()] == '/');
-}
-
-inline bool is_scratch_ancestor(const std::string& path) {
-  return scratch_root != nullptr && (path == "/" || scratch_root->starts_with(path + '/'));
+  return scratch_root != nullptr && is_within_directory(path, *scratch_root);
 }
 
 }  // namespace tidemark

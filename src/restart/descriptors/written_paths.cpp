@@ -8,6 +8,7 @@
 #include "restart/descriptors/descriptor_table.h"
 #include "restart/descriptors/interface.h"
 #include "restart/log/path_lock.h"
+#include "restart/paths/path_arguments.h"
 #include "restart/system/library_heap.h"
 
 namespace tidemark {
@@ -15,36 +16,18 @@ namespace {
 
 constexpr size_t kMaxPathCount = size_t{1} << 16;
 
-struct Paths {
-  std::set<std::string> written;
-  // See take_changed_paths().
-  std::map<std::string, bool> changed;
-};
-
 // Never destroyed: exit handlers write files too.
-constinit Paths* written_paths = nullptr;
+constinit std::set<std::string>* written_paths = nullptr;
 
 template <class Function>
 void access_paths(Function&& function) {
   // A signal handler has interrupted an allocation for a record, and would wait for it.
   if (is_inside_library_heap()) return;
   run_with_path_lock([&] {
-    if (written_paths == nullptr) written_paths = new Paths;
+    if (written_paths == nullptr) written_paths = new std::set<std::string>;
     function(*written_paths);
   });
 }
-
-void insert_path(std::set<std::string>& paths, const std::string& path) {
-  if (!path.empty() && paths.size() < kMaxPathCount) paths.insert(path);
-}
-
-void insert_change(Paths& paths, const std::string& path, bool is_rename_target) {
-  if (path.empty() || (paths.changed.size() >= kMaxPathCount && !paths.changed.contains(path)))
-    return;
-  paths.changed[path] = is_rename_target;
-}
-
-}  // namespace
 
 std::string to_absolute_path(int directory, const char* path) {
   if (path[0] == '/') return path;
@@ -55,67 +38,32 @@ std::string to_absolute_path(int directory, const char* path) {
   return fmt::format("{}/{}", working_directory.c_str(), path);
 }
 
+}  // namespace
+
 void add_written_path(int directory, const char* path) {
   // A child may have inherited the mutex locked.
   if (get_real_process_id() != log_state.process_id) return;
-  access_paths(
-      [&](Paths& paths) { insert_path(paths.written, to_absolute_path(directory, path)); });
-}
-
-ChangedPaths find_changed_paths(const Call& call) {
-  const auto get_path = [&](size_t index) {
-    return to_absolute_path(AT_FDCWD, reinterpret_cast<const char*>(call.arguments[index]));
-  };
-  const auto get_relative_path = [&](size_t index) {
-    return to_absolute_path(static_cast<int>(call.arguments[index]),
-                            reinterpret_cast<const char*>(call.arguments[index + 1]));
-  };
-  if ((call.get_open_flags() & O_ACCMODE) != O_RDONLY) {
-    return {.target = to_absolute_path(call.get_directory(), call.get_path())};
-  }
-  switch (call.number) {
-    case SYS_rename:
-      return {get_path(0), get_path(1)};
-    case SYS_renameat:
-    case SYS_renameat2:
-      return {get_relative_path(0), get_relative_path(2)};
-    case SYS_link:
-      return {.target = get_path(1)};
-    case SYS_linkat:
-      return {.target = get_relative_path(2)};
-    case SYS_unlink:
-    case SYS_truncate:
-      return {.source = get_path(0)};
-    case SYS_unlinkat:
-      return {.source = get_relative_path(0)};
-    default:
-      return {};
-  }
-}
-
-void track_written_path(const Call& call) {
-  const bool may_change_path = (call.get_open_flags() & O_ACCMODE) != O_RDONLY ||
-                               call.number == SYS_truncate || call.effect == Effect::create_path ||
-                               call.effect == Effect::remove_path;
-  if (!may_change_path || get_real_process_id() != log_state.process_id) return;
-  access_paths([&](Paths& paths) {
-    const ChangedPaths change = find_changed_paths(call);
-    insert_path(paths.written, change.target);
-    insert_change(paths, change.source, /*is_rename_target=*/false);
-    insert_change(paths, change.target, change.is_rename());
+  access_paths([&](std::set<std::string>& paths) {
+    if (paths.size() < kMaxPathCount) paths.insert(to_absolute_path(directory, path));
   });
 }
 
-std::map<std::string, bool> take_changed_paths() {
-  std::map<std::string, bool> result;
-  access_paths([&](Paths& paths) { result.swap(paths.changed); });
-  return result;
+void track_written_path(const Call& call) {
+  if ((call.get_open_flags() & O_ACCMODE) != O_RDONLY) {
+    return add_written_path(call.get_directory(), call.get_path());
+  }
+  if (call.effect != Effect::create_path && call.effect != Effect::remove_path) return;
+  // The second path is the new name from a rename or a link.
+  const PathArguments arguments(call.number, call.arguments);
+  if (arguments.get_paths().size() != 2) return;
+  const PathArgument& target = arguments.get_paths().back();
+  add_written_path(target.directory, reinterpret_cast<const char*>(target.address));
 }
 
 std::vector<std::string> get_written_paths() {
   std::vector<std::string> result;
   access_paths(
-      [&](const Paths& paths) { result.assign(paths.written.begin(), paths.written.end()); });
+      [&](const std::set<std::string>& paths) { result.assign(paths.begin(), paths.end()); });
   return result;
 }
 

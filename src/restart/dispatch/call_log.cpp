@@ -17,6 +17,7 @@
 #include "restart/dispatch/shell_commands.h"
 #include "restart/files/directory_listings.h"
 #include "restart/files/directory_statuses.h"
+#include "restart/files/host_dependency.h"
 #include "restart/files/host_paths.h"
 #include "restart/files/library_identities.h"
 #include "restart/files/local_listings.h"
@@ -52,7 +53,11 @@ constexpr const char* kChildProcessReason = "the program has a child process";
 constinit bool is_checkpoint_in_progress = false;
 
 void append_unreplayable_record(std::vector<std::byte>& records, const std::string& reason) {
-  const CallRecord record{.kind = CallRecordKind::unreplayable, .data_size = reason.size() + 1};
+  CallRecord record{.kind = CallRecordKind::unreplayable, .data_size = reason.size() + 1};
+  if (log_state.is_stopped_for_subprocess) {
+    record.kind = CallRecordKind::hint;
+    record.number = kSubprocessNumber;
+  }
   const size_t position = records.size();
   records.resize(position + record.get_total_size());
   std::memcpy(&records[position], &record, sizeof record);
@@ -63,7 +68,7 @@ void activate_log() {
   log_state.has_started = true;
   ++log_state.log_number;
   log_state.unreplayable_reason.clear_reason();
-  log_state.has_taken_unreplayable_record = false;
+  log_state.has_taken_unreplayable_record = log_state.is_stopped_for_subprocess = false;
 }
 
 // Frees what only a replay needs.
@@ -75,7 +80,8 @@ void finish_replay() {
 
 }  // namespace
 
-std::optional<std::string> install_call_filter(const CallLogOptions& options) {
+std::optional<std::string> install_call_filter(const CallLogOptions& options,
+                                               const RankDirectories& directories) {
   if (get_real_thread_id() != get_real_process_id()) {
     return "a thread other than the initial one initialized the worker";
   }
@@ -89,8 +95,9 @@ std::optional<std::string> install_call_filter(const CallLogOptions& options) {
   count_setup_filters();
   prepare_call_emulation();
   record_loaded_libraries();
-  record_first_host();
-  record_scratch_directory();
+  record_scratch_directory(directories.scratch_directory);
+  record_first_host(directories.common_directories);
+  add_initial_dependency();
   const unsigned long signals = to_signal_bit(SIGSYS);
   call_kernel(SYS_rt_sigprocmask, SIG_UNBLOCK, &signals, nullptr, sizeof signals);
   if (auto reason = apply_filter()) return reason;
@@ -132,7 +139,11 @@ void mark_commit() {
   log_state.hint_count = 0;
   log_state.has_dropped_hint = false;
   coarse_clocks.reset_interval();
-  if (!is_log_active()) return;
+  if (!is_log_active()) {
+    // No replay can reach this commit.
+    log_state.is_stopped_for_subprocess = false;
+    return;
+  }
   skip_optional_hints();
   if (is_replaying()) {
     finish_interval_paths();
@@ -174,7 +185,9 @@ bool is_unreplayable_operation_in_progress() {
 std::optional<std::string> prepare_call_checkpoint() {
   if (is_replaying()) return "the replay has not ended";
   if (auto reason = unrestorable_state.find_reason()) return reason;
-  if (has_child_process()) return kChildProcessReason;
+  const bool has_child = has_child_process();
+  check_subprocess_paths();
+  if (has_child) return kChildProcessReason;
   // A failure cannot be reported inside save_call_state(), whose caller holds the worker's mutex.
   check_outputs_restored();
   finish_replay();
@@ -249,6 +262,7 @@ void restore_call_state(std::span<const std::byte> committed_records,
       fail_replay(FixedMessage("after the last checkpoint, {}",
                                reinterpret_cast<const char*>(record->get_data())));
     }
+    if (log_state.reader.has_subprocess_marker()) report_repeated_subprocess();
     begin_signal_deferral();
     append_record({.kind = CallRecordKind::discard, .result = static_cast<int64_t>(dropped_size)});
   }

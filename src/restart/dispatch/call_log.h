@@ -33,7 +33,8 @@ namespace tidemark {
 // Call once, before the library starts threads, with handle_call_trap() installed. Returns why
 // calls cannot be recorded, in which case nothing was changed. Recording begins with the first
 // checkpoint.
-[[nodiscard]] std::optional<std::string> install_call_filter(const CallLogOptions& options);
+[[nodiscard]] std::optional<std::string> install_call_filter(
+    const CallLogOptions& options, const RankDirectories& directories = {});
 
 // The SIGSYS handler. It needs SA_SIGINFO | SA_NODEFER | SA_RESTART, an empty mask and no
 // SA_ONSTACK, and must run outside any LibraryScope of the dispatcher. Cancellation unwinds it.

@@ -52,11 +52,11 @@ long get_clone_flags(const Call& call) {
 
 void record_clone(bool is_thread) {
   if (is_thread) return record_thread_start();
-  check_host_subprocess();
+  prepare_subprocess_trace();
   mark_future_descendants();
   add_subprocess_dependency();
   const FixedMessage reason("the program started a subprocess");
-  if (!is_in_shell_command()) disable_replay(reason);
+  if (!is_in_shell_command()) stop_log_for_subprocess(reason);
   require_commit_checkpoint(reason);
 }
 
@@ -164,6 +164,10 @@ long run_application_call(const Call& call) {
       [[fallthrough]];
     default:
       if (call.number == SYS_wait4 && is_in_shell_command()) return call.execute_call();
+      // popen() and Python create a pipe first.
+      if (call.number == SYS_pipe || call.number == SYS_pipe2) {
+        stop_log_for_subprocess(FixedMessage("the program called {}", call.name));
+      }
       mark_descriptor_used(call.get_descriptor());
       check_host_path(call);
       return run_unreplayable_call(call);
@@ -190,8 +194,10 @@ void run_trapped_call(int number, ucontext_t& user_context) {
   greg_t* registers = user_context.uc_mcontext.gregs;
   const SystemCallArguments arguments{registers[REG_RDI], registers[REG_RSI], registers[REG_RDX],
                                       registers[REG_R10], registers[REG_R8],  registers[REG_R9]};
+  attach_subprocess();
   const CallDescription* description = find_call_description(number);
   if (description == nullptr) {
+    if (is_application_code()) check_host_paths(number, arguments);
     registers[REG_RAX] = run_unlisted_call(number, arguments);
     return;
   }
@@ -202,6 +208,7 @@ void run_trapped_call(int number, ucontext_t& user_context) {
     registers[REG_RAX] = emulate_call(call, user_context);
   } else if (is_application_code()) {
     registers[REG_RAX] = run_application_call(call);
+    check_subprocess_paths();
     if (registers[REG_RAX] >= 0) {
       track_written_path(call);
       track_host_dependency(call);
@@ -219,7 +226,7 @@ void run_trapped_call(int number, ucontext_t& user_context) {
 
 void announce_fork() {
   ++log_state.forking_thread_count;
-  disable_replay(FixedMessage("the program started a subprocess"));
+  stop_log_for_subprocess(FixedMessage("the program started a subprocess"));
 }
 
 void finish_fork() { --log_state.forking_thread_count; }

@@ -14,13 +14,13 @@
 #include "restart/descriptors/last_write.h"
 #include "restart/descriptors/saved_descriptors.h"
 #include "restart/descriptors/wrapper_descriptors.h"
-#include "restart/descriptors/write_samples.h"
 #include "restart/dispatch/call_log.h"
 #include "restart/files/host_paths.h"
 #include "restart/files/library_identities.h"
 #include "restart/files/local_listings.h"
 #include "restart/files/output_locks.h"
 #include "restart/files/path_changes.h"
+#include "restart/files/scratch_directory.h"
 #include "restart/log/attachment.h"
 #include "restart/log/hints.h"
 #include "restart/log/write_run.h"
@@ -116,7 +116,8 @@ void track_write(const Call& call, CallRecord& record, const DescriptorStatus& d
   }
   last_write.record_write(call.get_descriptor());
   if (state.is_host_local && descriptor.status.st_nlink != 0 && !host_local_output.is_set()) {
-    host_local_output.set_reason(get_descriptor_path(call.get_descriptor()));
+    const FixedMessage path = get_descriptor_path(call.get_descriptor());
+    if (!is_scratch_path(path.get_text())) host_local_output.set_reason(path);
   }
 }
 
@@ -240,7 +241,7 @@ long finish_record(const Call& call, CallRecord& record, const DescriptorStatus&
     append_record_with_attachment(record, attachment);
   }
   write_run.add_record(record, is_repetition);
-  update_write_sample(call, record);
+  if (result >= 0) log_scratch_times(call);
   count_stream_bytes(call, descriptor.stream, result);
   if (record.has_output_lock) {
     last_write.sync_file();
@@ -274,6 +275,10 @@ long record_call(const Call& call) {
   DescriptorStatus descriptor = inspect_descriptor(call);
   check_host_path(call);
   CallRecord record = begin_record(call, descriptor);
+  if (call.treatment == Treatment::output && call.effect != Effect::write &&
+      call.effect != Effect::resize && call.effect != Effect::open) {
+    record.scratch_effect = static_cast<uint8_t>(find_scratch_effect(call));
+  }
   record.has_lock_state = affects_file_locks(call);
   record.finishes_output = finishes_output(call);
   // A successor must not repeat a write that the next holder of the lock has replaced.

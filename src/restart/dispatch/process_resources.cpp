@@ -6,6 +6,7 @@
 #include "restart/clocks/processor_usage.h"
 #include "restart/descriptors/saved_descriptors.h"
 #include "restart/descriptors/working_directory.h"
+#include "restart/files/host_paths.h"
 #include "restart/files/saved_mappings.h"
 #include "restart/files/scratch_directory.h"
 #include "restart/process/process_attributes.h"
@@ -21,6 +22,7 @@ constexpr std::array kResourceGetters{
     get_processor_usage_resource,
     // The working directory and open files may be in the scratch directory.
     get_scratch_resource,
+    get_host_resource,
     get_working_directory_resource,
     get_descriptor_resource,
     get_mapping_resource,

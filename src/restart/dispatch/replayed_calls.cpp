@@ -10,7 +10,6 @@
 #include "restart/descriptors/file_repair.h"
 #include "restart/descriptors/reserved_descriptors.h"
 #include "restart/descriptors/saved_descriptors.h"
-#include "restart/descriptors/write_samples.h"
 #include "restart/dispatch/call_log.h"
 #include "restart/dispatch/live_calls.h"
 #include "restart/files/host_paths.h"
@@ -93,8 +92,9 @@ void repeat_open(const Call& call, const CallRecord& record) {
     if ((flags & O_TRUNC) != 0) truncate_rebuilt_file(call, 0);
     return;
   }
-  if (is_scratch_path(location.path)) {
-    const long opened = call.execute_call();
+  if (is_scratch_path(location.path) && !location.directory.is_removed) {
+    // The program's path may pass through other directories, which may have changed since.
+    const long opened = call_kernel(SYS_open, location.path.c_str(), flags, call.arguments[3]);
     check_repetition(call, opened);
     move_descriptor(opened, descriptor, flags);
     adopt_scratch_file(location, descriptor);
@@ -141,6 +141,9 @@ void repeat_effect(const Call& call, const CallRecord& record) {
     fail_replay(FixedMessage("the open file {} is on a local file system of the failed host",
                              get_descriptor_path(descriptor).get_text()));
   }
+  if (record.get_scratch_effect() != ScratchEffect::none) {
+    check_repetition(call, repeat_scratch_effect(call, record.get_scratch_effect()));
+  }
   switch (call.effect) {
     case Effect::open:
       return repeat_open(call, record);
@@ -163,12 +166,9 @@ void repeat_effect(const Call& call, const CallRecord& record) {
       return repeat_attribute_change(call, record);
     case Effect::create_path:
     case Effect::remove_path:
-      if (is_scratch_call(call)) check_repetition(call, call.execute_call());
       repeat_path_call(record);
       return;
     default:
-      if (call.treatment == Treatment::output && is_scratch_call(call))
-        return check_repetition(call, call.execute_call());
       if (call.number == SYS_truncate) truncate_rebuilt_file(call, call.arguments[1]);
       repeat_rebuilt_file_attribute(call);
   }
@@ -225,6 +225,12 @@ long execute_intent(Call call, const CallRecord& intent) {
 
 long repeat_intent(const Call& call, const CallRecord& intent) {
   check_host_path(call);
+  // The rebuilt source does not show whether the failed process has renamed it.
+  if (intent.get_scratch_effect() == ScratchEffect::removal) {
+    log_state.options.report_unverified_result(
+        FixedMessage("it failed inside {} of {}, and repeats that call", call.name, call.get_path())
+            .get_text());
+  }
   const long result = execute_intent(call, intent);
   const Bytes attachment = result >= 0 ? repeat_path_call(intent) : Bytes();
   log_state.reader.consume_record();
@@ -245,8 +251,6 @@ long replay_call(const Call& call) {
   if (record.kind == CallRecordKind::intent) {
     if (log_state.is_detached) fail_replay(FixedMessage("the log has no result of {}", call.name));
     check_descriptor_restored(call.get_descriptor());
-    update_write_sample(call, record);
-    check_write_samples();
     const long result = repeat_intent(call, record);
     restore_deferred_file_locks();
     return result;
@@ -266,9 +270,9 @@ long replay_call(const Call& call) {
     }
   }
   write_run.add_record(record, /*is_repetition=*/true);
-  update_write_sample(call, record);
   count_stream_bytes(call, record.stream, record.result);
   log_state.reader.consume_record();
+  repeat_scratch_times();
   return record.result;
 }
 

@@ -11,9 +11,10 @@
 #include "restart/dispatch/call_log.h"
 #include "restart/dispatch/live_calls.h"
 #include "restart/dispatch/replayed_calls.h"
-#include "restart/files/host_dependency.h"
+#include "restart/files/host_paths.h"
 #include "restart/files/scratch_directory.h"
 #include "restart/files/unlogged_inputs.h"
+#include "restart/log/attachment.h"
 #include "restart/log/expected_record.h"
 #include "restart/log/hints.h"
 #include "restart/log/write_run.h"
@@ -54,9 +55,9 @@ bool has_child_signal_handler() {
 int record_command(const char* command, CallRecord record) {
   const FixedMessage reason("the program started a subprocess");
   const std::optional<std::string> files = describe_inherited_files();
-  if (!files || has_child_signal_handler()) disable_replay(reason);
+  if (!files || has_child_signal_handler()) stop_log_for_subprocess(reason);
   check_outputs_restored();
-  const uint64_t scratch_hash = hash_scratch_directory();
+  const ScratchObserver scratch_observer;
   record.kind = CallRecordKind::intent;
   append_record(record);
   replicate_synced_records();
@@ -69,15 +70,16 @@ int record_command(const char* command, CallRecord record) {
   const int saved_errno = errno;
   is_command_running = false;
   is_deferring_handlers = true;
+  check_subprocess_paths();
   const LibraryScope scope;
+  const std::optional<Bytes> scratch_changes = scratch_observer.encode_changes();
   if (!log_state.options.end_shell_command() || status < 0 || is_ended_by_signal(status) ||
-      has_child_process() || describe_inherited_files() != files ||
-      hash_scratch_directory() != scratch_hash) {
-    disable_replay(reason);
+      has_child_process() || describe_inherited_files() != files || !scratch_changes) {
+    stop_log_for_subprocess(reason);
   }
   record.kind = CallRecordKind::call;
   record.result = status;
-  append_record(record);
+  append_record_with_attachment(record, scratch_changes.value_or(Bytes()));
   replicate_synced_records();
   errno = saved_errno;
   return status;
@@ -86,11 +88,14 @@ int record_command(const char* command, CallRecord record) {
 int replay_command(const char* command, const CallRecord& expected_record) {
   const CallRecord& record = expect_record(CallRecordKind::call, expected_record.number,
                                            expected_record.checksum, "system()");
-  if (record.kind == CallRecordKind::intent) {
-    fail_replay(FixedMessage("the program started a subprocess, \"{:.200}\", which had not ended",
-                             command));
-  }
+  const bool has_ended = record.kind != CallRecordKind::intent;
+  if (!has_ended && log_state.is_detached) fail_replay(FixedMessage("system() has no result"));
   log_state.reader.consume_record();
+  if (!has_ended) {
+    report_repeated_subprocess();
+    return record_command(command, expected_record);
+  }
+  repeat_scratch_changes(record);
   return static_cast<int>(record.result);
 }
 
@@ -119,6 +124,11 @@ int wrap_system(const char* command) {
 }
 
 }  // namespace
+
+void report_repeated_subprocess() {
+  log_state.options.report_unverified_result(
+      "it runs a subprocess again, which it may have started before the failure");
+}
 
 void redirect_system_function() {
   if (log_state.options.begin_shell_command != nullptr)

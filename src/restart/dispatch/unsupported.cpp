@@ -10,7 +10,9 @@ constexpr const char* kReason = "this build cannot record system calls";
 
 }  // namespace
 
-std::optional<std::string> install_call_filter(const CallLogOptions&) { return kReason; }
+std::optional<std::string> install_call_filter(const CallLogOptions&, const RankDirectories&) {
+  return kReason;
+}
 bool handle_call_trap(const siginfo_t&, void*) { return false; }
 bool handle_timestamp_fault(const siginfo_t&, void*) { return false; }
 std::vector<std::byte> take_records() { return {}; }
@@ -18,6 +20,8 @@ void announce_fork() {}
 void finish_fork() {}
 void begin_setup_tracking(bool) {}
 void end_setup_tracking() {}
+std::optional<std::string> find_directory_warning() { return std::nullopt; }
+bool is_log_stopped_for_subprocess() { return false; }
 std::optional<std::string> find_host_dependency() { return std::nullopt; }
 void track_initial_high_descriptors(const std::string&) {}
 bool ends_in_locked_output() { return false; }

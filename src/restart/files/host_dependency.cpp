@@ -2,21 +2,21 @@
 
 #include <fcntl.h>
 #include <sys/resource.h>
-#include <sys/statfs.h>
-
-#include <climits>
 
 #include "interpose/system_calls.h"
 #include "restart/descriptors/descriptor_table.h"
+#include "restart/descriptors/scratch_root.h"
+#include "restart/files/host_paths.h"
 #include "restart/files/interface.h"
+#include "restart/paths/path_classifier.h"
 #include "restart/process/program_filters.h"
-#include "restart/system/library_heap.h"
 #include "restart/system/proc_files.h"
 
 namespace tidemark {
 namespace {
 
 constinit FirstReason dependency;
+constinit FirstReason directory_warning;
 // That of a wrapper's children, which execve() has preserved.
 constinit long initial_child_fault_count = 0;
 
@@ -33,45 +33,44 @@ bool has_written_bytes() {
   return has_written;
 }
 
-// It is empty for a relative path of one name.
-std::string_view get_parent_path(std::string_view path) {
-  return path.substr(0, path.rfind('/', path.find_last_not_of('/')) + 1);
+bool is_host_local_entry(const PathEntry& entry) {
+  const mode_t mode = entry.status.st_mode;
+  // Devices and pipes store nothing.
+  if (mode != 0 && !S_ISREG(mode) && !S_ISDIR(mode) && !S_ISLNK(mode)) return false;
+  return !is_scratch_path(entry.path) && is_host_local_file_system(read_file_system_type(entry));
 }
 
-// Devices and pipes store nothing. Returns nothing if `path` cannot be examined.
-std::optional<bool> is_host_local_path(int directory, std::string_view path) {
-  std::array<char, PATH_MAX> buffer{};
-  const FixedMessage prefix =
-      directory == AT_FDCWD ? FixedMessage("./") : FixedMessage("/proc/self/fd/{}/", directory);
-  fmt::format_to_n(buffer.data(), buffer.size() - 1, "{}{}",
-                   path.starts_with('/') ? "" : prefix.get_text(), path);
-  struct stat status {};
-  struct statfs file_system {};
-  if (call_kernel(SYS_stat, buffer.data(), &status) != 0 ||
-      call_kernel(SYS_statfs, buffer.data(), &file_system) != 0) {
-    return std::nullopt;
+void track_change(int directory, const char* path, PathAccess access, bool follows_link) {
+  PathWalk walk(get_real_thread_id(), directory, path, follows_link);
+  while (const PathEntry* const entry = walk.find_next_entry()) {
+    if (!entry->is_target || !is_host_local_entry(*entry)) continue;
+    dependency.set_reason(FixedMessage("it may have changed {} on this host's disk",
+                                       *path != '\0' ? path : entry->path));
+    // Only a write changes a file that has existed before such an open().
+    if (access != PathAccess::update || entry->status.st_size == 0) {
+      record_local_change(*entry, access);
+    }
   }
-  return (S_ISREG(status.st_mode) || S_ISDIR(status.st_mode)) &&
-         is_host_local_file_system(file_system.f_type);
-}
-
-void track_path(int directory, const char* path, PathUse use) {
-  if (dependency.is_set()) return;
-  if (may_be_host_local(directory, use == PathUse::file ? path : get_parent_path(path))) {
+  if (walk.has_failed()) {
     dependency.set_reason(FixedMessage("it may have changed {} on this host's disk", path));
   }
 }
 
-}  // namespace
-
-bool may_be_host_local(int directory, std::string_view path) {
-  std::optional<bool> is_local;
-  // An ancestor stands for a path that has been removed since, as in a replay.
-  while (!(is_local = is_host_local_path(directory, path)) && path != get_parent_path(path)) {
-    path = get_parent_path(path);
-  }
-  return is_local.value_or(true);
+void track_setup_path(int directory, const char* path, PathUse use) {
+  const bool is_file = use == PathUse::file;
+  track_change(directory, path, is_file ? PathAccess::update : PathAccess::change, is_file);
 }
+
+void track_write(int descriptor) {
+  if (!is_application_descriptor(descriptor)) return;
+  DescriptorState& state = get_descriptor_state(descriptor);
+  // A checkpoint has the contents of a redirected standard stream.
+  if (descriptor >= 3 && state.is_host_local && !std::exchange(state.has_tracked_write, true)) {
+    track_change(descriptor, "", PathAccess::change, /*follows_link=*/false);
+  }
+}
+
+}  // namespace
 
 void begin_setup_tracking(bool has_earlier_code) {
   if (has_earlier_code && has_written_bytes()) {
@@ -79,7 +78,7 @@ void begin_setup_tracking(bool has_earlier_code) {
         FixedMessage("it may have written to this host's disk before it imported tidemark"));
   }
   if (!has_earlier_code) initial_child_fault_count = get_child_fault_count();
-  set_path_observer(track_path);
+  set_path_observer(track_setup_path);
   redirect_filter_functions();
 }
 
@@ -92,17 +91,30 @@ void track_host_dependency(const Call& call) {
   if (log_state.is_detached) return;
   // The child may be older than the call filter.
   if (call.number == SYS_wait4 || call.number == SYS_waitid) return add_subprocess_dependency();
-  if (call.effect == Effect::create_path || call.effect == Effect::remove_path) {
-    track_path(call.get_directory(), call.get_path(), PathUse::directory_entry);
-  } else if (is_modifying_open(call.get_open_flags()) ||
-             (call.treatment == Treatment::output && *call.get_path() != '\0')) {
-    track_path(call.get_directory(), call.get_path(), PathUse::file);
+  if (call.effect == Effect::write || call.effect == Effect::resize) {
+    return track_write(call.get_descriptor());
+  }
+  if (*call.get_path() == '\0' || get_real_process_id() != log_state.process_id) return;
+  const PathArguments arguments(call.number, call.arguments);
+  for (const PathArgument& argument : arguments.get_paths()) {
+    if (!may_change_path(argument.access)) continue;
+    track_change(argument.directory, reinterpret_cast<const char*>(argument.address),
+                 argument.access, argument.follows_link);
   }
 }
 
 void add_subprocess_dependency() {
   dependency.set_reason(FixedMessage("its subprocess may have written to this host's disk"));
 }
+
+void add_initial_dependency() {
+  const std::optional<FixedMessage> violation = check_working_directory();
+  if (!violation) return;
+  directory_warning.set_reason(*violation);
+  dependency.set_reason(FixedMessage("it {}", violation->get_text()));
+}
+
+std::optional<std::string> find_directory_warning() { return directory_warning.get_reason(); }
 
 std::optional<std::string> find_host_dependency() { return dependency.get_reason(); }
 

@@ -3,114 +3,199 @@
 #include <dlfcn.h>
 #include <fcntl.h>
 
-#include <algorithm>
 #include <filesystem>
 
 #include "restart/descriptors/descriptor_table.h"
-#include "restart/files/host_dependency.h"
+#include "restart/descriptors/file_location.h"
+#include "restart/descriptors/long_paths.h"
+#include "restart/descriptors/scratch_root.h"
 #include "restart/files/path_changes.h"
-#include "restart/files/scratch_directory.h"
+#include "restart/paths/path_classifier.h"
+#include "restart/paths/subprocess_tracer.h"
+#include "restart/process/translated_calls.h"
 #include "restart/system/library_heap.h"
+#include "restart/system/proc_files.h"
 
 namespace tidemark {
 namespace {
 
-constexpr std::string_view kInstallationDirectories[] = {
-    "/bin/", "/dev/", "/etc/", "/lib/", "/lib64/", "/opt/", "/proc/", "/sbin/", "/sys/", "/usr/"};
+// Containers on one machine have one boot ID, and different root directories.
+struct HostIdentity {
+  uint64_t boot_id = 0;
+  FileIdentity root_directory;
 
-constinit uint64_t first_host_id = 0;
-// The prefix of libtidemark, with a final slash. Never destroyed.
-constinit const std::string* library_prefix = nullptr;
-// TIDEMARK_COMMON_DIRECTORY, which the user declares equal on all hosts, or null. Never destroyed.
-constinit const std::string* common_directory = nullptr;
-// The process that has reported an unverified result.
-constinit std::atomic<int> reporting_process_id = 0;
+  bool operator==(const HostIdentity&) const = default;
+};
 
-bool requires_check() {
-  return log_state.is_restored && get_host_id() != first_host_id &&
-         reporting_process_id != log_state.process_id &&
-         get_real_process_id() == log_state.process_id;
+HostIdentity read_host_identity() {
+  struct stat status {};
+  call_kernel(SYS_stat, "/", &status);
+  return {read_host_id(), get_identity(status)};
 }
 
-void report_host_use(const FixedMessage& action) {
-  reporting_process_id = log_state.process_id;
-  log_state.options.report_unverified_result(
-      FixedMessage("it {}, and this host's own disk may differ from that of its first host",
-                   action.get_text())
-          .get_text());
-}
+class HostPaths final : public ProcessResource {
+ public:
+  void record_first_host(FirstHost first_host);
+  std::optional<std::string> save_state() override { return std::nullopt; }
+  void restore_state(ReplayMode mode) override;
 
-// An ancestor stands for an absent `path`.
-uint64_t read_mount_id(std::string path) {
-  struct statx status {};
-  while (!path.empty() && call_kernel(SYS_statx, AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW,
-                                      STATX_MNT_ID, &status) != 0) {
-    path.resize(path.rfind('/'));
+  bool is_on_other_host() const { return is_on_other_host_; }
+  // It is false in a child, which the tracer checks, and after the first report.
+  bool requires_check() const {
+    return is_on_other_host_ && !has_reported_ && get_real_process_id() == log_state.process_id;
   }
-  return status.stx_mnt_id;
-}
+  const PathClassifier& get_classifier() const { return *classifier_; }
+  SubprocessTracer& get_tracer() { return tracer_; }
 
-bool is_common_path(const std::string& path) {
-  return common_directory != nullptr && (path + '/').starts_with(*common_directory + '/') &&
-         read_mount_id(path) == read_mount_id(*common_directory);
-}
-
-// `path` is absolute, and its directories are no symbolic links.
-void check_entry(const std::string& path, bool is_link) {
-  const std::string directory = path + '/';
-  const auto is_prefix = [&](std::string_view prefix) { return directory.starts_with(prefix); };
-  const bool is_installed =
-      is_prefix(*library_prefix) ||
-      (std::ranges::any_of(kInstallationDirectories, is_prefix) && !is_prefix("/dev/shm/"));
-  if (!path.starts_with('/') || is_installed || is_scratch_path(path) ||
-      is_scratch_ancestor(path) || is_common_path(path) ||
-      !may_be_host_local(AT_FDCWD, is_link ? path.substr(0, path.rfind('/') + 1) : path)) {
-    return;
+  std::optional<FixedMessage> check_path(int directory, std::string_view path, PathAccess access,
+                                         bool follows_link = true) const {
+    return classifier_->check_path(get_real_thread_id(), directory, path, access, follows_link);
   }
-  if (requires_check()) report_host_use(FixedMessage("uses {}", path));
+  // Also sends an earlier report that was postponed. `subject` is "it" or "its subprocess".
+  void report_violation(const char* subject, const std::optional<FixedMessage>& violation);
+
+ private:
+  HostIdentity first_identity_;
+  // Never destroyed: exit handlers make system calls too.
+  PathClassifier* classifier_ = nullptr;
+  SubprocessTracer tracer_;
+  bool is_on_other_host_ = false;
+  FirstReason reason_;
+  std::atomic<bool> has_reported_ = false;
+};
+
+constinit HostPaths host_paths;
+// It is a separate object, so that its zeros take no space in the library's file.
+constinit ChangedPaths changed_paths;
+
+void HostPaths::record_first_host(FirstHost first_host) {
+  first_identity_ = read_host_identity();
+  classifier_ = new PathClassifier(std::move(first_host), changed_paths);
 }
 
-[[gnu::noinline]] void check_call_path(const Call& call) {
-  const std::string path = call.get_path();
-  for (size_t end = 0; end != std::string::npos;) {
-    end = path.find('/', end + 1);
-    const std::string entry = resolve_entry_path(call.get_directory(), path.substr(0, end).c_str());
-    struct stat status {};
-    call_kernel(SYS_lstat, entry.c_str(), &status);
-    if (S_ISLNK(status.st_mode)) check_entry(entry, /*is_link=*/true);
+void HostPaths::restore_state(ReplayMode mode) {
+  is_on_other_host_ = mode == ReplayMode::attached && read_host_identity() != first_identity_;
+  has_reported_ = false;
+  tracer_.reset_state();
+  if (is_on_other_host_) changed_paths.mark_changes_missing();
+  if (scratch_root == nullptr) classifier_->clear_scratch_directory();
+}
+
+void HostPaths::report_violation(const char* subject,
+                                 const std::optional<FixedMessage>& violation) {
+  if (violation) {
+    reason_.set_reason(FixedMessage("on another host, {} {}", subject, violation->get_text()));
+    reason_.wait_for_writer();
   }
-  check_entry(resolve_file_path(call.get_directory(), path.c_str()), /*is_link=*/false);
-  check_entry(resolve_rename_target(call), /*is_link=*/true);
+  // The report allocates. A handler's call requires a checkpoint, which is preceded by a check.
+  if (!reason_.is_set() || is_inside_library_heap()) return;
+  const int saved_errno = errno;
+  log_state.options.report_unverified_result(reason_.get_text());
+  errno = saved_errno;
+  has_reported_ = true;
+}
+
+[[gnu::noinline]] void check_argument(const PathArgument& argument) {
+  PathBuffer buffer;
+  const std::string_view path =
+      argument.address == 0
+          ? ""
+          : translate_proc_path(reinterpret_cast<const char*>(argument.address), buffer);
+  if (path.empty() && argument.access == PathAccess::status) return;
+  host_paths.report_violation("it", host_paths.check_path(argument.directory, path, argument.access,
+                                                          argument.follows_link));
+}
+
+// A restore may have opened this host's file in place of the earlier host's.
+void check_descriptor(int descriptor) {
+  if (!is_application_descriptor(descriptor)) return;
+  DescriptorState& state = get_descriptor_state(descriptor);
+  if (state.is_classified) return;
+  const auto flags = static_cast<int>(call_kernel(SYS_fcntl, descriptor, F_GETFL));
+  // A checkpoint has the contents of a redirected standard stream.
+  const bool is_restored_stream = descriptor < 3 && (flags & (O_ACCMODE | O_APPEND)) == O_WRONLY;
+  if (flags >= 0 && !is_restored_stream) {
+    host_paths.report_violation("it",
+                                host_paths.check_path(descriptor, "", get_open_access(flags)));
+  }
+  state.is_classified = true;
+}
+
+std::string find_installation_prefix() {
+  Dl_info library{};
+  ::dladdr(reinterpret_cast<void*>(&find_installation_prefix), &library);
+  const std::filesystem::path path = resolve_directory(AT_FDCWD, library.dli_fname);
+  return path.parent_path().parent_path();
 }
 
 }  // namespace
 
-void record_first_host() {
-  first_host_id = get_host_id();
-  Dl_info library{};
-  ::dladdr(reinterpret_cast<void*>(&record_first_host), &library);
-  const std::filesystem::path path = resolve_file_path(AT_FDCWD, library.dli_fname);
-  library_prefix = new std::string(path.parent_path().parent_path().string() + '/');
-  if (const char* directory = std::getenv("TIDEMARK_COMMON_DIRECTORY"))
-    common_directory = new std::string(resolve_file_path(AT_FDCWD, directory));
+void record_first_host(const std::vector<std::string>& common_directories) {
+  FirstHost first_host{.mounts = MountTable(read_proc_file("/proc/self/mountinfo")),
+                       .working_directory = resolve_directory(AT_FDCWD, "."),
+                       .installation_prefix = find_installation_prefix(),
+                       .scratch_directory = scratch_root != nullptr ? *scratch_root : ""};
+  for (const std::string& directory : common_directories) {
+    first_host.common_directories.push_back(resolve_directory(AT_FDCWD, directory.c_str()));
+  }
+  host_paths.record_first_host(std::move(first_host));
+}
+
+std::optional<FixedMessage> check_working_directory() {
+  return host_paths.check_path(AT_FDCWD, ".", PathAccess::list);
 }
 
 void check_host_path(const Call& call) {
-  if (!requires_check()) return;
-  const long descriptor = call.number == SYS_mmap ? call.arguments[4] : call.get_descriptor();
-  const bool uses_copy = is_application_descriptor(descriptor) && call.effect != Effect::close &&
-                         call.number != SYS_lseek &&
-                         (get_descriptor_state(static_cast<int>(descriptor)).is_host_copy ||
-                          get_descriptor_state(static_cast<int>(descriptor)).is_directory_copy);
-  if (*call.get_path() == '\0' && !uses_copy) return;
-  if (is_inside_library_heap()) return report_host_use(FixedMessage("uses a file in a handler"));
-  const LibraryScope scope;
-  if (*call.get_path() != '\0') return check_call_path(call);
-  check_entry(read_descriptor_path(static_cast<int>(descriptor)), /*is_link=*/false);
+  if (!host_paths.requires_check()) return;
+  check_host_paths(call.number, call.arguments);
+  // The C library seeks back in its open streams at the exit.
+  const bool is_independent = call.effect == Effect::close || call.effect == Effect::duplicate ||
+                              (call.number == SYS_lseek && call.arguments[2] <= SEEK_CUR);
+  if (call.number == SYS_mmap) {
+    check_descriptor(static_cast<int>(call.arguments[4]));
+  } else if (!is_independent && *call.get_path() == '\0') {
+    check_descriptor(call.get_descriptor());
+    if (call.number == SYS_sendfile) check_descriptor(static_cast<int>(call.arguments[1]));
+  }
 }
 
-void check_host_subprocess() {
-  if (requires_check()) report_host_use(FixedMessage("starts a subprocess"));
+void check_host_paths(long number, const SystemCallArguments& arguments) {
+  if (!host_paths.requires_check()) return;
+  const PathArguments paths(number, arguments);
+  if (paths.is_opaque()) {
+    host_paths.report_violation(
+        "it", FixedMessage("makes system call {}, whose paths are unknown", number));
+  }
+  for (const PathArgument& argument : paths.get_paths()) check_argument(argument);
 }
+
+void check_host_mapping(const std::string& path) {
+  if (!host_paths.requires_check()) return;
+  host_paths.report_violation("it", host_paths.check_path(AT_FDCWD, path, PathAccess::read));
+}
+
+void record_local_change(const PathEntry& entry, PathAccess access) {
+  const bool is_omitted = host_paths.is_on_other_host() && is_replaying();
+  if (access == PathAccess::replace && !is_omitted) changed_paths.record_replacement(entry.path);
+  changed_paths.record_change(entry.path, /*is_local=*/!is_omitted);
+}
+
+void prepare_subprocess_trace() {
+  if (!host_paths.requires_check()) return;
+  for_each_numeric_entry("/proc/self/fd", [](int descriptor) {
+    // The listing's own descriptor may get the number of a later file.
+    if (S_ISREG(get_descriptor_status(descriptor).status.st_mode)) check_descriptor(descriptor);
+  });
+  host_paths.get_tracer().start_tracer(host_paths.get_classifier());
+}
+
+void attach_subprocess() { host_paths.get_tracer().attach_calling_process(); }
+
+void check_subprocess_paths() {
+  if (!host_paths.requires_check()) return;
+  host_paths.report_violation("its subprocess", host_paths.get_tracer().find_violation());
+}
+
+ProcessResource& get_host_resource() { return host_paths; }
 
 }  // namespace tidemark

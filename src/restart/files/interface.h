@@ -15,6 +15,9 @@ void begin_setup_tracking(bool has_earlier_code);
 void end_setup_tracking();
 // Returns why another host may lack a file or a directory of the program. Thread-safe.
 std::optional<std::string> find_host_dependency();
+// Returns how the first working directory makes a restart on another host unverified, as in "uses
+// /work, which ...". There is then a host dependency too.
+std::optional<std::string> find_directory_warning();
 // The writable shared mappings that save_call_state() has found no other process to have.
 std::span<const AddressRange> get_exclusive_mappings();
 // Whether the remaining records end inside an output under acquire_output_lock().

@@ -195,15 +195,6 @@ std::string resolve_directory(int directory, const char* path) {
   return result;
 }
 
-std::string resolve_file_path(int directory, const char* path) {
-  const std::string resolved_path = resolve_directory(directory, path);
-  return resolved_path.empty() ? resolve_entry_path(directory, path) : resolved_path;
-}
-
-std::string resolve_entry_path(int directory, const char* path) {
-  return resolve_path({directory, path});
-}
-
 std::string resolve_call_path(const Call& call) {
   return resolve_path({call.get_directory(), call.get_path()});
 }
@@ -298,17 +289,6 @@ std::vector<PathChange> list_path_changes() {
     changes.push_back({record, std::move(attachment.source), std::move(attachment.target)});
   }
   return changes;
-}
-
-std::vector<PathChange> list_finished_removals() {
-  std::vector<PathChange> removals;
-  for (const CallRecord* record : log_state.reader.list_path_records()) {
-    if (record->effect != Effect::remove_path || record->kind != CallRecordKind::call) continue;
-    auto attachment = decode_attachment<PathAttachment>(*record);
-    removals.push_back(
-        {record, std::move(attachment.removed_file.path), std::move(attachment.target)});
-  }
-  return removals;
 }
 
 std::vector<RemovedInput> list_removed_inputs() {

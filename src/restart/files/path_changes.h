@@ -15,9 +15,6 @@ namespace tidemark {
 std::string resolve_directory(int directory, const char* path);
 // Likewise for Call::get_path(), which need not exist. Its last component is not followed.
 std::string resolve_call_path(const Call& call);
-std::string resolve_entry_path(int directory, const char* path);
-// Also follows a symbolic link at `path`, which need not exist.
-std::string resolve_file_path(int directory, const char* path);
 // Likewise for the target of a rename. It is empty for another call.
 std::string resolve_rename_target(const Call& call);
 
@@ -38,8 +35,6 @@ void finish_interval_paths();
 
 // The renames and links among the loaded records.
 std::vector<PathChange> list_path_changes();
-// The renames and removals whose success the loaded records have.
-std::vector<PathChange> list_finished_removals();
 std::vector<RemovedInput> list_removed_inputs();
 // Follows the replay of a successful output. Rebuilds the files that it has unlinked, and opens
 // those to which it has given a first name. For an intent, it returns the attachment of the result.

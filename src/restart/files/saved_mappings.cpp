@@ -8,7 +8,9 @@
 #include "restart/descriptors/descriptor_table.h"
 #include "restart/descriptors/file_location.h"
 #include "restart/descriptors/file_repair.h"
+#include "restart/descriptors/scratch_root.h"
 #include "restart/files/exclusive_mappings.h"
+#include "restart/files/host_paths.h"
 #include "restart/files/interface.h"
 #include "restart/files/mapped_files.h"
 #include "restart/files/unlogged_inputs.h"
@@ -173,25 +175,33 @@ long copy_mapping(const SavedMapping& mapping) {
   return descriptor;
 }
 
-void restore_mapping(const SavedMapping& mapping) {
-  const size_t size = mapping.range.size();
-  check_mapping_step(mapping, call_kernel(SYS_mprotect, mapping.range.begin, size, PROT_READ));
+// Returns a negative value if the image's contents stand in for the file.
+long open_mapped_file(const SavedMapping& mapping) {
   std::string failure;
-  const int copy = copy_removed_file(mapping.name, static_cast<int64_t>(mapping.offset), size);
-  long file = copy >= 0 ? copy
-              : mapping.location
-                  ? open_located_file(*mapping.location, "", mapping.access_mode, failure)
-                  : -1;
+  // Later writes to a rebuilt scratch file must show in the mapping.
+  if (mapping.location && is_scratch_path(mapping.name)) {
+    return open_located_file(*mapping.location, "", mapping.access_mode, failure);
+  }
+  const int copy =
+      copy_removed_file(mapping.name, static_cast<int64_t>(mapping.offset), mapping.range.size());
+  if (copy >= 0 || !mapping.location) return copy;
+  check_host_mapping(mapping.name);
+  long file = open_located_file(*mapping.location, "", mapping.access_mode, failure);
   // The image has the contents of a host's own disk, where another host may have a different copy.
-  const uint64_t host_id = mapping.location ? mapping.location->host_id : 0;
-  if (copy < 0 && file >= 0 && locate_file(static_cast<int>(file)).host_id != host_id) {
+  const uint64_t host_id = mapping.location->host_id;
+  if (file >= 0 && locate_file(static_cast<int>(file)).host_id != host_id) {
     call_kernel(SYS_close, std::exchange(file, -1));
   }
   if (!failure.empty() && host_id == 0 && mapping.is_shared)
     fail_replay(FixedMessage("{}", failure));
-  if (file < 0 && mapping.location && is_on_other_host(*mapping.location)) {
-    record_copied_mapping(mapping.name);
-  }
+  if (file < 0 && is_on_other_host(*mapping.location)) record_copied_mapping(mapping.name);
+  return file;
+}
+
+void restore_mapping(const SavedMapping& mapping) {
+  const size_t size = mapping.range.size();
+  check_mapping_step(mapping, call_kernel(SYS_mprotect, mapping.range.begin, size, PROT_READ));
+  const long file = open_mapped_file(mapping);
   const long descriptor = file >= 0 ? file : copy_mapping(mapping);
   const bool is_shared = mapping.is_shared && file >= 0;
   const long address = check_mapping_step(

@@ -1,152 +1,221 @@
 #include "restart/files/scratch_directory.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 
-#include <cstring>
-#include <ranges>
-#include <vector>
+#include <algorithm>
 
 #include "restart/descriptors/descriptor_table.h"
-#include "restart/descriptors/file_repair.h"
 #include "restart/descriptors/saved_descriptors.h"
 #include "restart/files/path_changes.h"
-#include "restart/system/proc_files.h"
+#include "restart/log/attachment.h"
+#include "restart/paths/path_arguments.h"
+#include "restart/paths/path_walk.h"
 
 namespace tidemark {
 namespace {
 
-struct ScratchEntry {
+constexpr size_t kMaxLoggedChangeSize = size_t{16} << 20;
+
+struct EntryTime {
   std::string path;
-  struct stat status {};
-  // The bytes of a regular file, or the target of a symbolic link.
-  std::string contents;
+  int64_t time_ns = 0;
+
+  TIDEMARK_FIELDS(path, time_ns)
 };
 
 class ScratchDirectory final : public ProcessResource {
  public:
   std::optional<std::string> save_state() override;
-  void discard_saved_state() override;
+  void discard_saved_state() override { delete std::exchange(saved_tree_, nullptr); }
   void restore_state(ReplayMode mode) override;
 
  private:
-  std::vector<ScratchEntry>* saved_entries_ = nullptr;
+  ScratchTree* saved_tree_ = nullptr;
 };
 
 constinit ScratchDirectory scratch_directory;
 
-// A directory precedes its entries.
-std::vector<ScratchEntry> list_entries() {
-  std::vector<ScratchEntry> entries;
-  const auto add_entries = [&](const std::string directory) {
-    for_each_entry(directory.c_str(), [&](std::string_view name) {
-      ScratchEntry entry{fmt::format("{}/{}", directory, name)};
-      if (name != "." && name != ".." &&
-          call_kernel(SYS_lstat, entry.path.c_str(), &entry.status) == 0) {
-        entries.push_back(std::move(entry));
-      }
-    });
-  };
-  if (scratch_root != nullptr) add_entries(*scratch_root);
-  for (size_t index = 0; index < entries.size(); ++index) {
-    if (S_ISDIR(entries[index].status.st_mode)) add_entries(entries[index].path);
+// Returns whether `path` is a directory of this user. mkdir() blocks on a frozen file system.
+bool create_own_directory(const std::string& path) {
+  struct stat status {};
+  if (call_kernel(SYS_lstat, path.c_str(), &status) == -ENOENT) {
+    // The first host may have had another TMPDIR.
+    const std::string parent = path.substr(0, path.rfind('/'));
+    if (!parent.empty()) create_own_directory(parent);
+    call_kernel(SYS_mkdir, path.c_str(), S_IRWXU);
+    call_kernel(SYS_lstat, path.c_str(), &status);
   }
-  return entries;
+  return S_ISDIR(status.st_mode) && status.st_uid == call_kernel(SYS_geteuid);
 }
 
-bool read_contents(ScratchEntry& entry) {
-  auto& [path, status, contents] = entry;
-  if (S_ISDIR(status.st_mode)) return true;
-  contents.resize(status.st_size);
-  if (S_ISLNK(status.st_mode))
-    return call_kernel(SYS_readlink, path.c_str(), contents.data(), contents.size()) > 0;
-  if (!S_ISREG(status.st_mode) || status.st_nlink != 1) return false;
-  const long descriptor = call_kernel(SYS_open, path.c_str(), O_RDONLY | O_CLOEXEC);
-  const long size = call_kernel(SYS_read, descriptor, contents.data(), contents.size());
-  call_kernel(SYS_close, descriptor);
-  return size == status.st_size;
-}
-
-long create_entry(ScratchEntry& entry) {
-  auto& [path, status, contents] = entry;
-  if (S_ISDIR(status.st_mode)) return call_kernel(SYS_mkdir, path.c_str(), S_IRWXU);
-  if (S_ISLNK(status.st_mode)) return call_kernel(SYS_symlink, contents.c_str(), path.c_str());
-  const long descriptor = call_kernel(SYS_open, path.c_str(), O_WRONLY | O_CREAT | O_EXCL, 0);
-  if (descriptor < 0) return descriptor;
-  const iovec segment{contents.data(), contents.size()};
-  const long result =
-      write_segments(static_cast<int>(descriptor), {&segment, 1}, contents.size(), 0);
-  call_kernel(SYS_close, descriptor);
-  return result;
-}
-
-void check_result(const std::string& path, long result) {
-  if (result >= 0) return;
-  fail_replay(FixedMessage("its scratch path {} cannot be restored: {}", path,
-                           std::strerror(static_cast<int>(-result))));
-}
-
-}  // namespace
-
-void record_scratch_directory() {
-  const char* path = std::getenv("TIDEMARK_SCRATCH_DIRECTORY");
-  const std::string resolved_path = path == nullptr ? "" : resolve_directory(AT_FDCWD, path);
-  if (!resolved_path.empty()) scratch_root = new std::string(resolved_path);
-}
-
-bool is_scratch_call(const Call& call) {
-  if (scratch_root == nullptr) return false;
-  const LibraryScope scope;
-  if (*call.get_path() == '\0') return is_scratch_path(read_descriptor_path(call.get_descriptor()));
-  const bool follows_link =
-      call.effect != Effect::create_path && call.effect != Effect::remove_path;
-  return is_scratch_path(follows_link ? resolve_file_path(call.get_directory(), call.get_path())
-                                      : resolve_call_path(call));
+// The next job removes a parent that no process has locked; see common/locked_directory.h. This
+// host's node holds the lock, unless it has another TMPDIR.
+void lock_abandoned_parent(const std::string& path) {
+  const long directory = call_kernel(SYS_open, path.c_str(), O_DIRECTORY | O_CLOEXEC);
+  if (call_kernel(SYS_flock, directory, LOCK_EX | LOCK_NB) == 0) {
+    call_kernel(SYS_flock, directory, LOCK_SH);
+    call_kernel(SYS_fcntl, directory, F_DUPFD_CLOEXEC, kFirstLibraryDescriptor);
+  }
+  call_kernel(SYS_close, directory);
 }
 
 std::optional<std::string> ScratchDirectory::save_state() {
-  delete std::exchange(saved_entries_, new auto(list_entries()));
-  int64_t total_size = 0;
-  for (ScratchEntry& entry : *saved_entries_) {
-    total_size += entry.status.st_size;
-    if (total_size > kMaxSavedContentsSize)
-      return fmt::format("{} has over {} bytes", *scratch_root, kMaxSavedContentsSize);
-    if (!read_contents(entry))
-      return fmt::format("{} is unreadable, a special file or a hard link", entry.path);
-  }
-  return std::nullopt;
-}
-
-void ScratchDirectory::discard_saved_state() {
-  if (saved_entries_ != nullptr) saved_entries_->clear();
+  if (scratch_root == nullptr) return std::nullopt;
+  delete std::exchange(saved_tree_, new ScratchTree);
+  const auto failure = saved_tree_->save_entries(*scratch_root, kMaxSavedContentsSize);
+  if (!failure) return std::nullopt;
+  discard_saved_state();
+  return fmt::format("its TMPDIR cannot be saved: {}", *failure);
 }
 
 void ScratchDirectory::restore_state(ReplayMode mode) {
-  if (mode != ReplayMode::attached) return;
-  if (scratch_root == nullptr) return;
-  call_kernel(SYS_mkdir, scratch_root->c_str(), S_IRWXU);
-  check_result(*scratch_root, call_kernel(SYS_access, scratch_root->c_str(), W_OK));
-  const std::vector<ScratchEntry> present_entries = list_entries();
-  for (const auto& [path, status, contents] : std::views::reverse(present_entries)) {
-    check_result(path, call_kernel(S_ISDIR(status.st_mode) ? SYS_rmdir : SYS_unlink, path.c_str()));
-  }
-  for (ScratchEntry& entry : *saved_entries_) check_result(entry.path, create_entry(entry));
-  for (const auto& [path, status, contents] : std::views::reverse(*saved_entries_)) {
-    if (!S_ISLNK(status.st_mode)) call_kernel(SYS_chmod, path.c_str(), status.st_mode & ALLPERMS);
-    const timespec times[] = {status.st_atim, status.st_mtim};
-    call_kernel(SYS_utimensat, AT_FDCWD, path.c_str(), times, AT_SYMLINK_NOFOLLOW);
+  if (mode != ReplayMode::attached || scratch_root == nullptr) return;
+  const std::string parent = scratch_root->substr(0, scratch_root->rfind('/'));
+  if (create_own_directory(parent) && create_own_directory(*scratch_root)) {
+    lock_abandoned_parent(parent);
+    if (const auto failure = saved_tree_->restore_entries(*scratch_root)) {
+      fail_replay(FixedMessage("its TMPDIR cannot be restored: {}", *failure));
+    }
+  } else if (saved_tree_->is_empty()) {
+    // The path is then in no class.
+    scratch_root = nullptr;
+  } else {
+    fail_replay(FixedMessage("its TMPDIR {} cannot be created on this host", *scratch_root));
   }
   discard_saved_state();
 }
 
-uint64_t hash_scratch_directory() {
-  const LibraryScope scope;
-  uint64_t hash = 0;
-  for (ScratchEntry& entry : list_entries()) {
-    if (entry.status.st_size <= kMaxSavedContentsSize) read_contents(entry);
-    hash += std::hash<std::string>()(
-        fmt::format("{}/{}/{}", entry.path, entry.status.st_mode, entry.contents));
+struct ResolvedArgument {
+  // It is empty if the file has no name.
+  std::string path;
+  // Of the path, or of its deepest existing ancestor.
+  dev_t device = 0;
+  struct stat status {};
+};
+
+ResolvedArgument resolve_argument(const PathArgument& argument) {
+  const auto* const path = reinterpret_cast<const char*>(argument.address);
+  const char* const text = path != nullptr ? path : "";
+  ResolvedArgument result;
+  PathWalk walk(get_real_thread_id(), argument.directory, text, argument.follows_link);
+  while (const PathEntry* const entry = walk.find_next_entry()) {
+    if (!entry->is_target) continue;
+    const std::string existing_path(entry->path.substr(0, entry->existing_size));
+    call_kernel(SYS_stat, (existing_path + '/').c_str(), &result.status);
+    const dev_t device = entry->status.st_mode != 0 ? entry->status.st_dev : result.status.st_dev;
+    return {std::string(entry->path), device, entry->status};
   }
-  return hash;
+  // The file has no name, or the path is too long for a checkpoint.
+  call_kernel(SYS_newfstatat, argument.directory, text, &result.status, AT_EMPTY_PATH);
+  result.device = result.status.st_dev;
+  return result;
+}
+
+std::optional<ScratchTree> read_scratch_tree() {
+  ScratchTree tree;
+  if (scratch_root != nullptr && tree.save_entries(*scratch_root, kMaxSavedContentsSize)) {
+    return std::nullopt;
+  }
+  return tree;
+}
+
+// The working directory counts too.
+bool is_open_file(const struct stat& status) {
+  struct stat working_directory {};
+  call_kernel(SYS_stat, "/proc/self/cwd", &working_directory);
+  return get_identity(working_directory) == get_identity(status) ||
+         std::ranges::any_of(list_application_descriptors(), [&](int descriptor) {
+           return get_identity(get_descriptor_status(descriptor).status) == get_identity(status);
+         });
+}
+
+}  // namespace
+
+void record_scratch_directory(const std::string& path) {
+  const std::string resolved_path = path.empty() ? "" : resolve_directory(AT_FDCWD, path.c_str());
+  if (!resolved_path.empty()) scratch_root = new std::string(resolved_path);
+}
+
+ScratchEffect find_scratch_effect(const Call& call) {
+  if (scratch_root == nullptr) return ScratchEffect::none;
+  const PathArguments arguments(call.number, call.arguments);
+  const std::span<const PathArgument> paths = arguments.get_paths();
+  const ResolvedArgument source =
+      resolve_argument(paths.empty() ? PathArgument{call.get_descriptor()} : paths.front());
+  const ResolvedArgument target = paths.size() == 2 ? resolve_argument(paths.back()) : source;
+  const bool is_scratch_source = is_scratch_path(source.path);
+  if (is_scratch_source == is_scratch_path(target.path)) {
+    return is_scratch_source ? ScratchEffect::change : ScratchEffect::none;
+  }
+  // The call fails.
+  if (source.status.st_mode == 0 || source.device != target.device) return ScratchEffect::none;
+  if (is_scratch_source && call.effect == Effect::remove_path && S_ISREG(source.status.st_mode) &&
+      source.status.st_nlink == 1 && !is_open_file(source.status)) {
+    return ScratchEffect::removal;
+  }
+  disable_replay(
+      FixedMessage("the program called {} between its TMPDIR and another directory", call.name));
+  return ScratchEffect::none;
+}
+
+long repeat_scratch_effect(const Call& call, ScratchEffect effect) {
+  if (effect == ScratchEffect::change) return call.execute_call();
+  return call_kernel(SYS_unlinkat, call.get_directory(), call.get_path(), 0);
+}
+
+void log_scratch_times(const Call& call) {
+  if (scratch_root == nullptr || call.treatment != Treatment::output) return;
+  std::vector<EntryTime> times;
+  const auto add_time = [&](std::string_view path) {
+    if (!is_scratch_path(path)) return;
+    EntryTime time{std::string(path)};
+    struct stat status {};
+    if (call_kernel(SYS_lstat, time.path.c_str(), &status) != 0) return;
+    time.time_ns = get_modification_time_ns(status);
+    times.push_back(std::move(time));
+  };
+  const int descriptor = call.get_descriptor();
+  if (*call.get_path() != '\0') {
+    const PathArguments arguments(call.number, call.arguments);
+    for (const PathArgument& argument : arguments.get_paths()) {
+      const std::string path = resolve_argument(argument).path;
+      add_time(path);
+      add_time(std::string_view(path).substr(0, path.rfind('/')));
+    }
+  } else if (is_application_descriptor(descriptor) &&
+             get_descriptor_state(descriptor).is_host_local) {
+    add_time(read_descriptor_path(descriptor));
+  }
+  if (times.empty()) return;
+  append_record_with_attachment({.number = kScratchTimesNumber, .kind = CallRecordKind::hint},
+                                encode_value(times));
+}
+
+void repeat_scratch_times() {
+  const CallRecord* const record = log_state.reader.peek_record();
+  if (record == nullptr || record->number != kScratchTimesNumber) return;
+  log_state.reader.consume_record();
+  if (log_state.is_detached) return;
+  for (const auto& [path, time_ns] : decode_attachment<std::vector<EntryTime>>(*record)) {
+    set_modification_time(path, time_ns);
+  }
+}
+
+ScratchObserver::ScratchObserver() : earlier_tree_(read_scratch_tree()) {}
+
+std::optional<Bytes> ScratchObserver::encode_changes() const {
+  const std::optional<ScratchTree> tree = earlier_tree_ ? read_scratch_tree() : std::nullopt;
+  if (!earlier_tree_ || !tree) return std::nullopt;
+  const auto changes = tree->compute_changes(*earlier_tree_, kMaxLoggedChangeSize, is_open_file);
+  return changes ? std::optional(encode_value(*changes)) : std::nullopt;
+}
+
+void repeat_scratch_changes(const CallRecord& record) {
+  const LibraryScope scope;
+  if (const auto failure = decode_attachment<TreeChanges>(record).apply_changes()) {
+    fail_replay(FixedMessage("its TMPDIR cannot be restored: {}", *failure));
+  }
 }
 
 ProcessResource& get_scratch_resource() { return scratch_directory; }

@@ -1,23 +1,44 @@
-// The rank's private directory, which TIDEMARK_SCRATCH_DIRECTORY names. It is process state: images
-// contain its tree, a restore rebuilds it, and a replay repeats each call that changes it.
+// The rank's private TMPDIR. It is process state: images contain its tree, a restore rebuilds it,
+// and a replay repeats each call that changes it.
 #pragma once
 
 #include <optional>
 #include <string>
 
+#include "common/bytes.h"
 #include "restart/descriptors/scratch_root.h"
+#include "restart/files/scratch_tree.h"
 #include "restart/log/call.h"
 #include "restart/log/process_resource.h"
 
 namespace tidemark {
 
-// For the rank's first process.
-void record_scratch_directory();
-// Whether the path or the descriptor of `call` is in the directory.
-bool is_scratch_call(const Call& call);
+// For the rank's first process. It has no such directory unless `path` exists.
+void record_scratch_directory(const std::string& path);
 
-// The result changes with any path, mode or contents in the directory.
-uint64_t hash_scratch_directory();
+// Precedes a live output that changes a path or an attribute. Returns its effect on the directory.
+// It stops the log if a replay could not repeat that.
+ScratchEffect find_scratch_effect(const Call& call);
+// For the replay of such an output. Returns its result.
+long repeat_scratch_effect(const Call& call, ScratchEffect effect);
+
+// These follow the record of a successful output, live and in a replay. They give the entries that
+// it has changed in the directory the same modification times.
+void log_scratch_times(const Call& call);
+void repeat_scratch_times();
+
+// Finds what a subprocess changes in the directory.
+class ScratchObserver {
+ public:
+  ScratchObserver();
+  // Returns the attachment of a record, or nothing if a replay could not repeat the changes.
+  std::optional<Bytes> encode_changes() const;
+
+ private:
+  std::optional<ScratchTree> earlier_tree_;
+};
+// For a record with that attachment.
+void repeat_scratch_changes(const CallRecord& record);
 
 // Its restore replaces the directory's contents with the saved tree.
 ProcessResource& get_scratch_resource();

@@ -9,6 +9,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "restart/log/library_scope.h"
 
@@ -53,6 +54,13 @@ struct CallLogOptions {
   std::chrono::seconds file_lock_timeout{300};
 };
 
+// The directories that a rank may also use on another host; see paths/path_classifier.h.
+struct RankDirectories {
+  // Its private TMPDIR. It may be empty or absent.
+  std::string scratch_directory;
+  std::vector<std::string> common_directories;
+};
+
 enum class ReplayMode {
   // The process will continue the rank: it reopens files, and repeats writes that may be lost.
   // Writes to the standard output and error are repeated too; the node drops them by offset.
@@ -78,5 +86,7 @@ void append_acquire_status(uint64_t lock_id, int status);
 
 // Whether an event has occurred that no replay may pass on its way to a commit. Thread-safe.
 bool is_commit_checkpoint_required();
+// Whether a successor can continue, unverified, although the log has an unreplayable reason.
+bool is_log_stopped_for_subprocess();
 
 }  // namespace tidemark

@@ -82,6 +82,15 @@ void disable_replay(const FixedMessage& reason) {
   replicate_unreplayable_reason();
 }
 
+void stop_log_for_subprocess(const FixedMessage& reason) {
+  if (is_log_active() && get_real_process_id() == log_state.process_id) {
+    log_state.is_stopped_for_subprocess = true;
+  }
+  disable_replay(reason);
+}
+
+bool is_log_stopped_for_subprocess() { return log_state.is_stopped_for_subprocess; }
+
 void disable_page_rebuild(const FixedMessage& reason) {
   if (log_state.is_detached) {
     report_divergence(reason);

@@ -75,6 +75,8 @@ struct LogState {
   RecordWriter writer;
   CallRecordReader reader;
   FirstReason unreplayable_reason;
+  // See stop_log_for_subprocess().
+  std::atomic<bool> is_stopped_for_subprocess = false;
   std::atomic<bool> has_taken_unreplayable_record = false;
   // Each checkpoint starts a log with the next number.
   std::atomic<uint64_t> log_number = 0;
@@ -139,6 +141,9 @@ void replicate_records();
 void replicate_unreplayable_reason();
 // Precedes an operation that replay cannot repeat. In replay it fails.
 void disable_replay(const FixedMessage& reason);
+// Likewise for a subprocess or its pipe. Until the next commit, a successor replays the log up to
+// this point, runs the subprocess again, and marks the result as unverified.
+void stop_log_for_subprocess(const FixedMessage& reason);
 // An event that only an attached replay may pass. In a detached one it fails.
 void disable_page_rebuild(const FixedMessage& reason);
 // Likewise, for a value that no replay may get. The next commit takes a commit checkpoint, so that

@@ -31,6 +31,13 @@ enum class Effect : uint8_t {
   remove_path,
 };
 
+// What a successful output does to the rank's TMPDIR; see scratch_directory.h.
+enum class ScratchEffect : uint8_t {
+  none,
+  change,   // All its paths are there.
+  removal,  // It renames a file from there to another directory.
+};
+
 // The library's own hints have numbers that no system call has.
 constexpr uint16_t kQueryNumber = 0xfff0;
 constexpr uint16_t kAcquireNumber = 0xfff1;
@@ -53,6 +60,10 @@ constexpr uint16_t kHandledSignalNumber = 0xffe1;
 constexpr uint16_t kBacktraceNumber = 0xffe2;
 // A clock has reached its next value; see coarse_clocks.h.
 constexpr uint16_t kCoarseClockNumber = 0xffd0;
+// The modification times that the preceding output has left in TMPDIR.
+constexpr uint16_t kScratchTimesNumber = 0xfffa;
+// The log has stopped before a subprocess; see stop_log_for_subprocess().
+constexpr uint16_t kSubprocessNumber = 0xfff9;
 // An effect of the library follows.
 constexpr uint16_t kEffectNumber = 0xfff8;
 
@@ -62,7 +73,10 @@ struct CallRecord {
   Effect effect = Effect::none;
   int16_t descriptor = -1;
   // The standard stream that `descriptor` refers to, or -1.
-  int8_t stream = -1;
+  int8_t stream : 6 = -1;
+  // A ScratchEffect, for an output that neither opens a file nor writes to one. GCC 12 cannot
+  // initialize an aggregate with a bit field of that type.
+  uint8_t scratch_effect : 2 = 0;
   // The data is the locks that the process holds after the call; see file_locks.h.
   bool has_lock_state : 1 = false;
   // For an intent with a path.
@@ -82,9 +96,10 @@ struct CallRecord {
   // Of the arguments that select the call's object, and of the bytes that it writes.
   uint64_t checksum = 0;
   int64_t result = 0;
-  // For write: the file offset of the first byte, or -1. For system(): a hash of the boot ID.
+  // For write: the file offset of the first byte, or -1.
   int64_t offset = -1;
 
+  ScratchEffect get_scratch_effect() const { return static_cast<ScratchEffect>(scratch_effect); }
   const std::byte* get_data() const { return reinterpret_cast<const std::byte*>(this + 1); }
   size_t get_total_size() const { return sizeof(CallRecord) + (data_size + 7) / 8 * 8; }
 };

@@ -14,8 +14,13 @@ namespace {
 
 constexpr int kMaxSkippedHintCount = 64;
 
-bool is_library_effect(const CallRecord& record) {
-  return record.kind == CallRecordKind::hint && record.number == kEffectNumber;
+bool is_subprocess_marker(const CallRecord& record) {
+  return record.kind == CallRecordKind::hint && record.number == kSubprocessNumber;
+}
+
+bool is_effect_marker(const CallRecord& record) {
+  return (record.kind == CallRecordKind::hint && record.number == kEffectNumber) ||
+         is_subprocess_marker(record);
 }
 
 bool returns_descriptor(const CallRecord& record) {
@@ -36,7 +41,7 @@ bool is_tracked(int64_t descriptor) {
 bool is_binding(const CallRecord& record) {
   if (record.kind == CallRecordKind::intent || record.kind == CallRecordKind::unreplayable)
     return true;
-  if (record.kind == CallRecordKind::hint) return is_library_effect(record);
+  if (record.kind == CallRecordKind::hint) return is_effect_marker(record);
   return record.finishes_output || record.extends_file ||
          (record.effect == Effect::read && record.stream >= 0);
 }
@@ -109,7 +114,7 @@ size_t CallRecordReader::apply_discards(std::span<const std::byte> records, size
   return size;
 }
 
-// Finished intents and library effects only determine the end of the log. A successor that finds
+// Finished intents and effect markers only determine the end of the log. A successor that finds
 // the effect of its failed process need not make the same calls of the library.
 void CallRecordReader::remove_markers() {
   const size_t committed_size = committed_size_;
@@ -118,8 +123,9 @@ void CallRecordReader::remove_markers() {
   for (size_t position = 0; position < end_;) {
     const CallRecord record = get_record(position);
     const size_t next_position = position + record.get_total_size();
+    has_subprocess_marker_ |= is_subprocess_marker(record);
     const bool is_finished_intent = record.kind == CallRecordKind::intent && next_position != end_;
-    if (!is_finished_intent && !is_library_effect(record)) {
+    if (!is_finished_intent && !is_effect_marker(record)) {
       std::memmove(records_ + size, records_ + position, record.get_total_size());
       size += record.get_total_size();
     }

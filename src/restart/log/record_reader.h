@@ -52,6 +52,7 @@ class CallRecordReader {
 
   // The first record of the kind `unreplayable`, or null.
   const CallRecord* get_unreplayable_record() const { return unreplayable_record_; }
+  bool has_subprocess_marker() const { return has_subprocess_marker_; }
 
   // Whether the checkpoint's `descriptor` or a duplicate of it is open at the end.
   bool is_needed(int descriptor) const { return needed_descriptors_[descriptor]; }
@@ -88,6 +89,7 @@ class CallRecordReader {
   size_t committed_size_ = 0;
   size_t output_end_ = 0;
   const CallRecord* unreplayable_record_ = nullptr;
+  bool has_subprocess_marker_ = false;
   bool has_locked_intent_ = false;
   bool ends_in_output_ = false;
   CallRecord* last_lock_record_ = nullptr;

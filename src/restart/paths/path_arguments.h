@@ -30,6 +30,7 @@ struct PathArgument {
   bool follows_link = true;
 };
 
+inline bool may_change_path(PathAccess access) { return access >= PathAccess::create_directory; }
 PathAccess get_open_access(int flags);
 
 class PathArguments {

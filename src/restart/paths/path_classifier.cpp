@@ -116,6 +116,13 @@ bool is_bytecode_cache(std::string_view path) {
 
 }  // namespace
 
+long read_file_system_type(const PathEntry& entry) {
+  struct statfs file_system {};
+  call_kernel(SYS_fstatfs, PrefixHandle(entry.path, entry.existing_size).get_descriptor(),
+              &file_system);
+  return file_system.f_type;
+}
+
 PathClassifier::PathClassifier(FirstHost first_host, const ChangedPaths& changed_paths)
     : first_host_(std::move(first_host)), changed_paths_(changed_paths) {
   const std::string& prefix = first_host_.installation_prefix;
@@ -189,9 +196,7 @@ bool PathClassifier::is_common_entry(const PathEntry& entry) const {
 }
 
 bool PathClassifier::is_installed_entry(const PathEntry& entry, PathAccess access) const {
-  const bool is_read =
-      access == PathAccess::status || access == PathAccess::read || access == PathAccess::list;
-  if (!is_read && !is_bytecode_cache(entry.path)) return false;
+  if (may_change_path(access) && !is_bytecode_cache(entry.path)) return false;
   const std::string& working_directory = first_host_.working_directory;
   return std::ranges::any_of(installation_directories_, [&](const std::string& directory) {
     // A job that runs in /opt/model has its own files there.

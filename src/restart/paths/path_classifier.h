@@ -25,6 +25,9 @@ struct FirstHost {
   std::string scratch_directory;
 };
 
+// The statfs::f_type of the entry, or of its deepest existing ancestor.
+long read_file_system_type(const PathEntry& entry);
+
 // Its methods neither allocate nor use thread-local storage. They are thread-safe.
 class PathClassifier {
  public:

@@ -3,7 +3,6 @@
 from driver.table import HOST_PAUSE, WORKER_KILL, Fault, Row
 
 NETCDF_FORTRAN_FLAGS = "-I/usr/include -lnetcdff"
-PRIVATE_TMPDIR = {"TIDEMARK_SCRATCH_NAME": "rank"}
 
 ROWS = [
     Row("c_program", "A program in C appends to a log and prints"),
@@ -16,6 +15,5 @@ ROWS = [
     Row("python_netcdf", "Python writes NetCDF-4 files, and imports a module after the restart",
         features=["ordinary/netcdf_output.py"]),
     Row("fortran_netcdf", "Fortran runs `mkdir -p`, and writes scratch files and NetCDF-4 files",
-        program="ordinary/netcdf_solver.f90", build_flags=NETCDF_FORTRAN_FLAGS,
-        environment=PRIVATE_TMPDIR),
+        program="ordinary/netcdf_solver.f90", build_flags=NETCDF_FORTRAN_FLAGS),
 ]

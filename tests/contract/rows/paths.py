@@ -1,10 +1,165 @@
 """Rule L: on another host than its first, a rank may use four classes of paths."""
 
-from driver.table import UNVERIFIED, Row
+import re
 
-ROWS = [
+from driver.table import EXACT, LAUNCHER, NODE, REFUSED, UNVERIFIED, WORKER_KILL, Fault, Row
+
+# The order of the entries differs between the hosts.
+LOCAL_FILES = """mkdir -p files && cd files && seq 9 >input && echo true >script && chmod +x script
+ln -sfn /srv/shared/work ../link_to_shared"""
+LARGE_DIRECTORY = f"{LOCAL_FILES}\nseq 3000 | sort -R | xargs touch"
+COMMON_DIRECTORY = ["--common-directory", "/srv/local/files"]
+# The second fault restores the state that the first restart has left.
+TWO_FAULTS = [Fault(point="output2"), Fault(point="output4")]
+
+
+def define_local_row(name, description, use, outcome=UNVERIFIED, cause="", **fields):
+    """Returns a row for the feature local_use.c, in a directory on each host's own disk."""
+    if outcome == UNVERIFIED and not cause:
+        cause = "it uses /srv/local/files.*may differ between hosts"
+    return Row(name, description, outcome, cause, features=[f"paths/local_use.c {use}:/srv/local"],
+               **{"host_setup": LOCAL_FILES, "launch_modes": [LAUNCHER], "is_combinable": False,
+                  **fields})
+
+
+def define_common_row(name, description, use, outcome=EXACT, cause="", **fields):
+    return define_local_row(name, description, use, outcome, cause,
+                            **{"options": COMMON_DIRECTORY, "launch_modes": [NODE], **fields})
+
+
+def define_scratch_row(name, description, feature, outcome=EXACT, cause="", **fields):
+    return Row(name, description, outcome, cause, features=[f"paths/{feature}"],
+               **{"launch_modes": [LAUNCHER], **fields})
+
+
+def check_cleanup(result):
+    for paths in result.local_paths.values():
+        assert [path for path in paths if path.startswith("/tmp/")] == ["/tmp/kept", "/tmp/kept/file"]
+
+
+def check_directory_warning(result):
+    assert len(re.findall("working directory.*/srv/local.*--common-directory", result.messages)) == 1
+
+
+SCRATCH_ROWS = [
     Row("file_in_tmpdir", "Each step reads and rewrites a file in `TMPDIR`",
-        features=["ordinary/counter_file.c"], environment={"TIDEMARK_SCRATCH_NAME": "rank"}),
+        features=["ordinary/counter_file.c"], faults=TWO_FAULTS),
+    define_scratch_row("calls_in_tmpdir", "Files, links and directories in `TMPDIR` are tested, "
+                       "listed, renamed and removed", "file_scenarios.py calls",
+                       faults=[Fault(point="step3"), Fault(point="output4")]),
+    define_scratch_row("calls_in_tmpdir_on_same_host", "The same, and only the worker is killed",
+                       "file_scenarios.py calls", faults=[Fault(WORKER_KILL, "output4")]),
+    define_scratch_row("commands_in_tmpdir", "Subprocesses, threads and mappings change `TMPDIR`",
+                       "file_scenarios.py commands", is_combinable=False),
+    define_scratch_row("python_tempfile", "Python uses `tempfile`, NetCDF-4 and SQLite in `TMPDIR`",
+                       "temporary_files.py", faults=TWO_FAULTS),
+    define_scratch_row("fortran_scratch", "Fortran uses `status='scratch'`, and deletes a file in "
+                       "`TMPDIR`", "scratch_files.f90", faults=TWO_FAULTS),
+    define_scratch_row("tmpfile", "`tmpfile` creates files without a name in `/tmp`",
+                       "scratch_files.c tmpfile", faults=TWO_FAULTS),
+    define_scratch_row("open_file_in_tmpdir", "A file in `TMPDIR` stays open, and keeps its inode "
+                       "number", "local_use.c update_descriptor", faults=TWO_FAULTS),
+    define_scratch_row("mapping_in_tmpdir", "A mapping of a file in `TMPDIR` shows later writes",
+                       "local_use.c written_mapping", is_combinable=False),
+    define_scratch_row("listing_in_tmpdir", "The rank fails while it lists `TMPDIR`",
+                       "local_use.c listing", is_combinable=False),
+    define_scratch_row("lock_in_tmpdir", "A file in `TMPDIR` has a record lock",
+                       "scratch_files.c record_lock", faults=[Fault(point="output3")],
+                       is_combinable=False),
+    define_scratch_row("directory_in_tmpdir", "The working directory is in `TMPDIR`, and is renamed",
+                       "scratch_files.c working_directory", is_combinable=False),
+    define_scratch_row("rename_out_of_tmpdir", "Files are renamed from `TMPDIR` to the same disk, "
+                       "and only the worker is killed", "scratch_files.c publication",
+                       faults=[Fault(WORKER_KILL)], is_combinable=False),
+    define_scratch_row("tmpdir_is_removed", "The job removes `TMPDIR`, but no target of its links",
+                       "scratch_files.c cleanup", host_setup="mkdir /tmp/kept; touch /tmp/kept/file",
+                       faults=[Fault(WORKER_KILL)], launch_modes=[NODE, LAUNCHER],
+                       check_result=check_cleanup, is_combinable=False),
+    define_scratch_row("large_tmpdir", "`TMPDIR` has more than 1 GiB", "scratch_files.c too_large",
+                       REFUSED, "its TMPDIR cannot be saved: its files have 1073741825 bytes",
+                       is_combinable=False),
+]
+
+LOCAL_ROWS = [
     Row("file_on_local_disk", "Each step reads and rewrites a file on the host's own disk",
         UNVERIFIED, "/srv/local/counter", features=["ordinary/counter_file.c /srv/local"]),
+    define_local_row("local_file_on_same_host", "A local file is used, and only the worker is killed",
+                     "append", EXACT, faults=[Fault(WORKER_KILL)]),
+    define_local_row("local_status", "The rank tests whether a local file exists", "status"),
+    define_local_row("local_relative_path", "It enters a local directory", "relative"),
+    define_local_row("link_to_local_file", "A shared symbolic link leads to a local file",
+                     "shared_link", shared_setup="ln -s ../../local/files/input link_to_input"),
+    define_local_row("local_link", "A local symbolic link leads to a shared file", "local_link",
+                     cause="uses /srv/local/link_to_shared"),
+    define_local_row("open_local_input", "A local input stays open", "descriptor"),
+    define_local_row("late_read_of_local_input", "It is first read after further checkpoints",
+                     "late_descriptor", faults=[Fault(point="output2")]),
+    define_local_row("unused_local_input", "It is never read", "unused_descriptor", EXACT),
+    define_local_row("open_local_output", "A local output stays open", "output_descriptor", REFUSED,
+                     "/srv/local/files/input is on a local file system of the failed host"),
+    define_local_row("local_mapping", "A local file stays mapped", "mapping"),
+    define_local_row("local_listing", "The rank fails while it lists a local directory", "listing",
+                     host_setup=LARGE_DIRECTORY),
+    define_local_row("local_file_in_thread", "A second thread reads a local file", "thread"),
+    define_local_row("local_file_in_handler", "A signal handler reads a local file", "handler"),
+    define_local_row("local_working_directory", "The working directory is local, of which the job "
+                     "warns at its start", "status",
+                     command="cd /srv/local/files && exec /srv/shared/work/solver", outcome=REFUSED,
+                     cause="/srv/local/files/log.1 is on a local file system|log.1.*local file system",
+                     check_result=check_directory_warning),
+    Row("system_files_as_root", "Root reads a file in `/usr`", runs_as_root=True,
+        features=["paths/local_use.c command:/usr/share"], launch_modes=[LAUNCHER],
+        is_combinable=False),
+    define_local_row("local_file_as_root", "Root reads a local file", "read", runs_as_root=True),
 ]
+
+COMMON_ROWS = [
+    define_common_row("common_input", "Each step reads a file of `--common-directory`", "read",
+                      launch_modes=[NODE, LAUNCHER]),
+    define_common_row("open_common_input", "It stays open, with `O_RDWR`", "update_descriptor",
+                      faults=TWO_FAULTS),
+    define_common_row("copied_common_input", "Each rank has copied it there", "new_copy"),
+    define_common_row("common_mapping", "It stays mapped", "mapping"),
+    define_common_row("common_listing", "The rank fails while it lists that directory", "listing",
+                      host_setup=LARGE_DIRECTORY),
+    define_common_row("common_input_of_command", "A subprocess reads it", "command"),
+    define_common_row("common_output", "Each step replaces a file there", "replace"),
+    define_common_row("common_append", "Each step appends to a file there", "append", UNVERIFIED,
+                      "log.1, which the rank has changed on another host's disk"),
+    define_common_row("absent_common_directory", "A host lacks that directory", "read", REFUSED,
+                      "--common-directory '/srv/local/files' is not a directory on host",
+                      host_setup="", fails_without_fault=True, launch_modes=[NODE, LAUNCHER]),
+]
+
+CHILD_CAUSE = "its subprocess uses /srv/local/files"
+REPETITION_CAUSE = "runs a subprocess again"
+
+SUBPROCESS_ROWS = [
+    Row("mkdir_command", "Each step runs `mkdir -p` through `system`", features=["paths/commands.c"],
+        faults=TWO_FAULTS),
+    Row("command_with_signals", "A command stops, continues and kills its child",
+        features=["paths/commands.c signals"], launch_modes=[LAUNCHER], is_combinable=False),
+    Row("pipeline_command", "The rank fails after the commit that follows `popen`",
+        features=["paths/commands.c pipe"], faults=[Fault(point="output3")], is_combinable=False),
+    Row("uncommitted_pipeline", "It fails before that commit", UNVERIFIED, REPETITION_CAUSE,
+        features=["paths/commands.c pipe"], launch_modes=[LAUNCHER], is_combinable=False),
+    Row("uncommitted_printing_command", "It fails before the commit that follows a `system` that "
+        "prints", UNVERIFIED, REPETITION_CAUSE, features=["paths/commands.c printing"],
+        is_combinable=False),
+    Row("running_command", "It fails while a command of `system` runs", UNVERIFIED,
+        REPETITION_CAUSE, features=["paths/commands.c running"], faults=[Fault(point="command3")],
+        launch_modes=[LAUNCHER], is_combinable=False),
+    define_local_row("local_file_in_command", "A command reads a local file", "command",
+                     cause=CHILD_CAUSE),
+    define_local_row("local_listing_in_command", "A command's background child lists a local "
+                     "directory", "nested_command", cause=CHILD_CAUSE),
+    define_local_row("local_script", "A command is a local script", "script", cause=CHILD_CAUSE),
+    define_local_row("local_file_in_child", "A child of `fork` reads a local file", "fork",
+                     cause=CHILD_CAUSE, faults=[Fault(point="output3")]),
+    define_local_row("inherited_local_file", "A command inherits an open local file",
+                     "inherited_descriptor", faults=[Fault(point="output3")]),
+    define_local_row("local_file_after_finalization", "A command reads a local file after "
+                     "`tdm_finalize_worker`", "after_finalization", cause=CHILD_CAUSE),
+]
+
+ROWS = SCRATCH_ROWS + LOCAL_ROWS + COMMON_ROWS + SUBPROCESS_ROWS

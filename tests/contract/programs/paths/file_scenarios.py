@@ -1,6 +1,12 @@
-#!/usr/bin/python3
+"""Runs pairs of functions on files, each pair in its own directory below TMPDIR.
+
+The first function runs in step 2, and the second in step 4. The variant `commands` selects the
+pairs with a subprocess or a thread, whose interval ends with a checkpoint, and `calls` the others.
+"""
+
+import contextlib
 import errno
-import importlib
+import importlib.util
 import mmap
 import os
 import shutil
@@ -9,8 +15,7 @@ import sys
 import threading
 from pathlib import Path
 
-from two_steps import run_steps
-
+VARIANT = RANK = None
 INPUT = Path("local/input")
 DIRECTORY = Path("local/work")
 FILE = DIRECTORY / "file"
@@ -117,7 +122,7 @@ def append_and_get_offset():
 
 def write_frames():
     DIRECTORY.mkdir()
-    for index in range(2000):
+    for index in range(1200):
         (DIRECTORY / f"frame_{index:06}.dat").write_text("1")
 
 
@@ -141,7 +146,7 @@ def check_existence_after(*arguments):
 
 def replace_after_test():
     did_exist = FILE.exists()
-    print("replacing", FILE, flush=True)
+    print("rank", RANK, "replaces", FILE, flush=True)
     Path("local/temporary").write_text("7")
     os.replace("local/temporary", FILE)
     return did_exist, FILE.read_text()
@@ -159,12 +164,13 @@ def run_commands(*commands):
 
 
 def import_module():
-    sys.dont_write_bytecode = False
-    sys.path.append("local")
-    sys.modules.pop("parameters", None)
     Path("local/parameters.py").write_text("VALUE = 7")
-    importlib.invalidate_caches()
-    return importlib.import_module("parameters").VALUE
+    specification = importlib.util.spec_from_file_location("parameters", "local/parameters.py")
+    module = importlib.util.module_from_spec(specification)
+    omits_bytecode, sys.dont_write_bytecode = sys.dont_write_bytecode, False
+    specification.loader.exec_module(module)
+    sys.dont_write_bytecode = omits_bytecode
+    return module.VALUE, list_entries()
 
 
 def replace_link():
@@ -204,105 +210,109 @@ def find_newest_file():
     return max(DIRECTORY.iterdir(), key=os.path.getmtime).name
 
 
-SCENARIOS = {
+def keep_state():
+    pass
+
+
+def count_entries():
+    return len(os.listdir(DIRECTORY))
+
+
+def write_linked_files():
+    write_file()
+    os.link(FILE, "local/alias")
+    os.mkfifo("local/fifo")
+    Path("local/private").write_text("8")
+    os.chmod("local/private", 0)
+    os.utime(FILE, (1, 2))
+    DIRECTORY.chmod(0o500)
+
+
+def use_linked_files():
+    modification_time = FILE.stat().st_mtime
+    Path("local/alias").write_text("7")
+    modes = [oct(path.lstat().st_mode) for path in sorted(Path("local").iterdir())]
+    os.chmod("local/private", 0o600)
+    return modification_time, FILE.read_text(), modes, Path("local/private").read_text()
+
+
+CALL_SCENARIOS = {
     "listed_link": (replace_link, remove_listed_links),
     "link_before_replacement": (replace_link, read_and_replace_link),
-    "removal_after_test": (
-        write_file,
-        lambda: replace_after_command(f"if [ -f {FILE} ]; then rm {FILE}; fi"),
-    ),
-    "removal_in_branch": (
-        write_file,
-        lambda: replace_after_command(f"if [ -d {DIRECTORY} ]; then rm -f {DIRECTORY}/*; fi"),
-    ),
-    "removal_in_loop": (
-        write_file,
-        lambda: replace_after_command(f"for path in {DIRECTORY}/*; do rm -f $path; done"),
-    ),
-    "removal_of_other_file": (
-        write_file,
-        lambda: run_commands(f"if [ -f {FILE} ]; then rm {FILE} {INPUT}; fi") or INPUT.exists(),
-    ),
-    "append_with_tee": (write_file, append_with_tee),
-    "newest_file": (write_file, find_newest_file),
-    "backup_by_command": (write_file, lambda: replace_after_command(f"mv {FILE} {FILE}.old")),
     "replaced_link": (replace_link, replace_link),
-    "equal_link": (replace_link, LINK.read_text),
     "removed_link": (replace_link, remove_tree),
     "link_existence": (replace_link, LINK.exists),
-    "replacement_after_test": (write_file, lambda: replace_after_test()[1]),
-    "existence_before_replacement": (write_file, lambda: replace_after_test()[0]),
+    "newest_file": (write_file, find_newest_file),
+    "replacement_after_test": (write_file, replace_after_test),
     "rename_after_test": (write_file, rename_after_test),
-    "entry_count": (write_file, lambda: len(os.listdir(DIRECTORY))),
-    "output_by_variable": (lambda: os.system('printf 1 >"$SCRATCH/output"'), read_output),
-    "input_by_variable": (write_file, lambda: run_commands("cat ${SCRATCH}/work/file")),
-    "listing_after_command": (
-        write_file,
-        lambda: run_commands("cd local/work && touch ../new") + list_entries(),
-    ),
-    "equal_subprocess_input": (read_output, lambda: run_commands("cat local/output")),
-    "redirection_then_input": (write_file, lambda: run_commands(f"echo 7 >{FILE}", f"cat <{FILE}")),
-    "directory_copy": (write_file, lambda: run_commands(f"cp -r {DIRECTORY} copy", "ls copy")),
-    "removal_in_sequence": (
-        write_file,
-        lambda: check_existence_after("sh", "-c", f"cd '{DIRECTORY}'; rm -f f* 2>/dev/null"),
-    ),
-    "recreated_directory": (
-        write_file,
-        lambda: check_existence_after("sh", "-c", f"rm -rf {DIRECTORY} && mkdir {DIRECTORY}"),
-    ),
-    "cached_bytecode": (import_module, import_module),
-    "refill_after_script": (write_file, lambda: refill_file("sh ../cleanup.sh")),
+    "entry_count": (write_file, count_entries),
     "offset_after_append": (write_file, append_and_get_offset),
     "large_listing": (write_frames, count_and_remove_frames),
-    "equal_thread_output": (write_in_thread, FILE.read_text),
-    "removal_without_shell": (write_file, lambda: check_existence_after("rm", "-f", FILE)),
-    "literal_wildcard": (write_file, lambda: check_existence_after("rm", "-f", DIRECTORY / "*")),
-    "skipped_removal": (
-        write_file,
-        lambda: check_existence_after("sh", "-c", f"rm -f x || rm -f {FILE}"),
-    ),
-    "removal_by_script": (write_file, lambda: check_existence_after("sh", "../cleanup.sh")),
-    "existence": (write_file, FILE.exists),
-    "optional_cache": (write_file, lambda: FILE.read_text() if FILE.exists() else "12345"),
-    "mode_change": (write_file, lambda: FILE.chmod(0o600) if FILE.exists() else None),
-    "listing": (write_file, list_entries),
+    "optional_cache": (write_file, lambda: FILE.read_text() if FILE.exists() else "absent"),
+    "mode_change": (write_file, lambda: (FILE.chmod(0o600), FILE.stat().st_mode)),
     "tree_removal": (write_file, remove_tree),
     "rename": (write_file, rename_file),
     "errors": (write_file, list_errors),
     "removed_input": (INPUT.unlink, INPUT.exists),
+    "truncated_input": (lambda: os.truncate(INPUT, 1), INPUT.read_text),
+    "renamed_directory": (lambda: (write_file(), DIRECTORY.rename("local/moved")),
+                          Path("local/moved/file").read_text),
     "temporary_directory": (DIRECTORY.mkdir, copy_input),
     "shorter_rewrite": (write_file, lambda: rewrite_file(truncates=True)),
+    "partial_rewrite": (write_file, lambda: rewrite_file(truncates=False)),
     "signature_probe": (replace_after_probe, replace_after_probe),
     "append_offset": (write_file, get_append_offset),
+    "update_or_create": (lambda: Path("local/total").write_text("12345"), update_or_create),
+    "cached_bytecode": (import_module, import_module),
+}
+
+COMMAND_SCENARIOS = {
+    "hard_links_and_modes": (write_linked_files, use_linked_files),
+    "mapped_increment": (increment_mapped_byte, INPUT.read_text),
+    "thread_output": (write_in_thread, FILE.read_text),
+    "removal_after_test": (
+        write_file, lambda: replace_after_command(f"if [ -f {FILE} ]; then rm {FILE}; fi")),
+    "removal_in_loop": (
+        write_file,
+        lambda: replace_after_command(f"for path in {DIRECTORY}/*; do rm -f $path; done")),
+    "append_with_tee": (write_file, append_with_tee),
+    "backup_by_command": (write_file, lambda: replace_after_command(f"mv {FILE} {FILE}.old")),
+    "directory_copy": (write_file, lambda: run_commands(f"cp -r {DIRECTORY} copy", "ls copy")),
+    "removal_without_shell": (write_file, lambda: check_existence_after("rm", "-f", FILE)),
+    "skipped_removal": (
+        write_file, lambda: check_existence_after("sh", "-c", f"rm -f x || rm -f {FILE}")),
     "copy_by_subprocess": (lambda: os.system("cp local/input local/output"), read_output),
-    "copy_before_init": (read_output, read_output),
     "rewrite_by_subprocess": (lambda: write_with_shell(100), lambda: write_with_shell(2)),
     "unrelated_command": (write_file, lambda: list_after_command("cd local/work && touch ../new")),
     "removal_by_command": (write_file, lambda: list_after_command("rm -r local/work")),
-    "partial_rewrite": (write_file, lambda: rewrite_file(truncates=False)),
-    "update_or_create": (lambda: Path("local/total").write_text("12345"), update_or_create),
-    "subprocess_argument": (
-        lambda: subprocess.run(["sh", "-c", 'printf 1 >"$0"', "output"], cwd="local", check=True),
-        read_output,
-    ),
+    "earlier_removal": (lambda: (write_file(), os.system(f"rm {FILE}")), count_entries),
     "unnamed_output": (lambda: os.system("name=output; printf 1 >local/$name"), read_output),
-    "subprocess_input": (write_file, lambda: subprocess.getoutput(f"cat {FILE} 2>/dev/null")),
-    "unnamed_input": (write_file, lambda: run_commands("name=file; cat local/work/$name 2>&-")),
-    "shorter_refill": (write_file, lambda: refill_file(f"rm -f {FILE}")),
-    "refill_after_compound_command": (write_file, lambda: refill_file(f"true && rm -f {FILE}")),
-    "mapped_increment": (increment_mapped_byte, INPUT.read_text),
+    "unnamed_input": (write_file, lambda: run_commands("name=file; cat local/work/$name")),
+    "shorter_refill": (write_file, lambda: refill_file(f"true && rm {FILE}")),
+    "copy_before_init": (keep_state, Path("local/copy").read_text),
 }
 
-os.environ["SCRATCH"] = os.path.abspath("local")
-scenario = sys.argv[1]
-is_other_rank = os.environ["TIDEMARK_RANK"] != "1"
-if scenario in ("copy_before_init", "equal_subprocess_input") or (
-    scenario == "copy_by_subprocess" and is_other_rank
-):
-    shutil.copy(INPUT, "local/output")
-if scenario == "equal_thread_output" and is_other_rank:
-    write_file()
-if scenario == "equal_link" and is_other_rank:
-    replace_link()
-run_steps(*SCENARIOS[scenario])
+
+def visit_scenarios():
+    """Yields the name and the functions of each scenario, in its directory."""
+    for name, functions in (COMMAND_SCENARIOS if VARIANT == "commands" else CALL_SCENARIOS).items():
+        directory = Path(os.environ["TMPDIR"], VARIANT, name)
+        directory.mkdir(parents=True, exist_ok=True)
+        with contextlib.chdir(directory):
+            yield name, functions
+
+
+def prepare_process():
+    for _ in visit_scenarios():
+        INPUT.parent.mkdir(exist_ok=True)
+        INPUT.write_text("42")
+        shutil.copy(INPUT, "local/copy")
+
+
+def run_step(step):
+    if step == 2:
+        for _, (first_function, _) in visit_scenarios():
+            first_function()
+    if step == 4:
+        for name, (_, second_function) in visit_scenarios():
+            print("rank", RANK, name, second_function())

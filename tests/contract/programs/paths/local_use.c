@@ -1,0 +1,173 @@
+// Uses the directory `files`, which host_setup has filled, in the way that the variant names. The
+// variant has the form USE:PARENT, and the parent is TMPDIR by default.
+#include <dirent.h>
+#include <fcntl.h>
+#include <pthread.h>
+#include <signal.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include "feature.h"
+
+static char directory[256];
+static char input_path[300];
+static int input_descriptor = -1;
+static const unsigned char* input_bytes;
+static DIR* listing;
+static int asynchronous_result;
+
+static int is_use(const char* name) {
+  return strcspn(feature_variant, ":") == strlen(name) &&
+         strncmp(feature_variant, name, strlen(name)) == 0;
+}
+
+static int read_first_byte(const char* path) {
+  unsigned char byte = 0;
+  const int descriptor = open(path, O_RDONLY);
+  if (descriptor < 0) return -1;
+  REQUIRE(read(descriptor, &byte, 1) >= 0);
+  close(descriptor);
+  return byte;
+}
+
+static void* read_input(void* unused) {
+  asynchronous_result = read_first_byte(input_path);
+  return unused;
+}
+
+static void read_input_in_handler(int signal_number) { read_input(&signal_number); }
+
+static int run_command(const char* format) {
+  char command[1024];
+  snprintf(command, sizeof command, format, directory);
+  return system(command);
+}
+
+void prepare_process(void) {
+  const char* parent = strchr(feature_variant, ':');
+  snprintf(directory, sizeof directory, "%s/files", parent != NULL ? parent + 1 : getenv("TMPDIR"));
+  snprintf(input_path, sizeof input_path, "%s/input", directory);
+  if (parent == NULL) {
+    REQUIRE(run_command("mkdir -p %1$s && cd %1$s && seq 9 >input") == 0);
+  }
+  if (is_use("listing") && parent == NULL) REQUIRE(run_command("cd %s; touch $(seq 3000)") == 0);
+  // The copy is newer than the process.
+  if (is_use("new_copy")) REQUIRE(run_command("cd %s && seq 9 >copy && mv copy input") == 0);
+}
+
+void start_rank(void) {
+  if (is_use("descriptor") || is_use("new_copy") || is_use("late_descriptor") ||
+      is_use("inherited_descriptor") || is_use("unused_descriptor") || is_use("mapping")) {
+    REQUIRE((input_descriptor = open(input_path, O_RDONLY)) >= 0);
+  }
+  if (is_use("update_descriptor") || is_use("written_mapping")) {
+    REQUIRE((input_descriptor = open(input_path, O_RDWR)) >= 0);
+  }
+  if (is_use("output_descriptor")) REQUIRE((input_descriptor = open(input_path, O_WRONLY)) >= 0);
+  if (is_use("mapping") || is_use("written_mapping")) {
+    const int descriptor = open(input_path, O_RDONLY);
+    REQUIRE((input_bytes = mmap(NULL, 18, PROT_READ, MAP_SHARED, descriptor, 0)) != MAP_FAILED);
+    close(descriptor);
+  }
+  if (is_use("listing")) REQUIRE((listing = opendir(directory)) != NULL);
+}
+
+static int use_descriptor(int step) {
+  // Its commit takes a checkpoint.
+  if (is_use("late_descriptor") && step < 6) return system("true");
+  if (is_use("unused_descriptor")) return 0;
+  if (is_use("output_descriptor")) return (int)write(input_descriptor, "x", 1);
+  if (is_use("inherited_descriptor")) {
+    char command[64];
+    snprintf(command, sizeof command, "exit $(wc -c <&%d)", input_descriptor);
+    return system(command);
+  }
+  unsigned char bytes[2] = {0};
+  REQUIRE(read(input_descriptor, bytes, sizeof bytes) == sizeof bytes);
+  struct stat open_status;
+  struct stat path_status;
+  REQUIRE(fstat(input_descriptor, &open_status) == 0);
+  if (is_use("late_descriptor")) return bytes[0];
+  // Fortran's INQUIRE makes this comparison.
+  REQUIRE(stat(input_path, &path_status) == 0);
+  return bytes[0] * 2 +
+         (open_status.st_ino == path_status.st_ino && open_status.st_dev == path_status.st_dev);
+}
+
+// Each step takes a part of the entries, whose order may differ between hosts.
+static int continue_listing(int step) {
+  static unsigned char counts[3001];
+  const struct dirent* entry;
+  for (int count = 0; (step == 6 || count < 400) && (entry = readdir(listing)) != NULL; ++count) {
+    ++counts[atoi(entry->d_name)];
+  }
+  int single_count = 0;
+  for (int index = 1; step == 6 && index <= 3000; ++index) single_count += counts[index] == 1;
+  return single_count;
+}
+
+static int use_in_child(void) {
+  const pid_t child_id = fork();
+  if (child_id == 0) _exit(read_first_byte(input_path) & 127);
+  int status = 0;
+  REQUIRE(waitpid(child_id, &status, 0) == child_id);
+  return status;
+}
+
+static int use_in_thread(void) {
+  pthread_t thread;
+  REQUIRE(pthread_create(&thread, NULL, read_input, NULL) == 0 && pthread_join(thread, NULL) == 0);
+  return asynchronous_result;
+}
+
+static int use_relative_path(void) {
+  const int previous_directory = open(".", O_PATH);
+  REQUIRE(chdir(directory) == 0);
+  const int result = read_first_byte("../files/input");
+  REQUIRE(fchdir(previous_directory) == 0 && close(previous_directory) == 0);
+  return result;
+}
+
+static int append_line(const char* name, const char* mode) {
+  char path[400];
+  snprintf(path, sizeof path, "%s/%s.%d", directory, name, tdm_get_rank());
+  FILE* file = fopen(path, mode);
+  REQUIRE(file != NULL && fputs("line\n", file) >= 0);
+  const int size = (int)ftell(file);
+  REQUIRE(fclose(file) == 0);
+  return size;
+}
+
+int run_step(int step) {
+  if (is_use("written_mapping")) {
+    const unsigned char byte = (unsigned char)step;
+    REQUIRE(pwrite(input_descriptor, &byte, 1, 0) == 1);
+    return input_bytes[0];
+  }
+  if (input_bytes != NULL) return input_bytes[2 * step];
+  if (input_descriptor >= 0) return use_descriptor(step);
+  if (listing != NULL) return continue_listing(step);
+  if (is_use("status")) return access(input_path, F_OK);
+  if (is_use("relative")) return use_relative_path();
+  if (is_use("shared_link")) return read_first_byte("link_to_input");
+  if (is_use("local_link")) return read_first_byte("/srv/local/link_to_shared/solver.py");
+  if (is_use("thread")) return use_in_thread();
+  if (is_use("fork")) return use_in_child();
+  if (is_use("command")) return run_command("name=input; grep -q 9 %s/$name");
+  if (is_use("nested_command")) return run_command("cd %s; (sh -c 'ls >/dev/null' & wait)");
+  if (is_use("script")) return run_command("%s/script");
+  if (is_use("append")) return append_line("log", "a");
+  if (is_use("replace")) return append_line("state", "w");
+  if (is_use("handler")) {
+    signal(SIGUSR2, read_input_in_handler);
+    raise(SIGUSR2);
+    return asynchronous_result;
+  }
+  return is_use("after_finalization") ? 0 : read_first_byte(input_path);
+}
+
+void end_process(void) {
+  if (is_use("after_finalization")) run_command("cat %s/input >/dev/null");
+}
