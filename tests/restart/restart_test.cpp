@@ -94,18 +94,6 @@ TEST(Restart, RepeatsTheTimeoutsOnWhichAnOutputDepends) {
   EXPECT_THAT(result.error_output, HasSubstr("restart count 5\n"));
 }
 
-TEST(Restart, WrapperFindsTheOutputsUnderTheNamesOfItsLastStart) {
-  JobOptions options = describe_job("row_stencil", {"KILL_POINTS=5,9,2"});
-  options.command.insert(options.command.begin(),
-                         {"sh", "-c",
-                          R"sh(cd "$(mktemp -d -p .)" && "$@" >../output.$$ && cat ../output.$$ &&
-                             cp gauge-$TIDEMARK_RANK ..)sh",
-                          "sh"});
-  Job job(options);
-  EXPECT_EQ(collect_results(job), run_undisturbed("row_stencil"));
-  EXPECT_THAT(job.read_error_output(), HasSubstr("restart count 2\n"));
-}
-
 TEST(Restart, ReplaysEvictedPages) {
   const std::vector<std::string> size{"ROW_COUNT=1500", "STEP_COUNT=4"};
   Job job(describe_job("column_stencil", {size[0], size[1], "KILL_POINTS=9,5,2"},

@@ -4,13 +4,16 @@
 #include <fmt/format.h>
 #include <poll.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 #include <sys/syscall.h>
 
 #include <array>
 #include <cstring>
+#include <fstream>
 #include <stdexcept>
 #include <thread>
 
+#include "common/file_systems.h"
 #include "restart/system/proc_files.h"
 
 namespace tidemark {
@@ -27,7 +30,12 @@ std::optional<TeePosition> identify_file(int descriptor) {
     return std::nullopt;
   }
   const int64_t birth_time_ns = status.stx_btime.tv_sec * 1'000'000'000 + status.stx_btime.tv_nsec;
-  return TeePosition{.inode = status.stx_ino,
+  struct statfs file_system {};
+  std::string host_id;
+  if (::fstatfs(descriptor, &file_system) != 0 || is_host_local_file_system(file_system.f_type))
+    std::ifstream("/proc/sys/kernel/random/boot_id") >> host_id;
+  return TeePosition{.host_id = std::move(host_id),
+                     .inode = status.stx_ino,
                      .birth_time_ns = (status.stx_mask & STATX_BTIME) != 0 ? birth_time_ns : 0,
                      .offset = status.stx_size};
 }
@@ -168,7 +176,8 @@ void RestoredTee::open_file() {
   file_ = FileDescriptor(::open(position_.path.c_str(), O_WRONLY | O_NONBLOCK | O_CLOEXEC));
   if (file_.get() < 0) return set_error(describe_write_error(position_.path, errno));
   const std::optional<TeePosition> present = identify_file(file_.get());
-  const bool is_same_file = present && present->inode == position_.inode &&
+  const bool is_same_file = present && present->host_id == position_.host_id &&
+                            present->inode == position_.inode &&
                             present->birth_time_ns == position_.birth_time_ns;
   if (is_same_file && present->offset >= position_.offset) return;
   file_ = {};

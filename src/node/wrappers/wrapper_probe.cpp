@@ -26,6 +26,7 @@ constexpr long kProcessLocalCalls[] = {
     SYS_rt_sigaction, SYS_rt_sigprocmask, SYS_rt_sigreturn, SYS_sigaltstack, SYS_brk,
     SYS_munmap,       SYS_close,          SYS_dup,          SYS_dup2,        SYS_getrusage,
     SYS_getpid,       SYS_gettid,         SYS_getpgrp,      SYS_timer_delete};
+constexpr uint64_t kProcessLocalCommands[] = {F_DUPFD, F_DUPFD_CLOEXEC, F_GETFD, F_SETFD, F_GETFL};
 constexpr int kMaxCallCount = 1000;
 constexpr size_t kMaxReadSize = 65536;
 
@@ -56,6 +57,9 @@ std::string describe_call(long number) {
       return "runs a command";
     case SYS_write:
       return "writes output";
+    case SYS_read:
+    case SYS_lseek:
+    case SYS_chdir:
     case SYS_openat:
     case SYS_stat:
     case SYS_newfstatat:
@@ -149,7 +153,7 @@ class ScenarioRun {
   // Returns whether the call may execute.
   bool prepare_local_call(long number) {
     if (number == SYS_mmap) return (registers_.r10 & MAP_ANONYMOUS) != 0;
-    if (number == SYS_fcntl) return registers_.rsi == F_GETFD || registers_.rsi == F_GETFL;
+    if (number == SYS_fcntl) return std::ranges::count(kProcessLocalCommands, registers_.rsi) != 0;
     if (number == SYS_rt_sigsuspend) {
       uint64_t mask = 0;
       return !child_statuses_.empty() && copy_.read_memory(registers_.rdi, &mask, sizeof mask) &&
@@ -194,8 +198,6 @@ class ScenarioRun {
                                                                            : std::nullopt;
       case SYS_prctl:
         return first_argument == PR_SET_DUMPABLE ? std::optional(0) : std::nullopt;
-      case SYS_fcntl:
-        return registers_.rsi == F_SETFD ? std::optional(0) : std::nullopt;
       default:
         return std::nullopt;
     }

@@ -11,13 +11,15 @@ namespace tidemark {
 // The file of a wrapper's `tee`, with the offset of the program's next byte of output.
 struct TeePosition {
   std::string path;
+  // The boot ID of the host, if the file is on its own disk. Fresh disks have equal inode numbers.
+  std::string host_id;
   uint64_t inode = 0;
   // Zero if the file system does not report it.
   int64_t birth_time_ns = 0;
   uint64_t offset = 0;
   // It is false for `tee FILE >/dev/null`.
   bool has_standard_output = true;
-  TIDEMARK_FIELDS(path, inode, birth_time_ns, offset, has_standard_output)
+  TIDEMARK_FIELDS(path, host_id, inode, birth_time_ns, offset, has_standard_output)
 };
 
 // What a checkpoint stores of the processes around its program. No restore runs them again.

@@ -3,6 +3,8 @@
 #include <sys/resource.h>
 #include <sys/wait.h>
 
+#include <optional>
+
 #include "restart/log/log_state.h"
 #include "restart/process/interface.h"
 #include "restart/system/proc_files.h"
@@ -16,6 +18,21 @@ constinit std::atomic<rlim_t> mark = 0;
 constinit std::atomic<rlim_t> original_limit = 0;
 // The result of the last search, or 0.
 constinit std::atomic<int> descendant_id = 0;
+// The process had a child before it loaded the library, such as the `tee` of `> >(tee log)`. That
+// belongs to the wrapper, for which the node accounts.
+constinit bool has_inherited_child = false;
+
+// Returns nothing without a child, and otherwise whether one has exited.
+std::optional<bool> poll_children() {
+  siginfo_t info{};
+  if (call_kernel(SYS_waitid, P_ALL, 0, &info, WEXITED | WNOHANG | WNOWAIT, nullptr) != 0)
+    return std::nullopt;
+  return info.si_pid != 0;
+}
+
+[[gnu::constructor]] void record_inherited_child() {
+  has_inherited_child = poll_children().has_value();
+}
 
 rlimit get_lock_limit(int process_id) {
   rlimit limit{};
@@ -54,9 +71,10 @@ void mark_future_descendants() {
 
 bool has_child_process() {
   if (log_state.forking_thread_count != 0) return true;
-  siginfo_t info{};
-  if (call_kernel(SYS_waitid, P_ALL, 0, &info, WEXITED | WNOHANG | WNOWAIT, nullptr) == 0)
-    return true;
+  if (const std::optional<bool> has_exited = poll_children()) {
+    // Beside an inherited child, only the mark shows the running ones of the program.
+    if (*has_exited || !has_inherited_child || log_state.is_restored) return true;
+  }
   if (mark == 0) return false;
   if (is_running_descendant(descendant_id)) return true;
   descendant_id = 0;

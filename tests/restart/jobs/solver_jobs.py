@@ -100,10 +100,6 @@ def list_descendants(process_id: int) -> list[int]:
 def is_successor(process_id: int) -> bool:
     """A restored process has its libraries as anonymous memory."""
     try:
-        parent_id = Path(f"/proc/{process_id}/stat").read_text().rpartition(") ")[2].split()[1]
-        # This parent's child only lists the rank's outputs for the wrapper's guard, and exits.
-        if b"TIDEMARK_GUARD_START=" in Path(f"/proc/{parent_id}/environ").read_bytes():
-            return False
         mappings = Path(f"/proc/{process_id}/maps").read_text()
     except OSError:
         return False
