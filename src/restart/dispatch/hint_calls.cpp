@@ -1,10 +1,12 @@
 #include "restart/dispatch/hint_calls.h"
 
+#include <fcntl.h>
 #include <sys/mman.h>
 
 #include "restart/dispatch/call_log.h"
 #include "restart/files/mapped_files.h"
 #include "restart/log/hints.h"
+#include "restart/process/shared_mappings.h"
 #include "restart/process/translated_calls.h"
 
 namespace tidemark {
@@ -27,6 +29,15 @@ long remap_at_address(const Call& call, long address) {
                                        MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED_NOREPLACE, -1, 0);
   if (reservation < 0) return reservation;
   return call_kernel(SYS_mremap, old_address, old_size, new_size, flags | MREMAP_FIXED, address);
+}
+
+bool may_write_shared_mapping(const Call& call) {
+  const auto [address, size, protection, flags, descriptor, offset] = call.arguments;
+  const auto begin = static_cast<uintptr_t>(address);
+  if (call.number == SYS_mremap) return shared_mappings.may_overlap({begin, begin + 1});
+  return (flags & MAP_SHARED) != 0 &&
+         ((flags & MAP_ANONYMOUS) != 0 ||
+          (call_kernel(SYS_fcntl, descriptor, F_GETFL) & O_ACCMODE) != O_RDONLY);
 }
 
 long map_memory(const Call& call) {
@@ -60,10 +71,14 @@ long run_hint_call(const Call& call) {
 
 long run_memory_call(Call call) {
   const int copy = call.number == SYS_mmap ? prepare_mapping(call) : -1;
-  if (copy < 0) return map_memory(call);
-  call.arguments[4] = copy;
+  const bool is_shared = may_write_shared_mapping(call);
+  if (copy >= 0) call.arguments[4] = copy;
   const long result = map_memory(call);
-  call_kernel(SYS_close, copy);
+  if (copy >= 0) call_kernel(SYS_close, copy);
+  if (is_shared && result >= 0) {
+    const auto begin = static_cast<uintptr_t>(result);
+    shared_mappings.add_range({begin, begin + call.arguments[call.number == SYS_mremap ? 2 : 1]});
+  }
   return result;
 }
 

@@ -8,6 +8,7 @@
 #include "restart/log/executable_link.h"
 #include "restart/log/unrestorable_state.h"
 #include "restart/process/process_attributes.h"
+#include "restart/process/shared_mappings.h"
 #include "restart/process/translated_calls.h"
 #include "restart/signals/timer_overruns.h"
 #include "restart/signals/wait_signals.h"
@@ -25,6 +26,16 @@ long run_process_local_call(int number, const SystemCallArguments& arguments) {
     timer_overruns.set_count(timer_id, 0);
   return number == SYS_timer_getoverrun && result == 0 ? timer_overruns.get_count(timer_id)
                                                        : result;
+}
+
+long change_protection(const SystemCallArguments& arguments) {
+  const auto address = static_cast<uintptr_t>(arguments[0]);
+  const AddressRange range{address, address + arguments[1]};
+  // A checkpoint between the first check and the call starts another log.
+  shared_mappings.check_write_access(range);
+  const long result = invoke_system_call(SYS_mprotect, arguments);
+  shared_mappings.check_write_access(range);
+  return result;
 }
 
 // A checkpoint may come between the call and either mark.
@@ -50,7 +61,8 @@ long run_unrestorable_call(int number, const SystemCallArguments& arguments) {
 
 long run_unlogged_call(int number, const SystemCallArguments& arguments) {
   const StateRule rule = find_state_rule(number, arguments);
-  if (rule == StateRule::mapping_flag) return change_mapping_flag(arguments);
+  if (rule == StateRule::mapping_flag)
+    return number == SYS_mprotect ? change_protection(arguments) : change_mapping_flag(arguments);
   const FixedMessage reason("the program made the system call with number {}", number);
   const auto execute = [&] { return execute_translated_call(number, arguments); };
   switch (rule) {

@@ -6,7 +6,6 @@
 #include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
-#include <sys/sem.h>
 
 #include <algorithm>
 
@@ -36,7 +35,7 @@ constexpr AllowedCall select_ioctl_type(const char* name, uint32_t type) {
 constexpr AllowedCall kAllowedCalls[] = {
     // Another thread that answers futex() has run, which thread_checks.h detects.
     TIDEMARK_CALL(futex, deterministic),
-    TIDEMARK_CALL(mprotect, deterministic),
+    AllowedCall{"mprotect", SYS_mprotect, deterministic, 2, PROT_WRITE, 0},
     TIDEMARK_CALL(sched_yield, deterministic),
     TIDEMARK_CALL(munmap, deterministic),
     TIDEMARK_CALL(brk, deterministic),
@@ -61,6 +60,7 @@ constexpr AllowedCall kAllowedCalls[] = {
     select_operation("MADV_COLLAPSE", SYS_madvise, 25, deterministic),
     select_operation("MADV_GUARD_INSTALL", SYS_madvise, 102, deterministic),
     select_operation("MADV_GUARD_REMOVE", SYS_madvise, 103, deterministic),
+    AllowedCall{"mprotect", SYS_mprotect, mapping_flag, 2, PROT_WRITE, PROT_WRITE},
     TIDEMARK_OPERATION(madvise, MADV_NORMAL, mapping_flag),
     TIDEMARK_OPERATION(madvise, MADV_RANDOM, mapping_flag),
     TIDEMARK_OPERATION(madvise, MADV_SEQUENTIAL, mapping_flag),
@@ -196,14 +196,6 @@ constexpr AllowedCall kAllowedCalls[] = {
     TIDEMARK_CALL(userfaultfd, external_effect),
     AllowedCall{"pidfd_open", 434, external_effect},
     AllowedCall{"pidfd_send_signal", 424, external_effect},
-    TIDEMARK_CALL(shmget, external_effect),
-    TIDEMARK_CALL(shmctl, external_effect),
-    TIDEMARK_CALL(shmdt, external_effect),
-    TIDEMARK_CALL(semget, external_effect),
-    TIDEMARK_CALL(semctl, external_effect),
-    TIDEMARK_CALL(msgget, external_effect),
-    TIDEMARK_CALL(msgctl, external_effect),
-    TIDEMARK_CALL(mq_unlink, external_effect),
     TIDEMARK_CALL(io_destroy, external_effect),
     TIDEMARK_CALL(io_submit, external_effect),
     TIDEMARK_CALL(io_cancel, external_effect),
@@ -228,15 +220,6 @@ constexpr AllowedCall kAllowedCalls[] = {
 #undef TIDEMARK_CALL
 #undef TIDEMARK_OPERATION
 
-// The kernel undoes such an operation when the process ends.
-bool has_semaphore_undo(const SystemCallArguments& arguments) {
-  if (arguments[1] == 0) return false;
-  const std::span operations(reinterpret_cast<const sembuf*>(arguments[1]),
-                             static_cast<unsigned>(arguments[2]));
-  return std::ranges::any_of(
-      operations, [](const sembuf& operation) { return (operation.sem_flg & SEM_UNDO) != 0; });
-}
-
 }  // namespace
 
 std::span<const AllowedCall> get_allowed_calls() { return kAllowedCalls; }
@@ -256,8 +239,7 @@ StateRule find_state_rule(long number, const SystemCallArguments& arguments) {
   if (const AllowedCall* call = find_allowed_call(number, arguments)) return call->rule;
   if (number == SYS_fcntl || number == SYS_ioctl || find_call_description(number) == nullptr)
     return unrestorable;
-  const bool is_semaphore_call = number == SYS_semop || number == SYS_semtimedop;
-  return is_semaphore_call && has_semaphore_undo(arguments) ? unrestorable : external_effect;
+  return external_effect;
 }
 
 }  // namespace tidemark

@@ -15,7 +15,8 @@ enum class StateRule : uint8_t {
   process_local,
   // Likewise, and each replay repeats it with the same result. The filter does not trap it.
   deterministic,
-  // It changes flags of mappings, which a replay repeats and a checkpoint restores.
+  // It changes flags or the protection of mappings, which a replay repeats and a checkpoint
+  // restores.
   mapping_flag,
   // Its result depends on other processes, and it has no effect on them.
   external_input,

@@ -226,11 +226,6 @@ constexpr CallDescription kDescriptions[] = {
     Row(kIoUringSetup, "io_uring_setup", unreplayable),
     Row(kCloseRange, "close_range", unreplayable),
     Row(kOpenAt2, "openat2", unreplayable),
-    Row(TIDEMARK_CALL(shmat), unreplayable),
-    Row(TIDEMARK_CALL(semop), unreplayable),
-    Row(TIDEMARK_CALL(semtimedop), unreplayable),
-    Row(TIDEMARK_CALL(msgsnd), unreplayable),
-    Row(TIDEMARK_CALL(msgrcv), unreplayable),
     Row(TIDEMARK_CALL(process_vm_writev), unreplayable),
 };
 

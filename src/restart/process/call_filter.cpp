@@ -68,15 +68,18 @@ Instructions allow_address_range(uint64_t begin, uint64_t end) {
   return allow_word_range(get_argument_offset(0) + kHighWordOffset, begin >> 32, end >> 32);
 }
 
-Instructions allow_deterministic_advice() {
+// For madvise() and mprotect(), which also pass for the library's and the shared addresses.
+Instructions allow_deterministic_arguments(int number) {
   Instructions code = allow_address_range(kLibraryHeapRange.begin, kLibraryMappingRange.end);
   const uint64_t base_address = log_state.options.shared_base_address;
-  std::ranges::copy(allow_address_range(base_address, base_address + kAddressSpaceSize),
-                    std::back_inserter(code));
-  code.push_back(load_word(get_argument_offset(2)));
+  std::ranges::copy(
+      allow_address_range(base_address, base_address + kAddressSpaceSize + UINT32_MAX),
+      std::back_inserter(code));
   for (const AllowedCall& call : get_allowed_calls()) {
-    if (call.number == SYS_madvise && call.rule == StateRule::deterministic)
-      code.insert(code.end(), {jump_if(BPF_JEQ, call.selector, 0, 1), kAllow});
+    if (call.number != number || call.rule != StateRule::deterministic) continue;
+    code.insert(code.end(), {load_word(get_argument_offset(call.selector_index)),
+                             BPF_STMT(BPF_ALU | BPF_AND, call.selector_mask),
+                             jump_if(BPF_JEQ, call.selector, 0, 1), kAllow});
   }
   return code;
 }
@@ -158,7 +161,8 @@ class FilterBuilder {
 Instructions build_filter() {
   FilterBuilder builder;
   builder.trap_calls({SYS_futex}, allow_futex_without_deadline());
-  builder.trap_calls({SYS_madvise}, allow_deterministic_advice());
+  for (const int number : {SYS_mprotect, SYS_madvise})
+    builder.trap_calls({number}, allow_deterministic_arguments(number));
   if (log_state.is_restored) builder.trap_calls({SYS_exit});
   // This also passes the library's most frequent calls early on kernels without the cache.
   std::vector<int> deterministic_calls;

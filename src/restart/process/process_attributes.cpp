@@ -8,6 +8,7 @@
 #include "restart/image/process_image.h"
 #include "restart/log/log_state.h"
 #include "restart/log/unrestorable_state.h"
+#include "restart/process/shared_mappings.h"
 #include "restart/system/proc_files.h"
 
 namespace tidemark {
@@ -88,6 +89,7 @@ void ProcessAttributes::read_flagged_ranges() {
     if (key == "ProtectionKey:" && parse_integer(take_word(line)) != 0)
       unrestorable_state.record_reason(FixedMessage("the program uses a memory protection key"));
     if (key != "VmFlags:") return;
+    if (line.find(" sh") != line.npos) shared_mappings.add_range(range);
     const FlaggedRange flagged = parse_flags(range, line);
     // The filter does not see munmap() of such a range.
     if (flagged.is_locked || (flagged.advice_mask & ~kHugePageFlagMask) != 0)

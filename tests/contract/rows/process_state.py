@@ -1,6 +1,6 @@
 """Rule A: process state is an allow list of calls and their arguments."""
 
-from driver.table import REFUSED, WORKER_SIGTERM, Fault, Row
+from driver.table import NODE, REFUSED, WORKER_SIGTERM, Fault, Row
 
 UNRESTORABLE = "is not protected: .*no restart restores"
 LOST = "rank 1 (is|was) lost"
@@ -38,12 +38,20 @@ ROWS = [
     build_state_row("descriptor_owner", "The program calls `fcntl` with `F_SETOWN`", "step:fcntl"),
     build_state_row("descriptor_owner_before_init", "It does so before `tdm_init_worker`",
                     "setup:fcntl"),
-    build_state_row("semaphore_undo", "The program calls `semop` with `SEM_UNDO`",
+    build_state_row("system_v_semaphore", "The program uses System V IPC",
                     "step:semaphore"),
     build_state_row("changed_group", "The program has another group ID than its node",
                     "setup:group", "is not protected: .*group IDs", runs_as_root=True),
     build_state_row("unshared_thread", "A thread has its own working directory",
                     "setup_thread:unshare", "is not protected: a thread .*working directory"),
+    Row("writable_shared_mapping", "`mprotect` makes a shared mapping writable during a step",
+        REFUSED, "is not protected: .*shared mapping writable",
+        features=["process_state/protected_mapping.c"], is_combinable=False),
+    Row("writable_setup_mapping", "That mapping precedes `tdm_init_worker`",
+        REFUSED, "is not protected: .*shared mapping writable",
+        features=["process_state/protected_mapping.c before_init"], is_combinable=False),
+    Row("host_name", "The program prints the name of its first host",
+        features=["process_state/host_name.c"], launch_modes=[NODE], is_combinable=False),
 
     Row("frequent_clock_readings", "An output follows 400,000 clock readings in one interval",
         features=["process_state/frequent_queries.c clock"], is_combinable=False),

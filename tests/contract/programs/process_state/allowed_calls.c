@@ -189,12 +189,11 @@ static void make_external_calls(void) {
   FAIL(epoll_wait), FAIL(epoll_ctl), FAIL(timerfd_settime), FAIL(timerfd_gettime);
   FAIL(inotify_add_watch), FAIL(inotify_rm_watch), FAIL(getsockname), FAIL(getpeername);
   FAIL(getsockopt), FAIL(setsockopt), FAIL(bind), FAIL(listen), FAIL(shutdown), FAIL(tee);
-  FAIL(name_to_handle_at), FAIL(shmctl), FAIL(shmdt), FAIL(semctl), FAIL(msgctl);
-  FAIL(mq_unlink), FAIL(io_destroy), FAIL(io_submit), FAIL(io_cancel), FAIL(io_getevents);
+  FAIL(name_to_handle_at);
+  FAIL(io_destroy), FAIL(io_submit), FAIL(io_cancel), FAIL(io_getevents);
   FAIL(perf_event_open), FAIL(userfaultfd), FAIL(kcmp), FAIL(signalfd);
   FAIL_NEW(cachestat), FAIL_NEW(pidfd_open), FAIL_NEW(pidfd_send_signal);
   FAIL_NEW(io_uring_enter), FAIL_NEW(io_uring_register);
-  CALL(shmget, 0x7d3a91c5), CALL(semget, 0x7d3a91c5), CALL(msgget, 0x7d3a91c5);
   CALL(move_pages, 0), CALL(process_vm_readv, getpid());
   close((int)CALL(epoll_create, 1));
   close((int)CALL(eventfd, 0));

@@ -25,7 +25,6 @@ static void change_state(void) {
   if (has_word("fcntl")) REQUIRE(fcntl(open(".", O_RDONLY), F_SETOWN, getpid()) == 0);
   if (has_word("semaphore")) {
     const int semaphore_id = semget(IPC_PRIVATE, 1, 0600);
-    REQUIRE(semop(semaphore_id, &(struct sembuf){0, 1, SEM_UNDO}, 1) == 0);
     REQUIRE(semctl(semaphore_id, 0, IPC_RMID) == 0);
   }
 }
