@@ -27,6 +27,7 @@ TEST_P(MachineShutdown, IsTheLossOfOneMachine) {
   job.wait_for_output("node 1 received signal 15");
   wait_for_worker(job, 1, worker);
   expect_job_to_finish(job);
+  EXPECT_FALSE(std::filesystem::exists(job.get_path() / "rank-1.closed"));
 }
 
 INSTANTIATE_TEST_SUITE_P(, MachineShutdown,
@@ -72,6 +73,16 @@ TEST(Signals, SigtermToEveryNodeEndsTheJob) {
   }
   EXPECT_EQ(job.wait_for_exit().exit_status, 128 + SIGTERM);
   expect_no_leftovers(job);
+}
+
+TEST(Signals, WorkersCloseTheirFilesWhenEveryNodeGetsSigterm) {
+  Job job({.command = {kWorker, "run_until_stopped", "1", "exit_0"}});
+  job.wait_for_output("is running");
+  for (const int number : {SIGSTOP, SIGTERM, SIGCONT}) {
+    for (unsigned node = 0; node < 3; ++node) ASSERT_TRUE(job.signal_node(node, number));
+  }
+  EXPECT_EQ(job.wait_for_exit().exit_status, 128 + SIGTERM);
+  expect_closed_files(job);
 }
 
 TEST(Signals, WrappedWorkersCloseTheirFilesWhenTheLauncherIsTerminated) {

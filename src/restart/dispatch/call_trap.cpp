@@ -29,6 +29,7 @@
 #include "restart/log/hints.h"
 #include "restart/process/call_filter.h"
 #include "restart/process/descendants.h"
+#include "restart/process/translated_calls.h"
 #include "restart/signals/deferred_signals.h"
 #include "restart/signals/wait_signals.h"
 #include "restart/system/proc_files.h"
@@ -213,6 +214,8 @@ void run_trapped_call(int number, ucontext_t& user_context) {
       track_written_path(call);
       track_host_dependency(call);
       record_library_identity(call);
+      if (call.number == SYS_uname && log_state.is_restored)
+        translate_host_name(*reinterpret_cast<utsname*>(call.arguments[0]));
       if (call.number == SYS_chdir || call.number == SYS_fchdir) record_directory_change();
       track_high_descriptors(call, registers[REG_RAX]);
     }

@@ -11,7 +11,9 @@
 #include "interpose/redirection.h"
 #include "restart/image/process_image.h"
 #include "restart/log/log_state.h"
+#include "restart/log/unrestorable_state.h"
 #include "restart/process/call_filter.h"
+#include "restart/process/filter_analysis.h"
 #include "restart/process/setup_state.h"
 #include "restart/system/proc_files.h"
 
@@ -146,6 +148,12 @@ void ProgramFilters::record_filter(long number, const SystemCallArguments& argum
     return;
   }
   const auto& program = *reinterpret_cast<const sock_fprog*>(arguments[2]);
+  if (const std::optional<int> denied_call =
+          find_denied_restart_call({program.filter, program.len})) {
+    unrestorable_state.record_reason(
+        FixedMessage("the program's seccomp filter may deny system call {}, which a restart needs",
+                     *denied_call));
+  }
   if (filters_ == nullptr) filters_ = new std::vector<ProgramFilter>;
   filters_->push_back({flags, {program.filter, program.filter + program.len}});
 }

@@ -8,6 +8,7 @@
 #include "restart/log/allow_list.h"
 #include "restart/log/call_table.h"
 #include "restart/log/unrestorable_state.h"
+#include "restart/process/translated_calls.h"
 #include "restart/system/proc_files.h"
 
 namespace tidemark {
@@ -113,6 +114,7 @@ void record_setup_call(long number, const SystemCallArguments& arguments) {
 }
 
 void inspect_setup_state(int node_process_id) {
+  record_host_name();
   const FixedMessage node("/proc/{}", node_process_id);
   if (const char* difference = find_task_difference(node.get_text())) {
     unrestorable_state.record_reason(FixedMessage("the program has {} than its node", difference));

@@ -16,6 +16,8 @@
 namespace tidemark {
 namespace {
 
+constinit utsname first_host{};
+
 // Removes `prefix` and the identifier after it from `path`. Returns their translation.
 FixedMessage take_identifier(std::string_view& path, std::string_view prefix) {
   if (!path.starts_with(prefix)) return {};
@@ -83,6 +85,12 @@ const char* translate_proc_path(const char* path, PathBuffer& buffer) {
                                             process.get_text(), thread.get_text(), rest);
   *end = '\0';
   return size < buffer.size() ? buffer.data() : path;
+}
+
+void record_host_name() { call_kernel(SYS_uname, &first_host); }
+
+void translate_host_name(utsname& names) {
+  std::memcpy(names.nodename, first_host.nodename, sizeof names.nodename);
 }
 
 long execute_translated_call(long number, SystemCallArguments arguments) {

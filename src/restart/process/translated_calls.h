@@ -2,6 +2,8 @@
 // them to the kernel's, for the calls that the call log does not record.
 #pragma once
 
+#include <sys/utsname.h>
+
 #include "restart/system/raw_system_call.h"
 
 namespace tidemark {
@@ -12,5 +14,10 @@ using PathBuffer = std::array<char, 256>;
 const char* translate_proc_path(const char* path, PathBuffer& buffer);
 // Executes a call of the application that has no CallDescription.
 long execute_translated_call(long number, SystemCallArguments arguments);
+
+// For the rank's first process.
+void record_host_name();
+// Replaces the name in a result of uname() with that of the first host.
+void translate_host_name(utsname& names);
 
 }  // namespace tidemark

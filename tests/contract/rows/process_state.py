@@ -50,6 +50,11 @@ ROWS = [
     Row("writable_setup_mapping", "That mapping precedes `tdm_init_worker`",
         REFUSED, "is not protected: .*shared mapping writable",
         features=["process_state/protected_mapping.c before_init"], is_combinable=False),
+    Row("seccomp_filter", "The program installs a seccomp filter",
+        features=["process_state/seccomp_filter.c chroot"], is_combinable=False),
+    Row("restrictive_seccomp_filter", "That filter denies a call that a restart needs", REFUSED,
+        "is not protected: .*seccomp filter may deny",
+        features=["process_state/seccomp_filter.c memfd_create"], is_combinable=False),
     Row("host_name", "The program prints the name of its first host",
         features=["process_state/host_name.c"], launch_modes=[NODE], is_combinable=False),
 
