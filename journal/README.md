@@ -49,6 +49,9 @@ The first complete version, tagged `baseline`, is commit `b86ede7aaed59bdeee3793
 | | [etcd](decisions/etcd.md) | The store on etcd members that the nodes run |
 | | [Checking the store](decisions/store-checks.md) | How a job and `doctor` prove that the membership store would work |
 | Restart | [automatic-restart](decisions/automatic-restart.md) | The input log and the replay of a worker |
+| | [unverified-mark](decisions/unverified-mark.md) | Finishing a job whose result cannot be verified |
+| | [second-starts](decisions/second-starts.md) | When a second start of the command is exact |
+| | [replayed-stores](decisions/replayed-stores.md) | Stores of a replay that no commit hashes |
 | | [process-image](decisions/process-image.md) | Saving and restoring a process without privileges |
 | | [call-log](decisions/call-log.md) | Output that happens once, and enforced determinism |
 | | [checkpoint-transfer](decisions/checkpoint-transfer.md) | Getting checkpoints and inputs to the backups, reserved locks, moves and standard output |

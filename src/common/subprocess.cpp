@@ -212,6 +212,8 @@ bool has_running_process(pid_t group_id) {
   });
 }
 
+bool has_descendants(pid_t process_id) { return list_process_trees({process_id}).size() > 1; }
+
 void signal_process_trees(std::vector<pid_t> process_ids, int signal_number) {
   for (const ProcessStatus& process : list_process_trees(std::move(process_ids)))
     ::kill(process.process_id, signal_number);

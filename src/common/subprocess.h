@@ -83,6 +83,9 @@ class Subprocess {
 // Returns whether the process group has a member other than a zombie.
 bool has_running_process(pid_t group_id);
 
+// A child that has ended counts until its parent has waited for it.
+bool has_descendants(pid_t process_id);
+
 // Sends a signal to the given processes and to all their descendants.
 void signal_process_trees(std::vector<pid_t> process_ids, int signal_number);
 

@@ -87,8 +87,11 @@ TEST(Restart, AutomaticRestartRepeatsNoWriteOutsideTheAssignmentsOfAPosition) {
 
 TEST(Restart, FallbackToMainDetectsSkippedWritesAfterTheLastCommit) {
   expect_failure(run_steps("cpp", {"(luKw]"}, "auto"), "skipped those writes in step 2");
-  expect_writes_per_step(run_steps("cpp", {"(luK]w"}, "auto"), 2);
-  expect_writes_per_step(run_steps("cpp", {"(luK]"}, "auto"), 1);
+  for (const auto& [step, output] : {std::pair{"(luK]w", "30\n"}, std::pair{"(luK]", "15\n"}}) {
+    const ProcessResult result = run_steps("cpp", {step}, "auto");
+    expect_failure(result, "has finished, but the result of rank 1 is unverified: its command");
+    EXPECT_EQ(result.output, output) << result;
+  }
 }
 
 TEST(Restart, DoesNotRepeatABarrierAfterTheLastStep) {

@@ -1,5 +1,7 @@
 #include "node/runtime/node.h"
 
+#include <spdlog/spdlog.h>
+
 #include <csignal>
 
 #include "node/runtime/node_runtime.h"
@@ -7,6 +9,15 @@
 
 namespace tidemark {
 namespace {
+
+// Keeps the first mark of the node's ranks that have restarted elsewhere.
+void mark_unfenced_ranks(const NodeRuntime& runtime, std::optional<UnverifiedResult>& mark) {
+  for (const Rank rank : runtime.get_unfenced_ranks()) {
+    const UnverifiedResult result{rank, "a child of its old process ran when its paused node woke"};
+    spdlog::error("{}", describe_result(result));
+    if (!mark) mark = result;
+  }
+}
 
 NodeResult run_incarnations(const NodeOptions& options, const FileDescriptor& listener,
                             const std::shared_ptr<MembershipStore>& store,
@@ -17,6 +28,7 @@ NodeResult run_incarnations(const NodeOptions& options, const FileDescriptor& li
   Profiler profiler(options.diagnosis, options.addresses.size());
   NetworkFault network_fault = NetworkFault::none;
   std::string move_refusal;
+  std::optional<UnverifiedResult> mark;
   // An eviction stops the runtime's event loop, which may not have dispatched a signal yet.
   asio::io_context signal_context;
   int stop_signal = 0;
@@ -26,9 +38,17 @@ NodeResult run_incarnations(const NodeOptions& options, const FileDescriptor& li
     NodeRuntime runtime(options, listener, store, eviction_count, network_fault, output, metrics,
                         profiler, resume_point, move_refusal);
     if (eviction_count == 0 && options.on_initialized) options.on_initialized();
+    if (mark) runtime.mark_result(*mark);
     signal_context.poll();
     if (stop_signal != 0) std::raise(stop_signal);
-    if (std::optional<NodeResult> result = runtime.run_event_loop()) {
+    std::optional<NodeResult> result = runtime.run_event_loop();
+    if (!result || result->exit_status == 0) mark_unfenced_ranks(runtime, mark);
+    if (result) {
+      // The job has ended before a barrier could carry the mark to the other nodes.
+      if (mark && result->exit_status == 0) {
+        result->exit_status = 1;
+        result->report["unverified"] = result->reason = describe_result(*mark);
+      }
       result->is_job_result = runtime.has_job_result();
       return std::move(*result);
     }

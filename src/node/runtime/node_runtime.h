@@ -36,6 +36,11 @@ class NodeRuntime final : private NodeHost {
   // Returns the argument for the next incarnation after an eviction.
   NetworkFault get_network_fault() const { return network_fault_; }
 
+  const std::set<Rank>& get_unfenced_ranks() const { return workers_.get_unfenced_ranks(); }
+  void mark_result(const UnverifiedResult& result) {
+    protocol_.report_unverified_result(result.rank, result.reason);
+  }
+
   // Asks for a snapshot at the next barrier that allows one. Returns false if the job has no
   // snapshot directory.
   bool request_snapshot();

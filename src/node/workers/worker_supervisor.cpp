@@ -389,11 +389,18 @@ void WorkerSupervisor::update_fence(bool is_evicted) {
   if (grace_deadline_ && (!has_lease || std::ranges::any_of(workers_, has_stalled_output))) {
     stalled_grace_time_ += now - previous_time;
   }
-  if (has_lease) return fence_.resume_processes();
+  if (has_lease) {
+    unfenced_ranks_.clear();
+    return fence_.resume_processes();
+  }
+  // A successor starts no earlier than half a failure timeout after the last renewal of the lease.
+  const bool has_woken = now - previous_time >= options_.failure_timeout.value_or(1s) / 2;
   std::vector<pid_t> process_ids;
   for (const auto& [rank, worker] : workers_) {
-    if (worker.may_have_successor && !worker.process->has_exited())
-      process_ids.push_back(worker.process->get_process_id());
+    if (!worker.may_have_successor || worker.process->has_exited()) continue;
+    process_ids.push_back(worker.process->get_process_id());
+    if (has_woken && has_descendants(worker.channel->get_connected_process().process_id))
+      unfenced_ranks_.insert(rank);
   }
   fence_.stop_processes(std::move(process_ids));
 }

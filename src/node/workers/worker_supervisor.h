@@ -74,6 +74,9 @@ class WorkerSupervisor {
   void advance_time(ReplayWatchdog::Duration tick);
   // Call it at each tick, and at an eviction, which can precede the next one; see ProcessFence.
   void update_fence(bool is_evicted = false);
+  // The ranks whose programs had children when this node woke from a pause without its lease, which
+  // it has not regained. Nothing kept those from writing after their rank's restart.
+  const std::set<Rank>& get_unfenced_ranks() const { return unfenced_ranks_; }
   bool has_replayed(Rank rank) const { return workers_.at(rank).has_replayed; }
   // See WorkerStreams::record_missing_protection().
   void record_missing_protection(const std::vector<RankStatus>& statuses);
@@ -217,6 +220,7 @@ class WorkerSupervisor {
   std::map<Rank, Worker> workers_;
   std::map<Rank, DelayedTermination> delayed_terminations_;
   ProcessFence fence_;
+  std::set<Rank> unfenced_ranks_;
   std::optional<Refused> commit_refusal_;
   bool refuses_only_finalization_ = false;
   // Of the last update_fence().

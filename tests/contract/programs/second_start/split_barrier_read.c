@@ -1,12 +1,11 @@
-#include <signal.h>
-#include <stdio.h>
-#include <string.h>
-#include <tidemark/tidemark.h>
+// Usage: solver marked|unmarked. Only one step reads a reduction between the halves of its barrier.
+#include "feature.h"
 
 enum { kReadingStep = 2, kStepCount = 4 };
 
 int main(int argument_count, char** arguments) {
-  const int is_marked = strcmp(arguments[argument_count - 1], "control") == 0;
+  REQUIRE(argument_count == 2);
+  const int is_marked = strcmp(arguments[1], "marked") == 0;
   tdm_init_worker(TDM_RESTARTABLE);
   tdm_position* position;
   tdm_map_position("position", &position);
@@ -17,12 +16,13 @@ int main(int argument_count, char** arguments) {
     if (should_arrive) {
       tdm_contribute_value(0, TDM_MAXIMUM, (double)position->step + 1);
       (is_marked ? tdm_begin_split_barrier : tdm_arrive_at_barrier)();
-      if (position->step == kReadingStep && tdm_get_rank() == 1) raise(SIGKILL);
+      reach_step_point("step", (int)position->step + 1);
     }
     if (position->step == kReadingStep) tdm_get_reduction(0, TDM_MAXIMUM, &value);
     if (is_marked) tdm_end_split_barrier();
     if (!is_marked && should_arrive) tdm_complete_barrier();
   }
-  if (tdm_get_rank() == 1) printf("read %g, restart count %d\n", value, tdm_get_restart_count());
+  printf("rank %d read %g\n", tdm_get_rank(), value);
+  reach_crash_point("finish");
   return tdm_finalize_worker();
 }

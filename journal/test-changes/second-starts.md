@@ -1,0 +1,19 @@
+# Tests changed by the unverified mark and by second starts
+
+The [decision](../decisions/second-starts.md) has the reasons. None of these changes has been reviewed yet.
+
+| Test | Old verdict | New verdict | Replacement |
+|---|---|---|---|
+| `kill_during_setup_before_init` | Open: an appended line was repeated | Unverified | The row `setup_append` |
+| `setup_output_repeated` | The launcher dropped the repeated lines | Unverified | The row `setup_output`. `SetupWithoutEffect` requires that buffered output appears once |
+| `repeated_setup_append_exits_with_0` | Status 1 if and only if a line was repeated | Unverified once the file is open | The row `setup_append`, and `SetupWithEffect` |
+| `shared_setup_log_fails_job` | Open: status 1 although the log was exact | Unverified, because the file was open | `SetupWithEffect` |
+| `fallback_to_main_without_position` | Open: a wrong count with status 0 | Unverified | The row `fallback_without_position` |
+| `unmarked_split_barrier_reads_next_value` | Open: the next barrier's value | Refused | The rows `unmarked_split_barrier` and `marked_split_barrier` |
+| `per_rank_elements_after_worker_count_change` | Open | Fixed | The unchanged script |
+| `woken_child_writes_files` | Open: the child wrote after its successor | Fixed: unverified | The script now runs the job to its end, and requires the mark whether or not the child wrote. Its control also requires status 0 |
+| `Storage`: a manifest of a later version | Version 2 was refused | Version 3 is refused | `UnverifiedJob.ManifestOfVersionTwoIsRead` |
+| The worker's `misuse_functions` | The unknown flag was 8 | It is 16 | |
+| The snapshot tests' two workers | They resumed with any worker count | The same assertions | They pass `TDM_ANY_WORKER_COUNT` |
+| The simulator's check of the job's end | Status 0 unless a rank was lost | Also the unverified status | `MarkChecker` requires a cause for it |
+| `Restart.FallbackToMainDetectsSkippedWritesAfterTheLastCommit` | Two fallbacks ended with status 0 | Unverified | It requires the same sums, and the mark |
