@@ -17,3 +17,4 @@ The [decision](../decisions/second-starts.md) has the reasons. None of these cha
 | The snapshot tests' two workers | They resumed with any worker count | The same assertions | They pass `TDM_ANY_WORKER_COUNT` |
 | The simulator's check of the job's end | Status 0 unless a rank was lost | Also the unverified status | `MarkChecker` requires a cause for it |
 | `Restart.FallbackToMainDetectsSkippedWritesAfterTheLastCommit` | Two fallbacks ended with status 0 | Unverified | It requires the same sums, and the mark |
+| `Restart.RestartableRankStartsInMainAfterADivergence` | Status 0 | Unverified | It requires that the computation finishes |

@@ -148,8 +148,9 @@ TEST(Restart, RestartableRankStartsInMainAfterADivergence) {
   const ProcessResult result =
       run_job(describe_job("timestamp_counter", {"KILL_POINTS=1,99,1",
                                                  "INIT_FLAGS=" + std::to_string(TDM_RESTARTABLE)}));
-  EXPECT_EQ(result.exit_status, 0) << result;
-  EXPECT_THAT(result.error_output, AllOf(HasSubstr("diverged at commit 2"), HasSubstr("main")));
+  EXPECT_EQ(result.exit_status, 1) << result;
+  EXPECT_THAT(result.error_output, AllOf(HasSubstr("diverged at commit 2"), HasSubstr("main"),
+                                         HasSubstr("has finished, but the result of rank 1")));
 }
 
 TEST(Restart, UnprotectedRankSaysWhyOnceAndRuns) {
