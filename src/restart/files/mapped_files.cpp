@@ -11,6 +11,7 @@
 #include "restart/descriptors/file_repair.h"
 #include "restart/descriptors/last_write.h"
 #include "restart/descriptors/saved_descriptors.h"
+#include "restart/descriptors/scratch_root.h"
 #include "restart/files/host_paths.h"
 #include "restart/files/logged_contents.h"
 #include "restart/files/saved_mappings.h"
@@ -206,9 +207,10 @@ int prepare_mapping(const Call& call) {
   }
   // A replay does not open a writable file that the log closes, so it cannot map it.
   if (!is_library) {
-    track_unlogged_input(FixedMessage("the program mapped {}", name.get_text()),
-                         is_read_only ? name.get_text() : nullptr,
-                         is_recorded_thread ? InputAccess::new_mapping : InputAccess::path);
+    track_unlogged_input(
+        FixedMessage("the program mapped {}", name.get_text()),
+        is_read_only || is_scratch_path(name.get_text()) ? name.get_text() : nullptr,
+        is_recorded_thread ? InputAccess::new_mapping : InputAccess::path);
   }
   return copy;
 }

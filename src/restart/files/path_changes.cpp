@@ -4,6 +4,7 @@
 
 #include "restart/descriptors/file_repair.h"
 #include "restart/descriptors/saved_descriptors.h"
+#include "restart/descriptors/scratch_root.h"
 #include "restart/files/saved_mappings.h"
 #include "restart/log/attachment.h"
 #include "restart/process/translated_calls.h"
@@ -150,6 +151,8 @@ std::optional<std::string> log_mapped_file(const std::string& path, const struct
 
 void describe_removal(const RelativePath& relative_path, const struct stat& status,
                       PathAttachment& attachment) {
+  // A replay removes the rebuilt file, which its descriptors and mappings keep.
+  if (scratch_root != nullptr && is_scratch_path(resolve_path(relative_path))) return;
   attachment.descriptors = describe_removed_file(status);
   if (!S_ISREG(status.st_mode) || !has_input_files()) return;
   const std::string path = resolve_path(relative_path);

@@ -137,6 +137,13 @@ void record_scratch_directory(const std::string& path) {
   if (!resolved_path.empty()) scratch_root = new std::string(resolved_path);
 }
 
+bool is_scratch_file(std::string_view path) {
+  if (!is_scratch_path(path)) return false;
+  PathWalk walk(get_real_thread_id(), AT_FDCWD, path, /*follows_link=*/true);
+  const PathEntry* const entry = walk.find_next_entry();
+  return entry != nullptr && entry->is_target && !S_ISDIR(entry->status.st_mode);
+}
+
 ScratchEffect find_scratch_effect(const Call& call) {
   if (scratch_root == nullptr) return ScratchEffect::none;
   const PathArguments arguments(call.number, call.arguments);

@@ -16,6 +16,10 @@ namespace tidemark {
 // For the rank's first process. It has no such directory unless `path` exists.
 void record_scratch_directory(const std::string& path);
 
+// Whether the absolute `path` is in the directory, passes no symbolic link, and is no directory. A
+// replay changes such a file as the failed process did, so it needs no record. Async-signal-safe.
+bool is_scratch_file(std::string_view path);
+
 // Precedes a live output that changes a path or an attribute. Returns its effect on the directory.
 // It stops the log if a replay could not repeat that.
 ScratchEffect find_scratch_effect(const Call& call);

@@ -13,6 +13,7 @@
 #include "restart/files/directory_statuses.h"
 #include "restart/files/mapped_files.h"
 #include "restart/files/path_changes.h"
+#include "restart/files/scratch_directory.h"
 #include "restart/log/hints.h"
 #include "restart/log/write_run.h"
 #include "restart/system/proc_files.h"
@@ -343,6 +344,7 @@ void track_unlogged_input(const FixedMessage& reason, const char* path, InputAcc
   const std::string_view text = path != nullptr ? path : "";
   // No output changes these, and their timestamps mean nothing.
   if (text.starts_with("/proc/") || text.starts_with("/sys/")) return;
+  if (is_scratch_file(text)) return;
   InputFile* const file = add_input_file(text);
   if (file == nullptr) {
     unverifiable_input.set_reason(reason);

@@ -140,7 +140,19 @@ static int append_line(const char* name, const char* mode) {
   return size;
 }
 
+static int write_unlinked_mapping(int step) {
+  const int descriptor = open(input_path, O_RDWR | O_CREAT, 0600);
+  REQUIRE(descriptor >= 0 && ftruncate(descriptor, sizeof step) == 0);
+  const int* value = mmap(NULL, sizeof step, PROT_READ, MAP_SHARED, descriptor, 0);
+  REQUIRE(value != MAP_FAILED && unlink(input_path) == 0);
+  REQUIRE(pwrite(descriptor, &step, sizeof step, 0) == sizeof step);
+  const int result = *value;
+  REQUIRE(munmap((void*)value, sizeof step) == 0 && close(descriptor) == 0);
+  return result;
+}
+
 int run_step(int step) {
+  if (is_use("unlinked_mapping")) return write_unlinked_mapping(step);
   if (is_use("written_mapping")) {
     const unsigned char byte = (unsigned char)step;
     REQUIRE(pwrite(input_descriptor, &byte, 1, 0) == 1);
@@ -150,10 +162,15 @@ int run_step(int step) {
   if (input_descriptor >= 0) return use_descriptor(step);
   if (listing != NULL) return continue_listing(step);
   if (is_use("status")) return access(input_path, F_OK);
+  if (is_use("system_file")) return read_first_byte("/bin/sh") + system("grep -q root /etc/passwd");
   if (is_use("relative")) return use_relative_path();
   if (is_use("shared_link")) return read_first_byte("link_to_input");
   if (is_use("local_link")) return read_first_byte("/srv/local/link_to_shared/solver.py");
   if (is_use("thread")) return use_in_thread();
+  if (is_use("printing_thread")) {
+    printf("rank %d reads %d\n", tdm_get_rank(), use_in_thread());
+    return fflush(stdout);
+  }
   if (is_use("fork")) return use_in_child();
   if (is_use("command")) return run_command("name=input; grep -q 9 %s/$name");
   if (is_use("nested_command")) return run_command("cd %s; (sh -c 'ls >/dev/null' & wait)");

@@ -67,7 +67,29 @@ static int publish_file(int step) {
   return 100 * sum + published_count;
 }
 
+// Returns whether the modification time is that of the previous step.
+static int rewrite_after_time_check(int step) {
+  static struct stat previous_status;
+  struct stat status = {0};
+  stat(get_scratch_path("stamp"), &status);
+  const int is_unchanged =
+      memcmp(&status.st_mtim, &previous_status.st_mtim, sizeof status.st_mtim) == 0;
+  add_to_file(fopen(path, "a+"), step);
+  REQUIRE(stat(path, &previous_status) == 0);
+  return is_unchanged;
+}
+
+static int run_scratch_command(int step) {
+  REQUIRE(system("cd $TMPDIR && mkdir -p work/new && rm -rf work/old && mv work/new work/old && "
+                 "ln -sfn old work/link && echo x >>history && cp history work/old") == 0);
+  struct stat status;
+  REQUIRE(stat(get_scratch_path("work/link/history"), &status) == 0);
+  return step * (int)status.st_size;
+}
+
 int run_step(int step) {
+  if (is_variant("times")) return rewrite_after_time_check(step);
+  if (is_variant("command")) return run_scratch_command(step);
   if (is_variant("tmpfile")) return add_to_file(unnamed_file, step) + add_to_file(tmpfile(), step);
   if (is_variant("record_lock")) return test_record_lock();
   if (is_variant("publication")) return publish_file(step);
