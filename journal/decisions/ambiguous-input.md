@@ -18,8 +18,11 @@ A TCP FIN served as that proof, and a proxy that restarts sends the same FIN (`t
 `ExitMonitor` and its idle connections are gone. **Cost:** two voters that are killed at once now end the job even if both return, as after
 a power loss. Five hosts survive that. A node that leaves a running job waits up to 1 s for voters that are silent.
 
-A FIN still shortens the eviction of a node. That needs no proof, because epochs fence a node that is evicted wrongly, and the eviction
-waits for its lease.
+A FIN followed by a refused connection still evicts a node without the timeout. Shared memory needs no proof there, because epochs fence a
+node that is evicted wrongly. **Files are not fully covered:** that eviction does not wait for the node's lease. A proxy that closes the
+connections of a running node, while new ones are refused in both directions, lets its ranks write for up to half a failure timeout beside their
+successors (from reading). A protected rank's `write` still waits for its backup. Waiting for the lease would close that, and delay the recovery
+from every killed node by half of `--failure-timeout`, which the fault tests with a timeout of 60 s rule out. It is a known issue.
 
 ## A start without redundancy
 
@@ -44,7 +47,7 @@ and flooded. Before the change, 16 formats gave another area than the original w
 |---|---|---|
 | The declarations | GeoTIFF, netCDF, VRT, ASCII grid, Surfer, Erdas Imagine, PCRaster; ENVI and EHdr with `units` only as an attribute | Accepted |
 | `scale_factor` as an attribute, whether or not it was applied | Any, with a floating-point type | Needs `--scale`. The file of `-unscale` has the same attributes as that of a textual `scale_factor` |
-| Attributes such as `z#scale_factor` on the file, and none on the band | GeoPackage | Needs `--scale`, `--elevation-units` and `--positive`. Applying them would be a guess at the variable, and at whether they were applied |
+| Attributes such as `z#scale_factor` on the file, and none on the band | GeoPackage | Needs `--scale`, `--elevation-units` and `--positive`. Applying them would be a guess at the variable, and at whether they were applied. The first version refused any such attribute, and with that the ordinary output of `gdalwarp -dstalpha` |
 | Some declarations, or resampled values | BT, RST, GRIB, ISIS3, PDS4, FITS and others | Not in the list of formats, so they need the same three options |
 | Nothing | XYZ, SAGA, BAG, Zarr | A valid file with other contents. It is a precondition in flood.md, and the default unit is printed |
 

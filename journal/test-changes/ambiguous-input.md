@@ -6,7 +6,9 @@ The [decision](../decisions/ambiguous-input.md) has the reasons. None of these c
 |---|---|---|---|
 | `k18_three_replicas_two_crashes` | Two killed voters return, and the job continues | The quorum stays lost; the known issue is `power_loss_of_two_voters` | `shutdown_of_two_voters` is the same script with `SIGTERM`. `LostQuorumTest.ClosedConnectionsRestoreNoQuorum` has the kill |
 | The three other tests of `LostQuorumTest` | The voters were killed | The same assertions | The voters send their final status before the kill |
-| `transparent_proxy_restores_stale_quorum`, `converted_text_scale_factor_ignored`, `separate_etcd_clusters_lose_job`, `paused_node_keeps_hdf5_lock` | Open | Fixed | Unchanged scripts |
+| `transparent_proxy_restores_stale_quorum`, `converted_text_scale_factor_ignored`, `separate_etcd_clusters_lose_job` | Open | Fixed | Unchanged scripts |
+| `paused_node_keeps_hdf5_lock` | Open | Fixed | It waits for `result: `, because a notice of the nodes now has the word `result` |
+| The jobs of `tests/etcd/job_test.cpp` that restart ranks | Passed without a run directory | The same assertions | They pass `--run-directory`, which exact output now needs |
 | `crash_with_firewalled_etcd_ports` | Open: the job started, and one crash ended it | Fixed: all nodes exit with 1 and name the port, before any step | It passes `--start-timeout 12`. Its control still survives a crash |
 | `fortran_target_argument_is_copied` | Open | A documented precondition | The script requires the right result without `contiguous`, and a report of any copy by `-fcheck=array-temps` |
 | `restart_after_loss_of_all_markers` | Open | A documented precondition | The script requires a refusal with a shared run directory, and the output of a first start without one |

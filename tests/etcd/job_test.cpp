@@ -35,14 +35,15 @@ class EtcdJobTest : public testing::Test {
   }
 
   void start_node(unsigned node) {
+    std::vector<std::string> command{get_tidemark_executable(), "node", "--hosts",
+                                     fmt::format("{}", fmt::join(hosts_, ",")), "--port",
+                                     std::to_string(port_), "--job-id", "test", "--node-index",
+                                     std::to_string(node)};
+    if (has_run_directory_) command.insert(command.end(), {"--run-directory", "run"});
+    command.insert(command.end(), {"--", COUNTER_EXAMPLE, std::to_string(step_count_),
+                                   std::to_string(kStepDelayMs)});
     nodes_[node] = std::make_shared<Process>(
-        directory_,
-        std::vector<std::string>{get_tidemark_executable(), "node", "--hosts",
-                                 fmt::format("{}", fmt::join(hosts_, ",")), "--port",
-                                 std::to_string(port_), "--job-id", "test", "--node-index",
-                                 std::to_string(node), "--", COUNTER_EXAMPLE,
-                                 std::to_string(step_count_), std::to_string(kStepDelayMs)},
-        std::vector<std::string>{std::string("TIDEMARK_SECRET=") + kSecret});
+        directory_, command, std::vector<std::string>{std::string("TIDEMARK_SECRET=") + kSecret});
     all_processes_.push_back(nodes_[node]);
     running_nodes_.insert(node);
   }
@@ -95,6 +96,8 @@ class EtcdJobTest : public testing::Test {
   std::vector<std::string> hosts_;
   uint16_t port_ = 0;
   unsigned step_count_ = 2500;
+  // Without one, the restart of a rank that has printed is unverified.
+  bool has_run_directory_ = true;
   std::optional<ClusterObserver> observer_;
   std::vector<std::shared_ptr<Process>> nodes_;
   std::vector<std::shared_ptr<Process>> all_processes_;
@@ -191,6 +194,7 @@ class RestartOfAllNodesTest : public EtcdJobTest,
                               public testing::WithParamInterface<std::tuple<int, unsigned>> {};
 
 TEST_P(RestartOfAllNodesTest, ReportsTheLossOnceInsteadOfStartingAtStepZero) {
+  has_run_directory_ = false;
   const auto [signal_number, host_count] = GetParam();
   step_count_ = 400;
   start_job(host_count);

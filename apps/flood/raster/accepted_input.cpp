@@ -31,14 +31,26 @@ constexpr const char* kScaleRemedy =
     "pass --scale FACTOR,OFFSET with the conversion of its stored values, which is 1,0 if they "
     "need none";
 
-bool is_netcdf_conversion(GDALDataset& dataset) {
+// A conversion from netCDF keeps the attributes of all variables on the file, as VARIABLE#KEY=TEXT,
+// even if the band loses its own. Returns one that could change the meaning of the values.
+std::optional<std::string> find_detached_attribute(GDALRasterBand& band) {
+  static const std::regex kPattern(
+      R"(^(?!NC_GLOBAL#)([^=#]*(depth|bathy)[^=#]*#|[^=#]*#()"
+      R"((scale_factor|add_offset|missing_value|valid_\w+|_Unsigned)=|positive=(?!up)|)"
+      R"(units=(?!(m|met(er|re)s?)$|degree|.* since )|)"
+      R"((long|standard)_name=.*(depth|bathy|down|f(ee)?t\b|fathom|[cdm]m\b))))",
+      std::regex::icase);
+  // std::regex recurses once per character.
+  constexpr size_t kMaxSearchedLength = 300;
+  GDALDataset& dataset = *band.GetDataset();
+  // The sources of a mosaic are checked themselves.
+  if (band.GetMetadataItem("NETCDF_VARNAME") != nullptr || is_mosaic(dataset)) return std::nullopt;
   const CPLStringList items(CSLDuplicate(dataset.GetMetadata()));
   for (int index = 0; index < items.size(); ++index) {
-    // GDAL names an attribute VARIABLE#KEY.
-    const std::string_view item = items[index];
-    if (item.find('#') < item.find('=')) return true;
+    std::string item = std::string(items[index]).substr(0, kMaxSearchedLength);
+    if (std::regex_search(item, kPattern)) return item;
   }
-  return false;
+  return std::nullopt;
 }
 
 void check_format(const RasterSource& source, const std::string& path, GDALRasterBand& band) {
@@ -51,12 +63,11 @@ void check_format(const RasterSource& source, const std::string& path, GDALRaste
   require(std::ranges::count(kAcceptedDrivers, std::string_view(dataset.GetDriverName())) != 0,
           "'{}' has the format {}, of which GDAL may not report every declaration; {}", path,
           dataset.GetDriverName(), kRemedy);
-  // The sources of a mosaic have the attributes, and are checked themselves.
-  require(band.GetMetadataItem("NETCDF_VARNAME") != nullptr || !is_netcdf_conversion(dataset) ||
-              is_mosaic(dataset),
-          "'{}' was converted from netCDF, and its band has lost the variable's attributes, such "
-          "as scale_factor; use the original file, or {}",
-          path, kRemedy);
+  const std::optional<std::string> attribute = find_detached_attribute(band);
+  require(!attribute,
+          "'{}' was converted from netCDF, and its band has lost the variable's attributes, which "
+          "may include {:.60}; use the original file, or {}",
+          path, attribute.value_or(""), kRemedy);
 }
 
 // GDAL applies these attributes only if they are numbers of a variable. Its conversions copy them,

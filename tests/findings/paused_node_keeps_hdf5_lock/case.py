@@ -12,7 +12,7 @@ cluster.start_nodes()
 require_condition(cluster.wait_for_output("ready", 40), "the job did not start")
 cluster.signal_node(1, signal.SIGKILL if IS_CONTROL else signal.SIGSTOP)
 write_text("continue")
-require_condition(cluster.wait_for_output("result", 40), "rank 0 printed no result")
+require_condition(cluster.wait_for_output("result: ", 40), "rank 0 printed no result")
 if cluster.wait_for_output("result: No error", 0):
     exit_with_verdict(0, "rank 0 has opened the file")
 exit_with_verdict(1, "rank 0 cannot open a file that rank 1 has closed")

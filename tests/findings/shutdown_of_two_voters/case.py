@@ -1,5 +1,5 @@
-"""Two hosts shut down at once in a job with --replicas 3 and its own etcd on four hosts. The control
-has five hosts.
+"""Two hosts shut down at once in a job with --replicas 3 and its own etcd on four hosts. The
+control has five hosts.
 """
 import shutil
 import signal

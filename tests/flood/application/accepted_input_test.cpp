@@ -58,6 +58,17 @@ TEST_F(AcceptedInput, GeoPackageThatLostItsAttributesNeedsAllOptions) {
               ElementsAre(0.5, 1, 1.5, 2, 2.5, 3));
 }
 
+TEST_F(AcceptedInput, GeoPackageIsRefusedOnlyIfALostAttributeCouldChangeItsValues) {
+  bed.type = NC_FLOAT;
+  bed.text_attributes = {{"units", "metres"}, {"positive", "up"}, {"long_name", "Elevation"}};
+  EXPECT_EQ(read_raster({convert_input("plain.gpkg", "")}).values[0], 1);
+  for (const auto& [name, text] :
+       {std::pair{"positive", "down"}, {"units", "cm"}, {"long_name", "Water depth"}}) {
+    bed.text_attributes = {{name, text}};
+    expect_refusal({convert_input(std::string(name) + ".gpkg", "")}, std::string("bed#") + name);
+  }
+}
+
 TEST_F(AcceptedInput, MosaicThatLacksTheScaleOfItsSourceNeedsTheOption) {
   const std::string tile_path = convert_input("packed.tif", "-a_scale 0.5");
   EXPECT_EQ(read_raster({build_mosaic({tile_path})}).values[0], 0.5);
