@@ -35,9 +35,15 @@ class EtcdJobTest : public testing::Test {
   }
 
   void start_node(unsigned node) {
-    std::vector<std::string> command{get_tidemark_executable(), "node", "--hosts",
-                                     fmt::format("{}", fmt::join(hosts_, ",")), "--port",
-                                     std::to_string(port_), "--job-id", "test", "--node-index",
+    std::vector<std::string> command{get_tidemark_executable(),
+                                     "node",
+                                     "--hosts",
+                                     fmt::format("{}", fmt::join(hosts_, ",")),
+                                     "--port",
+                                     std::to_string(port_),
+                                     "--job-id",
+                                     "test",
+                                     "--node-index",
                                      std::to_string(node)};
     if (has_run_directory_) command.insert(command.end(), {"--run-directory", "run"});
     command.insert(command.end(), {"--", COUNTER_EXAMPLE, std::to_string(step_count_),

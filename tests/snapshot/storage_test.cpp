@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include <cstring>
+#include <nlohmann/json.hpp>
 
 #include "node/pages/shared_page_store.h"
 #include "snapshot/owned_directory.h"
@@ -248,7 +249,12 @@ TEST_F(SnapshotStorage, ManifestWithoutLineageIdBeginsTheLineageOfItsJob) {
     Manifest manifest = write_parts(barrier);
     manifest.job_id = job_id;
     manifest.lineage_id = lineage_id;
-    return publish_generation(directory_, manifest);
+    nlohmann::json fields = nlohmann::json::parse(encode_manifest(manifest));
+    if (lineage_id == 0) fields.erase("lineage_id");
+    const std::string text = fields.dump();
+    fs::path path = directory_ / format_file_name(compute_manifest_name(barrier, text));
+    write_file(path, text);
+    return path;
   };
   write_manifest(1, 7, 0);
   write_manifest(2, 7, 0);
