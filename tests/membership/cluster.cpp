@@ -87,9 +87,9 @@ class Cluster::Node final : public MachineHost, public std::enable_shared_from_t
     for (auto& [peer, outbox] : outboxes_) {
       flush_outbox(peer, outbox);
       if (outbox.messages.empty()) continue;
-      stalls.push_back({peer, cluster_.now_ - outbox.stall_time, is_gone(peer),
+      stalls.push_back({peer, cluster_.now_ - outbox.stall_time, is_exit_suspected(peer),
                         is_refused(to_index(peer.node)), is_filtered(peer), is_connected(peer),
-                        is_gone(peer) && !is_blocked(to_index(peer.node))});
+                        is_exit_suspected(peer) && !is_blocked(to_index(peer.node))});
     }
     for (const auto& [link, time] : cluster_.congestion_times_) {
       const auto peer = find_member(link.second);
@@ -215,7 +215,7 @@ class Cluster::Node final : public MachineHost, public std::enable_shared_from_t
     return node != nullptr && node->self_ == peer ? node : nullptr;
   }
 
-  bool is_gone(const Member& peer) const {
+  bool is_exit_suspected(const Member& peer) const {
     const uint32_t index = to_index(peer.node);
     const auto blocked = cluster_.blocked_links_.find({index_, index});
     const bool has_had_contact = contacts_.contains(peer);

@@ -76,7 +76,7 @@ void Admission::monitor_replica(NodeId node) {
 bool Admission::is_in_contact(NodeId node) const {
   const auto target = prober_.get_targets().find(node);
   return target != prober_.get_targets().end() && target->second.has_replied &&
-         !view_.gone_nodes.contains(node) &&
+         !view_.exit_suspects.contains(node) &&
          prober_.get_silence(node) < std::min(view_.get_failure_timeout(), kMaxContactSilence);
 }
 
@@ -162,10 +162,10 @@ std::vector<NodeId> Admission::get_unreachable_nodes() const {
 bool Admission::indicates_exit(const LinkStall& stall) const {
   const bool is_local = view_.is_on_same_host(stall.peer.node);
   if (stall.has_exited) return true;
-  if (!stall.is_refused) return stall.is_gone && is_local;
+  if (!stall.is_refused) return stall.is_exit_suspected && is_local;
   const NetworkFault fault = view_.options.network_fault;
   if (fault == NetworkFault::connection_reset) return false;
-  if (stall.is_gone && is_local) return true;
+  if (stall.is_exit_suspected && is_local) return true;
   // Between hosts, a firewall may also have begun to refuse connections during a pause.
   return has_contact() && (is_local || (fault == NetworkFault::none &&
                                         stall.duration >= view_.options.start_timeout));
@@ -177,12 +177,12 @@ std::optional<JobResult> Admission::get_loss_result() const {
   if (std::ranges::any_of(prober_.get_targets(),
                           [&](const auto& entry) { return is_in_contact(entry.first); }))
     return std::nullopt;
-  std::set<NodeId> gone_nodes;
-  for (const auto& [node, gone] : view_.gone_nodes) {
-    if (view_.now - gone.time >= kLossTimeout) gone_nodes.insert(node);
+  std::set<NodeId> exit_suspects;
+  for (const auto& [node, suspicion] : view_.exit_suspects) {
+    if (view_.now - suspicion.time >= kLossTimeout) exit_suspects.insert(node);
   }
   const Configuration& configuration = view_.record->configuration;
-  const auto shard = find_confined_shard(configuration, gone_nodes);
+  const auto shard = find_confined_shard(configuration, exit_suspects);
   if (!shard) return std::nullopt;
   return JobResult{1,
                    fmt::format("every copy of {} was lost while node {} was waiting to join",
@@ -191,7 +191,7 @@ std::optional<JobResult> Admission::get_loss_result() const {
 
 bool Admission::is_job_lost() const {
   return !has_contact() && start_time_ && view_.now - *start_time_ >= kMinContactTimeout &&
-         find_confined_shard(view_.record->configuration, view_.get_gone_nodes());
+         find_confined_shard(view_.record->configuration, view_.get_exit_suspects());
 }
 
 std::optional<JobResult> Admission::get_start_result() const {

@@ -23,7 +23,8 @@ class Admission {
   bool has_contact() const { return has_contact_ || view_.options.eviction_count > 0; }
   // Whether the peer of `stall` is taken to have exited, and not to be behind a firewall.
   bool indicates_exit(const LinkStall& stall) const;
-  // Whether every copy of a shard of the recorded job was gone before this process had contact.
+  // Whether every copy of a shard of the recorded job was on an exit suspect before this process
+  // had contact.
   bool is_job_lost() const;
   // Returns this node's result if the recorded job does not answer, or has been lost since.
   std::optional<JobResult> get_start_result() const;

@@ -8,7 +8,7 @@ namespace tidemark::membership {
 namespace {
 
 // A node without a majority may be isolated, and the majority gets this long to evict it first.
-constexpr Duration kGoneDeferral = 1s;
+constexpr Duration kExitDeferral = 1s;
 // A link that answers probes but makes no progress is more likely congested than broken.
 constexpr Duration kMinCongestionTimeout = 10s;
 constexpr int kCongestionTimeoutFactor = 5;
@@ -22,14 +22,14 @@ struct FailedLink {
 
 void assess_exited_nodes(const NodeView& view, const Prober& prober,
                          FailureAssessment& assessment) {
-  const bool has_deferred = std::ranges::any_of(view.gone_nodes, [&](const auto& entry) {
-    return view.now - entry.second.time >= kGoneDeferral;
+  const bool has_deferred = std::ranges::any_of(view.exit_suspects, [&](const auto& entry) {
+    return view.now - entry.second.time >= kExitDeferral;
   });
-  if (view.gone_nodes.empty() || !(has_deferred || prober.has_majority())) return;
-  for (const auto& [node, gone] : view.gone_nodes) {
-    if (!gone.has_exited) continue;
+  if (view.exit_suspects.empty() || !(has_deferred || prober.has_majority())) return;
+  for (const auto& [node, suspicion] : view.exit_suspects) {
+    if (!suspicion.has_exited) continue;
     assessment.evictions.push_back(
-        {node, EvictionCause::gone, to_milliseconds(view.now - gone.time)});
+        {node, EvictionCause::exited, to_milliseconds(view.now - suspicion.time)});
   }
 }
 
@@ -80,7 +80,7 @@ std::vector<NodeId> find_awaited_non_members(const NodeView& view, const Prober&
 
 void assess_silent_nodes(const NodeView& view, const Prober& prober, const StoreClient& store,
                          FailureAssessment& assessment) {
-  std::set<NodeId> unreachable_nodes = view.get_gone_nodes();
+  std::set<NodeId> unreachable_nodes = view.get_exit_suspects();
   std::vector<Eviction> evictions;
   Duration max_silence{};
   for (const auto& [node, target] : prober.get_targets()) {
@@ -107,7 +107,7 @@ void assess_silent_nodes(const NodeView& view, const Prober& prober, const Store
         "too few replicas: node {} reaches no other machine, and each shard needs copies on two",
         to_index(view.get_node()));
     assessment.awaited_non_members = std::move(nodes);
-  } else if (!prober.is_healing()) {
+  } else if (!prober.expects_reconnections()) {
     assessment.evictions.insert(assessment.evictions.end(), evictions.begin(), evictions.end());
   }
   if (assessment.outage_reason && view.is_behind_firewall())
@@ -168,7 +168,7 @@ FailureAssessment assess_failures(const NodeView& view, const FailureDetector& d
   FailureAssessment assessment;
   assess_exited_nodes(view, prober, assessment);
   assess_silent_nodes(view, prober, store, assessment);
-  if (!assessment.evictions.empty() || assessment.outage_reason || prober.is_healing())
+  if (!assessment.evictions.empty() || assessment.outage_reason || prober.expects_reconnections())
     return assessment;
   if (const auto link = find_failed_link(view, detector, prober)) {
     if (!must_defer(view, prober, store, link->silence)) {

@@ -228,7 +228,7 @@ void FailureDetector::check_links_without_investigation() {
 
 void FailureDetector::update_targets(bool needs_sample) {
   const std::map<NodeId, Duration> suspects = find_suspects();
-  if (suspects.empty() && view_.gone_nodes.empty() && !needs_sample)
+  if (suspects.empty() && view_.exit_suspects.empty() && !needs_sample)
     return check_links_without_investigation();
   prober_.add_sample();
   for (const auto& [node, silence] : suspects) prober_.add_target(node, limit_silence(silence));
@@ -274,7 +274,7 @@ std::set<NodeId> FailureDetector::get_failed_links() const {
 
 NodeId FailureDetector::get_coordinator(const std::set<NodeId>& excluded) const {
   for (const Member& member : view_.record->configuration.members) {
-    if (!prober_.is_silent(member.node) && !view_.gone_nodes.contains(member.node) &&
+    if (!prober_.is_silent(member.node) && !view_.exit_suspects.contains(member.node) &&
         !excluded.contains(member.node)) {
       return member.node;
     }

@@ -41,7 +41,7 @@ class FailureDetector {
   uint32_t get_reported_link_count(NodeId node) const;
   // How long each link has made no progress, apart from the time in which its peer was busy.
   const std::map<NodeId, Duration>& get_stalls() const { return stalls_; }
-  // The lowest member that is not silent, gone or in `excluded`, or else this node.
+  // The lowest member that is not silent, an exit suspect or in `excluded`, or else this node.
   NodeId get_coordinator(const std::set<NodeId>& excluded = {}) const;
 
  private:

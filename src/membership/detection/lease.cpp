@@ -34,8 +34,8 @@ Duration Lease::get_remaining_time() const {
 }
 
 bool Lease::is_exempt(NodeId node) const {
-  const auto gone = view_.gone_nodes.find(node);
-  return is_stopping_ && gone != view_.gone_nodes.end() && gone->second.has_exited &&
+  const auto suspicion = view_.exit_suspects.find(node);
+  return is_stopping_ && suspicion != view_.exit_suspects.end() && suspicion->second.has_exited &&
          get_remaining_time() > 0s;
 }
 
@@ -118,7 +118,7 @@ void Lease::handle_failed_link() {
 void Lease::extend_for_exit(const StoreClient& store) {
   if (!view_.is_member) return;
   const size_t member_count = view_.record->configuration.members.size();
-  const bool can_others_be_majority = 2 * (view_.gone_nodes.size() + 1) < member_count;
+  const bool can_others_be_majority = 2 * (view_.exit_suspects.size() + 1) < member_count;
   is_extended_for_exit_ =
       get_remaining_time() > 0s || store.is_available() || !can_others_be_majority;
 }

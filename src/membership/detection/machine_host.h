@@ -15,7 +15,7 @@ using Duration = std::chrono::nanoseconds;
 struct LinkStall {
   Member peer;
   Duration duration{};
-  bool is_gone = false;
+  bool is_exit_suspected = false;
   bool is_refused = false;
   bool is_filtered = false;
   bool is_connected = false;

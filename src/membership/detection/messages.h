@@ -108,7 +108,7 @@ struct LargeProbe {
   TIDEMARK_FIELDS(padding, is_reply)
 };
 
-enum class EvictionCause : uint8_t { gone, timeout, failed_link };
+enum class EvictionCause : uint8_t { exited, timeout, failed_link };
 
 struct Eviction {
   NodeId node{};

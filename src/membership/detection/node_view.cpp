@@ -62,19 +62,19 @@ bool NodeView::has_member(const Member& member) const {
   return record && record->configuration.has_member(member);
 }
 
-std::set<NodeId> NodeView::get_gone_nodes() const {
+std::set<NodeId> NodeView::get_exit_suspects() const {
   std::set<NodeId> nodes;
-  for (const auto& entry : gone_nodes) nodes.insert(entry.first);
+  for (const auto& entry : exit_suspects) nodes.insert(entry.first);
   return nodes;
 }
 
-void NodeView::record_gone_node(NodeId node, bool has_exited) {
-  gone_nodes.try_emplace(node, GoneNode{now}).first->second.has_exited |= has_exited;
+void NodeView::record_exit_suspect(NodeId node, bool has_exited) {
+  exit_suspects.try_emplace(node, ExitSuspicion{now}).first->second.has_exited |= has_exited;
 }
 
 bool NodeView::has_node_exited(NodeId node) const {
-  const auto entry = gone_nodes.find(node);
-  return entry != gone_nodes.end() && entry->second.has_exited;
+  const auto entry = exit_suspects.find(node);
+  return entry != exit_suspects.end() && entry->second.has_exited;
 }
 
 bool NodeView::is_on_same_host(NodeId node) const {

@@ -18,7 +18,7 @@ double to_seconds(Duration duration);
 uint64_t to_milliseconds(Duration duration);
 
 // A member whose port refuses connections, or has another incarnation.
-struct GoneNode {
+struct ExitSuspicion {
   // When that became known.
   Duration time{};
   // If false, it may be running behind a firewall, and a member treats it as a silent node.
@@ -38,7 +38,7 @@ struct NodeView {
   WorkerModes modes;
   // See ProtectionMonitor.
   bool has_unprotected_rank = false;
-  std::map<NodeId, GoneNode> gone_nodes;
+  std::map<NodeId, ExitSuspicion> exit_suspects;
   // The last time at which a firewall was seen to refuse connections.
   Duration firewall_time = kDistantPast;
   // The last time at which a message arrived from each node that was no member.
@@ -51,11 +51,11 @@ struct NodeView {
   // Returns 0 if `node` is not a member.
   uint64_t get_incarnation(NodeId node) const;
   bool has_member(const Member& member) const;
-  std::set<NodeId> get_gone_nodes() const;
-  void record_gone_node(NodeId node, bool has_exited);
+  std::set<NodeId> get_exit_suspects() const;
+  void record_exit_suspect(NodeId node, bool has_exited);
   bool has_node_exited(NodeId node) const;
   bool is_on_same_host(NodeId node) const;
-  // If so, gone nodes may be running, and their copies must not be taken for lost.
+  // If so, exit suspects may be running, and their copies must not be taken for lost.
   bool is_behind_firewall() const;
 
   // Whether every rank could continue on another node now.

@@ -120,7 +120,8 @@ void Prober::handle_reply(NodeId node) {
   record_return(target->second);
   target->second = {.reply_time = view_.now, .has_replied = true};
   // The silence during this node's own isolation is no evidence against its other peers.
-  if (was_isolated && has_majority()) healing_end_time_ = view_.now + view_.get_failure_timeout();
+  if (was_isolated && has_majority())
+    reconnection_deadline_ = view_.now + view_.get_failure_timeout();
 }
 
 // One return may be a resumed node. A second one indicates a partition, whose links heal one by
@@ -128,9 +129,9 @@ void Prober::handle_reply(NodeId node) {
 void Prober::record_return(const Target& target) {
   const Duration timeout = view_.get_failure_timeout();
   if (view_.now - target.get_answer_time() < timeout + target.grace) return;
-  healing_end_time_ =
-      std::max(healing_end_time_,
-               view_.now + (is_healing() ? timeout : 3 * view_.get_suspicion_timeout() / 2));
+  reconnection_deadline_ = std::max(
+      reconnection_deadline_,
+      view_.now + (expects_reconnections() ? timeout : 3 * view_.get_suspicion_timeout() / 2));
 }
 
 void Prober::handle_relayed_reply(NodeId witness, const RelayedReply& reply) {
@@ -161,7 +162,7 @@ Duration Prober::get_silence(NodeId node) const {
 bool Prober::is_reachable(NodeId node) const {
   const auto target = targets_.find(node);
   return target != targets_.end() && target->second.has_replied && !is_silent(node) &&
-         !view_.gone_nodes.contains(node);
+         !view_.exit_suspects.contains(node);
 }
 
 bool Prober::is_reachable_by_witness(const Target& target) const {

@@ -78,7 +78,7 @@ class Prober {
   // between two halves.
   bool has_majority() const;
   // Whether a target has recently answered after its timeout, so that others may be about to.
-  bool is_healing() const { return view_.now < healing_end_time_; }
+  bool expects_reconnections() const { return view_.now < reconnection_deadline_; }
 
  private:
   void insert_target(NodeId node, Duration silence);
@@ -90,7 +90,7 @@ class Prober {
   std::map<NodeId, Target> targets_;
   Duration probe_time_ = kDistantPast;
   Duration final_probe_time_ = kDistantPast;
-  Duration healing_end_time_{};
+  Duration reconnection_deadline_{};
   uint64_t round_count_ = 0;
   Duration single_probe_time_ = kDistantPast;
   uint64_t single_probe_count_ = 0;

@@ -78,8 +78,8 @@ void Formation::handle_tick() {
   const uint32_t lower_count = to_index(view_.get_node());
   const Duration interval =
       std::clamp(view_.now / 8, kMinAnnouncementInterval, kMaxAnnouncementInterval);
-  if (!has_news_ && view_.now - announcement_time_ < interval) return;
-  has_news_ = false;
+  if (!has_unannounced_nodes_ && view_.now - announcement_time_ < interval) return;
+  has_unannounced_nodes_ = false;
   announcement_time_ = view_.now;
   if (lower_count == 0) return delegate_proposal();
   send_announcement(parent_);
@@ -123,7 +123,7 @@ void Formation::handle_announcement(NodeId source, const Announcement& announcem
     if (announcement.restarted_nodes.contains(member.node)) restarted_nodes_.insert(member.node);
     if (announcement.finished_nodes.contains(member.node)) finished_nodes_.insert(member.node);
     if (!present_.insert_or_assign(member.node, member.incarnation).second) continue;
-    has_news_ = true;
+    has_unannounced_nodes_ = true;
     arrival_time_ = view_.now;
   }
   // The view's time lags by up to a tick, an error that must not accumulate from node to node.
@@ -146,7 +146,7 @@ void Formation::handle_ended_record(std::shared_ptr<const JobRecord> record) {
 
 void Formation::handle_lost_record(const JobRecord& record) {
   lost_version_ = record.version;
-  const auto shard = find_confined_shard(record.configuration, view_.get_gone_nodes());
+  const auto shard = find_confined_shard(record.configuration, view_.get_exit_suspects());
   loss_description_ = fmt::format("every copy of {} was lost when its nodes were restarted",
                                   shard ? describe_shard(record.configuration, *shard) : "a shard");
   // An ended record that preceded the lost job says nothing about the next one.

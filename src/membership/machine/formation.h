@@ -71,7 +71,7 @@ class Formation {
   NodeId upstream_;
   Duration reply_time_ = kDistantPast;
   Duration announcement_time_ = kDistantPast;
-  bool has_news_ = false;
+  bool has_unannounced_nodes_ = false;
   // When `present_` last grew.
   Duration arrival_time_{};
   // Lower nodes tried since the last reply, and when the first pass over them ended.

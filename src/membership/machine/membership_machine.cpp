@@ -22,7 +22,7 @@ constexpr Duration kIdlePollInterval = 1s;
 // A member normally gets a newer record from a peer within this time.
 constexpr Duration kRecordDeliveryTimeout = 250ms;
 // In a large job, the ring neighbours of an exited node get this long to evict it.
-constexpr Duration kMaxGoneGrace = 1500ms;
+constexpr Duration kMaxExitGrace = 1500ms;
 // A node that was evicted during a pause normally learns of it this soon after it resumes.
 constexpr Duration kEvictionDiscoveryTimeout = 5s;
 
@@ -50,10 +50,11 @@ void MembershipMachine::handle_tick(Duration elapsed, std::vector<LinkStall> sta
   for (const LinkStall& stall : stalls) {
     if (stall.is_filtered) view_.firewall_time = view_.now;
     const NodeId node = stall.peer.node;
-    const Duration grace = termination_ ? 0s : std::min(detector_.get_grace(node), kMaxGoneGrace);
-    const bool is_gone = view_.is_member ? stall.is_gone : admission_.indicates_exit(stall);
-    if (!is_gone || stall.duration < grace) continue;
-    view_.record_gone_node(node, stall.has_exited || view_.is_on_same_host(node));
+    const Duration grace = termination_ ? 0s : std::min(detector_.get_grace(node), kMaxExitGrace);
+    const bool is_exit_suspected =
+        view_.is_member ? stall.is_exit_suspected : admission_.indicates_exit(stall);
+    if (!is_exit_suspected || stall.duration < grace) continue;
+    view_.record_exit_suspect(node, stall.has_exited || view_.is_on_same_host(node));
     prober_.add_target(node);
   }
   lease_.handle_tick(elapsed);
@@ -148,7 +149,7 @@ bool MembershipMachine::process_header(Member source, const Message& message) {
     }
   } else if (view_.get_incarnation(source.node) != 0 && !view_.has_member(source)) {
     // The sender has read the record that lists another incarnation, so it is the later one.
-    view_.record_gone_node(source.node, /*has_exited=*/true);
+    view_.record_exit_suspect(source.node, /*has_exited=*/true);
   }
   if (view_.has_member(source)) {
     admission_.handle_contact();
@@ -188,8 +189,8 @@ void MembershipMachine::process_body(Member source, const Message& message) {
                  [&](const ProbeReply& reply) {
                    if (!is_from_member) return;
                    prober_.handle_reply(source.node);
-                   // A firewall that rejects connections makes a running node look gone.
-                   view_.gone_nodes.erase(source.node);
+                   // A firewall that rejects connections makes a running node an exit suspect.
+                   view_.exit_suspects.erase(source.node);
                    if (reply.is_protocol_busy) detector_.handle_busy_reply(source.node);
                  },
                  [&](const RelayedProbe& probe) {
@@ -317,7 +318,7 @@ void MembershipMachine::process_ended_record(const std::shared_ptr<const JobReco
 void MembershipMachine::discard_lost_record() {
   formation_.handle_lost_record(*view_.record);
   view_.record.reset();
-  view_.gone_nodes.clear();
+  view_.exit_suspects.clear();
   prober_.clear_targets();
 }
 
@@ -329,11 +330,11 @@ void MembershipMachine::adopt_record(const std::shared_ptr<const JobRecord>& rec
   if (view_.is_member != was_member) {
     if (!previous) store_.cancel_read();
     prober_.clear_targets();
-    view_.gone_nodes.erase(view_.get_node());
+    view_.exit_suspects.erase(view_.get_node());
   }
   for (const Member& member : previous ? previous->configuration.members : configuration.members) {
     if (configuration.has_member(member)) continue;
-    view_.gone_nodes.erase(member.node);
+    view_.exit_suspects.erase(member.node);
     prober_.remove_target(member.node);
     detector_.remove_peer(member.node);
     protection_.handle_eviction();
@@ -347,7 +348,7 @@ void MembershipMachine::adopt_record(const std::shared_ptr<const JobRecord>& rec
   view_.host.set_store_members(record->version, std::move(nodes));
   if (!view_.is_member) {
     if (view_.get_incarnation(view_.get_node()) != 0) {
-      view_.record_gone_node(view_.get_node(), /*has_exited=*/true);
+      view_.record_exit_suspect(view_.get_node(), /*has_exited=*/true);
     }
     return;
   }
@@ -405,7 +406,7 @@ void MembershipMachine::advance_member() {
   prober_.probe_next_node(assessment.awaited_non_members);
   detected_outage_ = std::move(assessment.outage_reason);
   // The store is how an isolated node learns of its eviction.
-  if (detected_outage_ || (!view_.gone_nodes.empty() && !prober_.has_majority())) {
+  if (detected_outage_ || (!view_.exit_suspects.empty() && !prober_.has_majority())) {
     store_.poll_store(kUrgentPollInterval);
   }
   if (const auto result = requester_.get_local_result()) return finish_locally(*result);
@@ -451,7 +452,7 @@ void MembershipMachine::finish_evicted() {
 
 NetworkFault MembershipMachine::infer_network_fault() const {
   if (view_.now - long_pause_time_ < kEvictionDiscoveryTimeout) return NetworkFault::none;
-  return view_.gone_nodes.empty() ? NetworkFault::partition : NetworkFault::connection_reset;
+  return view_.exit_suspects.empty() ? NetworkFault::partition : NetworkFault::connection_reset;
 }
 
 void MembershipMachine::report_worker_mode(bool is_restartable, std::chrono::seconds setup_time) {

@@ -28,7 +28,7 @@ constexpr Duration kEvictionDecayPeriod = 60s;
 std::string describe_eviction(NodeId origin, const Eviction& eviction) {
   const double detection_seconds = static_cast<double>(eviction.detection_ms) / 1000;
   const std::string prefix = fmt::format("evicted node {}", to_index(eviction.node));
-  if (eviction.cause == EvictionCause::gone) {
+  if (eviction.cause == EvictionCause::exited) {
     return fmt::format("{} (its process has exited; detected by node {} without a timeout)", prefix,
                        to_index(origin));
   }
@@ -71,7 +71,7 @@ std::optional<JobResult> Proposer::find_loss_result() const {
   std::set<NodeId> exited_nodes;
   for (const auto& [origin, request] : requests_) {
     for (const Eviction& eviction : request.value.evictions) {
-      if (eviction.cause == EvictionCause::gone) exited_nodes.insert(eviction.node);
+      if (eviction.cause == EvictionCause::exited) exited_nodes.insert(eviction.node);
     }
   }
   if (exited_nodes.empty()) return std::nullopt;
@@ -173,7 +173,7 @@ bool Proposer::has_eviction_request(const std::function<bool(const Eviction&)>& 
 
 bool Proposer::has_exited(NodeId node) const {
   return has_eviction_request([&](const Eviction& eviction) {
-    return eviction.node == node && eviction.cause == EvictionCause::gone;
+    return eviction.node == node && eviction.cause == EvictionCause::exited;
   });
 }
 
@@ -301,7 +301,7 @@ bool Proposer::is_change_due() const {
   for (const auto& [origin, request] : requests_) {
     if (!request.value.failed_ranks.empty()) return true;
     for (const Eviction& eviction : request.value.evictions) {
-      if (eviction.cause == EvictionCause::gone ||
+      if (eviction.cause == EvictionCause::exited ||
           view_.now - request.first_time >= kTimeoutBatchingDelay) {
         return true;
       }

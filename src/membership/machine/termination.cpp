@@ -68,7 +68,8 @@ void Termination::handle_message(Member source, const MessageBody& body) {
 
 void Termination::handle_tick() {
   if (!std::holds_alternative<JobEnd>(message_)) return;
-  std::erase_if(unconfirmed_nodes_, [&](NodeId node) { return view_.gone_nodes.contains(node); });
+  std::erase_if(unconfirmed_nodes_,
+                [&](NodeId node) { return view_.exit_suspects.contains(node); });
   update_deadline();
   if (view_.now - send_time_ < kRepeatInterval) return;
   send_time_ = view_.now;
