@@ -36,6 +36,12 @@ It probed only the exit status 0, on the node's event loop. Reading it against t
 
 The probe itself stays on the event loop, because any thread's `waitpid` for the node's child would consume its trace stops.
 
+## Containers
+
+Apptainer from conda-forge, with `--userns` and a sandbox directory, restored a rank exactly through the derived prefix after a node kill.
+Its setuid and root modes, SIF images and Singularity are untested: the test machine lacks a capability that the root mode requests.
+The rows use `unshare` behind the same command line.
+
 ## `tee`
 
 A checkpoint waits until `tee` sleeps in `read`, syncs the file, and stores its identity and offset. A thread of the successor's node

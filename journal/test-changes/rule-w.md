@@ -38,3 +38,7 @@ depended on the second run's timing. Their rows inject the fault at a crash poin
 | `test_other_runs_of_the_executable_are_not_restored` | Exact | The run after the program is now unverified (row `epilogue`). `test_earlier_run_of_the_executable_is_not_restored` keeps the run before it |
 | `Restart.WrapperFindsTheOutputsUnderTheNamesOfItsLastStart` | Exact | Deleted. Its wrapper copies files after the program, which is unverified (row `epilogue`) |
 | `is_successor` in `solver_jobs.py` | Skipped the guard's trial restore | That process no longer exists |
+| `filter_killed_with_last_output` | Fixed, but its 4,000 `date` processes exceeded the job's timeout under load | Deleted. The row `unawaited_filters` has its forking and its delayed filter, and counts 6,006 lines per rank |
+| `shutdown_truncates_filter_output` | Each line once, and status 0 | Each line once, status 1, and the filter named as the cause. The control still requires status 0 |
+| `Wrapper.KilledProgramRestarts` with `; echo done` and `\| cat` | Status 0 | `; true` and `\| tee FILE` hide the status in the same way, and require 0. The new `KilledProgramRestartsUnverifiedIfItsWrapperHasWorkLeft` has the two scripts, and requires the result and status 1 |
+| `HiddenExitOrCrashEndsTheJob`, `OnlyAKillRestartsAProgramThatHasFinalized` | Through `\| cat` | Through `\| tee FILE`, with the same assertions |

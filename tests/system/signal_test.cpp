@@ -144,7 +144,7 @@ TEST(Signals, SigintEndsTheScriptThatStartedTheLauncher) {
 }
 
 TEST(Wrapper, KilledProgramRestarts) {
-  for (const char* script : {R"("$@"; exit)", R"("$@"; echo done)", R"("$@" | cat)",
+  for (const char* script : {R"("$@"; exit)", R"("$@"; true)", R"("$@" | tee log-$TIDEMARK_RANK)",
                              R"("$@" || exit 1)", R"("$@" || exit 2)"}) {
     SCOPED_TRACE(script);
     Job job({.command = wrap_worker(script, {"run_until_stopped", "1"})});
@@ -156,10 +156,27 @@ TEST(Wrapper, KilledProgramRestarts) {
   }
 }
 
+TEST(Wrapper, KilledProgramRestartsUnverifiedIfItsWrapperHasWorkLeft) {
+  for (const char* script : {R"("$@"; echo done)", R"("$@" | cat)"}) {
+    SCOPED_TRACE(script);
+    Job job({.command = wrap_worker(script, {"run_until_stopped", "1"})});
+    job.wait_for_output("is running");
+    const pid_t worker = wait_for_worker(job, 0);
+    ASSERT_EQ(::kill(worker, SIGKILL), 0);
+    wait_for_worker(job, 0, worker);
+    write_file(job.get_path() / "stop", "");
+    const ProcessResult result = job.wait_for_exit();
+    EXPECT_EQ(result.exit_status, 1) << result;
+    EXPECT_THAT(result.output, HasSubstr("passed\n"));
+    EXPECT_THAT(result.error_output, HasSubstr("rank 0 is unverified: its wrapper did not finish"));
+    expect_no_leftovers(job);
+  }
+}
+
 ProcessResult run_in_pipeline(const std::string& exit_method) {
   // AddressSanitizer would otherwise handle the signals itself.
   return run_job(
-      {.command = wrap_worker(R"(ulimit -c 0; "$@" | cat)", {"end_process_once", exit_method}),
+      {.command = wrap_worker(R"(ulimit -c 0; "$@" | tee log-$TIDEMARK_RANK)", {"end_process_once", exit_method}),
        .environment = {"ASAN_OPTIONS=handle_segv=0:handle_sigfpe=0"}});
 }
 

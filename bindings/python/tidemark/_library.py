@@ -71,7 +71,7 @@ def export_variable(name: str, value: str) -> Iterator[None]:
 @functools.cache
 def load_library() -> ctypes.CDLL:
     """Loads the library on first use, so that the package can be imported outside a job."""
-    # A restart restores only the script that took the checkpoint, and not others of its wrapper.
+    # It tells libtidemark that the script has run code before this import.
     script_name = os.path.basename(sys.argv[0]) if sys.argv else ""
     try:
         with export_variable("TIDEMARK_SCRIPT", script_name):

@@ -47,6 +47,10 @@ struct Outcome {
   int wait_status = 0;
 };
 
+bool is_output_stream(int descriptor) {
+  return descriptor == STDOUT_FILENO || descriptor == STDERR_FILENO;
+}
+
 std::string describe_call(long number) {
   switch (number) {
     case SYS_clone:
@@ -167,30 +171,31 @@ class ScenarioRun {
     if (number == SYS_read) return emulate_script_read();
     if (number == SYS_ioctl && (registers_.rsi == TIOCGWINSZ || registers_.rsi == TCGETS))
       return -ENOTTY;
+    // The C library then chooses a default size for the stream's buffer.
+    if (is_descriptor_status(number) && is_output_stream(static_cast<int>(registers_.rdi)))
+      return -EIO;
     return scenario_.is_failure() ? emulate_failure_call(number) : std::nullopt;
+  }
+
+  bool is_descriptor_status(long number) const {
+    char first_character = 1;
+    return number == SYS_fstat ||
+           (number == SYS_newfstatat && copy_.read_memory(registers_.rsi, &first_character, 1) &&
+            first_character == '\0');
   }
 
   // The calls with which a shell reports a failure, and with which `timeout` passes it on.
   std::optional<long> emulate_failure_call(long number) {
     const auto first_argument = static_cast<int>(registers_.rdi);
-    const bool is_output = first_argument == STDOUT_FILENO || first_argument == STDERR_FILENO;
-    char first_character = 1;
     switch (number) {
       case SYS_write: {
-        if (!is_output) return std::nullopt;
+        if (!is_output_stream(first_argument)) return std::nullopt;
         const auto descriptor = read_descriptor(copy_.get_process_id(), first_argument);
         if (!descriptor) return -EBADF;
         outcome_.has_written_message |=
             descriptor->target != error_pipe_ && descriptor->target != "/dev/null";
         return static_cast<long>(registers_.rdx);
       }
-      case SYS_newfstatat:
-        copy_.read_memory(registers_.rsi, &first_character, 1);
-        if (first_character != '\0') return std::nullopt;
-        [[fallthrough]];
-      case SYS_fstat:
-        // The C library then chooses a default size for the stream's buffer.
-        return is_output ? std::optional(-EIO) : std::nullopt;
       case SYS_openat:
         return is_locale_path(registers_.rsi) ? std::optional(-ENOENT) : std::nullopt;
       case SYS_kill:

@@ -17,6 +17,17 @@ DESTRUCTIVE_PROLOGUE = """if [ $TIDEMARK_RANK = 1 ]; then
 fi
 until [ -e ready ]; do sleep 0.01; done"""
 
+# Each filter prints only after the end of its input, which the background command delays.
+UNAWAITED_FILTERS = r"""#!/bin/bash
+case $TIDEMARK_RANK in
+  0) exec > >(sort | timeout 100 sh -c 'lines=$(cat); exec <&-; sleep 1; echo "$lines"') ;;
+  2) exec > >(tac | setsid -w bash -c 'while read -r line; do
+       [[ $line == *step* ]] && line=$(sleep 0.1; echo "$line"); echo "$line"; done') ;;
+esac
+[ $TIDEMARK_RANK = 1 ] || { timeout 3600 sleep 3600 & }
+./solver
+"""
+
 
 def use_streams(variant="print"):
     return [f"wrappers/streams.c {variant}"]
@@ -38,9 +49,10 @@ def create_announced_row(name, description, cause, **fields):
     return Row(name, description, UNVERIFIED, cause, check_result=count_warnings(1), **fields)
 
 
-def check_last_lines(result):
+def check_filtered_lines(result):
     for rank in range(3):
-        assert f"rank {rank} step 6".encode() in result.files[f"output.{rank}"][1], rank
+        assert result.output.count(f"rank {rank} line".encode()) == 6000, rank
+        assert result.output.count(f"rank {rank} step".encode()) == 6, rank
 
 
 COMMAND_ROWS = [
@@ -210,12 +222,9 @@ OUTPUT_ROWS = [
                          command="./solver | sed s/step/Step/"),
     create_announced_row("error_filter", "A filter reads the standard error", "sed reads",
                          command="./solver 2> >(sed s/a/b/ >errors.$TIDEMARK_RANK); exit"),
-    Row("unawaited_filters", "Slow filters outlast their script and its background command",
-        script="#!/bin/bash\nif [ $TIDEMARK_RANK != 1 ]; then\n"
-               "  exec > >(sort | timeout 100 sh -c 'lines=$(cat); exec <&-; sleep 1;"
-               " echo \"$lines\" >output.$TIDEMARK_RANK')\n"
-               "  timeout 3600 sleep 3600 &\nelse exec >output.1; fi\n./solver\n",
-        check_result=check_last_lines, is_combinable=False),
+    Row("unawaited_filters", "Other ranks' filters outlast their script and its background command",
+        script=UNAWAITED_FILTERS, features=use_streams("long_output"),
+        check_result=check_filtered_lines, is_combinable=False),
     Row("high_descriptor", "A script passes a descriptor from 900", REFUSED,
         "descriptor above 899", script="#!/bin/bash\nexec 950>/dev/null\n./solver\n"),
 ]

@@ -27,7 +27,13 @@ check_wrapper() {
   touch continue
   wait_for_job
   cat output
-  [[ $job_status == 0 && $(grep -x -e first -e second output | xargs) == "first second" ]] ||
+  # No restart continues the filter, so the job must name that.
+  local expected_status=0
+  if [ "$mode" != control ]; then
+    expected_status=1
+    grep -q 'rank 0 is unverified: its wrapper did not finish' output || finish_test 1 "BUG: the job has not named the filter"
+  fi
+  [[ $job_status == "$expected_status" && $(grep -x -e first -e second output | xargs) == "first second" ]] ||
     finish_test 1 "BUG: the wrapper '$1' has other lines than in an undisturbed job, or the status $job_status"
 }
 
