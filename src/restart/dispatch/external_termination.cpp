@@ -23,8 +23,10 @@ unsigned long set_signal_mask(unsigned long mask) {
 }
 
 void accept_termination() {
-  log_state.options.accept_termination(is_log_active() && !is_in_shell_command());
-  const FixedMessage reason("the program has received SIGTERM");
+  const bool has_command = is_in_shell_command();
+  log_state.options.accept_termination(is_log_active() && !has_command);
+  const FixedMessage reason("the program has received SIGTERM{}",
+                            has_command ? " while it waited for a subprocess" : "");
   unrestorable_state.record_reason(reason);
   // The next output or commit tells the backup.
   log_state.unreplayable_reason.set_reason(reason);

@@ -1,0 +1,21 @@
+# Tests changed by the allow list and by SIGTERM as a kill
+
+The decisions on [SIGTERM](../decisions/sigterm-is-a-kill.md), [process state](../decisions/process-state-allow-list.md) and [clocks](../decisions/coarse-clocks.md) have the reasons.
+None of these changes has been reviewed yet. The new verdict is that of the unchanged script, before its deletion. The rows are in `tests/contract/rows/process_state.py`, and compare all files and lines with an undisturbed job.
+
+| Deleted finding | Old verdict | New verdict | Replacing row or test |
+|---|---|---|---|
+| `sigterm_effect_outlives_worker`, `sigterm_handler_in_barrier_changes_file`, `sigterm_undo_removes_equal_bytes` | Open | Passes | `sigterm_handler`, `sigterm_flag` |
+| `sigterm_handler_on_thread_loses_rank` | Open | Passes | `sigterm_on_thread` |
+| `sigterm_exit_truncates_file`, `sigterm_handler_hides_clock_readings`, `k15_sigterm_flag_in_commit_checkpoint` | Fixed | Passes | `sigterm_handler`, `sigterm_flag` |
+| `sigwait_after_finalize_truncates_result` | Fixed | Passes | `sigterm_by_sigwait`, `sigterm_by_sigwait_phases` |
+| `sigterm_handler_prints_and_exits` (open), `sigterm_handler_message_appears_once`, `sigterm_inside_logged_call`, `sigterm_exit_calls_are_skipped` | The handler's message must appear | Status 0 and the right result, without that message | `sigterm_handler` forbids it. `MachineShutdown.IsTheLossOfOneMachine` now forbids the handler's file |
+| `sigterm_exit_leaves_new_file` | Open: the handler's file must remain | The file is never created | `sigterm_handler` |
+| `sigterm_undo_detects_other_writer` (fixed), `sigterm_undo_after_unrelated_write` (open) | They wait for the handler's flush | The trigger no longer exists | `sigterm_handler` |
+| `sigterm_flag_before_event`, `sigterm_restart_after_write_run` | The ranks must stop by agreement after one worker's signal | The job runs to its end | `sigterm_flag`. `Signals.WorkersCloseTheirFilesWhenEveryNodeGetsSigterm` has the stop of a job |
+| `finished_rank_with_sigterm_is_lost` | Open | Refused | `sigterm_from_child` |
+| `restart_resets_memory_attributes` | Open | Passes | `allowed_calls`, `allowed_calls_before_init` |
+| `restart_loses_timer_overruns` | Open | Passes | `timer_overruns` |
+| `restrictive_seccomp_filter_loses_rank` | Open: lost, although protected | Refused | `restrictive_seccomp_filter` |
+
+`timed_acquires_exceed_call_log` is unchanged, and now fixed.
