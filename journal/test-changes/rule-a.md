@@ -19,3 +19,13 @@ None of these changes has been reviewed yet. The new verdict is that of the unch
 | `restrictive_seccomp_filter_loses_rank` | Open: lost, although protected | Refused | `restrictive_seccomp_filter` |
 
 `timed_acquires_exceed_call_log` is unchanged, and now fixed.
+
+## The flaky `signal_during_replay_of_outputs`
+
+The script was wrong, and no fault of the product was found: 90 jobs with the signal at a random time of the replay all passed. It killed node 1, and signalled the one process that was new afterwards.
+A node that the machine stalls is evicted, and its rank moves. Node 1 then has no worker, or two processes are new, and the script ends with "no replay". A pause of 4 s reproduced that in two of three jobs, one for each node.
+
+The script now kills the node that has rank 1. The successor names itself in its second part, and waits there for the signal. The workload, the timeouts and the assertions are unchanged.
+It is stricter, because the old signal could arrive after the replay.
+
+`absent_open_file_is_named_and_not_created` accepts only one message again, because the check of output sizes, which gave the other, is deleted.

@@ -41,8 +41,8 @@ void DetachedReplay::handle_report(ReplayReport report) {
   watchdog_->record_progress();
   std::visit(
       Overloaded{[&](ReplayStarted) { channel_->send_reply(Acknowledged{}); },
-                 [](ReplayProgress) {}, [](const HostLocalOutput&) {}, [](RestartRequested) {},
-                 [](const HostDependency&) {}, [](ShellCommandStarted) {}, [](ShellCommandEnded) {},
+                 [](ReplayProgress) {}, [](const HostLocalOutput&) {}, [](const HostDependency&) {},
+                 [](ShellCommandStarted) {}, [](ShellCommandEnded) {},
                  [&](ReplayedPages& replayed) { pages_.push_back(std::move(replayed.image)); },
                  [&](ReplayFailed& failed) { finish_replay(std::move(failed.reason)); },
                  [&](ReplayFinished) { finish_replay({}); }},

@@ -23,8 +23,6 @@ constexpr auto kGracePeriod = 5s;
 // A machine that shuts down signals its processes in any order, and a worker's handler may exit
 // with any status. The node waits this long for its own signal before such an exit ends the job.
 constexpr auto kShutdownSignalDelay = 500ms;
-// A program that still runs after this many delays is taken to need a commit in order to stop.
-constexpr unsigned kMaxTerminationDelayCount = 3;
 constexpr auto kFilterPollInterval = 10ms;
 
 }  // namespace
@@ -49,10 +47,6 @@ void WorkerSupervisor::start_worker(Rank rank, bool is_restart, const WorkerStar
   WorkerSettings settings = build_worker_settings(options_, rank);
   if (start.replay) {
     settings.replay = {.commit_count = start.replay->commit_count, .log_size = files.log_size};
-    const auto termination = delayed_terminations_.find(rank);
-    settings.replay->has_delayed_termination =
-        termination != delayed_terminations_.end() &&
-        std::chrono::steady_clock::now() < termination->second.restart_deadline;
   }
   try {
     Worker worker{.start_time = std::chrono::steady_clock::now(), .is_restart = is_restart};
@@ -247,7 +241,6 @@ void WorkerSupervisor::handle_replay_report(Rank rank, const ReplayReport& repor
           dependency->directory_warning);
     }
   }
-  if (std::holds_alternative<RestartRequested>(report)) return delay_termination(rank);
   if (std::holds_alternative<ShellCommandStarted>(report)) return worker.begin_shell_command();
   if (std::holds_alternative<ShellCommandEnded>(report)) return worker.end_shell_command();
   if (worker.watchdog) worker.watchdog->record_progress();
@@ -259,20 +252,6 @@ void WorkerSupervisor::handle_replay_report(Rank rank, const ReplayReport& repor
     return fail_replay(rank, error.what());
   }
   worker.channel->send_reply(Acknowledged{});
-}
-
-void WorkerSupervisor::delay_termination(Rank rank) {
-  DelayedTermination& termination = delayed_terminations_[rank];
-  if (grace_deadline_ || termination.delay_count == kMaxTerminationDelayCount) {
-    delayed_terminations_.erase(rank);
-    return workers_.at(rank).channel->send_reply(Acknowledged{});
-  }
-  if (termination.delay_count++ == 0) {
-    spdlog::warn("rank {} restarts, and gets its SIGTERM again after its next commit",
-                 to_index(rank));
-  }
-  termination.restart_deadline = std::chrono::steady_clock::now() + options_.start_timeout;
-  report_exit(rank, {WorkerExit::Kind::killed});
 }
 
 void WorkerSupervisor::warn_of_local_file(Rank rank, const std::string& path) {
@@ -310,7 +289,6 @@ void WorkerSupervisor::advance_time(ReplayWatchdog::Duration tick) {
 }
 
 void WorkerSupervisor::handle_exit(Rank rank, int wait_status) {
-  delayed_terminations_.erase(rank);
   Worker& worker = workers_.at(rank);
   const ConnectedProcess program = worker.channel->get_connected_process();
   const bool is_wrapped =

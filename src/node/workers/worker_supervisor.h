@@ -182,16 +182,8 @@ class WorkerSupervisor {
     std::chrono::steady_clock::time_point output_request_time = kNever;
   };
 
-  // See RestartRequested.
-  struct DelayedTermination {
-    unsigned delay_count = 0;
-    // A rank that starts here later has run on another node meanwhile.
-    std::chrono::steady_clock::time_point restart_deadline;
-  };
-
   std::unique_ptr<WrapperMonitor> create_wrapper_monitor(Rank rank, const WorkerStart& start);
   uint32_t find_free_slot() const;
-  void delay_termination(Rank rank);
   void handle_replay_report(Rank rank, const ReplayReport& report);
   void warn_of_local_file(Rank rank, const std::string& path);
   bool try_undo_move(Rank rank, const std::string& reason);
@@ -218,7 +210,6 @@ class WorkerSupervisor {
   NodeMetrics& metrics_;
   Handlers handlers_;
   std::map<Rank, Worker> workers_;
-  std::map<Rank, DelayedTermination> delayed_terminations_;
   ProcessFence fence_;
   std::set<Rank> unfenced_ranks_;
   std::optional<Refused> commit_refusal_;

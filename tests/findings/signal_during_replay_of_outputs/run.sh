@@ -5,18 +5,16 @@ source "$(dirname "$0")/../support/common.sh"
 source "$support_directory/scenarios.sh"
 build_program "$source_directory/program.c"
 
-# Usage: signal_new_worker OLD_PROCESS_IDS
-signal_new_worker() {
-  local process_id
-  process_id=$(pgrep -x program | grep -vxF "$1") &&
-    (($(cut -d " " -f 14 "/proc/$process_id/stat") >= 20)) && kill -USR1 "$process_id"
-}
-
+# An overloaded machine can evict a node, so that rank 1 has moved or another rank restarts too.
 inject_fault() {
-  local old_process_ids
-  old_process_ids=$(pgrep -x program)
-  kill -KILL -- "-$(cat "$1/run/node-1.pid")"
-  wait_until 40 signal_new_worker "$old_process_ids" || finish_test 2 "NOT REACHED: no replay"
+  local hold_directory=$work_directory/data-1/hold node_index
+  node_index=$(tidemark status --json --run-directory "$1/run" |
+    python3 -c 'import json, sys; print(json.load(sys.stdin)["ranks"][1]["node"])')
+  mkdir "$hold_directory"
+  kill -KILL -- "-$(cat "$1/run/node-$node_index.pid")"
+  wait_until 40 compgen -G "$hold_directory/*" || finish_test 2 "NOT REACHED: no replay"
+  kill -USR1 "$(ls "$hold_directory")"
+  rm -r "$hold_directory"
 }
 
 expected_signal_count=1

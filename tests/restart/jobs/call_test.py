@@ -79,8 +79,7 @@ class CallTest(unittest.TestCase):
         shutil.move(job.path / "results", job.path / "moved")
         (job.path / "results").mkdir()
         os.kill(process_id, signal.SIGKILL)
-        path = r"\S*results/appended-1.out"
-        self.expect_lost_rank(job, f"({path} cannot be opened|has truncated or removed {path})")
+        self.expect_lost_rank(job, "results/appended-1.out cannot be opened")
         self.assertEqual(list((job.path / "results").iterdir()), [])
 
     def test_job_on_several_hosts_warns_of_a_local_file(self) -> None:
