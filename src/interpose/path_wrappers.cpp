@@ -43,17 +43,11 @@ Result report_change(Result result, int directory, const char* path,
   return result;
 }
 
-void report_append(int descriptor) {
-  if (const AppendObserver observer = append_observer) observer(descriptor);
-}
-
 int report_open(int result, int directory, const char* path, int flags) {
-  if (result >= 0 && (flags & O_APPEND) != 0) report_append(result);
   return is_modifying_open(flags) ? report_change(result, directory, path, PathUse::file) : result;
 }
 
 FILE* report_stream(FILE* stream, const char* path, const char* mode) {
-  if (stream != nullptr && mode[0] == 'a') report_append(::fileno(stream));
   const bool is_writable = mode[0] != 'r' || std::strchr(mode, '+') != nullptr;
   return is_writable ? report_change(stream, AT_FDCWD, path, PathUse::file) : stream;
 }

@@ -23,6 +23,4 @@ void set_path_observer(PathObserver observer) {
   if (observer != nullptr) redirect_path_functions();
 }
 
-void set_append_observer(AppendObserver observer) { append_observer = observer; }
-
 }  // namespace tidemark

@@ -20,10 +20,6 @@ using PathObserver = void (*)(int directory, const char* path, PathUse use);
 // creates or removes a path, or opens one for writing. It may precede interpose_system_calls(), and
 // has the same requirements.
 void set_path_observer(PathObserver observer);
-// Once there is a PathObserver, `observer` gets each descriptor that is opened for appending. It
-// must preserve errno.
-using AppendObserver = void (*)(int descriptor);
-void set_append_observer(AppendObserver observer);
 
 // Whether open() with `flags` allows a change of a file that has a name.
 inline bool is_modifying_open(int flags) {

@@ -15,7 +15,6 @@ namespace tidemark {
 // No address of the process is shared before interpose_system_calls().
 inline std::atomic<uintptr_t> shared_base_address = uintptr_t{1} << 63;
 inline std::atomic<PathObserver> path_observer = nullptr;
-inline std::atomic<AppendObserver> append_observer = nullptr;
 
 inline bool is_shared(const void* address) {
   return reinterpret_cast<uintptr_t>(address) -

@@ -166,6 +166,10 @@ void check_host_paths(long number, const SystemCallArguments& arguments) {
     host_paths.report_violation(
         "it", FixedMessage("makes system call {}, whose paths are unknown", number));
   }
+  // The new program has neither a trap nor a tracer.
+  if (number == SYS_execve || number == SYS_execveat) {
+    host_paths.report_violation("it", FixedMessage("executes another program in its own process"));
+  }
   for (const PathArgument& argument : paths.get_paths()) check_argument(argument);
 }
 

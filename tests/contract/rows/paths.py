@@ -1,13 +1,19 @@
 """Rule L: on another host than its first, a rank may use four classes of paths."""
 
 import re
+import shlex
 
-from driver.table import EXACT, LAUNCHER, NODE, REFUSED, UNVERIFIED, WORKER_KILL, Fault, Row
+from driver.table import (EXACT, LAUNCHER, NODE, PROGRAMS_DIRECTORY, REFUSED, UNVERIFIED,
+                          WORKER_KILL, Fault, Row)
 
-# The order of the entries differs between the hosts.
 LOCAL_FILES = """mkdir -p files && cd files && seq 9 >input && echo true >script && chmod +x script
 ln -sfn /srv/shared/work ../link_to_shared"""
+# The order of the entries differs between the hosts.
 LARGE_DIRECTORY = f"{LOCAL_FILES}\nseq 3000 | sort -R | xargs touch"
+FUSE_VIEW = dict(
+    runs_as_root=True, shared_setup="seq 9 >input",
+    host_setup=f"mkdir files; /usr/bin/python3 {shlex.quote(str(PROGRAMS_DIRECTORY))}"
+    "/paths/fuse_view.py /srv/server/work files")
 COMMON_DIRECTORY = ["--common-directory", "/srv/local/files"]
 # The second fault restores the state that the first restart has left.
 TWO_FAULTS = [Fault(point="output2"), Fault(point="output4")]
@@ -47,7 +53,7 @@ SCRATCH_ROWS = [
     define_scratch_row("calls_in_tmpdir", "Files, links and directories in `TMPDIR` are tested, "
                        "listed, renamed and removed", "file_scenarios.py calls",
                        faults=[Fault(point="step3"), Fault(point="output4")]),
-    define_scratch_row("calls_in_tmpdir_on_same_host", "The same, and only the worker is killed",
+    define_scratch_row("calls_in_tmpdir_on_same_host", "Such calls change `TMPDIR`, and only the worker is killed",
                        "file_scenarios.py calls", faults=[Fault(WORKER_KILL, "output4")]),
     define_scratch_row("commands_in_tmpdir", "Subprocesses, threads and mappings change `TMPDIR`",
                        "file_scenarios.py commands", is_combinable=False),
@@ -94,15 +100,15 @@ LOCAL_ROWS = [
     define_local_row("local_file_on_same_host", "A local file is used, and only the worker is killed",
                      "append", EXACT, faults=[Fault(WORKER_KILL)]),
     define_local_row("local_status", "The rank tests whether a local file exists", "status"),
-    define_local_row("local_relative_path", "It enters a local directory", "relative"),
+    define_local_row("local_relative_path", "The rank enters a local directory", "relative"),
     define_local_row("link_to_local_file", "A shared symbolic link leads to a local file",
                      "shared_link", shared_setup="ln -s ../../local/files/input link_to_input"),
     define_local_row("local_link", "A local symbolic link leads to a shared file", "local_link",
                      cause="uses /srv/local/link_to_shared"),
     define_local_row("open_local_input", "A local input stays open", "descriptor"),
-    define_local_row("late_read_of_local_input", "It is first read after further checkpoints",
+    define_local_row("late_read_of_local_input", "An open local input is first read after further checkpoints",
                      "late_descriptor", faults=[Fault(point="output2")]),
-    define_local_row("unused_local_input", "It is never read", "unused_descriptor", EXACT),
+    define_local_row("unused_local_input", "An open local input is never read", "unused_descriptor", EXACT),
     define_local_row("open_local_output", "A local output stays open", "output_descriptor", REFUSED,
                      "/srv/local/files/input is on a local file system of the failed host"),
     define_local_row("local_mapping", "A local file stays mapped", "mapping"),
@@ -115,6 +121,13 @@ LOCAL_ROWS = [
                      command="cd /srv/local/files && exec /srv/shared/work/solver", outcome=REFUSED,
                      cause="/srv/local/files/log.1 is on a local file system|log.1.*local file system",
                      check_result=check_directory_warning),
+    define_local_row("execution_after_restart", "The rank executes another program after "
+                     "`tdm_finalize_worker`", "execution", cause="executes another program"),
+    define_local_row("path_on_fuse", "The rank reads a file on FUSE without stable inode numbers", "read",
+                     cause="no shared file system with stable inode numbers", **FUSE_VIEW),
+    define_local_row("open_file_on_fuse", "A file stays open on such a mount, with `--common-directory`",
+                     "descriptor", cause="may have been replaced", options=COMMON_DIRECTORY,
+                     **FUSE_VIEW),
     Row("system_files_as_root", "Root reads a file in `/usr`", runs_as_root=True,
         features=["paths/local_use.c system_file:"], launch_modes=[LAUNCHER],
         is_combinable=False),
@@ -124,17 +137,19 @@ LOCAL_ROWS = [
 COMMON_ROWS = [
     define_common_row("common_input", "Each step reads a file of `--common-directory`", "read",
                       launch_modes=[NODE, LAUNCHER]),
-    define_common_row("open_common_input", "It stays open, with `O_RDWR`", "update_descriptor",
+    define_common_row("open_common_input", "A common file stays open, with `O_RDWR`", "update_descriptor",
                       faults=TWO_FAULTS),
-    define_common_row("copied_common_input", "Each rank has copied it there", "new_copy"),
-    define_common_row("common_mapping", "It stays mapped", "mapping"),
-    define_common_row("common_listing", "The rank fails while it lists that directory", "listing",
+    define_common_row("reopened_common_input", "A file of `--common-directory` is opened twice, and "
+                      "mapped", "reopening"),
+    define_common_row("copied_common_input", "Each rank copies an input to a common directory", "new_copy"),
+    define_common_row("common_mapping", "A common file stays mapped", "mapping"),
+    define_common_row("common_listing", "The rank fails while it lists a common directory", "listing",
                       host_setup=LARGE_DIRECTORY),
-    define_common_row("common_input_of_command", "A subprocess reads it", "command"),
-    define_common_row("common_output", "Each step replaces a file there", "replace"),
-    define_common_row("common_append", "Each step appends to a file there", "append", UNVERIFIED,
+    define_common_row("common_input_of_command", "A subprocess reads a common file", "command"),
+    define_common_row("common_output", "Each step replaces a common file", "replace"),
+    define_common_row("common_append", "Each step appends to a common file", "append", UNVERIFIED,
                       "log.1, which the rank has changed on another host's disk"),
-    define_common_row("absent_common_directory", "A host lacks that directory", "read", REFUSED,
+    define_common_row("absent_common_directory", "A host lacks a common directory", "read", REFUSED,
                       "--common-directory '/srv/local/files' is not a directory on host",
                       host_setup="", fails_without_fault=True, launch_modes=[NODE, LAUNCHER]),
 ]
@@ -149,14 +164,17 @@ SUBPROCESS_ROWS = [
         features=["paths/commands.c signals"], launch_modes=[LAUNCHER], is_combinable=False),
     Row("pipeline_command", "The rank fails after the commit that follows `popen`",
         features=["paths/commands.c pipe"], faults=[Fault(point="output3")], is_combinable=False),
-    Row("uncommitted_pipeline", "It fails before that commit", UNVERIFIED, REPETITION_CAUSE,
+    Row("uncommitted_pipeline", "The rank fails before the commit that follows `popen`", UNVERIFIED, REPETITION_CAUSE,
         features=["paths/commands.c pipe"], launch_modes=[LAUNCHER], is_combinable=False),
-    Row("uncommitted_printing_command", "It fails before the commit that follows a `system` that "
+    Row("uncommitted_printing_command", "The rank fails before the commit that follows a `system` that "
         "prints", UNVERIFIED, REPETITION_CAUSE, features=["paths/commands.c printing"],
         is_combinable=False),
-    Row("running_command", "It fails while a command of `system` runs", UNVERIFIED,
+    Row("running_command", "The rank fails while a command of `system` runs", UNVERIFIED,
         REPETITION_CAUSE, features=["paths/commands.c running"], faults=[Fault(point="command3")],
         launch_modes=[LAUNCHER], is_combinable=False),
+    Row("uncommitted_thread_change", "The rank fails before the commit that follows a second "
+        "thread's `mkdir`", REFUSED, "other than the initial one, called mkdir",
+        features=["paths/commands.c thread"], launch_modes=[LAUNCHER], is_combinable=False),
     define_local_row("local_file_in_command", "A command reads a local file", "command",
                      cause=CHILD_CAUSE),
     define_local_row("local_listing_in_command", "A command's background child lists a local "

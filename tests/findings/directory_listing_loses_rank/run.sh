@@ -4,5 +4,6 @@
 source "$(dirname "$0")/../support/common.sh"
 source "$source_directory/../directory_listing_skips_entries_on_other_host/setup.sh"
 
+declare_equal_disks
 run_scenario '0 skipped, 0 repeated' program seekdir
 finish_scenarios "on another host, the rank does not continue its directory listing"

@@ -28,6 +28,7 @@ inject_fault() {
   cat plugin-2.so >disk-1/plugin-1.so
   for node in 0 2; do ln -f disk-1/plugin-1.so disk-$node/plugin-2.so; done
 }
+declare_equal_disks
 run_scenario '1 2' program hosts
 
 finish_scenarios "after a restart, dlopen of a new library has returned an earlier one"

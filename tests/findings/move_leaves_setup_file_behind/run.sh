@@ -16,7 +16,7 @@ for method in "${methods[@]}"; do
     cat /proc/sys/kernel/random/uuid >boot-id-$index
     unshare --mount sh -c 'mount --bind "$0" /proc/sys/kernel/random/boot_id && mount -t tmpfs none local && exec "$@"' boot-id-$index \
       tidemark node --hosts 127.0.0.1,127.0.0.1,127.0.0.1,127.0.0.1 --node-index $index --spares 1 --run-directory run \
-      --max-replay-time 1 -- ./program "$method" </dev/null >>job.log 2>&1 &
+      --common-directory . --max-replay-time 1 -- ./program "$method" </dev/null >>job.log 2>&1 &
   done
   wait_until_healthy 4
   sleep 3

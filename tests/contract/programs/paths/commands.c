@@ -1,5 +1,6 @@
-// Starts subprocesses that use only shared and installed paths, in the way that the variant names.
-#include <unistd.h>
+// Starts subprocesses or a thread that use only shared and installed paths, in the way that the variant names.
+#include <pthread.h>
+#include <sys/stat.h>
 
 #include "feature.h"
 
@@ -19,7 +20,16 @@ static int read_pipe(int step) {
   return value + pclose(pipe);
 }
 
+static void* create_directory(void* unused) {
+  mkdir("created", 0700);
+  return unused;
+}
+
 int run_step(int step) {
+  if (is_variant("thread")) {
+    pthread_t thread;
+    return pthread_create(&thread, NULL, create_directory, NULL) || pthread_join(thread, NULL);
+  }
   if (is_variant("pipe")) return read_pipe(step);
   if (is_variant("printing")) return run_command("echo rank %d command %d", step);
   if (is_variant("signals")) {

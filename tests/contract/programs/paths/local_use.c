@@ -62,7 +62,7 @@ void start_rank(void) {
       is_use("inherited_descriptor") || is_use("unused_descriptor") || is_use("mapping")) {
     REQUIRE((input_descriptor = open(input_path, O_RDONLY)) >= 0);
   }
-  if (is_use("update_descriptor") || is_use("written_mapping")) {
+  if (is_use("update_descriptor") || is_use("reopening") || is_use("written_mapping")) {
     REQUIRE((input_descriptor = open(input_path, O_RDWR)) >= 0);
   }
   if (is_use("output_descriptor")) REQUIRE((input_descriptor = open(input_path, O_WRONLY)) >= 0);
@@ -74,7 +74,22 @@ void start_rank(void) {
   if (is_use("listing")) REQUIRE((listing = opendir(directory)) != NULL);
 }
 
+// Maps a second descriptor privately. Returns whether it keeps the first one's identity.
+static int reopen_input(void) {
+  struct stat first_status;
+  struct stat second_status;
+  const int descriptor = open(input_path, O_RDWR);
+  REQUIRE(fstat(input_descriptor, &first_status) == 0 && close(input_descriptor) == 0);
+  REQUIRE(fstat(input_descriptor = descriptor, &second_status) == 0);
+  unsigned char* bytes = mmap(NULL, 1, PROT_READ, MAP_PRIVATE, descriptor, 0);
+  REQUIRE(bytes != MAP_FAILED);
+  const int result = 2 * bytes[0] + (first_status.st_ino == second_status.st_ino);
+  REQUIRE(munmap(bytes, 1) == 0);
+  return result;
+}
+
 static int use_descriptor(int step) {
+  if (is_use("reopening")) return reopen_input();
   // Its commit takes a checkpoint.
   if (is_use("late_descriptor") && step < 6) return system("true");
   if (is_use("unused_descriptor")) return 0;
@@ -158,7 +173,10 @@ int run_step(int step) {
     REQUIRE(pwrite(input_descriptor, &byte, 1, 0) == 1);
     return input_bytes[0];
   }
-  if (input_bytes != NULL) return input_bytes[2 * step];
+  if (input_bytes != NULL) {
+    printf("rank %d maps %d\n", tdm_get_rank(), input_bytes[2 * step]);
+    return fflush(stdout);
+  }
   if (input_descriptor >= 0) return use_descriptor(step);
   if (listing != NULL) return continue_listing(step);
   if (is_use("status")) return access(input_path, F_OK);
@@ -182,9 +200,10 @@ int run_step(int step) {
     raise(SIGUSR2);
     return asynchronous_result;
   }
-  return is_use("after_finalization") ? 0 : read_first_byte(input_path);
+  return is_use("after_finalization") || is_use("execution") ? 0 : read_first_byte(input_path);
 }
 
 void end_process(void) {
+  if (is_use("execution")) execl("/bin/grep", "grep", "-q", "9", input_path, NULL);
   if (is_use("after_finalization")) run_command("cat %s/input >/dev/null");
 }

@@ -9,23 +9,14 @@ IS_RANK_ONE = os.environ["TIDEMARK_RANK"] == "1"
 SCENARIO = sys.argv[1] if IS_RANK_ONE else ""
 
 
-def create_path():
-    if SCENARIO.startswith("link"):
-        PATH.symlink_to(".")
-    if SCENARIO.startswith("mkdir"):
-        PATH.mkdir()
-    if SCENARIO.startswith("write"):
-        PATH.write_text("1")
-
-
 def run_solver():
     if SCENARIO.endswith("before_import"):
-        create_path()
+        PATH.mkdir()
     import tidemark
 
     with tidemark.Worker():
-        if not SCENARIO.endswith("before_import"):
-            create_path()
+        if SCENARIO == "mkdir":
+            PATH.mkdir()
         should_stop = tidemark.map_array("should_stop", (), "int64")
         while not should_stop:
             tidemark.wait_barrier()

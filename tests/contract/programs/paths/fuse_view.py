@@ -1,4 +1,4 @@
-"""Usage: mount.py SOURCE MOUNT_POINT trigger|control. A read-only view with libfuse's defaults."""
+"""Usage: fuse_view.py SOURCE MOUNT_POINT. A read-only view without stable inode numbers."""
 import os
 import sys
 
@@ -15,4 +15,4 @@ class View(fusepy.Operations):
             return os.pread(file.fileno(), size, offset)
 
 
-fusepy.FUSE(View(), sys.argv[2], **({"use_ino": True} if sys.argv[3] == "control" else {}))
+fusepy.FUSE(View(), sys.argv[2])
