@@ -70,7 +70,7 @@ ROWS = [
                       "handler_flag", ["step3"]),
     build_sigterm_row("sigterm_on_thread", "The handler would run on a second thread",
                       "handler_thread", ["step3", "exit"]),
-    build_sigterm_row("sigterm_by_sigwait", "A second thread would accept the signal with `sigwait`",
+    build_sigterm_row("sigterm_by_sigwait", "A second thread would accept it with `sigwait`",
                       "sigwait", ["step3", "exit"]),
     build_sigterm_row("sigterm_unprotected", "An unprotected, finalized worker handles `SIGTERM` "
                       "and exits with 0", "handler_pipe", ["exit"], LOST),
