@@ -47,9 +47,10 @@ and flooded. Before the change, 16 formats gave another area than the original w
 |---|---|---|
 | The declarations | GeoTIFF, netCDF, VRT, ASCII grid, Surfer, Erdas Imagine, PCRaster; ENVI and EHdr with `units` only as an attribute | Accepted |
 | `scale_factor` as an attribute, whether or not it was applied | Any, with a floating-point type | Needs `--scale`. The file of `-unscale` has the same attributes as that of a textual `scale_factor` |
-| Attributes such as `z#scale_factor` on the file, and none on the band | GeoPackage | Needs `--scale`, `--elevation-units` and `--positive`. Applying them would be a guess at the variable, and at whether they were applied. The first version refused any such attribute, and with that the ordinary output of `gdalwarp -dstalpha` |
+| Attributes such as `z#scale_factor` on the file, and none on the band | GeoPackage, Zarr | Needs `--scale`, `--elevation-units` and `--positive`. Applying them would be a guess at the variable, and at whether they were applied. The first version refused any such attribute, and with that the ordinary output of `gdalwarp -dstalpha` |
 | Some declarations, or resampled values | BT, RST, GRIB, ISIS3, PDS4, FITS and others | Not in the list of formats, so they need the same three options |
-| Nothing | XYZ, SAGA, BAG, Zarr | A valid file with other contents. It is a precondition in flood.md, and the default unit is printed |
+| A malformed no-data value, which GDAL reads as 0 | ZMap | Refused |
+| Nothing | XYZ, SAGA, BAG | A valid file with other contents. It is a precondition in flood.md, and the default unit is printed |
 
 A list of all accepted attributes would refuse most published grids, which have free text such as `sdn_parameter_urn`. Only a number
 can be a scale, an offset or a no-data value, so the list covers numeric attributes of the band.

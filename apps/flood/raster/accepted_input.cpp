@@ -21,7 +21,7 @@ constexpr auto kAcceptedDrivers = std::to_array<std::string_view>(
 constexpr const char* kAcceptedAttributes =
     // These are applied or checked.
     "scale_factor|add_offset|_FillValue|missing_value|valid_(min|max|range)|units|_Unsigned|"
-    "(long|standard)_name|NETCDF_VARNAME|NC_GLOBAL#.*|"
+    "(long|standard)_name|NETCDF_VARNAME|.*#.*|"
     // These describe the values, their display or their storage.
     "actual_(min|max|range)|data_(min|max)|STATISTICS_.*|colorBar.*|COLOR_TABLE_.*|"
     "(NETCDF_)?DIM_.*|_ChunkSizes|_Netcdf4.*|_Quantize.*|least_significant_digit|"
@@ -30,6 +30,19 @@ constexpr const char* kAcceptedAttributes =
 constexpr const char* kScaleRemedy =
     "pass --scale FACTOR,OFFSET with the conversion of its stored values, which is 1,0 if they "
     "need none";
+
+bool is_applied_value(const char* text, double applied_value) {
+  return std::abs(CPLAtofM(text) - applied_value) <= 1e-5 * std::abs(applied_value);
+}
+
+// Returns whether the metadata `item` is a scale or an offset that GDAL applies to `band`.
+bool is_applied_packing(const std::string& item, GDALRasterBand& band) {
+  const char* text = item.c_str() + item.find('=') + 1;
+  return (item.find("#scale_factor=") != std::string::npos &&
+          is_applied_value(text, band.GetScale())) ||
+         (item.find("#add_offset=") != std::string::npos &&
+          is_applied_value(text, band.GetOffset()));
+}
 
 // A conversion from netCDF keeps the attributes of all variables on the file, as VARIABLE#KEY=TEXT,
 // even if the band loses its own. Returns one that could change the meaning of the values.
@@ -43,12 +56,15 @@ std::optional<std::string> find_detached_attribute(GDALRasterBand& band) {
   // std::regex recurses once per character.
   constexpr size_t kMaxSearchedLength = 300;
   GDALDataset& dataset = *band.GetDataset();
+  // copy_zarr_attributes() gives every Zarr band that item.
+  const bool has_own_attributes =
+      band.GetMetadataItem("NETCDF_VARNAME") != nullptr && !EQUAL(dataset.GetDriverName(), "Zarr");
   // The sources of a mosaic are checked themselves.
-  if (band.GetMetadataItem("NETCDF_VARNAME") != nullptr || is_mosaic(dataset)) return std::nullopt;
+  if (has_own_attributes || is_mosaic(dataset)) return std::nullopt;
   const CPLStringList items(CSLDuplicate(dataset.GetMetadata()));
   for (int index = 0; index < items.size(); ++index) {
     std::string item = std::string(items[index]).substr(0, kMaxSearchedLength);
-    if (std::regex_search(item, kPattern)) return item;
+    if (std::regex_search(item, kPattern) && !is_applied_packing(item, band)) return item;
   }
   return std::nullopt;
 }
@@ -80,10 +96,7 @@ void check_packing_attributes(const RasterSource& source, const std::string& pat
     for (const std::string& key : {std::string(name), fmt::format("NC_GLOBAL#{}", name)}) {
       if (text == nullptr) text = band.GetDataset()->GetMetadataItem(key.c_str());
     }
-    if (text == nullptr ||
-        std::abs(CPLAtofM(text) - applied_value) <= 1e-5 * std::abs(applied_value)) {
-      continue;
-    }
+    if (text == nullptr || is_applied_value(text, applied_value)) continue;
     require(source.packing.has_value(),
             "'{}' has the attribute {}=\"{:.40}\", which GDAL does not apply, and which may "
             "precede a conversion of its values; {}",

@@ -222,6 +222,11 @@ TextValues check_grid(LineReader& reader, const std::string& format, const GridS
   std::string missing_token;
   const auto check_header_line = [&] {
     if (format == "GRASSASCIIGrid") check_grass_header_line(reader);
+    // GDAL 3.6 writes a printf format for some no-data values, and reads that as 0.
+    require(format != "ZMap" || reader.get_line().starts_with('!') ||
+                reader.get_line().find("%.") == std::string::npos,
+            "'{}' has a no-data value that is no number in the header line '{:.60}'; correct it",
+            reader.get_path(), reader.get_line());
   };
   for (std::string key; reader.read_line(); key = reader.get_line()) {
     check_header_line();

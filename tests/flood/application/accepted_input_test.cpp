@@ -69,6 +69,26 @@ TEST_F(AcceptedInput, GeoPackageIsRefusedOnlyIfALostAttributeCouldChangeItsValue
   }
 }
 
+TEST_F(AcceptedInput, ConversionToZarrKeepsTheScaleButNotTheDirection) {
+  bed.numeric_attributes = {{"scale_factor", 0.5}};
+  EXPECT_EQ(read_raster({convert_input("packed.zarr", "-of Zarr")}).values[0], 0.5);
+  bed.text_attributes["positive"] = "down";
+  expect_refusal({convert_input("negated.zarr", "-of Zarr")}, "bed#positive=down");
+}
+
+TEST_F(AcceptedInput, ZmapWithMalformedNoDataValueIsRefused) {
+  const std::string path = directory.get_path() / "terrain.dat";
+  const auto write_grid = [&](const std::string& no_data_text) {
+    write_file(path, "!\n@GRID FILE, GRID, 4\n5, " + no_data_text +
+                         ", , 1, 1\n2, 2, 1000, 1020, 2000, 2020\n0.0, 0.0, 0.0\n@\n"
+                         "  0.0  1.0\n  2.0  3.0\n");
+  };
+  write_grid("-99.0");
+  EXPECT_THAT(read_raster({path}).values, ElementsAre(0, 2, 1, 3));
+  write_grid("%.0-1g");
+  expect_refusal({path}, "no-data value that is no number");
+}
+
 TEST_F(AcceptedInput, MosaicThatLacksTheScaleOfItsSourceNeedsTheOption) {
   const std::string tile_path = convert_input("packed.tif", "-a_scale 0.5");
   EXPECT_EQ(read_raster({build_mosaic({tile_path})}).values[0], 0.5);
