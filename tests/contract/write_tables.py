@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Writes the rows into the manual's restart.md, between the markers of each file of rows:
+"""Writes the rows into the manual's restart-cases.md, between the markers of each file of rows:
 
     <!-- BEGIN ROWS wrappers -->
     <!-- END ROWS -->
@@ -10,7 +10,7 @@ import sys
 
 from driver.table import CONTRACT_DIRECTORY, EXACT, REFUSED, UNVERIFIED, load_rows
 
-MANUAL_PATH = CONTRACT_DIRECTORY.parent.parent / "docs/reference/restart.md"
+MANUAL_PATH = CONTRACT_DIRECTORY.parent.parent / "docs/reference/restart-cases.md"
 SECTION = re.compile(r"(<!-- BEGIN ROWS (\w+) -->\n).*?(<!-- END ROWS -->)", re.DOTALL)
 OUTCOMES = (EXACT, UNVERIFIED, REFUSED)
 
