@@ -24,7 +24,7 @@ INSTALL_PACKAGES ?= cmake/install-packages.sh
 # A compiler needs up to 1 GiB, and CI runs three builds at once.
 JOBS ?= $(shell awk -v cores=$$(nproc) \
   '/^MemTotal/ { n = int($$2 / 3 / 2^20); print (n < 1 ? 1 : n < cores ? n : cores) }' /proc/meminfo)
-# A test occupies as many of these jobs as it keeps cores busy, and at least one.
+# A test that keeps several cores busy occupies several of these jobs.
 TEST_JOBS ?= $(shell nproc)
 SUITES ?= default
 # Options of tests/runner/run_tests.py, such as --failed or --match=REGEX.

@@ -6,7 +6,6 @@ It builds nothing.
 
 import argparse
 import collections
-import math
 import os
 import re
 import shutil
@@ -19,9 +18,12 @@ from pathlib import Path
 from xml.etree import ElementTree
 
 import timings
-from suites import SUITE_NAMES, Suites
+from suites import LISTING_TEST_NAME, SUITE_NAMES, Suites
 
 DEFAULT_TIMEOUT_SECONDS = 600
+# Tests have timeouts, and their peaks exceed the measured average.
+PROCESSORS_PER_BUSY_CORE = 1.4
+EXCLUSIVE_TEST_COST = 1_000_000
 SAMPLE_INTERVAL_SECONDS = 10
 PRINTED_TIMING_COUNT = 10
 PRINTED_LINE_COUNT = 40
@@ -64,15 +66,20 @@ def collect_tests(suites, suite_names):
     return tests
 
 
-def get_properties(test, cost):
-    """Returns the properties of `test` in the queue. `cost` is None if it is not measured."""
-    # The lock separates the runs of one test in several suites, which may use the same paths.
+def get_properties(name, test, costs):
+    """Returns the properties of `test` in the queue."""
     properties = {"TIMEOUT": DEFAULT_TIMEOUT_SECONDS, "COST": 1, "PROCESSORS": 1, **test.properties}
+    # The lock separates the runs of one test in several suites, which may use the same paths.
     properties["RESOURCE_LOCK"] = [*properties.get("RESOURCE_LOCK", []), test.name]
-    if cost and not properties.get("RUN_SERIAL"):
-        properties["PROCESSORS"] = max(properties["PROCESSORS"], math.ceil(cost.core_count - 0.2))
-        # ctest fills free processors with any test that fits, so a wide test must start early.
-        properties["COST"] = cost.seconds * properties["PROCESSORS"]
+    cost = costs.get(name) or costs.get(f"default:{test.name}")
+    if cost:
+        properties["COST"] = max(cost.seconds, 0 if name in costs else properties["COST"])
+        properties["PROCESSORS"] = max(properties["PROCESSORS"],
+                                       round(cost.core_count * PROCESSORS_PER_BUSY_CORE))
+    # ctest fills free processors with any test that fits, so a wide test must start early.
+    properties["COST"] *= properties["PROCESSORS"]
+    if properties.get("RUN_SERIAL"):
+        properties["COST"] = EXCLUSIVE_TEST_COST
     return properties
 
 
@@ -91,7 +98,7 @@ def write_test_file(directory, tests):
             print("add_test(", *map(quote_for_cmake, words), ")", file=file)
             print("set_tests_properties(", quote_for_cmake(name), "PROPERTIES",
                   *(f"{key} {quote_for_cmake(value)}"
-                    for key, value in get_properties(test, costs.get(name)).items()), ")",
+                    for key, value in get_properties(name, test, costs).items()), ")",
                   file=file)
 
 
@@ -140,7 +147,8 @@ def print_schedule(test_timings, samples):
 
 def read_failed_names(directory):
     path = directory / "Testing/Temporary/LastTestsFailed.log"
-    return [line.partition(":")[2] for line in path.read_text().splitlines()]
+    lines = path.read_text().splitlines() if path.exists() else []
+    return [line.partition(":")[2] for line in lines]
 
 
 def print_failures(directory):
@@ -152,18 +160,24 @@ def print_failures(directory):
     print(f"\n{len(names)} tests failed:", *names, sep="\n  ")
 
 
+def is_selected(name, arguments, failed_names):
+    """`failed_names` has SUITE:list_tests if none of the suite's tests has run."""
+    listing_name = f"{name.partition(':')[0]}:{LISTING_TEST_NAME}"
+    return re.search(arguments.match, name) and (
+        not arguments.failed or name in failed_names or listing_name in failed_names)
+
+
 def main():
     arguments = parse_arguments()
     directory = arguments.build_directory / "results" / arguments.queue_name
-    failed_names = read_failed_names(directory) if arguments.failed else None
+    failed_names = read_failed_names(directory) if arguments.failed else []
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     with tempfile.TemporaryDirectory() as temporary_directory:
         # Some findings run the installed command as another user.
         os.chmod(temporary_directory, 0o755)
         suites = Suites(arguments, Path(temporary_directory).resolve())
         tests = {name: test for name, test in collect_tests(suites, arguments.suites).items()
-                 if re.search(arguments.match, name)
-                 and (failed_names is None or name in failed_names)}
+                 if test.name == LISTING_TEST_NAME or is_selected(name, arguments, failed_names)}
         if not tests:
             sys.exit(f"no test of the suites {' '.join(arguments.suites)} is selected")
         # ctest would order the tests by the costs and failures of its previous run.

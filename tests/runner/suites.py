@@ -17,6 +17,7 @@ UNIT_LABELS = ["common", "diff", "protocol", "membership", "worker"]
 GLIBC_LABELS = ["restart.*", "interpose"]
 MAX_QUICK_FINDING_SECONDS = 5
 COMBINATION_COUNT = 60
+LISTING_TEST_NAME = "list_tests"
 ASAN_EXCLUSIONS = [
     # An installed sanitizer build cannot be linked with ordinary programs.
     "^system.Installation",
@@ -42,6 +43,10 @@ def read_output(*command):
     return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout.strip()
 
 
+def build_failing_command(message):
+    return ["sh", "-c", 'echo "$0"; exit 1', message]
+
+
 def list_ctest_tests(build_directory, labels=(), exclusions=(), launcher=(), list_launcher=()):
     """Returns the tests that have one of `labels`, by default all, and match none of `exclusions`.
 
@@ -54,11 +59,10 @@ def list_ctest_tests(build_directory, labels=(), exclusions=(), launcher=(), lis
         entries = json.loads(read_output(*list_launcher, "ctest", "--test-dir", build_directory,
                                          "--show-only=json-v1", *options))["tests"]
         if not entries:
-            sys.exit(f"{build_directory} has no tests for the options {options}")
+            raise ValueError(f"{build_directory} has no tests for the options {options}")
         for entry in entries:
-            if "command" not in entry:
-                sys.exit(f"the program of {entry['name']} is not built in {build_directory}")
-            tests.append(Test(entry["name"].partition("  # ")[0], [*launcher, *entry["command"]],
+            command = entry.get("command", build_failing_command("the test's program is missing"))
+            tests.append(Test(entry["name"].partition("  # ")[0], [*launcher, *command],
                               {item["name"]: item["value"] for item in entry["properties"]}))
     return tests
 
@@ -71,7 +75,11 @@ class Suites:
         self.build_directory = arguments.build_directory
 
     def list_tests(self, suite):
-        return getattr(self, f"list_{suite}_tests")()
+        """Returns one failing test if the suite cannot be listed, so that the others still run."""
+        try:
+            return getattr(self, f"list_{suite}_tests")()
+        except (subprocess.CalledProcessError, OSError, ValueError) as error:
+            return [Test(LISTING_TEST_NAME, build_failing_command(str(error)), {})]
 
     @functools.cached_property
     def prefix(self):
