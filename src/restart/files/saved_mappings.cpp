@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 
+#include <algorithm>
 #include <set>
 
 #include "restart/descriptors/descriptor_table.h"
