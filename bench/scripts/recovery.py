@@ -80,6 +80,7 @@ def start_nodes(
     hosts = launcher.network.addresses[: len(launcher.network.addresses) - 1 + spare_count]
     options = f"--workers {launcher.worker_count} --spares {spare_count} --port {launcher.port}"
     options += f" --hosts {','.join(hosts)} --membership-directory membership"
+    options += " --run-directory run"
     environment = {**os.environ, "TIDEMARK_SECRET": secrets.token_hex(16)}
     read_end, write_end = os.pipe()
     nodes = []

@@ -12,10 +12,15 @@
 #SBATCH --open-mode=append
 set -u
 # The steps need this script's PATH, also under `sbatch --export=NONE`.
-export SLURM_EXPORT_ENV=ALL
-# Only the nodes get this variable. In POSIX mode, wait would fail and the end marker would not return.
-posix_assignment=${POSIXLY_CORRECT+POSIXLY_CORRECT=$POSIXLY_CORRECT}
-unset POSIXLY_CORRECT
+export SLURM_EXPORT_ENV=ALL SRUN_EXPORT_ENV=ALL
+# Only the nodes get these variables of the submitting shell. They would filter or reformat the
+# answers of Slurm's commands, and in POSIX mode wait would fail.
+node_assignments=()
+for name in "${!SQUEUE_@}" "${!SINFO_@}" "${!SCONTROL_@}" SLURM_CLUSTERS SLURM_JSON SLURM_YAML \
+  POSIXLY_CORRECT; do
+  [[ -z ${!name+set} ]] || node_assignments+=("$name=${!name}")
+  unset "$name"
+done
 
 state_directory=${STATE_DIRECTORY:-tidemark-$SLURM_JOB_ID}
 run_directory=$state_directory/run
@@ -104,78 +109,67 @@ watch_batch_script() {
   requeue_job "the machine of the batch script has failed" 2>>"$run_directory/watchdog.log"
 }
 
-has_success_report() { grep -qs '^  "exit_status": 0,' "$@"; }
-has_program_succeeded() { has_success_report "$run_directory"/report-*.json; }
+has_report_line() { grep -qs "$1" "$run_directory"/report-*.json; }
+has_program_succeeded() { has_report_line '^  "exit_status": 0,'; }
 
-# The task of a step: runs the node's command, which follows the input's path. After an outage, TCP
-# resumes up to two minutes late, but srun abandons the output a minute after its task's exit. So a
-# task succeeds only once the marker that follows the node's output has been acknowledged.
-run_node_task() {
-  local node_process_id signal
-  # Without job control, the node would ignore SIGINT and SIGQUIT.
-  set -m
-  "${@:2}" <"$1" &
-  node_process_id=$!
-  set +m
-  # Slurm may signal only the task, and kills the node when the task exits. A trap interrupts wait.
-  for signal in HUP INT QUIT TERM USR1 USR2; do
-    # shellcheck disable=SC2064
-    trap "kill -$signal $node_process_id 2>/dev/null" "$signal"
-  done
-  while kill -0 "$node_process_id" 2>/dev/null; do wait "$node_process_id"; done
-  trap - HUP INT QUIT TERM
-  wait "$node_process_id" || exit
-  echo "$end_marker" >&2
-  read -r -t 300
-}
-
-# Runs node $1 with the program in the other arguments. sed returns the marker as the task's input.
-# --input and --error override srun's environment variables, and SLURM_LABELIO adds the prefix "0: ".
+# Runs node $1 with the program in the other arguments. The step's streams carry only the node's own
+# messages, since srun ignores write errors, and its buffers are lost with a machine.
 run_node_step() {
-  local srun_status
-  coproc marker_filter {
-    trap '' HUP INT TERM USR1 USR2
-    LC_ALL=C exec stdbuf -oL sed -e "/$end_marker\$/ { s///; w /dev/stderr" -e '/^\(0: \)\?$/d }' \
-      3>&1 >&2 2>&3
-  }
-  srun --nodes=1 --ntasks=1 --nodelist="${hosts[$1]}" --cpus-per-task="${SLURM_CPUS_PER_TASK:-1}" \
-    --input=all --error=all \
-    bash -c "$(declare -p end_marker && declare -f run_node_task); run_node_task \"\$@\"" bash \
-    "$input_path" env ${posix_assignment:+"$posix_assignment"} \
-    tidemark node --node-index "$1" "${options[@]}" -- "${@:2}" \
-    <&"${marker_filter[0]}" 2>&"${marker_filter[1]}"
-  srun_status=$?
-  exec {marker_filter[1]}>&-
-  wait
-  return "$srun_status"
+  # The node gets the CPUs of all tasks on its machine, or else all that the job has there.
+  local cpu_option=--whole
+  [[ -z ${SLURM_CPUS_PER_TASK:-} ]] ||
+    cpu_option=--cpus-per-task=$((SLURM_CPUS_PER_TASK * ${SLURM_NTASKS_PER_NODE:-1}))
+  # shellcheck disable=SC2016
+  srun --nodes=1 --ntasks=1 --nodelist="${hosts[$1]}" "$cpu_option" --input=none --error=all \
+    bash -c 'exec "$@" <"$0"' "$input_path" env ${node_assignments[@]+"${node_assignments[@]}"} \
+    tidemark node --node-index "$1" "${options[@]}" -- "${@:2}" </dev/null
 }
 
-# Copies whole lines, and fails after a write error, which srun would ignore. The job continues.
-copy_output() {
-  trap '' HUP INT TERM USR1 USR2
-  # -u flushes each line. Under stdbuf, sed would ignore the error too.
-  LC_ALL=C sed -u '' && return
-  cat >/dev/null
+# Prints the ranks' output from the run directory, including what an earlier run has not printed.
+start_printer() {
+  exec {output_descriptor}>&1
+  coproc printer {
+    trap '' HUP INT TERM USR1 USR2
+    exec tidemark output --follow --run-directory "$run_directory" >&"$output_descriptor"
+  }
+  # shellcheck disable=SC2154
+  printer_process_id=$printer_PID printer_descriptor=${printer[1]:-}
+}
+
+is_any_step_running() {
+  local process_id
+  for process_id in ${step_process_ids[@]+"${step_process_ids[@]}"}; do
+    kill -0 "$process_id" 2>/dev/null && return
+  done
   return 1
 }
 
+# The trap of EXIT. It changes the status to 1 if any output is not printed.
+finish_script() {
+  local exit_status=$? deadline=$((SECONDS + 10))
+  trap '' HUP INT TERM USR1
+  kill "$watcher_process_id" 2>/dev/null
+  # The workers of a job that is cancelled or requeued may still print.
+  while ((exit_status != 0 && SECONDS < deadline)) && is_any_step_running; do sleep 0.2; done
+  [[ -z $printer_descriptor ]] || exec {printer_descriptor}>&-
+  wait "$printer_process_id" && exit "$exit_status"
+  echo "the output is incomplete; print it with: tidemark output --run-directory $run_directory" >&2
+  exit 1
+}
+
 # The srun of a machine that has lost power never exits. Once a node has reported, this function waits
-# only for machines that are not down. After a success it waits at most a minute, or six for a node
-# that has reported the success itself.
+# only for machines that are not down, and after a success at most a minute.
 wait_for_steps() {
-  local index remaining_hosts remaining_reports down_count poll_count=0 success_poll_count=0
+  local index remaining_hosts down_count poll_count=0 success_poll_count=0
   until $is_expiring; do
-    remaining_hosts=() remaining_reports=()
+    remaining_hosts=()
     for index in "${!hosts[@]}"; do
-      kill -0 "${step_process_ids[index]}" 2>/dev/null || continue
-      remaining_hosts+=("${hosts[index]}") remaining_reports+=("$run_directory/report-$index.json")
+      kill -0 "${step_process_ids[index]}" 2>/dev/null && remaining_hosts+=("${hosts[index]}")
     done
     ((${#remaining_hosts[@]} > 0)) || return
-    if ((++poll_count % 15 == 0)) && grep -qs '^  "exit_status": ' "$run_directory"/report-*.json; then
-      if has_program_succeeded && ((++success_poll_count >= 4)); then
-        ((success_poll_count < 24)) && has_success_report "${remaining_reports[@]}" || return
-      fi
-      down_count=$(sinfo --noheader --Node --nodes="$(IFS=, && echo "${remaining_hosts[*]}")" \
+    if ((++poll_count % 15 == 0)) && has_report_line '^  "exit_status": '; then
+      has_program_succeeded && ((++success_poll_count >= 4)) && return
+      down_count=$(sinfo --all --noheader --Node --nodes="$(IFS=, && echo "${remaining_hosts[*]}")" \
         --states=down --format=%N | sort -u | wc -l)
       ((down_count < ${#remaining_hosts[@]})) || return
     fi
@@ -190,7 +184,7 @@ mapfile -t hosts < <(scontrol show hostnames "$SLURM_JOB_NODELIST")
 options=(--hosts "$(IFS=, && echo "${hosts[*]}")" --port $((10000 + SLURM_JOB_ID * 37 % 1500 * 4))
   --job-id "slurm-$SLURM_JOB_ID.${SLURM_RESTART_COUNT:-0}"
   --workers $((SLURM_JOB_NUM_NODES * workers_per_node))
-  --run-directory "$run_directory" --report "$run_directory/report-%n.json"
+  --run-directory "$run_directory" --no-output-copy --report "$run_directory/report-%n.json"
   --snapshot-directory "$snapshot_directory" --snapshot-interval "$snapshot_interval_seconds")
 if [[ -n $(find -H "$snapshot_directory" -name '*.manifest' 2>/dev/null) ]]; then
   if [[ -z ${STATE_DIRECTORY:-}${SLURM_RESTART_COUNT:-} ]]; then
@@ -224,13 +218,13 @@ limit_seconds=$(get_remaining_seconds) || limit_seconds=2400
 margin_seconds=$((limit_seconds < 2400 ? limit_seconds / 4 : 600))
 watch_time_limit "$margin_seconds" &
 watcher_process_id=$!
-trap 'kill "$watcher_process_id" 2>/dev/null' EXIT
+step_process_ids=()
+start_printer
+trap finish_script EXIT
 
 # Each machine has its own step, because srun ends a whole step when one of its machines reboots.
-step_process_ids=()
-end_marker=tidemark-end-of-output-$SLURM_JOB_ID-$RANDOM
 for index in "${!hosts[@]}"; do
-  (set -o pipefail && run_node_step "$index" "$@" | copy_output) &
+  run_node_step "$index" "$@" &
   step_process_ids+=($!)
 done
 batch_host=$SLURMD_NODENAME batch_process_id=$$
@@ -253,18 +247,12 @@ fi
 
 # The status of a lost node's srun is not 0, so ask the nodes that saw the end.
 if has_program_succeeded; then
-  if grep -qs '^ *"output_error": true' "$run_directory"/report-*.json; then
-    echo "the program has finished, but a node has reported lost or repeated output" >&2
-    exit 1
-  fi
-  for index in "${!hosts[@]}"; do
-    has_success_report "$run_directory/report-$index.json" || continue
-    ! kill -0 "${step_process_ids[index]}" 2>/dev/null && wait "${step_process_ids[index]}" && continue
-    echo "the program has finished, but the output of node $index on ${hosts[index]} may be incomplete" >&2
-    exit 1
-  done
-  exit 0
+  has_report_line '^ *"output_error": true' || exit 0
+  echo "the program has finished, but a node has reported lost or repeated output" >&2
+  exit 1
 fi
+# Another run would not help, whichever machines have failed.
+has_report_line '^  "exit_status": 130,\|^  "unverified": \|^ *"program_error": true' && exit 1
 if $is_expiring; then
   requeue_job "the time limit is near"
 fi
@@ -276,7 +264,7 @@ if [[ -e ${reports[0]} ]] && ((survivor_count < SLURM_JOB_NUM_NODES)); then
   requeue_job "the run did not survive the loss of $((SLURM_JOB_NUM_NODES - survivor_count)) nodes"
 fi
 exit_unless_running
-failed_nodes=$(sinfo --noheader --nodes="$SLURM_JOB_NODELIST" --states=down,fail,no_respond \
+failed_nodes=$(sinfo --all --noheader --nodes="$SLURM_JOB_NODELIST" --states=down,fail,no_respond \
   --format=%N)
 if [[ -n $failed_nodes ]]; then
   requeue_job "the run did not survive the failure of $failed_nodes"

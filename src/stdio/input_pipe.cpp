@@ -54,7 +54,8 @@ InputCache::Comparison InputCache::compare_input() {
     return decide(false);
   if (expected.file_size == 0 || digest_.file_size == 0) return decide(true);
   if (expected.file_size != digest_.file_size) return decide(false);
-  if (expected.file_hash == 0) return decide(true);
+  // The earlier node has failed before it had read the whole file.
+  if (expected.file_hash == 0) return decide(false);
   request_file_hash();
   return is_hash_pending_ ? comparison_ : decide(expected.file_hash == digest_.file_hash);
 }
@@ -187,7 +188,8 @@ uint64_t InputPipeWriter::get_offset() const { return state_->offset; }
 bool InputPipeWriter::check_sentinel() {
   if (!state_->has_sentinel || count_unread_bytes(state_->pipe.native_handle()) != 0) return false;
   state_->on_error(
-      "rank 0 has restarted on a node with another standard input, and reads it; give every "
+      "rank 0 has restarted on a node with another standard input, or one that cannot be compared, "
+      "and reads it; give every "
       "`tidemark node` the same input");
   return true;
 }

@@ -47,6 +47,14 @@ void MarkChecker::record_start_in_main(Rank rank, ProcessIndex process) {
   processes_[process].has_cause = true;
 }
 
+void MarkChecker::check_committed_usage(Rank rank, const StreamUsage& usage) {
+  loop_.count_branch("streams: usage committed");
+  const uint64_t count = usage.input.prefix_size;
+  if (std::exchange(ranks_[rank].committed_usage_count, count) < count) return;
+  loop_.report_violation(
+      "streams", fmt::format("rank {} has lost its StreamUsage number {}", to_index(rank), count));
+}
+
 void MarkChecker::check_snapshot(const SnapshotHeader& header) {
   if (header.barrier_count < first_marked_barrier_) return;
   loop_.count_branch("mark: in a snapshot");

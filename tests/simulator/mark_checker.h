@@ -25,6 +25,8 @@ class MarkChecker {
   // With checkpoints: the process runs the program from its beginning.
   void record_start_in_main(Rank rank, ProcessIndex process);
 
+  // Each process counts its commits in `usage`, from the value in its WorkerStart.
+  void check_committed_usage(Rank rank, const StreamUsage& usage);
   void check_snapshot(const SnapshotHeader& header);
   void check_job_end(int exit_status);
 
@@ -41,6 +43,7 @@ class MarkChecker {
     // The first process that has requested an effect, and the first that was permitted one.
     std::optional<ProcessIndex> first_requester;
     std::optional<ProcessIndex> first_writer;
+    uint64_t committed_usage_count = 0;
   };
 
   EventLoop& loop_;

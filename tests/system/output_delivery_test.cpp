@@ -70,11 +70,11 @@ TEST_F(OutputDelivery, OutputOfAHostWhoseConnectionAloneIsCutOffIsReportedAsMiss
 TEST_F(OutputDelivery, IncompleteLineSurvivesTheCrashOfAStandaloneNode) {
   std::list<Process> nodes;
   for (unsigned index = 0; index < 3; ++index) {
-    nodes.emplace_back(
-        directory, std::vector<std::string>{get_tidemark_executable(), "node",
-                                            fmt::format("--hosts={0},{0},{0}", get_private_host(0)),
-                                            fmt::format("--node-index={}", index), "--", kWorker,
-                                            "print_across_checkpoint"});
+    nodes.emplace_back(directory, std::vector<std::string>{
+                                      get_tidemark_executable(), "node",
+                                      fmt::format("--hosts={0},{0},{0}", get_private_host(0)),
+                                      fmt::format("--node-index={}", index), "--run-directory=run",
+                                      "--", kWorker, "print_across_checkpoint"});
   }
   nodes.front().wait_for_condition(
       [&] { return std::filesystem::exists(directory.get_path() / "ready"); }, "the first barrier");
@@ -87,8 +87,37 @@ TEST_F(OutputDelivery, IncompleteLineSurvivesTheCrashOfAStandaloneNode) {
     EXPECT_EQ(result.exit_status, 0) << result.error_output;
     output += result.output;
   }
-  EXPECT_EQ(count_occurrences(output, "x"), 30'000);
-  EXPECT_EQ(count_occurrences(output, std::string(10'000, 'x') + " of rank 2\n"), 1);
+  const auto print_output = [&](std::vector<std::string> options) {
+    options.insert(options.begin(), {get_tidemark_executable(), "output", "--run-directory=run"});
+    const ProcessResult result = Process(directory, options).wait_for_exit();
+    EXPECT_EQ(result.exit_status, 0) << result.error_output;
+    return result.output;
+  };
+  for (const std::string& text : {output, print_output({}), print_output({"--follow"})}) {
+    EXPECT_EQ(count_occurrences(text, "x"), 30'000);
+    EXPECT_EQ(count_occurrences(text, std::string(10'000, 'x') + " of rank 2\n"), 1);
+  }
+  EXPECT_EQ(print_output({"--follow"}), "");
+}
+
+TEST_F(OutputDelivery, FollowerPrintsTheOutputOfEachJobOnce) {
+  const auto run_command = [&](const std::string& arguments) {
+    const ProcessResult result =
+        Process(directory, {"sh", "-c", "exec \"$0\" " + arguments, get_tidemark_executable()})
+            .wait_for_exit();
+    return fmt::format("{}: {}", result.exit_status, result.output);
+  };
+  const std::string node = fmt::format(
+      "node --hosts={} --node-index=0 --replicas=1 --run-directory=run --no-output-copy -- echo ",
+      get_private_host(0));
+  const std::string follower = "output --run-directory=run --follow";
+  EXPECT_EQ(run_command(node + "first"), "0: ");
+  EXPECT_EQ(run_command(follower), "0: first\n");
+  EXPECT_EQ(run_command(node + "second"), "0: ");
+  EXPECT_EQ(run_command(follower + " >/dev/full"), "1: ");
+  EXPECT_EQ(run_command(node + "third"), "0: ");
+  EXPECT_EQ(run_command(follower), "0: second\nthird\n");
+  EXPECT_EQ(run_command("output --run-directory=run"), "0: third\n");
 }
 
 }  // namespace

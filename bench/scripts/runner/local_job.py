@@ -22,7 +22,7 @@ class LocalJob:
         hosts = ",".join(["127.0.0.1"] * node_count)
         self._node_command = [str(binary_directory / "tidemark"), "node", *options.split()]
         self._node_command += f"--hosts {hosts} --port {port} --membership-directory store".split()
-        self._node_command += ["--job-id", "benchmark"]
+        self._node_command += ["--job-id", "benchmark", "--run-directory", "run"]
         self._program = [str(binary_directory / "tidemark-bench"), *arguments.split()]
         self._program += ["--steps", str(STEP_COUNT), "--progress", "1"]
         self._environment = {**os.environ, "TIDEMARK_SECRET": secrets.token_hex(16)}

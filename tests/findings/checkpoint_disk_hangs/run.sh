@@ -28,7 +28,7 @@ print(",".join("127.0.0.1:%d" % s.getsockname()[1] for s in sockets))')
     directory=$work_directory/$([ $node = 1 ] && echo disk || echo "$1")
     setsid tidemark node --hosts "$hosts" --node-index $node --workers "$2" --spares $((2 - $2)) \
       --membership-directory "$1" --job-id "$1" --checkpoint-directory "$directory" \
-      --max-replay-time 2 -- ./program </dev/null >>"$1.output" 2>&1 &
+      --run-directory "$1.run" --max-replay-time 2 -- ./program </dev/null >>"$1.output" 2>&1 &
     node_process_ids+=($!)
   done
 }

@@ -26,7 +26,7 @@ server = subprocess.Popen(
 )
 server.stdout.readline()
 for node in range(4):
-    command = cluster.get_node_command(node)
+    command = cluster.get_node_command(node, has_run_directory=True)
     command[command.index("--hosts") + 1] = "host0,host1,host2,host3"
     cluster.start_node(node, command)
 if not cluster.wait_for_steps(100, 40):

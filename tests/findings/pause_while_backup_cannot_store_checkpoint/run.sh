@@ -16,7 +16,7 @@ export TIDEMARK_SECRET=$(od -An -N32 -tx1 /dev/urandom | tr -d ' \n')
 port=$((20000 + RANDOM % 10000))
 for index in 0 1 2; do
   tidemark node --hosts "127.0.0.1:$port,127.0.0.1:$((port + 1)),127.0.0.1:$((port + 2))" --node-index "$index" \
-    --workers 2 --membership-directory "$work_directory/membership" --verbose \
+    --workers 2 --membership-directory "$work_directory/membership" --run-directory "$work_directory/run" --verbose \
     --checkpoint-directory "$work_directory/checkpoints-$index" \
     -- ./steps "$work_directory/stop" >"node-$index.log" 2>&1 </dev/null &
   node_ids+=($!)

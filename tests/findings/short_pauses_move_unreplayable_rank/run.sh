@@ -32,7 +32,7 @@ print(",".join("127.0.0.1:%d" % s.getsockname()[1] for s in sockets))')
       prefix=(unshare --mount sh -c 'mount --bind "$0" /proc/sys/kernel/random/boot_id && exec "$@"' boot-id-$node)
     fi
     setsid "${prefix[@]}" tidemark node --hosts "$hosts" --node-index $node --workers 3 --spares 1 \
-      --membership-directory . --common-directory .. --job-id "$1" -- ../program "$1" </dev/null >>output 2>&1 &
+      --membership-directory . --common-directory .. --job-id "$1" --run-directory run -- ../program "$1" </dev/null >>output 2>&1 &
     node_process_ids+=($!)
   done
   sleep 6

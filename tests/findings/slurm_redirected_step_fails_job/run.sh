@@ -14,6 +14,6 @@ for assignment in SLURM_STDINMODE=none SLURM_STDOUTMODE=step-%s.log SLURM_LABELI
   cut -c 1-200 job.log
   scontrol show job "$job" | grep JobState=COMPLETED || finish_test 1 "BUG: with $assignment, the job has not completed"
 done
-grep -x '0: ' job.log && finish_test 1 "BUG: the output has the label of the end marker"
-grep starting step-*.log || [[ $mode == control ]] || finish_test 1 "BUG: the files of SLURM_STDOUTMODE lack the output"
+[[ $(grep -cx 'starting at barrier 0\|finished' job.log) == 6 && $(grep -cv '^tidemark: created' job.log) == 6 ]] ||
+  finish_test 1 "BUG: expected the two lines of each job in job.log, and no others"
 finish_test 0 "PASS: all jobs have completed"

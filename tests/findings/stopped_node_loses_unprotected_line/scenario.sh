@@ -16,6 +16,8 @@ check_stopped_nodes() {
   wait_until 20 test -s status-1
   touch continue
   wait
+  # A protected rank's incomplete line is left out of the nodes' copy, for its successor.
+  [[ -z ${reads_stored_output:-} ]] || tidemark output --run-directory run >output
   zero_count=$(tr -cd 0 <output | wc -c)
   [[ $(<status-0) == "$2" && $zero_count == 100000 ]] ||
     finish_test 1 "BUG: status $(<status-0) with $zero_count bytes instead of 100000"

@@ -187,7 +187,8 @@ class Cluster:
     def get_nodes(self, host):
         return [node for node, node_host in enumerate(self.node_hosts) if node_host == host]
 
-    def get_node_command(self, node):
+    def get_node_command(self, node, has_run_directory=False):
+        """Without a run directory, the restart of a rank that has printed is unverified."""
         return [
             TIDEMARK,
             "node",
@@ -197,6 +198,7 @@ class Cluster:
             str(node),
             "--secret-file",
             self.directory + "/secret",
+            *(["--run-directory", self.directory + "/run"] if has_run_directory else []),
             *map(str, self.arguments),
         ]
 
@@ -209,7 +211,8 @@ class Cluster:
             **self.environment,
         )
         process = subprocess.Popen(
-            self.get_host_command(host) + (command or self.get_node_command(node)),
+            self.get_host_command(host)
+            + (command or self.get_node_command(node, has_run_directory=True)),
             stdin=subprocess.DEVNULL,
             stdout=subprocess.PIPE,
             stderr=subprocess.STDOUT,

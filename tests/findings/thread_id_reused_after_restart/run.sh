@@ -12,8 +12,8 @@ for index in 0 1 2; do
   last_process_id=1
   ((index == 1)) && last_process_id=$([[ $mode == control ]] && echo 20000 || echo 300)
   unshare --pid --fork --kill-child --mount-proc bash -c 'echo $0 >/proc/sys/kernel/ns_last_pid && "$@"; echo "node status $?"' \
-    $last_process_id tidemark node --hosts 127.0.0.1,127.0.0.1,127.0.0.1 --port $port --node-index $index -- ./program \
-    </dev/null >>job.log 2>&1 &
+    $last_process_id tidemark node --hosts 127.0.0.1,127.0.0.1,127.0.0.1 --port $port --node-index $index --run-directory run \
+    -- ./program </dev/null >>job.log 2>&1 &
   process_ids+=($!)
 done
 wait_until 40 grep -q READY job.log || { cat job.log; finish_test 2 "NOT REACHED: no start"; }
