@@ -36,3 +36,6 @@ The rows are in `tests/contract/rows/paths.py`. Each compares all files, the out
 | `move_leaves_unobserved_path_behind` | Open, silent | Fixed | The rank may move if the job is then unverified and names the path |
 | `move_leaves_local_file_behind`, `move_leaves_setup_file_behind`, `short_pauses_move_unreplayable_rank`, and the users of `local_disks.sh` | Unchanged | Unchanged | `--common-directory` declares their working directory, which stands for a shared file system. Otherwise no rank would try to move |
 | `dlopen_returns_earlier_library`, `directory_listing_skips_entries_on_other_host`, `directory_listing_loses_rank` | Unchanged | Unchanged | They also declare each host's copy of their inputs |
+| `system_call_is_not_repeated` | A command that uses a descriptor left its rank unprotected | Its restart is unverified | The node now crashes in these three cases too, and the job must exit with 1 and name the cause |
+| `CallLogTest.ReplayRefusesALogWithAnUnreplayableOperation` | The case `run_subprocess` failed the replay | Unverified | That case is `ALogThatEndsAtASubprocessIsUnverified` |
+| `CallLogTest.AnotherHostRefusesALocalOutputFileButReadsALocalInput` | Each use of the rank's own local file failed the replay | Unverified, with the path. An open output still fails it | The harness declares the test's directory common, and exits at the first mark |

@@ -86,7 +86,7 @@ TEST_F(CallLogTest, AnotherHostRefusesALocalOutputFileButReadsALocalInput) {
   ASSERT_EQ(record_scenario("read_input_file", 3).exit_status, kKilledStatus);
   prefix_ = other_host;
   // The program has written that file itself.
-  expect_failure(restore_process(), kReplayFailedStatus, "input.txt is on a local file system");
+  expect_failure(restore_process(), kUnverifiedStatus, "input.txt, which the rank has changed");
   prefix_ = first_host;
   write_file(directory_.get_path() / "input.txt", "abcd");
   ASSERT_EQ(record_scenario("read_provided_input", 3).exit_status, kKilledStatus);
@@ -101,7 +101,7 @@ TEST_F(CallLogTest, AnotherHostRefusesALocalOutputFileButReadsALocalInput) {
     ASSERT_EQ(record_scenario("reopen_scratch_files").exit_status, 0);
     write_file(directory_.get_path() / "path.txt", path);
     prefix_ = other_host;
-    expect_failure(restore_process(), kReplayFailedStatus, path + " is on a local file system");
+    expect_failure(restore_process(), kUnverifiedStatus, path + ", which the rank has changed");
   }
   for (const bool is_present : {true, false}) {
     prefix_ = first_host;
@@ -110,7 +110,7 @@ TEST_F(CallLogTest, AnotherHostRefusesALocalOutputFileButReadsALocalInput) {
     write_file(directory_.get_path() / "path.txt", "scratch.txt O_RDWR");
     if (!is_present) fs::remove(files_ / "scratch.txt");
     prefix_ = other_host;
-    expect_failure(restore_process(), kReplayFailedStatus, "scratch.txt is on a local file system");
+    expect_failure(restore_process(), kUnverifiedStatus, "scratch.txt, which the rank has changed");
   }
 
   // A file that is open for writing is an input until the program writes to it.
@@ -179,13 +179,17 @@ TEST_F(CallLogTest, AThreadSurvivesTheEndOfAWaitWithATemporarySignalMask) {
 
 TEST_F(CallLogTest, ReplayRefusesALogWithAnUnreplayableOperation) {
   for (const auto& [scenario, reason] :
-       {std::pair{"run_subprocess", "started a subprocess"},
-        std::pair{"write_from_thread", "other than the initial one, called openat"},
+       {std::pair{"write_from_thread", "other than the initial one, called openat"},
         std::pair{"read_large_file", "exceed 1048576 bytes"},
         std::pair{"map_shared_file", "writable shared mapping of"}}) {
     ASSERT_EQ(record_scenario(scenario).exit_status, 0) << scenario;
     expect_failure(restore_process(), kReplayFailedStatus, reason);
   }
+}
+
+TEST_F(CallLogTest, ALogThatEndsAtASubprocessIsUnverified) {
+  ASSERT_EQ(record_scenario("run_subprocess").exit_status, 0);
+  expect_failure(restore_process(), kUnverifiedStatus, "runs a subprocess again");
 }
 
 TEST_F(CallLogTest, ACheckpointRestoresProtectionAfterASubprocess) {

@@ -1,5 +1,5 @@
 """A node crashes after system() has returned, and before the next commit. A replay must skip the
-command. If that has used a descriptor of the rank, the rank must be reported as unprotected.
+command. If that has used a descriptor of the rank, the result must be unverified.
 The control has no crash.
 """
 
@@ -11,17 +11,20 @@ for index, command in enumerate(("true", "echo child", "echo child >&2", "echo c
     job = Job(f"job-{index}")
     job.start_launcher(["--nodes", 3], [PROGRAM, f"{command}; echo once >>commands; exit 7"])
     job.wait_for_line("waiting")
-    is_protected = job.get_rank_status(1).get("is_protected")
-    if index == 0 and not IS_CONTROL:
+    if not IS_CONTROL:
         job.kill_nodes(1)
     write_text(job.get_path("continue"))
     status = job.wait_for_exit()
     job.print_messages(4)
-    if status != 0 or (index != 0 and is_protected):
-        exit_with_verdict(1, f"{command}: status {status}, is_protected {is_protected}")
+    expected_status = int(index != 0 and not IS_CONTROL)
+    if status != expected_status:
+        exit_with_verdict(1, f"{command}: status {status}, expected {expected_status}")
+    if status != 0:
+        job.wait_for_line(".*is unverified: it runs a subprocess again.*")
+        continue
     total = job.wait_for_line("total (.*)")[1]
     texts = [Path(job.get_path(name)).read_text() for name in ("commands", "data")]
     expected_data = "before\nchild\nafter\n" if "9" in command else "before\nafter\n"
     if total != "107" or texts != ["once\n", expected_data]:
         exit_with_verdict(1, f"{command}: total {total}, files {texts}")
-exit_with_verdict(0, "each command ran once")
+exit_with_verdict(0, "each command ran once, or its job was unverified")

@@ -156,9 +156,13 @@ void start_harness(const char* mode, const char* kill_point) {
            [](const char* message) { exit_with_message(kDivergedStatus, message); },
        .report_replay_failure =
            [](const char* message) { exit_with_message(kReplayFailedStatus, message); },
+       .report_unverified_result =
+           [](const char* message) { exit_with_message(kUnverifiedStatus, message); },
        .is_strict = is_strict,
        .max_pending_size_bytes = 1 << 20,
-       .file_lock_timeout = 3s});
+       .file_lock_timeout = 3s},
+      // It has the files of the test.
+      {.common_directories = {".."}});
   if (reason) exit_with_message(kRefusedStatus, *reason);
 }
 

@@ -11,6 +11,8 @@ constexpr int kReplayFailedStatus = 11;
 constexpr int kRefusedStatus = 12;
 constexpr int kUnreproducibleStatus = 13;
 constexpr int kDivergedStatus = 14;
+// The harness ends the process at the first report.
+constexpr int kUnverifiedStatus = 15;
 
 // `mode` is record, record-strict, restore or audit; the last two do not return. The process ends
 // with kKilledStatus at the execution point `kill_point`, which may be -1. There is one before and
