@@ -6,6 +6,7 @@
 #include <sys/resource.h>
 
 #include <algorithm>
+#include <atomic>
 #include <climits>
 
 #include "restart/image/restorer.h"
@@ -18,6 +19,8 @@ constexpr int kIoPriorityOfThread = 1;
 constexpr size_t kNodeCount = sizeof(ThreadState::memory_nodes) * CHAR_BIT;
 constexpr int kRegisterSequences = 0;
 constexpr int kUnregisterSequences = 1;
+constexpr unsigned kMinAreaSize = 32;
+constexpr unsigned kSignature = 0x53053053;
 
 // The C library's rseq area. The size is 0 if it has none.
 ptrdiff_t sequence_area_offset = 0;
@@ -34,14 +37,31 @@ int* get_sequence_area() {
 }
 
 long call_rseq(int flags) {
-  constexpr unsigned kMinAreaSize = 32;
-  constexpr unsigned kSignature = 0x53053053;
   if (sequence_area_size == 0) return -ENOSYS;
   return call_kernel(SYS_rseq, get_sequence_area(), std::max(sequence_area_size, kMinAreaSize),
                      flags, kSignature);
 }
 
+constinit std::atomic<bool> has_seen_foreign_area = false;
+
+// The kernel refuses a second area with EINVAL.
+void detect_foreign_sequence_area() {
+  constexpr int kProcessorIndex = 1;
+  if (sequence_area_size != 0 && get_sequence_area()[kProcessorIndex] >= 0) return;
+  alignas(kMinAreaSize) std::array<char, kMinAreaSize> area{};
+  const long result =
+      call_kernel(SYS_rseq, area.data(), area.size(), kRegisterSequences, kSignature);
+  if (result == 0)
+    call_kernel(SYS_rseq, area.data(), area.size(), kUnregisterSequences, kSignature);
+  if (result == -EINVAL) has_seen_foreign_area = true;
+}
+
 }  // namespace
+
+bool has_foreign_sequence_area() {
+  detect_foreign_sequence_area();
+  return has_seen_foreign_area;
+}
 
 void locate_restartable_sequences() {
   // glibc defines these from version 2.35.
@@ -60,6 +80,7 @@ void ThreadState::save_state() {
   call_kernel(SYS_get_robust_list, 0, &robust_list, &robust_list_size);
   call_kernel(SYS_sched_getaffinity, 0, sizeof affinity, &affinity);
   call_kernel(SYS_arch_prctl, ARCH_GET_GS, &gs_base);
+  is_cpuid_trapped = call_kernel(SYS_arch_prctl, ARCH_GET_CPUID) == 0;
   nice_value = NZERO - call_kernel(SYS_getpriority, PRIO_PROCESS, 0);
   scheduling_policy = call_kernel(SYS_sched_getscheduler, 0);
   call_kernel(SYS_sched_getparam, 0, &scheduling_parameters);
@@ -69,6 +90,7 @@ void ThreadState::save_state() {
   if (call_kernel(SYS_get_mempolicy, &memory_policy, memory_nodes.data(), kNodeCount, 0, 0) != 0) {
     memory_policy = -1;
   }
+  detect_foreign_sequence_area();
   // A thread that is starting has not registered yet, and fails if it then finds a registration.
   const long result = call_rseq(kRegisterSequences);
   if (result == 0) call_rseq(kUnregisterSequences);
@@ -81,6 +103,8 @@ void ThreadState::restore_state() const {
   check_restore_step(call_kernel(SYS_set_robust_list, robust_list, robust_list_size),
                      "set_robust_list");
   call_kernel(SYS_arch_prctl, ARCH_SET_GS, gs_base);
+  if (is_cpuid_trapped)
+    check_restore_step(call_kernel(SYS_arch_prctl, ARCH_SET_CPUID, 0), "ARCH_SET_CPUID");
   // A priority that this host refuses keeps the node's value.
   call_kernel(SYS_sched_setscheduler, 0, scheduling_policy, &scheduling_parameters);
   call_kernel(SYS_setpriority, PRIO_PROCESS, 0, nice_value);

@@ -23,6 +23,8 @@ struct ThreadState {
   std::array<char, 16> name;
   cpu_set_t affinity;
   uintptr_t gs_base;
+  // See ARCH_SET_CPUID.
+  bool is_cpuid_trapped = false;
   long nice_value;
   long scheduling_policy;
   sched_param scheduling_parameters;
@@ -45,5 +47,9 @@ void locate_restartable_sequences();
 // The kernel writes to the calling thread's rseq area, so that must be unregistered before it is
 // unmapped.
 void unregister_restartable_sequences();
+
+// Whether the calling thread, or one that save_state() has seen, has registered another rseq area
+// than the C library's, as some allocators do. No restore registers that again.
+bool has_foreign_sequence_area();
 
 }  // namespace tidemark

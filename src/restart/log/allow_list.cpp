@@ -104,6 +104,7 @@ constexpr AllowedCall kAllowedCalls[] = {
     TIDEMARK_OPERATION(seccomp, SECCOMP_SET_MODE_FILTER, process_local),
     TIDEMARK_OPERATION(arch_prctl, ARCH_SET_GS, process_local),
     TIDEMARK_OPERATION(arch_prctl, ARCH_SET_FS, process_local),
+    TIDEMARK_OPERATION(arch_prctl, ARCH_SET_CPUID, process_local),
     select_operation("ARCH_REQ_XCOMP_PERM", SYS_arch_prctl, 0x1023, process_local),
 
     // Calls that affect only the speed, debuggers, or the end of a process whose node has ended.

@@ -6,6 +6,7 @@
 
 #include "common/pages.h"
 #include "restart/image/process_image.h"
+#include "restart/image/thread_state.h"
 #include "restart/log/log_state.h"
 #include "restart/log/unrestorable_state.h"
 #include "restart/process/shared_mappings.h"
@@ -113,6 +114,7 @@ std::optional<std::string> ProcessAttributes::save_state() {
   rlimit limit{};
   call_kernel(SYS_getrlimit, RLIMIT_NOFILE, &limit);
   if (limit.rlim_cur < kMinDescriptorLimit) return describe_descriptor_limit(limit).get_text();
+  if (has_foreign_sequence_area()) return "the program has registered its own rseq area";
   is_group_leader_ = call_kernel(SYS_getpgid, 0) == get_real_process_id();
   is_session_leader_ = call_kernel(SYS_getsid, 0) == get_real_process_id();
   read_flagged_ranges();

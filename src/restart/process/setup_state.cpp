@@ -1,6 +1,5 @@
 #include "restart/process/setup_state.h"
 
-#include <asm/prctl.h>
 #include <linux/kcmp.h>
 #include <sys/prctl.h>
 #include <sys/stat.h>
@@ -79,7 +78,6 @@ const char* find_process_attribute() {
   call_kernel(SYS_prctl, PR_GET_TSC, &timestamp_mode);
   if (timestamp_mode != PR_TSC_ENABLE) return "PR_SET_TSC";
   if (call_kernel(SYS_prctl, kGetMemoryDenyWriteExecute) > 0) return "PR_SET_MDWE";
-  if (call_kernel(SYS_arch_prctl, ARCH_GET_CPUID) == 0) return "ARCH_SET_CPUID";
   return nullptr;
 }
 

@@ -94,6 +94,7 @@ static void change_restored_state(void) {
   SET(arch_prctl, ARCH_SET_GS, 0x12340000);
   SET(arch_prctl, ARCH_GET_FS, BUFFER);
   SET(arch_prctl, ARCH_SET_FS, buffer[0]);
+  SET(arch_prctl, ARCH_SET_CPUID, 1);
   make_call("ARCH_REQ_XCOMP_PERM", WORDS(SYS_arch_prctl, 0x1023, 18));
 }
 

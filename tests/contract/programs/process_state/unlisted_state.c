@@ -23,6 +23,8 @@ static void change_state(void) {
   if (has_word("unshare")) REQUIRE(unshare(CLONE_FS) == 0);
   if (has_word("group")) REQUIRE(setegid(12345) == 0);
   if (has_word("fcntl")) REQUIRE(fcntl(open(".", O_RDONLY), F_SETOWN, getpid()) == 0);
+  static _Alignas(32) _Thread_local char sequence_area[32];
+  if (has_word("rseq")) REQUIRE(syscall(SYS_rseq, sequence_area, 32, 0, 0x53053053) == 0);
   if (has_word("semaphore")) {
     const int semaphore_id = semget(IPC_PRIVATE, 1, 0600);
     REQUIRE(semctl(semaphore_id, 0, IPC_RMID) == 0);
