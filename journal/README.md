@@ -63,6 +63,7 @@ The first complete version, tagged `baseline`, is commit `b86ede7aaed59bdeee3793
 | | [sigterm-is-a-kill](decisions/sigterm-is-a-kill.md) | Why handlers of `SIGTERM` run only when the job stops |
 | | [process-state-allow-list](decisions/process-state-allow-list.md) | Refusing the calls whose effect no checkpoint restores |
 | | [coarse-clocks](decisions/coarse-clocks.md) | Replaying a loop that polls a clock |
+| | [output-by-offset](decisions/output-by-offset.md) | Exact output and input without a launcher |
 | | [signals-and-streams](decisions/signals-and-streams.md) | Shutdowns, wrappers, standard input and incomplete lines |
 | | [diagnosis](decisions/diagnosis.md) | Diagnosis and Slurm |
 | Verification | [simulator](decisions/simulator.md) | The seeded simulator, and the bugs that it found and missed |

@@ -14,8 +14,8 @@ KiB.
 
 ## Fix
 
-None yet.
+The nodes compare a replicated length and hash; see [output-by-offset](../decisions/output-by-offset.md).
 
 ## Test
 
-The script.
+The row `input_on_one_node` of `tests/contract`.

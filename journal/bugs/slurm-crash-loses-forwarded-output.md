@@ -15,7 +15,7 @@ it. Under `srun` that is a pipe to `slurmstepd` on the same machine.
 
 ## Fix
 
-None yet.
+The script prints the files of the run directory; see [output-by-offset](../decisions/output-by-offset.md).
 
 ## Test
 

@@ -14,7 +14,8 @@ outage has ended the job, and a program may exit with any status after `TDM_ERRO
 
 ## Fix
 
-None yet.
+A node's report has `program_error` if its worker has ended the job, and had learned of no lost rank or outage. The script
+requeues no such job, and none that is unverified or has status 130.
 
 ## Test
 

@@ -8,6 +8,7 @@ None of these changes is reviewed yet. The rows are in `tests/contract/rows/outp
 | `node_without_input_gives_end_of_file` | open | Deleted. Replaced by the rows `input_on_one_node*` and `different_input*` | refused |
 | `slurm_crash_loses_forwarded_output` | open | The ranks no longer wait for the reader, so the program prints 20 steps, and the script also accepts that as its trigger. It now requires `COMPLETED` and every line once, in order | fixed |
 | `stopped_job_drops_incomplete_line` | open | It reads `tidemark output` instead of the nodes' copy. The control is unchanged | fixed |
+| `stopped_node_loses_unprotected_line` | fixed | It expects status 1, because the rank starts again in `main`. The byte count is unchanged | fixed |
 | `slurm_requeues_failed_program` | open | None | fixed |
 | `slurm_ignores_output_error` | fixed: status 0 if and only if no line is repeated | `tee -a` no longer runs twice. It is now `slurm_unverified_job_is_not_requeued`, which requires `FAILED`, the rank's name and no requeue | fixed |
 | `slurm_redirected_step_fails_job` | fixed | With `SLURM_STDOUTMODE`, the ranks' output is in the job's own file. The script requires exactly those lines there | fixed |

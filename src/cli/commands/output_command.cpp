@@ -59,6 +59,7 @@ std::vector<std::filesystem::path> list_job_directories(const std::string& run_d
     return std::pair(job.second.filename() == latest_name, job.first);
   });
   std::vector<std::filesystem::path> directories;
+  directories.reserve(jobs.size());
   for (auto& [time, path] : jobs) directories.push_back(std::move(path));
   return directories;
 }

@@ -58,7 +58,8 @@ ROWS = [
         "no_run_directory_and_same_node", "There is no run directory, but the rank keeps its node",
         has_run_directory=False, features=["output/many_lines.c"],
         faults=[Fault(WORKER_KILL, "output3")]),
-    Row("phases_and_incomplete_line", "Under `--restart phases`, a commit follows an incomplete line",
+    Row("phases_and_incomplete_line",
+        "Under `--restart phases`, a commit follows an incomplete line",
         program="output/restartable_printer.c", options=PHASES,
         faults=[Fault(point="incomplete_line")], is_combinable=False),
     create_node_row(

@@ -4,4 +4,5 @@
 source "$(dirname "$0")/../support/common.sh"
 source "$source_directory/scenario.sh"
 [[ $mode != control ]] || check_stopped_nodes protected 0 TERM 1
-check_stopped_nodes unprotected 0 TERM 1
+# Its start in main makes the result unverified.
+check_stopped_nodes unprotected 1 TERM 1
