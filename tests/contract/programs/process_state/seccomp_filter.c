@@ -1,4 +1,4 @@
-// Denies itself the call that the variant names: `memfd_create` or `chroot`.
+// Denies itself the call that the variant names: `memfd_create` or `getresuid`.
 #include <errno.h>
 #include <linux/filter.h>
 #include <linux/seccomp.h>
@@ -9,7 +9,7 @@
 #include "feature.h"
 
 static unsigned get_call_number(void) {
-  return is_variant("chroot") ? SYS_chroot : SYS_memfd_create;
+  return is_variant("getresuid") ? SYS_getresuid : SYS_memfd_create;
 }
 
 void start_rank(void) {
