@@ -3,6 +3,7 @@
 import dataclasses
 import functools
 import json
+import re
 import subprocess
 import sys
 from pathlib import Path
@@ -27,6 +28,16 @@ ASAN_EXCLUSIONS = [
     "^node.ProcessHeapTest", "map_and_free_cycles", "^interpose.SignalHandlers.LaterHandlers",
     # Its runtime starts neither under ulimit and valgrind, nor after the Python interpreter.
     "^memory.ResourceLimits", "^interpose.*Python"]
+# A sanitizer build has no process images, so a failed rank starts again in main. These tests expect
+# exit status 0 after that, which only `--restart phases` gives.
+SANITIZED_PHASES_PATTERN = re.compile("|".join([
+    "api.Api.HeapQueueLoses", "etcd.EtcdJob", "memory.HeapMemory.OneRankAllocates",
+    "node.Hangs/LivenessJobTest", "snapshot.SnapshotNodeFailure",
+    "system.LocalLaunch.RestartedNodeRejoins", "system.MachineShutdown", "system.NodeRestart",
+    "system.RunningJob.(KilledNode|PausedNode)", "system.Signals.WorkerThat",
+    "system.RunningSshJob.(KilledNode|PausedNode|Shutdown)", "system.SshLaunch.Slots",
+    "system.StandaloneNodes.(OneMarker|Shutdown)",
+    "system.Wrapper.(KilledProgramRestarts$|OnlyAKill)"]))
 # GCC 12's sanitizers fail at random under the address randomization of newer kernels.
 SANITIZER_LAUNCHER = ["setarch", "--addr-no-randomize"]
 
@@ -118,8 +129,16 @@ class Suites:
                                   launcher)]
 
     def list_sanitized_tests(self, sanitizer, labels, exclusions):
-        return list_ctest_tests(f"{self.build_directory}-{sanitizer}", labels, exclusions,
-                                SANITIZER_LAUNCHER, SANITIZER_LAUNCHER)
+        directory = f"{self.build_directory}-{sanitizer}"
+        tests = list_ctest_tests(directory, labels, exclusions, SANITIZER_LAUNCHER,
+                                 SANITIZER_LAUNCHER)
+        phases_launcher = [
+            "env", f"TIDEMARK_TEST_EXECUTABLE={TESTS_DIRECTORY}/support/tidemark_with_phases.sh",
+            f"TIDEMARK_REAL_EXECUTABLE={directory}/bin/tidemark"]
+        for test in tests:
+            if SANITIZED_PHASES_PATTERN.match(test.name):
+                test.command = [*phases_launcher, *test.command]
+        return tests
 
     def list_asan_tests(self):
         return self.list_sanitized_tests("asan", self.arguments.asan_modules.split(),
