@@ -1,8 +1,8 @@
 // The layout of a job's stored output in its run directory:
 //
-//   output-JOB/rank-R.out, rank-R.err   the streams of rank R, with each byte at its offset
-//   output-JOB/index/NAME               the StoredStreams of one node process, its only writer
-//   output                              a link to the directory of the latest job
+//   tidemark-output-JOB/rank-R.{out,err}   the streams of rank R, with each byte at its offset
+//   tidemark-output-JOB/index/NAME         the StoredStreams of one node process, its only writer
+//   tidemark-output                        a link to the directory of the latest job
 //
 // A file may have holes beyond its size in an index, so a reader uses only that size.
 #pragma once
@@ -14,8 +14,9 @@
 
 namespace tidemark {
 
-inline constexpr std::string_view kOutputLinkName = "output";
-inline constexpr std::string_view kOutputDirectoryPrefix = "output-";
+// The run directory may be the working directory, in which a program may create `output`.
+inline constexpr std::string_view kOutputLinkName = "tidemark-output";
+inline constexpr std::string_view kOutputDirectoryPrefix = "tidemark-output-";
 inline constexpr std::string_view kIndexDirectoryName = "index";
 
 // Identifies what one process of a rank writes to one file.

@@ -45,7 +45,7 @@ class StoredOutput : public testing::Test {
   };
 
   OutputReader create_reader(OutputReader::Offsets offsets = {}) {
-    return {path / "output", std::move(offsets), false, false,
+    return {path / "tidemark-output", std::move(offsets), false, false,
             [this](int, std::string_view text) { printed_text += text; }};
   }
   std::string read_new_text(OutputReader& reader) {
@@ -68,7 +68,7 @@ TEST_F(StoredOutput, SuccessorOverwritesTheMessageOfAWrapper) {
   successor.store_text("two\nthree\n");
   EXPECT_EQ(read_new_text(reader), "three\n");
   successor.finish_stream();
-  EXPECT_EQ(test::read_file(path / "output/rank-0.out"), "one\ntwo\nthree\n");
+  EXPECT_EQ(test::read_file(path / "tidemark-output/rank-0.out"), "one\ntwo\nthree\n");
   create_reader().finish_streams();
   EXPECT_EQ(printed_text, "one\ntwo\nthree\n");
 }
@@ -76,7 +76,7 @@ TEST_F(StoredOutput, SuccessorOverwritesTheMessageOfAWrapper) {
 TEST_F(StoredOutput, ReaderIgnoresBytesThatNoIndexLists) {
   Node(path, 0, 0).store_text("one\n");
   // A crashed client of NFS may have written a later page, and not an earlier one.
-  std::filesystem::resize_file(path / "output/rank-0.out", 8192);
+  std::filesystem::resize_file(path / "tidemark-output/rank-0.out", 8192);
   create_reader().finish_streams();
   EXPECT_EQ(printed_text, "one\n");
 }
@@ -96,7 +96,7 @@ TEST_F(StoredOutput, MissingBytesAreErrors) {
   node.store_text("one\n");
   EXPECT_FALSE(Node(path, 1, 5).has_earlier_output());
   EXPECT_FALSE(Node(path / "other_host", 1, 0).has_earlier_output());
-  std::filesystem::resize_file(path / "output/rank-0.out", 2);
+  std::filesystem::resize_file(path / "tidemark-output/rank-0.out", 2);
   EXPECT_THROW(create_reader().finish_streams(), std::runtime_error);
   node.store_text("two\n");
   EXPECT_NE(node.get_error(), "");

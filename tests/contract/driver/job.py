@@ -234,7 +234,7 @@ class Job:
 
     def read_streams(self):
         """Returns the standard output and the standard error that the job has delivered."""
-        if self.request.launch_mode == LAUNCHER or not (RUN_DIRECTORY / "output").is_dir():
+        if self.request.launch_mode == LAUNCHER or not (RUN_DIRECTORY / "tidemark-output").is_dir():
             return Path("/srv/disk/output").read_bytes(), Path("/srv/disk/errors").read_bytes()
         process = subprocess.run(
             [*hosts.get_user_command(self.row.runs_as_root), "tidemark", "output",

@@ -6,8 +6,8 @@
 
 int main(void) {
   static char buffer[1 << 20];
-  setvbuf(stdout, buffer, _IOFBF, sizeof(buffer));
   tdm_init_worker(0);
+  setvbuf(stdout, buffer, _IOFBF, sizeof(buffer));
   long line_count = 0;
   double is_done = 0;
   for (int step = 0; step < 20 || is_done == 0; ++step) {
