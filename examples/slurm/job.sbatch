@@ -1,7 +1,7 @@
 #!/bin/bash
 # Runs a restartable program to its end, across node failures and time limits.
 #
-#   sbatch --nodes=8 --time=12:00:00 job.sbatch ./solver input.tif
+#   sbatch --nodes=8 --time=12:00:00 job.sbatch [--common-directory DIR]... ./solver input.tif
 #
 # Submit it from a directory that all nodes share, with `tidemark` and `etcd` in PATH.
 #
@@ -186,6 +186,10 @@ options=(--hosts "$(IFS=, && echo "${hosts[*]}")" --port $((10000 + SLURM_JOB_ID
   --workers $((SLURM_JOB_NUM_NODES * workers_per_node))
   --run-directory "$run_directory" --no-output-copy --report "$run_directory/report-%n.json"
   --snapshot-directory "$snapshot_directory" --snapshot-interval "$snapshot_interval_seconds")
+while [[ ${1:-} == --common-directory && $# -gt 1 ]]; do
+  options+=("$1" "$2")
+  shift 2
+done
 if [[ -n $(find -H "$snapshot_directory" -name '*.manifest' 2>/dev/null) ]]; then
   if [[ -z ${STATE_DIRECTORY:-}${SLURM_RESTART_COUNT:-} ]]; then
     echo "$state_directory has the snapshots of an earlier job with this ID; move it," \

@@ -41,6 +41,17 @@ Marking every subprocess made `system("mkdir -p")` unverified, the most frequent
 The first four were rejected by reading, and not built. The tracer stops at every system call, so that an unknown one is
 seen too, and exits at its first finding.
 
+Three measurements in one job, as the user nobody, on emulated hosts of a busy 32-core virtual machine:
+
+| Operation | First host | After a restart on another host |
+|---|---|---|
+| `stat` of an installed file, six directories deep | 5.7 to 7.0 µs | 87 to 95 µs |
+| One `read` or `write` of a subprocess | 0.7 to 1.1 µs | 29 to 86 µs |
+| `system("mkdir -p ...")` | 5.4 to 8.6 ms | 61 to 93 ms |
+
+Neither cost was optimized, because only a moved rank pays it. A seccomp filter with `SECCOMP_RET_TRACE` would spare the calls
+without a path, but they would fail with `ENOSYS` once the tracer has exited.
+
 A rank that fails between a subprocess and its next commit was lost. The log now ends with a marker, up to which the
 successor replays. It runs the subprocess again, and the result is unverified.
 

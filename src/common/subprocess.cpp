@@ -212,7 +212,13 @@ bool has_running_process(pid_t group_id) {
   });
 }
 
-bool has_descendants(pid_t process_id) { return list_process_trees({process_id}).size() > 1; }
+bool has_descendants(pid_t process_id) {
+  return std::ranges::any_of(list_process_trees({process_id}), [&](const ProcessStatus& process) {
+    std::string name;
+    std::getline(std::ifstream("/proc/" + std::to_string(process.process_id) + "/comm"), name);
+    return process.process_id != process_id && name != kTracerProcessName;
+  });
+}
 
 void signal_process_trees(std::vector<pid_t> process_ids, int signal_number) {
   for (const ProcessStatus& process : list_process_trees(std::move(process_ids)))

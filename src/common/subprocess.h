@@ -83,7 +83,10 @@ class Subprocess {
 // Returns whether the process group has a member other than a zombie.
 bool has_running_process(pid_t group_id);
 
-// A child that has ended counts until its parent has waited for it.
+// The library's own child of a worker; see restart/paths/subprocess_tracer.h.
+constexpr const char* kTracerProcessName = "tidemark-tracer";
+
+// A child that has ended counts until its parent has waited for it. A tracer does not count.
 bool has_descendants(pid_t process_id);
 
 // Sends a signal to the given processes and to all their descendants.

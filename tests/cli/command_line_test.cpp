@@ -50,6 +50,13 @@ TEST(CommandLine, SparesAreAmongTheHosts) {
   EXPECT_TRUE(launch.ssh);
 }
 
+TEST(CommandLine, CommonDirectoriesAreAbsoluteAndSurviveEncoding) {
+  const LaunchOptions launch =
+      parse_words("run --nodes 2 --common-directory /a --common-directory b -- solver").launch;
+  EXPECT_THAT(decode_job(encode_job(launch.job)).restart.common_directories,
+              ElementsAre("/a", std::filesystem::absolute("b").string()));
+}
+
 TEST(CommandLine, OptionsReachTheJobAndSurviveEncoding) {
   const CommandLine command_line = parse_words(
       "node --hosts a,b,c --node-index 2 --workers 010 --replicas 3 --failure-timeout 0.5 "

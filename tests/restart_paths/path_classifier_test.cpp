@@ -95,6 +95,13 @@ TEST_F(PathClassifierTest, EachLinkAndEachLeftDirectoryIsChecked) {
   EXPECT_EQ(check_path("scratch/loop"), "");
 }
 
+TEST_F(PathClassifierTest, LinkInTheNameOfACommonDirectoryIsCommon) {
+  fs::create_symlink(root_, root_ / "local/alias");
+  first_host_.declared_directories = {root_ / "local/alias/common"};
+  EXPECT_EQ(check_path("local/alias/common/file"), "");
+  EXPECT_NE(check_path("local/alias/local/a/file"), "");
+}
+
 TEST_F(PathClassifierTest, RelativePathsAndProcLinksStartAtTheirDescriptor) {
   const FileDescriptor directory(::open((root_ / "local/a").c_str(), O_DIRECTORY));
   EXPECT_THAT(check_path("file", PathAccess::read, directory.get()), HasSubstr("local/a/file"));

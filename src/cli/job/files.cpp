@@ -38,7 +38,9 @@ ScratchDirectory::ScratchDirectory(const std::string& job_fingerprint)
   if (::statfs(get_path().c_str(), &file_system) != 0 ||
       !is_host_local_file_system(file_system.f_type))
     return;
-  rank_root_.emplace(get_path().parent_path() / fmt::format("tidemark-ranks-{}-", ::geteuid()),
+  // A symbolic link on the way to a rank's TMPDIR would be in no class of paths.
+  rank_root_.emplace(std::filesystem::canonical(get_path().parent_path()) /
+                         fmt::format("tidemark-ranks-{}-", ::geteuid()),
                      job_fingerprint);
 }
 

@@ -134,6 +134,7 @@ void record_first_host(const std::vector<std::string>& common_directories) {
   FirstHost first_host{.mounts = MountTable(read_proc_file("/proc/self/mountinfo")),
                        .working_directory = resolve_directory(AT_FDCWD, "."),
                        .installation_prefix = find_installation_prefix(),
+                       .declared_directories = common_directories,
                        .scratch_directory = scratch_root != nullptr ? *scratch_root : ""};
   for (const std::string& directory : common_directories) {
     first_host.common_directories.push_back(resolve_directory(AT_FDCWD, directory.c_str()));
@@ -149,8 +150,8 @@ void check_host_path(const Call& call) {
   if (!host_paths.requires_check()) return;
   check_host_paths(call.number, call.arguments);
   // The C library seeks back in its open streams at the exit.
-  const bool is_independent = call.effect == Effect::close || call.effect == Effect::duplicate ||
-                              (call.number == SYS_lseek && call.arguments[2] <= SEEK_CUR);
+  const bool is_independent =
+      call.effect == Effect::close || (call.number == SYS_lseek && call.arguments[2] <= SEEK_CUR);
   if (call.number == SYS_mmap) {
     check_descriptor(static_cast<int>(call.arguments[4]));
   } else if (!is_independent && *call.get_path() == '\0') {

@@ -165,8 +165,8 @@ const char* PathClassifier::check_entry(const PathEntry& entry, PathAccess acces
   const MountTable::Mount& mount = first_host_.mounts.find_mount(path);
   if (mount.may_be_shared && is_on_stable_shared_mount(entry)) return nullptr;
   if (is_change_missing(entry, access)) return "which the rank has changed on another host's disk";
-  if (is_common_entry(entry) || is_installed_entry(entry, access) ||
-      is_unmodifiable_entry(entry, mount.path)) {
+  if ((!may_change_path(access) && is_common_link(entry)) || is_common_entry(entry) ||
+      is_installed_entry(entry, access) || is_unmodifiable_entry(entry, mount.path)) {
     return nullptr;
   }
   return mount.may_be_shared
@@ -185,6 +185,15 @@ bool PathClassifier::is_required_directory(const PathEntry& entry) const {
          std::ranges::any_of(first_host_.common_directories, is_within_entry) ||
          std::ranges::any_of(installation_directories_, is_within_entry) ||
          first_host_.mounts.has_shared_mount_within(entry.path);
+}
+
+// A link on the way to a declared directory, or one in the root directory such as /home.
+bool PathClassifier::is_common_link(const PathEntry& entry) const {
+  return S_ISLNK(entry.status.st_mode) &&
+         (entry.path.rfind('/') == 0 ||
+          std::ranges::any_of(first_host_.declared_directories, [&](std::string_view directory) {
+            return is_within_directory(directory, entry.path);
+          }));
 }
 
 bool PathClassifier::is_common_entry(const PathEntry& entry) const {

@@ -21,6 +21,8 @@ struct FirstHost {
   // The parent of the directory that contains libtidemark.
   std::string installation_prefix;
   std::vector<std::string> common_directories;
+  // The same directories as the user has named them, possibly through symbolic links.
+  std::vector<std::string> declared_directories;
   // It is empty if the rank has none.
   std::string scratch_directory;
 };
@@ -45,6 +47,7 @@ class PathClassifier {
   // Returns null, or a relative clause that tells why `entry` is in no class.
   const char* check_entry(const PathEntry& entry, PathAccess access) const;
   bool is_required_directory(const PathEntry& entry) const;
+  bool is_common_link(const PathEntry& entry) const;
   bool is_common_entry(const PathEntry& entry) const;
   bool is_installed_entry(const PathEntry& entry, PathAccess access) const;
   bool is_change_missing(const PathEntry& entry, PathAccess access) const;

@@ -10,6 +10,7 @@
 #include <climits>
 #include <csignal>
 
+#include "common/subprocess.h"
 #include "restart/system/proc_files.h"
 
 namespace tidemark {
@@ -62,7 +63,7 @@ long clone_tracer(void (*function)(SubprocessTracer*), SubprocessTracer* argumen
 
 // The tracer must keep no pipe, lock or directory of the rank, and not count as its subprocess.
 void release_inherited_state() {
-  call_kernel(SYS_prctl, PR_SET_NAME, "tidemark-tracer");
+  call_kernel(SYS_prctl, PR_SET_NAME, kTracerProcessName);
   call_kernel(SYS_chdir, "/");
   rlimit limit{};
   call_kernel(SYS_prlimit64, 0, RLIMIT_LOCKS, nullptr, &limit);

@@ -40,11 +40,13 @@ def define_scratch_row(name, description, feature, outcome=EXACT, cause="", **fi
 
 def check_cleanup(result):
     for paths in result.local_paths.values():
-        assert [path for path in paths if path.startswith("/tmp/")] == ["/tmp/kept", "/tmp/kept/file"]
+        remaining_paths = [path for path in paths if path.startswith("/tmp/")]
+        assert remaining_paths == ["/tmp/kept", "/tmp/kept/file"], remaining_paths
 
 
 def check_directory_warning(result):
-    assert len(re.findall("working directory.*/srv/local.*--common-directory", result.messages)) == 1
+    warnings = re.findall("working directory.*/srv/local.*--common-directory", result.messages)
+    assert len(warnings) == 1, warnings
 
 
 SCRATCH_ROWS = [
@@ -53,8 +55,9 @@ SCRATCH_ROWS = [
     define_scratch_row("calls_in_tmpdir", "Files, links and directories in `TMPDIR` are tested, "
                        "listed, renamed and removed", "file_scenarios.py calls",
                        faults=[Fault(point="step3"), Fault(point="output4")]),
-    define_scratch_row("calls_in_tmpdir_on_same_host", "Such calls change `TMPDIR`, and only the worker is killed",
-                       "file_scenarios.py calls", faults=[Fault(WORKER_KILL, "output4")]),
+    define_scratch_row(
+        "calls_in_tmpdir_on_same_host", "Such calls change `TMPDIR`, and only the worker is killed",
+        "file_scenarios.py calls", faults=[Fault(WORKER_KILL, "output4")]),
     define_scratch_row("commands_in_tmpdir", "Subprocesses, threads and mappings change `TMPDIR`",
                        "file_scenarios.py commands", is_combinable=False),
     define_scratch_row("python_tempfile", "Python uses `tempfile`, NetCDF-4 and SQLite in `TMPDIR`",
@@ -67,8 +70,9 @@ SCRATCH_ROWS = [
                        "number", "local_use.c update_descriptor", faults=TWO_FAULTS),
     define_scratch_row("mapping_in_tmpdir", "A mapping of a file in `TMPDIR` shows later writes",
                        "local_use.c written_mapping", is_combinable=False),
-    define_scratch_row("unlinked_mapping_in_tmpdir", "A file in `TMPDIR` is mapped, removed and written",
-                       "local_use.c unlinked_mapping"),
+    define_scratch_row(
+        "unlinked_mapping_in_tmpdir", "A file in `TMPDIR` is mapped, removed and written",
+        "local_use.c unlinked_mapping"),
     define_scratch_row("thread_in_tmpdir", "The rank prints what a thread has read in `TMPDIR`",
                        "local_use.c printing_thread", is_combinable=False),
     define_scratch_row("times_in_tmpdir", "The rank compares modification times in `TMPDIR`",
@@ -80,15 +84,17 @@ SCRATCH_ROWS = [
     define_scratch_row("lock_in_tmpdir", "A file in `TMPDIR` has a record lock",
                        "scratch_files.c record_lock", faults=[Fault(point="output3")],
                        is_combinable=False),
-    define_scratch_row("directory_in_tmpdir", "The working directory is in `TMPDIR`, and is renamed",
-                       "scratch_files.c working_directory", is_combinable=False),
+    define_scratch_row(
+        "directory_in_tmpdir", "The working directory is in `TMPDIR`, and is renamed",
+        "scratch_files.c working_directory", is_combinable=False),
     define_scratch_row("rename_out_of_tmpdir", "Files are renamed from `TMPDIR` to the same disk, "
                        "and only the worker is killed", "scratch_files.c publication",
                        faults=[Fault(WORKER_KILL)], is_combinable=False),
-    define_scratch_row("tmpdir_is_removed", "The job removes `TMPDIR`, but no target of its links",
-                       "scratch_files.c cleanup", host_setup="mkdir /tmp/kept; touch /tmp/kept/file",
-                       faults=[Fault(WORKER_KILL)], launch_modes=[NODE, LAUNCHER],
-                       check_result=check_cleanup, is_combinable=False),
+    define_scratch_row(
+        "tmpdir_is_removed", "The job removes `TMPDIR`, but no target of its links",
+        "scratch_files.c cleanup", host_setup="mkdir /tmp/kept; touch /tmp/kept/file",
+        faults=[Fault(WORKER_KILL)], launch_modes=[NODE, LAUNCHER], check_result=check_cleanup,
+        is_combinable=False),
     define_scratch_row("large_tmpdir", "`TMPDIR` has more than 1 GiB", "scratch_files.c too_large",
                        REFUSED, "its TMPDIR cannot be saved: its files have 1073741825 bytes",
                        is_combinable=False),
@@ -97,8 +103,9 @@ SCRATCH_ROWS = [
 LOCAL_ROWS = [
     Row("file_on_local_disk", "Each step reads and rewrites a file on the host's own disk",
         UNVERIFIED, "/srv/local/counter", features=["ordinary/counter_file.c /srv/local"]),
-    define_local_row("local_file_on_same_host", "A local file is used, and only the worker is killed",
-                     "append", EXACT, faults=[Fault(WORKER_KILL)]),
+    define_local_row(
+        "local_file_on_same_host", "A local file is used, and only the worker is killed", "append",
+        EXACT, faults=[Fault(WORKER_KILL)]),
     define_local_row("local_status", "The rank tests whether a local file exists", "status"),
     define_local_row("local_relative_path", "The rank enters a local directory", "relative"),
     define_local_row("link_to_local_file", "A shared symbolic link leads to a local file",
@@ -106,9 +113,11 @@ LOCAL_ROWS = [
     define_local_row("local_link", "A local symbolic link leads to a shared file", "local_link",
                      cause="uses /srv/local/link_to_shared"),
     define_local_row("open_local_input", "A local input stays open", "descriptor"),
-    define_local_row("late_read_of_local_input", "An open local input is first read after further checkpoints",
-                     "late_descriptor", faults=[Fault(point="output2")]),
-    define_local_row("unused_local_input", "An open local input is never read", "unused_descriptor", EXACT),
+    define_local_row(
+        "late_read_of_local_input", "An open local input is first read after further checkpoints",
+        "late_descriptor", faults=[Fault(point="output2")]),
+    define_local_row(
+        "unused_local_input", "An open local input is never read", "unused_descriptor", EXACT),
     define_local_row("open_local_output", "A local output stays open", "output_descriptor", REFUSED,
                      "/srv/local/files/input is on a local file system of the failed host"),
     define_local_row("local_mapping", "A local file stays mapped", "mapping"),
@@ -116,18 +125,20 @@ LOCAL_ROWS = [
                      host_setup=LARGE_DIRECTORY),
     define_local_row("local_file_in_thread", "A second thread reads a local file", "thread"),
     define_local_row("local_file_in_handler", "A signal handler reads a local file", "handler"),
-    define_local_row("local_working_directory", "The working directory is local, of which the job "
-                     "warns at its start", "status",
-                     command="cd /srv/local/files && exec /srv/shared/work/solver", outcome=REFUSED,
-                     cause="/srv/local/files/log.1 is on a local file system|log.1.*local file system",
-                     check_result=check_directory_warning),
+    define_local_row(
+        "local_working_directory",
+        "The working directory is local, of which the job warns at its start", "status",
+        command="cd /srv/local/files && exec /srv/shared/work/solver", outcome=REFUSED,
+        cause="log.1 is on a local file system",
+        check_result=check_directory_warning),
     define_local_row("execution_after_restart", "The rank executes another program after "
                      "`tdm_finalize_worker`", "execution", cause="executes another program"),
-    define_local_row("path_on_fuse", "The rank reads a file on FUSE without stable inode numbers", "read",
-                     cause="no shared file system with stable inode numbers", **FUSE_VIEW),
-    define_local_row("open_file_on_fuse", "A file stays open on such a mount, with `--common-directory`",
-                     "descriptor", cause="may have been replaced", options=COMMON_DIRECTORY,
-                     **FUSE_VIEW),
+    define_local_row(
+        "path_on_fuse", "The rank reads a file on FUSE without stable inode numbers", "read",
+        cause="no shared file system with stable inode numbers", **FUSE_VIEW),
+    define_local_row(
+        "open_file_on_fuse", "A file stays open on such a mount, with `--common-directory`",
+        "descriptor", cause="may have been replaced", options=COMMON_DIRECTORY, **FUSE_VIEW),
     Row("system_files_as_root", "Root reads a file in `/usr`", runs_as_root=True,
         features=["paths/local_use.c system_file:"], launch_modes=[LAUNCHER],
         is_combinable=False),
@@ -137,14 +148,18 @@ LOCAL_ROWS = [
 COMMON_ROWS = [
     define_common_row("common_input", "Each step reads a file of `--common-directory`", "read",
                       launch_modes=[NODE, LAUNCHER]),
-    define_common_row("open_common_input", "A common file stays open, with `O_RDWR`", "update_descriptor",
-                      faults=TWO_FAULTS),
-    define_common_row("reopened_common_input", "A file of `--common-directory` is opened twice, and "
-                      "mapped", "reopening"),
-    define_common_row("copied_common_input", "Each rank copies an input to a common directory", "new_copy"),
+    define_common_row(
+        "open_common_input", "A common file stays open, with `O_RDWR`", "update_descriptor",
+        faults=TWO_FAULTS),
+    define_common_row(
+        "reopened_common_input", "A file of `--common-directory` is opened twice, and mapped",
+        "reopening"),
+    define_common_row(
+        "copied_common_input", "Each rank copies an input to a common directory", "new_copy"),
     define_common_row("common_mapping", "A common file stays mapped", "mapping"),
-    define_common_row("common_listing", "The rank fails while it lists a common directory", "listing",
-                      host_setup=LARGE_DIRECTORY),
+    define_common_row(
+        "common_listing", "The rank fails while it lists a common directory", "listing",
+        host_setup=LARGE_DIRECTORY),
     define_common_row("common_input_of_command", "A subprocess reads a common file", "command"),
     define_common_row("common_output", "Each step replaces a common file", "replace"),
     define_common_row("common_append", "Each step appends to a common file", "append", UNVERIFIED,
@@ -158,17 +173,25 @@ CHILD_CAUSE = "its subprocess uses /srv/local/files"
 REPETITION_CAUSE = "runs a subprocess again"
 
 SUBPROCESS_ROWS = [
-    Row("mkdir_command", "Each step runs `mkdir -p` through `system`", features=["paths/commands.c"],
-        faults=TWO_FAULTS),
+    Row(
+        "mkdir_command", "Each step runs `mkdir -p` through `system`",
+        features=["paths/commands.c"], faults=TWO_FAULTS),
     Row("command_with_signals", "A command stops, continues and kills its child",
         features=["paths/commands.c signals"], launch_modes=[LAUNCHER], is_combinable=False),
+    Row("forked_child", "A child of `fork` reads a file in `TMPDIR`",
+        features=["paths/local_use.c fork"], faults=[Fault(point="output3")], is_combinable=False),
+    define_local_row("fork_with_local_file", "The rank calls `fork` while a local file is open",
+                     "fork_with_descriptor", faults=[Fault(point="output3")]),
     Row("pipeline_command", "The rank fails after the commit that follows `popen`",
         features=["paths/commands.c pipe"], faults=[Fault(point="output3")], is_combinable=False),
-    Row("uncommitted_pipeline", "The rank fails before the commit that follows `popen`", UNVERIFIED, REPETITION_CAUSE,
-        features=["paths/commands.c pipe"], launch_modes=[LAUNCHER], is_combinable=False),
-    Row("uncommitted_printing_command", "The rank fails before the commit that follows a `system` that "
-        "prints", UNVERIFIED, REPETITION_CAUSE, features=["paths/commands.c printing"],
+    Row(
+        "uncommitted_pipeline", "The rank fails before the commit that follows `popen`", UNVERIFIED,
+        REPETITION_CAUSE, features=["paths/commands.c pipe"], launch_modes=[LAUNCHER],
         is_combinable=False),
+    Row(
+        "uncommitted_printing_command",
+        "The rank fails before the commit that follows a `system` that prints", UNVERIFIED,
+        REPETITION_CAUSE, features=["paths/commands.c printing"], is_combinable=False),
     Row("running_command", "The rank fails while a command of `system` runs", UNVERIFIED,
         REPETITION_CAUSE, features=["paths/commands.c running"], faults=[Fault(point="command3")],
         launch_modes=[LAUNCHER], is_combinable=False),

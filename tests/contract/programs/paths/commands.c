@@ -1,4 +1,5 @@
-// Starts subprocesses or a thread that use only shared and installed paths, in the way that the variant names.
+// Starts subprocesses or a thread that use only shared and installed paths, in the way that the
+// variant names.
 #include <pthread.h>
 #include <sys/stat.h>
 

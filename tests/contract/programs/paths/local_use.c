@@ -62,7 +62,8 @@ void start_rank(void) {
       is_use("inherited_descriptor") || is_use("unused_descriptor") || is_use("mapping")) {
     REQUIRE((input_descriptor = open(input_path, O_RDONLY)) >= 0);
   }
-  if (is_use("update_descriptor") || is_use("reopening") || is_use("written_mapping")) {
+  if (is_use("fork_with_descriptor") || is_use("update_descriptor") || is_use("reopening") ||
+      is_use("written_mapping")) {
     REQUIRE((input_descriptor = open(input_path, O_RDWR)) >= 0);
   }
   if (is_use("output_descriptor")) REQUIRE((input_descriptor = open(input_path, O_WRONLY)) >= 0);
@@ -177,6 +178,7 @@ int run_step(int step) {
     printf("rank %d maps %d\n", tdm_get_rank(), input_bytes[2 * step]);
     return fflush(stdout);
   }
+  if (is_use("fork_with_descriptor")) return use_in_child();
   if (input_descriptor >= 0) return use_descriptor(step);
   if (listing != NULL) return continue_listing(step);
   if (is_use("status")) return access(input_path, F_OK);
