@@ -1,5 +1,5 @@
-// Makes each call of the allow list. tests/restart/allow_list_test.cpp requires that every entry's
-// name appears here. Every second step prints the state that a checkpoint must restore.
+// Makes each call of the allow list. tests/restart_calls/allow_list_test.cpp requires that every
+// entry's name appears here. Every second step prints the state that a checkpoint must restore.
 #include <asm/prctl.h>
 #include <errno.h>
 #include <fcntl.h>
