@@ -1,15 +1,22 @@
 #include "restart/files/host_dependency.h"
 
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <sys/resource.h>
+
+#include <map>
+#include <memory>
+#include <mutex>
 
 #include "interpose/system_calls.h"
 #include "restart/descriptors/descriptor_table.h"
+#include "restart/descriptors/file_location.h"
 #include "restart/descriptors/scratch_root.h"
 #include "restart/files/host_paths.h"
 #include "restart/files/interface.h"
 #include "restart/paths/path_classifier.h"
 #include "restart/process/program_filters.h"
+#include "restart/system/library_heap.h"
 #include "restart/system/proc_files.h"
 
 namespace tidemark {
@@ -56,9 +63,47 @@ void track_change(int directory, const char* path, PathAccess access, bool follo
   }
 }
 
+// The files that the setup has opened for writing. No trap sees its writes.
+class SetupFiles {
+ public:
+  void add_file(int directory, const char* path) {
+    PathWalk walk(get_real_thread_id(), directory, path, /*follows_link=*/true);
+    while (const PathEntry* const entry = walk.find_next_entry()) {
+      if (!entry->is_target || !is_host_local_entry(*entry)) continue;
+      // A signal handler or a child must not wait for the mutex.
+      const std::unique_lock lock(mutex_, std::try_to_lock);
+      if (!lock || is_inside_library_heap()) return record_local_change(*entry, PathAccess::change);
+      if (statuses_ == nullptr) statuses_ = new std::map<std::string, struct stat>;
+      statuses_->emplace(entry->path, entry->status);
+    }
+  }
+
+  void track_changed_files() {
+    const std::scoped_lock lock(mutex_);
+    const std::unique_ptr<std::map<std::string, struct stat>> statuses(
+        std::exchange(statuses_, nullptr));
+    if (statuses == nullptr) return;
+    for (const auto& [path, first_status] : *statuses) {
+      struct stat status {};
+      call_kernel(SYS_stat, path.c_str(), &status);
+      if (status.st_size != first_status.st_size ||
+          get_change_time_ns(status) != get_change_time_ns(first_status)) {
+        track_change(AT_FDCWD, path.c_str(), PathAccess::change, /*follows_link=*/true);
+      }
+    }
+  }
+
+ private:
+  std::mutex mutex_;
+  std::map<std::string, struct stat>* statuses_ = nullptr;
+};
+
+constinit SetupFiles setup_files;
+
 void track_setup_path(int directory, const char* path, PathUse use) {
   const bool is_file = use == PathUse::file;
   track_change(directory, path, is_file ? PathAccess::update : PathAccess::change, is_file);
+  if (is_file) setup_files.add_file(directory, path);
 }
 
 void track_write(int descriptor) {
@@ -84,6 +129,7 @@ void begin_setup_tracking(bool has_earlier_code) {
 
 void end_setup_tracking() {
   set_path_observer(nullptr);
+  setup_files.track_changed_files();
   if (get_child_fault_count() != initial_child_fault_count) add_subprocess_dependency();
 }
 
@@ -94,10 +140,15 @@ void track_host_dependency(const Call& call) {
   if (call.effect == Effect::write || call.effect == Effect::resize) {
     return track_write(call.get_descriptor());
   }
+  if (call.number == SYS_mmap && (call.arguments[3] & (MAP_SHARED | MAP_ANONYMOUS)) == MAP_SHARED &&
+      (call_kernel(SYS_fcntl, call.arguments[4], F_GETFL) & O_ACCMODE) == O_RDWR) {
+    return track_write(static_cast<int>(call.arguments[4]));
+  }
   if (*call.get_path() == '\0' || get_real_process_id() != log_state.process_id) return;
   const PathArguments arguments(call.number, call.arguments);
   for (const PathArgument& argument : arguments.get_paths()) {
-    if (!may_change_path(argument.access)) continue;
+    // The source of a link can change through its new name.
+    if (!may_change_path(argument.access) && call.effect != Effect::create_path) continue;
     track_change(argument.directory, reinterpret_cast<const char*>(argument.address),
                  argument.access, argument.follows_link);
   }

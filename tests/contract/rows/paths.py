@@ -145,7 +145,17 @@ LOCAL_ROWS = [
     define_local_row("local_file_as_root", "Root reads a local file", "read", runs_as_root=True),
 ]
 
+CHANGE_CAUSE = "input, which the rank has changed on another host's disk"
+
 COMMON_ROWS = [
+    define_common_row("common_file_opened_in_setup", "The setup opens a common file with `O_RDWR`",
+                      "setup_update"),
+    define_common_row("common_file_changed_in_setup", "The setup appends to a common file",
+                      "setup_append", UNVERIFIED, CHANGE_CAUSE),
+    define_common_row("common_file_changed_by_mapping", "The rank stores into a mapped common file",
+                      "mapped_store", UNVERIFIED, CHANGE_CAUSE),
+    define_common_row("common_file_changed_by_link", "The rank changes a common file through a "
+                      "hard link", "hard_link", UNVERIFIED, CHANGE_CAUSE),
     define_common_row("common_input", "Each step reads a file of `--common-directory`", "read",
                       launch_modes=[NODE, LAUNCHER]),
     define_common_row(

@@ -53,6 +53,10 @@ void prepare_process(void) {
     REQUIRE(run_command("mkdir -p %1$s && cd %1$s && seq 9 >input") == 0);
   }
   if (is_use("listing") && parent == NULL) REQUIRE(run_command("cd %s; touch $(seq 3000)") == 0);
+  if (is_use("setup_append") || is_use("setup_update")) {
+    FILE* file = fopen(input_path, is_use("setup_append") ? "a" : "r+");
+    REQUIRE(file != NULL && (is_use("setup_update") || fputc('x', file) >= 0) && fclose(file) == 0);
+  }
   // The copy is newer than the process.
   if (is_use("new_copy")) REQUIRE(run_command("cd %s && seq 9 >copy && mv copy input") == 0);
 }
@@ -71,6 +75,16 @@ void start_rank(void) {
     const int descriptor = open(input_path, O_RDONLY);
     REQUIRE((input_bytes = mmap(NULL, 18, PROT_READ, MAP_SHARED, descriptor, 0)) != MAP_FAILED);
     close(descriptor);
+  }
+  if (is_use("mapped_store")) {
+    const int descriptor = open(input_path, O_RDWR);
+    char* bytes = mmap(NULL, 1, PROT_WRITE, MAP_SHARED, descriptor, 0);
+    REQUIRE(bytes != MAP_FAILED);
+    bytes[0] = (char)tdm_get_rank();
+    REQUIRE(munmap(bytes, 1) == 0 && close(descriptor) == 0);
+  }
+  if (is_use("hard_link")) {
+    REQUIRE(link(input_path, "/srv/local/alias") == 0 && truncate("/srv/local/alias", 1) == 0);
   }
   if (is_use("listing")) REQUIRE((listing = opendir(directory)) != NULL);
 }
