@@ -79,12 +79,17 @@ std::optional<ProcessInfo> read_process_info(pid_t process_id) {
                      .start_time_ticks = parse_integer<uint64_t>(fields[kStartTimeIndex])};
 }
 
-std::vector<ProcessInfo> list_marked_processes(rlim_t mark) {
+std::vector<ProcessInfo> list_marked_processes(rlim_t mark, const std::string& environment_entry) {
+  const auto has_entry = [&](pid_t process_id) {
+    return !environment_entry.empty() &&
+           read_proc_file(process_id, "environ").find(environment_entry + '\0') != std::string::npos;
+  };
   std::vector<ProcessInfo> processes;
   for_each_numeric_entry("/proc", [&](pid_t process_id) {
     if (process_id <= 0) return;
     const std::optional<rlimit> limit = read_lock_limit(process_id);
-    if (!limit || limit->rlim_max != mark) return;
+    if (!limit) return;
+    if (limit->rlim_max != mark && (limit->rlim_max >= mark / 2 || !has_entry(process_id))) return;
     if (auto process = read_process_info(process_id)) processes.push_back(std::move(*process));
   });
   return processes;

@@ -31,8 +31,10 @@ struct ProcessInfo {
 };
 
 std::optional<ProcessInfo> read_process_info(pid_t process_id);
-// Returns the processes whose hard RLIMIT_LOCKS is `mark`, with zombies.
-std::vector<ProcessInfo> list_marked_processes(rlim_t mark);
+// Returns the processes whose hard RLIMIT_LOCKS is `mark`, with zombies. It adds those that have
+// lowered that limit below all marks, and started with `environment_entry` unless that is empty.
+std::vector<ProcessInfo> list_marked_processes(rlim_t mark,
+                                               const std::string& environment_entry = "");
 
 struct OpenDescriptor {
   int number = 0;

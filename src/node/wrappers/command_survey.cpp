@@ -37,7 +37,7 @@ using Processes = std::map<pid_t, ProcessInfo>;
 // loaded the library. Those have its soft limit, and leave the rank unprotected while they run.
 Processes list_wrapper_processes(const CommandDescription& command, const rlimit& program_limit) {
   Processes processes;
-  for (ProcessInfo& process : list_marked_processes(command.mark)) {
+  for (ProcessInfo& process : list_marked_processes(command.mark, command.environment_entry)) {
     const std::optional<rlimit> limit = read_lock_limit(process.process_id);
     const bool is_from_program =
         limit && limit->rlim_cur == program_limit.rlim_cur && limit->rlim_cur != command.mark;

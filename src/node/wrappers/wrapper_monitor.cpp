@@ -57,6 +57,8 @@ std::vector<FileDescriptor> WrapperMonitor::prepare_process(SubprocessOptions& p
   std::vector<FileDescriptor> worker_ends;
   if (!is_restored_) {
     process.lock_limit = command_.mark = create_command_mark();
+    command_.environment_entry = fmt::format("TIDEMARK_COMMAND_MARK={}", command_.mark);
+    process.environment.push_back(command_.environment_entry);
     return worker_ends;
   }
   if (!state_.is_job_executable || read_image_label(checkpoint_descriptor) == kWrappedImageLabel) {
@@ -90,7 +92,7 @@ void WrapperMonitor::start_repetition() {
 }
 
 void WrapperMonitor::check_streams() {
-  if (restored_tee_) {
+  if (restored_tee_ && state_.tee) {
     if (const std::string error = restored_tee_->get_error(); !error.empty())
       record_tee_error(error);
   }
@@ -102,7 +104,6 @@ void WrapperMonitor::check_streams() {
 }
 
 void WrapperMonitor::record_tee_error(const std::string& error) {
-  tee_ = restored_tee_ = nullptr;
   state_.tee.reset();
   if (state_.omitted_work.empty()) state_.omitted_work = error;
   // The first process's tee reports its errors itself.

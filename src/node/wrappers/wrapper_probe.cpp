@@ -201,6 +201,9 @@ class ScenarioRun {
       case SYS_kill:
         return first_argument == 0 || first_argument == ancestor_.child_id ? std::optional(0)
                                                                            : std::nullopt;
+      case SYS_timer_create:
+      case SYS_timer_settime:
+        return 0;
       case SYS_prctl:
         return first_argument == PR_SET_DUMPABLE ? std::optional(0) : std::nullopt;
       default:

@@ -72,8 +72,8 @@ COMMAND_ROWS = [
                      command=["numactl", "--localalloc", "./solver"]),
     create_exact_row("timeout", "`timeout 100 ./solver`", command=["timeout", "100", "./solver"],
                      faults=BOTH_FAULTS),
-    create_exact_row("foreground_timeout", "`timeout --foreground 100 ./solver`",
-                     command=["timeout", "--foreground", "100", "./solver"]),
+    create_exact_row("foreground_timeout", "`timeout --foreground -k 5 100 ./solver`",
+                     command=["timeout", "--foreground", "-k", "5", "100", "./solver"]),
     create_exact_row("nested_wrappers", "`timeout` runs a script, which runs `flock FILE ./solver`",
                      command=["timeout", "100", "bash", "wrapper"], faults=BOTH_FAULTS,
                      script="flock lock.$TIDEMARK_RANK ./solver\nexit\n"),
@@ -145,6 +145,10 @@ COMMAND_ROWS = [
                          "That command has its own session and environment, and no parent",
                          "runs beside the program",
                          script="#!/bin/sh\n(setsid env -i tail -f /dev/null --pid $$ &)\n"
+                                "exec ./solver\n"),
+    create_announced_row("orphaned_command_with_limit", "An orphaned command has set `ulimit -x`",
+                         "runs beside the program",
+                         script="#!/bin/bash\n(ulimit -x 100; tail -f /dev/null --pid $$ &)\n"
                                 "exec ./solver\n"),
     create_exact_row("finished_background_command", "A script has awaited its background command",
                      script=f"#!/bin/bash\n{HEADER} &\nwait\n./solver\n"),
