@@ -173,11 +173,13 @@ TEST(Wrapper, KilledProgramRestartsUnverifiedIfItsWrapperHasWorkLeft) {
   }
 }
 
-ProcessResult run_in_pipeline(const std::string& exit_method) {
+ProcessResult run_in_pipeline(const std::string& exit_method,
+                              const std::string& restart_mode = "auto") {
   // AddressSanitizer would otherwise handle the signals itself.
-  return run_job(
-      {.command = wrap_worker(R"(ulimit -c 0; "$@" | tee log-$TIDEMARK_RANK)", {"end_process_once", exit_method}),
-       .environment = {"ASAN_OPTIONS=handle_segv=0:handle_sigfpe=0"}});
+  return run_job({.options = {"--restart", restart_mode},
+                  .command = wrap_worker(R"(ulimit -c 0; "$@" | tee log-$TIDEMARK_RANK)",
+                                         {"end_process_once", exit_method}),
+                  .environment = {"ASAN_OPTIONS=handle_segv=0:handle_sigfpe=0"}});
 }
 
 TEST(Wrapper, HiddenExitOrCrashEndsTheJob) {
@@ -196,7 +198,8 @@ TEST(Wrapper, HiddenExitOrCrashEndsTheJob) {
 
 TEST(Wrapper, OnlyAKillRestartsAProgramThatHasFinalized) {
   expect_silent_success(run_in_pipeline("_exit_after_finalization"));
-  const ProcessResult result = run_in_pipeline("kill_after_finalization");
+  // A replay would repeat the program's kill of itself.
+  const ProcessResult result = run_in_pipeline("kill_after_finalization", "phases");
   expect_success(result);
   EXPECT_THAT(result.error_output, HasSubstr("the worker of rank 1 failed"));
 }

@@ -82,7 +82,8 @@ std::optional<ProcessInfo> read_process_info(pid_t process_id) {
 std::vector<ProcessInfo> list_marked_processes(rlim_t mark, const std::string& environment_entry) {
   const auto has_entry = [&](pid_t process_id) {
     return !environment_entry.empty() &&
-           read_proc_file(process_id, "environ").find(environment_entry + '\0') != std::string::npos;
+           read_proc_file(process_id, "environ").find(environment_entry + '\0') !=
+               std::string::npos;
   };
   std::vector<ProcessInfo> processes;
   for_each_numeric_entry("/proc", [&](pid_t process_id) {

@@ -125,7 +125,8 @@ class ScenarioTest(unittest.TestCase):
 
     def test_another_processor_model_is_named_at_a_restore(self) -> None:
         self.require_cpuid_trap()
-        job = self.start_job("count_steps")
+        # Without a wrapper the program restores itself, and so imitates the processor.
+        job = self.enterContext(RestartJob([get_program("restart_scenarios_1"), "count_steps"]))
         job.wait_for_protection()
         (job.path / "older-processor").touch()
         job.kill_rank(1)
