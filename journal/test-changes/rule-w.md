@@ -44,4 +44,3 @@ depended on the second run's timing. Their rows inject the fault at a crash poin
 | `HiddenExitOrCrashEndsTheJob`, `OnlyAKillRestartsAProgramThatHasFinalized` | Through `\| cat` | Through `\| tee FILE`, with the same assertions |
 | The kill in `OnlyAKillRestartsAProgramThatHasFinalized` | Its `fork` made it start again in `main`, with status 0 | That fallback is unverified now, so the job passes `--restart phases`, with the same assertions |
 | `test_another_processor_model_is_named_at_a_restore` | Under `env` | Without it, because the stub does not imitate the older processor. The assertions are the same |
-| `test_backup_with_another_processor_model_is_named_at_the_start` | Its trap of `CPUID` stayed on | The trap ends after the imitated leaf, since it would unprotect the rank for another reason. The assertions are the same |

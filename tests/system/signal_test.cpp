@@ -27,7 +27,9 @@ TEST_P(MachineShutdown, IsTheLossOfOneMachine) {
   job.wait_for_output("node 1 received signal 15");
   wait_for_worker(job, 1, worker);
   expect_job_to_finish(job);
-  EXPECT_FALSE(std::filesystem::exists(job.get_path() / "rank-1.closed"));
+  // Only a rank without automatic restart runs its handler.
+  EXPECT_EQ(std::filesystem::exists(job.get_path() / "rank-1.closed"),
+            !TIDEMARK_TEST_HAS_RESTART && GetParam().starts_with("exit"));
 }
 
 INSTANTIATE_TEST_SUITE_P(, MachineShutdown,
@@ -157,6 +159,7 @@ TEST(Wrapper, KilledProgramRestarts) {
 }
 
 TEST(Wrapper, KilledProgramRestartsUnverifiedIfItsWrapperHasWorkLeft) {
+  if (!TIDEMARK_TEST_HAS_RESTART) GTEST_SKIP() << "this build has no automatic restart";
   for (const char* script : {R"("$@"; echo done)", R"("$@" | cat)"}) {
     SCOPED_TRACE(script);
     Job job({.command = wrap_worker(script, {"run_until_stopped", "1"})});

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <linux/major.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
@@ -108,6 +109,13 @@ std::string read_stream_target(pid_t program_id, int stream) {
   return read_proc_link(program_id, name);
 }
 
+bool has_unread_input(pid_t program_id) {
+  const FileDescriptor pipe(
+      ::open(get_proc_path(program_id, "fd/0").c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  int size = 0;
+  return ::ioctl(pipe.get(), FIONREAD, &size) != 0 || size != 0;
+}
+
 class Surveyor {
  public:
   Surveyor(const CommandDescription& command, const rlimit& program_limit)
@@ -140,6 +148,7 @@ class Surveyor {
                                 is_job_executable(command_.program_id, command_.words);
     const std::string input = read_stream_target(command_.program_id, STDIN_FILENO);
     survey_.has_input_pipe = !input.empty() && !created_pipes_.contains(input);
+    survey_.has_unread_input = survey_.has_input_pipe && has_unread_input(command_.program_id);
     std::erase_if(processes_, [this](const auto& entry) {
       return is_runtime_process(entry.second, command_.restore_prefix);
     });

@@ -33,6 +33,8 @@ struct CommandSurvey {
   std::string omitted_work;
   bool is_job_executable = false;
   bool has_input_pipe = false;
+  // That pipe is not empty.
+  bool has_unread_input = false;
   // Empty if there is omitted work.
   std::vector<Ancestor> ancestors;
   std::shared_ptr<TeeFile> tee;

@@ -189,6 +189,12 @@ void WrapperMonitor::finish_survey(CommandSurvey survey) {
   tee_ = std::move(survey.tee);
   ancestor_count_ = survey.ancestors.size();
   reporting_ancestor_ = probe->reporting_ancestor;
+  if (survey.has_unread_input) {
+    handlers_.on_warning(fmt::format(
+        "rank {} would be lost if it read its standard input after a restart, because that is a "
+        "pipe or a here-document of its wrapper. Redirect a file instead; see wrappers.md",
+        to_index(rank_)));
+  }
   if (state_.omitted_work.empty()) return;
   handlers_.on_warning(fmt::format(
       "a restart of rank {} would end the job with status 1, because it runs no wrapper again: {}. "

@@ -54,7 +54,6 @@ bool is_output_stream(int descriptor) {
 std::string describe_call(long number) {
   switch (number) {
     case SYS_clone:
-    case SYS_clone3:
     case SYS_vfork:
     case SYS_execve:
     case SYS_pipe2:
@@ -67,7 +66,6 @@ std::string describe_call(long number) {
     case SYS_openat:
     case SYS_stat:
     case SYS_newfstatat:
-    case SYS_faccessat2:
       return "uses a file or runs a command";
     default:
       return fmt::format("makes system call {}", number);

@@ -245,7 +245,7 @@ INPUT_ROWS = [
                      script="#!/bin/bash\n./solver <<END\nabcdefgh\nEND\n", is_combinable=False,
                      features=use_streams("read_before_init")),
     Row("input_pipe", "The program reads a wrapper's pipe after its restart", REFUSED,
-        "pipe from its wrapper", command="seq 100 | ./solver",
+        "(?s)would be lost if it read.*pipe from its wrapper", command="seq 100 | ./solver",
         features=use_streams("read_in_steps"), is_combinable=False),
     Row("input_pipe_in_subprocess", "A subprocess reads that pipe", UNVERIFIED, "input pipe",
         command="seq 100 | ./solver", features=use_streams("read_in_subprocess"),

@@ -222,13 +222,10 @@ void emulate_cpuid(int, siginfo_t*, void* context) {
   std::array<unsigned, 4> values{};
   ::syscall(SYS_arch_prctl, ARCH_SET_CPUID, 1);
   __cpuid_count(registers[REG_RAX], registers[REG_RCX], values[0], values[1], values[2], values[3]);
+  ::syscall(SYS_arch_prctl, ARCH_SET_CPUID, 0);
   if (is_processor_older && registers[REG_RAX] == 1) values[2] &= ~bit_SSE4_2;
-  // The trap ends after its purpose, because a process that keeps it is unprotected.
-  if (!is_processor_older && static_cast<unsigned>(registers[REG_RAX]) == 0x80000001) {
+  if (!is_processor_older && static_cast<unsigned>(registers[REG_RAX]) == 0x80000001)
     values[2] |= bit_XOP;
-  } else {
-    ::syscall(SYS_arch_prctl, ARCH_SET_CPUID, 0);
-  }
   registers[REG_RAX] = values[0];
   registers[REG_RBX] = values[1];
   registers[REG_RCX] = values[2];
