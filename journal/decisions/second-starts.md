@@ -24,6 +24,10 @@ A thread, a child and a handler of an asynchronous signal count as effects, beca
 program whose BLAS starts threads in its constructor has no exemption. Handlers of the signals that dump core are permitted,
 since Fortran's runtime installs them, also for `SIGSYS`.
 
+**Another host.** The first version treated an exact second start as a first one. A rank whose input was staged on each host's
+disk then read another rank's part, with status 0. The trap now records the setup's paths, and `tdm_init_worker` checks them
+like those after a restore (`setup_paths.h`). A command that was never started is still a first start, as in a job that forms without a node.
+
 **Limit.** If another library is linked with `-z initfirst` after Tidemark, constructors run before the announcement.
 
 ## Related refusals

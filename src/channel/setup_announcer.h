@@ -6,8 +6,7 @@
 
 namespace tidemark {
 
-// With the value 1, the node has started the command without a SetupEffectRequest, so the library
-// must send one before the first effect.
+// Its value is the digit of a SetupTrapMode.
 inline constexpr const char* kSetupTrapVariable = "TIDEMARK_SETUP_TRAP";
 
 // Sends the SetupEffectRequest of a process that has no WorkerChannel yet. The reply travels on the

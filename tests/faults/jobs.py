@@ -317,8 +317,25 @@ class FaultTest(unittest.TestCase):
         return checker
 
     def check_finished_job(self, job):
-        self.assertEqual(job.wait_for_exit(), {0}, job.read_output())
-        return self.check_history(job)
+        """Under automatic restart, a job in which a rank has started twice is unverified.
+
+        That follows a failure before the first checkpoint, or a replay whose unsynchronized probes
+        have read other values than the failed process wrote to its history.
+        """
+        statuses = job.wait_for_exit()
+        checker = self.check_history(job) if statuses <= {0, 1} else None
+        output = job.read_output()
+        is_automatic = job.arguments[job.arguments.index("--restart") + 1] == "auto"
+        if is_automatic and statuses == {1}:
+            self.assertRegex(output, r"has finished, but .* its command runs a second time")
+            self.assertRegex(output, r"rank \d+ starts again without a checkpoint")
+            for reason in re.findall(r"starts again in main, because (.*)", output):
+                self.assertIn("write on descriptor 3 has other data than in the log", reason)
+        else:
+            self.assertEqual(statuses, {0}, output)
+            ranks = [process.rank for process in checker.processes]
+            self.assertTrue(not is_automatic or len(ranks) == len(set(ranks)), output)
+        return checker
 
     def assert_restarted(self, checker, *ranks):
         restarted = {process.rank for process in checker.processes if process.last_restart_count}

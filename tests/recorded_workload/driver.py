@@ -483,6 +483,13 @@ job["is_finished"] = launcher.poll() == 0 or (
     and launcher.poll() == 1
     and bool(re.search(r"tidemark: .*was lost, and is not restartable", log_text))
 )
+# A start in main under automatic restart is unverified. The record must still be correct.
+job["is_finished"] |= (
+    bool(tags & {"early", "restartable"})
+    and job["restart"] == "auto"
+    and launcher.poll() == 1
+    and bool(re.search(r"has finished, but .* its command runs a second time", log_text))
+)
 if "unavailable" in tags and not findings:
     # No acquire may begin and return while a single node is left.
     kill_time = job["faults"][0]["start"] + 300000

@@ -29,7 +29,8 @@ class SecondStart : public testing::TestWithParam<std::string> {
   }
 
   void start_job(const std::vector<std::string>& command) {
-    job_.emplace(JobOptions{.options = {"--failure-timeout", "60"}, .command = command});
+    options_.command = command;
+    job_.emplace(options_);
     write_file(job_->get_path() / "input", "terrain");
     ASSERT_EQ(::mkfifo((job_->get_path() / "pipe").c_str(), S_IRWXU), 0);
     wait_for_process("comm", "begin");
@@ -66,6 +67,7 @@ class SecondStart : public testing::TestWithParam<std::string> {
         HasSubstr("tidemark: the result of rank 1 is unverified: its command runs a second"));
   }
 
+  JobOptions options_{.options = {"--failure-timeout", "60"}};
   std::optional<Job> job_;
 };
 
@@ -90,6 +92,37 @@ INSTANTIATE_TEST_SUITE_P(, SetupWithEffect,
 
 TEST_F(SecondStart, OfAWrapperIsUnverified) {
   expect_unverified_result({"env", SETUP_PROGRAM, "read_input"});
+}
+
+// The job's directory is on the host's own disk.
+class SecondStartOnAnotherHost : public SecondStart {
+ protected:
+  SecondStartOnAnotherHost() {
+    options_.node_count = 0;
+    // The script takes the place of ssh, and runs its last argument on this machine.
+    const std::filesystem::path script_path = scripts_.get_path() / "ssh";
+    write_file(script_path, R"(for command; do :; done; exec sh -c "$command")");
+    options_.options = {"--hosts",
+                        "127.0.0.1,127.0.0.2,127.0.0.3",
+                        "--ssh-command",
+                        "sh " + script_path.string(),
+                        "--membership-directory",
+                        scripts_.get_path() / "store"};
+  }
+
+  TemporaryDirectory scripts_;
+};
+
+TEST_F(SecondStartOnAnotherHost, IsUnverifiedIfItsSetupUsesALocalPath) {
+  const ProcessResult result = run_with_failure({SETUP_PROGRAM, "read_input"});
+  EXPECT_EQ(result.exit_status, 1) << result;
+  EXPECT_THAT(result.error_output, HasSubstr("rank 1 is unverified: on another host, it uses"));
+}
+
+TEST_F(SecondStartOnAnotherHost, IsExactWithCommonDirectories) {
+  options_.options.insert(options_.options.end(), {"--common-directory", "."});
+  const ProcessResult result = run_with_failure({SETUP_PROGRAM, "read_input"});
+  EXPECT_EQ(result.exit_status, 0) << result;
 }
 
 TEST_F(SecondStart, FirstEffectWaitsForTheBackup) {

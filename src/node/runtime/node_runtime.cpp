@@ -440,8 +440,12 @@ void NodeRuntime::start_command(Rank rank, bool is_restart, WorkerStart start) {
   if (options_.restart.mode == RestartMode::phases)
     return workers_.start_worker(rank, is_restart, start);
   if (is_restart) spdlog::warn("rank {} starts again without a checkpoint", to_index(rank));
-  start.traps_setup = can_announce_setup_effects(options_.command.front());
-  if (start.traps_setup) return workers_.start_worker(rank, is_restart, start);
+  if (!is_restart) first_ranks_.insert(rank);
+  if (can_announce_setup_effects(options_.command.front())) {
+    const bool is_displaced = has_other_hosts(options_) && !first_ranks_.contains(rank);
+    start.setup_trap = is_displaced ? SetupTrapMode::displaced : SetupTrapMode::effects;
+    return workers_.start_worker(rank, is_restart, start);
+  }
   setup_gate_.delay_start(rank, [=, this] {
     if (!fencing_reason_ && !is_ending_) workers_.start_worker(rank, is_restart, start);
   });

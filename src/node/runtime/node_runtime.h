@@ -131,6 +131,8 @@ class NodeRuntime final : private NodeHost {
 
   std::shared_ptr<const Configuration> configuration_;
   std::optional<NodeResult> result_;
+  // The ranks whose first start was on this node.
+  std::set<Rank> first_ranks_;
   bool is_recovering_ = false;
   bool is_ending_ = false;
   bool has_job_failed_ = false;

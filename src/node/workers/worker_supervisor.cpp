@@ -75,7 +75,8 @@ void WorkerSupervisor::start_worker(Rank rank, bool is_restart, const WorkerStar
       worker.watchdog.emplace(options_.start_timeout, files.longest_input_gap,
                               handlers_.get_setup_time().value_or(0s));
     }
-    process.environment.push_back(fmt::format("{}={:d}", kSetupTrapVariable, start.traps_setup));
+    process.environment.push_back(
+        fmt::format("{}={}", kSetupTrapVariable, to_index(start.setup_trap)));
     worker.process = std::make_unique<WorkerProcess>(
         io_context_, process, *worker.channel,
         [this, rank](int wait_status) { handle_exit(rank, wait_status); });

@@ -20,6 +20,8 @@ void announce_fork() {}
 void finish_fork() {}
 void begin_setup_tracking(bool) {}
 void end_setup_tracking() {}
+void record_displaced_call(long, const SystemCallArguments&) {}
+void record_displaced_gap() {}
 std::optional<std::string> find_directory_warning() { return std::nullopt; }
 bool is_log_stopped_for_subprocess() { return false; }
 std::optional<std::string> find_host_dependency() { return std::nullopt; }

@@ -9,8 +9,10 @@
 #include "restart/descriptors/file_location.h"
 #include "restart/descriptors/long_paths.h"
 #include "restart/descriptors/scratch_root.h"
+#include "restart/files/interface.h"
 #include "restart/files/path_changes.h"
 #include "restart/paths/path_classifier.h"
+#include "restart/paths/setup_paths.h"
 #include "restart/paths/subprocess_tracer.h"
 #include "restart/process/translated_calls.h"
 #include "restart/system/library_heap.h"
@@ -39,6 +41,7 @@ class HostPaths final : public ProcessResource {
   std::optional<std::string> save_state() override { return std::nullopt; }
   void restore_state(ReplayMode mode) override;
 
+  void record_displaced_start() { is_on_other_host_ = true; }
   bool is_on_other_host() const { return is_on_other_host_; }
   // It is false in a child, which the tracer checks, and after the first report.
   bool requires_check() const {
@@ -67,10 +70,13 @@ class HostPaths final : public ProcessResource {
 constinit HostPaths host_paths;
 // It is a separate object, so that its zeros take no space in the library's file.
 constinit ChangedPaths changed_paths;
+constinit SetupPaths setup_paths;
 
 void HostPaths::record_first_host(FirstHost first_host) {
-  first_identity_ = read_host_identity();
+  // After a displaced start no host has the identity of the first.
+  if (!is_on_other_host_) first_identity_ = read_host_identity();
   classifier_ = new PathClassifier(std::move(first_host), changed_paths);
+  if (is_on_other_host_) report_violation("it", setup_paths.check_paths(*classifier_));
 }
 
 void HostPaths::restore_state(ReplayMode mode) {
@@ -140,6 +146,16 @@ void record_first_host(const std::vector<std::string>& common_directories) {
     first_host.common_directories.push_back(resolve_directory(AT_FDCWD, directory.c_str()));
   }
   host_paths.record_first_host(std::move(first_host));
+}
+
+void record_displaced_call(long number, const SystemCallArguments& arguments) {
+  host_paths.record_displaced_start();
+  setup_paths.record_call(number, arguments);
+}
+
+void record_displaced_gap() {
+  host_paths.record_displaced_start();
+  setup_paths.record_gap();
 }
 
 std::optional<FixedMessage> check_working_directory() {

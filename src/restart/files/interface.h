@@ -6,6 +6,7 @@
 #include <string>
 
 #include "common/posix.h"
+#include "restart/system/raw_system_call.h"
 
 namespace tidemark {
 
@@ -13,6 +14,11 @@ namespace tidemark {
 // `has_earlier_code` means that code has already run which no restart runs again.
 void begin_setup_tracking(bool has_earlier_code);
 void end_setup_tracking();
+// For a second start on another host than the first. The rank's paths are then checked as after a
+// restore there. The first precedes each system call until install_call_filter(), or else the
+// second says that later ones are missing. They make no system call, and are async-signal-safe.
+void record_displaced_call(long number, const SystemCallArguments& arguments);
+void record_displaced_gap();
 // Returns why another host may lack a file or a directory of the program. Thread-safe.
 std::optional<std::string> find_host_dependency();
 // Returns how the first working directory makes a restart on another host unverified, as in "uses

@@ -31,7 +31,7 @@ constexpr std::array kCallsWithoutEffects = std::to_array<long>(
      SYS_getpid, SYS_gettid, SYS_getppid, SYS_getuid, SYS_geteuid, SYS_getgid, SYS_getegid,
      SYS_uname, SYS_sysinfo, SYS_getrandom, SYS_getrlimit, SYS_getrusage, SYS_times, SYS_time,
      SYS_gettimeofday, SYS_clock_gettime, SYS_clock_getres, SYS_sched_getaffinity, SYS_sched_yield,
-     SYS_nanosleep, SYS_clock_nanosleep});
+     SYS_waitid, SYS_nanosleep, SYS_clock_nanosleep});
 
 // Language runtimes handle these to print a backtrace.
 constexpr std::array kCoreDumpSignals{SIGQUIT, SIGILL,  SIGTRAP, SIGABRT, SIGBUS,

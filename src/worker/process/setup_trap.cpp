@@ -7,6 +7,8 @@
 #include <cstdlib>
 
 #include "channel/setup_announcer.h"
+#include "protocol/types/replay_host.h"
+#include "restart/files/interface.h"
 #include "restart/system/proc_files.h"
 #include "worker/process/setup_calls.h"
 
@@ -62,7 +64,7 @@ long call_untrapped(long number, Arguments... arguments) {
 // Uses syscall user dispatch, which unlike a seccomp filter can be removed.
 class SetupTrap {
  public:
-  bool start_trapping(SetupAnnouncer announcer);
+  bool start_trapping(SetupAnnouncer announcer, bool is_displaced);
   void stop_trapping();
 
  private:
@@ -71,18 +73,20 @@ class SetupTrap {
 
   SetupAnnouncer announcer_;
   bool is_trapping_ = false;
+  bool is_displaced_ = false;
   // The program's action for SIGSYS.
   KernelSignalAction program_action_;
 };
 
 constinit SetupTrap trap;
 
-bool SetupTrap::start_trapping(SetupAnnouncer announcer) {
+bool SetupTrap::start_trapping(SetupAnnouncer announcer, bool is_displaced) {
   unsigned long blocked_signals = 0;
   call_kernel(SYS_rt_sigprocmask, SIG_BLOCK, nullptr, &blocked_signals, sizeof blocked_signals);
   if ((blocked_signals & to_signal_bit(SIGSYS)) != 0 || read_status_field("TracerPid:", 10) != 0)
     return false;
   announcer_ = announcer;
+  is_displaced_ = is_displaced;
   const KernelSignalAction action{reinterpret_cast<unsigned long>(&handle_signal),
                                   SA_SIGINFO | SA_NODEFER | kHasRestorer,
                                   reinterpret_cast<unsigned long>(&tidemark_return_untrapped)};
@@ -125,6 +129,7 @@ void SetupTrap::handle_signal(int /*signal*/, siginfo_t* info, void* context) {
   const bool is_trapped_call = info->si_code == kUserDispatchCode;
   if (is_trapped_call && info->si_arch == AUDIT_ARCH_X86_64 &&
       is_free_of_effects(info->si_syscall, arguments, tidemark_call_untrapped)) {
+    if (trap.is_displaced_) record_displaced_call(info->si_syscall, arguments);
     registers[REG_RAX] = trap.execute_call(info->si_syscall, arguments, user_context);
     return;
   }
@@ -132,6 +137,7 @@ void SetupTrap::handle_signal(int /*signal*/, siginfo_t* info, void* context) {
   const unsigned long all_signals = ~0UL;
   call_untrapped(SYS_rt_sigprocmask, SIG_BLOCK, &all_signals, nullptr, sizeof all_signals);
   trap.stop_trapping();
+  if (trap.is_displaced_) record_displaced_gap();
   trap.announcer_.announce_effect();
   if (is_trapped_call) {
     // The kernel has restored the call's number.
@@ -142,7 +148,7 @@ void SetupTrap::handle_signal(int /*signal*/, siginfo_t* info, void* context) {
 }
 #else
 struct SetupTrap {
-  bool start_trapping(SetupAnnouncer /*announcer*/) { return false; }
+  bool start_trapping(SetupAnnouncer /*announcer*/, bool /*is_displaced*/) { return false; }
   void stop_trapping() {}
 };
 
@@ -154,11 +160,16 @@ constinit SetupTrap trap;
 void start_setup_trap(bool has_earlier_code) {
   char* value = std::getenv(kSetupTrapVariable);
   const char* descriptor_list = std::getenv(kChannelVariable);
-  if (value == nullptr || *value != '1' || descriptor_list == nullptr) return;
+  if (value == nullptr || *value == '0' || descriptor_list == nullptr) return;
+  const bool is_displaced = *value - '0' == to_index(SetupTrapMode::displaced);
   // Another program of this process or of a child starts after the announcement.
   *value = '0';
   const SetupAnnouncer announcer(descriptor_list);
-  if (has_earlier_code || !trap.start_trapping(announcer)) announcer.announce_effect();
+  // The setup may make no call of its own.
+  if (is_displaced) record_displaced_call(SYS_getpid, {});
+  if (!has_earlier_code && trap.start_trapping(announcer, is_displaced)) return;
+  if (is_displaced) record_displaced_gap();
+  announcer.announce_effect();
 }
 
 void stop_setup_trap() { trap.stop_trapping(); }
