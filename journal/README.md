@@ -72,6 +72,7 @@ The first complete version, tagged `baseline`, is commit `b86ede7aaed59bdeee3793
 | | [test-changes](test-changes/README.md) | The review of fault tests that were changed |
 | | [bugs](bugs/README.md) | The bugs that were fixed, tried and left |
 | | [check-time](measurements/check-time.md) | Keeping `.ci/run` short |
+| | [build-and-ci](decisions/build-and-ci.md) | Libraries that are compiled once, precompiled headers, and one queue of tests |
 | | [packaging](decisions/packaging.md) | A tarball for clusters with old systems and without root |
 | | [outside-review](measurements/outside-review.md) | Fuzzing, and a review of system calls, defaults and structure |
 | Measurement | [flood-kernel](decisions/flood-kernel.md) | The flood kernel and its solver |
