@@ -258,6 +258,10 @@ class Job:
             with open("/srv/disk/errors", "ab") as messages:
                 subprocess.run(["ps", "--forest", "-eo", "stat,time,wchan:20,args"],
                                stdout=messages)
+            # The files must not change while they are read.
+            for host in self.hosts:
+                if host.holder.poll() is None:
+                    host.pause_processes()
         return JobResult(
             exit_statuses=[process.poll() for process in self.list_surviving_processes()],
             has_timed_out=not has_exited, output=output, errors=errors,

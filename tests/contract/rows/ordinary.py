@@ -14,6 +14,12 @@ ROWS = [
         features=["ordinary/counter_file.c ."]),
     Row("python_netcdf", "Python writes NetCDF-4 files, and imports a module after the restart",
         features=["ordinary/netcdf_output.py"]),
+    Row("python_hdf5", "Python extends an HDF5 file that stays open",
+        features=["ordinary/libraries.py hdf5"]),
+    Row("python_sqlite", "Python commits to an SQLite database in each step",
+        features=["ordinary/libraries.py sqlite"]),
+    Row("python_open_tempfiles", "Python keeps a named and a nameless file of `tempfile` open",
+        features=["ordinary/libraries.py tempfile"]),
     Row("fortran_netcdf", "Fortran runs `mkdir -p`, and writes scratch files and NetCDF-4 files",
         program="ordinary/netcdf_solver.f90", build_flags=NETCDF_FORTRAN_FLAGS),
 ]
