@@ -30,7 +30,8 @@ std::optional<bool> poll_children() {
   return info.si_pid != 0;
 }
 
-[[gnu::constructor]] void record_inherited_child() {
+// It precedes start_setup_trap(), which would count its call as an effect of the program.
+[[gnu::constructor(101)]] void record_inherited_child() {
   has_inherited_child = poll_children().has_value();
 }
 
