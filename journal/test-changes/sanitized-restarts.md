@@ -8,3 +8,4 @@ unverified. The ordinary build, the tarball and glibc 2.41 run these tests uncha
 | The tests of `SANITIZED_PHASES_PATTERN` in `tests/runner/suites.py` run with `--restart phases`. Their assertions are the same, but the sanitizers no longer see the bookkeeping of `auto` during those faults | A start in `main`, status 0; under the contract 34 ended with status 1 | A start in `main`, status 0 | No |
 | `MachineShutdown.IsTheLossOfOneMachine` expects that the handler of `SIGTERM` has run, because the rank is not protected | No assertion; under the contract it failed | It runs | No |
 | `Wrapper.KilledProgramRestartsUnverifiedIfItsWrapperHasWorkLeft` is skipped, because its cause needs a restored process | A new test | Skipped | No |
+| The fixture `EtcdJobTest` passes `--restart phases` itself, because its observer's key depends on the mode | A start in `main`, status 0 | The same | No |

@@ -26,6 +26,8 @@ class EtcdJobTest : public testing::Test {
     hosts_ = get_loopback_hosts(host_count);
     port_ = find_free_ports(hosts_[0], 1 + kManagedEtcdPortsPerNode);
     JobDescription job{.worker_count = host_count, .job_id = "test", .secret = kSecret};
+    // Without process images, `auto` marks each restart as unverified. The mode is part of the key.
+    if (!TIDEMARK_HAS_RESTART) job.restart.mode = RestartMode::phases;
     for (const std::string& host : hosts_) job.addresses.push_back({host, port_});
     observer_.emplace(
         ManagedEtcdOptions{{}, job.addresses, get_job_key(job), static_cast<uint16_t>(port_ + 1)});
@@ -45,6 +47,7 @@ class EtcdJobTest : public testing::Test {
                                      "test",
                                      "--node-index",
                                      std::to_string(node)};
+    if (!TIDEMARK_HAS_RESTART) command.insert(command.end(), {"--restart", "phases"});
     if (has_run_directory_) command.insert(command.end(), {"--run-directory", "run"});
     command.insert(command.end(), {"--", COUNTER_EXAMPLE, std::to_string(step_count_),
                                    std::to_string(kStepDelayMs)});

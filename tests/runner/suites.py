@@ -31,7 +31,7 @@ ASAN_EXCLUSIONS = [
 # A sanitizer build has no process images, so a failed rank starts again in main. These tests expect
 # exit status 0 after that, which only `--restart phases` gives.
 SANITIZED_PHASES_PATTERN = re.compile("|".join([
-    "api.Api.HeapQueueLoses", "etcd.EtcdJob", "memory.HeapMemory.OneRankAllocates",
+    "api.Api.HeapQueueLoses", "memory.HeapMemory.OneRankAllocates",
     "node.Hangs/LivenessJobTest", "snapshot.SnapshotNodeFailure",
     "system.LocalLaunch.RestartedNodeRejoins", "system.MachineShutdown", "system.NodeRestart",
     "system.RunningJob.(KilledNode|PausedNode)", "system.Signals.WorkerThat",
