@@ -22,22 +22,28 @@ function(tidemark_add_module name)
   target_precompile_headers(tidemark_${name} REUSE_FROM tidemark_module_header)
 endfunction()
 
-# Adds the subdirectories ARGN of src/<module>. Each is one target, and may include only the layers
-# before it.
-function(tidemark_add_layers module)
-  set(higher_layers ${ARGN})
-  foreach(layer IN LISTS ARGN)
-    add_subdirectory(${layer})
-    list(REMOVE_ITEM higher_layers ${layer})
-    list(JOIN higher_layers "|" pattern)
-    get_target_property(sources tidemark_${module}_${layer} SOURCES)
+# Adds the directories src/<prefix><name> for the names in ARGN. The files of each may include only
+# the directories before it.
+function(tidemark_add_ordered_directories prefix)
+  set(later_names ${ARGN})
+  foreach(name IN LISTS ARGN)
+    set(directory ${PROJECT_SOURCE_DIR}/src/${prefix}${name})
+    add_subdirectory(${directory})
+    list(REMOVE_ITEM later_names ${name})
+    list(JOIN later_names "|" pattern)
+    file(GLOB_RECURSE sources ${directory}/*.cpp ${directory}/*.h)
     foreach(source IN LISTS sources)
-      file(STRINGS ${source} includes REGEX "^#include \"${module}/(${pattern})/")
+      file(STRINGS ${source} includes REGEX "^#include \"${prefix}(${pattern})/")
       if(includes)
         message(FATAL_ERROR "${source} depends on a higher layer: ${includes}")
       endif()
     endforeach()
   endforeach()
+endfunction()
+
+# Adds the subdirectories ARGN of src/<module> as its layers, from the lowest.
+function(tidemark_add_layers module)
+  tidemark_add_ordered_directories(${module}/ ${ARGN})
 endfunction()
 
 # Defines the GoogleTest program <name>_tests from the current directory. ARGN: its dependencies,
