@@ -19,6 +19,8 @@ when it makes such a page writable, and compares it when the page leaves or the 
 fingerprint is a sum over the words, so a logged change of another rank adjusts it even while the program has a transient store
 in the page. A page that was writable and leaves without a fingerprint is a divergence, so no later change of the recorder can reopen the hole.
 
-**Cost.** The recorded process and the log are unchanged, so a step costs nothing more.
+**Cost.** The recorded process and the log are unchanged, so a live step does no additional work. A replay reads twice each writable page
+that the commit does not hash or that the interval drops. One fingerprint takes 0.5 to 1.3 µs (64 MiB, three passes on a busy
+machine). Whole replays were not timed.
 
-**Tests.** `ReplayedStore` replays six handwritten logs. The test program's six jobs now all report the divergence.
+**Tests.** `ReplayedStore` replays six handwritten logs, which all lose the store without the check. The test program's six jobs now all report the divergence.

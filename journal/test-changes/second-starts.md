@@ -20,3 +20,6 @@ The [decision](../decisions/second-starts.md) has the reasons. None of these cha
 | `Restart.RestartableRankStartsInMainAfterADivergence` | Status 0 | Unverified | It requires that the computation finishes |
 | `faults_auto` and `faults_replay`: `check_finished_job` | Status 0, also after a fallback to `main`. The workload's probes race on purpose, so its replays can diverge after the last commit | Unverified after a second start | The same check of the history. Status 0 now requires that no rank has two histories, and status 1 the mark, with no other cause of a fallback than that divergence |
 | `tests/recorded_workload`, profiles `early` and `restartable` | Status 0 | Also unverified by a second start | The same check of the record |
+| `tests/faults/campaign.py`, and the second kill during a recovery | Status 0 | Also unverified by a second start, except for the benchmark | The same check of the history |
+| `isolated_node_evicts_healthy_peer` | Status 0 after its unprotected ranks started again in `main` | Unverified | The same checks of progress and of the history |
+| `freed_position_after_worker_count_change`, `heap_after_resume_with_more_workers`, `resume_resets_last_rank_position` | They resumed with another worker count | The same assertions | They pass `TDM_ANY_WORKER_COUNT` |

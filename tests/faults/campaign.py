@@ -113,7 +113,11 @@ class Campaign:
             self.wait_for_steps(30)
             self.job.request_stop()
         statuses = self.job.wait_for_exit()
-        violations = [] if statuses == {0} else [("exit status", str(statuses))]
+        # See FaultTest.check_finished_job().
+        is_unverified = not self.options.flood and re.search(
+            "has finished, but .* runs a second time", self.job.read_output())
+        expected_statuses = {1} if is_unverified else {0}
+        violations = [] if statuses == expected_statuses else [("exit status", str(statuses))]
         if self.options.flood:
             output = subprocess.check_output([*program, "--serial"], stderr=subprocess.DEVNULL)
             expected = json.loads(output)["checksum"]

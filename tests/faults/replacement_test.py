@@ -100,8 +100,11 @@ class ReplacementTest(FaultTest):
         job.request_stop()
         statuses = job.wait_for_exit()
         is_aborted = "every copy of" in job.read_output()
-        self.assertEqual(statuses, {1 if is_aborted else 0}, job.read_output())
-        self.check_history(job, is_aborted)
+        if is_aborted:
+            self.assertEqual(statuses, {1}, job.read_output())
+            self.check_history(job, is_aborted)
+        else:
+            self.check_finished_job(job)
         return job.was_copy_interrupted("evicted node 1")
 
     def test_second_kill_during_recovery_gives_right_result_or_error(self):

@@ -9,7 +9,7 @@ constexpr uint64_t kMemberCount = 3, kStepCount = 40;
 enum Phase : uint32_t { kMemberDone, kFree };
 
 int main(int, char** argv) {
-  const tidemark::Worker worker(TDM_RESTARTABLE);
+  const tidemark::Worker worker(TDM_RESTARTABLE | TDM_ANY_WORKER_COUNT);
   const size_t rank = worker.get_rank(), worker_count = worker.get_worker_count();
   const auto cells = tidemark::map_array<long>("cells", kCellCount);
   tidemark::Progress members(worker, "members");

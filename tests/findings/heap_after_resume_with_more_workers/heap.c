@@ -6,7 +6,7 @@
 
 int main(int argument_count, char** arguments) {
   (void)arguments;
-  tdm_init_worker(TDM_RESTARTABLE);
+  tdm_init_worker(TDM_RESTARTABLE | TDM_ANY_WORKER_COUNT);
   tdm_map_heap(1 << 20);
   if (argument_count > 1) {
     puts("starting");

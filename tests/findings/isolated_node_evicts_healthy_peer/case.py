@@ -1,6 +1,7 @@
 """Node 1 is evicted, and its partition heals. 0.5 s later, before it has rejoined, node 0 is cut
 off. The control cuts off node 2 instead.
 """
+import re
 import time
 
 from harness import IS_CONTROL, WORK_DIRECTORY, exit_with_verdict, require_condition, wait_until
@@ -83,6 +84,9 @@ wait_until(job.has_exited, 20 if has_progressed else 1)
 violations = check_history(*load_history(job.directory))[0]
 if not has_survived:
     exit_with_verdict(1, "the two connected nodes passed no barrier")
-if violations or not has_progressed or job.get_exit_statuses() != [0]:
+# The workload's ranks are unprotected, so those of the evicted nodes have started again in main.
+with open(job.directory + "/job.log") as log_file:
+    is_unverified = re.search("has finished, but .* runs a second time", log_file.read())
+if violations or not has_progressed or not is_unverified or job.get_exit_statuses() != [1]:
     exit_with_verdict(1, f"exit statuses {job.get_exit_statuses()}, violations {violations[:1]}")
 exit_with_verdict(0, "the two connected nodes continued")

@@ -23,7 +23,7 @@ static void add_inputs(long* total, int input_count) {
 
 int main(int argc, char** argv) {
   if (argc != 3) return 2;
-  tdm_init_worker(TDM_RESTARTABLE);
+  tdm_init_worker(TDM_RESTARTABLE | TDM_ANY_WORKER_COUNT);
   long* total;
   tdm_map_region("total", sizeof(*total), (void**)&total);
   if (tdm_get_rank() == atoi(argv[1])) add_inputs(total, atoi(argv[2]));
