@@ -77,10 +77,16 @@ def draw_faults(generator):
     return [fault]
 
 
+def redirects_shell_messages(row):
+    """A shell's message about its killed child then makes the result unverified."""
+    return "2>" in " ".join([row.script, *row.get_arguments()])
+
+
 def must_be_exact(parts, faults):
     # A delayed fault may hit a feature inside a call during which its rank is unprotected.
     return all(part.outcome == EXACT and list(part.faults) == list(Row.faults)
                and not ((part.features or part.program) and fault.delay_seconds)
+               and not (fault.kind == WORKER_KILL and redirects_shell_messages(part))
                and fault.point not in BOUNDARY_POINTS for part in parts for fault in faults)
 
 
@@ -102,6 +108,9 @@ def draw_combination(rows, seed):
         # Another program has only the points of its own row.
         own_faults = next(part.faults for part in parts if part.program)
         faults = [dataclasses.replace(fault, kind=faults[0].kind) for fault in own_faults]
+    if any(part.waits_for_paused_host for part in parts):
+        faults = [dataclasses.replace(fault, kind=HOST_KILL) if fault.kind == HOST_PAUSE else fault
+                  for fault in faults]
     options = list(row.options)
     for name, value, probability in RANDOM_OPTIONS:
         if generator.random() < probability and not list_option_names(row) & {name, "--restart"}:

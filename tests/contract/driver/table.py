@@ -89,6 +89,9 @@ class Row:
     check_result: Callable | None = None
     # Whether random combinations may use the row with other rows, faults and options.
     is_combinable: bool = True
+    # Whether a successor must wait for the end of a pause, as for a lock that the paused host holds
+    # on the shared file system. Random combinations then kill that host instead.
+    waits_for_paused_host: bool = False
     # The module in rows/, which load_rows() sets.
     rule: str = ""
 
