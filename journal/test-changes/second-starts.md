@@ -16,7 +16,7 @@ The [decision](../decisions/second-starts.md) has the reasons. None of these cha
 | The worker's `misuse_functions` | The unknown flag was 8 | It is 16 | |
 | The snapshot tests' two workers | They resumed with any worker count | The same assertions | They pass `TDM_ANY_WORKER_COUNT` |
 | The simulator's check of the job's end | Status 0 unless a rank was lost | Also the unverified status | `MarkChecker` requires a cause for it |
-| `Restart.FallbackToMainDetectsSkippedWritesAfterTheLastCommit` | Two fallbacks ended with status 0 | Unverified | It requires the same sums, and the mark |
+| `Restart.FallbackToMainDetectsSkippedWritesAfterTheLastCommit` | Two fallbacks ended with status 0 | Unverified | It requires the same sums, and the mark. An open pipe now causes the fallback, because a subprocess no longer does |
 | `Restart.RestartableRankStartsInMainAfterADivergence` | Status 0 | Unverified | It requires that the computation finishes |
 | `faults_auto` and `faults_replay`: `check_finished_job` | Status 0, also after a fallback to `main`. The workload's probes race on purpose, so its replays can diverge after the last commit | Unverified after a second start | The same check of the history. Status 0 now requires that no rank has two histories, and status 1 the mark, with no other cause of a fallback than that divergence |
 | `tests/recorded_workload`, profiles `early` and `restartable` | Status 0 | Also unverified by a second start | The same check of the record |

@@ -1,5 +1,7 @@
 // Usage: PROGRAM STEP [EPILOGUE]. See ../phases_test.cpp. The operations of EPILOGUE follow the
 // loop. The phases "(w)", "(l)" and "(b)" use Progress, and the others the C functions.
+#include <unistd.h>
+
 #include <csignal>
 #include <cstdlib>
 #include <iostream>
@@ -67,7 +69,8 @@ class Interpreter {
     if (operation == 'x') run_kernel([count = &count_] { ++*count; });
     if (operation == 'o' && progress_.get_step() == 2) ++count_;
     if (operation == 'e' && progress_.get_step() < 2) ++count_;
-    if (operation == 'u') std::ignore = std::system("echo >&2");  // NOLINT(cert-env33-c)
+    // An open pipe prevents checkpoints.
+    if (int ends[2]; operation == 'u') std::ignore = ::pipe(ends);
     if (operation == 'K' && progress_.get_step() == 2) run_operation('k');
     if (operation == 'k' && worker_.get_rank() == 1 && worker_.get_restart_count() == 0) {
       std::raise(SIGKILL);
