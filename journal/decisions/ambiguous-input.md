@@ -18,11 +18,37 @@ A TCP FIN served as that proof, and a proxy that restarts sends the same FIN (`t
 `ExitMonitor` and its idle connections are gone. **Cost:** two voters that are killed at once now end the job even if both return, as after
 a power loss. Five hosts survive that. A node that leaves a running job waits up to 1 s for voters that are silent.
 
-A FIN followed by a refused connection still evicts a node without the timeout. Shared memory needs no proof there, because epochs fence a
-node that is evicted wrongly. **Files are not fully covered:** that eviction does not wait for the node's lease. A proxy that closes the
-connections of a running node, while new ones are refused in both directions, lets its ranks write for up to half a failure timeout beside their
-successors (from reading). A protected rank's `write` still waits for its backup. Waiting for the lease would close that, and delay the recovery
-from every killed node by half of `--failure-timeout`, which the fault tests with a timeout of 60 s rule out. It is a known issue.
+## A FIN does not end a lease
+
+A FIN followed by a refused connection evicted a node without the timeout and without its lease. Epochs fence shared memory, but not files:
+behind a proxy, the node's ranks could write for up to half a failure timeout beside their successors. The membership model showed that
+with its first seed, once it could close the links of a running node (`closed_connection_test.cpp`).
+
+| Option | Result |
+|---|---|
+| Keep it as a known issue | The first decision, made for the recovery time. It leaves wrong files with status 0 |
+| Treat a FIN as silence | Not built. Safe, but waits for the whole timeout, which is 30 s with an unprotected rank |
+| **Suspend commits at once, and evict when the lease has expired** | Chosen. A successor or a node of the same host proves the exit, and ends the wait |
+| Also accept a final status from a node that shuts down | Not built. etcd's discovery has one, but membership does not, so a shutdown waits like a kill |
+
+**Cost.** Seconds from `SIGKILL` to the eviction of one of three nodes on distinct loopback addresses, old and new alternately, on an
+overloaded machine. The lease is renewed four times in its length, so the wait is 3/8 to 1/2 of the timeout. The nodes of one host lose no time.
+
+| `--failure-timeout` | Before | After |
+|---|---|---|
+| 2, which is also the default's lease | 0.11, 0.13, 0.16, 0.24, 0.28 | 0.81, 0.86, 0.90, 0.94, 1.06 |
+| 10 | 0.07, 0.15, 0.41 | 4.64, 4.92, 4.97 |
+| 30, in the model with 8 seeds | 0.05 to 0.12 | 11.3 to 14.7 |
+
+Changing the eviction alone was not enough. Three other decisions took the same evidence for an exit:
+
+| Decision | Failure in the model | Now |
+|---|---|---|
+| Every copy of a shard is lost | The two ends of one closed link reported each other, which ended the job. An isolated node ended while it had a lease, which its exit extends | A FIN counts after one lease length, and not against a node that sends requests |
+| A stopping node needs no grants of exited partners | It renewed its own lease while they evicted it | It needs proof, or the partner's final grant. Proof alone would suspend the slowest handlers of a cancelled job |
+| A node that gives up resumes its workers if no majority can remain | A rejecting firewall sufficed, after the node's eviction | Only proven exits count. Without the store, the last host's workers stay suspended until they are killed |
+
+If the links reopen during the wait, nobody is evicted, but commits stay suspended for one failure timeout, as after a failed link.
 
 ## A start without redundancy
 

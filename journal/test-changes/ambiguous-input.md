@@ -13,3 +13,12 @@ The [decision](../decisions/ambiguous-input.md) has the reasons. None of these c
 | `fortran_target_argument_is_copied` | Open | A documented precondition | The script requires the right result without `contiguous`, and a report of any copy by `-fcheck=array-temps` |
 | `restart_after_loss_of_all_markers` | Open | A documented precondition | The script requires a refusal with a shared run directory, and the output of a first start without one |
 | `RasterSources.ConvertedIntegersWithTextualScaleFactorAreRefused` | The output of `gdal_translate -unscale` was read | It is refused without `--scale` | The same values are required with `--scale 1,0` |
+
+## The wait for the lease after a FIN
+
+No assertion or limit has changed, because no test demanded an eviction within the lease on a FIN alone.
+
+| Test | Effect |
+|---|---|
+| `Failure.ExitedNodeIsEvictedWithoutTheTimeout`, `Failure.LossOfEveryCopyEndsTheJob`, `kill_while_release_waits_for_paused_home`, `second_failure_before_recovery` | None: their nodes share a host, which proves the exit. `ClosedConnectionTest` has the bounds between hosts |
+| `kill_after_release_that_reached_homes_but_no_backup` | Each of its six kills waits for a lease of 30 s, within its limit of 150 s. Only its cost in `tests/runner/costs.txt` has risen |

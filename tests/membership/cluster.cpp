@@ -89,7 +89,7 @@ class Cluster::Node final : public MachineHost, public std::enable_shared_from_t
       if (outbox.messages.empty()) continue;
       stalls.push_back({peer, cluster_.now_ - outbox.stall_time, is_exit_suspected(peer),
                         is_refused(to_index(peer.node)), is_filtered(peer), is_connected(peer),
-                        is_exit_suspected(peer) && !is_blocked(to_index(peer.node))});
+                        is_exit_suspected(peer) && has_received_fin(to_index(peer.node))});
     }
     for (const auto& [link, time] : cluster_.congestion_times_) {
       const auto peer = find_member(link.second);
@@ -210,6 +210,11 @@ class Cluster::Node final : public MachineHost, public std::enable_shared_from_t
            cluster_.blocked_links_.contains({index, index_});
   }
 
+  // Requires that the node is an exit suspect.
+  bool has_received_fin(uint32_t index) const {
+    return !is_blocked(index) || cluster_.closed_links_.contains(std::minmax(index_, index));
+  }
+
   Node* find_node(const Member& peer) const {
     Node* node = cluster_.nodes_.at(to_index(peer.node)).get();
     return node != nullptr && node->self_ == peer ? node : nullptr;
@@ -232,7 +237,7 @@ class Cluster::Node final : public MachineHost, public std::enable_shared_from_t
 
   bool is_filtered(const Member& peer) const {
     return is_refused(to_index(peer.node)) && find_node(peer) &&
-           idle_connection_peers_.contains(peer);
+           idle_connection_peers_.contains(peer) && !has_received_fin(to_index(peer.node));
   }
 
   bool is_refused(uint32_t index) const {
@@ -439,7 +444,16 @@ void Cluster::isolate_nodes(const std::set<uint32_t>& indices, bool is_rejecting
   }
 }
 
-void Cluster::heal_links() { blocked_links_.clear(); }
+void Cluster::close_link(uint32_t first, uint32_t second) {
+  block_link(first, second, /*is_rejecting=*/true);
+  block_link(second, first, /*is_rejecting=*/true);
+  closed_links_.insert(std::minmax(first, second));
+}
+
+void Cluster::heal_links() {
+  blocked_links_.clear();
+  closed_links_.clear();
+}
 
 void Cluster::require_link(uint32_t source, uint32_t destination) {
   required_links_.emplace(source, destination);

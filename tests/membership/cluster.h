@@ -67,6 +67,8 @@ class Cluster {
   // With `is_rejecting`, connection attempts are refused instead of ignored.
   void block_link(uint32_t source, uint32_t destination, bool is_rejecting = false);
   void isolate_nodes(const std::set<uint32_t>& indices, bool is_rejecting = false);
+  // A proxy closes the connections between the two nodes with a FIN, and refuses new ones.
+  void close_link(uint32_t first, uint32_t second);
   void heal_links();
   // The protocol keeps sending from `source` to `destination`.
   void require_link(uint32_t source, uint32_t destination);
@@ -137,6 +139,7 @@ class Cluster {
   std::vector<bool> is_destroyed_;
   // The value says whether the link rejects connections.
   std::map<Link, bool> blocked_links_;
+  std::set<Link> closed_links_;
   std::set<Link> datagramless_links_;
   std::set<Link> small_packet_links_;
   std::map<uint32_t, size_t> max_datagram_sizes_;

@@ -108,6 +108,28 @@ TEST(RandomFaults, RejectingFirewallsLoseNoShard) {
   }
 }
 
+TEST(RandomFaults, ProxiesCauseNoEvictionBeforeTheEndOfALease) {
+  for (uint64_t seed = 0; seed < get_seed_count() / 2 && !HasFailure(); ++seed) {
+    SCOPED_TRACE("seed " + std::to_string(seed));
+    std::mt19937_64 random(seed);
+    const uint32_t node_count = 3 + random() % 10;
+    Cluster cluster({.layout = create_layout(node_count, node_count, 2 + random() % 2, 0, 1),
+                     .seed = seed,
+                     .start_timeout = 600s});
+    cluster.start_job();
+    for (int round = 0; round < 8; ++round) {
+      const uint32_t index = random() % node_count;
+      for (uint32_t other = 0; other < node_count; ++other) {
+        if (other != index && random() % 4 != 0) cluster.close_link(index, other);
+      }
+      cluster.run_for(random() % 2000 * 1ms);
+      inject_fault(cluster, random, node_count, /*can_lose_nodes=*/false, /*is_rejecting=*/true);
+      if (random() % 4 != 0) cluster.heal_links();
+      cluster.run_for(random() % 3000 * 1ms);
+    }
+  }
+}
+
 // The firewall begins before the waiting node has an idle connection to the last copy.
 TEST(RandomFaults, WaitingNodeTakesNoRefusalForALoss) {
   run_random_faults(427, /*is_rejecting=*/true);

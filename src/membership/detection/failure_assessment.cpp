@@ -27,9 +27,10 @@ void assess_exited_nodes(const NodeView& view, const Prober& prober,
   });
   if (view.exit_suspects.empty() || !(has_deferred || prober.has_majority())) return;
   for (const auto& [node, suspicion] : view.exit_suspects) {
-    if (!suspicion.has_exited) continue;
-    assessment.evictions.push_back(
-        {node, EvictionCause::exited, to_milliseconds(view.now - suspicion.time)});
+    if (suspicion.evidence == ExitEvidence::refusal) continue;
+    const EvictionCause cause =
+        suspicion.evidence == ExitEvidence::proof ? EvictionCause::exited : EvictionCause::closed;
+    assessment.evictions.push_back({node, cause, to_milliseconds(view.now - suspicion.time)});
   }
 }
 
@@ -84,7 +85,7 @@ void assess_silent_nodes(const NodeView& view, const Prober& prober, const Store
   std::vector<Eviction> evictions;
   Duration max_silence{};
   for (const auto& [node, target] : prober.get_targets()) {
-    if (view.has_node_exited(node)) continue;
+    if (view.has_exit_evidence(node, ExitEvidence::fin)) continue;
     const Duration silence = view.now - target.get_answer_time();
     if (silence >= view.get_suspicion_timeout()) unreachable_nodes.insert(node);
     if (silence < view.get_failure_timeout() + target.grace) continue;

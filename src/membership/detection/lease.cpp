@@ -34,9 +34,10 @@ Duration Lease::get_remaining_time() const {
 }
 
 bool Lease::is_exempt(NodeId node) const {
-  const auto suspicion = view_.exit_suspects.find(node);
-  return is_stopping_ && suspicion != view_.exit_suspects.end() && suspicion->second.has_exited &&
-         get_remaining_time() > 0s;
+  if (!is_stopping_ || get_remaining_time() <= 0s) return false;
+  const bool has_final_grant = final_grantors_.contains({node, view_.get_incarnation(node)});
+  return view_.has_exit_evidence(node,
+                                 has_final_grant ? ExitEvidence::refusal : ExitEvidence::proof);
 }
 
 void Lease::handle_tick(Duration elapsed) {
@@ -83,6 +84,8 @@ void Lease::send_requests() {
 
 void Lease::handle_message(NodeId source, const MessageBody& body) {
   std::visit(Overloaded{[&](const LeaseGrant& grant) {
+                          if (grant.is_final)
+                            final_grantors_.insert({source, view_.get_incarnation(source)});
                           handle_grant(source, Duration(grant.request.time_ns));
                         },
                         [&](const RelayedProbe&) { handle_failed_link(); },
@@ -118,7 +121,10 @@ void Lease::handle_failed_link() {
 void Lease::extend_for_exit(const StoreClient& store) {
   if (!view_.is_member) return;
   const size_t member_count = view_.record->configuration.members.size();
-  const bool can_others_be_majority = 2 * (view_.exit_suspects.size() + 1) < member_count;
+  const size_t exited_count = std::ranges::count_if(view_.exit_suspects, [](const auto& entry) {
+    return entry.second.evidence == ExitEvidence::proof;
+  });
+  const bool can_others_be_majority = 2 * (exited_count + 1) < member_count;
   is_extended_for_exit_ =
       get_remaining_time() > 0s || store.is_available() || !can_others_be_majority;
 }
@@ -155,7 +161,7 @@ void LeaseGrantor::grant_pending_requests() {
     const auto& [node, request] = entry;
     if (revoked_nodes_.contains(node) || prober_.is_silent(node)) return false;
     undated_grants_.insert(node);
-    view_.send_datagram(node, LeaseGrant{request});
+    view_.send_datagram(node, LeaseGrant{request, is_stopping_});
     return true;
   });
 }
@@ -163,8 +169,15 @@ void LeaseGrantor::grant_pending_requests() {
 bool LeaseGrantor::revoke_leases(const std::vector<NodeId>& nodes) {
   revoked_nodes_.insert(nodes.begin(), nodes.end());
   return std::ranges::all_of(nodes, [&](NodeId node) {
-    return !undated_grants_.contains(node) && expiry_times_[node] <= now_;
+    return !is_stopping_ && !undated_grants_.contains(node) && expiry_times_[node] <= now_;
   });
+}
+
+void LeaseGrantor::report_stop_signal() {
+  is_stopping_ = true;
+  for (const NodeId node : partners_) {
+    if (!revoked_nodes_.contains(node)) view_.send_message(node, LeaseGrant{.is_final = true});
+  }
 }
 
 }  // namespace tidemark::membership

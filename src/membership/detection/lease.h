@@ -31,8 +31,9 @@ class Lease {
   // Removes the deadline, unless other members may have evicted this node without its knowledge.
   void extend_for_exit(const StoreClient& store);
   void remove_deadline() { is_extended_for_exit_ = true; }
-  // From now on, an unbroken lease needs no grants of nodes that have exited, and so cannot be
-  // survivors. The workers then keep their grace period when all nodes stop.
+  // From now on, an unbroken lease needs no grants of exit suspects that cannot be survivors,
+  // because of proof or a final grant. The workers then keep their grace period when all nodes
+  // stop.
   void report_stop_signal() { is_stopping_ = true; }
   // The result is negative after the lease has expired.
   Duration get_remaining_time() const;
@@ -52,6 +53,7 @@ class Lease {
   Duration request_time_ = kDistantPast;
   // The latest request that each node has granted.
   std::map<NodeId, Duration> granted_times_;
+  std::set<Member> final_grantors_;
   // The first and the latest of consecutive reports of a failed link.
   Duration first_link_report_time_ = kDistantPast;
   Duration last_link_report_time_ = kDistantPast;
@@ -72,6 +74,8 @@ class LeaseGrantor {
   // Grants nothing to `nodes` until the next record, which either evicts them or makes their
   // eviction fail. Returns whether all earlier grants to them have expired.
   bool revoke_leases(const std::vector<NodeId>& nodes);
+  // Sends a final grant to each partner whose lease is not revoked. No grant expires from now on.
+  void report_stop_signal();
 
  private:
   void grant_pending_requests();
@@ -86,6 +90,7 @@ class LeaseGrantor {
   // A grant is dated by the next tick, because `now_` lags by the length of any pause.
   std::set<NodeId> undated_grants_;
   std::map<NodeId, Duration> expiry_times_;
+  bool is_stopping_ = false;
 };
 
 }  // namespace tidemark::membership

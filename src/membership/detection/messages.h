@@ -108,7 +108,8 @@ struct LargeProbe {
   TIDEMARK_FIELDS(padding, is_reply)
 };
 
-enum class EvictionCause : uint8_t { exited, timeout, failed_link };
+// `exited` stands for ExitEvidence::proof, and `closed` for ExitEvidence::fin.
+enum class EvictionCause : uint8_t { exited, timeout, failed_link, closed };
 
 struct Eviction {
   NodeId node{};
@@ -117,6 +118,10 @@ struct Eviction {
   uint64_t detection_ms = 0;
   // The other end of the link, if `cause` is EvictionCause::failed_link.
   NodeId peer{};
+
+  bool is_exit_presumed() const {
+    return cause == EvictionCause::exited || cause == EvictionCause::closed;
+  }
   TIDEMARK_FIELDS(node, cause, detection_ms, peer)
 };
 
@@ -170,7 +175,9 @@ struct LeaseRequest {
 };
 struct LeaseGrant {
   LeaseRequest request;
-  TIDEMARK_FIELDS(request)
+  // The sender is stopping, and will never confirm the expiry of the recipient's lease.
+  bool is_final = false;
+  TIDEMARK_FIELDS(request, is_final)
 };
 
 // Asks a survivor of the eviction of `nodes` to revoke their leases. See LeaseGrantor.

@@ -68,13 +68,14 @@ std::set<NodeId> NodeView::get_exit_suspects() const {
   return nodes;
 }
 
-void NodeView::record_exit_suspect(NodeId node, bool has_exited) {
-  exit_suspects.try_emplace(node, ExitSuspicion{now}).first->second.has_exited |= has_exited;
+void NodeView::record_exit_suspect(NodeId node, ExitEvidence evidence) {
+  ExitSuspicion& suspicion = exit_suspects.try_emplace(node, ExitSuspicion{now}).first->second;
+  suspicion.evidence = std::max(suspicion.evidence, evidence);
 }
 
-bool NodeView::has_node_exited(NodeId node) const {
+bool NodeView::has_exit_evidence(NodeId node, ExitEvidence min_evidence) const {
   const auto entry = exit_suspects.find(node);
-  return entry != exit_suspects.end() && entry->second.has_exited;
+  return entry != exit_suspects.end() && entry->second.evidence >= min_evidence;
 }
 
 bool NodeView::is_on_same_host(NodeId node) const {

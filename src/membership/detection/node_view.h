@@ -17,12 +17,21 @@ inline constexpr uint32_t kTreeFanOut = 8;
 double to_seconds(Duration duration);
 uint64_t to_milliseconds(Duration duration);
 
+// In ascending order of strength.
+enum class ExitEvidence : uint8_t {
+  // The node may be running behind a firewall, and a member treats it as a silent node.
+  refusal,
+  // It has also sent a FIN, as a proxy can. Its eviction starts at once, but waits for its lease.
+  fin,
+  // This host's kernel or an authenticated successor shows the exit, which has ended the workers.
+  proof,
+};
+
 // A member whose port refuses connections, or has another incarnation.
 struct ExitSuspicion {
   // When that became known.
   Duration time{};
-  // If false, it may be running behind a firewall, and a member treats it as a silent node.
-  bool has_exited = false;
+  ExitEvidence evidence = ExitEvidence::refusal;
 };
 
 // What one incarnation knows about its job, and the overlays that follow from that. Shared by the
@@ -52,8 +61,8 @@ struct NodeView {
   uint64_t get_incarnation(NodeId node) const;
   bool has_member(const Member& member) const;
   std::set<NodeId> get_exit_suspects() const;
-  void record_exit_suspect(NodeId node, bool has_exited);
-  bool has_node_exited(NodeId node) const;
+  void record_exit_suspect(NodeId node, ExitEvidence evidence);
+  bool has_exit_evidence(NodeId node, ExitEvidence min_evidence) const;
   bool is_on_same_host(NodeId node) const;
   // If so, exit suspects may be running, and their copies must not be taken for lost.
   bool is_behind_firewall() const;

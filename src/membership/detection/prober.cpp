@@ -96,7 +96,8 @@ void Prober::send_due_probes() {
   for (const auto& [node, target] : targets_) {
     probes.try_emplace(node);
     if (!view_.is_member || witnesses.empty() || !is_silent(node) ||
-        get_silence(node) < target.get_link_grace() || view_.has_node_exited(node))
+        get_silence(node) < target.get_link_grace() ||
+        view_.has_exit_evidence(node, ExitEvidence::fin))
       continue;
     const bool has_witness = target.witness && is_reachable(*target.witness) &&
                              view_.now - target.last_relay_time < 2 * interval;

@@ -54,7 +54,10 @@ void MembershipMachine::handle_tick(Duration elapsed, std::vector<LinkStall> sta
     const bool is_exit_suspected =
         view_.is_member ? stall.is_exit_suspected : admission_.indicates_exit(stall);
     if (!is_exit_suspected || stall.duration < grace) continue;
-    view_.record_exit_suspect(node, stall.has_exited || view_.is_on_same_host(node));
+    const ExitEvidence remote_evidence =
+        stall.has_exited ? ExitEvidence::fin : ExitEvidence::refusal;
+    view_.record_exit_suspect(node,
+                              view_.is_on_same_host(node) ? ExitEvidence::proof : remote_evidence);
     prober_.add_target(node);
   }
   lease_.handle_tick(elapsed);
@@ -149,7 +152,7 @@ bool MembershipMachine::process_header(Member source, const Message& message) {
     }
   } else if (view_.get_incarnation(source.node) != 0 && !view_.has_member(source)) {
     // The sender has read the record that lists another incarnation, so it is the later one.
-    view_.record_exit_suspect(source.node, /*has_exited=*/true);
+    view_.record_exit_suspect(source.node, ExitEvidence::proof);
   }
   if (view_.has_member(source)) {
     admission_.handle_contact();
@@ -249,7 +252,9 @@ void MembershipMachine::process_lease_message(NodeId source, const MessageBody& 
 
 void MembershipMachine::report_stop_signal() {
   lease_.report_stop_signal();
-  if (is_active()) stop_notices_.report_stop_signal();
+  if (!is_active()) return;
+  grantor_.report_stop_signal();
+  stop_notices_.report_stop_signal();
 }
 
 void MembershipMachine::merge_modes(WorkerModes modes) {
@@ -348,7 +353,7 @@ void MembershipMachine::adopt_record(const std::shared_ptr<const JobRecord>& rec
   view_.host.set_store_members(record->version, std::move(nodes));
   if (!view_.is_member) {
     if (view_.get_incarnation(view_.get_node()) != 0) {
-      view_.record_exit_suspect(view_.get_node(), /*has_exited=*/true);
+      view_.record_exit_suspect(view_.get_node(), ExitEvidence::proof);
     }
     return;
   }

@@ -32,6 +32,11 @@ std::string describe_eviction(NodeId origin, const Eviction& eviction) {
     return fmt::format("{} (its process has exited; detected by node {} without a timeout)", prefix,
                        to_index(origin));
   }
+  if (eviction.cause == EvictionCause::closed) {
+    return fmt::format(
+        "{} (its connections have closed and its lease has expired; detected by node {})", prefix,
+        to_index(origin));
+  }
   if (eviction.cause == EvictionCause::timeout) {
     return fmt::format("{} (no answer to node {} for {:.2f} s)", prefix, to_index(origin),
                        detection_seconds);
@@ -71,7 +76,12 @@ std::optional<JobResult> Proposer::find_loss_result() const {
   std::set<NodeId> exited_nodes;
   for (const auto& [origin, request] : requests_) {
     for (const Eviction& eviction : request.value.evictions) {
-      if (eviction.cause == EvictionCause::exited) exited_nodes.insert(eviction.node);
+      // An isolated node must not end while it has a lease, which its exit would extend.
+      const bool has_stayed_closed =
+          eviction.cause == EvictionCause::closed && !requests_.contains(eviction.node) &&
+          eviction.detection_ms >= to_milliseconds(view_.get_lease_length());
+      if (eviction.cause == EvictionCause::exited || has_stayed_closed)
+        exited_nodes.insert(eviction.node);
     }
   }
   if (exited_nodes.empty()) return std::nullopt;
@@ -160,8 +170,9 @@ JobRecord Proposer::plan_suspension_record(const std::vector<NodeId>& suspects) 
   Configuration next = plan_suspension(view_.options.layout, view_.record->configuration);
   next.reason = fmt::format("suspended commits: {} may have failed", describe_nodes(suspects));
   JobRecord record = create_record(std::move(next), {});
-  record.has_failed_link = has_eviction_request(
-      [](const Eviction& eviction) { return eviction.cause == EvictionCause::failed_link; });
+  record.has_failed_link = has_eviction_request([](const Eviction& eviction) {
+    return eviction.cause == EvictionCause::failed_link || eviction.cause == EvictionCause::closed;
+  });
   return record;
 }
 
@@ -171,7 +182,7 @@ bool Proposer::has_eviction_request(const std::function<bool(const Eviction&)>& 
   });
 }
 
-bool Proposer::has_exited(NodeId node) const {
+bool Proposer::has_exit_proof(NodeId node) const {
   return has_eviction_request([&](const Eviction& eviction) {
     return eviction.node == node && eviction.cause == EvictionCause::exited;
   });
@@ -180,7 +191,7 @@ bool Proposer::has_exited(NodeId node) const {
 void Proposer::request_confirmations(const std::vector<NodeId>& suspects) {
   // The workers of an exited node have exited too.
   std::set<NodeId> running_nodes(suspects.begin(), suspects.end());
-  std::erase_if(running_nodes, [&](NodeId node) { return has_exited(node); });
+  std::erase_if(running_nodes, [&](NodeId node) { return has_exit_proof(node); });
   awaited_nodes_ = find_unconfirmed_survivors(view_.record->configuration, suspects,
                                               find_confirmed_nodes(running_nodes));
   request_revocation(awaited_nodes_, running_nodes);
@@ -301,8 +312,7 @@ bool Proposer::is_change_due() const {
   for (const auto& [origin, request] : requests_) {
     if (!request.value.failed_ranks.empty()) return true;
     for (const Eviction& eviction : request.value.evictions) {
-      if (eviction.cause == EvictionCause::exited ||
-          view_.now - request.first_time >= kTimeoutBatchingDelay) {
+      if (eviction.is_exit_presumed() || view_.now - request.first_time >= kTimeoutBatchingDelay) {
         return true;
       }
     }
@@ -412,8 +422,10 @@ void Proposer::record_eviction(JobRecord& record, NodeId node, uint64_t quaranti
     history.eviction_count -= std::min<uint64_t>(
         history.eviction_count, (view_.now - rejoin->second) / kEvictionDecayPeriod);
   }
-  history = {view_.get_incarnation(node), history.eviction_count + 1, quarantine_ms,
-             has_exited(node)};
+  const bool has_exited = has_eviction_request([&](const Eviction& eviction) {
+    return eviction.node == node && eviction.is_exit_presumed();
+  });
+  history = {view_.get_incarnation(node), history.eviction_count + 1, quarantine_ms, has_exited};
 }
 
 }  // namespace tidemark::membership

@@ -52,7 +52,7 @@ class Proposer {
   void request_revocation(const std::vector<NodeId>& grantors,
                           const std::set<NodeId>& leaseholders);
   bool must_wait_for_eviction() const;
-  bool has_exited(NodeId node) const;
+  bool has_exit_proof(NodeId node) const;
   bool has_eviction_request(const std::function<bool(const Eviction&)>& predicate) const;
   // Completes `change` and `reasons`, which have the evictions.
   std::optional<JobRecord> plan_requested_change(MembershipChange change,

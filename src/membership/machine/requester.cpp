@@ -71,6 +71,8 @@ void Requester::send_due_requests(const FailureAssessment& assessment) {
   const bool has_optional_copies =
       request.are_copies_complete && !view_.record->configuration.is_degraded;
   is_blocking_ = item_count > size_t{request.withdrawal.has_value()} + size_t{has_optional_copies};
+  is_awaiting_lease_ =
+      std::ranges::count(request.evictions, EvictionCause::closed, &Eviction::cause) != 0;
   if (item_count == sent_item_count_ && view_.now - send_time_ < kRepeatInterval) return;
   sent_item_count_ = item_count;
   send_time_ = view_.now;
@@ -100,7 +102,8 @@ std::optional<JobResult> Requester::get_local_result() const {
 }
 
 bool Requester::is_delayed() const {
-  return is_blocking_ && first_request_time_ && view_.now - *first_request_time_ >= kDelayThreshold;
+  const Duration threshold = kDelayThreshold + (is_awaiting_lease_ ? view_.get_lease_length() : 0s);
+  return is_blocking_ && first_request_time_ && view_.now - *first_request_time_ >= threshold;
 }
 
 }  // namespace tidemark::membership

@@ -51,6 +51,8 @@ class Requester {
   Duration send_time_ = kDistantPast;
   size_t sent_item_count_ = 0;
   bool is_blocking_ = false;
+  // Whether an eviction started before the failure timeout, and so waits for a whole lease.
+  bool is_awaiting_lease_ = false;
 };
 
 }  // namespace tidemark::membership
