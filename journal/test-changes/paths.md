@@ -39,3 +39,4 @@ The rows are in `tests/contract/rows/paths.py`. Each compares all files, the out
 | `system_call_is_not_repeated` | A command that uses a descriptor left its rank unprotected | Its restart is unverified | The node now crashes in these three cases too, and the job must exit with 1 and name the cause |
 | `CallLogTest.ReplayRefusesALogWithAnUnreplayableOperation` | The case `run_subprocess` failed the replay | Unverified | That case is `ALogThatEndsAtASubprocessIsUnverified` |
 | `CallLogTest.AnotherHostRefusesALocalOutputFileButReadsALocalInput` | Each use of the rank's own local file failed the replay | Unverified, with the path. An open output still fails it | The harness declares the test's directory common, and exits at the first mark |
+| Three tests of `Site`, and `SshLaunch.ArgumentsAndReportSurviveSshWithManagedEtcd` | Unchanged | Unchanged | `--common-directory` declares their working directory, of which the job would otherwise warn |

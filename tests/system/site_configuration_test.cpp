@@ -14,6 +14,7 @@ ProcessResult run_through_mock_ssh(const TemporaryDirectory& directory, const st
   write_file(directory.get_path() / "mock_ssh", script);
   const std::string command =
       fmt::format(R"(top=$PWD; {}; "$0" run --ssh-command "sh $top/mock_ssh" --start-timeout 1000 )"
+                  R"(--common-directory "$top" )"
                   R"(--membership-directory "$top/members" --hosts {},{},{} -- {})",
                   setup, get_private_host(0), get_private_host(1), get_private_host(2), program);
   return Process(directory, {"sh", "-c", command, get_tidemark_executable(), kWorker})
@@ -69,13 +70,13 @@ Groups = secp256r1
 rh-allow-sha1-signatures = yes
 )");
   write_file(directory.get_path() / "mock_ssh", R"(exec sh -c "$6")");
-  expect_silent_success(
-      Process(directory,
-              {get_tidemark_executable(), "run", "--ssh-command", "sh mock_ssh", "--hosts",
-               fmt::format("{},{}", get_private_host(0), get_private_host(1)), "--", kWorker,
-               "wait_at_barrier"},
-              {"OPENSSL_CONF=" + (directory.get_path() / "openssl.cnf").string()})
-          .wait_for_exit());
+  expect_silent_success(Process(directory,
+                                {get_tidemark_executable(), "run", "--ssh-command", "sh mock_ssh",
+                                 "--common-directory", ".", "--hosts",
+                                 fmt::format("{},{}", get_private_host(0), get_private_host(1)),
+                                 "--", kWorker, "wait_at_barrier"},
+                                {"OPENSSL_CONF=" + (directory.get_path() / "openssl.cnf").string()})
+                            .wait_for_exit());
 }
 
 TEST(Site, MissingFipsProviderIsExplained) {

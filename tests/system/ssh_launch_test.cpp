@@ -72,7 +72,7 @@ std::vector<pid_t> find_ssh_clients(const Job& job) {
 }
 
 TEST_F(SshLaunch, ArgumentsAndReportSurviveSshWithManagedEtcd) {
-  Job job(get_job_options(get_command_with_special_arguments()));
+  Job job(get_job_options(get_command_with_special_arguments(), {"--common-directory", "."}));
   const ProcessResult result = job.wait_for_exit();
   EXPECT_EQ(result.exit_status, 0);
   EXPECT_EQ(result.output, "passed\n");
