@@ -48,4 +48,4 @@ There was no time for these, or the designs that were considered were rejected.
 `stopped_job_drops_incomplete_line`, `xyz_with_separate_areas_is_refused`, `slurm_requeues_failed_program`,
 `writer_thread_forces_full_checkpoints`.
 
-The README's 36 [known issues without a test](../../README.md#without-a-test) belong here too.
+The README's 36 [known issues without a test](../../docs/reference/known-issues.md) belong here too.
