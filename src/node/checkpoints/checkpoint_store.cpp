@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <asio/post.hpp>
 
 #include "channel/unnamed_file.h"

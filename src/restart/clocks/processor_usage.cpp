@@ -3,6 +3,8 @@
 #include <sys/resource.h>
 #include <sys/times.h>
 
+#include <algorithm>
+
 #include "restart/clocks/clocks.h"
 #include "restart/log/hints.h"
 
