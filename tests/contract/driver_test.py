@@ -32,6 +32,7 @@ class DriverTest(unittest.TestCase):
                         {"files": {**REFERENCE.files, "other": (0o100644, b"")}},
                         {"output": b"rank 0 b\nrank 0 a\nrank 1 a\n"},
                         {"output": REFERENCE.output + b"rank 1 a\n"}, {"errors": b"warning\n"},
+                        {"errors": b"rank 1 Killed\n"}, {"errors": b"Terminated at step 3\n"},
                         {"files": {}, "exit_statuses": [1, 0]}):
             self.assertEqual(classify_changes(**changes), verdict.SILENT, changes)
             for outcome in (EXACT, UNVERIFIED, REFUSED, None):

@@ -47,6 +47,7 @@ def combine_rows(first, second):
         first, name=f"{first.name}+{second.name}", command=command_row.command,
         script=first.script or second.script, features=[*first.features, *second.features],
         program=first.program or second.program,
+        failure_message=first.failure_message or second.failure_message,
         build_flags=f"{first.build_flags} {second.build_flags}".strip(),
         options=[*first.options, *second.options],
         environment={**first.environment, **second.environment},

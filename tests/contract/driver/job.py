@@ -254,6 +254,8 @@ class Job:
         has_exited = self.wait_until(
             lambda: all(process.poll() is not None for process in self.processes.values()))
         output, errors = self.read_streams()
+        if self.row.failure_message and any(fault.kind != HOST_KILL for fault in faults):
+            errors = errors.replace(self.row.failure_message, b"", len(faults))
         if not has_exited:
             with open("/srv/disk/errors", "ab") as messages:
                 subprocess.run(["ps", "--forest", "-eo", "stat,time,wchan:20,args"],

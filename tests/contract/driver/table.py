@@ -85,6 +85,8 @@ class Row:
     runs_as_root: bool = False
     # Whether the refusal needs no fault. `faults` is then ignored.
     fails_without_fault: bool = False
+    # A line that a wrapper may add to the standard error after its program is killed.
+    failure_message: bytes = b""
     # Further assertions, on the JobResult of the job with the faults.
     check_result: Callable | None = None
     # Whether random combinations may use the row with other rows, faults and options.

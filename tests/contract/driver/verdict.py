@@ -10,6 +10,9 @@ from driver.table import EXACT, REFUSED, UNVERIFIED
 # The outcomes that fail every row.
 SILENT, TIMEOUT = "SILENT", "TIMEOUT"
 RANK_PREFIX = re.compile(rb"rank \d+ ")
+# Tidemark's messages and the notices of Bash and dash about a kill, with their indented lines.
+MESSAGE = re.compile(
+    rb"(?m)^(tidemark\b.*|\S+: line \d+: +\d+ (Killed|Terminated)\b.*|Killed|Terminated)\n(  .*\n)*")
 
 
 def normalize_stream(contents):
@@ -20,11 +23,6 @@ def normalize_stream(contents):
         lines_by_prefix[match[0] if match else b""].append(line)
     lines_by_prefix[b""].sort()
     return b"".join(b"".join(lines) for _, lines in sorted(lines_by_prefix.items()))
-
-
-def remove_messages(errors):
-    """Removes Tidemark's messages and the shell's notice of a kill, with their indented lines."""
-    return re.sub(rb"(?m)^(tidemark\b|.*\b(Killed|Terminated)\b).*\n(  .*\n)*", b"", errors)
 
 
 def describe_difference(name, expected, actual):
@@ -40,7 +38,7 @@ def describe_difference(name, expected, actual):
 
 def list_differences(reference, result):
     expected, actual = ({**job.files, "standard output": (0, normalize_stream(job.output)),
-                         "standard error": (0, normalize_stream(remove_messages(job.errors)))}
+                         "standard error": (0, normalize_stream(MESSAGE.sub(b"", job.errors)))}
                         for job in (reference, result))
     return [describe_difference(name, expected.get(name), actual.get(name))
             for name in sorted(expected.keys() | actual.keys())

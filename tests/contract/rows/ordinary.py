@@ -1,11 +1,20 @@
 """Ordinary programs, which combine several rules."""
 
-from driver.table import HOST_PAUSE, WORKER_KILL, Fault, Row
+from driver.table import HOST_PAUSE, STEP_COUNT, WORKER_KILL, Fault, Row
 
 NETCDF_FORTRAN_FLAGS = "-I/usr/include -lnetcdff"
 
+
+def check_solver_lines(result):
+    """Two jobs that have both lost their output would also be equal."""
+    for rank in range(3):
+        lines = result.files[f"log.{rank}"][1].splitlines()
+        assert len(lines) == STEP_COUNT, lines
+        assert all(result.output.count(b"rank %d %s\n" % (rank, line)) == 1 for line in lines), rank
+
+
 ROWS = [
-    Row("c_program", "A program in C appends to a log and prints"),
+    Row("c_program", "A program in C appends to a log and prints", check_result=check_solver_lines),
     Row("killed_worker", "Only the worker process is killed", faults=[Fault(WORKER_KILL)]),
     Row("paused_host", "A host pauses past the timeout, and continues", faults=[Fault(HOST_PAUSE)]),
     Row("two_host_failures", "The host of the restarted rank fails too",

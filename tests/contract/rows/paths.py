@@ -139,6 +139,9 @@ LOCAL_ROWS = [
     define_local_row(
         "open_file_on_fuse", "A file stays open on such a mount, with `--common-directory`",
         "descriptor", cause="may have been replaced", options=COMMON_DIRECTORY, **FUSE_VIEW),
+    define_local_row(
+        "open_output_on_fuse", "An output stays open on such a mount", "output_descriptor",
+        cause="/srv/local/files/input", **FUSE_VIEW),
     Row("system_files_as_root", "Root reads a file in `/usr`", runs_as_root=True,
         features=["paths/local_use.c system_file:"], launch_modes=[LAUNCHER],
         is_combinable=False),
@@ -177,6 +180,28 @@ COMMON_ROWS = [
     define_common_row("absent_common_directory", "A host lacks a common directory", "read", REFUSED,
                       "--common-directory '/srv/local/files' is not a directory on host",
                       host_setup="", fails_without_fault=True, launch_modes=[NODE, LAUNCHER]),
+]
+
+
+def define_change_row(name, description, variant):
+    """Returns a row for the feature common_changes.c."""
+    return Row(name, description, UNVERIFIED, "/srv/local/files.*has changed",
+               features=[f"paths/common_changes.c {variant}"], options=COMMON_DIRECTORY,
+               host_setup=f"{LOCAL_FILES}\nmkdir inner; cp input inner", launch_modes=[NODE],
+               is_combinable=False)
+
+
+CHANGE_ROWS = [
+    define_change_row("truncated_common_file", "The rank reads a common file that it has truncated",
+                      "truncation"),
+    define_change_row("removed_common_file", "It tests a common file that it has removed",
+                      "removal"),
+    define_change_row("common_listing_after_removal", "It lists the directory of that file",
+                      "listed_removal"),
+    define_change_row("common_link", "It reads through its symbolic link in a common directory",
+                      "link"),
+    define_change_row("unchanged_common_mapping", "It maps a common file as `numpy.memmap` does, "
+                      "writable, and only reads", "unchanged_mapping"),
 ]
 
 CHILD_CAUSE = "its subprocess uses /srv/local/files"
@@ -221,4 +246,4 @@ SUBPROCESS_ROWS = [
                      "`tdm_finalize_worker`", "after_finalization", cause=CHILD_CAUSE),
 ]
 
-ROWS = SCRATCH_ROWS + LOCAL_ROWS + COMMON_ROWS + SUBPROCESS_ROWS
+ROWS = SCRATCH_ROWS + LOCAL_ROWS + COMMON_ROWS + CHANGE_ROWS + SUBPROCESS_ROWS

@@ -5,6 +5,7 @@ from driver.table import (EXACT, HOST_KILL, HOST_PAUSE, REFUSED, UNVERIFIED, WOR
 
 MODULE_LOAD = 'module() { eval "$(echo export MODEL=1)"; }; module load netcdf'
 HEADER = "echo header >>notes.$TIDEMARK_RANK"
+PYTHON_HEADER = "import os; open('notes.' + os.environ['TIDEMARK_RANK'], 'a').write('header')"
 TEE = "./solver | tee output.$TIDEMARK_RANK"
 WARNING = "would end the job with status 1"
 BOTH_FAULTS = [Fault(WORKER_KILL, "step2"), Fault(HOST_KILL, "output4")]
@@ -55,6 +56,12 @@ def check_filtered_lines(result):
         assert result.output.count(f"rank {rank} step".encode()) == 6, rank
 
 
+def check_tee_files(result):
+    for rank in range(3):
+        for text in (result.output, result.files[f"output.{rank}"][1]):
+            assert text.count(f"rank {rank} step".encode()) == 6, rank
+
+
 COMMAND_ROWS = [
     create_exact_row("env_python", "`env MODEL=1 python3 solver.py`",
                      command=["env", "MODEL=1", "python3", "solver.py"],
@@ -66,6 +73,11 @@ COMMAND_ROWS = [
                             "os.makedirs('case', exist_ok=True)\n"
                             "os.chdir('case')\nrunpy.run_path(path)\n",
                      program="solver/solver.py", is_combinable=False),
+    create_exact_row("python_in_path", "The command is a Python script that `PATH` finds",
+                     command=["env", "PATH=.:/usr/bin:/bin", "wrapper"], is_combinable=False,
+                     script=f"#!/usr/bin/env python3\n{PYTHON_HEADER}\n"
+                            "import runpy\nrunpy.run_path('solver.py')\n",
+                     program="solver/solver.py"),
     create_exact_row("taskset", "`nice taskset -c LIST ./solver`",
                      command=["nice", "taskset", "-c", "0-1023", "./solver"]),
     create_exact_row("numactl", "`numactl --localalloc ./solver`",
@@ -89,9 +101,10 @@ COMMAND_ROWS = [
                      script=f'#!/bin/bash\n{HEADER}\nexec -a "$0" ./solver\n'),
     create_exact_row("awaited_program", "A script passes `SIGTERM` on to `./solver &`, and waits",
                      script="#!/bin/bash\ntrap 'kill $!' TERM\n./solver &\nwait $!\n"),
-    create_exact_row("failure_message", "A script prints an error message if the program fails",
-                     script='#!/bin/bash\n./solver || { echo "Killed" >&2; exit 1; }\n',
-                     faults=BOTH_FAULTS),
+    create_exact_row("failure_message", "A script prints an error message if the program fails; "
+                     "that message remains",
+                     script='#!/bin/bash\n./solver || { echo "solver failed" >&2; exit 1; }\n',
+                     faults=BOTH_FAULTS, failure_message=b"solver failed\n"),
     create_exact_row("destructive_prologue",
                      "A script renames, truncates and removes the outputs of all ranks first",
                      shared_setup="mkdir results; for rank in 0 1 2; do echo old >log.$rank; done",
@@ -204,6 +217,12 @@ OUTPUT_ROWS = [
     create_exact_row("tee_as_child", "`exec > >(tee FILE); exec ./solver`",
                      command="exec > >(tee output.$TIDEMARK_RANK); exec ./solver",
                      faults=BOTH_FAULTS),
+    create_exact_row("tee_after_finalization", "The program of `tee` is killed after it finalizes",
+                     command=TEE, faults=[Fault(WORKER_KILL, "exit")], is_combinable=False),
+    Row("tee_with_background_command", "A background command keeps the pipe of `tee` open, and "
+        "nothing fails", faults=[], check_result=check_tee_files, is_combinable=False,
+        script="#!/bin/bash\nexec > >(tee output.$TIDEMARK_RANK) 2>&1\n"
+               "timeout 3600 sleep 3600 >/dev/null &\n./solver\nexit $?\n"),
     Row("tee_file_replaced", "Another process has replaced the file of `tee`", UNVERIFIED,
         "of tee was replaced", command=TEE, features=use_streams("replace_file"),
         is_combinable=False),

@@ -2,7 +2,7 @@
 // the receiver: `handler`, `sigwait` or `signalfd`, the latter two on a second thread. With
 // `thread`, the handler runs on that thread. With `flag`, the handler only stops the next step.
 // With `pipe`, the rank is unprotected. With `child`, a child sends the signal after
-// tdm_finalize_worker.
+// tdm_finalize_worker. With `barrier`, the other ranks wait for rank 0 in step 3.
 #include <fcntl.h>
 #include <pthread.h>
 #include <signal.h>
@@ -56,7 +56,7 @@ void start_rank(void) {
 }
 
 int run_step(int step) {
-  (void)step;
+  if (has_word("barrier") && step == 3 && tdm_get_rank() == 0) sleep(1);
   if (is_stopping) stop_program();
   // The next commit takes a checkpoint, which would preserve the flag.
   if (has_word("flag")) alarm(0);
