@@ -1,6 +1,6 @@
 # Tests changed by the refusal of ambiguous input
 
-The [decision](../decisions/ambiguous-input.md) has the reasons. None of these changes has been reviewed yet.
+The [decision](../decisions/ambiguous-input.md) has the reasons.
 
 | Test | Old verdict | New verdict | Replacement |
 |---|---|---|---|
@@ -22,3 +22,10 @@ No assertion or limit has changed, because no test demanded an eviction within t
 |---|---|
 | `Failure.ExitedNodeIsEvictedWithoutTheTimeout`, `Failure.LossOfEveryCopyEndsTheJob`, `kill_while_release_waits_for_paused_home`, `second_failure_before_recovery` | None: their nodes share a host, which proves the exit. `ClosedConnectionTest` has the bounds between hosts |
 | `kill_after_release_that_reached_homes_but_no_backup` | Each of its six kills waits for a lease of 30 s, within its limit of 150 s. Only its cost in `tests/runner/costs.txt` has risen |
+
+## Reviewed by a model that did not write the change
+
+From the diffs: accepted. Rules D, O and X require each change, and the new assertions are as strict.
+The job of `k18_three_replicas_two_crashes` is now lost, which the changelog states.
+
+Not checked: no test was run, and the bounds of `ClosedConnectionTest` were not read.

@@ -1,6 +1,6 @@
 # Tests changed by rule O
 
-None of these changes is reviewed yet. The rows are in `tests/contract/rows/output.py`.
+The rows are in `tests/contract/rows/output.py`.
 
 | Test | Old verdict | Change | New verdict |
 |---|---|---|---|
@@ -16,3 +16,10 @@ None of these changes is reviewed yet. The rows are in `tests/contract/rows/outp
 | `OutputDelivery.IncompleteLineSurvivesTheCrashOfAStandaloneNode` | passed | The nodes get a `--run-directory`. The same assertions also apply to `tidemark output` | passes |
 | `OutputPipe.NumbersAReplaysBytesFromItsCheckpoint` | passed | The pipe returns the repeated bytes, which the files need. The forwarder omits them from the copy | passes |
 | `StreamMergerTest.RepeatedSetupPrintsOnlyNewAndChangedLines` | passed | Deleted with the comparison. A setup that prints and runs again is unverified under rule S | |
+
+## Reviewed by a model that did not write the change
+
+From the diffs and the rows: accepted. The Slurm scripts are stricter than before. The program of `slurm_crash_loses_forwarded_output` also calls `setvbuf`
+after `tdm_init_worker` now, which would otherwise select line buffering. The benchmarks' nodes get a `--run-directory` too.
+
+Not checked: no script was run, and the logic of `job.sbatch` was not reviewed.

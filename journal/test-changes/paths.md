@@ -1,6 +1,6 @@
 # Tests changed by the classes of paths
 
-The [decision](../decisions/paths-on-another-host.md) has the reasons. None of these changes has been reviewed yet.
+The [decision](../decisions/paths-on-another-host.md) has the reasons.
 
 ## Scripts that rows replace
 
@@ -40,3 +40,16 @@ The rows are in `tests/contract/rows/paths.py`. Each compares all files, the out
 | `CallLogTest.ReplayRefusesALogWithAnUnreplayableOperation` | The case `run_subprocess` failed the replay | Unverified | That case is `ALogThatEndsAtASubprocessIsUnverified` |
 | `CallLogTest.AnotherHostRefusesALocalOutputFileButReadsALocalInput` | Each use of the rank's own local file failed the replay | Unverified, with the path. An open output still fails it | The harness declares the test's directory common, and exits at the first mark |
 | Three tests of `Site`, and `SshLaunch.ArgumentsAndReportSurviveSshWithManagedEtcd` | Unchanged | Unchanged | `--common-directory` declares their working directory, of which the job would otherwise warn |
+
+## Reviewed by a model that did not write the change
+
+From the diffs, the rows and the descriptions of the deleted scripts: accepted with these corrections.
+
+- No row repeated the deleted scripts' truncation, removal, link and directory rename in a common directory, the only class that still depends on a record of changes.
+  `CHANGE_ROWS` has them now. The rename and the removal of a directory gave a wrong result with status 0.
+- `unchanged_mapped_input_loses_rank` is unverified, not exact: `numpy.memmap` maps its input writable by default. The row is `unchanged_common_mapping`.
+- `replaced_equal_output_on_fuse` had an open output, and its row an input. `open_output_on_fuse` has the output.
+- A subprocess that changes a common file gives a wrong result with status 0. Precondition 1 of `files.md` excludes it.
+- `device_number_after_move_to_other_host` and the users of `local_disks.sh` pass `--restore-prefix`. `accepts_lost_rank` also accepts an unverified job. The contract requires both.
+
+Not checked: each variant of the deleted scripts against `file_scenarios.py`. Only the new rows were run.

@@ -1,7 +1,7 @@
 # Tests changed by the allow list and by SIGTERM as a kill
 
 The decisions on [SIGTERM](../decisions/sigterm-is-a-kill.md), [process state](../decisions/process-state-allow-list.md) and [clocks](../decisions/coarse-clocks.md) have the reasons.
-None of these changes has been reviewed yet. The new verdict is that of the unchanged script, before its deletion. The rows are in `tests/contract/rows/process_state.py`, and compare all files and lines with an undisturbed job.
+The new verdict is that of the unchanged script, before its deletion. The rows are in `tests/contract/rows/process_state.py`, and compare all files and lines with an undisturbed job.
 
 | Deleted finding | Old verdict | New verdict | Replacing row or test |
 |---|---|---|---|
@@ -29,3 +29,10 @@ The script now kills the node that has rank 1. The successor names itself in its
 It is stricter, because the old signal could arrive after the replay.
 
 `absent_open_file_is_named_and_not_created` accepts only one message again, because the check of output sizes, which gave the other, is deleted.
+
+## Reviewed by a model that did not write the change
+
+From the diffs, the rows and the descriptions of the deleted scripts: accepted. `signal_during_replay_of_outputs` is stricter.
+No row sent `SIGTERM` to a rank inside a barrier, as two deleted scripts did. `sigterm_in_barrier` does, and is exact.
+
+Still without a row: `SIGTERM` during a blocking logged call such as `flock`, and a seccomp filter that denies `clone`. Only the new row was run.

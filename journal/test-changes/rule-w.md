@@ -44,3 +44,16 @@ depended on the second run's timing. Their rows inject the fault at a crash poin
 | `HiddenExitOrCrashEndsTheJob`, `OnlyAKillRestartsAProgramThatHasFinalized` | Through `\| cat` | Through `\| tee FILE`, with the same assertions |
 | The kill in `OnlyAKillRestartsAProgramThatHasFinalized` | Its `fork` made it start again in `main`, with status 0 | That fallback is unverified now, so the job passes `--restart phases`, with the same assertions |
 | `test_another_processor_model_is_named_at_a_restore` | Under `env` | Without it, because the stub does not imitate the older processor. The assertions are the same |
+
+## Reviewed by a model that did not write the change
+
+From the diffs, the rows and the descriptions of the deleted scripts: accepted, with three new rows, which are exact.
+
+| Row | Lost scenario |
+|---|---|
+| `python_in_path` | `unwrapped_python_script_runs_again` |
+| `tee_with_background_command` | `background_command_blocks_filter_exit`. `unawaited_filters` has no `tee` |
+| `tee_after_finalization` | `OnlyAKillRestartsAProgramThatHasFinalized` under `--restart auto` |
+
+Two commands were exact, and the rule itself does not require their new outcome: `exec 2>&1; ./solver | tee FILE` is unverified, and a wrapper's descriptor from 900 loses the rank.
+The manual states both, and neither is silent. Not checked: the bodies of the deleted tests of `wrapper_test.py`.

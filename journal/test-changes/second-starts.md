@@ -1,6 +1,6 @@
 # Tests changed by the unverified mark and by second starts
 
-The [decision](../decisions/second-starts.md) has the reasons. None of these changes has been reviewed yet.
+The [decision](../decisions/second-starts.md) has the reasons.
 
 | Test | Old verdict | New verdict | Replacement |
 |---|---|---|---|
@@ -23,3 +23,10 @@ The [decision](../decisions/second-starts.md) has the reasons. None of these cha
 | `tests/faults/campaign.py`, and the second kill during a recovery | Status 0 | Also unverified by a second start, except for the benchmark | The same check of the history |
 | `isolated_node_evicts_healthy_peer` | Status 0 after its unprotected ranks started again in `main` | Unverified | The same checks of progress and of the history |
 | `freed_position_after_worker_count_change`, `heap_after_resume_with_more_workers`, `resume_resets_last_rank_position` | They resumed with another worker count | The same assertions | They pass `TDM_ANY_WORKER_COUNT` |
+
+## Reviewed by a model that did not write the change
+
+From the diffs and the rows: accepted. Each test that now accepts status 1 requires the mark's message and keeps its check of the history or the result.
+`faults_auto` and the campaigns accept either status, so they would not notice more frequent second starts, as before.
+
+Not checked: no test was run, and `MarkChecker` and `SetupWithEffect` were not read.

@@ -68,7 +68,7 @@ TEST_F(Installation, ProgramBuildsWithCMakePackage) {
 
 TEST_F(Installation, LinksOfTheManualResolve) {
   EXPECT_EQ(run_script(R"sh(cd moved/share/doc/tidemark
-      grep -oE '\]\([^)#:]+' README.md docs/*/*.md | while IFS=: read -r page link; do
+      grep -oE '\]\([^)#:]+' README.md docs/*.md docs/*/*.md | while IFS=: read -r page link; do
         case $link in *http | *https) continue ;; esac
         [ -e "$(dirname "$page")/${link#??}" ] || echo "$page $link"
       done)sh"),

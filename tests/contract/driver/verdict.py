@@ -11,8 +11,8 @@ from driver.table import EXACT, REFUSED, UNVERIFIED
 SILENT, TIMEOUT = "SILENT", "TIMEOUT"
 RANK_PREFIX = re.compile(rb"rank \d+ ")
 # Tidemark's messages and the notices of Bash and dash about a kill, with their indented lines.
-MESSAGE = re.compile(
-    rb"(?m)^(tidemark\b.*|\S+: line \d+: +\d+ (Killed|Terminated)\b.*|Killed|Terminated)\n(  .*\n)*")
+MESSAGE = re.compile(rb"(?m)^(tidemark\b.*|\S+: line \d+: +\d+ (Killed|Terminated)\b.*"
+                     rb"|Killed|Terminated)\n(  .*\n)*")
 
 
 def normalize_stream(contents):

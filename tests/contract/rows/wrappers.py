@@ -209,6 +209,10 @@ OUTPUT_ROWS = [
                      script="#!/bin/bash\necho header\nset -x -o pipefail\n"
                             "./solver 2>&1 | tee output.$TIDEMARK_RANK\n",
                      features=use_streams("both_streams")),
+    create_exact_row("tee_of_both_streams_after_worker_kill", "The program alone is killed there",
+                     script="#!/bin/bash\n./solver 2>&1 | tee output.$TIDEMARK_RANK\n",
+                     features=use_streams("both_streams"), faults=[Fault(WORKER_KILL)],
+                     is_combinable=False),
     create_exact_row("tee_without_output", "`./solver | tee FILE >/dev/null`",
                      command=f"{TEE} >/dev/null"),
     create_exact_row("tee_by_substitution", "`exec > >(tee FILE) 2>&1; ./solver`",
