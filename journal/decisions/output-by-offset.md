@@ -54,6 +54,17 @@ waited for the backup.
 - `srun --whole --cpu-bind=none` prints a notice for each step without a task plugin, and Slurm 22.05 ignores `--whole` beside
   `--cpus-per-task`. The script passes only one of `--whole` and `--cpus-per-task`.
 
+## Later gaps
+
+The first version had three cases with status 0, each of which now has rows in `tests/contract/rows/output.py`.
+
+| Case | Rule | Rejected by argument |
+|---|---|---|
+| Pipes were compared only in their first 256 KiB, and not with a file | Node 0 reads ahead as far as the other nodes do, and replicates one length and hash for both kinds. A read beyond that length is unverified | A hash of only the consumed bytes misses a difference in the unread ones. Refusing the uncompared bytes would lose jobs with a slow producer |
+| The digest was first replicated at `tdm_init_worker` | It is replicated at the start of the command, and an empty one compares nothing | Only the second half makes each setup that reads its input unverified |
+| A node failed after its rank's exit | The last `StreamUsage` says whether only that node has the output. The `ExitEntry` keeps it, and the recovery marks the rank | Marking every exited rank fails those that print nothing |
+
 ## Limits
 
-Pipes are compared only in their first 256 KiB, since no node has seen the bytes that rank 0 has not requested.
+A pipe over 64 MiB is not compared to its end, because a successor would have to discard bytes that its rank may need.
+A node that fails after the last rank's exit may lose buffered output while the others exit with 0: some message is always the last.

@@ -12,10 +12,10 @@ struct InputDigest {
   // The first bytes, up to kReplicatedInputSize.
   uint64_t prefix_size = 0;
   uint64_t prefix_hash = 0;
-  // The prefix is the whole input.
+  // The input ends after the prefix, or after `file_size` bytes.
   bool has_ended = false;
-  // These are 0 unless the input is a regular file that fills the prefix. The hash is also 0 until
-  // the node has read the whole file.
+  // They replace a prefix that would be full: the InputExtent of a regular file or of a pipe. The
+  // hash is 0 until the node has read all of a regular file.
   uint64_t file_size = 0;
   uint64_t file_hash = 0;
   bool operator==(const InputDigest&) const = default;
@@ -23,7 +23,7 @@ struct InputDigest {
 };
 
 struct StreamUsage {
-  // A process of the rank has written to its standard output or error before a commit.
+  // A process of the rank has printed before a commit. After the exit: no receiver has that text.
   bool has_printed = false;
   // One has sent an OutputRequest, so it may also have printed after its last commit.
   bool has_requested_output = false;

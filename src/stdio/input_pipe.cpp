@@ -9,25 +9,24 @@
 #include "stdio/output_pipe.h"
 
 namespace tidemark {
+namespace {
 
-void InputCache::set_file(uint64_t size_bytes, std::function<void()> request_hash) {
-  // The prefix is all of a smaller file.
-  if (size_bytes < kReplicatedInputSize) return;
+uint64_t get_size_bytes(const InputDigest& digest) {
+  return std::max(digest.prefix_size, digest.file_size);
+}
+
+}  // namespace
+
+void InputCache::set_source(std::function<InputExtent()> get_extent,
+                            std::function<void(uint64_t)> request_hash) {
   const std::scoped_lock lock(mutex_);
-  digest_.file_size = size_bytes;
+  get_extent_ = std::move(get_extent);
   request_hash_ = std::move(request_hash);
 }
 
-void InputCache::request_file_hash() {
-  if (!request_hash_) return;
-  is_hash_pending_ = true;
-  std::exchange(request_hash_, {})();
-}
-
-void InputCache::set_file_hash(uint64_t hash) {
+void InputCache::add_hash(uint64_t size_bytes, uint64_t hash) {
   const std::scoped_lock lock(mutex_);
-  digest_.file_hash = hash;
-  is_hash_pending_ = false;
+  hashes_[size_bytes] = hash;
   if (on_chunk_) on_chunk_();
 }
 
@@ -44,32 +43,38 @@ InputCache::Comparison InputCache::compare_input() {
   const auto decide = [this](bool is_equal) {
     return comparison_ = is_equal ? Comparison::equal : Comparison::different;
   };
-  if (expected.prefix_size == 0) {
-    // An input that had neither bytes nor an end, such as a terminal, is not an empty one.
-    return decide(expected.has_ended || digest_.prefix_size != 0 || !digest_.has_ended);
+  if (expected.file_size != 0) {
+    // The earlier node has failed before it had read the whole file.
+    if (expected.file_hash == 0 || !request_hash_) return decide(false);
+    const auto [entry, is_new] = hashes_.try_emplace(expected.file_size);
+    if (is_new) request_hash_(expected.file_size);
+    return entry->second ? decide(entry->second == expected.file_hash) : comparison_;
   }
-  if (digest_.prefix_size < expected.prefix_size)
-    return digest_.has_ended || last_chunk_ ? decide(false) : comparison_;
-  if (compute_checksum(replicated_bytes_.data(), expected.prefix_size, 0) != expected.prefix_hash)
-    return decide(false);
-  if (expected.file_size == 0 || digest_.file_size == 0) return decide(true);
-  if (expected.file_size != digest_.file_size) return decide(false);
-  // The earlier node has failed before it had read the whole file.
-  if (expected.file_hash == 0) return decide(false);
-  request_file_hash();
-  return is_hash_pending_ ? comparison_ : decide(expected.file_hash == digest_.file_hash);
+  // An input that had neither bytes nor an end, such as a terminal, is not an empty one.
+  if (digest_.prefix_size < std::max<uint64_t>(expected.prefix_size, expected.has_ended ? 0 : 1))
+    return last_chunk_ ? decide(false) : comparison_;
+  return decide(expected.prefix_size == 0 ||
+                compute_checksum(replicated_bytes_.data(), expected.prefix_size, 0) ==
+                    expected.prefix_hash);
 }
 
 InputDigest InputCache::get_digest() {
   const std::scoped_lock lock(mutex_);
-  if (expected_digest_ && (compare_input() != Comparison::equal || expected_digest_->has_ended ||
-                           expected_digest_->file_hash != 0)) {
-    return *expected_digest_;
+  if (expected_digest_) return *expected_digest_;
+  if (const InputExtent extent = get_extent_ ? get_extent_() : InputExtent{};
+      extent.size_bytes >= kReplicatedInputSize) {
+    return {
+        .has_ended = extent.has_ended, .file_size = extent.size_bytes, .file_hash = extent.hash};
   }
-  request_file_hash();
   if (digest_.prefix_hash == 0)
     digest_.prefix_hash = compute_checksum(replicated_bytes_.data(), digest_.prefix_size, 0);
   return digest_;
+}
+
+std::optional<uint64_t> InputCache::get_comparison_limit() {
+  const std::scoped_lock lock(mutex_);
+  if (!expected_digest_ || expected_digest_->has_ended) return std::nullopt;
+  return get_size_bytes(*expected_digest_);
 }
 
 bool InputCache::has_other_input() {
@@ -95,13 +100,15 @@ void InputCache::add_chunk(InputChunk chunk) {
 std::optional<InputChunk> InputCache::find_chunk(uint64_t offset) {
   std::unique_lock lock(mutex_);
   if (compare_input() != Comparison::equal) return std::nullopt;
-  if (expected_digest_ && expected_digest_->has_ended) {
-    const uint64_t size = expected_digest_->prefix_size;
-    return InputChunk{offset, offset < size ? replicated_bytes_.substr(offset, size - offset) : ""};
-  }
+  const uint64_t end_offset = expected_digest_ && expected_digest_->has_ended
+                                  ? get_size_bytes(*expected_digest_)
+                                  : UINT64_MAX;
+  if (offset >= end_offset) return InputChunk{offset};
   if (offset < replicated_bytes_.size())
-    return InputChunk{offset, replicated_bytes_.substr(offset)};
-  if (last_chunk_ && last_chunk_->offset == offset) return last_chunk_;
+    return InputChunk{offset, replicated_bytes_.substr(offset, end_offset - offset)};
+  if (last_chunk_ && last_chunk_->offset == offset)
+    return InputChunk{offset, last_chunk_->bytes.substr(0, end_offset - offset),
+                      last_chunk_->error};
   if (offset >= kReplicatedInputSize && std::exchange(requested_offset_, offset) != offset) {
     lock.unlock();
     request_chunk_(offset);
@@ -163,6 +170,7 @@ struct InputPipeWriter::State : std::enable_shared_from_this<State> {
   InputCache& cache;
   asio::posix::stream_descriptor pipe;
   std::function<void(const std::string&)> on_error;
+  uint64_t start_offset = 0;
   uint64_t offset = 0;
   bool has_sentinel = false;
   // The chunk stays set after the end of the input, and after an error.
@@ -174,7 +182,7 @@ InputPipeWriter::InputPipeWriter(asio::io_context& io_context, InputCache& cache
                                  std::function<void(const std::string&)> on_error, uint64_t offset)
     : state_(std::make_shared<State>(io_context, cache, std::move(pipe))) {
   state_->on_error = std::move(on_error);
-  state_->offset = offset;
+  state_->start_offset = state_->offset = offset;
   state_->pipe.non_blocking(true);
   const auto schedule_write = [&io_context, state = state_] {
     asio::post(io_context, [state] { state->write_next_chunk(); });
@@ -192,6 +200,14 @@ bool InputPipeWriter::check_sentinel() {
       "and reads it; give every "
       "`tidemark node` the same input");
   return true;
+}
+
+bool InputPipeWriter::has_exceeded_comparison_limit(uint64_t read_offset) const {
+  const std::optional<uint64_t> limit = state_->cache.get_comparison_limit();
+  if (!limit || state_->has_sentinel) return false;
+  // A read at the end of the input is invisible to the node.
+  const bool is_at_end = !state_->pipe.is_open() && read_offset == state_->offset;
+  return is_at_end || read_offset > std::max(*limit, state_->start_offset);
 }
 
 InputPipeWriter::~InputPipeWriter() {

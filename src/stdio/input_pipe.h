@@ -2,6 +2,7 @@
 #pragma once
 
 #include <asio/io_context.hpp>
+#include <map>
 #include <mutex>
 #include <optional>
 
@@ -27,16 +28,19 @@ class InputCache {
     if (unblock_source_) unblock_source_(offset);
   }
 
-  // The input is a regular file of this size. `request_hash` is called at most once, and its answer
-  // must arrive through set_file_hash().
-  void set_file(uint64_t size_bytes, std::function<void()> request_hash);
-  void set_file_hash(uint64_t hash);
-  // For a successor of rank 0: the input of its earlier nodes had `digest`.
+  // For a node's own input. See InputReader. The answer to `request_hash` must arrive later,
+  // through add_hash().
+  void set_source(std::function<InputExtent()> get_extent,
+                  std::function<void(uint64_t size_bytes)> request_hash);
+  void add_hash(uint64_t size_bytes, uint64_t hash);
+  // For a successor of rank 0: the input of its first node had `digest`.
   void expect_input(const InputDigest& digest);
-  // Returns what this and the earlier nodes know about the input of rank 0.
+  // Returns the expected digest, or without one that of this input.
   InputDigest get_digest();
   // Whether this input differs from the expected one. find_chunk() then returns nothing.
   bool has_other_input();
+  // Returns the size of the expected input if its end is unknown. No later byte can be compared.
+  std::optional<uint64_t> get_comparison_limit();
 
   void add_chunk(InputChunk chunk);
   // Returns the chunk at `offset`. If it is absent, requests it if necessary.
@@ -47,9 +51,8 @@ class InputCache {
  private:
   enum class Comparison : uint8_t { pending, equal, different };
 
-  // These require the mutex.
+  // Requires the mutex.
   Comparison compare_input();
-  void request_file_hash();
 
   const std::function<void(uint64_t)> request_chunk_;
   const std::function<void(uint64_t)> unblock_source_;
@@ -58,8 +61,10 @@ class InputCache {
   InputDigest digest_;
   std::optional<InputDigest> expected_digest_;
   Comparison comparison_ = Comparison::equal;
-  std::function<void()> request_hash_;
-  bool is_hash_pending_ = false;
+  std::function<InputExtent()> get_extent_;
+  std::function<void(uint64_t)> request_hash_;
+  // The requested hashes of this input, by size.
+  std::map<uint64_t, std::optional<uint64_t>> hashes_;
   // This is the last requested chunk, or the end of a short input.
   std::optional<InputChunk> last_chunk_;
   std::optional<uint64_t> requested_offset_;
@@ -86,6 +91,9 @@ class InputPipeWriter {
   // Calls `on_error` and returns true if the sentinel has been read. The caller must ask
   // periodically, and before each effect of the process.
   bool check_sentinel();
+  // Returns whether the pipe's reader, which is at `read_offset`, may have read a byte or the end
+  // beyond InputCache::get_comparison_limit().
+  bool has_exceeded_comparison_limit(uint64_t read_offset) const;
 
  private:
   struct State;

@@ -12,10 +12,28 @@
 #include <optional>
 #include <thread>
 #include <utility>
+#include <vector>
 
 #include "common/checksum.h"
 
 namespace tidemark {
+namespace {
+
+// The hash of each block is the seed of the next one.
+constexpr uint64_t kHashBlockSize = kReplicatedInputSize;
+constexpr uint64_t kEmptyInputHash = 1;
+
+uint64_t extend_hash(uint64_t hash, std::string_view block) {
+  return block.empty() ? hash : compute_checksum(block.data(), block.size(), hash);
+}
+
+uint64_t get_regular_file_size(int descriptor, off_t start_position) {
+  struct stat status {};
+  if (::fstat(descriptor, &status) != 0 || !S_ISREG(status.st_mode)) return 0;
+  return std::max<off_t>(status.st_size - start_position, 0);
+}
+
+}  // namespace
 
 ssize_t read_input(int descriptor, std::span<char> buffer) {
   // With SIGTTIN blocked, a read in the background fails with EIO and stops no process.
@@ -40,6 +58,11 @@ ssize_t read_input(int descriptor, std::span<char> buffer) {
 }
 
 struct InputReader::State {
+  struct HashRequest {
+    uint64_t size_bytes = 0;
+    std::function<void(uint64_t hash)> on_hash;
+  };
+
   State(int input_descriptor, size_t retained_size)
       : descriptor(input_descriptor),
         start_position(::lseek(descriptor, 0, SEEK_CUR)),
@@ -86,8 +109,66 @@ struct InputReader::State {
           static_cast<ptrdiff_t>(std::min(retained_bytes.size(), max_retained_size));
       retained_bytes.erase(retained_bytes.begin(), retained_bytes.end() - retained_size);
     }
+    if (!is_seekable()) record_pipe_bytes(bytes);
     const uint64_t offset = std::exchange(read_size, read_size + bytes.size());
     return {offset, std::move(bytes)};
+  }
+
+  // Requires `position_mutex`. `bytes` follow `read_size`, and are empty at the end of the pipe.
+  void record_pipe_bytes(std::string_view bytes) {
+    has_ended |= bytes.empty();
+    if (!hash_requests.empty()) asio::post(repetitions, [this] { answer_hash_requests(); });
+    for (uint64_t offset = read_size; offset < max_hashed_size && !bytes.empty();) {
+      const size_t size = std::min<size_t>(bytes.size(), kHashBlockSize - partial_block.size());
+      partial_block += bytes.substr(0, size);
+      bytes.remove_prefix(size);
+      offset += size;
+      extent_hash = 0;
+      if (partial_block.size() < kHashBlockSize) return;
+      block_hashes.push_back(extend_hash(block_hashes.back(), partial_block));
+      partial_block.clear();
+    }
+  }
+
+  // Returns 0 unless the first `size_bytes` have been hashed, and their last block is retained.
+  uint64_t compute_pipe_hash(uint64_t size_bytes) {
+    std::unique_lock lock(position_mutex);
+    if (size_bytes > std::min(read_size, max_hashed_size)) return 0;
+    const uint64_t hash = block_hashes[size_bytes / kHashBlockSize];
+    lock.unlock();
+    const size_t tail_size = size_bytes % kHashBlockSize;
+    if (tail_size == 0) return hash;
+    const InputChunk tail = repeat_chunk(size_bytes - tail_size, tail_size);
+    return tail.error.empty() ? extend_hash(hash, tail.bytes) : 0;
+  }
+
+  // Returns 0 if the file is shorter than `size_bytes`, and after an error.
+  uint64_t compute_file_hash(uint64_t size_bytes) const {
+    uint64_t hash = kEmptyInputHash;
+    std::string block;
+    for (uint64_t offset = 0; offset < size_bytes; offset += block.size()) {
+      block.resize(std::min(kHashBlockSize, size_bytes - offset));
+      if (read_file(offset, block) != std::ssize(block)) return 0;
+      hash = extend_hash(hash, block);
+    }
+    return hash;
+  }
+
+  void answer_hash_requests() {
+    std::unique_lock lock(position_mutex);
+    std::vector<HashRequest> due_requests;
+    for (HashRequest& request : std::exchange(hash_requests, {})) {
+      const bool is_due =
+          has_ended || request.size_bytes <= read_size || request.size_bytes > max_hashed_size;
+      (is_due ? due_requests : hash_requests).push_back(std::move(request));
+    }
+    lock.unlock();
+    for (const HashRequest& request : due_requests)
+      deliver_hash(request, compute_pipe_hash(request.size_bytes));
+  }
+
+  void deliver_hash(const HashRequest& request, uint64_t hash) {
+    deliver_chunk([&](const InputChunk&) { request.on_hash(hash); }, {});
   }
 
   // `offset` is below `read_size`.
@@ -125,7 +206,7 @@ struct InputReader::State {
 
   // Requests take turns with the chunks, so that they are answered.
   void consume_chunks(uint64_t end_offset) {
-    if (read_size >= end_offset ||
+    if (has_ended || read_size >= end_offset ||
         read_next_chunk(std::min(kReplicatedInputSize, end_offset - read_size)).bytes.empty()) {
       return;
     }
@@ -136,17 +217,28 @@ struct InputReader::State {
   // The position is negative for a pipe or a socket.
   const off_t start_position;
   const size_t base_retained_size;
+  const uint64_t max_hashed_size =
+      kReplicatedInputSize + base_retained_size / kHashBlockSize * kHashBlockSize;
+  const uint64_t file_size = get_regular_file_size(descriptor, start_position);
   size_t max_retained_size = base_retained_size;
   // The last argument of unblock_source(), and the time of the first call with it.
   uint64_t stalled_offset = 0;
   std::chrono::steady_clock::time_point stall_time;
   // The argument of unblock_source() for which it has consumed only what can be retained.
   std::optional<uint64_t> probed_offset;
-  // Only the thread of `tasks` changes the next two members, with this mutex.
+  // Only the thread of `tasks` changes the next five members, with this mutex.
   std::mutex position_mutex;
   uint64_t read_size = 0;
   // The last bytes of a pipe before `read_size`.
   std::deque<char> retained_bytes;
+  bool has_ended = false;
+  // The hash of the pipe before each block, and the bytes of the last block.
+  std::vector<uint64_t> block_hashes{kEmptyInputHash};
+  std::string partial_block;
+  // Any thread changes the next three members, with `position_mutex`. The hash is 0 if unknown.
+  uint64_t extent_hash = 0;
+  bool has_requested_file_hash = false;
+  std::vector<HashRequest> hash_requests;
   // The mutex orders the calls of handlers with the destructor.
   std::mutex mutex;
   asio::io_context tasks{1};
@@ -197,22 +289,37 @@ void InputReader::unblock_source(uint64_t offset, std::chrono::milliseconds disc
   });
 }
 
-uint64_t InputReader::get_file_size() const {
-  struct stat status {};
-  if (::fstat(state_->descriptor, &status) != 0 || !S_ISREG(status.st_mode)) return 0;
-  return std::max<off_t>(status.st_size - state_->start_position, 0);
+InputExtent InputReader::get_extent() {
+  State& state = *state_;
+  const std::scoped_lock lock(state.position_mutex);
+  if (!state.is_seekable()) {
+    if (state.extent_hash == 0)
+      state.extent_hash = extend_hash(state.block_hashes.back(), state.partial_block);
+    return {std::min(state.read_size, state.max_hashed_size), state.extent_hash,
+            state.has_ended && state.read_size <= state.max_hashed_size};
+  }
+  if (!std::exchange(state.has_requested_file_hash, true)) {
+    std::thread([state = state_] {
+      const uint64_t hash = state->compute_file_hash(state->file_size);
+      const std::scoped_lock hash_lock(state->position_mutex);
+      state->extent_hash = hash;
+    }).detach();
+  }
+  // The file may have grown.
+  return {state.file_size, state.extent_hash, state.read_size <= state.file_size};
 }
 
-void InputReader::request_file_hash(std::function<void(uint64_t hash)> on_hash) {
-  std::thread([state = state_, on_hash = std::move(on_hash)] {
-    std::string bytes(kReplicatedInputSize, '\0');
-    uint64_t hash = 1;
-    ssize_t size = 0;
-    for (uint64_t offset = 0; (size = state->read_file(offset, bytes)) > 0; offset += size) {
-      hash = compute_checksum(bytes.data(), size, hash);
-    }
-    state->deliver_chunk([&](const InputChunk&) { on_hash(size == 0 ? hash : 0); }, {});
-  }).detach();
+void InputReader::request_hash(uint64_t size_bytes, std::function<void(uint64_t hash)> on_hash) {
+  State::HashRequest request{size_bytes, std::move(on_hash)};
+  if (state_->is_seekable()) {
+    return std::thread([state = state_, request = std::move(request)] {
+             state->deliver_hash(request, state->compute_file_hash(request.size_bytes));
+           })
+        .detach();
+  }
+  const std::scoped_lock lock(state_->position_mutex);
+  state_->hash_requests.push_back(std::move(request));
+  asio::post(state_->repetitions, [state = state_.get()] { state->answer_hash_requests(); });
 }
 
 void InputReader::request_chunk(uint64_t offset, Handler on_chunk) {

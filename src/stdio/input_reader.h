@@ -29,6 +29,15 @@ struct InputChunk {
   TIDEMARK_FIELDS(offset, bytes, error)
 };
 
+// The first `size_bytes` of an input.
+struct InputExtent {
+  uint64_t size_bytes = 0;
+  // It is 0 while it is unknown.
+  uint64_t hash = 0;
+  // The input ends at `size_bytes`.
+  bool has_ended = false;
+};
+
 // Works like a blocking read(). On a terminal it also waits until this process is in the
 // foreground.
 ssize_t read_input(int descriptor, std::span<char> buffer);
@@ -58,10 +67,12 @@ class InputReader {
   // call has another `offset`.
   void unblock_source(uint64_t offset, std::chrono::milliseconds discard_delay);
 
-  // Returns the size of a regular file from the position at the start, or 0.
-  uint64_t get_file_size() const;
-  // Reads the whole regular file on another thread, and passes its hash, or 0 after an error.
-  void request_file_hash(std::function<void(uint64_t hash)> on_hash);
+  // Returns all of a regular file, whose hash the first call starts to compute. For a pipe, returns
+  // the bytes that have been read, up to kReplicatedInputSize + `retained_size`.
+  InputExtent get_extent();
+  // Passes the InputExtent::hash of the first `size_bytes`, or 0 if they are unavailable. For a
+  // pipe, the answer waits until consume_pipe() has read them.
+  void request_hash(uint64_t size_bytes, std::function<void(uint64_t hash)> on_hash);
 
   // A pipe can repeat only its retained bytes. Any thread may call this.
   void request_chunk(uint64_t offset, Handler on_chunk);

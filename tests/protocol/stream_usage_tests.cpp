@@ -19,5 +19,13 @@ TEST(StreamUsage, SuccessorHasTheUsageOfTheLastCommit) {
   }
 }
 
+TEST(StreamUsage, CrashAfterTheExitOfARankThatHasPrintedIsUnverified) {
+  const Instructions instructions{kBarrier};
+  Scenario scenario = create_scenario({instructions, instructions, instructions});
+  scenario.replicates_stream_usage = true;
+  Coverage total = run_with_fault_at_every_step(scenario, FaultKind::machine_crash, 10);
+  EXPECT_GT(total["streams: exit on another node"], 0);
+}
+
 }  // namespace
 }  // namespace tidemark::simulator

@@ -152,6 +152,7 @@ bool WorkerStreams::is_delivered(const StreamOffsets& offsets) const {
 
 std::optional<StreamUsage> WorkerStreams::record_request(const WorkerRequest& request) {
   if (!checker_) return std::nullopt;
+  check_input();
   checker_->record_request(request, [this] { return get_offsets(); });
   if (!std::holds_alternative<InitializeRequest>(request) &&
       !std::holds_alternative<OutputRequest>(request) &&
@@ -159,14 +160,42 @@ std::optional<StreamUsage> WorkerStreams::record_request(const WorkerRequest& re
       !std::holds_alternative<CommitRequest>(request)) {
     return std::nullopt;
   }
+  return take_changed_usage();
+}
+
+std::optional<StreamUsage> WorkerStreams::take_changed_usage() {
+  if (!checker_) return std::nullopt;
   StreamUsage usage = checker_->get_usage();
   if (own_input_ != nullptr) usage.input = own_input_->get_digest();
   if (std::exchange(replicated_usage_, usage) == usage) return std::nullopt;
   return usage;
 }
 
-void WorkerStreams::record_exit() {
-  if (checker_) checker_->record_exit(get_offsets());
+std::optional<StreamUsage> WorkerStreams::record_exit() {
+  if (!checker_) return std::nullopt;
+  check_input();
+  checker_->record_exit(get_offsets());
+  // The files of a shared run directory have all the rank's output by now.
+  StreamUsage usage = replicated_usage_;
+  usage.has_printed = !checker_->can_move();
+  if (usage == replicated_usage_) return std::nullopt;
+  return usage;
+}
+
+void WorkerStreams::check_input() {
+  if (own_input_ == nullptr || has_reported_input_ || !own_input_->get_comparison_limit()) return;
+  if (!input_->has_exceeded_comparison_limit(get_offsets().input)) return;
+  has_reported_input_ = true;
+  on_unverified_result_(fmt::format(
+      "it reads the standard input of another node, of which only {} bytes could be compared; "
+      "redirect a file instead of a pipe",
+      own_input_->get_comparison_limit().value_or(0)));
+}
+
+bool WorkerStreams::has_unreplicated_input() const {
+  if (!input_ || input_->get_offset() == 0) return false;
+  return input_->get_offset() > kReplicatedInputSize ||
+         (own_input_ != nullptr && !own_input_->get_digest().has_ended);
 }
 
 StreamOffsets WorkerStreams::get_delivered_offsets() const {

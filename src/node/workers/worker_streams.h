@@ -34,10 +34,8 @@ class WorkerStreams {
   // Returns whether no byte has passed the process's standard streams since get_offsets() was
   // `offsets`. It is false if one is a pipe, a socket or a terminal that the node does not see.
   bool are_unused_since(const StreamOffsets& offsets, pid_t process_id) const;
-  // Whether the process has received input that the other nodes lack.
-  bool has_unreplicated_input() const {
-    return input_ && input_->get_offset() > kReplicatedInputSize;
-  }
+  // Whether the process has received input that the other nodes lack, or could not compare.
+  bool has_unreplicated_input() const;
   // Returns whether the output before `offsets` is delivered, apart from incomplete lines.
   bool is_delivered(const StreamOffsets& offsets) const;
   // Returns whether the files in the run directory, if there are any, have that output.
@@ -46,8 +44,11 @@ class WorkerStreams {
   }
   // Precedes the handling of `request`. Returns the rank's usage if the backups need it first.
   std::optional<StreamUsage> record_request(const WorkerRequest& request);
-  // Follows the delivery of the output of a rank that has finished.
-  void record_exit();
+  // Returns the rank's usage if it differs from the last result.
+  std::optional<StreamUsage> take_changed_usage();
+  // Follows the delivery of the output of a rank that has finished. Returns the usage that the
+  // backups need before its exit; see Recovery::record_failures().
+  std::optional<StreamUsage> record_exit();
   // For a periodic call; see OutputChecker::check_output().
   void check_output() {
     if (checker_) checker_->check_output();
@@ -66,6 +67,7 @@ class WorkerStreams {
 
  private:
   void seek_input(uint64_t offset);
+  void check_input();
 
   OutputForwarder& forwarder_;
   const WorkerStart start_;
@@ -78,6 +80,7 @@ class WorkerStreams {
   std::optional<OutputChecker> checker_;
   InputCache* own_input_ = nullptr;
   StreamUsage replicated_usage_ = start_.stream_usage;
+  bool has_reported_input_ = false;
   // Assigns `input_`, which must be empty.
   std::function<void(FileDescriptor write_end, uint64_t offset)> start_input_;
   std::unique_ptr<InputPipeWriter> input_;

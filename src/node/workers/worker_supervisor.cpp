@@ -82,9 +82,17 @@ void WorkerSupervisor::start_worker(Rank rank, bool is_restart, const WorkerStar
         [this, rank](int wait_status) { handle_exit(rank, wait_status); });
     worker.channel->close_worker_descriptors();
     workers_[rank] = std::move(worker);
+    asio::post(io_context_, [this, rank] { replicate_setup_usage(rank); });
   } catch (const std::system_error& error) {
     handlers_.on_error(127, fmt::format("rank {}: {}", to_index(rank), error.what()));
   }
+}
+
+void WorkerSupervisor::replicate_setup_usage(Rank rank) {
+  const auto worker = workers_.find(rank);
+  if (worker == workers_.end() || worker->second.is_initialized) return;
+  if (const auto usage = worker->second.streams->take_changed_usage())
+    handlers_.on_request(rank, StreamUsageRequest{*usage});
 }
 
 std::unique_ptr<WrapperMonitor> WorkerSupervisor::create_wrapper_monitor(Rank rank,
@@ -164,8 +172,9 @@ void WorkerSupervisor::handle_deferred_events(Rank rank) {
     Worker& worker = workers_.at(rank);
     if (worker.is_exit_deferred) {
       if (!check_delivery(worker, nullptr) || worker.streams->has_read_other_input()) return;
-      worker.streams->record_exit();
+      const std::optional<StreamUsage> usage = worker.streams->record_exit();
       workers_.erase(rank);
+      if (usage) handlers_.on_request(rank, StreamUsageRequest{*usage});
       return handlers_.on_exit(rank);
     }
     auto& requests = worker.deferred_requests;
@@ -277,6 +286,7 @@ void WorkerSupervisor::fail_replay(Rank rank, const std::string& reason) {
 }
 
 void WorkerSupervisor::advance_time(ReplayWatchdog::Duration tick) {
+  replicate_setup_usage(Rank{0});
   for (auto& [rank, worker] : workers_) {
     worker.running_time += tick;
     worker.streams->check_output();

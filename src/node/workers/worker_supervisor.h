@@ -196,6 +196,8 @@ class WorkerSupervisor {
   // Otherwise handle_deliveries() runs after the next delivery.
   // `request` is null for an exit.
   bool check_delivery(Worker& worker, const WorkerRequest* request);
+  // Lets a second start of `rank` compare the standard input that its setup reads.
+  void replicate_setup_usage(Rank rank);
   void handle_deliveries();
   void handle_deferred_events(Rank rank);
   void handle_request(Rank rank, WorkerRequest request);

@@ -88,6 +88,10 @@ MoveReadiness RankMoves::advance_moves() {
 MoveReadiness RankMoves::advance_move(Rank rank, Move& move) {
   const CommitRecord& record = get_replica(rank).get_record();
   const RestartState& restart = get_replica(rank).get_restart_state();
+  if (record.state == RankState::exited && restart.stream_usage.has_printed) {
+    cancel_moves(rank, "it has printed, and the nodes share no --run-directory");
+    return MoveReadiness::immovable;
+  }
   if (record.state != RankState::alive) {
     checkpoints_.release_hold(rank);
     return MoveReadiness::ready;

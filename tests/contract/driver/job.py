@@ -82,6 +82,11 @@ def list_passages(directory_name):
             for rank, point, host_name, process_id in fields]
 
 
+def find_passage(directory_name, rank, point):
+    return next((passage for passage in list_passages(directory_name)
+                 if (passage.rank, passage.point) == (rank, point)), None)
+
+
 def read_tree(directory):
     files = {}
     for path in directory.rglob("*"):
@@ -190,8 +195,7 @@ class Job:
         return None
 
     def find_held_passage(self, fault):
-        return next((passage for passage in list_passages("held")
-                     if (passage.rank, passage.point) == (fault.rank, fault.point)), None)
+        return find_passage("held", fault.rank, fault.point)
 
     def has_successor(self, fault, victim, earlier_passages):
         earlier_processes = {passage.get_process() for passage in earlier_passages
@@ -209,7 +213,12 @@ class Job:
             return False
         if next_fault:
             arm_point(next_fault.rank, next_fault.point)
-        if fault.delay_seconds:
+        if fault.exited_rank is not None:
+            victim = self.wait_until(lambda: find_passage("passed", fault.exited_rank, "exit"))
+            if victim is None:
+                return False
+            time.sleep(fault.delay_seconds)
+        elif fault.delay_seconds:
             arm_point(fault.rank, "finish")
             release_point(fault.rank, fault.point)
             time.sleep(fault.delay_seconds)

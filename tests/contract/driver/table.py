@@ -22,13 +22,16 @@ class Fault:
 
     The solvers have the points `setup`, `init`, then `stepN`, `barrierN` and `outputN` for N from
     1 to STEP_COUNT, then `finish` and `exit`; see programs/solver/solver.c. With `delay_seconds`,
-    the rank continues for that time before it fails, but not beyond `finish`.
+    the rank continues for that time before it fails, but not beyond `finish`. With
+    `exited_rank`, the fault hits the host of that rank instead, `delay_seconds` after it has passed
+    `exit`, while `rank` waits at `point`.
     """
 
     kind: str = HOST_KILL
     point: str = "step3"
     rank: int = 1
     delay_seconds: float = 0
+    exited_rank: int | None = None
 
     def __str__(self):
         delay = f"+{self.delay_seconds}" if self.delay_seconds else ""

@@ -7,8 +7,13 @@ PRINTED_ELSEWHERE = r"rank 1 .* it has printed on another node"
 OTHER_INPUT = r"rank 0 has restarted on a node with another standard input"
 PHASES = ["--restart", "phases"]
 RANK_0_FAULTS = [Fault(rank=0)]
+# No event shows that the backups know of the exit. An earlier fault has the same outcome.
+FAULTS_AFTER_EXIT = [Fault(point="exit", rank=0, exited_rank=1, delay_seconds=1)]
 # The files differ only in their last byte, beyond the part that every node keeps in memory.
 LARGE_INPUTS = "for name in a b; do { head -c 1M /dev/zero; echo $name; } >input.$name; done"
+# Rank 0 reads all but the last line before its fault.
+LARGE_PIPED_INPUT = bytes(2 << 20) + b"a\n"
+LARGE_INPUT_FILE = "{ head -c 2M /dev/zero; echo a; } >input"
 
 
 def check_one_notice(result):
@@ -26,6 +31,11 @@ def check_missing_copy(result):
 
 def create_node_row(*arguments, **fields):
     return Row(*arguments, launch_modes=[NODE], is_combinable=False, **fields)
+
+
+def create_large_input_row(*arguments, **fields):
+    return create_node_row(*arguments, features=["output/read_input_twice.c"], faults=RANK_0_FAULTS,
+                           **{"standard_input": LARGE_PIPED_INPUT, **fields})
 
 
 ROWS = [
@@ -47,6 +57,16 @@ ROWS = [
     create_node_row(
         "no_run_directory_and_first_line", "The same, directly after the rank's first line",
         UNVERIFIED, PRINTED_ELSEWHERE, has_run_directory=False, faults=[Fault(point="output1")]),
+    create_node_row(
+        "no_run_directory_after_exit", "The same, after the rank's exit and before the job's end",
+        UNVERIFIED, PRINTED_ELSEWHERE, has_run_directory=False, faults=FAULTS_AFTER_EXIT),
+    create_node_row(
+        "shared_run_directory_after_exit", "A host fails at that time, and the run directory is "
+        "shared", faults=FAULTS_AFTER_EXIT),
+    create_node_row(
+        "local_run_directory_after_exit", "The same with a run directory on each host's own disk",
+        UNVERIFIED, PRINTED_ELSEWHERE, has_run_directory=False,
+        options=["--run-directory", "/srv/local/run"], faults=FAULTS_AFTER_EXIT),
     create_node_row(
         "local_run_directory", "The run directory is on each host's own disk", UNVERIFIED,
         PRINTED_ELSEWHERE, has_run_directory=False, options=["--run-directory", "/srv/local/run"],
@@ -88,6 +108,36 @@ ROWS = [
         "different_input_file", "Their input file differs only after 1 MiB", REFUSED, OTHER_INPUT,
         features=["output/read_input.c"], shared_setup=LARGE_INPUTS, standard_input="input.a",
         other_standard_input="input.b", faults=RANK_0_FAULTS),
+    create_large_input_row("large_piped_input", "Rank 0 reads a pipe of 2 MiB that every node has"),
+    create_large_input_row(
+        "different_consumed_input", "The other nodes' pipes differ after 1 MiB, in bytes that rank "
+        "0 has read", REFUSED, OTHER_INPUT,
+        other_standard_input=bytes(1 << 20) + b"b" + LARGE_PIPED_INPUT[(1 << 20) + 1:]),
+    create_large_input_row(
+        "different_unread_input", "They differ after 2 MiB, in bytes that rank 0 has not read",
+        REFUSED, OTHER_INPUT, other_standard_input=bytes(2 << 20) + b"b\n"),
+    create_large_input_row(
+        "shorter_piped_input", "They end after 2 MiB, before that of the first node", REFUSED,
+        OTHER_INPUT, other_standard_input=bytes(2 << 20)),
+    create_large_input_row(
+        "pipe_and_equal_file", "The first node has a pipe, and the others a file with its bytes",
+        shared_setup=LARGE_INPUT_FILE, other_standard_input="input"),
+    create_large_input_row(
+        "file_and_different_pipe", "The first node has a file, and the others' pipes differ after "
+        "2 MiB", REFUSED, OTHER_INPUT, shared_setup=LARGE_INPUT_FILE, standard_input="input",
+        other_standard_input=bytes(2 << 20) + b"b\n"),
+    create_large_input_row(
+        "uncompared_input", "Rank 0 reads more of a pipe than its first node had read ahead",
+        UNVERIFIED, "rank 0 .* could be compared", options=["--memory-limit", "512M"],
+        standard_input=bytes(9 << 20) + b"a\n", other_standard_input=bytes(9 << 20) + b"b\n"),
+    create_node_row(
+        "input_in_setup", "Rank 0 reads its input and fails before `tdm_init_worker`, under "
+        "`--restart phases`", program="output/read_input_in_setup.c", options=PHASES,
+        standard_input=b"1\n", faults=[Fault(point="setup", rank=0)]),
+    create_node_row(
+        "different_input_in_setup", "The same, and the other nodes have other bytes", REFUSED,
+        OTHER_INPUT, program="output/read_input_in_setup.c", options=PHASES, standard_input=b"1\n",
+        other_standard_input=b"2\n", faults=[Fault(point="setup", rank=0)]),
     create_node_row(
         "input_on_other_nodes", "Only the other nodes have an input, so rank 0 keeps an empty one",
         features=["output/read_input.c"], other_standard_input=b"1 2 3\n", faults=RANK_0_FAULTS),
