@@ -597,11 +597,11 @@ bool finish_step() {
                transaction, step, std::exchange(written_size, 0));
   publish_event("arrive");
   const bool is_split = get_option("split_barrier") && generator() % 2;
-  check_status(is_split ? tdm_arrive_at_barrier() : tdm_wait_barrier());
+  check_status(is_split ? tdm_begin_split_barrier() : tdm_wait_barrier());
   write_record("acknowledge", "\"transaction\":%lu", transaction);
   if (is_split) {
     run_grid_phase();
-    check_status(tdm_complete_barrier());
+    check_status(tdm_end_split_barrier());
   }
   publish_event("passed");
   return is_split;
@@ -670,6 +670,8 @@ int main(int argument_count, char** arguments) {
            2;
   generator.seed(hash_step(tdm_get_restart_count(), 200 + rank));
   map_shared_state();
+  // The previous process may have failed between the halves of a barrier.
+  check_status(tdm_end_split_barrier());
   const RankState& state = rank_states[rank];
   write_record("start",
                "\"rank\":%lu,\"worker_count\":%lu,\"restart_count\":%d,\"node_pid\":%d,\"init_"

@@ -3,8 +3,8 @@
 # report the truncation, but must end. `run.sh control` leaves the file intact.
 source "$(dirname "$0")/../support/common.sh"
 build_program "$source_directory/program.c"
-job_timeout_seconds=40 start_job job.log --nodes 3 --max-replay-time 0.5 -- \
-  sh -c '[ -e killed ] && touch restarted && until [ -e truncated ]; do sleep 0.1; done; exec ./program'
+echo '[ -e killed ] && touch restarted && until [ -e truncated ]; do sleep 0.1; done; exec "$@"' >delay_restore.sh
+job_timeout_seconds=40 start_job job.log --nodes 3 --max-replay-time 0.5 --restore-prefix 'sh delay_restore.sh' -- env ./program
 wait_until 20 grep -q READY job.log || { cat job.log; finish_test 2 "NOT REACHED: rank 1 did not arrive"; }
 touch killed
 kill_node 1

@@ -9,7 +9,8 @@ start_slurm || finish_test 2 "NOT REACHED: Slurm does not start"
 touch stop
 for assignment in SLURM_STDINMODE=none SLURM_STDOUTMODE=step-%s.log SLURM_LABELIO=1; do
   [[ $mode == control ]] && assignment=UNUSED=1
-  job=$(env "$assignment" sbatch --parsable --nodes=3 --time=60 --output=job.log "$batch_script" ./program)
+  job=$(env "$assignment" sbatch --parsable --nodes=3 --time=60 --output=job.log "$batch_script" \
+    --common-directory "$PWD" ./program)
   wait_until 80 has_job_ended
   cut -c 1-200 job.log
   scontrol show job "$job" | grep JobState=COMPLETED || finish_test 1 "BUG: with $assignment, the job has not completed"
