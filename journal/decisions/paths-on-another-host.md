@@ -60,6 +60,24 @@ successor replays. It runs the subprocess again, and the result is unverified.
 The declaration is trusted, with one exception: the rank keeps hashes of the local paths that it has changed. An append to
 a log in a common directory is the likely mistake, and would otherwise lose the earlier lines with status 0.
 
+The first record covered only the changed path itself. Each of these gave a wrong result with status 0, and has a test:
+
+| Change on the earlier host | Now |
+|---|---|
+| A rename, removal or `chmod` of a directory | Every ancestor of a path is looked up. Only `mkdir` is exempt, on a host that has the directory |
+| A changed file, whose directory the successor renames | Each change also marks its ancestors, which cannot be changed later |
+| A new symbolic link, through which the successor replaces a file | A path that may be a link or a directory cannot be replaced |
+| `fchmod` and the like; in the setup, the source of a rename, `truncate` and `chmod` | They are recorded |
+| A change on the second host, before a return to the first | The check stays on. The log says so too, because the checkpoint may be older |
+
+Three cases stay as they are. The alternatives were rejected by reading, and not built.
+
+| Case | Alternative | Why not |
+|---|---|---|
+| A writable shared mapping counts as a change, as with `numpy.memmap`'s default mode | Compare the file's times after `munmap` | A store need not update them, as on tmpfs. Hashing would read a large input twice |
+| A subprocess changes a common file: a precondition | Trace on the first host too, or mark each read after a subprocess | Every undisturbed job would pay 60 ms for each command, or `system("mkdir -p")` would be unverified |
+| Code before `tdm_init_worker` does so through a function without a wrapper, or before `import tidemark`: a precondition | Scan the common directories for a recent `st_ctime` | The scan is unbounded, and takes an input that was just copied to each host for a change |
+
 ## An interrupted call
 
 A successor infers from the file whether its last append, creation or removal has happened. The rank's own threads and

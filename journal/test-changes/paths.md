@@ -22,7 +22,8 @@ The rows are in `tests/contract/rows/paths.py`. Each compares all files, the out
 | `fortran_open_of_lost_file`, `rewritten_local_file_loses_fortran_rank` | exact or lost | unverified; exact in `TMPDIR` | `file_on_local_disk`, `fortran_scratch` |
 | `fortran_delete_loses_rank` | open, lost | exact in `TMPDIR` | `fortran_scratch` |
 | `fortran_input_on_local_disks`, `open_file_changes_inode_on_other_host`, `file_identity_changes_at_close` | exact | exact with `--common-directory` | `open_common_input`, `reopened_common_input` |
-| `mapped_host_input_loses_printing_rank`, `unchanged_mapped_input_loses_rank` | exact | exact with `--common-directory` | `common_mapping`, `local_mapping`, `reopened_common_input` |
+| `mapped_host_input_loses_printing_rank` | exact | exact with `--common-directory` | `common_mapping`, `local_mapping`, `reopened_common_input` |
+| `unchanged_mapped_input_loses_rank` | exact | unverified; exact with `--common-directory` and a read-only mapping | `unchanged_common_mapping`, `common_mapping` |
 | `recreated_local_file_loses_rank`, `netcdf_probe_loses_rank` | exact | unverified; exact in `TMPDIR` | `python_tempfile`; `signature_probe` of `calls_in_tmpdir` |
 | `inode_numbers_differ_between_hosts`, `replaced_output_on_fuse` | exact, or lost after a replacement | unverified | `open_file_on_fuse`, `path_on_fuse` |
 | `replaced_equal_output_on_fuse`, `overwritten_output_on_fuse_loses_rank` | open, silent and lost | unverified | `open_file_on_fuse` |
@@ -46,7 +47,7 @@ The rows are in `tests/contract/rows/paths.py`. Each compares all files, the out
 From the diffs, the rows and the descriptions of the deleted scripts: accepted with these corrections.
 
 - No row repeated the deleted scripts' truncation, removal, link and directory rename in a common directory, the only class that still depends on a record of changes.
-  `CHANGE_ROWS` has them now. The rename and the removal of a directory gave a wrong result with status 0.
+  `CHANGE_ROWS` has them now. The rename and the removal of a directory gave a wrong result with status 0, which is fixed.
 - `unchanged_mapped_input_loses_rank` is unverified, not exact: `numpy.memmap` maps its input writable by default. The row is `unchanged_common_mapping`.
 - `replaced_equal_output_on_fuse` had an open output, and its row an input. `open_output_on_fuse` has the output.
 - A subprocess that changes a common file gives a wrong result with status 0. Precondition 1 of `files.md` excludes it.

@@ -2,7 +2,9 @@
 // changes of paths to the PathObserver.
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/time.h>
 #include <unistd.h>
+#include <utime.h>
 
 #include <climits>
 #include <cstdarg>
@@ -90,63 +92,113 @@ int wrap_creat(const char* path, mode_t mode) {
   return wrap_open(path, O_WRONLY | O_CREAT | O_TRUNC, mode);
 }
 
-// For a function that changes the name `path` in `directory`.
+int report_rename(int result, int source_directory, const char* source, int directory,
+                  const char* path) {
+  return report_change(report_change(result, source_directory, source), directory, path);
+}
+
+int wrap_rename(const char* source, const char* path) {
+  return report_rename(::rename(source, path), AT_FDCWD, source, AT_FDCWD, path);
+}
+
+int wrap_renameat(int source_directory, const char* source, int directory, const char* path) {
+  return report_rename(::renameat(source_directory, source, directory, path), source_directory,
+                       source, directory, path);
+}
+
+int wrap_renameat2(int source_directory, const char* source, int directory, const char* path,
+                   unsigned flags) {
+  return report_rename(::renameat2(source_directory, source, directory, path, flags),
+                       source_directory, source, directory, path);
+}
+
+// For a function that changes `path` in `directory`. The last arguments are those of
+// report_change().
 // NOLINTBEGIN(bugprone-macro-parentheses): both lists have their parentheses.
+#define TIDEMARK_CHANGE_WRAPPER(name, parameters, arguments, ...) \
+  Redirection(                                                    \
+      #name, +[] parameters { return report_change(::name arguments, __VA_ARGS__); })
 #define TIDEMARK_ENTRY_WRAPPER(name, parameters, arguments, directory) \
-  Redirection(                                                         \
-      #name, +[] parameters { return report_change(::name arguments, directory, path); })
+  TIDEMARK_CHANGE_WRAPPER(name, parameters, arguments, directory, path)
+#define TIDEMARK_ATTRIBUTE_WRAPPER(name, parameters, arguments, directory) \
+  TIDEMARK_CHANGE_WRAPPER(name, parameters, arguments, directory, path, PathUse::attributes)
 // NOLINTEND(bugprone-macro-parentheses)
 
 }  // namespace
 
 std::vector<Redirection> list_path_wrappers() {
-  return {{"open", wrap_open},
-          {"open64", wrap_open},
-          {"openat", wrap_openat},
-          {"openat64", wrap_openat},
-          {"fopen", wrap_fopen},
-          {"fopen64", wrap_fopen},
-          {"freopen", wrap_freopen},
-          {"freopen64", wrap_freopen},
-          {"creat", wrap_creat},
-          {"creat64", wrap_creat},
-          TIDEMARK_ENTRY_WRAPPER(mkdir, (const char* path, mode_t mode), (path, mode), AT_FDCWD),
-          TIDEMARK_ENTRY_WRAPPER(mkdirat, (int directory, const char* path, mode_t mode),
-                                 (directory, path, mode), directory),
-          TIDEMARK_ENTRY_WRAPPER(mkfifo, (const char* path, mode_t mode), (path, mode), AT_FDCWD),
-          TIDEMARK_ENTRY_WRAPPER(mkdtemp, (char* path), (path), AT_FDCWD),
-          TIDEMARK_ENTRY_WRAPPER(mkstemp, (char* path), (path), AT_FDCWD),
-          TIDEMARK_ENTRY_WRAPPER(mkstemp64, (char* path), (path), AT_FDCWD),
-          TIDEMARK_ENTRY_WRAPPER(mkostemp, (char* path, int flags), (path, flags), AT_FDCWD),
-          TIDEMARK_ENTRY_WRAPPER(mkostemp64, (char* path, int flags), (path, flags), AT_FDCWD),
-          TIDEMARK_ENTRY_WRAPPER(mkstemps, (char* path, int suffix_size), (path, suffix_size),
+  return {
+      {"open", wrap_open},
+      {"open64", wrap_open},
+      {"openat", wrap_openat},
+      {"openat64", wrap_openat},
+      {"fopen", wrap_fopen},
+      {"fopen64", wrap_fopen},
+      {"freopen", wrap_freopen},
+      {"freopen64", wrap_freopen},
+      {"creat", wrap_creat},
+      {"creat64", wrap_creat},
+      {"rename", wrap_rename},
+      {"renameat", wrap_renameat},
+      {"renameat2", wrap_renameat2},
+      TIDEMARK_CHANGE_WRAPPER(mkdir, (const char* path, mode_t mode), (path, mode), AT_FDCWD, path,
+                              PathUse::new_directory),
+      TIDEMARK_CHANGE_WRAPPER(mkdirat, (int directory, const char* path, mode_t mode),
+                              (directory, path, mode), directory, path, PathUse::new_directory),
+      TIDEMARK_CHANGE_WRAPPER(fchmod, (int descriptor, mode_t mode), (descriptor, mode), descriptor,
+                              ""),
+      TIDEMARK_CHANGE_WRAPPER(fchown, (int descriptor, uid_t user, gid_t group),
+                              (descriptor, user, group), descriptor, ""),
+      TIDEMARK_CHANGE_WRAPPER(futimens, (int descriptor, const timespec* times),
+                              (descriptor, times), descriptor, ""),
+      TIDEMARK_ATTRIBUTE_WRAPPER(truncate, (const char* path, off_t size), (path, size), AT_FDCWD),
+      TIDEMARK_ATTRIBUTE_WRAPPER(truncate64, (const char* path, off64_t size), (path, size),
                                  AT_FDCWD),
-          TIDEMARK_ENTRY_WRAPPER(mkstemps64, (char* path, int suffix_size), (path, suffix_size),
+      TIDEMARK_ATTRIBUTE_WRAPPER(chmod, (const char* path, mode_t mode), (path, mode), AT_FDCWD),
+      TIDEMARK_ATTRIBUTE_WRAPPER(fchmodat,
+                                 (int directory, const char* path, mode_t mode, int flags),
+                                 (directory, path, mode, flags), directory),
+      TIDEMARK_ATTRIBUTE_WRAPPER(chown, (const char* path, uid_t user, gid_t group),
+                                 (path, user, group), AT_FDCWD),
+      TIDEMARK_ATTRIBUTE_WRAPPER(
+          fchownat, (int directory, const char* path, uid_t user, gid_t group, int flags),
+          (directory, path, user, group, flags), directory),
+      TIDEMARK_ATTRIBUTE_WRAPPER(utime, (const char* path, const utimbuf* times), (path, times),
                                  AT_FDCWD),
-          TIDEMARK_ENTRY_WRAPPER(mkostemps, (char* path, int suffix_size, int flags),
-                                 (path, suffix_size, flags), AT_FDCWD),
-          TIDEMARK_ENTRY_WRAPPER(mkostemps64, (char* path, int suffix_size, int flags),
-                                 (path, suffix_size, flags), AT_FDCWD),
-          TIDEMARK_ENTRY_WRAPPER(rename, (const char* source, const char* path), (source, path),
+      TIDEMARK_ATTRIBUTE_WRAPPER(utimes, (const char* path, const timeval* times), (path, times),
                                  AT_FDCWD),
-          TIDEMARK_ENTRY_WRAPPER(link, (const char* source, const char* path), (source, path),
-                                 AT_FDCWD),
-          TIDEMARK_ENTRY_WRAPPER(symlink, (const char* source, const char* path), (source, path),
-                                 AT_FDCWD),
-          TIDEMARK_ENTRY_WRAPPER(
-              renameat, (int source_directory, const char* source, int directory, const char* path),
-              (source_directory, source, directory, path), directory),
-          TIDEMARK_ENTRY_WRAPPER(linkat,
-                                 (int source_directory, const char* source, int directory,
-                                  const char* path, int flags),
-                                 (source_directory, source, directory, path, flags), directory),
-          TIDEMARK_ENTRY_WRAPPER(symlinkat, (const char* source, int directory, const char* path),
-                                 (source, directory, path), directory),
-          TIDEMARK_ENTRY_WRAPPER(unlink, (const char* path), (path), AT_FDCWD),
-          TIDEMARK_ENTRY_WRAPPER(rmdir, (const char* path), (path), AT_FDCWD),
-          TIDEMARK_ENTRY_WRAPPER(remove, (const char* path), (path), AT_FDCWD),
-          TIDEMARK_ENTRY_WRAPPER(unlinkat, (int directory, const char* path, int flags),
-                                 (directory, path, flags), directory)};
+      TIDEMARK_ATTRIBUTE_WRAPPER(
+          utimensat, (int directory, const char* path, const timespec* times, int flags),
+          (directory, path, times, flags), directory),
+      TIDEMARK_ENTRY_WRAPPER(mkfifo, (const char* path, mode_t mode), (path, mode), AT_FDCWD),
+      TIDEMARK_ENTRY_WRAPPER(mkdtemp, (char* path), (path), AT_FDCWD),
+      TIDEMARK_ENTRY_WRAPPER(mkstemp, (char* path), (path), AT_FDCWD),
+      TIDEMARK_ENTRY_WRAPPER(mkstemp64, (char* path), (path), AT_FDCWD),
+      TIDEMARK_ENTRY_WRAPPER(mkostemp, (char* path, int flags), (path, flags), AT_FDCWD),
+      TIDEMARK_ENTRY_WRAPPER(mkostemp64, (char* path, int flags), (path, flags), AT_FDCWD),
+      TIDEMARK_ENTRY_WRAPPER(mkstemps, (char* path, int suffix_size), (path, suffix_size),
+                             AT_FDCWD),
+      TIDEMARK_ENTRY_WRAPPER(mkstemps64, (char* path, int suffix_size), (path, suffix_size),
+                             AT_FDCWD),
+      TIDEMARK_ENTRY_WRAPPER(mkostemps, (char* path, int suffix_size, int flags),
+                             (path, suffix_size, flags), AT_FDCWD),
+      TIDEMARK_ENTRY_WRAPPER(mkostemps64, (char* path, int suffix_size, int flags),
+                             (path, suffix_size, flags), AT_FDCWD),
+      TIDEMARK_ENTRY_WRAPPER(link, (const char* source, const char* path), (source, path),
+                             AT_FDCWD),
+      TIDEMARK_ENTRY_WRAPPER(symlink, (const char* source, const char* path), (source, path),
+                             AT_FDCWD),
+      TIDEMARK_ENTRY_WRAPPER(
+          linkat,
+          (int source_directory, const char* source, int directory, const char* path, int flags),
+          (source_directory, source, directory, path, flags), directory),
+      TIDEMARK_ENTRY_WRAPPER(symlinkat, (const char* source, int directory, const char* path),
+                             (source, directory, path), directory),
+      TIDEMARK_ENTRY_WRAPPER(unlink, (const char* path), (path), AT_FDCWD),
+      TIDEMARK_ENTRY_WRAPPER(rmdir, (const char* path), (path), AT_FDCWD),
+      TIDEMARK_ENTRY_WRAPPER(remove, (const char* path), (path), AT_FDCWD),
+      TIDEMARK_ENTRY_WRAPPER(unlinkat, (int directory, const char* path, int flags),
+                             (directory, path, flags), directory)};
 }
 
 }  // namespace tidemark

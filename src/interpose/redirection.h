@@ -19,7 +19,7 @@ struct Redirection {
 // Binds each name to its wrapper in all present and future objects of the process, except in the
 // calling library, which must be linked with `-z now`. A wrapper therefore reaches the original by
 // calling it by name, but must not take its address. Names that nothing defines are ignored.
-// So are link and unlink, unless their first definition is the C library's.
+// So are link, unlink, truncate and utime, unless their first definition is the C library's.
 // Call once per name, while no thread is in dlopen() or dlclose(). Throws std::system_error.
 void redirect_functions(const std::vector<Redirection>& redirections);
 

@@ -12,13 +12,17 @@ namespace tidemark {
 // the shared address range. Throws std::system_error.
 void interpose_system_calls(uint64_t base_address);
 
-// What a call may change: the file to which its path resolves, or the last name of that path.
-enum class PathUse { file, directory_entry };
+enum class PathUse {
+  file,             // The call opens the file to which its path resolves, for writing.
+  attributes,       // It changes the size or another attribute of that file.
+  directory_entry,  // It changes the last name of its path, or the link of that name.
+  new_directory,
+};
 // `path` is relative to the descriptor `directory`, which may be AT_FDCWD. It must preserve errno.
 using PathObserver = void (*)(int directory, const char* path, PathUse use);
 // `observer`, unless it is null, follows each successful call of a function of the C library that
-// creates or removes a path, or opens one for writing. It may precede interpose_system_calls(), and
-// has the same requirements.
+// creates, changes or removes a path, or opens one for writing. It may precede
+// interpose_system_calls(), and has the same requirements.
 void set_path_observer(PathObserver observer);
 
 // Whether open() with `flags` allows a change of a file that has a name.

@@ -69,12 +69,31 @@ TEST_F(CallLogTest, AnAbsentOrReplacedOpenFileIsNamed) {
   }
 }
 
-TEST_F(CallLogTest, AnotherHostRefusesALocalOutputFileButReadsALocalInput) {
-  write_file(directory_.get_path() / "boot_id", "another host\n");
+// Returns the prefix of a command that runs on another host. It fails on a shared file system.
+Command prepare_other_host(const fs::path& directory) {
+  write_file(directory / "boot_id", "another host\n");
   const char* const script =
       "mount --bind boot_id /proc/sys/kernel/random/boot_id && "
       "stat -f -c %T . | grep -qE 'ext|xfs|btrfs|tmpfs|overlay' && exec \"$@\"";
-  const Command other_host{"unshare", "--map-root-user", "--mount", "sh", "-c", script, "sh"};
+  return {"unshare", "--map-root-user", "--mount", "sh", "-c", script, "sh"};
+}
+
+TEST_F(CallLogTest, FirstHostLacksTheChangesOnALaterHost) {
+  const Command other_host = prepare_other_host(directory_.get_path());
+  if (!can_run_under(other_host)) GTEST_SKIP() << "it needs namespaces and a local file system";
+  const Command first_host{"sh", "-c", "exec \"$@\" > /dev/null 2>&1", "sh"};
+  prefix_ = first_host;
+  ASSERT_EQ(record_scenario("replace_file_on_each_host").exit_status, 0);
+  write_file(directory_.get_path() / "second", "");
+  prefix_ = other_host;
+  ASSERT_EQ(restore_process().exit_status, 0);
+  write_file(directory_.get_path() / "third", "");
+  prefix_ = {};
+  expect_failure(restore_process(), kUnverifiedStatus, "state.txt, which the rank has changed");
+}
+
+TEST_F(CallLogTest, AnotherHostRefusesALocalOutputFileButReadsALocalInput) {
+  const Command other_host = prepare_other_host(directory_.get_path());
   if (!can_run_under(other_host)) GTEST_SKIP() << "it needs namespaces and a local file system";
   // The standard streams of a Process are local files too. Descriptor 7 is never used.
   const Command first_host{"sh", "-c", "exec \"$@\" > /dev/null 2>&1 7>> unused", "sh"};

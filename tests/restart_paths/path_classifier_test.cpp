@@ -127,6 +127,33 @@ TEST_F(PathClassifierTest, ChangeOnAnEarlierHostExcludesACommonPath) {
   EXPECT_EQ(check_path("common/file"), "");
 }
 
+TEST_F(PathClassifierTest, ChangeOfADirectoryExcludesAllPathsBelowIt) {
+  fs::create_directories(root_ / "common/moved/inner");
+  changed_paths_->record_change((root_ / "common/moved").native(), /*is_local=*/false);
+  EXPECT_NE(check_path("common/moved", status), "");
+  EXPECT_NE(check_path("common/moved", replace), "");
+  EXPECT_NE(check_path("common/moved/inner", list), "");
+  EXPECT_NE(check_path("common/moved/inner/output", replace), "");
+  EXPECT_EQ(check_path("common/moved-2", status), "");
+  EXPECT_EQ(check_path("common", status), "");
+}
+
+TEST_F(PathClassifierTest, CreatedDirectoryIsMissingOnlyIfItIsAbsent) {
+  changed_paths_->record_directory_creation((root_ / "common/new").native(), /*is_local=*/false);
+  EXPECT_NE(check_path("common/new", replace), "");
+  EXPECT_NE(check_path("common/new/output", replace), "");
+  fs::create_directory(root_ / "common/new");
+  EXPECT_EQ(check_path("common/new", create_directory), "");
+  EXPECT_EQ(check_path("common/new/output", replace), "");
+}
+
+TEST_F(PathClassifierTest, DirectoryWithAChangedDescendantCannotBeRenamed) {
+  fs::create_directories(root_ / "common/a/b");
+  changed_paths_->record_change((root_ / "common/a/b/file").native(), /*is_local=*/false);
+  EXPECT_NE(check_path("common/a", change), "");
+  EXPECT_EQ(check_path("common/a", list), "");
+}
+
 TEST_F(PathClassifierTest, UnmodifiablePathIsInstalledUnlessItsMountIsMissing) {
   const auto check_as_user = [&](const char* mounts) {
     if (::geteuid() == 0 && ::setuid(kNobodyId) != 0) std::_Exit(2);

@@ -264,7 +264,10 @@ void restore_call_state(std::span<const std::byte> committed_records,
     }
     if (log_state.reader.has_subprocess_marker()) report_repeated_subprocess();
     begin_signal_deferral();
-    append_record({.kind = CallRecordKind::discard, .result = static_cast<int64_t>(dropped_size)});
+    const bool has_host_changed = detect_host_change(committed_records, tail_records);
+    append_record({.number = has_host_changed ? kHostChangeNumber : uint16_t{0},
+                   .kind = CallRecordKind::discard,
+                   .result = static_cast<int64_t>(dropped_size)});
   }
   if (mode != ReplayMode::detached) prepare_file_search(list_path_changes());
   restore_resources(mode);

@@ -47,20 +47,24 @@ bool is_host_local_entry(const PathEntry& entry) {
   return !is_scratch_path(entry.path) && is_host_local_file_system(read_file_system_type(entry));
 }
 
-void track_change(int directory, const char* path, PathAccess access, bool follows_link) {
+// See record_local_change() for `is_irregular` and the result.
+bool track_change(int directory, const char* path, PathAccess access, bool follows_link,
+                  bool is_irregular = false) {
   PathWalk walk(get_real_thread_id(), directory, path, follows_link);
   while (const PathEntry* const entry = walk.find_next_entry()) {
     if (!entry->is_target || !is_host_local_entry(*entry)) continue;
     dependency.set_reason(FixedMessage("it may have changed {} on this host's disk",
                                        *path != '\0' ? path : entry->path));
+    if (access == PathAccess::create_unnamed) continue;
     // Only a write changes a file that has existed before such an open().
     if (access != PathAccess::update || entry->status.st_size == 0) {
-      record_local_change(*entry, access);
+      is_irregular = record_local_change(*entry, access, is_irregular);
     }
   }
   if (walk.has_failed()) {
     dependency.set_reason(FixedMessage("it may have changed {} on this host's disk", path));
   }
+  return is_irregular;
 }
 
 // The files that the setup has opened for writing. No trap sees its writes.
@@ -72,7 +76,10 @@ class SetupFiles {
       if (!entry->is_target || !is_host_local_entry(*entry)) continue;
       // A signal handler or a child must not wait for the mutex.
       const std::unique_lock lock(mutex_, std::try_to_lock);
-      if (!lock || is_inside_library_heap()) return record_local_change(*entry, PathAccess::change);
+      if (!lock || is_inside_library_heap()) {
+        record_local_change(*entry, PathAccess::change);
+        return;
+      }
       if (statuses_ == nullptr) statuses_ = new std::map<std::string, struct stat>;
       statuses_->emplace(entry->path, entry->status);
     }
@@ -101,9 +108,13 @@ class SetupFiles {
 constinit SetupFiles setup_files;
 
 void track_setup_path(int directory, const char* path, PathUse use) {
-  const bool is_file = use == PathUse::file;
-  track_change(directory, path, is_file ? PathAccess::update : PathAccess::change, is_file);
-  if (is_file) setup_files.add_file(directory, path);
+  if (use == PathUse::file) {
+    track_change(directory, path, PathAccess::update, /*follows_link=*/true);
+    return setup_files.add_file(directory, path);
+  }
+  track_change(directory, path,
+               use == PathUse::new_directory ? PathAccess::create_directory : PathAccess::change,
+               /*follows_link=*/use == PathUse::attributes);
 }
 
 void track_write(int descriptor) {
@@ -144,13 +155,18 @@ void track_host_dependency(const Call& call) {
       (call_kernel(SYS_fcntl, call.arguments[4], F_GETFL) & O_ACCMODE) == O_RDWR) {
     return track_write(static_cast<int>(call.arguments[4]));
   }
-  if (*call.get_path() == '\0' || get_real_process_id() != log_state.process_id) return;
   const PathArguments arguments(call.number, call.arguments);
+  if (arguments.get_paths().empty() || get_real_process_id() != log_state.process_id) return;
+  // A replay on another host creates no link there. The source of a rename passes this to its
+  // target.
+  bool is_irregular = call.number == SYS_symlink || call.number == SYS_symlinkat;
   for (const PathArgument& argument : arguments.get_paths()) {
     // The source of a link can change through its new name.
     if (!may_change_path(argument.access) && call.effect != Effect::create_path) continue;
-    track_change(argument.directory, reinterpret_cast<const char*>(argument.address),
-                 argument.access, argument.follows_link);
+    const char* const path =
+        argument.address == 0 ? "" : reinterpret_cast<const char*>(argument.address);
+    is_irregular = track_change(argument.directory, path, argument.access, argument.follows_link,
+                                is_irregular);
   }
 }
 

@@ -3,6 +3,7 @@
 #include <dlfcn.h>
 #include <fcntl.h>
 
+#include <cstring>
 #include <filesystem>
 
 #include "restart/descriptors/descriptor_table.h"
@@ -35,6 +36,14 @@ HostIdentity read_host_identity() {
   return {read_host_id(), get_identity(status)};
 }
 
+bool contains_host_change(std::span<const std::byte> records) {
+  for (CallRecord record; !records.empty(); records = records.subspan(record.get_total_size())) {
+    std::memcpy(&record, records.data(), sizeof record);
+    if (record.kind == CallRecordKind::discard && record.number == kHostChangeNumber) return true;
+  }
+  return false;
+}
+
 class HostPaths final : public ProcessResource {
  public:
   void record_first_host(FirstHost first_host);
@@ -42,6 +51,11 @@ class HostPaths final : public ProcessResource {
   void restore_state(ReplayMode mode) override;
 
   void record_displaced_start() { is_on_other_host_ = true; }
+  bool detect_host_change(bool is_change_logged) {
+    is_on_other_host_ |= is_change_logged || read_host_identity() != first_identity_;
+    return is_on_other_host_;
+  }
+  // It stays true after a return to the first host.
   bool is_on_other_host() const { return is_on_other_host_; }
   // It is false in a child, which the tracer checks, and after the first report.
   bool requires_check() const {
@@ -73,14 +87,13 @@ constinit ChangedPaths changed_paths;
 constinit SetupPaths setup_paths;
 
 void HostPaths::record_first_host(FirstHost first_host) {
-  // After a displaced start no host has the identity of the first.
-  if (!is_on_other_host_) first_identity_ = read_host_identity();
+  first_identity_ = read_host_identity();
   classifier_ = new PathClassifier(std::move(first_host), changed_paths);
   if (is_on_other_host_) report_violation("it", setup_paths.check_paths(*classifier_));
 }
 
 void HostPaths::restore_state(ReplayMode mode) {
-  is_on_other_host_ = mode == ReplayMode::attached && read_host_identity() != first_identity_;
+  is_on_other_host_ &= mode == ReplayMode::attached;
   has_reported_ = false;
   tracer_.reset_state();
   if (is_on_other_host_) changed_paths.mark_changes_missing();
@@ -195,10 +208,17 @@ void check_host_mapping(const std::string& path) {
   host_paths.report_violation("it", host_paths.check_path(AT_FDCWD, path, PathAccess::read));
 }
 
-void record_local_change(const PathEntry& entry, PathAccess access) {
+bool record_local_change(const PathEntry& entry, PathAccess access, bool is_irregular) {
   const bool is_omitted = host_paths.is_on_other_host() && is_replaying();
+  if (access == PathAccess::create_directory) {
+    changed_paths.record_directory_creation(entry.path, /*is_local=*/!is_omitted);
+    return true;
+  }
   if (access == PathAccess::replace && !is_omitted) changed_paths.record_replacement(entry.path);
   changed_paths.record_change(entry.path, /*is_local=*/!is_omitted);
+  is_irregular |= S_ISDIR(entry.status.st_mode) || S_ISLNK(entry.status.st_mode);
+  if (is_irregular) changed_paths.record_irregular_file(entry.path, /*is_local=*/!is_omitted);
+  return changed_paths.has_irregular_file(entry.path);
 }
 
 void prepare_subprocess_trace() {
@@ -215,6 +235,12 @@ void attach_subprocess() { host_paths.get_tracer().attach_calling_process(); }
 void check_subprocess_paths() {
   if (!host_paths.requires_check()) return;
   host_paths.report_violation("its subprocess", host_paths.get_tracer().find_violation());
+}
+
+bool detect_host_change(std::span<const std::byte> committed_records,
+                        std::span<const std::byte> tail_records) {
+  return host_paths.detect_host_change(contains_host_change(committed_records) ||
+                                       contains_host_change(tail_records));
 }
 
 ProcessResource& get_host_resource() { return host_paths; }

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -25,8 +26,9 @@ void check_host_path(const Call& call);
 void check_host_paths(long number, const SystemCallArguments& arguments);
 // For a restored mapping of the file at `path`.
 void check_host_mapping(const std::string& path);
-// Follows a successful change of the host-local `entry`, live or replayed.
-void record_local_change(const PathEntry& entry, PathAccess access);
+// Follows a successful change of the host-local `entry`, live or replayed. Returns whether that
+// may be, or may have been, a directory or a symbolic link. `is_irregular` says that it is one.
+bool record_local_change(const PathEntry& entry, PathAccess access, bool is_irregular = false);
 
 // Precedes the creation of a process.
 void prepare_subprocess_trace();
@@ -35,7 +37,13 @@ void attach_subprocess();
 // Precedes each use of what a subprocess may have computed.
 void check_subprocess_paths();
 
-// Its restore finds out whether the host has changed.
+// The `number` of a record of the kind `discard` if the rank has left its first host.
+constexpr uint16_t kHostChangeNumber = 1;
+// Precedes an attached restore with these well-formed records. Returns whether this or any earlier
+// process of the rank has run on another host than its first, whose disk then lacks its changes.
+bool detect_host_change(std::span<const std::byte> committed_records,
+                        std::span<const std::byte> tail_records);
+
 ProcessResource& get_host_resource();
 
 }  // namespace tidemark

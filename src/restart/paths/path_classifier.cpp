@@ -156,7 +156,10 @@ const char* PathClassifier::check_entry(const PathEntry& entry, PathAccess acces
     if (access == PathAccess::create_directory || access == PathAccess::read) {
       access = PathAccess::status;
     }
-    if (access == PathAccess::status && is_required_directory(entry)) return nullptr;
+    if (access == PathAccess::status && is_required_directory(entry) &&
+        !is_change_missing(entry, access)) {
+      return nullptr;
+    }
   }
   if (is_within_directory(path, first_host_.scratch_directory) ||
       (is_within_any(path, kKernelDirectories) && !is_within_any(path, kMemoryDirectories))) {
@@ -218,12 +221,22 @@ bool PathClassifier::is_installed_entry(const PathEntry& entry, PathAccess acces
 bool PathClassifier::is_change_missing(const PathEntry& entry, PathAccess access) const {
   const std::string_view path = entry.path;
   if (is_bytecode_cache(path)) return false;
-  if (access == PathAccess::list) return changed_paths_.is_entry_change_missing(path);
-  if (S_ISDIR(entry.status.st_mode) && access == PathAccess::status) return false;
-  const std::string_view first_absent_path =
-      path.substr(0, path.find('/', entry.existing_size + 1));
-  return (first_absent_path != path && changed_paths_.is_change_missing(first_absent_path)) ||
-         (access != PathAccess::replace && changed_paths_.is_change_missing(path));
+  // A change of a directory affects every path below it.
+  for (size_t size = path.find('/', 1); size < path.size(); size = path.find('/', size + 1)) {
+    const std::string_view ancestor = path.substr(0, size);
+    if (changed_paths_.is_change_missing(ancestor) ||
+        (size > entry.existing_size && changed_paths_.is_irregular_file_missing(ancestor))) {
+      return true;
+    }
+  }
+  if (!S_ISDIR(entry.status.st_mode)) {
+    return changed_paths_.is_irregular_file_missing(path) ||
+           (access != PathAccess::replace && changed_paths_.is_change_missing(path));
+  }
+  // A rename would give other names to the changed paths below the directory.
+  return changed_paths_.is_change_missing(path) ||
+         (access == PathAccess::list && changed_paths_.is_entry_change_missing(path)) ||
+         (may_change_path(access) && changed_paths_.is_descendant_change_missing(path));
 }
 
 }  // namespace tidemark

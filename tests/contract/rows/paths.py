@@ -183,11 +183,12 @@ COMMON_ROWS = [
 ]
 
 
-def define_change_row(name, description, variant):
+def define_change_row(name, description, variant, outcome=UNVERIFIED):
     """Returns a row for the feature common_changes.c."""
-    return Row(name, description, UNVERIFIED, "/srv/local/files.*has changed",
+    return Row(name, description, outcome,
+               "" if outcome == EXACT else "/srv/local/files.*has changed",
                features=[f"paths/common_changes.c {variant}"], options=COMMON_DIRECTORY,
-               host_setup=f"{LOCAL_FILES}\nmkdir inner; cp input inner", launch_modes=[NODE],
+               host_setup=f"{LOCAL_FILES}\nmkdir inner empty; cp input inner", launch_modes=[NODE],
                is_combinable=False)
 
 
@@ -202,6 +203,30 @@ CHANGE_ROWS = [
                       "link"),
     define_change_row("unchanged_common_mapping", "It maps a common file as `numpy.memmap` does, "
                       "writable, and only reads", "unchanged_mapping"),
+    define_change_row("updated_common_file", "It reads a common file that it has opened with "
+                      "`O_RDWR`, written and closed", "update"),
+    define_change_row("common_output_link", "It replaces a file through its symbolic link",
+                      "output_link"),
+    define_change_row("renamed_common_directory", "It reads below a common directory's former name",
+                      "directory_rename"),
+    define_change_row("removed_common_directory", "It tests a common directory that it has removed",
+                      "directory_removal"),
+    define_change_row("replaced_common_directory", "It reads below the target of such a rename",
+                      "directory_replacement"),
+    define_change_row("common_directory_renamed_later", "It renames a common directory in which it "
+                      "has changed a file on its first host", "later_rename"),
+    define_change_row("common_directory_mode", "It tests a common directory after `chmod`",
+                      "directory_mode"),
+    define_change_row("common_descriptor_mode", "It tests a common directory after `fchmod`",
+                      "descriptor_mode"),
+    define_change_row("common_directory_renamed_in_setup", "The setup renames a common directory",
+                      "setup_rename"),
+    define_change_row("common_file_truncated_in_setup", "The setup truncates a common file",
+                      "setup_truncation"),
+    define_change_row("common_mode_changed_in_setup", "The setup calls `chmod` on a common "
+                      "directory", "setup_mode"),
+    define_change_row("common_directory_created_in_setup", "Each rank's setup creates an output "
+                      "directory on its host", "setup_creation", EXACT),
 ]
 
 CHILD_CAUSE = "its subprocess uses /srv/local/files"

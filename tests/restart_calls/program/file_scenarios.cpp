@@ -148,6 +148,17 @@ void reopen_scratch_files() {
   commit_interval();
 }
 
+// Each process ends at the first marker file that the test has not created yet.
+void replace_file_on_each_host() {
+  take_checkpoint();
+  for (const char* marker : {"../second", "../third"}) {
+    std::ofstream("state.txt") << marker;
+    commit_interval();
+    if (::access(marker, F_OK) != 0) return;
+  }
+  REQUIRE(std::ifstream("state.txt").get() == '.');
+}
+
 // Like Fortran's OPEN without ACTION. The test provides the file.
 void update_writable_input() {
   const int input = ::open("../input.txt", O_RDWR);
@@ -489,6 +500,7 @@ Scenarios get_file_scenarios() {
           {"read_input_file", read_input_file},
           {"read_provided_input", read_provided_input},
           {"reopen_scratch_files", reopen_scratch_files},
+          {"replace_file_on_each_host", replace_file_on_each_host},
           {"update_writable_input", update_writable_input},
           {"append_to_shared_file", append_to_shared_file},
           {"grow_one_file", grow_one_file},
