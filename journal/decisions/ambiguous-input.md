@@ -50,6 +50,33 @@ Changing the eviction alone was not enough. Three other decisions took the same 
 
 If the links reopen during the wait, nobody is evicted, but commits stay suspended for one failure timeout, as after a failed link.
 
+## A host name proves no exit
+
+Between nodes with the same host name, a refused connection still skipped the lease. The model had exempted that case from its
+check of each eviction. Without the exemption, all 8 seeds of `RunningNodeOfTheSameHostIsEvictedAfterItsLease` failed.
+
+| Option | Result |
+|---|---|
+| Always wait for the lease | Not built. Every recovery on one machine would take up to half of `--failure-timeout` longer |
+| Name the process in membership's messages | Not built. Each heartbeat grows, and a peer that only the protocol has contacted stays unknown |
+| `pidfd_open` | Not built. Linux 4.18 lacks it |
+| **Name the process in the handshake, and ask the kernel after a refusal** | Chosen. It adds 16 bytes each way: the process ID, and a hash of the boot ID and the PID namespace |
+
+A zombie counts as exited. A reused process ID, another PID namespace or a missing `/proc` only costs the wait for the lease.
+
+## An end without a record does not extend a lease
+
+A node that learned of its job's end kept a valid lease for its workers' grace period. An isolated node with `SIGINT` ends alone, though, and
+the others evict it. In the model, it ended with a lease of 24 h in all 8 seeds.
+
+| Option | Result |
+|---|---|
+| Extend only after the store has recorded the end | Not built. During an outage of the store, handlers of `SIGTERM` would get at most one lease length |
+| **Also extend once one quorum has sent final grants, or has provably exited** | Chosen. An end without a record sends the final grants of a stop signal, so connected nodes keep their grace period |
+
+The extension at `--unavailable-timeout` is unchanged, and is a known issue. It assumes that only a majority evicts, but one of two members can.
+The same rule there would leave the last host's workers suspended, so that none could handle `TDM_ERROR_UNAVAILABLE`.
+
 ## A start without redundancy
 
 With one host's etcd ports blocked, or with a separate etcd cluster for each node, a job ran until its first crash. A warning came after 7 s.

@@ -29,3 +29,13 @@ From the diffs: accepted. Rules D, O and X require each change, and the new asse
 The job of `k18_three_replicas_two_crashes` is now lost, which the changelog states.
 
 Not checked: no test was run, and the bounds of `ClosedConnectionTest` were not read.
+
+## Proof of an exit within a host
+
+The review above does not cover this section. Both tests took a refused connection of a running process for its exit.
+
+| Test | Before | Now |
+|---|---|---|
+| `ServiceTest.ExitedNodeIsEvictedWithoutTheTimeout` | It destroyed a node inside the test's process, which now waits for a lease of 30 min | That node is a child process, and is killed. The timeout and the assertions are the same |
+| `EvictionGuard.UndetectedCrashOfTheOtherCopyPostponesTheEviction` | After 3 s, it required no eviction, and an outage that names node 3. The first 15 s are now an ordinary wait for a lease | It requires no eviction after 3 s, and both after 18 s, when the lease no longer postpones the eviction |
+| `Cluster::verify_fencing` of the model | It skipped runs with a firewall within a host | It checks those too |

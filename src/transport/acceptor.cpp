@@ -97,6 +97,7 @@ class Acceptor::Handshake : public std::enable_shared_from_this<Handshake> {
     const HelloStatus status = admit_connection();
     HelloReply reply{status, options.self.node, options.self.incarnation,
                      context_.get_resume_sequence(get_source(), hello_.lane)};
+    reply.process = get_own_process_identity();
     options.network_address.copy(reply.network_address.data(), reply.network_address.size());
     socket_->send_message(encode_handshake_message(reply));
     if (status == HelloStatus::wrong_encryption) {
@@ -117,6 +118,7 @@ class Acceptor::Handshake : public std::enable_shared_from_this<Handshake> {
     end_handshake();
     acceptor_.on_session_({.socket = FileDescriptor(socket_->get_socket().release()),
                            .peer = get_source(),
+                           .peer_process = hello_.source_process,
                            .lane = hello_.lane,
                            .stream_index = hello_.stream_index,
                            .is_outgoing = false,

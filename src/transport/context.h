@@ -54,6 +54,7 @@ struct Context {
 struct Session {
   FileDescriptor socket;
   Peer peer;
+  ProcessIdentity peer_process;
   Lane lane{};
   uint16_t stream_index = 0;
   bool is_outgoing = false;

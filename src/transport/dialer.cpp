@@ -141,6 +141,7 @@ class Dialer::Attempt : public std::enable_shared_from_this<Attempt> {
     tls_socket_->send_message(kConfirmation);
     dialer_.handle_success({.socket = FileDescriptor(tls_socket_->get_socket().release()),
                             .peer = {reply.node, reply.incarnation},
+                            .peer_process = reply.process,
                             .lane = dialer_.target_.lane,
                             .stream_index = dialer_.target_.stream_index,
                             .is_outgoing = true,

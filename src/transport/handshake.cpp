@@ -10,7 +10,8 @@ Hello create_hello(const TransportOptions& options, const DialTarget& target) {
           .source_node = options.self.node,
           .destination_node = target.node,
           .source_incarnation = options.self.incarnation,
-          .destination_incarnation = target.incarnation.value_or(0)};
+          .destination_incarnation = target.incarnation.value_or(0),
+          .source_process = get_own_process_identity()};
 }
 
 HelloStatus check_hello(const Hello& hello, const TransportOptions& options) {

@@ -7,10 +7,12 @@
 // They are TLS records. The frames are not: their keys or checksum seeds come from TLS's exporter.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <string_view>
 
+#include "transport/process_identity.h"
 #include "transport/transport.h"
 
 namespace tidemark::transport {
@@ -44,6 +46,7 @@ struct Hello {
   uint64_t destination_incarnation = 0;
   // The sender of this message needs no message of this lane with a lower sequence number.
   uint64_t resume_sequence = 0;
+  ProcessIdentity source_process;
 };
 
 enum class HelloStatus : uint32_t {
@@ -64,6 +67,7 @@ struct HelloReply {
   // With HelloStatus::redirected, the IP address to dial instead, as text that is padded with
   // zeros.
   std::array<char, 48> network_address{};
+  ProcessIdentity process;
 };
 
 inline constexpr const char* kConfirmation = "confirmed";
@@ -81,12 +85,13 @@ std::string encode_handshake_message(const Message& message) {
   return {reinterpret_cast<const char*>(&message), sizeof message};
 }
 
-// Ignores additional bytes, so that the version of a later, longer Hello can be refused.
+// Ignores additional bytes, so that the version of a later, longer Hello can be refused. For
+// the same reason, the final ProcessIdentity may be missing, as it is in earlier versions.
 template <class Message>
 std::optional<Message> decode_handshake_message(std::string_view bytes) {
-  if (bytes.size() < sizeof(Message)) return std::nullopt;
+  if (bytes.size() < sizeof(Message) - sizeof(ProcessIdentity)) return std::nullopt;
   Message message;
-  std::memcpy(&message, bytes.data(), sizeof message);
+  std::memcpy(&message, bytes.data(), std::min(bytes.size(), sizeof message));
   return message;
 }
 

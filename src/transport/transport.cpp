@@ -35,6 +35,7 @@ struct PeerState {
   // Created on first use.
   std::unique_ptr<BulkLink> bulk;
   bool has_had_contact = false;
+  ProcessIdentity process;
   // The last evidence that the incarnation is gone. Later progress refutes it.
   TimePoint gone_time;
   TimePoint refusal_time;
@@ -161,6 +162,7 @@ struct Transport::Implementation final : LinkHost {
   void attach_session(Session session) override {
     PeerState& state = get_state(session.peer);
     state.has_had_contact = true;
+    state.process = session.peer_process;
     state.has_exit_evidence = false;
     if (!state.is_retired) context.address_book.set_absence(state.peer.node, false);
     ++statistics.session_count;
@@ -333,7 +335,8 @@ std::vector<StalledLink> Transport::get_stalled_links() const {
     const bool is_gone = state->gone_time >= time;
     links.push_back({state->peer, now - std::min(time, now), is_gone, is_refused,
                      is_refused && state->bulk && state->bulk->has_outgoing_stream(),
-                     state->control.is_connected(), is_gone && state->has_exit_evidence});
+                     state->control.is_connected(), is_gone && state->has_exit_evidence,
+                     is_gone && transport::has_process_exited(state->process)});
   }
   return links;
 }

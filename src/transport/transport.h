@@ -85,6 +85,8 @@ struct StalledLink {
   // It is gone, and no firewall explains that: another incarnation answers, or the peer has sent a
   // FIN since the last handshake. A running transport closes its connections with a reset.
   bool has_exited = false;
+  // It is gone, and this kernel confirms the exit of the process that its handshake has named.
+  bool has_process_exited = false;
 };
 
 struct TransportStatistics {

@@ -153,5 +153,43 @@ TEST_P(ClosedConnectionTest, NodeOfTheSameHostEndsTheWaitForTheLease) {
   EXPECT_TRUE(wait_for_eviction(kEvictionTime));
 }
 
+TEST_P(ClosedConnectionTest, RunningNodeOfTheSameHostIsEvictedAfterItsLease) {
+  for (const bool has_fin : {false, true}) {
+    Cluster& cluster = start_job(4, 4);
+    cluster.disconnect_store(1);
+    cluster.isolate_nodes({1}, /*is_rejecting=*/true);
+    if (has_fin) close_links_of_node(1, 4);
+    ASSERT_TRUE(wait_for_eviction(kLeaseLength + kEvictionTime));
+    EXPECT_THAT(cluster.get_absent_nodes(), ElementsAre(1));
+    EXPECT_FALSE(cluster.has_lease(1));
+  }
+}
+
+TEST_P(ClosedConnectionTest, InterruptedIsolatedNodeEndsWithALeaseThatExpiresBeforeItsEviction) {
+  for (const uint32_t node_count : {2, 3, 8}) {
+    Cluster& cluster = start_job(node_count);
+    cluster.disconnect_store(1);
+    cluster.isolate_nodes({1});
+    cluster.get_machine(1).report_stop_signal();
+    cluster.get_machine(1).end_job({130, "interrupted"});
+    ASSERT_TRUE(cluster.run_until([&] { return !cluster.is_running(1); }, kFailureTimeout));
+    const Duration expiry_time =
+        cluster.get_time() + cluster.get_history(1).remaining_lease_at_result;
+    ASSERT_TRUE(wait_for_eviction(2 * kFailureTimeout));
+    EXPECT_LE(to_seconds(expiry_time), to_seconds(cluster.get_time()));
+  }
+}
+
+TEST_P(ClosedConnectionTest, EndWithoutTheStoreExtendsTheLeasesOfConnectedNodes) {
+  for (const uint32_t node_count : {2, 3, 24}) {
+    Cluster& cluster = start_job(node_count);
+    cluster.set_store_state(StoreState::hung);
+    cluster.get_machine(1).end_job({130, "interrupted"});
+    cluster.run_for(kLeaseLength);
+    for (uint32_t index = 0; index < node_count; ++index)
+      EXPECT_GT(cluster.get_history(index).remaining_lease_at_result, 1min) << "node " << index;
+  }
+}
+
 }  // namespace
 }  // namespace tidemark::membership

@@ -89,7 +89,8 @@ class Cluster::Node final : public MachineHost, public std::enable_shared_from_t
       if (outbox.messages.empty()) continue;
       stalls.push_back({peer, cluster_.now_ - outbox.stall_time, is_exit_suspected(peer),
                         is_refused(to_index(peer.node)), is_filtered(peer), is_connected(peer),
-                        is_exit_suspected(peer) && has_received_fin(to_index(peer.node))});
+                        is_exit_suspected(peer) && has_received_fin(to_index(peer.node)),
+                        is_exit_suspected(peer) && has_process_exited(peer)});
     }
     for (const auto& [link, time] : cluster_.congestion_times_) {
       const auto peer = find_member(link.second);
@@ -227,6 +228,11 @@ class Cluster::Node final : public MachineHost, public std::enable_shared_from_t
     if (blocked != cluster_.blocked_links_.end()) return blocked->second && has_had_contact;
     if (is_blocked(index) || cluster_.is_destroyed_[index] || find_node(peer)) return false;
     return has_had_contact || cluster_.nodes_[index];
+  }
+
+  // All nodes share a kernel, as with several loopback addresses.
+  bool has_process_exited(const Member& peer) const {
+    return contacts_.contains(peer) && find_node(peer) == nullptr;
   }
 
   bool is_connected(const Member& peer) const {
@@ -430,8 +436,6 @@ size_t Cluster::count_peers(uint32_t index) const {
 
 void Cluster::block_link(uint32_t source, uint32_t destination, bool is_rejecting) {
   blocked_links_[{source, destination}] = is_rejecting;
-  const std::vector<uint32_t>& hosts = options_.layout.host_indices;
-  has_local_firewall_ |= is_rejecting && hosts[source] == hosts[destination];
 }
 
 void Cluster::isolate_nodes(const std::set<uint32_t>& indices, bool is_rejecting) {
@@ -490,9 +494,8 @@ bool Cluster::has_lease(uint32_t index) const {
   return false;
 }
 
-// Within a host, a refused connection counts as an exit, which ends the workers.
 void Cluster::verify_fencing() const {
-  if (!options_.is_restartable || has_local_firewall_) return;
+  if (!options_.is_restartable) return;
   for (const uint32_t index : get_absent_nodes()) {
     EXPECT_FALSE(has_lease(index)) << "node " << index << ": " << get_configuration().reason;
   }

@@ -143,7 +143,6 @@ class Cluster {
   std::set<Link> datagramless_links_;
   std::set<Link> small_packet_links_;
   std::map<uint32_t, size_t> max_datagram_sizes_;
-  bool has_local_firewall_ = false;
   std::multimap<uint32_t, uint32_t> required_links_;
   std::map<Link, Contact> contacts_;
   std::map<Link, Duration> congestion_times_;

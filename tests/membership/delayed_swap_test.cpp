@@ -55,6 +55,9 @@ TEST(EvictionGuard, UndetectedCrashOfTheOtherCopyPostponesTheEviction) {
   cluster.block_link(1, 2, /*is_rejecting=*/true);
   cluster.run_for(3s);
   EXPECT_THAT(cluster.get_absent_nodes(), testing::IsEmpty());
+  // After the lease of node 2, only the missing answer of node 3 postpones the eviction.
+  cluster.run_for(15s);
+  EXPECT_THAT(cluster.get_absent_nodes(), testing::IsEmpty());
   EXPECT_THAT(cluster.get_machine(1).get_outage_reason(),
               Optional(HasSubstr("no answer from node 3")));
   cluster.heal_links();

@@ -1,5 +1,10 @@
 // MembershipService over the real transport, on loopback.
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
 #include <atomic>
+#include <csignal>
 #include <mutex>
 #include <thread>
 
@@ -139,9 +144,19 @@ TEST_F(ServiceTest, JobFormsRestartsARankAndEnds) {
 }
 
 TEST_F(ServiceTest, ExitedNodeIsEvictedWithoutTheTimeout) {
-  start_job();
-  nodes_[0].reset();
+  const pid_t child = check_system_call(::fork(), "fork");
+  if (child == 0) {
+    ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+    start_node(0);
+    nodes_[0]->io_context.run();
+    ::_exit(1);
+  }
+  ++incarnation_count_;
   listeners_[0] = {};
+  for (uint32_t index = 1; index < kNodeCount; ++index) start_node(index);
+  EXPECT_TRUE(wait_for_members(kNodeCount));
+  ::kill(child, SIGKILL);
+  ::waitpid(child, nullptr, 0);
   ASSERT_TRUE(wait_for_members(kNodeCount - 1));
   expect_job_end(0);
 }

@@ -205,6 +205,7 @@ TEST_P(FaultTest, ResetAndRefusalAreNoExit) {
   sender.send_payload(receiver, GetParam(), 1);
   wait_until_gone(sender, receiver.peer);
   EXPECT_FALSE(sender.get_stalled_link(receiver.peer).value().has_exited);
+  EXPECT_FALSE(sender.get_stalled_link(receiver.peer).value().has_process_exited);
 }
 
 TEST_P(FaultTest, KilledProcessHasExited) {
@@ -223,6 +224,7 @@ TEST_P(FaultTest, KilledProcessHasExited) {
   stop_listening(1);
   sender.transport.send_message(peer, Service::protocol, GetParam(), {create_payload(1, 8)});
   run_until([&] { return sender.get_stalled_link(peer).value_or(StalledLink{}).has_exited; });
+  EXPECT_TRUE(sender.get_stalled_link(peer).value().has_process_exited);
 }
 
 TEST_P(FaultTest, ProgressRefutesARefusal) {

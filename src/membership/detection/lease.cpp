@@ -1,6 +1,7 @@
 #include "membership/detection/lease.h"
 
 #include <functional>
+#include <utility>
 
 #include "common/overloaded.h"
 
@@ -38,6 +39,15 @@ bool Lease::is_exempt(NodeId node) const {
   const bool has_final_grant = final_grantors_.contains({node, view_.get_incarnation(node)});
   return view_.has_exit_evidence(node,
                                  has_final_grant ? ExitEvidence::refusal : ExitEvidence::proof);
+}
+
+bool Lease::has_final_quorum() const {
+  return std::ranges::any_of(quorums_, [&](const std::set<NodeId>& nodes) {
+    return std::ranges::all_of(nodes, [&](NodeId node) {
+      return final_grantors_.contains({node, view_.get_incarnation(node)}) ||
+             view_.has_exit_evidence(node, ExitEvidence::proof);
+    });
+  });
 }
 
 void Lease::handle_tick(Duration elapsed) {
@@ -173,8 +183,8 @@ bool LeaseGrantor::revoke_leases(const std::vector<NodeId>& nodes) {
   });
 }
 
-void LeaseGrantor::report_stop_signal() {
-  is_stopping_ = true;
+void LeaseGrantor::send_final_grants() {
+  if (std::exchange(is_stopping_, true)) return;
   for (const NodeId node : partners_) {
     if (!revoked_nodes_.contains(node)) view_.send_message(node, LeaseGrant{.is_final = true});
   }

@@ -35,6 +35,9 @@ class Lease {
   // because of proof or a final grant. The workers then keep their grace period when all nodes
   // stop.
   void report_stop_signal() { is_stopping_ = true; }
+  // Whether each node of some quorum has sent a final grant or has provably exited. If the lease is
+  // unbroken, no eviction of this node can then complete.
+  bool has_final_quorum() const;
   // The result is negative after the lease has expired.
   Duration get_remaining_time() const;
 
@@ -74,8 +77,9 @@ class LeaseGrantor {
   // Grants nothing to `nodes` until the next record, which either evicts them or makes their
   // eviction fail. Returns whether all earlier grants to them have expired.
   bool revoke_leases(const std::vector<NodeId>& nodes);
-  // Sends a final grant to each partner whose lease is not revoked. No grant expires from now on.
-  void report_stop_signal();
+  // The first call sends a final grant to each partner whose lease is not revoked. No grant expires
+  // from then on.
+  void send_final_grants();
 
  private:
   void grant_pending_requests();

@@ -20,6 +20,7 @@ struct LinkStall {
   bool is_filtered = false;
   bool is_connected = false;
   bool has_exited = false;
+  bool has_process_exited = false;
 };
 
 // The outcome of one store request.

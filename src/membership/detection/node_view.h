@@ -21,7 +21,8 @@ uint64_t to_milliseconds(Duration duration);
 enum class ExitEvidence : uint8_t {
   // The node may be running behind a firewall, and a member treats it as a silent node.
   refusal,
-  // It has also sent a FIN, as a proxy can. Its eviction starts at once, but waits for its lease.
+  // It has also sent a FIN, as a proxy can, or it has this node's host name. Its eviction starts at
+  // once, but waits for its lease.
   fin,
   // This host's kernel or an authenticated successor shows the exit, which has ended the workers.
   proof,

@@ -26,6 +26,12 @@ constexpr Duration kMaxExitGrace = 1500ms;
 // A node that was evicted during a pause normally learns of it this soon after it resumes.
 constexpr Duration kEvictionDiscoveryTimeout = 5s;
 
+// The clones of a virtual machine share a boot ID, so proof needs the same host name too.
+ExitEvidence classify_exit_evidence(const LinkStall& stall, bool is_on_same_host) {
+  if (is_on_same_host && stall.has_process_exited) return ExitEvidence::proof;
+  return is_on_same_host || stall.has_exited ? ExitEvidence::fin : ExitEvidence::refusal;
+}
+
 }  // namespace
 
 MembershipMachine::MembershipMachine(MembershipOptions options, MachineHost& host)
@@ -54,21 +60,13 @@ void MembershipMachine::handle_tick(Duration elapsed, std::vector<LinkStall> sta
     const bool is_exit_suspected =
         view_.is_member ? stall.is_exit_suspected : admission_.indicates_exit(stall);
     if (!is_exit_suspected || stall.duration < grace) continue;
-    const ExitEvidence remote_evidence =
-        stall.has_exited ? ExitEvidence::fin : ExitEvidence::refusal;
-    view_.record_exit_suspect(node,
-                              view_.is_on_same_host(node) ? ExitEvidence::proof : remote_evidence);
+    view_.record_exit_suspect(node, classify_exit_evidence(stall, view_.is_on_same_host(node)));
     prober_.add_target(node);
   }
   lease_.handle_tick(elapsed);
   grantor_.handle_tick(elapsed);
   if (termination_) {
-    // No rank restarts now, but a node without a lease may have been evicted earlier.
-    if (termination_->is_member_until_end()) {
-      lease_.remove_deadline();
-    } else if (get_remaining_lease() > 0s) {
-      extend_lease_for_exit();
-    }
+    if (view_.is_member) update_lease_for_termination();
     termination_->handle_tick();
     if (termination_->is_complete()) finish_locally(termination_->get_result());
     return;
@@ -90,11 +88,26 @@ void MembershipMachine::handle_tick(Duration elapsed, std::vector<LinkStall> sta
   advance_state();
 }
 
+// Unless the store has recorded the end, the other members may continue the job and evict this
+// node. A node without a lease may have been evicted earlier.
+void MembershipMachine::update_lease_for_termination() {
+  const bool is_recorded = get_recorded_end().has_value();
+  if (!is_recorded) grantor_.send_final_grants();
+  if (termination_->is_member_until_end() ||
+      (get_remaining_lease() > 0s && (is_recorded || lease_.has_final_quorum()))) {
+    lease_.remove_deadline();
+  }
+}
+
 void MembershipMachine::handle_message(Member source, const Message& message) {
   const MessageHeader& header = message.header;
   if (is_finished_ || to_index(source.node) >= view_.get_node_count()) return;
   if (view_.record && header.job_id != 0 && header.job_id != view_.record->job_id) return;
-  if (termination_) return termination_->handle_message(source, message.body);
+  if (termination_) {
+    if (view_.is_member && view_.has_member(source))
+      lease_.handle_message(source.node, message.body);
+    return termination_->handle_message(source, message.body);
+  }
   if (!process_termination(source, message) || !process_header(source, message)) return;
   process_body(source, message);
   if (!std::holds_alternative<Heartbeat>(message.body)) advance_state();
@@ -253,7 +266,7 @@ void MembershipMachine::process_lease_message(NodeId source, const MessageBody& 
 void MembershipMachine::report_stop_signal() {
   lease_.report_stop_signal();
   if (!is_active()) return;
-  grantor_.report_stop_signal();
+  grantor_.send_final_grants();
   stop_notices_.report_stop_signal();
 }
 

@@ -74,6 +74,7 @@ class MembershipMachine {
   void process_lease_message(NodeId source, const MessageBody& body, bool is_current);
   void merge_modes(WorkerModes modes);
   void update_protection();
+  void update_lease_for_termination();
 
   void process_record(const std::shared_ptr<const JobRecord>& record, std::optional<NodeId> source);
   void process_ended_record(const std::shared_ptr<const JobRecord>& record);

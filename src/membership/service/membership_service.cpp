@@ -62,7 +62,8 @@ struct MembershipService::Implementation final : membership::MachineHost {
                         link.is_refused,
                         link.is_filtered,
                         link.is_connected,
-                        link.has_exited});
+                        link.has_exited,
+                        link.has_process_exited});
     };
     for (const StalledLink& link : transport.get_stalled_links()) add_stall(link);
     for (const StalledLink& link : status.stalled_links) {
