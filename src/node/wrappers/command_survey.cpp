@@ -189,8 +189,9 @@ class Surveyor {
     if (!is_descendant_) return "the program does not descend from the job's command";
     if (!has_mark_) return "it changes ulimit -x, by which its processes are found";
     for (const auto& [process_id, process] : processes_) {
+      const int parent_id = process.parent_id;
       const bool is_awaited = std::ranges::any_of(survey_.ancestors, [&](const Ancestor& ancestor) {
-        return ancestor.process.process_id == process.parent_id;
+        return ancestor.process.process_id == parent_id;
       });
       // The status of a zombie matters only to a parent that may still wait for it.
       if (process.state == 'Z' && process.thread_count == 1 && !is_awaited) continue;

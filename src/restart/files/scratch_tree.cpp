@@ -6,7 +6,6 @@
 #include <chrono>
 #include <cstring>
 #include <map>
-#include <ranges>
 
 #include "restart/descriptors/file_location.h"
 #include "restart/descriptors/file_repair.h"
@@ -176,7 +175,8 @@ std::optional<std::string> ScratchTree::restore_entries(const std::string& root)
   }
   std::map<std::string_view, const Entry*> missing_entries;
   for (const Entry& entry : entries_) missing_entries[entry.path] = &entry;
-  for (const Entry& present : std::views::reverse(present_entries)) {
+  for (auto iterator = present_entries.rbegin(); iterator != present_entries.rend(); ++iterator) {
+    const Entry& present = *iterator;
     const auto saved = missing_entries.find(present.path);
     if (saved == missing_entries.end() && present.path == root) continue;
     if (saved != missing_entries.end() && is_unchanged(*saved->second, present)) {
@@ -191,7 +191,9 @@ std::optional<std::string> ScratchTree::restore_entries(const std::string& root)
     const long result = missing_entries.contains(entry.path) ? create_entry(entry) : 0;
     if (result < 0) return describe_error(entry.path, result);
   }
-  for (const Entry& entry : std::views::reverse(entries_)) restore_attributes(entry);
+  for (auto iterator = entries_.rbegin(); iterator != entries_.rend(); ++iterator) {
+    restore_attributes(*iterator);
+  }
   return std::nullopt;
 }
 
@@ -201,7 +203,9 @@ std::optional<TreeChanges> ScratchTree::compute_changes(
   std::map<std::string_view, const Entry*> new_entries;
   for (const Entry& entry : entries_) new_entries[entry.path] = &entry;
   TreeChanges changes;
-  for (const Entry& earlier : std::views::reverse(earlier_tree.entries_)) {
+  for (auto iterator = earlier_tree.entries_.rbegin(); iterator != earlier_tree.entries_.rend();
+       ++iterator) {
+    const Entry& earlier = *iterator;
     const auto later = new_entries.find(earlier.path);
     if (later != new_entries.end() && is_same_entry(earlier, *later->second)) {
       if (has_same_attributes(earlier, *later->second)) new_entries.erase(later);
@@ -235,7 +239,8 @@ std::optional<std::string> TreeChanges::apply_changes() const {
     const long result = create_entry({path, {.st_mode = mode}, {bytes.begin(), bytes.end()}});
     if (result < 0 && (result != -EEXIST || !S_ISDIR(mode))) return describe_error(path, result);
   }
-  for (const auto& [path, mode, time_ns, contents] : std::views::reverse(new_entries)) {
+  for (auto iterator = new_entries.rbegin(); iterator != new_entries.rend(); ++iterator) {
+    const auto& [path, mode, time_ns, contents] = *iterator;
     if (!S_ISLNK(mode)) call_kernel(SYS_chmod, path.c_str(), mode & ALLPERMS);
     set_modification_time(path, time_ns);
   }
