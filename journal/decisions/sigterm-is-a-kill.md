@@ -32,3 +32,18 @@ A machine's shutdown takes 1 s longer for a program with a handler.
 - A `read` of a `signalfd` may have begun just as early, and has no function of its own. `tdm_finalize_worker` gives the signal its default action and unblocks it instead.
   The kernel then ends the process before any thread can dequeue the signal.
 - An unprotected rank that handles its own child's signal and finishes cannot be told from one that has cut its output short. It counts as killed.
+
+## A signal that does reach the program
+
+The first rule assumed that a handler which runs can only lose a rank. An independent test showed otherwise. The usual handler sets a flag, the ranks agree to stop, and all
+finalize: the job ended after 1 or 3 of 6 steps with status 0. That needed a signal before `tdm_init_worker`, whose first checkpoint even kept the flag, or to an unprotected rank.
+
+Each receipt is now counted, from the library's constructor on. Under `--restart auto`, a nonzero count kills the worker in `tdm_init_worker`, and later marks its result before
+the next commit. The finalization is a commit, and an exit after it already counted as a kill, so no path leads to status 0.
+
+| Option | Result |
+|---|---|
+| Send the mark from the handler's wrapper | Rejected. That wrapper exists only with the call filter, and may interrupt the library's heap |
+| Mark whatever the node's `StopScope` | Rejected. A node that stops refuses the finalization anyway, and the last snapshot of a cancelled job must stay verified |
+| Let the node refuse a worker that initializes after the node's signal | It misses a signal to the worker alone. The worker reads the `StopScope` instead |
+| Count what the program reads from a `signalfd` | Not built: a `read` may precede the call filter. The signal is fatal from `tdm_init_worker` on, so such a program cannot close its files when the job stops |

@@ -24,7 +24,8 @@ unsigned long set_signal_mask(unsigned long mask) {
 
 void accept_termination() {
   const bool has_command = is_in_shell_command();
-  log_state.options.accept_termination(is_log_active() && !has_command);
+  const bool is_replayable = is_log_active() || is_log_stopped_for_subprocess();
+  log_state.options.accept_termination(is_replayable && !has_command);
   const FixedMessage reason("the program has received SIGTERM{}",
                             has_command ? " while it waited for a subprocess" : "");
   unrestorable_state.record_reason(reason);

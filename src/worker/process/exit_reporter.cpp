@@ -7,6 +7,7 @@
 #include <array>
 #include <cstdio>
 #include <cstdlib>
+#include <utility>
 
 #include "common/posix.h"
 #include "interpose/redirection.h"
@@ -57,7 +58,7 @@ void wrap_quick_exit(int status) {
 
 // A handler that a destructor registers follows the destructors of all libraries.
 [[gnu::destructor]] void register_last_exit_handler() {
-  if (exit_callback == nullptr) return;
+  if (exit_callback == nullptr && get_termination_count() == 0) return;
   ::on_exit(
       [](int status, void*) {
         if ((status & 0xff) != 0) return;
@@ -70,6 +71,14 @@ void wrap_quick_exit(int status) {
 
 }  // namespace
 
+void redirect_exit_functions() {
+  static constinit bool is_redirected = false;
+  if (std::exchange(is_redirected, true)) return;
+  redirect_functions({{"_exit", wrap_immediate_exit},
+                      {"_Exit", wrap_immediate_exit},
+                      {"quick_exit", wrap_quick_exit}});
+}
+
 void install_exit_reporter(ExitCallback callback) {
   exit_callback = callback;
   record_process_identity();
@@ -80,20 +89,21 @@ void install_exit_reporter(ExitCallback callback) {
     if (action.sa_handler == SIG_DFL) std::signal(signal, handle_fatal_signal);
   }
   wrap_termination_handler();
-  redirect_functions({{"_exit", wrap_immediate_exit},
-                      {"_Exit", wrap_immediate_exit},
-                      {"quick_exit", wrap_quick_exit}});
+  redirect_exit_functions();
 }
 
 void report_exit(int wait_status) {
-  if (exit_callback != nullptr && is_worker_process()) exit_callback(wait_status);
+  if (!is_worker_process()) return;
+  if (exit_callback != nullptr) return exit_callback(wait_status);
+  if (wait_status == 0) kill_worker_if_terminated();
 }
 
 sighandler_t to_kernel_handler(int signal, sighandler_t handler) {
   // After vfork(), the call filter would store a child's handler in its parent's table.
   if (!is_worker_process()) return handler;
   if (signal == SIGTERM) return to_kernel_termination_handler(handler);
-  const bool is_reported = std::ranges::count(kReportedSignals, signal) != 0;
+  const bool is_reported =
+      exit_callback != nullptr && std::ranges::count(kReportedSignals, signal) != 0;
   return is_reported && handler == SIG_DFL ? handle_fatal_signal : handler;
 }
 

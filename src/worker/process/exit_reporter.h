@@ -9,6 +9,10 @@ namespace tidemark {
 // Receives a status in the encoding of waitpid(), and must be async-signal-safe.
 using ExitCallback = void (*)(int wait_status);
 
+// From then on, and until install_exit_reporter(), an exit with status 0 after another process's
+// SIGTERM ends the process with that signal. Throws std::system_error.
+void redirect_exit_functions();
+
 // From then on, `callback` precedes the end of the process by an exit function or by the default
 // action of a signal that the program itself causes. For status 0 it follows all exit handlers.
 // Call it once. Throws std::system_error.

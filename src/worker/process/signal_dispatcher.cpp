@@ -171,8 +171,13 @@ void install_signal_handler(int signal, LibrarySignalHandler handler) {
   shared_signal->application_action.exchange_action(previous_action);
   shared_signals[signal] = shared_signal;
   check_system_call(set_kernel_action(signal, previous_action.sa_flags), "sigaction");
-  if (std::exchange(are_functions_redirected, true)) return;
+  redirect_signal_actions();
+}
+
+void redirect_signal_actions() {
+  // A forked child of the process that has redirected the functions may become the worker.
   record_process_identity();
+  if (std::exchange(are_functions_redirected, true)) return;
   redirect_functions({{"sigaction", wrap_sigaction},
                       {"signal", wrap_signal},
                       {"bsd_signal", wrap_signal},

@@ -11,6 +11,7 @@
 #include "common/posix.h"
 #include "interpose/redirection.h"
 #include "restart/system/proc_files.h"
+#include "worker/process/signal_blocker.h"
 
 namespace tidemark {
 namespace {
@@ -27,6 +28,7 @@ constexpr auto kPollInterval = 5ms;
 std::array<std::atomic<sighandler_t>, 2> handlers;
 std::atomic<unsigned> handler_count = 0;
 std::atomic<unsigned> termination_count = 0;
+std::atomic<bool> is_termination_reported = false;
 std::atomic<bool> are_descriptors_disabled = false;
 
 // sigqueue() reports the result of getpid(), which a restore preserves.
@@ -70,6 +72,26 @@ int wrap_sigwait(const sigset_t* signals, int* signal) {
   return 0;
 }
 
+// A program that blocks the signal may poll for it. Only a dequeued signal names its sender.
+int wrap_sigpending(sigset_t* signals) {
+  const int result = ::sigpending(signals);
+  if (result != 0 || ::sigismember(signals, SIGTERM) != 1) return result;
+  const SignalBlocker signal_blocker;
+  const unsigned long mask = to_signal_bit(SIGTERM);
+  const timespec no_delay{};
+  siginfo_t info{};
+  if (call_kernel(SYS_rt_sigtimedwait, &mask, &info, &no_delay, sizeof mask) != SIGTERM) return 0;
+  if (!is_own_termination(info)) count_termination();
+  // The kernel accepts any si_code if the target is the calling thread's identifier.
+  const int thread_id = get_real_thread_id();
+  if (info.si_code == SI_TKILL) {
+    call_kernel(SYS_rt_tgsigqueueinfo, get_real_process_id(), thread_id, SIGTERM, &info);
+  } else {
+    call_kernel(SYS_rt_sigqueueinfo, thread_id, SIGTERM, &info);
+  }
+  return 0;
+}
+
 // The kernel then ends the process before any thread can dequeue the signal.
 void make_termination_fatal() {
   const KernelSignalAction default_action;
@@ -79,8 +101,11 @@ void make_termination_fatal() {
 }
 
 int wrap_signalfd(int descriptor, const sigset_t* signals, int flags) {
-  if (are_descriptors_disabled && ::sigismember(signals, SIGTERM) == 1) make_termination_fatal();
-  return ::signalfd(descriptor, signals, flags);
+  // In this order, a concurrent disable_termination_descriptors() cannot miss the descriptor.
+  const int result = ::signalfd(descriptor, signals, flags);
+  if (result >= 0 && are_descriptors_disabled && ::sigismember(signals, SIGTERM) == 1)
+    make_termination_fatal();
+  return result;
 }
 
 bool has_termination_descriptor() {
@@ -102,13 +127,16 @@ void redirect_signal_waits() {
   redirect_functions({{"sigwait", wrap_sigwait},
                       {"sigwaitinfo", wrap_sigwaitinfo},
                       {"sigtimedwait", wrap_sigtimedwait},
+                      {"sigpending", wrap_sigpending},
                       {"signalfd", wrap_signalfd}});
 }
 
 void wrap_termination_handler() {
   struct sigaction action {};
   check_system_call(::sigaction(SIGTERM, nullptr, &action), "sigaction");
-  action.sa_handler = to_kernel_termination_handler(action.sa_handler);
+  const sighandler_t handler = action.sa_handler;
+  if (handler == SIG_DFL || handler == SIG_IGN) return;
+  action.sa_handler = to_kernel_termination_handler(to_application_termination_handler(handler));
   check_system_call(::sigaction(SIGTERM, &action, nullptr), "sigaction");
   request_termination_sender();
 }
@@ -151,6 +179,18 @@ void kill_worker_unless_job_stops(const std::atomic<StopScope>& stop_scope) {
     call_kernel(SYS_nanosleep, &interval, nullptr);
   }
   call_kernel(SYS_kill, get_real_process_id(), SIGKILL);
+}
+
+void kill_worker_if_terminated() {
+  if (termination_count == 0) return;
+  make_termination_fatal();
+  call_kernel(SYS_kill, get_real_process_id(), SIGTERM);
+}
+
+bool take_unreported_termination(const std::atomic<StopScope>& stop_scope) {
+  if (termination_count == 0 || is_termination_reported) return false;
+  if (stop_scope == StopScope::none) wait_for_node_shutdown();
+  return stop_scope == StopScope::none && !is_termination_reported.exchange(true);
 }
 
 void wait_for_node_shutdown() { std::this_thread::sleep_for(kShutdownSignalDelay); }

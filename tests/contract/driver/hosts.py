@@ -3,6 +3,7 @@
 import os
 import signal
 import subprocess
+import time
 import uuid
 from pathlib import Path
 
@@ -84,6 +85,23 @@ class Host:
         """`process_id` belongs to the host's own PID namespace, in which -1 means all."""
         subprocess.run(["nsenter", f"--target={self.init_id}", "--pid", "sh", "-c",
                         f"kill -{int(signal_number)} {process_id}"])
+
+    def terminate_node(self, worker_id):
+        """Sends SIGTERM to the parent of `worker_id`, and returns once that worker has it too."""
+        self.has_failed = True
+        status_path = Path(f"/proc/{self.init_id}/root/proc/{worker_id}/status")
+
+        def read_field(name):
+            return status_path.read_text().partition(f"\n{name}:")[2].split()[0]
+
+        # A stopped process keeps the signal pending.
+        self.signal_process(worker_id, signal.SIGSTOP)
+        while read_field("State") != "T":
+            time.sleep(0.005)
+        self.signal_process(int(read_field("PPid")), signal.SIGTERM)
+        while not int(read_field("ShdPnd"), 16) >> (signal.SIGTERM - 1) & 1:
+            time.sleep(0.005)
+        self.signal_process(worker_id, signal.SIGCONT)
 
     def kill_processes(self):
         # One system call kills all, so that none can react to the exit of another.

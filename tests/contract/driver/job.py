@@ -16,8 +16,8 @@ from pathlib import Path
 
 from driver import hosts
 from driver.programs import JOB_PREFIX, JOB_SUPPORT_DIRECTORY
-from driver.table import (CONTRACT_DIRECTORY, HOST_KILL, HOST_PAUSE, LAUNCHER, WORKER_KILL,
-                          WORKER_SIGTERM, Row)
+from driver.table import (CONTRACT_DIRECTORY, HOST_KILL, HOST_PAUSE, LAUNCHER, NODE_SIGTERM,
+                          WORKER_KILL, WORKER_SIGTERM, Row)
 
 WORKER_COUNT = 3
 POLL_INTERVAL_SECONDS = 0.005
@@ -105,7 +105,8 @@ class Job:
         self.request, self.row = request, request.row
         self.deadline = time.monotonic() + self.row.timeout_seconds
         # Two copies of the shared memory need two hosts after the last fault.
-        failure_count = sum(fault.kind in (HOST_KILL, HOST_PAUSE) for fault in self.row.faults)
+        failure_count = sum(fault.kind in (HOST_KILL, HOST_PAUSE, NODE_SIGTERM)
+                            for fault in self.row.faults)
         self.hosts = [hosts.Host(index, self.row.runs_as_root)
                       for index in range(max(WORKER_COUNT, failure_count + 2))]
         self.variables = dict(self.row.environment, CONTRACT_FEATURES=request.feature_list)
@@ -229,6 +230,8 @@ class Job:
             host.kill_processes()
         elif fault.kind == HOST_PAUSE:
             host.pause_processes()
+        elif fault.kind == NODE_SIGTERM:
+            host.terminate_node(victim.process_id)
         else:
             host.signal_process(victim.process_id,
                                 signal.SIGKILL if fault.kind == WORKER_KILL else signal.SIGTERM)

@@ -11,6 +11,7 @@ EXACT, UNVERIFIED, REFUSED = "exact", "unverified", "refused"
 NODE, LAUNCHER = "node", "launcher"
 HOST_KILL, WORKER_KILL, WORKER_SIGTERM, HOST_PAUSE = (
     "host_kill", "worker_kill", "worker_sigterm", "host_pause")
+NODE_SIGTERM = "node_sigterm"
 STEP_COUNT = 6
 # The modules of rows/.
 RULES = ("ordinary", "wrappers", "second_start", "paths", "output", "process_state", "ambiguity")
@@ -88,6 +89,8 @@ class Row:
     runs_as_root: bool = False
     # Whether the refusal needs no fault. `faults` is then ignored.
     fails_without_fault: bool = False
+    # If false, the rank's process survives the faults.
+    restarts_rank: bool = True
     # A line that a wrapper may add to the standard error after its program is killed.
     failure_message: bytes = b""
     # Further assertions, on the JobResult of the job with the faults.

@@ -76,7 +76,7 @@ def list_violations(row, result, outcome):
         if len(result.restarts) < len(row.faults) and (row.outcome or outcome != REFUSED):
             violations.append(f"the fault {row.faults[len(result.restarts)]} was not reached")
         # A rank that has finalized needs no successor.
-        if outcome in (EXACT, UNVERIFIED) and not all(
+        if outcome in (EXACT, UNVERIFIED) and row.restarts_rank and not all(
                 has_restarted or fault.point == "exit"
                 for fault, has_restarted in zip(row.faults, result.restarts)):
             violations.append("a fault has not restarted its rank")

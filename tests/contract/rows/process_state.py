@@ -1,9 +1,11 @@
 """Rule A: process state is an allow list of calls and their arguments."""
 
-from driver.table import NODE, REFUSED, WORKER_SIGTERM, Fault, Row
+from driver.table import NODE, NODE_SIGTERM, REFUSED, UNVERIFIED, WORKER_SIGTERM, Fault, Row
 
 UNRESTORABLE = "is not protected: .*no restart restores"
 LOST = "rank 1 (is|was) lost"
+SECOND_START = "its command runs a second time"
+RECEIVED_SIGTERM = "has received another process's SIGTERM"
 
 
 def build_state_row(name, description, variant, cause=UNRESTORABLE, **fields):
@@ -15,6 +17,11 @@ def build_sigterm_row(name, description, variant, points, cause="", **fields):
     return Row(name, description, *([REFUSED, cause] if cause else []), is_combinable=False,
                features=[f"process_state/termination.c {variant}"],
                faults=[Fault(WORKER_SIGTERM, point) for point in points], **fields)
+
+
+def build_unverified_row(name, description, variant, fault, cause, **fields):
+    return Row(name, description, UNVERIFIED, cause, is_combinable=False,
+               features=[f"process_state/termination.c {variant}"], faults=[fault], **fields)
 
 
 ROWS = [
@@ -78,6 +85,26 @@ ROWS = [
                       "handler_thread", ["step3", "exit"]),
     build_sigterm_row("sigterm_by_sigwait", "A second thread would accept it with `sigwait`",
                       "sigwait", ["step3", "exit"]),
+    build_unverified_row("sigterm_in_setup", "The handler sets a flag before `tdm_init_worker`",
+                         "handler_result", Fault(WORKER_SIGTERM, "setup"), SECOND_START),
+    build_unverified_row("node_sigterm_in_setup", "It does so because its node gets `SIGTERM`",
+                         "handler_result", Fault(NODE_SIGTERM, "setup"), SECOND_START,
+                         launch_modes=[NODE]),
+    build_unverified_row("sigterm_exit_in_setup", "It calls `exit(0)` before `tdm_init_worker`",
+                         "handler_leave", Fault(WORKER_SIGTERM, "setup"), SECOND_START),
+    build_unverified_row("sigterm_immediate_exit_in_setup", "It calls `_exit(0)` at that time",
+                         "handler", Fault(WORKER_SIGTERM, "setup"), SECOND_START),
+    build_unverified_row("sigterm_after_subprocess", "A worker with a handler gets `SIGTERM` "
+                         "between a subprocess and its next commit", "handler_result_popen",
+                         Fault(WORKER_SIGTERM, "step3"), "runs a subprocess again"),
+    build_unverified_row("sigterm_unprotected_flag", "An unprotected worker handles `SIGTERM` and "
+                         "continues", "handler_result_pipe", Fault(WORKER_SIGTERM, "step3"),
+                         RECEIVED_SIGTERM, restarts_rank=False),
+    build_unverified_row("sigterm_by_sigpending", "A worker blocks `SIGTERM`, and finds it with "
+                         "`sigpending`", "sigpending", Fault(WORKER_SIGTERM, "step3"),
+                         RECEIVED_SIGTERM, restarts_rank=False),
+    build_sigterm_row("sigterm_by_signalfd_in_step", "A `signalfd` would accept `SIGTERM` before "
+                      "`tdm_finalize_worker`", "signalfd_result", ["step3"], LOST),
     build_sigterm_row("sigterm_unprotected", "An unprotected, finalized worker handles `SIGTERM` "
                       "and exits with 0", "handler_pipe", ["exit"], LOST),
     build_sigterm_row("sigterm_by_signalfd", "It reads the signal from a `signalfd`",

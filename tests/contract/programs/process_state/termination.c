@@ -2,7 +2,9 @@
 // the receiver: `handler`, `sigwait` or `signalfd`, the latter two on a second thread. With
 // `thread`, the handler runs on that thread. With `flag`, the handler only stops the next step.
 // With `pipe`, the rank is unprotected. With `child`, a child sends the signal after
-// tdm_finalize_worker. With `barrier`, the other ranks wait for rank 0 in step 3.
+// tdm_finalize_worker. With `barrier`, the other ranks wait for rank 0 in step 3. With `result`,
+// each receiver only changes the results of later steps, as does a signal that `sigpending` finds.
+// With `popen`, each step runs a subprocess. With `leave`, the handler calls exit().
 #include <fcntl.h>
 #include <pthread.h>
 #include <signal.h>
@@ -18,6 +20,9 @@ static sigset_t signals;
 static int has_word(const char* word) { return strstr(feature_variant, word) != NULL; }
 
 static void stop_program(void) {
+  is_stopping = 1;
+  if (has_word("result")) return;
+  if (has_word("leave")) exit(0);
   const int descriptor = open("stopped", O_WRONLY | O_CREAT | O_APPEND, 0600);
   if (write(descriptor, "stopped\n", 8) < 0 || write(STDOUT_FILENO, "stopped\n", 8) < 0) abort();
   rename("log.1", "log.stopped");
@@ -47,6 +52,7 @@ void prepare_process(void) {
   if (has_word("handler") && !has_word("thread")) return;
   pthread_t thread;
   pthread_sigmask(SIG_BLOCK, &signals, NULL);
+  if (has_word("sigpending")) return;
   REQUIRE(pthread_create(&thread, NULL, receive_signal, NULL) == 0);
 }
 
@@ -60,7 +66,11 @@ int run_step(int step) {
   if (is_stopping) stop_program();
   // The next commit takes a checkpoint, which would preserve the flag.
   if (has_word("flag")) alarm(0);
-  return 0;
+  if (has_word("popen")) REQUIRE(pclose(popen("true", "r")) == 0);
+  sigset_t pending_signals;
+  if (has_word("sigpending") && sigpending(&pending_signals) == 0)
+    return sigismember(&pending_signals, SIGTERM);
+  return is_stopping;
 }
 
 void end_process(void) {
