@@ -83,6 +83,7 @@ The first complete version, tagged `baseline`, is commit `b86ede7aaed59bdeee3793
 | | [ambiguous-input](decisions/ambiguous-input.md) | Refusing rasters, snapshots, closed connections and stores that have two meanings |
 | | [raster-input](decisions/raster-input.md) | Units, directions and axes of real rasters |
 | | [processor-time](measurements/processor-time.md) | Row strips on fast links: profile, rooflines and the missed targets |
+| | [restart-contract-cost](measurements/restart-contract-cost.md) | What the restart contract and the earlier fixes cost |
 | | [heuristics](measurements/heuristics.md) | What each heuristic gains alone, and the two that were removed |
 | | [step-time](measurements/step-time.md) | Where a step's time goes, and the missed targets |
 | | [site-conventions](decisions/site-conventions.md) | OpenMP, Slurm, a start without a launcher, OpenSSL and missing barriers |

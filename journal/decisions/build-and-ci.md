@@ -3,7 +3,8 @@
 A build took 55 processor-minutes, and `.ci/run` 42 minutes on 32 cores. 232 object files each compiled fmt. Six ctest runs and
 the findings ran in series, 17 or 11 tests at a time, and each ended with an idle tail. [check-time](../measurements/check-time.md) has the earlier steps.
 
-All figures are processor seconds with GCC 12, measured once on a machine with a load average between 15 and 160. A whole cold run is not among them.
+Except for [the cold build](#the-cold-build), all figures are processor seconds with GCC 12, measured once on a machine with a load average between 15 and 160.
+A whole cold run of `.ci/run` is not among them.
 
 ## The build
 
@@ -33,6 +34,19 @@ the optimization of `std::variant` of all messages, which each file that copies 
   that each compile can collide after a merge, and one edit would recompile the directory for up to 78 s. They would save about one minute of CI.
 - **ccache** hits across checkouts with `base_dir`. Its depend mode saves the preprocessor's run at each miss.
 - **Lint.** clang-tidy takes 2.3 s per file, and 2.1 s with a single cheap check, so removing checks gains nothing. Lint now starts with the builds instead of after one.
+
+## The cold build
+
+`make build-tests COMPILER_LAUNCHER=` ran without `build/`, without ccache and with its packages installed, with 32 jobs on an idle 32-core AMD EPYC
+virtual machine. The two commits alternated, without a warm-up. Each cell has the three runs in their order.
+
+| Commit | Object files | Elapsed seconds | Processor seconds, user and system |
+|---|---|---|---|
+| `9dbcd8df`, before these changes | 772 | 236, 205, 209 | 6,462, 5,608, 5,696 |
+| `931c2f94` | 821 | 153, 167, 155 | 3,881, 4,185, 3,827 |
+
+The medians fell by 26% and 32%, although the restart contract added files. The earlier commit takes 95 processor-minutes here, so the 55 above
+are not comparable with these figures.
 
 ## The queue
 
