@@ -49,6 +49,7 @@ The first complete version, tagged `baseline`, is commit `b86ede7aaed59bdeee3793
 | | [etcd](decisions/etcd.md) | The store on etcd members that the nodes run |
 | | [Checking the store](decisions/store-checks.md) | How a job and `doctor` prove that the membership store would work |
 | Restart | [automatic-restart](decisions/automatic-restart.md) | The input log and the replay of a worker |
+| | [restart-contract](decisions/restart-contract.md) | Exact, unverified or refused: why, and what the checks found |
 | | [wrappers](decisions/wrappers.md) | Restoring a program without its wrappers |
 | | [restart-layers](decisions/restart-layers.md) | The layers of `src/restart`, and its process resources |
 | | [paths-on-another-host](decisions/paths-on-another-host.md) | Four classes of paths, the private `TMPDIR`, and traced subprocesses |
