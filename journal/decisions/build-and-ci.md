@@ -4,7 +4,9 @@ A build took 55 processor-minutes, and `.ci/run` 42 minutes on 32 cores. 232 obj
 the findings ran in series, 17 or 11 tests at a time, and each ended with an idle tail. [check-time](../measurements/check-time.md) has the earlier steps.
 
 Except for [the cold build](#the-cold-build), all figures are processor seconds with GCC 12, measured once on a machine with a load average between 15 and 160.
-A whole cold run of `.ci/run` is not among them.
+On 32 cores, a full `.ci/run` of 890b8a0a took 1,284 s, of which the queue of 4,756 tests took 1,010 s. Its ccache was partly warm, and another
+build and job ran during its first six minutes. That misses the target of 20 minutes. `make check` took 40 s after a change of one source file.
+Both were measured once.
 
 ## The build
 
