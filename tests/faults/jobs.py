@@ -237,6 +237,13 @@ class Job:
         self.wait_until(lambda: f'"event":"{name}"' in path.read_text().splitlines()[-1],
                         f"the event {name} of rank {rank}")
 
+    def wait_for_arrival(self, rank, stopped_rank):
+        """Waits until `rank` is in the barrier that `stopped_rank` has not reached."""
+        passed_count = self.find_history(stopped_rank).read_text().count('"event":"passed"')
+        path = self.find_history(rank)
+        self.wait_until(lambda: path.read_text().count('"event":"barrier"') > passed_count,
+                        f"the arrival of rank {rank}")
+
     def request_stop(self):
         (self.path / "stop").touch()
 

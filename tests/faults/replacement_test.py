@@ -227,12 +227,26 @@ class ReplacementTest(FaultTest):
         job.restart_node(0)
         self.assert_no_success_between(self.finish_job(job).processes, start_us, end_us)
 
-    def test_calls_fail_after_unavailable_timeout(self):
+    def test_release_and_barrier_fail_after_unavailable_timeout(self):
+        self.check_unavailable_timeout("acquire-0", ["release-0"])
+
+    def test_release_and_acquire_fail_after_unavailable_timeout(self):
+        self.check_unavailable_timeout("barrier-0", ["release-0", "acquire-1"])
+
+    def check_unavailable_timeout(self, first_breakpoint, breakpoints):
+        """Kills node 1 while ranks 0 and 1 are at a call, since a page fault has no status."""
         job = self.start_running_job(2, "--workers 4 --unavailable-timeout 3")
-        job.stop_at_breakpoint("release-0")
+        job.stop_at_breakpoint(first_breakpoint)
+        job.wait_for_arrival(1, stopped_rank=0)
+        for name in breakpoints:
+            job.set_breakpoint(name)
+        job.clear_breakpoint(first_breakpoint)
+        for name in breakpoints:
+            job.wait_for_breakpoint(name)
         job.kill_nodes(1)
         start_us = get_time_us()
-        job.clear_breakpoint("release-0")
+        for name in breakpoints:
+            job.clear_breakpoint(name)
         self.assertEqual(job.wait_for_exit(), {1}, job.read_output())
         self.assertRegex(job.read_output(), "--unavailable-timeout.*too few replicas")
         checker = self.check_history(job, is_aborted=True)

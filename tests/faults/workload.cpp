@@ -236,6 +236,7 @@ class Workload {
     if (locks[0] + 1 < kLockCount && random_() % 3 == 0) {
       locks.push_back(locks[0] + 1 + random_() % (kLockCount - locks[0] - 1));
     }
+    pass_rank_breakpoint("acquire");
     for (const size_t lock : locks) acquire_lock(lock);
     advance_position();
     for (const size_t lock : locks) {
