@@ -68,6 +68,20 @@ another machine can. Its lease is no longer renewed, and its next message reveal
 
 The machine can still stop between the confirmation and the write. Only the file system could refuse that one.
 
+## The error at `--unavailable-timeout`
+
+A node at that timeout extended its own lease by a guess, so that its workers could handle `TDM_ERROR_UNAVAILABLE`: it had a lease,
+or the store answered, or the others could be no majority. One of the last two members passed the third test after its eviction, and any node
+could be evicted during the extension. The handlers then wrote beside their successors.
+
+| Option | Outcome |
+|---|---|
+| Keep the ordinary lease during the handlers | Written first, and dropped by reading. No successor runs beside them, but a minority's exit is not recorded, so a later successor could find their writes and exit with 0 |
+| A minority records the failure if it has the store | Not built. It would end a job whose majority was only paused, and could have continued |
+| **End the job first, and refuse the workers only if that end is final** | Chosen. It reuses the rule for `SIGTERM`: the store has recorded the end, or the other replicas of one shard have adopted it or have exited |
+
+The extension is gone. The loss: workers in a minority, or without store and backups, are killed without their error, and their node says so.
+
 ## Mistakes
 
 - A suspension for a congested link completed its recovery while the eviction waited for the lease, 150

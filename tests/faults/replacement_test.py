@@ -6,7 +6,8 @@ import time
 
 from checker import UNAVAILABLE
 from etcd_servers import DelayingProxy, run_etcd
-from jobs import LARGE_STRIP_WORD_COUNT, FaultTest, create_generator, get_time_us, get_workload
+from jobs import (LARGE_STRIP_WORD_COUNT, FaultTest, create_generator, get_time_us, get_workload,
+                  kill_process_group)
 
 
 class ReplacementTest(FaultTest):
@@ -254,3 +255,19 @@ class ReplacementTest(FaultTest):
         fenced = {process.rank: event["statuses"] for process, event
                   in checker.get_events("fenced") if process.restart_count == 0}
         self.assertEqual(fenced, {rank: [UNAVAILABLE] * 2 for rank in (0, 1)})
+
+    def test_worker_is_killed_if_unavailable_timeout_is_not_recorded(self):
+        """Node 0 reaches neither node 1 nor the store, so node 1 may have evicted it."""
+        etcd, endpoint = self.enterContext(run_etcd())
+        job = self.start_running_job(
+            2, f"--workers 4 --unavailable-timeout 3 --etcd-endpoints {endpoint}")
+        job.stop_at_breakpoint("release-0")
+        kill_process_group(etcd)
+        job.signal_node(1, signal.SIGSTOP)
+        job.clear_breakpoint("release-0")
+        job.wait_for_output(r"unavailable for 3 s")
+        job.kill_nodes(1)
+        self.assertEqual(job.wait_for_exit(), {1}, job.read_output())
+        checker = self.check_history(job, is_aborted=True)
+        self.assertEqual(list(checker.get_events("fenced")), [], job.read_output())
+        self.assertRegex(job.read_output(), "node 0 kills its workers .* could not record")

@@ -126,8 +126,10 @@ TEST_P(ClosedConnectionTest, ExpiredLeaseIsNotExtendedWithoutProofThatTheMajorit
   cluster.disconnect_store(1);
   cluster.isolate_nodes({1}, /*is_rejecting=*/true);
   ASSERT_TRUE(wait_for_eviction(2 * kFailureTimeout));
-  cluster.get_machine(1).extend_lease_for_exit();
-  EXPECT_FALSE(cluster.has_lease(1));
+  cluster.get_machine(1).end_job({1, "unavailable"});
+  EXPECT_FALSE(cluster.run_until([&] { return cluster.has_lease(1); }, kFailureTimeout));
+  ASSERT_FALSE(cluster.is_running(1));
+  EXPECT_LE(cluster.get_history(1).remaining_lease_at_result, 0s);
 }
 
 TEST_P(ClosedConnectionTest, LossOfEveryCopyEndsTheJobAtTheEndOfTheLease) {

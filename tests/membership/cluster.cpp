@@ -184,6 +184,7 @@ class Cluster::Node final : public MachineHost, public std::enable_shared_from_t
   void deliver_result(const JobResult& result) override {
     get_history().result = result;
     get_history().remaining_lease_at_result = machine_.get_remaining_lease();
+    get_history().is_end_final = machine_.is_end_final();
     schedule_action(0s, [](Node& node) { node.cluster_.kill_node(node.index_); });
   }
 

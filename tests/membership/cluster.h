@@ -32,6 +32,7 @@ struct NodeHistory {
   std::shared_ptr<const Configuration> configuration;
   std::optional<JobResult> result;
   Duration remaining_lease_at_result{};
+  bool is_end_final = false;
   unsigned eviction_count = 0;
   unsigned resignation_count = 0;
   uint64_t message_count = 0;

@@ -157,16 +157,60 @@ TEST_P(LeaseTest, IsNotExtendedForANodeThatHasMissedItsEviction) {
   EXPECT_LE(cluster.get_history(2).remaining_lease_at_result, 0s);
 }
 
-TEST_P(LeaseTest, IsExtendedForTheExitOnlyIfNoEvictionCanBeHidden) {
+TEST_P(LeaseTest, IsNotExtendedForTheUnrecordedExitOfAMinority) {
   Cluster& cluster = start_job(5, 5);
   cluster.destroy_node(0);
   cluster.destroy_node(1);
   isolate_from_nodes_and_store({4});
   cluster.run_for(5s);
   ASSERT_EQ(count_leases(), 0);
-  for (const uint32_t index : {3, 4}) cluster.get_machine(index).extend_lease_for_exit();
-  EXPECT_TRUE(has_lease(3));
-  EXPECT_FALSE(has_lease(4));
+  for (const uint32_t index : {3, 4}) cluster.get_machine(index).end_job({1, "unavailable"});
+  EXPECT_FALSE(cluster.run_until([&] { return has_lease(4); }, 10s));
+  ASSERT_FALSE(cluster.is_running(4));
+  EXPECT_LE(cluster.get_history(4).remaining_lease_at_result, 0s);
+  EXPECT_EQ(cluster.get_history(3).remaining_lease_at_result > 0s,
+            cluster.get_configuration().state == JobState::ended);
+}
+
+TEST_P(LeaseTest, IsNotExtendedForTheExitOfOneOfTwoMembersThatHasMissedItsEviction) {
+  Cluster& cluster = start_job(2);
+  isolate_from_nodes_and_store({1});
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.get_absent_nodes().contains(1); }, 15s));
+  cluster.get_machine(1).end_job({1, "unavailable"});
+  EXPECT_FALSE(cluster.run_until([&] { return has_lease(1); }, 10s));
+  ASSERT_FALSE(cluster.is_running(1));
+  EXPECT_LE(cluster.get_history(1).remaining_lease_at_result, 0s);
+}
+
+TEST_P(LeaseTest, ExpiredLeaseIsExtendedOnceTheStoreHasRecordedTheFailure) {
+  Cluster& cluster = start_job(7);
+  for (const uint32_t index : {0, 1, 3}) cluster.destroy_node(index);
+  cluster.run_for(10s);
+  ASSERT_FALSE(has_lease(2));
+  cluster.get_machine(2).end_job({1, "unavailable"});
+  ASSERT_TRUE(cluster.run_until([&] { return !cluster.is_running(2); }, 10s));
+  EXPECT_EQ(cluster.get_configuration().state, JobState::ended);
+  EXPECT_GT(cluster.get_history(2).remaining_lease_at_result, 1min);
+  EXPECT_TRUE(cluster.get_history(2).is_end_final);
+}
+
+TEST_P(LeaseTest, ExitOfAMinorityWithALeaseIsNotFinal) {
+  Cluster& cluster = start_job(5);
+  isolate_from_nodes_and_store({0, 1});
+  cluster.run_for(10s);
+  ASSERT_TRUE(has_lease(0));
+  cluster.get_machine(0).end_job({1, "unavailable"});
+  ASSERT_TRUE(cluster.run_until([&] { return !cluster.is_running(0); }, 10s));
+  EXPECT_FALSE(cluster.get_history(0).is_end_final);
+}
+
+TEST_P(LeaseTest, UnrecordedEndIsFinalOnceAQuorumHasAdoptedIt) {
+  Cluster& cluster = start_job(3);
+  cluster.set_store_state(StoreState::hung);
+  cluster.get_machine(1).end_job({1, "unavailable"});
+  cluster.run_for(10s);
+  for (uint32_t index = 0; index < 3; ++index)
+    EXPECT_TRUE(cluster.get_history(index).is_end_final) << "node " << index;
 }
 
 }  // namespace

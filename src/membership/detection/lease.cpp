@@ -128,17 +128,6 @@ void Lease::handle_failed_link() {
   if (now_ - first_link_report_time_ >= lifetime / 4) suspension_end_time_ = now_ + lifetime;
 }
 
-void Lease::extend_for_exit(const StoreClient& store) {
-  if (!view_.is_member) return;
-  const size_t member_count = view_.record->configuration.members.size();
-  const size_t exited_count = std::ranges::count_if(view_.exit_suspects, [](const auto& entry) {
-    return entry.second.evidence == ExitEvidence::proof;
-  });
-  const bool can_others_be_majority = 2 * (exited_count + 1) < member_count;
-  is_extended_for_exit_ =
-      get_remaining_time() > 0s || store.is_available() || !can_others_be_majority;
-}
-
 void LeaseGrantor::handle_tick(Duration elapsed) {
   now_ += elapsed;
   for (const NodeId node : undated_grants_) expiry_times_[node] = now_ + view_.get_lease_length();

@@ -11,7 +11,6 @@
 #pragma once
 
 #include "membership/detection/prober.h"
-#include "membership/detection/store_client.h"
 
 namespace tidemark::membership {
 
@@ -28,9 +27,9 @@ class Lease {
   void handle_record();
   // `source` and this node are members.
   void handle_message(NodeId source, const MessageBody& body);
-  // Removes the deadline, unless other members may have evicted this node without its knowledge.
-  void extend_for_exit(const StoreClient& store);
+  // Requires that no rank of this node can ever get a successor.
   void remove_deadline() { is_extended_for_exit_ = true; }
+  bool has_deadline() const { return !is_extended_for_exit_; }
   // From now on, an unbroken lease needs no grants of exit suspects that cannot be survivors,
   // because of proof or a final grant. The workers then keep their grace period when all nodes
   // stop.

@@ -42,13 +42,14 @@ class MembershipMachine {
   void report_worker_failure(Rank rank, uint32_t incarnation, bool must_relocate = false);
   void report_copies_complete(Epoch epoch, bool can_move_ranks);
   void end_job(JobResult result);
-  void extend_lease_for_exit() { lease_.extend_for_exit(store_); }
   void report_stop_signal();
 
   Duration get_tick_interval() const;
   Duration get_failure_timeout() const { return view_.get_failure_timeout(); }
   // Counts from the latest tick.
   Duration get_remaining_lease() const { return lease_.get_remaining_time(); }
+  // Whether the job has ended in a way that leaves no successor to any rank of this node.
+  bool is_end_final() const { return !lease_.has_deadline(); }
   // Whether the eviction or the result has been delivered. Further events have no effect.
   bool is_finished() const { return is_finished_; }
   // Whether the result is known, and is being passed on.

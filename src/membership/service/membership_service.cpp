@@ -272,9 +272,7 @@ bool MembershipService::is_job_stopping() const {
   return implementation_->machine.is_job_stopping();
 }
 
-void MembershipService::extend_lease_for_exit() {
-  implementation_->machine.extend_lease_for_exit();
-}
+bool MembershipService::is_end_final() const { return implementation_->machine.is_end_final(); }
 
 std::optional<std::string> MembershipService::get_outage_reason() const {
   return implementation_->machine.get_outage_reason();

@@ -72,12 +72,12 @@ class MembershipService {
   void report_copies_complete(Epoch epoch, bool can_move_ranks);
   // Ends the job, also during an outage of the store. Has no effect from an evicted incarnation.
   void end_job(int exit_status, const std::string& reason);
-  // Lets the workers handle TDM_ERROR_UNAVAILABLE, unless their ranks may run elsewhere.
-  void extend_lease_for_exit();
   // See Lease::report_stop_signal().
   void report_stop_signal();
   // Whether the job has a result, or the other members have a stop signal too; see StopNotices.
   bool is_job_stopping() const;
+  // See MembershipMachine::is_end_final().
+  bool is_end_final() const;
 
   // Why the job cannot make progress now: a failed node that cannot be evicted, too few replicas,
   // a store outage during a reconfiguration, or what keeps this node from being admitted.

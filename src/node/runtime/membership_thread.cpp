@@ -189,8 +189,4 @@ bool MembershipThread::is_job_stopping() const {
   return shared_state_.is_job_stopping;
 }
 
-void MembershipThread::extend_lease_for_exit() {
-  asio::post(io_context_, [this] { service_.extend_lease_for_exit(); });
-}
-
 }  // namespace tidemark

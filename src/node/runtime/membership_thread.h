@@ -46,9 +46,9 @@ class MembershipThread final : private ProtocolHost {
   void report_worker_failure(Rank rank, uint32_t incarnation, bool must_relocate = false);
   void report_copies_complete(Epoch epoch, bool can_move_ranks);
   void end_job(int exit_status, const std::string& reason);
-  void extend_lease_for_exit();
   void report_stop_signal();
   bool is_job_stopping() const;
+  bool is_end_final() const { return is_end_final_; }
   std::optional<std::string> get_outage_reason() const;
   std::optional<std::string> get_store_fault() const;
 
@@ -75,6 +75,7 @@ class MembershipThread final : private ProtocolHost {
   void retire_peer(Peer peer) override;
   void set_lease_deadline(BootClock::time_point deadline) override {
     options_.lease_deadline = deadline;
+    is_end_final_ = service_.is_end_final();
   }
   EventLoopState sample_protocol_thread();
   void wait_for_protocol_progress();
@@ -91,6 +92,7 @@ class MembershipThread final : private ProtocolHost {
   Clock::time_point sample_time_ = Clock::now();
   mutable std::mutex mutex_;
   SharedState shared_state_;
+  std::atomic<bool> is_end_final_ = false;
   std::jthread thread_;
 };
 

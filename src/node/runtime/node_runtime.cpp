@@ -21,6 +21,7 @@ constexpr auto kTickInterval = 100ms;
 constexpr auto kPollTime = 200us;
 // For refused workers to handle their error.
 constexpr auto kFencedExitTimeout = 10'000ms;
+constexpr std::string_view kOutageReasonPrefix = "unavailable for";
 // Outside the step that a recovery has delayed, the buffers of its copies are released.
 constexpr auto kHeapTrimDelay = 1s;
 // The output rate of DeltaEffort::smallest on one core.
@@ -151,6 +152,8 @@ StopSignalHandler::Handlers NodeRuntime::build_stop_handlers() {
 }
 
 void NodeRuntime::end_node(int exit_status, const std::string& reason) {
+  // Another node may reach the timeout of the same outage first.
+  if (reason.starts_with(kOutageReasonPrefix)) fencing_reason_ = reason;
   is_unverified_ = exit_status == kUnverifiedJobStatus;
   result_ = {is_unverified_ ? 1 : exit_status, reason};
   io_context_.stop();
@@ -221,8 +224,9 @@ std::optional<NodeResult> NodeRuntime::run_event_loop() {
   profiler_.stop_timelines();
   launcher_.end_processes();
   if (result_) {
-    // The ranks of a fenced node may run elsewhere, so their handlers must not write files.
-    if (!fencing_reason_) {
+    if (fencing_reason_) {
+      report_outage_to_workers();
+    } else {
       std::atomic<StopScope>& stop_scope = store_.get_node_state().stop_scope;
       if (stop_scope != StopScope::job)
         stop_scope = has_job_result() ? StopScope::job : StopScope::node;
@@ -395,18 +399,24 @@ nlohmann::json NodeRuntime::get_node_status() const {
 
 void NodeRuntime::watch_outage(Clock::time_point now) {
   outages_.advance_time(now);
-  if (fencing_reason_) {
-    if (!workers_.has_workers() || outages_.get_elapsed_time() > kFencedExitTimeout) {
-      end_job(1, *fencing_reason_);
-    }
-    return;
-  }
+  if (fencing_reason_) return;
   const std::optional<std::string> reason = membership_.get_outage_reason();
   if (!outages_.check_outage(reason, !configuration_)) return;
-  fencing_reason_ = fmt::format("unavailable for {} s (--unavailable-timeout): {}",
+  fencing_reason_ = fmt::format("{} {} s (--unavailable-timeout): {}", kOutageReasonPrefix,
                                 options_.unavailable_timeout / 1000.0ms, *reason);
-  membership_.extend_lease_for_exit();
-  workers_.refuse_requests({TDM_ERROR_UNAVAILABLE, *fencing_reason_});
+  end_job(1, *fencing_reason_);
+}
+
+// A lease would not suffice: a later successor would find the writes of the error handlers.
+void NodeRuntime::report_outage_to_workers() {
+  if (membership_.is_end_final() || !workers_.may_have_successors()) {
+    return workers_.refuse_requests_and_wait({TDM_ERROR_UNAVAILABLE, *fencing_reason_},
+                                             kFencedExitTimeout);
+  }
+  spdlog::error(
+      "node {} kills its workers instead of returning TDM_ERROR_UNAVAILABLE: it could not record "
+      "the job's failure, so their ranks may continue on other nodes",
+      to_index(self_.node));
 }
 
 void NodeRuntime::send_message(NodeId destination, Envelope envelope, bool is_bulk) {

@@ -86,6 +86,7 @@ class NodeRuntime final : private NodeHost {
   void adapt_delta_effort();
   void schedule_tick();
   void watch_outage(Clock::time_point now);
+  void report_outage_to_workers();
   void sample_memory();
   nlohmann::json get_node_status() const;
 

@@ -22,7 +22,7 @@ class OutageMonitor {
   void advance_time(Clock::time_point now);
   // `reason` is empty if there is no outage. Returns whether the outage has reached the timeout.
   bool check_outage(const std::optional<std::string>& reason, bool is_starting);
-  // Since the start of the outage, or since it reached the timeout.
+  // Since the start of the outage.
   Clock::duration get_elapsed_time() const { return elapsed_time_; }
 
  private:

@@ -428,6 +428,20 @@ void WorkerSupervisor::terminate_workers_and_wait(const Refused& refusal) {
   }
 }
 
+void WorkerSupervisor::refuse_requests_and_wait(const Refused& refusal,
+                                                std::chrono::milliseconds timeout) {
+  update_fence();
+  refuse_requests(refusal);
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  while (has_running_processes() && std::chrono::steady_clock::now() < deadline)
+    std::this_thread::sleep_for(5ms);
+}
+
+bool WorkerSupervisor::may_have_successors() const {
+  return std::ranges::any_of(workers_,
+                             [](const auto& entry) { return entry.second.may_have_successor; });
+}
+
 bool WorkerSupervisor::is_grace_period_over() const {
   return grace_deadline_ && std::chrono::steady_clock::now() >= *grace_deadline_;
 }

@@ -99,13 +99,15 @@ class WorkerSupervisor {
   // a node whose event loop has stopped, so it answers their requests with `refusal`. The period is
   // extended by the time that they have spent without a lease or waiting for a backup.
   void terminate_workers_and_wait(const Refused& refusal);
+  // Likewise without SIGTERM, and for at most `timeout`.
+  void refuse_requests_and_wait(const Refused& refusal, std::chrono::milliseconds timeout);
+  bool may_have_successors() const;
   bool is_grace_period_over() const;
   // Returns whether terminate_workers() has kept a rank from finishing.
   bool has_interrupted_rank() const { return has_interrupted_rank_; }
   // Returns whether a worker's process, or the program under its wrapper, is still running.
   bool has_running_processes();
 
-  bool has_workers() const { return !workers_.empty(); }
   // No replay can continue a rank that is inside system().
   bool is_in_shell_command(Rank rank) const {
     return workers_.contains(rank) && workers_.at(rank).shell_command_offsets;
