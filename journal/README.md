@@ -19,6 +19,7 @@ The first complete version, tagged `baseline`, is commit `b86ede7aaed59bdeee3793
 | | [regions](decisions/regions.md) | Freeing and mapping many regions |
 | | [locks](decisions/locks.md) | Handovers, many locks, and pages in grants |
 | | [round-trips](decisions/round-trips.md) | The sequential round trips of a step |
+| | [collectives](decisions/collectives.md) | Array reductions, broadcasts and weighted partitions |
 | | [reductions](decisions/reductions.md) | Many reductions at one barrier |
 | | [shadows](decisions/shadows.md) | Replicating a step by running it again |
 | Diffs | [diff-predictors](decisions/diff-predictors.md) | Predictors and packing of delta records |

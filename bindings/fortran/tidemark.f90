@@ -58,6 +58,7 @@ module tidemark_core
   end interface
 
   include 'c_functions.inc'
+  include 'collective_interfaces.inc'
 
 contains
 
@@ -361,6 +362,7 @@ contains
     end select
   end function
 
+  include 'collectives.inc'
   include 'map_elements.inc'
 
 end module

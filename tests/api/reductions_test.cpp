@@ -18,7 +18,7 @@ uint64_t to_bits(double value) { return std::bit_cast<uint64_t>(value); }
 double reduce_values(ReductionOperation operation, const std::vector<double>& values) {
   Reductions reductions;
   for (const double value : values) reductions.add_value({0, operation}, value);
-  return reductions.compute_results().at({0, operation});
+  return reductions.compute_results().at({0, operation}).get_real();
 }
 
 double generate_finite_value(std::mt19937_64& random) {
@@ -74,11 +74,74 @@ TEST(Reductions, ResultsDoNotDependOnOrderOrGrouping) {
       for (size_t node = tree.size() - 1; node != 0; --node) {
         tree[random() % node].merge_values(tree[node]);
       }
-      RC_ASSERT(to_bits(tree[0].compute_results().at({0, operation})) == to_bits(expected));
+      RC_ASSERT(to_bits(tree[0].compute_results().at({0, operation}).get_real()) ==
+                to_bits(expected));
     }
     RC_ASSERT(reduce_values(minimum, values) == *std::min_element(values.begin(), values.end()));
     RC_ASSERT(reduce_values(maximum, values) == *std::max_element(values.begin(), values.end()));
   });
+}
+
+ReductionValue reduce_words(ReductionKey key, const std::vector<std::vector<uint64_t>>& values) {
+  Reductions total;
+  for (const std::vector<uint64_t>& words : values) {
+    Reductions part;
+    part.add_value(key, ReductionValue{words});
+    total.merge_values(part);
+  }
+  return total.compute_results().at(key);
+}
+
+TEST(Reductions, EncodingOfEveryKindDoesNotDependOnOrderOrGrouping) {
+  check_seeded_property([](std::mt19937_64& random) {
+    const std::vector<uint64_t> choices{
+        0, 1, to_bits(-0.0), to_bits(1.5), ~uint64_t{0}, to_bits(Limits::infinity()), random()};
+    std::vector<std::pair<ReductionKey, ReductionValue>> values(30);
+    for (auto& [key, value] : values) {
+      key.kind = static_cast<ReductionKind>(random() % 4);
+      const bool is_elementwise = key.kind <= ReductionKind::integer;
+      key.operation = static_cast<ReductionOperation>(random() % (is_elementwise ? 3 : 2));
+      value.words.resize(is_elementwise ? 1 + random() % 4 : 2);
+      for (uint64_t& word : value.words) word = choices[random() % choices.size()];
+    }
+    const auto encode_total = [&] {
+      std::ranges::shuffle(values, random);
+      std::vector<Reductions> tree(4);
+      for (const auto& [key, value] : values) tree[random() % tree.size()].add_value(key, value);
+      for (size_t node = tree.size() - 1; node != 0; --node)
+        tree[random() % node].merge_values(tree[node]);
+      const Bytes bytes = encode_value(tree[0]);
+      return std::vector(bytes.data(), bytes.data() + bytes.size());
+    };
+    const std::vector<std::byte> expected = encode_total();
+    RC_ASSERT(encode_total() == expected);
+  });
+}
+
+TEST(Reductions, IntegerSumIsExactAndUndefinedOnlyIfTheTotalOverflows) {
+  const ReductionKey key{0, sum, ReductionKind::integer};
+  const auto lowest = static_cast<uint64_t>(INT64_MIN);
+  const auto minus_one = static_cast<uint64_t>(-1);
+  EXPECT_EQ(reduce_words(key, {{INT64_MAX, 5}, {INT64_MAX}, {lowest}, {1}}),
+            (ReductionValue{{INT64_MAX, 5}}));
+  EXPECT_EQ(reduce_words(key, {{lowest}, {minus_one}, {1}}), ReductionValue{{lowest}});
+  EXPECT_TRUE(reduce_words(key, {{1, INT64_MAX}, {1, 1}}).is_undefined);
+  EXPECT_TRUE(reduce_words(key, {{lowest}, {minus_one}}).is_undefined);
+}
+
+TEST(Reductions, LocationIsTheLowestOfEqualValuesAndOfNans) {
+  const ReductionKey key{0, maximum, ReductionKind::located_real};
+  const uint64_t nan = to_bits(Limits::quiet_NaN());
+  EXPECT_EQ(reduce_words(key, {{to_bits(2), 7}, {to_bits(1), 1}, {to_bits(2), 4}}),
+            (ReductionValue{{to_bits(2), 4}}));
+  EXPECT_EQ(reduce_words(key, {{nan, 7}, {to_bits(9), 1}, {nan + 1, 4}}),
+            (ReductionValue{{nan, 4}}));
+}
+
+TEST(Reductions, BroadcastsMustBeEqual) {
+  const ReductionKey key{.kind = ReductionKind::broadcast};
+  EXPECT_EQ(reduce_words(key, {{1, 2}, {1, 2}}), (ReductionValue{{1, 2}}));
+  EXPECT_TRUE(reduce_words(key, {{1, 2}, {1, 3}, {1, 2}}).is_undefined);
 }
 
 TEST(Reductions, SumRoundsOnceToNearestEven) {

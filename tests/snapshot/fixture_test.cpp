@@ -32,9 +32,22 @@ TEST(Fixture, HeaderOfVersionOneIsRead) {
   ASSERT_EQ(manifest.header.regions.size(), 2);
   EXPECT_EQ(manifest.header.regions[0].name, "100% \xff");
   EXPECT_EQ(manifest.header.reduction_results,
-            (ReductionResults{{{3, ReductionOperation::sum}, -0.1}}));
+            (ReductionResults{{{3, ReductionOperation::sum}, ReductionValue::from_real(-0.1)}}));
   EXPECT_EQ(encode_manifest(manifest),
             read_file(open_newest_generation(kFixture).get_manifest_path()));
+}
+
+TEST(Fixture, ManifestKeepsEveryKindOfReduction) {
+  using enum ReductionKind;
+  Manifest manifest = open_newest_generation(kFixture).get_manifest();
+  manifest.header.reduction_results = {{{.kind = real}, {{1, 2, 3}}},
+                                       {{.kind = integer}, {.is_undefined = true}},
+                                       {{.kind = located_real}, {{4, UINT64_MAX}}},
+                                       {{.kind = broadcast}, {{3, 0x616263}}}};
+  EXPECT_EQ(decode_manifest(encode_manifest(manifest)).header.reduction_results,
+            manifest.header.reduction_results);
+  manifest.header.reduction_results[{.kind = broadcast}].words[0] = 9;
+  EXPECT_THROW(decode_manifest(encode_manifest(manifest)), std::runtime_error);
 }
 
 class Export : public testing::Test {

@@ -11,8 +11,23 @@ from ._errors import (
     UnavailableError,
     WorkerLostError,
 )
+from ._partitions import Layout, partition_grid, partition_indices
 from ._progress import Progress
-from ._reductions import Reduction, contribute_value, get_reduction
+from ._reductions import (
+    Reduction,
+    broadcast_array,
+    contribute_integer,
+    contribute_integers,
+    contribute_location,
+    contribute_value,
+    contribute_values,
+    get_broadcast,
+    get_integer_reduction,
+    get_integer_reductions,
+    get_location,
+    get_reduction,
+    get_reductions,
+)
 from ._regions import allocate_array, free_memory, free_region, map_array, map_heap, view_array
 from ._synchronization import Condition, Lock, arrive_at_barrier, complete_barrier, wait_barrier
 from ._worker import Worker
@@ -21,6 +36,7 @@ __all__ = [
     "Condition",
     "Error",
     "InvalidArgumentError",
+    "Layout",
     "Lock",
     "OutOfMemoryError",
     "Progress",
@@ -30,13 +46,25 @@ __all__ = [
     "WorkerLostError",
     "allocate_array",
     "arrive_at_barrier",
+    "broadcast_array",
     "complete_barrier",
+    "contribute_integer",
+    "contribute_integers",
+    "contribute_location",
     "contribute_value",
+    "contribute_values",
     "free_memory",
     "free_region",
+    "get_broadcast",
+    "get_integer_reduction",
+    "get_integer_reductions",
+    "get_location",
     "get_reduction",
+    "get_reductions",
     "map_array",
     "map_heap",
+    "partition_grid",
+    "partition_indices",
     "view_array",
     "wait_barrier",
 ]

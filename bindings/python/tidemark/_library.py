@@ -11,11 +11,27 @@ from typing import Any, Iterator
 from ._errors import ERROR_TYPES, Error, InvalidArgumentError
 
 _LIBRARY_NAME = "libtidemark.so.0"
+_ARRAY_REDUCTION_TYPES = [ctypes.c_uint32, ctypes.c_int, ctypes.c_void_p, ctypes.c_size_t]
 _ARGUMENT_TYPES: dict[str, list[Any]] = {
     "tdm_init_worker": [ctypes.c_uint],
     "tdm_map_array": [ctypes.c_char_p, ctypes.c_void_p, ctypes.c_void_p],
     "tdm_contribute_value": [ctypes.c_uint32, ctypes.c_int, ctypes.c_double],
     "tdm_get_reduction": [ctypes.c_uint32, ctypes.c_int, ctypes.c_void_p],
+    "tdm_contribute_values": _ARRAY_REDUCTION_TYPES,
+    "tdm_get_reductions": _ARRAY_REDUCTION_TYPES,
+    "tdm_contribute_integers": _ARRAY_REDUCTION_TYPES,
+    "tdm_get_integer_reductions": _ARRAY_REDUCTION_TYPES,
+    "tdm_contribute_location": [ctypes.c_uint32, ctypes.c_int, ctypes.c_double, ctypes.c_int64],
+    "tdm_get_location": [ctypes.c_uint32, ctypes.c_int, ctypes.c_void_p, ctypes.c_void_p],
+    "tdm_broadcast_bytes": [ctypes.c_uint32, ctypes.c_void_p, ctypes.c_size_t],
+    "tdm_get_broadcast_size": [ctypes.c_uint32, ctypes.c_void_p],
+    "tdm_get_broadcast": [ctypes.c_uint32, ctypes.c_void_p, ctypes.c_size_t],
+    "tdm_partition_indices": [
+        ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int, ctypes.c_int, ctypes.c_void_p
+    ],
+    "tdm_partition_grid": [
+        ctypes.c_void_p, *[ctypes.c_size_t] * 2, *[ctypes.c_int] * 3, *[ctypes.c_void_p] * 2
+    ],
     "tdm_acquire_lock": [ctypes.c_uint64],
     "tdm_try_acquire_lock": [ctypes.c_uint64, ctypes.c_int64],
     "tdm_release_lock": [ctypes.c_uint64],

@@ -1,53 +1,81 @@
 #pragma once
 
+#include <bit>
 #include <cstdint>
 #include <map>
 #include <vector>
 
 #include "common/fields.h"
+#include "protocol/types/exact_sum.h"
 
 namespace tidemark {
 
 enum class ReductionOperation : uint8_t { minimum, maximum, sum };
 
+// What the words of a ReductionValue mean.
+enum class ReductionKind : uint8_t {
+  // Doubles and int64_t, reduced element by element. A shorter array has no further elements.
+  real,
+  integer,
+  // A double and its location, an int64_t. Of equal values, the lowest location is the result.
+  located_real,
+  // Any words, which all contributions must share. The operation has no effect.
+  broadcast
+};
+
 struct ReductionKey {
   uint32_t slot = 0;
   ReductionOperation operation = ReductionOperation::minimum;
+  ReductionKind kind = ReductionKind::real;
   auto operator<=>(const ReductionKey&) const = default;
-  TIDEMARK_FIELDS(slot, operation)
+  TIDEMARK_FIELDS(slot, operation, kind)
 };
 
-// The digits of an exact sum as (position, digit), sorted by position.
-using SumDigits = std::vector<std::pair<uint8_t, int64_t>>;
+// A contribution or a result.
+struct ReductionValue {
+  std::vector<uint64_t> words;
+  // A sum of integers has overflowed, or broadcasts differ. There are no words.
+  bool is_undefined = false;
 
-using ReductionResults = std::map<ReductionKey, double>;
+  static ReductionValue from_real(double value) { return {{std::bit_cast<uint64_t>(value)}}; }
+  double get_real() const { return std::bit_cast<double>(words.at(0)); }
+  bool operator==(const ReductionValue&) const = default;
+  TIDEMARK_FIELDS(words, is_undefined)
+};
 
-// The result of `operation` over no values.
-double get_identity(ReductionOperation operation);
+using ReductionResults = std::map<ReductionKey, ReductionValue>;
 
-// Partial reductions of doubles whose results do not depend on the order or grouping of the values.
-// A sum is exact until it is rounded once, to nearest. A NaN makes any result NaN, and -0 is less
+// An element of the result over no values.
+uint64_t get_identity(ReductionKey key);
+
+// Partial reductions whose results do not depend on the order or grouping of the values. A sum of
+// doubles is exact until it is rounded once, to nearest. A NaN makes any result NaN, and -0 is less
 // than +0.
 class Reductions {
  public:
-  void add_value(ReductionKey key, double value);
+  void add_value(ReductionKey key, const ReductionValue& value);
+  void add_value(ReductionKey key, double value) {
+    add_value(key, ReductionValue::from_real(value));
+  }
   void merge_values(const Reductions& other);
   ReductionResults compute_results() const;
   bool is_empty() const { return partials_.empty(); }
+  // The number of words of all results, after add_value(key, value) with `word_count` words.
+  size_t count_words_with(ReductionKey key, size_t word_count) const;
 
   TIDEMARK_FIELDS(partials_)
 
  private:
   struct Partial {
     ReductionKey key;
-    // The extreme value; for a sum, the sum of the values that are not finite.
-    double value = 0;
-    // The sum of the finite values, in signed base-2^32 digits from 2^-1074 up.
-    SumDigits digits;
-    TIDEMARK_FIELDS(key, value, digits)
+    // For sums, only the reals that are not finite.
+    ReductionValue value;
+    // For sums, the rest of each element.
+    std::vector<ExactSum> sums;
+    TIDEMARK_FIELDS(key, value, sums)
   };
 
-  Partial& combine_value(ReductionKey key, double value);
+  Partial& combine_value(ReductionKey key, const ReductionValue& value);
 
   // Sorted by key. A barrier copies and decodes it several times, which is slow with a map.
   std::vector<Partial> partials_;

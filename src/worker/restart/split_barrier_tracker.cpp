@@ -9,7 +9,7 @@ namespace tidemark {
 // TDM_REDUCTION_SLOT_COUNT.
 ReductionKey get_previous_result_key(ReductionKey key) {
   return {key.slot + (2U + to_index(key.operation)) * TDM_REDUCTION_SLOT_COUNT,
-          ReductionOperation::maximum};
+          ReductionOperation::maximum, key.kind};
 }
 
 void SplitBarrierTracker::add_position(tdm_position* position, uint64_t barrier_count) {

@@ -28,7 +28,8 @@ std::string get_part_name() { return format_file_name({1, SnapshotFileKind::part
 std::vector<std::string> create_manifests() {
   Manifest manifest;
   manifest.header.regions = {{"grid", kHugePageSize + 1, BlockId{0}}, {"%\xff", 8, BlockId{16}}};
-  manifest.header.reduction_results[{3, ReductionOperation::sum}] = 0.5;
+  manifest.header.reduction_results[{3, ReductionOperation::sum}] = ReductionValue::from_real(0.5);
+  manifest.header.reduction_results[{.kind = ReductionKind::broadcast}] = {{3, 0x616263}};
   manifest.parts.push_back({get_part_name(), 4120, 1, 99});
   return {encode_manifest(manifest)};
 }
