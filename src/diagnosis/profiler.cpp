@@ -11,6 +11,8 @@ constexpr size_t kMaxJobSpanCount = 400'000;
 // Keeps a node's report within the line that the launcher accepts.
 constexpr size_t kMaxNodeSpanCount = 200'000;
 constexpr size_t kMaxJobRaceCount = 20;
+// A cause can contain a path, which may differ in each step.
+constexpr size_t kMaxCauseCount = 32;
 
 double to_seconds(Profiler::Clock::duration duration) {
   return std::chrono::duration<double>(duration).count();
@@ -27,6 +29,9 @@ void Profiler::enter_phase(Rank rank, Timeline& timeline, Phase phase, Clock::ti
   if (!timeline.phase || timeline.phase == phase) return;
   const Clock::duration duration = now - timeline.phase_start;
   timeline.durations[to_index(*timeline.phase)] += duration;
+  if (timeline.phase == Phase::checkpoint) {
+    checkpoint_costs_[timeline.checkpoint_cause].duration += duration;
+  }
   if (options_.is_tracing) {
     if (spans_.size() == max_span_count_) spans_.pop_front();
     spans_.push_back(
@@ -51,7 +56,8 @@ void Profiler::record_request(Rank rank, const WorkerRequest& request, Clock::ti
     enter_phase(rank, timeline, Phase::fetch, now);
   } else if (const auto* commit = std::get_if<CommitRequest>(&request)) {
     if (commit->kind != CommitKind::release) timeline.base_phase = Phase::barrier;
-    enter_phase(rank, timeline, Phase::replication, now);
+    enter_phase(rank, timeline, timeline.awaits_commit ? Phase::checkpoint : Phase::replication,
+                now);
     // Other threads may fault while the rank waits.
     Clock::duration& compute = timeline.durations[to_index(Phase::compute)];
     const Clock::duration tracking = std::min(
@@ -59,6 +65,8 @@ void Profiler::record_request(Rank rank, const WorkerRequest& request, Clock::ti
         std::chrono::duration_cast<Clock::duration>(std::chrono::nanoseconds(commit->tracking_ns)));
     compute -= tracking;
     timeline.durations[to_index(Phase::tracking)] += tracking;
+  } else if (const auto* checkpoint = std::get_if<CheckpointRequest>(&request)) {
+    record_checkpoint(rank, timeline, *checkpoint, now);
   } else if (std::holds_alternative<OutputRequest>(request) ||
              std::holds_alternative<FileLockRequest>(request)) {
     enter_phase(rank, timeline, Phase::replication, now);
@@ -76,12 +84,29 @@ void Profiler::record_reply(Rank rank, const WorkerReply& reply, Clock::time_poi
   if (std::holds_alternative<Initialized>(reply)) {
     timeline.phase = timeline.base_phase = Phase::compute;
     timeline.phase_start = now;
+    timeline.awaits_commit = false;
   } else if (const auto* granted = std::get_if<Granted>(&reply)) {
     if (!granted->is_interruption) record_grant(timeline, *granted, now);
   } else if (const auto* fetched = std::get_if<Fetched>(&reply)) {
     if (options_.is_profiling) hot_spots_.record_copies(fetched->sources);
   }
-  enter_phase(rank, timeline, timeline.base_phase, now);
+  const bool awaits_commit = timeline.awaits_commit && !std::holds_alternative<Committed>(reply);
+  enter_phase(rank, timeline, awaits_commit ? Phase::checkpoint : timeline.base_phase, now);
+  timeline.awaits_commit = awaits_commit;
+}
+
+void Profiler::record_checkpoint(Rank rank, Timeline& timeline, const CheckpointRequest& request,
+                                 Clock::time_point now) {
+  if (!timeline.phase) return;
+  const Clock::duration pause = std::min<Clock::duration>(
+      std::chrono::nanoseconds(request.pause_ns), now - timeline.phase_start);
+  if (timeline.phase == Phase::compute) timeline.pause_duration += pause;
+  enter_phase(rank, timeline, Phase::checkpoint, now - pause);
+  const bool is_listed =
+      checkpoint_costs_.size() < kMaxCauseCount || checkpoint_costs_.contains(request.cause);
+  timeline.checkpoint_cause = is_listed ? request.cause : "other causes";
+  timeline.awaits_commit = request.is_part_of_commit;
+  ++checkpoint_costs_[timeline.checkpoint_cause].count;
 }
 
 void Profiler::record_grant(Timeline& timeline, const Granted& granted, Clock::time_point now) {
@@ -118,7 +143,7 @@ Profiler::Clock::duration Profiler::get_compute_duration(Rank rank, Clock::time_
   if (entry == timelines_.end()) return {};
   const Timeline& timeline = entry->second;
   return timeline.durations[to_index(Phase::compute)] +
-         timeline.durations[to_index(Phase::tracking)] +
+         timeline.durations[to_index(Phase::tracking)] + timeline.pause_duration +
          (timeline.phase == Phase::compute ? now - timeline.phase_start : Clock::duration{});
 }
 
@@ -142,7 +167,13 @@ json Profiler::build_profile(const HomeMap& home_map) const {
                      {"barrier_count", timeline.barrier_count},
                      {"seconds", seconds}});
   }
+  json causes = json::array();
+  for (const auto& [cause, cost] : checkpoint_costs_) {
+    causes.push_back(
+        {{"cause", cause}, {"count", cost.count}, {"seconds", to_seconds(cost.duration)}});
+  }
   return {{"ranks", ranks},
+          {"checkpoint_causes", causes},
           {"pages", hot_spots_.list_pages(home_map)},
           {"locks", hot_spots_.list_locks()},
           {"sampled_writes", writer_sample_.list_writes()}};

@@ -12,10 +12,20 @@
 namespace tidemark {
 
 // What a rank waits for, as its requests and replies show. The time without an open request is
-// `compute`, except for the `tracking` that the worker reports with each commit.
-enum class Phase : uint8_t { compute, tracking, fetch, replication, lock, condition, barrier };
-inline constexpr std::array kPhaseNames{"compute", "tracking",  "fetch",  "replication",
-                                        "lock",    "condition", "barrier"};
+// `compute`, except for the `tracking` that the worker reports with each commit, and the pause
+// that it reports with each `checkpoint`. That phase includes the wait of a checkpoint's commit.
+enum class Phase : uint8_t {
+  compute,
+  tracking,
+  fetch,
+  replication,
+  lock,
+  condition,
+  barrier,
+  checkpoint
+};
+inline constexpr std::array kPhaseNames{"compute", "tracking",  "fetch",   "replication",
+                                        "lock",    "condition", "barrier", "checkpoint"};
 
 // Divides the time of a node's workers into phases, and collects their races. Outlives the node's
 // incarnations. Not thread-safe.
@@ -55,7 +65,17 @@ class Profiler {
     LockId awaited_lock{};
     Clock::time_point acquire_start;
     uint64_t barrier_count = 0;
+    // The key of the last checkpoint in `checkpoint_costs_`.
+    std::string checkpoint_cause;
+    // Whether that is a commit checkpoint whose commit has no reply yet.
+    bool awaits_commit = false;
+    // The part of Phase::checkpoint that has interrupted Phase::compute.
+    Clock::duration pause_duration{};
     std::array<Clock::duration, kPhaseNames.size()> durations{};
+  };
+  struct CheckpointCost {
+    uint64_t count = 0;
+    Clock::duration duration{};
   };
   struct Span {
     Rank rank{};
@@ -67,6 +87,8 @@ class Profiler {
 
   void enter_phase(Rank rank, Timeline& timeline, Phase phase, Clock::time_point now);
   void record_writes(Rank rank, const WorkerRequest& request);
+  void record_checkpoint(Rank rank, Timeline& timeline, const CheckpointRequest& request,
+                         Clock::time_point now);
   void record_grant(Timeline& timeline, const Granted& granted, Clock::time_point now);
   nlohmann::json build_profile(const HomeMap& home_map) const;
   nlohmann::json encode_spans() const;
@@ -77,6 +99,8 @@ class Profiler {
   std::map<Rank, Timeline> timelines_;
   HotSpots hot_spots_;
   WriterSample writer_sample_;
+  // By cause.
+  std::map<std::string, CheckpointCost> checkpoint_costs_;
   // The latest ones.
   std::deque<Span> spans_;
   std::set<std::string> races_;

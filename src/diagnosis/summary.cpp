@@ -20,7 +20,8 @@ constexpr std::array<const char*, kPhaseNames.size()> kPhaseDescriptions{
     "commits that wait for their replicas",
     "waits for locks",
     "waits on condition variables",
-    "waits for other ranks and their writes"};
+    "waits for other ranks and their writes",
+    "checkpoints, and commits that wait for one"};
 
 // The elements of profile[`list_name`] of all nodes.
 json::array_t collect_entries(const std::vector<json>& node_reports, const char* list_name) {
@@ -150,6 +151,8 @@ json build_summary(const std::vector<json>& node_reports) {
   summary["pages"] = select_highest_entries(collect_entries(node_reports, "pages"), {"copy_count"});
   summary["locks"] = select_highest_entries(collect_entries(node_reports, "locks"),
                                             {"wait_seconds", "acquire_count"});
+  summary["checkpoint_causes"] = select_highest_entries(
+      collect_entries(node_reports, "checkpoint_causes"), {"seconds", "count"});
   summary["many_writer_page_fraction"] =
       compute_many_writer_fraction(collect_entries(node_reports, "sampled_writes"));
   for (const json& report : node_reports) {
@@ -172,6 +175,11 @@ json build_summary(const std::vector<json>& node_reports) {
 
 std::string format_summary(const json& summary) {
   std::string text = format_phases(summary);
+  for (const json& entry : summary.at("checkpoint_causes")) {
+    text += fmt::format("  checkpoint cause: {} ({} times, {:.3f} s in all)\n",
+                        entry.at("cause").get<std::string>(), entry.at("count").dump(),
+                        entry.at("seconds").get<double>());
+  }
   for (const json& page : summary.at("pages")) {
     text += fmt::format("  hot page: region {} at offset {}, copied to workers {} times\n",
                         page.at("region").dump(-1, ' ', false, json::error_handler_t::replace),

@@ -36,8 +36,38 @@ TEST(Profiler, AssignsEachIntervalToOnePhase) {
   std::map<std::string, double> seconds;
   for (const char* phase : kPhaseNames) seconds[phase] = summary["phases"][phase]["mean_seconds"];
   EXPECT_EQ(json(seconds), json::parse(R"({"compute": 2.5, "tracking": 0.5, "fetch": 2, "lock": 4,
-                                           "replication": 8, "barrier": 16, "condition": 0})"));
+                                           "replication": 8, "barrier": 16, "condition": 0,
+                                           "checkpoint": 0})"));
   EXPECT_EQ(summary["locks"], json::parse(R"([{"lock":9,"acquire_count":1,"wait_seconds":4}])"));
+}
+
+TEST(Profiler, SeparatesCheckpointsFromComputationByCause) {
+  Profiler profiler({.is_profiling = true}, 1);
+  const Rank rank{0};
+  const Profiler::Clock::time_point start;
+  profiler.record_reply(rank, Initialized{}, start);
+  profiler.record_request(rank, CheckpointRequest{.pause_ns = 1'000'000'000, .cause = "start"},
+                          start + 1s);
+  profiler.record_reply(rank, Acknowledged{}, start + 1s);
+  profiler.record_request(
+      rank,
+      CheckpointRequest{.pause_ns = 4'000'000'000, .is_part_of_commit = true, .cause = "thread"},
+      start + 7s);
+  profiler.record_reply(rank, Acknowledged{}, start + 7s);
+  profiler.record_request(rank, CommitRequest{}, start + 8s);
+  profiler.record_reply(rank, Committed{}, start + 15s);
+  profiler.record_request(rank, CommitRequest{}, start + 31s);
+  profiler.record_reply(rank, Committed{}, start + 63s);
+
+  json report;
+  profiler.extend_report(report, HomeMap());
+  const json summary = build_summary({report});
+  EXPECT_EQ(summary["phases"]["compute"]["mean_seconds"], 2 + 16);
+  EXPECT_EQ(summary["phases"]["checkpoint"]["mean_seconds"], 1 + 12);
+  EXPECT_EQ(summary["phases"]["replication"]["mean_seconds"], 32);
+  EXPECT_THAT(format_summary(summary),
+              HasSubstr("  checkpoint cause: thread (1 times, 12.000 s in all)\n"
+                        "  checkpoint cause: start (1 times, 1.000 s in all)\n"));
 }
 
 TEST(HotSpots, KeepsTheHottestLockAmongManyOthers) {
@@ -98,6 +128,17 @@ TEST(Summary, NamesTheHottestPageAndLock) {
   EXPECT_EQ(event_counts["lock 7"], 150);
   EXPECT_EQ(event_counts["barrier"], 153);
 }
+
+#if TIDEMARK_HAS_RESTART
+TEST(Summary, NamesTheCauseOfCommitCheckpoints) {
+  const ProcessResult result =
+      run_job({.options = {"--summary"}, .command = {kWorker, "run_second_thread"}});
+  ASSERT_EQ(result.exit_status, 0) << result;
+  EXPECT_THAT(result.error_output, HasSubstr("checkpoints, and commits that wait for one"));
+  EXPECT_THAT(result.error_output, HasSubstr("checkpoint cause: the rank has started (3 times"));
+  EXPECT_THAT(result.error_output, HasSubstr("checkpoint cause: a second thread"));
+}
+#endif
 
 TEST(Summary, RefusesAnUnwritableTraceBeforeTheJobStarts) {
   const ProcessResult result =

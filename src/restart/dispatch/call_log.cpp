@@ -226,6 +226,7 @@ void start_call_log() {
 
 void clear_replay_events() {
   log_state.is_commit_checkpoint_required = false;
+  log_state.commit_checkpoint_reason.clear_reason();
   clear_unlogged_inputs();
 }
 

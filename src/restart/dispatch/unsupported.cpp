@@ -46,6 +46,7 @@ std::optional<std::string> get_unreplayable_reason() { return kReason; }
 std::optional<std::string> find_unreproducible_event() { return kReason; }
 void check_other_threads(ThreadRule) {}
 bool is_commit_checkpoint_required() { return false; }
+std::optional<std::string> get_commit_checkpoint_reason() { return std::nullopt; }
 InitialThreadScope::InitialThreadScope(bool) {}
 InitialThreadScope::~InitialThreadScope() = default;
 void run_on_initial_thread(const std::function<void()>& function) { function(); }

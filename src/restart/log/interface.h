@@ -86,6 +86,8 @@ void append_acquire_status(uint64_t lock_id, int status);
 
 // Whether an event has occurred that no replay may pass on its way to a commit. Thread-safe.
 bool is_commit_checkpoint_required();
+// The first such event.
+std::optional<std::string> get_commit_checkpoint_reason();
 // Whether a successor can continue, unverified, although the log has an unreplayable reason.
 bool is_log_stopped_for_subprocess();
 

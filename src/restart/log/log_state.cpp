@@ -102,10 +102,15 @@ void disable_page_rebuild(const FixedMessage& reason) {
 
 void require_commit_checkpoint(const FixedMessage& reason) {
   disable_page_rebuild(reason);
+  log_state.commit_checkpoint_reason.set_reason(reason);
   log_state.is_commit_checkpoint_required = true;
 }
 
 bool is_commit_checkpoint_required() { return log_state.is_commit_checkpoint_required; }
+
+std::optional<std::string> get_commit_checkpoint_reason() {
+  return log_state.commit_checkpoint_reason.get_reason();
+}
 
 FixedMessage describe_overflow() {
   return FixedMessage("the results of the program's system calls in one interval exceed {} bytes",

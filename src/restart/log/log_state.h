@@ -83,8 +83,9 @@ struct LogState {
   // A log whose unreplayable_reason has reached the backup.
   std::atomic<uint64_t> unprotected_log_number = 0;
   FirstReason unreproducible_reason;
-  // It lasts until clear_replay_events().
+  // These two last until clear_replay_events().
   std::atomic<bool> is_commit_checkpoint_required = false;
+  FirstReason commit_checkpoint_reason;
   // Since the last commit.
   size_t hint_count = 0;
   // Whether the log lacks the data of a hint since then, so that no replay could repeat an output.

@@ -213,7 +213,7 @@ void check_other_threads(ThreadRule rule) {
   }
   if (log_state.is_commit_checkpoint_required || !detect_thread_activity()) return;
   if (rule == ThreadRule::relaxed && wait_for_idle_threads(Clock::now() + kSpinTimeout)) return;
-  log_state.is_commit_checkpoint_required = true;
+  require_commit_checkpoint(FixedMessage("a second thread of the program has run"));
 }
 
 }  // namespace tidemark

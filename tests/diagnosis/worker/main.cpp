@@ -56,6 +56,13 @@ void exchange_cells(int rank, bool has_second_barrier) {
   }
 }
 
+void run_second_thread(int) {
+  for (int step = 0; step < 3; ++step) {
+    std::thread([] {}).join();
+    wait_barrier();
+  }
+}
+
 // Rank 1 holds the lock, rank 2 awaits it, and rank 0 awaits both at the barrier.
 void hold_lock(int rank) {
   tidemark::Lock lock(kLockId);
@@ -90,6 +97,7 @@ int main(int argument_count, char** arguments) {
       {"write_with_lock", write_with_lock},
       {"exchange_with_barrier", [](int rank) { exchange_cells(rank, true); }},
       {"exchange_without_barrier", [](int rank) { exchange_cells(rank, false); }},
+      {"run_second_thread", run_second_thread},
       {"hold_lock", hold_lock},
       {"run_steps", run_steps}};
   const auto run_scenario = scenarios.at(arguments[argument_count - 1]);
