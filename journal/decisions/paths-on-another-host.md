@@ -70,13 +70,44 @@ The first record covered only the changed path itself. Each of these gave a wron
 | `fchmod` and the like; in the setup, the source of a rename, `truncate` and `chmod` | They are recorded |
 | A change on the second host, before a return to the first | The check stays on. The log says so too, because the checkpoint may be older |
 
-Three cases stay as they are. The alternatives were rejected by reading, and not built.
+One case stays as it is. The alternative was rejected by reading, and not built.
 
 | Case | Alternative | Why not |
 |---|---|---|
 | A writable shared mapping counts as a change, as with `numpy.memmap`'s default mode | Compare the file's times after `munmap` | A store need not update them, as on tmpfs. Hashing would read a large input twice |
-| A subprocess changes a common file: a precondition | Trace on the first host too, or mark each read after a subprocess | Every undisturbed job would pay 60 ms for each command, or `system("mkdir -p")` would be unverified |
-| Code before `tdm_init_worker` does so through a function without a wrapper, or before `import tidemark`: a precondition | Scan the common directories for a recent `st_ctime` | The scan is unbounded, and takes an input that was just copied to each host for a change |
+
+## Changes by other processes
+
+A subprocess, a wrapper, another rank or code before `import tidemark` changed a common file on one host. The restarted rank read
+the other host's copy, and the job exited with 0. That had been a precondition. The evidence must leave a host before it fails, and the change may also
+follow the restart, on a third host.
+
+| Option | Outcome |
+|---|---|
+| Trace subprocesses on the first host too | Not built. Each command would take 60 ms, and wrappers and other ranks remain |
+| Mark each read after any subprocess or wrapper | Not built. `mkdir -p`, scripts and Python would be unverified |
+| Each rank scans for a recent `st_ctime` before its commits | Not built. The scan is unbounded, and misses what another rank changes after this rank's last commit |
+| Compare digests of the files that a moved rank opens | Not built. The failed host cannot answer, so each host would have to hash every file in advance, and again after each change |
+| One flag per directory | Not built. Outputs beside the inputs would make every restart unverified |
+| **Each node watches with inotify, and the barrier's tree looks for conflicts** | Chosen |
+
+The node reads its events before each request of a worker, and appends them to the records of its ranks. So the backups have each change before any
+commit that follows it. Ranks enter their own uses in a table in the node's memory, which needs no message from a signal handler or from the tracer.
+Each tree node forwards a use once per epoch, and at most two per key and kind, so a job that changes no new path sends nothing.
+The order of a change and a use does not matter, which makes the rule independent of the failure's time.
+
+- A rank tests that its output is absent, and then creates it. A change therefore conflicts only with dependencies on *other* nodes. On its own node, the
+  rank looks into the table at the time of its call.
+- A moved rank can also disturb the ranks of its new host. Every rank therefore records the common paths that it uses, at the cost of one path walk per call.
+- The loss: a job that copies the same input to each host *while it runs* is now unverified (`copied_common_input`). Digests of the changed files could recover it.
+
+What stays a precondition:
+
+| Case | Why |
+|---|---|
+| Another process stores into a mapping, or uses a hard link from outside | The kernel sends no event. A closed file is still detected if its `st_ctime` has changed |
+| A subprocess or wrapper of a rank that never moved reads what a moved rank has written | `stat` has no event, and inotify does not name the reader. Only `ptrace` of every healthy job would see it |
+| A directory exists on the new host, and did not on the old one | Requiring the opposite needs the old host's complete state. `mkdir -p` on each host must stay exact |
 
 ## An interrupted call
 

@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include "common/path_use_table.h"
+
 namespace tidemark {
 namespace {
 
@@ -27,6 +29,11 @@ size_t NodeMemory::get_offset(Area area, BlockId block) {
 
 size_t NodeMemory::get_file_size(size_t end_offset) {
   return kInitialFileSize + (end_offset + kChunkSize - 1) / kChunkSize * kChunkStride;
+}
+
+Mapping NodeMemory::map_path_use_table() const {
+  static_assert(kPathUseOffset + sizeof(PathUseTable) <= kBlockStateOffset);
+  return {sizeof(PathUseTable), PROT_READ | PROT_WRITE, MAP_SHARED, file_.get(), kPathUseOffset};
 }
 
 void NodeMemory::free_page_tables(BlockRange blocks) const {

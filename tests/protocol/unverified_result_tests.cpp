@@ -31,6 +31,7 @@ TEST(UnverifiedResults, SnapshotsHaveTheMarksOfWorkersAndNodes) {
   Coverage total = run_with_many_schedules(scenario);
   EXPECT_GT(total["mark: in a snapshot"], 0);
   EXPECT_GT(total["mark: set by a node"], 0);
+  EXPECT_GT(total["mark: a conflict of paths"], 0);
 }
 
 TEST(UnverifiedResults, SecondStartAfterASetupEffectIsUnverified) {

@@ -38,6 +38,7 @@ class SharedPageStore final : public PageStore {
   }
   int get_descriptor() const { return file_.get(); }
   SharedNodeState& get_node_state() const { return memory_.get_node_state(); }
+  Mapping map_path_use_table() const { return memory_.map_path_use_table(); }
 
  private:
   struct WorkerView {

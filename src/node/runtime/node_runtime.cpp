@@ -123,6 +123,11 @@ NodeRuntime::NodeRuntime(const NodeOptions& options, const FileDescriptor& liste
       outages_(options.node, options.unavailable_timeout, 5 * kTickInterval) {
   store_.get_node_state().delta_effort = DeltaEffort::smallest;
   store_.get_node_state().process_id = ::getpid();
+  if (options.restart.mode == RestartMode::automatic &&
+      !options.restart.common_directories.empty()) {
+    directory_watcher_.emplace(options.restart.common_directories, store_.map_path_use_table(),
+                               self_.incarnation);
+  }
   connect_service<Envelope>(Service::protocol,
                             std::bind_front(&StencilService::receive_envelope, &stencils_));
   connect_service<StencilMessage>(Service::stencil,
@@ -164,6 +169,7 @@ WorkerSupervisor::Handlers NodeRuntime::build_worker_handlers() {
           [this](Rank rank) {
             remove_worker(rank);
             if (fencing_reason_) return;
+            report_path_uses();
             protocol_.handle_worker_exit(rank);
           },
           [this](Rank rank) {
@@ -296,7 +302,15 @@ void NodeRuntime::handle_request(Rank rank, WorkerRequest request) {
       !std::exchange(has_final_memory_sample_, true)) {
     sample_memory();
   }
+  if (!std::holds_alternative<FetchRequest>(request) &&
+      !std::holds_alternative<StageRequest>(request)) {
+    report_path_uses();
+  }
   protocol_.handle_request(rank, std::move(request));
+}
+
+void NodeRuntime::report_path_uses() {
+  if (directory_watcher_) protocol_.report_path_uses(directory_watcher_->take_new_uses());
 }
 
 // The link is the bottleneck if what is still queued at the end of an interval takes longer to send
@@ -339,6 +353,7 @@ void NodeRuntime::schedule_tick() {
   tick_timer_.async_wait([this](std::error_code) {
     workers_.update_fence();
     watch_outage(Clock::now());
+    report_path_uses();
     if (const std::optional<Rank> rank = workers_.find_uninitialized_worker()) {
       end_job(1, fmt::format("rank {} has not called tdm_init_worker within {} s (--start-timeout)",
                              to_index(*rank), options_.start_timeout / 1000.0ms));

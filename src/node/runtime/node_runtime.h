@@ -11,6 +11,7 @@
 #include "node/runtime/outage_monitor.h"
 #include "node/runtime/stencil_runner.h"
 #include "node/runtime/stop_signal_handler.h"
+#include "node/workers/common_directory_watcher.h"
 #include "node/workers/setup_gate.h"
 #include "node/workers/worker_supervisor.h"
 #include "protocol/engine/node_protocol.h"
@@ -87,6 +88,7 @@ class NodeRuntime final : private NodeHost {
   void schedule_tick();
   void watch_outage(Clock::time_point now);
   void report_outage_to_workers();
+  void report_path_uses();
   void sample_memory();
   nlohmann::json get_node_status() const;
 
@@ -126,6 +128,7 @@ class NodeRuntime final : private NodeHost {
   WorkerSupervisor workers_;
   SetupGate setup_gate_{
       io_context_, [this](Rank rank) { protocol_.handle_request(rank, SetupEffectRequest{}); }};
+  std::optional<CommonDirectoryWatcher> directory_watcher_;
   StatusService status_;
   StopSignalHandler stop_signals_;
   asio::steady_timer tick_timer_;
@@ -149,7 +152,7 @@ class NodeRuntime final : private NodeHost {
   Clock::time_point heap_trim_time_ = Clock::time_point::max();
   bool has_final_memory_sample_ = false;
   OutageMonitor outages_;
-  // Set when the workers have been refused.
+  // Set when an outage has reached its timeout, on this node or another.
   std::optional<std::string> fencing_reason_;
 };
 

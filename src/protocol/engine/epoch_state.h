@@ -74,7 +74,8 @@ class EpochState {
   ReplayReplication replay_{replay_endpoint_, replicator_, sequencer_,
                             coherence_,       committer_,  node_.replay_records};
 
-  UnverifiedResults results_{node_.environment, replicator_, node_.unverified_reasons};
+  UnverifiedResults results_{node_.environment, replicator_, node_.unverified_reasons,
+                             node_.path_uses};
 
   const Endpoint<SyncMessage> sync_endpoint_;
   // It only stores the references to the three components that follow it.

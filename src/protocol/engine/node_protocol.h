@@ -35,6 +35,9 @@ class NodeProtocol {
   // Marks the result of `rank`, which need not be local. The backups of a local rank have the mark
   // before its next commit, output or exit takes effect. JobHost::start_worker() may call it.
   void report_unverified_result(Rank rank, std::string reason);
+  // The backups of each local rank have its own uses and all changes before its next commit, output
+  // or exit takes effect. A conflict among the uses on all nodes makes the job unverified.
+  void report_path_uses(const std::vector<PathUse>& uses);
   // See ReplayHost.
   void handle_storage_error(ShardId shard);
   // Asks a local worker for a checkpoint, unless its last one is still on its way to the backups.

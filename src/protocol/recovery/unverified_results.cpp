@@ -15,7 +15,42 @@ void UnverifiedResults::store_node_marks() {
   }
 }
 
+void UnverifiedResults::store_node_uses() {
+  const auto uses =
+      std::span(node_uses_).subspan(std::exchange(stored_use_count_, node_uses_.size()));
+  const ReplicaSet& replicas = log_.get_replicas();
+  for (const Rank rank : replicas.get_local_ranks()) {
+    PathUseEntry entry;
+    std::ranges::copy_if(uses, std::back_inserter(entry.uses), [&](const PathUse& use) {
+      return (use.kind == PathUseKind::change || use.rank == rank) &&
+             !replicas.get_record(rank).path_uses.contains(use);
+    });
+    if (!entry.uses.empty()) log_.append_entry(to_shard(rank), std::move(entry));
+  }
+  if (!std::exchange(has_added_records_, true)) {
+    for (const Rank rank : replicas.get_local_ranks()) {
+      for (const PathUse& use : replicas.get_record(rank).path_uses) add_path_use(use);
+    }
+  }
+  for (const PathUse& use : uses) add_path_use(use);
+}
+
+void UnverifiedResults::add_path_use(const PathUse& use) {
+  if (conflict_finder_.get_conflict() || !conflict_finder_.add_use(use)) return;
+  unsent_uses_.push_back(use);
+  if (const auto& conflict = conflict_finder_.get_conflict())
+    node_.host.report_unverified_result(*conflict);
+}
+
+void UnverifiedResults::merge_arrival(BarrierArrive& total, const BarrierArrive& part) {
+  merge_result(total.unverified_result, part.unverified_result);
+  // The job is unverified in any case.
+  if (part.unverified_result) return;
+  for (const PathUse& use : part.path_uses) add_path_use(use);
+}
+
 void UnverifiedResults::build_arrival(BarrierArrive& total) {
+  total.path_uses = std::exchange(unsent_uses_, {});
   const ReplicaSet& replicas = log_.get_replicas();
   for (const Rank rank : replicas.get_local_ranks()) {
     if (const auto& reason = replicas.get_record(rank).unverified_reason)
@@ -23,6 +58,7 @@ void UnverifiedResults::build_arrival(BarrierArrive& total) {
   }
   for (const auto& [rank, reason] : node_reasons_)
     merge_result(total.unverified_result, UnverifiedResult{rank, reason});
+  if (!total.unverified_result) total.unverified_result = conflict_finder_.get_conflict();
 }
 
 }  // namespace tidemark

@@ -8,30 +8,39 @@
 namespace tidemark {
 
 // Stores the unverified marks in the ranks' records, and carries them up the barrier's tree, from
-// which the job's end and the snapshots take them. A record keeps its first mark. For one epoch.
+// which the job's end and the snapshots take them. A record keeps its first mark. The uses of
+// common paths travel likewise, and their conflict counts as a mark. For one epoch.
 class UnverifiedResults final : public BarrierParticipant {
  public:
-  // `node_reasons` are the marks that this node has set itself, in any epoch.
+  // `node_reasons` and `node_uses` are what this node has reported itself, in any epoch.
   UnverifiedResults(const NodeEnvironment& node, ReplicatedLog& log,
-                    const std::map<Rank, std::string>& node_reasons)
-      : node_(node), log_(log), node_reasons_(node_reasons) {}
+                    const std::map<Rank, std::string>& node_reasons,
+                    const std::vector<PathUse>& node_uses)
+      : node_(node), log_(log), node_reasons_(node_reasons), node_uses_(node_uses) {}
 
   // Requires that this node is the primary of `rank`. The log orders the mark before the rank's
   // later commits and outputs, and before its exit.
   void mark_rank(Rank rank, const std::string& reason);
   // Stores those of `node_reasons` whose ranks are local. The others count only at barriers.
   void store_node_marks();
+  // Stores the new ones of `node_uses` in the records of the local ranks.
+  void store_node_uses();
 
-  void merge_arrival(BarrierArrive& total, const BarrierArrive& part) override {
-    merge_result(total.unverified_result, part.unverified_result);
-  }
+  void merge_arrival(BarrierArrive& total, const BarrierArrive& part) override;
   void build_arrival(BarrierArrive& total) override;
   void apply_release(const BarrierRelease& /*release*/, BarrierGate& /*gate*/) override {}
 
  private:
+  void add_path_use(const PathUse& use);
+
   const NodeEnvironment& node_;
   ReplicatedLog& log_;
   const std::map<Rank, std::string>& node_reasons_;
+  const std::vector<PathUse>& node_uses_;
+  size_t stored_use_count_ = 0;
+  bool has_added_records_ = false;
+  PathConflictFinder conflict_finder_;
+  std::vector<PathUse> unsent_uses_;
 };
 
 }  // namespace tidemark

@@ -5,6 +5,7 @@
 
 #include "protocol/types/node_environment.h"
 #include "protocol/types/page_image.h"
+#include "protocol/types/path_uses.h"
 #include "protocol/types/unverified_result.h"
 #include "protocol/types/write_runs.h"
 
@@ -29,10 +30,12 @@ struct BarrierArrive {
   bool prevents_snapshot = false;
   // That of the lowest such rank in the subtree.
   std::optional<UnverifiedResult> unverified_result;
+  // Those that the subtree has not sent in this epoch.
+  std::vector<PathUse> path_uses;
   size_t count_payload_bytes() const { return proposed_moves.count_bytes(); }
   TIDEMARK_FIELDS(has_waiting_rank, exited_rank, update_counts, proposed_moves, has_first_writes,
                   proposed_combined_pages, combined_writes, contributions, is_snapshot_requested,
-                  prevents_snapshot, unverified_result)
+                  prevents_snapshot, unverified_result, path_uses)
 };
 
 // Also commits the moves of a preceding MigrationPrepare.

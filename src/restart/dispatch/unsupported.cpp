@@ -22,6 +22,7 @@ void begin_setup_tracking(bool) {}
 void end_setup_tracking() {}
 void record_displaced_call(long, const SystemCallArguments&) {}
 void record_displaced_gap() {}
+void set_path_use_table(PathUseTable*, Rank) {}
 std::optional<std::string> find_directory_warning() { return std::nullopt; }
 bool is_log_stopped_for_subprocess() { return false; }
 std::optional<std::string> find_host_dependency() { return std::nullopt; }

@@ -61,6 +61,12 @@ class HostPaths final : public ProcessResource {
   bool requires_check() const {
     return is_on_other_host_ && !has_reported_ && get_real_process_id() == log_state.process_id;
   }
+  // Whether a rank on its first host records its common paths, which displaced ranks may change.
+  bool requires_record() const {
+    return !is_on_other_host_ && classifier_ != nullptr && recorder_.has_table() &&
+           get_real_process_id() == log_state.process_id;
+  }
+  CommonPathRecorder& get_recorder() { return recorder_; }
   const PathClassifier& get_classifier() const { return *classifier_; }
   SubprocessTracer& get_tracer() { return tracer_; }
 
@@ -68,6 +74,8 @@ class HostPaths final : public ProcessResource {
                                          bool follows_link = true) const {
     return classifier_->check_path(get_real_thread_id(), directory, path, access, follows_link);
   }
+  // Precedes a live call of the rank's own process.
+  void use_path(int directory, std::string_view path, PathAccess access, bool follows_link = true);
   // Also sends an earlier report that was postponed. `subject` is "it" or "its subprocess".
   void report_violation(const char* subject, const std::optional<FixedMessage>& violation);
 
@@ -75,6 +83,7 @@ class HostPaths final : public ProcessResource {
   HostIdentity first_identity_;
   // Never destroyed: exit handlers make system calls too.
   PathClassifier* classifier_ = nullptr;
+  CommonPathRecorder recorder_;
   SubprocessTracer tracer_;
   bool is_on_other_host_ = false;
   FirstReason reason_;
@@ -88,7 +97,7 @@ constinit SetupPaths setup_paths;
 
 void HostPaths::record_first_host(FirstHost first_host) {
   first_identity_ = read_host_identity();
-  classifier_ = new PathClassifier(std::move(first_host), changed_paths);
+  classifier_ = new PathClassifier(std::move(first_host), changed_paths, &recorder_);
   if (is_on_other_host_) report_violation("it", setup_paths.check_paths(*classifier_));
 }
 
@@ -98,6 +107,13 @@ void HostPaths::restore_state(ReplayMode mode) {
   tracer_.reset_state();
   if (is_on_other_host_) changed_paths.mark_changes_missing();
   if (scratch_root == nullptr) classifier_->clear_scratch_directory();
+}
+
+void HostPaths::use_path(int directory, std::string_view path, PathAccess access,
+                         bool follows_link) {
+  if (is_on_other_host_)
+    return report_violation("it", check_path(directory, path, access, follows_link));
+  classifier_->record_common_path(get_real_thread_id(), directory, path, access, follows_link);
 }
 
 void HostPaths::report_violation(const char* subject,
@@ -121,8 +137,12 @@ void HostPaths::report_violation(const char* subject,
           ? ""
           : translate_proc_path(reinterpret_cast<const char*>(argument.address), buffer);
   if (path.empty() && argument.access == PathAccess::status) return;
-  host_paths.report_violation("it", host_paths.check_path(argument.directory, path, argument.access,
-                                                          argument.follows_link));
+  host_paths.use_path(argument.directory, path, argument.access, argument.follows_link);
+}
+
+void record_host_paths(long number, const SystemCallArguments& arguments) {
+  const PathArguments paths(number, arguments);
+  for (const PathArgument& argument : paths.get_paths()) check_argument(argument);
 }
 
 // A restore may have opened this host's file in place of the earlier host's.
@@ -161,6 +181,10 @@ void record_first_host(const std::vector<std::string>& common_directories) {
   host_paths.record_first_host(std::move(first_host));
 }
 
+void set_path_use_table(PathUseTable* table, Rank rank) {
+  host_paths.get_recorder() = {table, rank};
+}
+
 void record_displaced_call(long number, const SystemCallArguments& arguments) {
   host_paths.record_displaced_start();
   setup_paths.record_call(number, arguments);
@@ -172,10 +196,15 @@ void record_displaced_gap() {
 }
 
 std::optional<FixedMessage> check_working_directory() {
-  return host_paths.check_path(AT_FDCWD, ".", PathAccess::list);
+  // This check is no use of the directory.
+  const CommonPathRecorder recorder = std::exchange(host_paths.get_recorder(), {});
+  auto violation = host_paths.check_path(AT_FDCWD, ".", PathAccess::list);
+  host_paths.get_recorder() = recorder;
+  return violation;
 }
 
 void check_host_path(const Call& call) {
+  if (host_paths.requires_record()) return record_host_paths(call.number, call.arguments);
   if (!host_paths.requires_check()) return;
   check_host_paths(call.number, call.arguments);
   // The C library seeks back in its open streams at the exit.
@@ -190,6 +219,7 @@ void check_host_path(const Call& call) {
 }
 
 void check_host_paths(long number, const SystemCallArguments& arguments) {
+  if (host_paths.requires_record()) return record_host_paths(number, arguments);
   if (!host_paths.requires_check()) return;
   const PathArguments paths(number, arguments);
   if (paths.is_opaque()) {
@@ -210,6 +240,10 @@ void check_host_mapping(const std::string& path) {
 
 bool record_local_change(const PathEntry& entry, PathAccess access, bool is_irregular) {
   const bool is_omitted = host_paths.is_on_other_host() && is_replaying();
+  if (host_paths.requires_check() && !is_omitted &&
+      host_paths.get_classifier().is_watched_entry(entry, access)) {
+    host_paths.get_recorder().record_write(entry, access);
+  }
   if (access == PathAccess::create_directory) {
     changed_paths.record_directory_creation(entry.path, /*is_local=*/!is_omitted);
     return true;

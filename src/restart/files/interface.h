@@ -5,6 +5,7 @@
 #include <span>
 #include <string>
 
+#include "common/path_use_table.h"
 #include "common/posix.h"
 #include "restart/system/raw_system_call.h"
 
@@ -19,6 +20,9 @@ void end_setup_tracking();
 // second says that later ones are missing. They make no system call, and are async-signal-safe.
 void record_displaced_call(long number, const SystemCallArguments& arguments);
 void record_displaced_gap();
+// Precedes install_call_filter() and each restore. `table` is null without common directories, and
+// otherwise stays mapped until the process ends.
+void set_path_use_table(PathUseTable* table, Rank rank);
 // Returns why another host may lack a file or a directory of the program. Thread-safe.
 std::optional<std::string> find_host_dependency();
 // Returns how the first working directory makes a restart on another host unverified, as in "uses

@@ -109,9 +109,12 @@ bool is_unmodifiable_entry(const PathEntry& entry, std::string_view mount_point)
   }
 }
 
-// Python validates each such file against its source, and ignores a failure to write it.
-bool is_bytecode_cache(std::string_view path) {
-  return path.ends_with("/__pycache__") || path.find("/__pycache__/") != std::string_view::npos;
+// Only a listing reads a directory.
+PathAccess get_entry_access(const PathEntry& entry, PathAccess access) {
+  const bool is_status =
+      !entry.is_target || (S_ISDIR(entry.status.st_mode) &&
+                           (access == PathAccess::create_directory || access == PathAccess::read));
+  return is_status ? PathAccess::status : access;
 }
 
 }  // namespace
@@ -123,8 +126,9 @@ long read_file_system_type(const PathEntry& entry) {
   return file_system.f_type;
 }
 
-PathClassifier::PathClassifier(FirstHost first_host, const ChangedPaths& changed_paths)
-    : first_host_(std::move(first_host)), changed_paths_(changed_paths) {
+PathClassifier::PathClassifier(FirstHost first_host, const ChangedPaths& changed_paths,
+                               const CommonPathRecorder* recorder)
+    : first_host_(std::move(first_host)), changed_paths_(changed_paths), recorder_(recorder) {
   const std::string& prefix = first_host_.installation_prefix;
   for (const std::string_view name : kPrefixDirectories) {
     installation_directories_.push_back(fmt::format("{}/{}", prefix == "/" ? "" : prefix, name));
@@ -139,23 +143,37 @@ std::optional<FixedMessage> PathClassifier::check_path(int process_id, int direc
                                                        bool follows_link) const {
   PathWalk walk(process_id, directory, path, follows_link);
   while (const PathEntry* const entry = walk.find_next_entry()) {
-    if (const char* clause = check_entry(*entry, entry->is_target ? access : PathAccess::status)) {
-      return FixedMessage("uses {:.400}, {}", entry->path, clause);
-    }
+    const PathAccess entry_access = get_entry_access(*entry, access);
+    const char* clause = check_entry(*entry, entry_access);
+    if (clause == nullptr && is_watched_entry(*entry, entry_access))
+      clause = recorder_->record_displaced_access(*entry, entry_access);
+    if (clause != nullptr) return FixedMessage("uses {:.400}, {}", entry->path, clause);
   }
   if (!walk.has_failed()) return std::nullopt;
   return FixedMessage("uses the path '{:.400}', which cannot be resolved in {} bytes", path,
                       PATH_MAX);
 }
 
+void PathClassifier::record_common_path(int process_id, int directory, std::string_view path,
+                                        PathAccess access, bool follows_link) const {
+  PathWalk walk(process_id, directory, path, follows_link);
+  while (const PathEntry* const entry = walk.find_next_entry()) {
+    const PathAccess entry_access = get_entry_access(*entry, access);
+    if (is_watched_entry(*entry, entry_access)) recorder_->record_access(*entry, entry_access);
+  }
+}
+
+bool PathClassifier::is_watched_entry(const PathEntry& entry, PathAccess access) const {
+  return recorder_ != nullptr && recorder_->has_table() && access != PathAccess::create_unnamed &&
+         is_within_any(entry.path, first_host_.common_directories) &&
+         !is_within_directory(entry.path, first_host_.scratch_directory) &&
+         is_host_local_file_system(read_file_system_type(entry));
+}
+
 const char* PathClassifier::check_entry(const PathEntry& entry, PathAccess access) const {
   const std::string_view path = entry.path;
   if (S_ISDIR(entry.status.st_mode)) {
     if (access == PathAccess::create_unnamed) return nullptr;
-    // Only a listing reads a directory.
-    if (access == PathAccess::create_directory || access == PathAccess::read) {
-      access = PathAccess::status;
-    }
     if (access == PathAccess::status && is_required_directory(entry) &&
         !is_change_missing(entry, access)) {
       return nullptr;

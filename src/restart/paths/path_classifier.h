@@ -8,6 +8,7 @@
 
 #include "restart/log/log_state.h"
 #include "restart/paths/changed_paths.h"
+#include "restart/paths/common_path_recorder.h"
 #include "restart/paths/mount_table.h"
 #include "restart/paths/path_arguments.h"
 #include "restart/paths/path_walk.h"
@@ -33,12 +34,20 @@ long read_file_system_type(const PathEntry& entry);
 // Its methods neither allocate nor use thread-local storage. They are thread-safe.
 class PathClassifier {
  public:
-  PathClassifier(FirstHost first_host, const ChangedPaths& changed_paths);
+  // `recorder` may be null. Otherwise it gets the common paths of all calls.
+  PathClassifier(FirstHost first_host, const ChangedPaths& changed_paths,
+                 const CommonPathRecorder* recorder = nullptr);
 
   // Returns nothing if all entries on the way to `path` are in a class. Otherwise it returns what
   // the process does, as in "uses /tmp/data, which ...". See PathWalk for the parameters.
   std::optional<FixedMessage> check_path(int process_id, int directory, std::string_view path,
                                          PathAccess access, bool follows_link = true) const;
+
+  // Like check_path(), but for a rank on its first host, which only records its common paths.
+  void record_common_path(int process_id, int directory, std::string_view path, PathAccess access,
+                          bool follows_link) const;
+  // Whether the node watches `entry` for changes, as a part of a common directory.
+  bool is_watched_entry(const PathEntry& entry, PathAccess access) const;
 
   // In a restored process that cannot create the scratch directory.
   void clear_scratch_directory() { first_host_.scratch_directory.clear(); }
@@ -55,6 +64,7 @@ class PathClassifier {
   FirstHost first_host_;
   std::vector<std::string> installation_directories_;
   const ChangedPaths& changed_paths_;
+  const CommonPathRecorder* recorder_;
 };
 
 }  // namespace tidemark

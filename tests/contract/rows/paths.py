@@ -168,7 +168,8 @@ COMMON_ROWS = [
         "reopened_common_input", "A file of `--common-directory` is opened twice, and mapped",
         "reopening"),
     define_common_row(
-        "copied_common_input", "Each rank copies an input to a common directory", "new_copy"),
+        "copied_common_input", "Each rank copies an input to a common directory", "new_copy",
+        UNVERIFIED, "input, which .*changed on .* host's disk during the job"),
     define_common_row("common_mapping", "A common file stays mapped", "mapping"),
     define_common_row(
         "common_listing", "The rank fails while it lists a common directory", "listing",
@@ -229,6 +230,44 @@ CHANGE_ROWS = [
                       "directory on its host", "setup_creation", EXACT),
 ]
 
+FOREIGN_CAUSE = "/srv/local/files.*which has changed on one host's disk"
+
+
+def define_foreign_row(name, description, variant="", cause=FOREIGN_CAUSE, **fields):
+    """Returns a row for the feature foreign_changes.c, which is exact if it has no `cause`."""
+    return Row(name, description, UNVERIFIED if cause else EXACT, cause,
+               features=[f"paths/foreign_changes.c {variant}".strip()], options=COMMON_DIRECTORY,
+               host_setup=f"{LOCAL_FILES}\nmkdir inner; cp input inner; ln script inner/link",
+               **{"launch_modes": [NODE], "is_combinable": False, **fields})
+
+
+FOREIGN_ROWS = [
+    define_foreign_row("common_file_changed_by_command", "A subprocess changes a common file that "
+                       "the rank reads", "command", launch_modes=[NODE, LAUNCHER]),
+    define_foreign_row("common_file_removed_by_command", "A subprocess removes it", "removal"),
+    define_foreign_row("common_listing_after_command", "A subprocess creates a file in a common "
+                       "directory that the rank lists", "listing"),
+    define_foreign_row("common_directory_renamed_by_command", "A subprocess renames the directory "
+                       "of a common file", "rename"),
+    define_foreign_row("common_link_changed_by_command", "A subprocess changes a common file "
+                       "through a hard link", "hard_link"),
+    define_foreign_row("common_tree_created_by_command", "A subprocess creates an input in new "
+                       "common directories", "new_directory"),
+    define_foreign_row("common_file_changed_by_wrapper", "A wrapper changes a common file on one "
+                       "host", script="#!/bin/sh\n[ $TIDEMARK_RANK != 1 ] || "
+                       "echo 7 >/srv/local/files/input\nexec ./solver\n"),
+    define_foreign_row("common_file_changed_on_new_host", "Another rank has changed the common "
+                       "file on the new host", "new_host", "input, which another process may have"),
+    define_foreign_row("common_output_of_two_ranks", "The rank writes a common file that a rank of "
+                       "its new host writes later", "same_output",
+                       "has changed.*which rank . uses"),
+    define_foreign_row("common_input_of_other_rank", "The rank replaces a common file that a rank "
+                       "of its new host reads", "replaced_input", "has changed.*which rank . uses"),
+    define_foreign_row("common_inputs_and_outputs", "Each rank runs `mkdir -p`, and writes and "
+                       "reads its own files beside a common input", "outputs", cause="",
+                       faults=TWO_FAULTS[:1]),
+]
+
 CHILD_CAUSE = "its subprocess uses /srv/local/files"
 REPETITION_CAUSE = "runs a subprocess again"
 
@@ -271,4 +310,4 @@ SUBPROCESS_ROWS = [
                      "`tdm_finalize_worker`", "after_finalization", cause=CHILD_CAUSE),
 ]
 
-ROWS = SCRATCH_ROWS + LOCAL_ROWS + COMMON_ROWS + CHANGE_ROWS + SUBPROCESS_ROWS
+ROWS = SCRATCH_ROWS + LOCAL_ROWS + COMMON_ROWS + CHANGE_ROWS + FOREIGN_ROWS + SUBPROCESS_ROWS

@@ -26,7 +26,9 @@ inject_fault() {
   kill -KILL -- "-$(cat "$1/run/node-1.pid")"
   sleep 0.5
   cat plugin-2.so >disk-1/plugin-1.so
-  for node in 0 2; do ln -f disk-1/plugin-1.so disk-$node/plugin-2.so; done
+  # Rank 1 continues on host 2, and would fail on host 0. A hard link would make its result unverified.
+  mv disk-1/plugin-1.so disk-2/plugin-2.so
+  rm disk-0/plugin-2.so
 }
 declare_equal_disks
 run_scenario '1 2' program hosts

@@ -1,0 +1,10 @@
+# Changes in common directories by other processes
+
+See [paths on another host](../decisions/paths-on-another-host.md#changes-by-other-processes).
+
+| Test | Old verdict | New verdict | Reason |
+|---|---|---|---|
+| Row `copied_common_input` | Exact | Unverified | A subprocess replaces the input on each host while the job runs. The old verdict trusted that all copies were equal |
+| The simulator's marks from a node | A mark | For odd ranks, a conflict of paths | The same checks now cover both |
+| The findings that use `local_disks.sh` | Exact | Exact | Their marker file was created in a common directory during the job. The rank now sees it through a read-only mount |
+| `dlopen_returns_earlier_library` | Exact | Exact | The script passes the inode number on by a rename. Its hard links were changes of the common file |

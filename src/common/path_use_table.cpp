@@ -1,0 +1,66 @@
+#include "common/path_use_table.h"
+
+#include <functional>
+
+namespace tidemark {
+namespace {
+
+// A slot has a key, a kind and a rank. A collision can only make a result unverified.
+constexpr int kRankBitCount = 20;
+constexpr int kKeyShift = kRankBitCount + 2;
+constexpr uint64_t kFirstHashedKey = 3;
+constexpr uint32_t kMaxCountPerKind = 25'000;
+static_assert(4 * kMaxCountPerKind + 10'000 < PathUseTable::kSlotCount);
+
+uint64_t pack_entry(PathUseTable::Entry entry) {
+  return to_index(entry.key) << kKeyShift | uint64_t{to_index(entry.kind)} << kRankBitCount |
+         to_index(entry.rank);
+}
+
+}  // namespace
+
+PathKey compute_path_key(std::string_view path, PathAspect aspect) {
+  const uint64_t hash = std::hash<std::string_view>()(path) >> (kKeyShift + 1);
+  return PathKey{kFirstHashedKey + hash + to_index(aspect)};
+}
+
+bool is_bytecode_cache(std::string_view path) {
+  return path.ends_with("/__pycache__") || path.find("/__pycache__/") != std::string_view::npos;
+}
+
+PathUseTable::Entry PathUseTable::unpack_entry(uint64_t value) {
+  return {PathKey{value >> kKeyShift}, static_cast<PathUseKind>(value >> kRankBitCount & 3),
+          Rank{static_cast<uint32_t>(value % (1 << kRankBitCount))}};
+}
+
+size_t PathUseTable::find_slot(uint64_t value) const {
+  constexpr uint64_t kMultiplier = 0x9e3779b97f4a7c15;
+  size_t index = (value * kMultiplier >> 32) % kSlotCount;
+  for (uint64_t slot = 0; (slot = slots_[index]) != 0 && slot != value;)
+    index = (index + 1) % kSlotCount;
+  return index;
+}
+
+bool PathUseTable::insert_entry(Entry entry) {
+  const uint64_t value = pack_entry(entry);
+  while (true) {
+    std::atomic<uint64_t>& slot = slots_[find_slot(value)];
+    if (slot == value) return true;
+    if (is_full(entry.kind) && entry.key != kAnyPathKey) return false;
+    if (uint64_t empty = 0; slot.compare_exchange_strong(empty, value)) break;
+  }
+  ++counts_[to_index(entry.kind)];
+  if (entry.kind != PathUseKind::change) ++version_;
+  return true;
+}
+
+bool PathUseTable::is_full(PathUseKind kind) const {
+  return counts_[to_index(kind)] >= kMaxCountPerKind;
+}
+
+bool PathUseTable::has_entry(Entry entry) const {
+  const uint64_t value = pack_entry(entry);
+  return slots_[find_slot(value)] == value;
+}
+
+}  // namespace tidemark

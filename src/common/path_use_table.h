@@ -1,0 +1,78 @@
+// What a node and its workers know about the uses of paths in the common directories. The table is
+// in their shared memory. All functions are lock-free and async-signal-safe.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <cstdint>
+#include <string_view>
+
+#include "common/identifiers.h"
+
+namespace tidemark {
+
+// What a call can depend on, or a change can affect.
+enum class PathAspect : uint8_t {
+  // The path's existence, attributes and data. That of a directory affects all paths below it.
+  contents,
+  // The list of a directory's entries.
+  entries,
+  // Whether the path is a directory or a symbolic link.
+  type,
+};
+
+// A hash of a path and an aspect, or one of the two constants.
+enum class PathKey : uint64_t {};
+// Stands for all paths, when too many are in use.
+inline constexpr PathKey kAnyPathKey{1};
+// Stands for all files with several names.
+inline constexpr PathKey kLinkedFileKey{2};
+// `path` is absolute, and has no symbolic links.
+PathKey compute_path_key(std::string_view path, PathAspect aspect);
+
+// Python validates each such file against its source, and ignores a failure to write it.
+bool is_bytecode_cache(std::string_view path);
+
+// A *displaced* rank has run on another host than its first.
+enum class PathUseKind : uint8_t {
+  change,      // Any process has changed the path on one node's host.
+  dependency,  // A displaced rank expects it to be equal on all hosts.
+  access,      // A rank has used it in any way.
+  write,       // A displaced rank has changed it.
+};
+
+class PathUseTable {
+ public:
+  struct Entry {
+    PathKey key{};
+    PathUseKind kind = PathUseKind::change;
+    // It is 0 for a change.
+    Rank rank{};
+  };
+  static constexpr size_t kSlotCount = 120'000;
+
+  // Returns false if the table has no room for this kind. There is always room for kAnyPathKey.
+  bool insert_entry(Entry entry);
+  bool has_entry(Entry entry) const;
+  bool is_full(PathUseKind kind) const;
+  // It is incremented after each insertion by a worker.
+  uint64_t get_version() const { return version_; }
+  // Calls `function` with the index and the value of each entry.
+  template <class Function>
+  void for_each_entry(Function function) const {
+    for (size_t index = 0; index < kSlotCount; ++index) {
+      if (const uint64_t value = slots_[index]) function(index, unpack_entry(value));
+    }
+  }
+
+ private:
+  static Entry unpack_entry(uint64_t value);
+  // Returns the slot with `value`, or an empty one.
+  size_t find_slot(uint64_t value) const;
+
+  std::array<std::atomic<uint64_t>, kSlotCount> slots_{};
+  std::array<std::atomic<uint32_t>, 4> counts_{};
+  std::atomic<uint64_t> version_ = 0;
+};
+
+}  // namespace tidemark
