@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """Runs Tidemark and its baselines alternately in one setting, and prints the comparison.
 
-Further options, such as --size 4GB, --layout tiles, --wet random and --work-factor 4, define the
-workload; see tidemark-bench --help. `run_benchmark.py targets` instead checks all performance
-targets that fit one machine; see `run_benchmark.py targets --help`.
+Further options, such as --size 4GB, --layout tiles, --wet random, --threads 4 and --work-factor 4,
+define the workload of every system; see tidemark-bench --help. `run_benchmark.py targets` instead
+checks all performance targets that fit one machine; see `run_benchmark.py targets --help`.
 """
 
 import argparse

@@ -62,7 +62,8 @@ int main(int argument_count, char** arguments) try {
       ->required();
   CLI11_PARSE(parser, argument_count, arguments);
 
-  MPI_Init(nullptr, nullptr);
+  int thread_level = 0;
+  MPI_Init_thread(nullptr, nullptr, MPI_THREAD_FUNNELED, &thread_level);
   int rank = 0;
   int rank_count = 0;
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);

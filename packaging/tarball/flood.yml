@@ -6,6 +6,7 @@ dependencies:
   - font-ttf-dejavu-sans-mono
   - libgdal-core=3
   - libgdal-netcdf
+  - libgomp
   # Older releases overwrite the library of libsqlite.
   - sqlite>=3.40
   # The pkg-config file of cairo requires those of these packages.

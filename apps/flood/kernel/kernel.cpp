@@ -4,6 +4,8 @@
 #include <memory>
 #include <span>
 
+#include "flood/kernel/row_bands.h"
+
 namespace tidemark::flood {
 namespace {
 
@@ -124,18 +126,33 @@ Kernel::Kernel(const Model& model, const GridView& grid, const Rectangle& part)
   setup_.model.terrain = nullptr;
 }
 
-BoundaryInflows Kernel::advance_rows(int64_t step_index, Range rows) const {
+BoundaryInflows Kernel::advance_rows(int64_t step, Range rows) const {
+  const int thread_count = setup_.model.thread_count;
+  const int64_t column_count = setup_.part.columns.size();
+  const auto buffers = std::make_unique_for_overwrite<double[]>(thread_count * column_count);
+  std::vector<BoundaryInflows> band_inflows(thread_count);
+  visit_bands(active_runs_, rows, thread_count, [&](int index, Range band) {
+    band_inflows[index] = advance_band(step, band, buffers.get() + index * column_count);
+  });
+  BoundaryInflows total{};
+  for (const BoundaryInflows& inflows : band_inflows) {
+    total = {total[0] + inflows[0], total[1] + inflows[1]};
+  }
+  return total;
+}
+
+BoundaryInflows Kernel::advance_band(int64_t step_index, Range rows,
+                                     double* north_discharges) const {
   const auto& [model, interior, grid, part] = setup_;
   const Step step = prepare_step(model, grid, step_index);
   const Range interior_rows = rows.intersect(interior.rows);
-  const auto north_discharges = std::make_unique_for_overwrite<double[]>(part.columns.size());
   auto active = std::partition_point(active_runs_.begin(), active_runs_.end(),
                                      [&](const ActiveRun& run) { return run.row < rows.begin; });
   BoundaryInflows total{};
   for (int64_t row = rows.begin; row < rows.end; ++row) {
     for (; active != active_runs_.end() && active->row == row; ++active) {
       const Run run{grid.get_index(row, active->columns.begin), active->columns.size(),
-                    row == interior_rows.begin ? north_discharges.get() : nullptr,
+                    row == interior_rows.begin ? north_discharges : nullptr,
                     row + 1 == interior_rows.end};
       BoundaryInflows inflows{};
       for (int repetition = 0; repetition < model.work_factor; ++repetition) {

@@ -35,6 +35,9 @@ class Kernel {
     Rectangle part;
   };
 
+  // `north_discharges` has room for one row of the part.
+  BoundaryInflows advance_band(int64_t step, Range rows, double* north_discharges) const;
+
   Setup setup_;
   // In row order. They contain all interior cells of the part except walls.
   std::vector<ActiveRun> active_runs_;

@@ -46,6 +46,8 @@ struct Model {
   Storm storm;
   // Number of times that each row's arithmetic is executed. Does not change the result.
   int work_factor = 1;
+  // Number of OpenMP threads of each kernel. Does not change the result.
+  int thread_count = 1;
   // Replaces the physics by a hash over the same stencil, so that changes do not compress.
   bool is_random = false;
   TimeScheme time_scheme = TimeScheme::kBuffered;

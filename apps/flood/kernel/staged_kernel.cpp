@@ -1,5 +1,7 @@
 #include "flood/kernel/staged_kernel.h"
 
+#include "flood/kernel/row_bands.h"
+
 namespace tidemark::flood {
 namespace {
 
@@ -84,14 +86,26 @@ void StagedKernel::visit_runs(const Rectangle& cells, const Visitor& visit) cons
   }
 }
 
+template <class Visitor>
+void StagedKernel::visit_runs_in_parallel(const Rectangle& cells, const Visitor& visit) const {
+  visit_bands(active_runs_, cells.rows, model_.thread_count, [&](int, Range band) {
+    visit_runs({band, cells.columns}, visit);
+  });
+}
+
 double StagedKernel::compute_time_step_limit() const {
-  double max_depth_m = LocalInertialScheme::kDryDepthM;
-  visit_runs(part_, [&](int64_t index, int64_t, int64_t count) {
-    max_depth_m = find_maximum(grid_.levels[0].depth + index, count, max_depth_m);
+  std::vector<double> band_depths_m(model_.thread_count);
+  visit_bands(active_runs_, part_.rows, model_.thread_count, [&](int band_index, Range band) {
+    double max_depth_m = LocalInertialScheme::kDryDepthM;
+    visit_runs({band, part_.columns}, [&](int64_t index, int64_t, int64_t count) {
+      max_depth_m = find_maximum(grid_.levels[0].depth + index, count, max_depth_m);
+    });
+    band_depths_m[band_index] = max_depth_m;
   });
   // Random words include NaN, so their maximum depends on the order.
   if (model_.is_random) return model_.time_step_s;
-  return compute_stable_time_step(model_.cell_width_m, model_.cell_height_m, max_depth_m);
+  return compute_stable_time_step(model_.cell_width_m, model_.cell_height_m,
+                                  std::ranges::max(band_depths_m));
 }
 
 void StagedKernel::compute_fluxes(Stage stage, const StepTime& time) {
@@ -110,7 +124,7 @@ void StagedKernel::run_flux_passes(const TimeLevel& input, const StepCoefficient
   const TimeLevel& output = scratch_.levels[0];
   const auto run_face_pass = [&](const Rectangle& cells, const FaceCoefficients& face,
                                  int64_t neighbor_offset, const double* discharge, double* flux) {
-    visit_runs(cells, [&](int64_t index, int64_t private_index, int64_t count) {
+    visit_runs_in_parallel(cells, [&](int64_t index, int64_t private_index, int64_t count) {
       compute_run_fluxes(
           model_.is_random,
           {face, grid_.bed + index, input.depth + index, discharge + index, neighbor_offset, count},
@@ -122,7 +136,7 @@ void StagedKernel::run_flux_passes(const TimeLevel& input, const StepCoefficient
                 input.east_discharge, output.east_discharge);
   run_face_pass({{0, extent_.rows.end - 1}, part_.columns}, coefficients.south_face,
                 grid_.get_stride(), input.south_discharge, output.south_discharge);
-  visit_runs(part_, [&](int64_t index, int64_t private_index, int64_t count) {
+  visit_runs_in_parallel(part_, [&](int64_t index, int64_t private_index, int64_t count) {
     compute_run_depths(model_.is_random, coefficients, input.depth + index,
                        offset_level(output, private_index), scratch_.get_stride(), count);
   });
@@ -138,17 +152,18 @@ void StagedKernel::prescribe_boundary(double surge_level_m) {
 }
 
 void StagedKernel::update_rows(Stage stage, Range rows) const {
-  visit_runs({rows, part_.columns}, [&](int64_t index, int64_t private_index, int64_t count) {
-    const TimeLevel input = offset_level(scratch_.levels[0], private_index);
-    if (stage == Stage::kCorrector) {
-      return correct_run(model_.is_random, input, offset_level(grid_.levels[0], index),
-                         grid_.max_depth + index, count);
-    }
-    const TimeLevel output = offset_level(grid_.levels[1], index);
-    std::copy_n(input.depth, count, output.depth);
-    std::copy_n(input.east_discharge, count, output.east_discharge);
-    std::copy_n(input.south_discharge, count, output.south_discharge);
-  });
+  visit_runs_in_parallel(
+      {rows, part_.columns}, [&](int64_t index, int64_t private_index, int64_t count) {
+        const TimeLevel input = offset_level(scratch_.levels[0], private_index);
+        if (stage == Stage::kCorrector) {
+          return correct_run(model_.is_random, input, offset_level(grid_.levels[0], index),
+                             grid_.max_depth + index, count);
+        }
+        const TimeLevel output = offset_level(grid_.levels[1], index);
+        std::copy_n(input.depth, count, output.depth);
+        std::copy_n(input.east_discharge, count, output.east_discharge);
+        std::copy_n(input.south_discharge, count, output.south_discharge);
+      });
 }
 
 }  // namespace tidemark::flood

@@ -47,6 +47,9 @@ class StagedKernel {
   // Calls visit(grid index, private index, cell count) for each active run within `cells`.
   template <class Visitor>
   void visit_runs(const Rectangle& cells, const Visitor& visit) const;
+  // The same, on all threads.
+  template <class Visitor>
+  void visit_runs_in_parallel(const Rectangle& cells, const Visitor& visit) const;
   void run_flux_passes(const TimeLevel& input, const StepCoefficients& coefficients);
   void prescribe_boundary(double surge_level_m);
 

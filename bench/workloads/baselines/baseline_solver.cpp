@@ -104,6 +104,15 @@ class BaselineRank {
 
   void run_timed(const auto& compute) { compute_seconds_ += flood::measure_seconds(compute); }
 
+  // Calls visit(rows, their chunks), with one chunk for each thread.
+  void visit_chunk_groups(const auto& visit) const {
+    for (std::span rest(chunks_); !rest.empty();) {
+      const std::span group = rest.first(std::min<size_t>(model_.thread_count, rest.size()));
+      visit(flood::Range{group.front().begin, group.back().end}, group);
+      rest = rest.subspan(group.size());
+    }
+  }
+
   void run_step(const flood::Kernel& kernel, int64_t step, PartnerCheckpoint* checkpoint) {
     const auto advance_rows = [&](flood::Range rows) {
       flood::BoundaryInflows inflows{};
@@ -117,12 +126,14 @@ class BaselineRank {
     for (const flood::Range rows : halo_.get_edge_rows()) advance_rows(rows);
     halo_.start_exchange(HaloExchange::Axis::kNorthSouth, next);
     flood::BoundaryInflows total{};
-    for (const flood::Range rows : chunks_) {
+    visit_chunk_groups([&](flood::Range rows, std::span<const flood::Range> chunks) {
       const flood::BoundaryInflows inflows = advance_rows(rows);
       total = {total[0] + inflows[0], total[1] + inflows[1]};
-      if (checkpoint != nullptr) checkpoint->send_chunk(rows);
+      if (checkpoint != nullptr) {
+        for (const flood::Range chunk : chunks) checkpoint->send_chunk(chunk);
+      }
       communicator_.make_progress();
-    }
+    });
     halo_.start_exchange(HaloExchange::Axis::kWestEast, next);
     // Message passing needs no locks: each rank accumulates, and the totals are reduced at the end.
     for (const uint64_t inflow : total) counter_.add_inflow(inflow);
@@ -143,12 +154,12 @@ class BaselineRank {
     halo_.finish_exchange(prediction);
     if (checkpoint != nullptr) checkpoint->start_checkpoint(state);
     run_timed([&] { kernel.compute_fluxes(flood::Stage::kCorrector, time_); });
-    for (const flood::Range rows : chunks_) {
+    visit_chunk_groups([&](flood::Range rows, std::span<const flood::Range> chunks) {
       run_timed([&] { kernel.update_rows(flood::Stage::kCorrector, rows); });
-      if (checkpoint == nullptr) continue;
-      checkpoint->send_chunk(rows);
+      if (checkpoint == nullptr) return;
+      for (const flood::Range chunk : chunks) checkpoint->send_chunk(chunk);
       communicator_.make_progress();
-    }
+    });
     start_both_exchanges(state);
     if (checkpoint == nullptr) return;
     checkpoint->finish_checkpoint();

@@ -20,6 +20,7 @@ struct WorkloadOptions {
   int64_t timed_step_count = 100;  // One period of the `periodic` baseline.
   int64_t warmup_step_count = 12;
   int work_factor = 1;
+  int thread_count = 1;
   uint64_t seed = 1;
 };
 

@@ -5,6 +5,7 @@
 
 #include "flood/kernel/kernel.h"
 #include "flood/kernel/partition.h"
+#include "flood/kernel/row_bands.h"
 #include "flood/kernel/seeded_terrain.h"
 #include "flood/kernel/serial_solver.h"
 
@@ -63,6 +64,36 @@ TEST(Workload, ChecksumIsIndependentOfCpuAndWorkFactor) {
     model.work_factor = work_factor;
     EXPECT_EQ(run_serially(model).compute_checksum(), 0xac8411ff38bf286b);
   }
+}
+
+// ThreadSanitizer does not know the barriers of libgomp.
+#ifndef __SANITIZE_THREAD__
+TEST(Workload, ChecksumIsIndependentOfThreadCount) {
+  for (const TimeScheme scheme : {TimeScheme::kBuffered, TimeScheme::kStaged}) {
+    for (const double wet_fraction : {0.3, 1.0}) {
+      // With 7 threads, some bands are empty.
+      const SeededTerrain terrain(wet_fraction == 1 ? 5 : 67, 131, wet_fraction, 7);
+      Model model = terrain.create_model();
+      model.time_scheme = scheme;
+      model.is_random = wet_fraction == 1;
+      const uint64_t expected = run_serially(model).compute_checksum();
+      for (const int thread_count : {3, 7}) {
+        model.thread_count = thread_count;
+        EXPECT_EQ(run_serially(model).compute_checksum(), expected)
+            << thread_count << " threads, wet fraction " << wet_fraction;
+      }
+    }
+  }
+}
+#endif
+
+TEST(Workload, BandsHaveEqualCellCounts) {
+  const std::vector<ActiveRun> runs{{0, {0, 99}}, {2, {0, 6}}, {3, {0, 2}}, {4, {0, 2}},
+                                    {4, {7, 9}},  {5, {0, 6}}, {8, {0, 99}}};
+  std::vector<std::pair<int64_t, int64_t>> bounds;
+  for (const Range band : split_into_bands(runs, {1, 8}, 3))
+    bounds.emplace_back(band.begin, band.end);
+  EXPECT_EQ(bounds, (decltype(bounds){{1, 3}, {3, 5}, {5, 8}}));
 }
 
 TEST(Workload, ChecksumDetectsOneChangedBitAndCounterErrors) {
