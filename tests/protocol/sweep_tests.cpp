@@ -122,7 +122,8 @@ TEST(Simulator, ReachesEveryMessageTypeAndRareBranch) {
   EXPECT_THAT(unsent.violations, IsEmpty());
   for (const char* name :
        {"unsent: pages", "unsent: resent pages", "unsent: rebuilt pages", "unsent: failed audit",
-        "unsent: unreproducible event", "AuditRequest", "AuditResult"}) {
+        "unsent: unreproducible event", "unsent: pages from a worker's replay",
+        "unsent: replay across epochs", "AuditRequest", "AuditResult"}) {
     EXPECT_GT(unsent.coverage[name], 0) << name;
     std::erase(names, name);
   }

@@ -29,6 +29,11 @@ std::optional<ReplayPoint> MemoryReplayHost::replay_rank(const ReplayPlan& plan,
   return replay_model_log(stored.bytes, stored.log, plan.commit_count, is_audit);
 }
 
+ReplayOutcome MemoryReplayHost::read_replayed_pages(ReplayPoint point,
+                                                    const std::vector<PageSet>& pages) const {
+  return read_pages(states_.at(point.state_index), pages);
+}
+
 bool MemoryReplayHost::begin_write(ShardId shard) {
   if (failed_shards_.contains(shard)) return false;
   if (loop_.get_random().draw_below(1000) >= scenario_.checkpoints->disk_errors_per_mille)

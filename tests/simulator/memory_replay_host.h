@@ -24,6 +24,7 @@ class MemoryReplayHost final : public ReplayHost {
   void offer_checkpoint(Rank rank, Bytes bytes) { offers_[to_shard(rank)] = std::move(bytes); }
   // Returns nothing after a storage error.
   std::optional<ReplayPoint> replay_rank(const ReplayPlan& plan, bool is_audit = false) const;
+  ReplayOutcome read_replayed_pages(ReplayPoint point, const std::vector<PageSet>& pages) const;
 
   void open_checkpoint(ShardId shard, CheckpointId checkpoint,
                        const InputLogSummary& earlier_inputs) override;

@@ -50,6 +50,26 @@ void SimulatedNode::check_backup(ShardId shard, SimulatedNode& primary, const Si
   }
 }
 
+bool SimulatedNode::return_missing_pages(WorkerProcess& worker, ReplayPoint point,
+                                         const std::vector<PageSet>& pages) {
+  if (pages.empty()) return true;
+  const ReplayOutcome outcome = replay_host_.read_replayed_pages(point, pages);
+  if (!outcome.error.empty()) loop_.report_violation("P1", outcome.error);
+  // A long replay outlasts the copy of its shard, and the epoch.
+  const Ticks duration =
+      context_.scenario.timing.bulk_delay * loop_.get_random().draw_one_of({1, 10, 100});
+  schedule_event(loop_.draw_delay(duration), [this, &worker, outcome, epoch = get_epoch()] {
+    if (!worker.is_running) return;
+    loop_.count_branch(epoch == get_epoch() ? "unsent: pages from a worker's replay"
+                                            : "unsent: replay across epochs");
+    send_to_node(worker, [this, &worker, outcome] {
+      protocol_->handle_replayed_pages(worker.rank, outcome.pages);
+    });
+    schedule_worker_step(worker);
+  });
+  return false;
+}
+
 void SimulatedNode::write_part(uint64_t barrier_count, std::vector<PageSet> pages) {
   if (context_.scenario.checks_stored_pages) {
     loop_.write_trace("node {} writes its part of barrier {}: {}", to_index(member_.node),

@@ -99,7 +99,7 @@ std::vector<Rank> ReplayService::take_stalled_ranks(const Configuration* configu
     const ShardId shard = to_shard(rank);
     if (pinned_ranks_.contains(rank) || !store_.get_error(shard).empty()) continue;
     const ShardReplica& replica = protocol_.get_replica(shard);
-    if (!replica.get_restart_state().selected || !replica.list_unsent_pages().empty() ||
+    if (!replica.get_restart_state().selected ||
         std::ranges::count(configuration->get_placement(shard).replicas, true,
                            &Replica::is_in_sync) < 2) {
       continue;

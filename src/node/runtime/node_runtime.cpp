@@ -193,7 +193,8 @@ WorkerSupervisor::Handlers NodeRuntime::build_worker_handlers() {
           [this] { return membership_.get_setup_time(); },
           std::bind_front(&NodeRuntime::undo_move, this),
           std::bind_front(&NodeProtocol::report_unverified_result, &protocol_),
-          std::bind_front(&StatusService::report_wrapper_warning, &status_)};
+          std::bind_front(&StatusService::report_wrapper_warning, &status_),
+          std::bind_front(&NodeProtocol::handle_replayed_pages, &protocol_)};
 }
 
 // A trial restore cannot run the job's wrapper, which may have effects. The job survives the end of

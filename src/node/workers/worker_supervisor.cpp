@@ -46,7 +46,8 @@ void WorkerSupervisor::start_worker(Rank rank, bool is_restart, const WorkerStar
   if (!files.error.empty()) return fail_replay(rank, files.error);
   WorkerSettings settings = build_worker_settings(options_, rank);
   if (start.replay) {
-    settings.replay = {.commit_count = start.replay->commit_count, .log_size = files.log_size};
+    settings.replay = {start.replay->commit_count, /*is_detached=*/false, start.missing_pages,
+                       files.log_size};
   }
   try {
     Worker worker{.start_time = std::chrono::steady_clock::now(), .is_restart = is_restart};
@@ -254,6 +255,10 @@ void WorkerSupervisor::handle_replay_report(Rank rank, const ReplayReport& repor
   if (std::holds_alternative<ShellCommandStarted>(report)) return worker.begin_shell_command();
   if (std::holds_alternative<ShellCommandEnded>(report)) return worker.end_shell_command();
   if (worker.watchdog) worker.watchdog->record_progress();
+  if (const auto* replayed = std::get_if<ReplayedPages>(&report))
+    worker.replayed_pages.push_back(replayed->image);
+  if (std::holds_alternative<ReplayFinished>(report))
+    return handlers_.on_replayed_pages(rank, std::exchange(worker.replayed_pages, {}));
   if (!std::holds_alternative<ReplayStarted>(report)) return;
   try {
     worker.wrapper->start_repetition();

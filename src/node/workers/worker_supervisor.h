@@ -54,6 +54,8 @@ class WorkerSupervisor {
     std::function<void(Rank, const std::string& reason)> on_unverified_result;
     // See WrapperMonitor::Handlers.
     std::function<void(const std::string& text)> on_wrapper_warning;
+    // See NodeProtocol::handle_replayed_pages().
+    std::function<void(Rank, std::vector<PageImage>)> on_replayed_pages;
   };
 
   WorkerSupervisor(asio::io_context& io_context, const NodeOptions& options,
@@ -158,6 +160,8 @@ class WorkerSupervisor {
     // See add_worker_environment().
     uint32_t slot_index = 0;
     bool has_replayed = false;
+    // From its ReplayedPages, until ReplayFinished.
+    std::vector<PageImage> replayed_pages;
     // From its HostLocalOutput.
     std::string local_output_path;
     // From its HostDependency.

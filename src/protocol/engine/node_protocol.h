@@ -32,6 +32,8 @@ class NodeProtocol {
   // The worker's replay has failed, and the host has killed it. The protocol discards the rank's
   // checkpoint, and then calls JobHost::report_worker_failure().
   void handle_replay_failure(Rank rank, std::string reason);
+  // See WorkerStart::missing_pages.
+  void handle_replayed_pages(Rank rank, std::vector<PageImage> pages);
   // Marks the result of `rank`, which need not be local. The backups of a local rank have the mark
   // before its next commit, output or exit takes effect. JobHost::start_worker() may call it.
   void report_unverified_result(Rank rank, std::string reason);

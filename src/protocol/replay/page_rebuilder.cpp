@@ -19,28 +19,50 @@ bool PageRebuilder::has_missing_pages() const {
 void PageRebuilder::rebuild_pages(ReplicatedLog& log, Continuation on_rebuilt) {
   log_ = &log;
   on_rebuilt_ = std::move(on_rebuilt);
-  // This node may have missed epochs in which another primary rebuilt the pages.
   std::erase_if(rebuilds_, [this](const auto& entry) {
-    const ShardReplica& replica = replicas_.get_replica(entry.first);
-    return !replica.lacks_unsent_pages() || replica.get_record().interval != entry.second.interval;
+    return !replicas_.get_replica(entry.first).lacks_unsent_pages();
   });
   for (const ShardId shard : replicas_.get_primary_shards()) {
-    if (replicas_.get_replica(shard).lacks_unsent_pages() && !rebuilds_.contains(shard)) {
-      start_replay(shard);
-    }
+    const ShardReplica& replica = replicas_.get_replica(shard);
+    if (!replica.lacks_unsent_pages()) continue;
+    get_rebuild(shard);
+    if (replica.get_record().state != RankState::alive) start_detached_replay(shard);
   }
   install_finished_pages();
 }
 
-void PageRebuilder::start_replay(ShardId shard) {
+PageRebuilder::Rebuild& PageRebuilder::get_rebuild(ShardId shard) {
+  const IntervalId interval = replicas_.get_replica(shard).get_record().interval;
+  Rebuild& rebuild = rebuilds_[shard];
+  // This node may have missed epochs in which another primary rebuilt the pages.
+  if (rebuild.interval != interval) rebuild = {interval};
+  return rebuild;
+}
+
+void PageRebuilder::handle_replayed_pages(ShardId shard, std::vector<PageImage> pages) {
+  if (replicas_.get_replica(shard).lacks_unsent_pages())
+    finish_replay(shard, {.pages = std::move(pages)});
+}
+
+// A missing output file loses the rank, but a detached replay needs no file.
+void PageRebuilder::handle_replay_failure(ShardId shard) {
+  if (replicas_.get_replica(shard).lacks_unsent_pages()) start_detached_replay(shard);
+}
+
+void PageRebuilder::start_detached_replay(ShardId shard) {
   const ShardReplica& replica = replicas_.get_replica(shard);
-  Rebuild& rebuild = rebuilds_[shard] = {replica.get_record().interval};
-  rebuild.replay = node_.replay_host->start_detached_replay(
+  Rebuild& rebuild = get_rebuild(shard);
+  if (rebuild.detached_replay || rebuild.outcome) return;
+  rebuild.detached_replay = node_.replay_host->start_detached_replay(
       replica.get_restart_state().plan_replay(shard, rebuild.interval), replica.list_unsent_pages(),
-      [this, shard](ReplayOutcome outcome) {
-        rebuilds_.at(shard).outcome = std::move(outcome);
-        if (log_ != nullptr) install_finished_pages();
-      });
+      std::bind_front(&PageRebuilder::finish_replay, this, shard));
+}
+
+void PageRebuilder::finish_replay(ShardId shard, ReplayOutcome outcome) {
+  Rebuild& rebuild = get_rebuild(shard);
+  rebuild.outcome = std::move(outcome);
+  rebuild.detached_replay.reset();
+  if (log_ != nullptr) install_finished_pages();
 }
 
 void PageRebuilder::install_finished_pages() {

@@ -6,8 +6,9 @@
 
 namespace tidemark {
 
-// Gives a new primary the unsent pages of its shards, by replaying their ranks. It outlives epochs,
-// so that a further reconfiguration does not start the replays again.
+// Gives a primary the unsent pages that it lacks. The replay that restarts a rank also returns its
+// pages. Only if the rank has exited, or if that replay fails, does a detached replay compute them.
+// It outlives epochs, so that a further reconfiguration does not start the replays again.
 class PageRebuilder {
  public:
   PageRebuilder(const NodeEnvironment& node, const ReplicaSet& replicas)
@@ -16,18 +17,27 @@ class PageRebuilder {
   // Forgets the previous call of rebuild_pages(), and cancels the replays that are not needed.
   void enter_epoch();
   bool has_missing_pages() const;
-  // Continues once the local primaries have all their pages. Ends the job if a replay fails,
-  // because no other copy of them exists. Requires synchronized logs.
+  // Continues once the local primaries have all their pages. Ends the job if a detached replay
+  // fails, because no other copy of them exists. Requires synchronized logs, and that the workers
+  // start without waiting for `on_rebuilt`.
   void rebuild_pages(ReplicatedLog& log, Continuation on_rebuilt);
+
+  // These two report the replay of the shard's worker, possibly before rebuild_pages().
+  void handle_replayed_pages(ShardId shard, std::vector<PageImage> pages);
+  void handle_replay_failure(ShardId shard);
 
  private:
   struct Rebuild {
     IntervalId interval{};
-    std::shared_ptr<void> replay;
+    // It is null while the worker's replay is expected to return the pages.
+    std::shared_ptr<void> detached_replay;
     std::optional<ReplayOutcome> outcome;
   };
 
-  void start_replay(ShardId shard);
+  // Replaces the rebuild of an earlier commit.
+  Rebuild& get_rebuild(ShardId shard);
+  void start_detached_replay(ShardId shard);
+  void finish_replay(ShardId shard, ReplayOutcome outcome);
   void install_finished_pages();
   // Returns why pages are still missing, or an empty string.
   std::string install_pages(ShardId shard, ReplayOutcome outcome);

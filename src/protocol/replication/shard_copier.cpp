@@ -7,6 +7,7 @@ void ShardCopier::start_copies() {
   for (const ShardId shard : replicas_.get_primary_shards()) {
     if (!replicator_.add_joining_backups(shard)) continue;
     uncopied_blocks_[shard] = replicas_.get_replica(shard).get_used_blocks();
+    missing_pages_[shard] = replicas_.get_replica(shard).list_unsent_pages();
     // Even an empty shard needs an entry, whose acknowledgement covers the header.
     uncopied_blocks_[shard].insert(BlockId{0});
   }
@@ -30,7 +31,9 @@ void ShardCopier::copy_next_block(ShardId shard) {
   std::set<BlockId>& blocks = uncopied_blocks_.at(shard);
   if (blocks.empty()) return finish_stream();
   const BlockId block = blocks.extract(blocks.begin()).value();
-  replicator_.append_entry(shard, CopyEntry{replicas_.get_replica(shard).copy_block(block)});
+  const PageMask missing_pages = find_pages(missing_pages_.at(shard), block);
+  replicator_.append_entry(
+      shard, CopyEntry{replicas_.get_replica(shard).copy_block(block, missing_pages)});
   replicator_.await_replication({shard}, [this, shard] { copy_next_block(shard); });
 }
 

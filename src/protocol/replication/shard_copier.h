@@ -34,6 +34,8 @@ class ShardCopier {
   Replicator& replicator_;
   const std::function<void(bool)> on_complete_;
   std::map<ShardId, std::set<BlockId>> uncopied_blocks_;
+  // The pages that were being rebuilt when the copy started. Their InstallEntry has the contents.
+  std::map<ShardId, std::vector<PageSet>> missing_pages_;
   // A stream has one unacknowledged block at a time, which bounds the memory of a copy (I6).
   // The count also includes the delays, and start_copies() until it returns.
   size_t stream_count_ = 1;

@@ -1,9 +1,6 @@
 """Under --replication replay, one node crashes, and the process that rebuilds its pages is killed
 five times. The control kills it four times.
 """
-import contextlib
-import glob
-import os
 import signal
 
 from harness import (
@@ -33,16 +30,12 @@ known_pids = set()
 
 
 def find_new_rebuild_pids():
-    """A rebuild runs in the executable tidemark-doctor-worker."""
-    pids = set()
-    for path in glob.glob("/proc/[0-9]*/exe"):
-        with contextlib.suppress(OSError):
-            if os.readlink(path).endswith("tidemark-doctor-worker"):
-                pids.add(int(path.split("/")[2]))
-    return pids - known_pids
+    """The replay of rank 1 rebuilds its pages."""
+    status = job.get_rank_status(1)
+    is_replaying = status.get("activity") == "replaying" and "process_id" in status
+    return {status["process_id"]} - known_pids if is_replaying else set()
 
 
-require_condition(wait_until(lambda: not find_new_rebuild_pids(), 20), "an audit is still running")
 job.kill_nodes(1)
 for kill_count in range(4 if IS_CONTROL else 5):
     require_condition(

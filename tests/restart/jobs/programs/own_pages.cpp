@@ -1,0 +1,82 @@
+// Usage: own_pages FEATURE...  Each rank rewrites its own pages in each step, until the file "stop"
+// exists. Rank 0 then verifies the pages of all ranks.
+//
+// While the file "hold" exists, a restored process creates "held-PID" in its next step, and waits.
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <tidemark/tidemark.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <set>
+#include <span>
+
+#include "common/check.h"
+#include "restart/system/raw_system_call.h"
+
+namespace {
+
+using tidemark::call_kernel;
+
+constexpr timespec kPollInterval{0, 5'000'000};
+
+std::set<std::string> features;
+const long first_process_id = call_kernel(SYS_getpid);
+
+// These system calls bypass the input log.
+bool has_file(const char* path) { return call_kernel(SYS_faccessat, AT_FDCWD, path, F_OK) == 0; }
+
+void wait_while_held() {
+  if (call_kernel(SYS_getpid) == first_process_id || !has_file("hold")) return;
+  std::array<char, 32> path{};
+  fmt::format_to(path.data(), "held-{}", call_kernel(SYS_getpid));
+  call_kernel(SYS_close, call_kernel(SYS_openat, AT_FDCWD, path.data(), O_CREAT | O_WRONLY, 0600));
+  while (has_file("hold")) call_kernel(SYS_nanosleep, &kPollInterval, nullptr);
+}
+
+uint64_t compute_word(uint64_t step, size_t index) { return step * (index + 1); }
+
+void verify_words(std::span<const uint64_t> words, uint64_t step) {
+  for (size_t index = 0; index < words.size(); ++index)
+    TIDEMARK_CHECK(words[index] == compute_word(step, index));
+  fmt::print("verified {} words\n", words.size());
+}
+
+// Returns the number of steps.
+uint64_t run_steps(std::span<uint64_t> words) {
+  const size_t part_size = words.size() / tdm_get_worker_count();
+  const size_t first_index = part_size * tdm_get_rank();
+  uint64_t step = 0;
+  double stop_count = 0;
+  while (stop_count == 0) {
+    ++step;
+    wait_while_held();
+    for (size_t index = first_index; index < first_index + part_size; ++index)
+      words[index] += compute_word(1, index);
+    if (tdm_get_rank() == 0) tdm_contribute_value(0, TDM_SUM, ::access("stop", F_OK) == 0);
+    call_kernel(SYS_nanosleep, &kPollInterval, nullptr);
+    tdm_wait_barrier();
+    tdm_get_reduction(0, TDM_SUM, &stop_count);
+    if (tdm_get_rank() == 0) fmt::print("step {}\n", step);
+    std::fflush(stdout);
+  }
+  return step;
+}
+
+}  // namespace
+
+int main(int argument_count, char** arguments) {
+  features.insert(arguments + 1, arguments + argument_count);
+  tdm_init_worker(0);
+  const size_t word_count = (size_t{1} << 16) * tdm_get_worker_count();
+  void* address = nullptr;
+  tdm_map_region("words", word_count * sizeof(uint64_t), &address);
+  const std::span words(static_cast<uint64_t*>(address), word_count);
+  const uint64_t step_count = run_steps(words);
+  const bool is_first_rank = tdm_get_rank() == 0;
+  if (is_first_rank && !features.contains("late_exit")) verify_words(words, step_count);
+  tdm_finalize_worker();
+  if (!is_first_rank || !features.contains("late_exit")) return 0;
+  while (!has_file("exit")) call_kernel(SYS_nanosleep, &kPollInterval, nullptr);
+  if (features.contains("late_read")) verify_words(words, step_count);
+}
