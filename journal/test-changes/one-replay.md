@@ -6,3 +6,6 @@ The replay that restarts a rank now returns its unsent pages, so a crash starts 
 |---|---|---|---|
 | `PageRebuild.StartsAgainAfterSigkill` killed that process once | Passed; it would now wait forever | Replaced by `rebuild.killed_replay_starts_again`, which kills the restarted rank, and by `rebuild.killed_rebuild_of_an_exited_rank_starts_again`, which kills the remaining kind of separate process five times and expects the same message. Both verify every word, and hold the replay instead of racing with it | Pass |
 | The finding `k22_fifth_rebuild_kill` killed every such process of the machine five times | Fixed | It kills the replaying process of rank 1 five times | Fixed |
+
+A tester (a model) that did not write the change accepts both. The killed process no longer exists after such a crash. The two new tests kill each remaining kind
+of replay, verify every word, and require rebuilt pages. The finding keeps its five kills and its control.
