@@ -1,0 +1,159 @@
+// The entry points of the C API for tiled arrays.
+#include "worker/api/tiles.h"
+
+#include <cfenv>
+
+#include "tidemark/tiles.h"
+#include "worker/api/process_state.h"
+#include "worker/api/region_name.h"
+#include "worker/tiles/tiled_arrays.h"
+
+namespace tidemark {
+namespace {
+
+// The first tdm_declare_tiling creates it. Like the worker, it is never destroyed.
+std::atomic<TiledArrays*> tiled_arrays = nullptr;
+std::atomic<bool> has_mapped_array = false;
+
+// Runs `operation` with asynchronous signals blocked.
+template <class Operation>
+auto run_checked(Operation&& operation) {
+  const SignalBlocker signal_blocker;
+  try {
+    return operation();
+  } catch (const TileViolation& violation) {
+    exit_immediately(violation.what());
+  }
+}
+
+TiledArrays& get_tiled_arrays() {
+  if (!is_finalized()) get_running_worker();
+  if (tiled_arrays == nullptr) throw std::invalid_argument("called before tdm_declare_tiling");
+  return *tiled_arrays;
+}
+
+const Tiling& declare_tiling(const std::string& name, size_t dimension_count,
+                             const tdm_tile_dimension* dimensions, unsigned flags) try {
+  Worker& worker = get_running_worker();
+  if (const size_t max_size = kMaxRegionNameSize - kTileTablePrefix.size(); name.size() > max_size)
+    throw std::invalid_argument(fmt::format("name is longer than {} bytes", max_size));
+  TileDeclaration declaration = parse_tile_declaration(dimension_count, dimensions, flags);
+  if (tiled_arrays == nullptr) tiled_arrays = new TiledArrays(worker);
+  return tiled_arrays.load()->declare_tiling(name, std::move(declaration));
+} catch (const std::invalid_argument& error) {
+  throw std::invalid_argument(fmt::format("tiling \"{}\": {}", name, error.what()));
+}
+
+ElementType parse_element_type(int element_kind, size_t element_size) {
+  const ElementType element{element_kind == TDM_REAL ? ElementKind::real : ElementKind::complex,
+                            element_size};
+  if ((element_kind == TDM_REAL || element_kind == TDM_COMPLEX) && is_tiled_element_type(element))
+    return element;
+  throw std::invalid_argument(fmt::format(
+      "element_kind {} with element_size {} is neither TDM_REAL of 4 or 8 bytes nor TDM_COMPLEX of "
+      "8 or 16; only floating-point numbers can mark undeclared cells",
+      element_kind, element_size));
+}
+
+// Opening a window accesses its region, so the fault handler must be able to fault. It may have
+// left the alternate stack, on which a nested signal would then overwrite its frame. The return
+// from the handler undoes both changes.
+void allow_nested_faults() {
+  const stack_t no_stack{.ss_flags = SS_DISABLE};
+  call_kernel(SYS_sigaltstack, &no_stack, nullptr);
+  const unsigned long signals = to_signal_bit(SIGSEGV) | to_signal_bit(SIGBUS);
+  call_kernel(SYS_rt_sigprocmask, SIG_UNBLOCK, &signals, nullptr, sizeof signals);
+}
+
+}  // namespace
+
+bool has_invalid_tile_operation() {
+  return tiled_arrays != nullptr && std::fetestexcept(FE_INVALID) != 0;
+}
+
+ClosedWindowScope::ClosedWindowScope(const char* function, bool has_invalid_operation) {
+  if (tiled_arrays == nullptr || is_finalized()) return;
+  get_running_worker();
+  run_checked([&] { tiled_arrays.load()->begin_synchronization(function, has_invalid_operation); });
+}
+
+ClosedWindowScope::~ClosedWindowScope() {
+  if (tiled_arrays != nullptr) run_checked([] { tiled_arrays.load()->end_synchronization(); });
+}
+
+bool handle_tile_fault(const void* address, bool is_known_write) {
+  if (tiled_arrays == nullptr || !tiled_arrays.load()->is_in_window_area(address)) return false;
+  allow_nested_faults();
+  return run_checked([&] { return tiled_arrays.load()->handle_fault(address, is_known_write); });
+}
+
+}  // namespace tidemark
+
+using namespace tidemark;
+
+tdm_status tdm_declare_tiling(const char* name, size_t dimension_count,
+                              const tdm_tile_dimension* dimensions, unsigned flags,
+                              const tdm_tiling** tiling) {
+  return call_exclusively(__func__, [&] {
+    if (tiling == nullptr) throw std::invalid_argument("tiling is NULL");
+    *tiling = reinterpret_cast<const tdm_tiling*>(
+        &declare_tiling(copy_region_name(name), dimension_count, dimensions, flags));
+    return TDM_OK;
+  });
+}
+
+tdm_status tdm_get_stored_range(const tdm_tiling* tiling, size_t dimension, ptrdiff_t* begin,
+                                ptrdiff_t* end) {
+  return call_checked(__func__, [&] {
+    const SignalBlocker signal_blocker;
+    const TileDeclaration& declaration = get_tiled_arrays().get_tiling(tiling).declaration;
+    const size_t count = declaration.stored_ranges.size();
+    if (dimension >= count) {
+      throw std::invalid_argument(
+          fmt::format("dimension {} is not below the dimension_count {}", dimension, count));
+    }
+    if (begin == nullptr || end == nullptr) throw std::invalid_argument("begin or end is NULL");
+    const IndexRange range =
+        declaration
+            .stored_ranges[declaration.tile.is_fortran_order ? count - 1 - dimension : dimension];
+    *begin = static_cast<ptrdiff_t>(range.begin);
+    *end = static_cast<ptrdiff_t>(range.end);
+    return TDM_OK;
+  });
+}
+
+tdm_status tdm_map_tiled_array(const char* name, const tdm_tiling* tiling, int element_kind,
+                               size_t element_size, void** address) {
+  const tdm_status status = call_checked(__func__, [&] {
+    const SignalBlocker signal_blocker;
+    get_running_worker();
+    if (address == nullptr) throw std::invalid_argument("address is NULL");
+    TiledArrays& arrays = get_tiled_arrays();
+    *address = arrays.map_array(copy_region_name(name), arrays.get_tiling(tiling),
+                                parse_element_type(element_kind, element_size));
+    return TDM_OK;
+  });
+  // From now on, the flag is evidence of a wrong declaration.
+  if (status == TDM_OK && !has_mapped_array.exchange(true)) std::feclearexcept(FE_INVALID);
+  return status;
+}
+
+tdm_status tdm_gather_cells(const void* array, const tdm_slice* slices, void* buffer,
+                            size_t buffer_size) {
+  return call_checked(__func__, [&] {
+    if (buffer == nullptr && buffer_size != 0) throw std::invalid_argument("buffer is NULL");
+    run_checked([&] {
+      get_tiled_arrays().gather_cells(array, slices,
+                                      {static_cast<std::byte*>(buffer), buffer_size});
+    });
+    return TDM_OK;
+  });
+}
+
+tdm_status tdm_copy_tiled_array(const void* source, void* destination) {
+  return call_checked(__func__, [&] {
+    get_running_worker();
+    run_checked([&] { get_tiled_arrays().copy_array(source, destination); });
+    return TDM_OK;
+  });
+}

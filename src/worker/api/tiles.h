@@ -1,0 +1,22 @@
+// Connects tiled arrays with the synchronization calls and the fault handler. All functions are
+// thread-safe, and end the job if the program has broken a declaration.
+#pragma once
+
+namespace tidemark {
+
+// Returns the calling thread's FE_INVALID if the process has a tiling, and otherwise false.
+bool has_invalid_tile_operation();
+
+// While one exists, the regions have all writes to tiled arrays, and no window opens. At most one
+// exists at a time.
+class ClosedWindowScope {
+ public:
+  ClosedWindowScope(const char* function, bool has_invalid_operation);
+  ClosedWindowScope(const ClosedWindowScope&) = delete;
+  ~ClosedWindowScope();
+};
+
+// For the fault handler. Returns false if `address` is in no window.
+bool handle_tile_fault(const void* address, bool is_known_write);
+
+}  // namespace tidemark

@@ -1,0 +1,266 @@
+#include "worker/tiles/tiled_arrays.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "worker/memory/page_protection.h"
+#include "worker/memory/worker_error.h"
+
+namespace tidemark {
+namespace {
+
+// The view of the regions has half of vm.max_map_count, and windows have a quarter.
+size_t get_mapping_budget() {
+  constexpr size_t kMinChunkCount = 8;
+  return std::max(PageProtection::get_default_budget() / 2,
+                  kMinChunkCount * 2 * WindowLayout::kMaxRangeCount);
+}
+
+}  // namespace
+
+std::byte* TiledArrays::get_base_address() const {
+  return reinterpret_cast<std::byte*>(worker_.get_settings().base_address);
+}
+
+const Tiling& TiledArrays::declare_tiling(const std::string& name, TileDeclaration declaration) {
+  Tiling tiling = exchange_declarations(worker_, name, std::move(declaration));
+  const SignalBlocker signal_blocker;
+  const std::scoped_lock lock(mutex_);
+  for (const Tiling& other : tilings_) {
+    if (other.name == name && other.declaration == tiling.declaration) return other;
+  }
+  return tilings_.emplace_back(std::move(tiling));
+}
+
+const Tiling& TiledArrays::get_tiling(const void* handle) {
+  const std::scoped_lock lock(mutex_);
+  for (const Tiling& tiling : tilings_) {
+    if (&tiling == handle) return tiling;
+  }
+  throw std::invalid_argument(
+      fmt::format("tiling {} was not returned by tdm_declare_tiling", handle));
+}
+
+const WindowLayout& TiledArrays::get_layout(const Tiling& tiling, size_t element_size) {
+  return layouts_.try_emplace({&tiling, element_size}, tiling, element_size).first->second;
+}
+
+std::byte* TiledArrays::map_array_region(const std::string& name, const WindowLayout& layout,
+                                         ElementType element) {
+  const Tiling& tiling = layout.get_tiling();
+  const size_t size = layout.get_storage().get_region_size({tiling.number, element});
+  if (const size_t existing_size = worker_.find_region_size(name);
+      existing_size != 0 && existing_size != size) {
+    throw std::invalid_argument(fmt::format(
+        "the array has {} elements and the tiling \"{}\", but \"{}\" exists with other ones or as "
+        "an ordinary region; all workers map it in the same way, also after --resume",
+        describe_element_type(element), tiling.name, name));
+  }
+  if (size > kAddressSpaceSize) {
+    throw WorkerError(TDM_ERROR_OUT_OF_MEMORY,
+                      fmt::format("the {} bytes of tiled array \"{}\" exceed the shared address "
+                                  "space of {} bytes",
+                                  size, name, kAddressSpaceSize));
+  }
+  return static_cast<std::byte*>(worker_.map_region(name, size));
+}
+
+void* TiledArrays::map_array(const std::string& name, const Tiling& tiling, ElementType element) {
+  std::unique_lock lock(mutex_);
+  const WindowLayout& layout = get_layout(tiling, element.size_bytes);
+  lock.unlock();
+  std::byte* const region = map_array_region(name, layout, element);
+  lock.lock();
+  for (const Window& window : windows_) {
+    if (window.get_array().region != region) continue;
+    if (&window.get_layout() == &layout) return window.get_array().address;
+    throw std::invalid_argument(fmt::format(
+        "this rank has mapped \"{}\" with other flags or another order of indices", name));
+  }
+  // An inaccessible gap separates the windows.
+  const size_t size = layout.get_window_size() + kHugePageSize;
+  if (size + kAddressSpaceSize / 8 > window_area_offset_) {
+    throw WorkerError(TDM_ERROR_OUT_OF_MEMORY,
+                      fmt::format("the {} bytes of addresses of tiled array \"{}\" exceed the rest "
+                                  "of the shared address space; use TDM_COMPACT",
+                                  size, name));
+  }
+  const size_t location = window_area_offset_ -= size;
+  const Window::Array array{name, element, region, get_base_address() + location, location};
+  return windows_.emplace_back(array, layout).get_array().address;
+}
+
+bool TiledArrays::is_in_window_area(const void* address) const {
+  const size_t offset = reinterpret_cast<uintptr_t>(address) - worker_.get_settings().base_address;
+  return offset >= window_area_offset_ && offset < kAddressSpaceSize;
+}
+
+Window* TiledArrays::find_window(const void* address) {
+  for (Window& window : windows_) {
+    const auto begin = reinterpret_cast<uintptr_t>(window.get_array().address);
+    if (reinterpret_cast<uintptr_t>(address) - begin < window.get_layout().get_window_size())
+      return &window;
+  }
+  return nullptr;
+}
+
+const Window& TiledArrays::get_window(const void* array, const char* parameter) {
+  const Window* window = find_window(array);
+  if (window != nullptr && window->get_array().address == array) return *window;
+  throw std::invalid_argument(fmt::format(
+      "{} {} was not returned by tdm_map_tiled_array, or has been freed", parameter, array));
+}
+
+const Window& TiledArrays::prepare_source(const void* array, const char* parameter) {
+  const std::scoped_lock lock(mutex_);
+  const Window& window = get_window(array, parameter);
+  close_windows();
+  return window;
+}
+
+void TiledArrays::gather_cells(const void* array, const tdm_slice* slices,
+                               std::span<std::byte> buffer) {
+  const Window& window = prepare_source(array, "array");
+  const CellSet cells = parse_slices(window.get_layout().get_tiling().get_tile(), slices);
+  const size_t element_size = window.get_array().element.size_bytes;
+  if (buffer.size() != count_cells(cells) * element_size) {
+    throw std::invalid_argument(
+        fmt::format("buffer_size is {}, but the slices have {} cells of {} bytes", buffer.size(),
+                    count_cells(cells), element_size));
+  }
+  if (buffer.empty()) return;
+  fill_unowned_cells(buffer.data(), buffer.size());
+  window.gather_cells(cells, Placement(cells), buffer.data());
+}
+
+void TiledArrays::copy_array(const void* source, void* destination) {
+  const Window& source_window = prepare_source(source, "source");
+  const Window& target_window = prepare_source(destination, "destination");
+  const Tile& source_tile = source_window.get_layout().get_tiling().get_tile();
+  const Tile& tile = target_window.get_layout().get_tiling().get_tile();
+  const ElementType element = target_window.get_array().element;
+  if (source_tile.extents != tile.extents || source_window.get_array().element != element ||
+      source_tile.is_fortran_order != tile.is_fortran_order) {
+    throw std::invalid_argument(fmt::format(
+        "source is {} {}, but destination is {} {}",
+        describe_element_type(source_window.get_array().element), source_tile.describe_extents(),
+        describe_element_type(element), tile.describe_extents()));
+  }
+  if (source == destination) return;
+  auto* const buffer = static_cast<std::byte*>(destination);
+  const Placement& placement = target_window.get_layout().get_placement();
+  for_each_cell_run(tile.owned_cells, placement, placement, [&](const CellRun& run) {
+    fill_unowned_cells(buffer + run.target_offset * element.size_bytes,
+                       run.count * element.size_bytes);
+  });
+  source_window.gather_cells(tile.owned_cells, placement, buffer);
+}
+
+void TiledArrays::abandon_restored_memory() {
+  if (std::exchange(restore_count_, worker_.get_restore_count()) == worker_.get_restore_count())
+    return;
+  for (Window& window : windows_) window.abandon_memory();
+  if (file_) file_->descriptor.release();
+  file_.reset();
+}
+
+WindowFile& TiledArrays::get_file() {
+  if (!file_) file_.emplace(WindowFile{});
+  return *file_;
+}
+
+bool TiledArrays::handle_fault(const void* address, bool is_write) {
+  const std::scoped_lock lock(mutex_);
+  Window* const window = find_window(address);
+  if (window == nullptr) return false;
+  const size_t offset = static_cast<const std::byte*>(address) - window->get_array().address;
+  if (synchronizing_function_ != nullptr) {
+    throw TileViolation(
+        fmt::format("{} is accessed during {}; no thread or signal handler may access a tiled "
+                    "array while the rank synchronizes",
+                    window->describe_byte(offset), synchronizing_function_));
+  }
+  if (mapping_count_ > get_mapping_budget()) revoke_access();
+  // If the processor does not report writes, only a thread's second fault at an address shows one.
+  const std::pair fault(get_real_thread_id(), address);
+  is_write |= std::exchange(last_fault_, fault) == fault;
+  window->create_memory(get_file());
+  try {
+    mapping_count_ += window->open_chunk(offset, is_write, worker_.get_checkpoint_count());
+  } catch (const std::invalid_argument& error) {
+    throw TileViolation(error.what());
+  }
+  return true;
+}
+
+void TiledArrays::revoke_access() {
+  for (Window& window : windows_) window.revoke_access();
+  mapping_count_ = 0;
+  last_fault_ = {};
+}
+
+std::string TiledArrays::describe_poison(const PoisonError& error) {
+  const Window* source =
+      error.location ? find_window(get_base_address() + *error.location) : nullptr;
+  if (source == nullptr) {
+    return fmt::format("{} depends on a cell that is outside this rank's tile and halo",
+                       error.what());
+  }
+  return fmt::format("{} depends on {}, which is outside this rank's tile and halo", error.what(),
+                     source->describe_byte(*error.location - source->get_array().location));
+}
+
+// Stencil prediction needs the diffs of all arrays in step.
+void TiledArrays::pack_windows() {
+  size_t chunk_count = 0;
+  for (const Window& window : windows_)
+    chunk_count = std::max(chunk_count, window.get_layout().get_chunks().size());
+  try {
+    for (size_t index = 0; index < chunk_count; ++index) {
+      for (Window& window : windows_) window.pack_chunk(index);
+    }
+  } catch (const PoisonError& error) {
+    throw TileViolation(describe_poison(error));
+  } catch (const std::invalid_argument& error) {
+    throw TileViolation(error.what());
+  }
+}
+
+void TiledArrays::close_windows() {
+  if (std::ranges::none_of(windows_, &Window::is_open)) return;
+  revoke_access();
+  if (get_file().has_unknown_data()) {
+    for (Window& window : windows_) window.find_data_pages();
+  }
+  pack_windows();
+  for (Window& window : windows_) window.close_chunks();
+}
+
+void TiledArrays::begin_synchronization(const char* function, bool has_invalid_operation) {
+  const std::scoped_lock lock(mutex_);
+  close_windows();
+  const auto checked_window = std::ranges::find_if(windows_, [](const Window& window) {
+    return !window.get_layout().get_tiling().declaration.allows_invalid_operations;
+  });
+  if (has_invalid_operation && checked_window != windows_.end()) {
+    throw TileViolation(fmt::format(
+        "the program has raised FE_INVALID before {}, as arithmetic or a comparison does with a "
+        "cell outside this rank's tile and halo. To find the line, trap that exception. If the "
+        "operation is intended, declare tiling \"{}\" with TDM_ALLOW_INVALID_OPERATIONS",
+        function, checked_window->get_layout().get_tiling().name));
+  }
+  synchronizing_function_ = function;
+}
+
+void TiledArrays::end_synchronization() {
+  const std::scoped_lock lock(mutex_);
+  synchronizing_function_ = nullptr;
+  abandon_restored_memory();
+  if (std::exchange(barrier_count_, worker_.get_barrier_count()) == worker_.get_barrier_count())
+    return;
+  windows_.remove_if(
+      [&](const Window& window) { return !worker_.is_mapped(window.get_array().region); });
+}
+
+}  // namespace tidemark

@@ -1,0 +1,81 @@
+// The tilings and tiled arrays of a worker. They are a layer above ordinary regions, which have all
+// their state: a closed window is a function of its region, so checkpoints and snapshots omit it.
+#pragma once
+
+#include <list>
+#include <mutex>
+
+#include "worker/tiles/window.h"
+
+namespace tidemark {
+
+// The program has broken a declaration. The job must end without another commit.
+struct TileViolation : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+// Thread-safe. Callers block asynchronous signals, but not those of page faults. The functions
+// throw TileViolation, and otherwise as Worker does.
+class TiledArrays {
+ public:
+  // `worker` must outlive this object.
+  explicit TiledArrays(Worker& worker) : worker_(worker) {}
+
+  // Only between begin_synchronization() and end_synchronization(). The result is never destroyed.
+  const Tiling& declare_tiling(const std::string& name, TileDeclaration declaration);
+  // Throws unless `handle` is the address of a result of declare_tiling().
+  const Tiling& get_tiling(const void* handle);
+  void* map_array(const std::string& name, const Tiling& tiling, ElementType element);
+
+  void gather_cells(const void* array, const tdm_slice* slices, std::span<std::byte> buffer);
+  void copy_array(const void* source, void* destination);
+
+  // These enclose each call that can commit, receive a grant or take a checkpoint. The first packs
+  // all writes, and no window opens before the second. `has_invalid_operation` is FE_INVALID.
+  void begin_synchronization(const char* function, bool has_invalid_operation);
+  void end_synchronization();
+
+  // Windows are at the end of the shared address range, and regions at its start. It takes no lock.
+  bool is_in_window_area(const void* address) const;
+  // Returns false if `address` is in no window. Otherwise the caller repeats the access.
+  bool handle_fault(const void* address, bool is_write);
+
+ private:
+  // These require the mutex.
+  Window* find_window(const void* address);
+  const Window& get_window(const void* array, const char* parameter);
+  const WindowLayout& get_layout(const Tiling& tiling, size_t element_size);
+  void abandon_restored_memory();
+  WindowFile& get_file();
+  void revoke_access();
+  void close_windows();
+  void pack_windows();
+  std::string describe_poison(const PoisonError& error);
+
+  // Returns the window of `array`, whose region then has the rank's own writes.
+  const Window& prepare_source(const void* array, const char* parameter);
+  std::byte* map_array_region(const std::string& name, const WindowLayout& layout,
+                              ElementType element);
+  std::byte* get_base_address() const;
+
+  Worker& worker_;
+  // It precedes the worker's mutex.
+  std::mutex mutex_;
+  std::list<Tiling> tilings_;
+  std::map<std::pair<const Tiling*, size_t>, WindowLayout> layouts_;
+  std::optional<WindowFile> file_;
+  std::list<Window> windows_;
+  // The offset of the lowest window in the shared address range. Addresses are never reused.
+  std::atomic<size_t> window_area_offset_ = kAddressSpaceSize;
+  // An upper bound of the kernel mappings of open chunks.
+  size_t mapping_count_ = 0;
+  // The thread and the address of the last fault since revoke_access().
+  std::pair<int, const void*> last_fault_;
+  // The API function between begin_synchronization() and end_synchronization().
+  const char* synchronizing_function_ = nullptr;
+  // The worker's counts when this object last followed them.
+  uint64_t restore_count_ = 0;
+  uint64_t barrier_count_ = 0;
+};
+
+}  // namespace tidemark

@@ -1,0 +1,245 @@
+#include "worker/tiles/window.h"
+
+#include <fmt/format.h>
+
+#include <climits>
+#include <cstring>
+
+#include "worker/memory/twin_store.h"
+#include "worker/tiles/poison.h"
+
+namespace tidemark {
+namespace {
+
+// Calls visit(part) for the parts of `run` in each page of the region.
+template <class Visitor>
+void split_by_region_page(ByteRun run, Visitor&& visit) {
+  while (run.size != 0) {
+    const size_t size = std::min(run.size, kPageSize - run.region_offset % kPageSize);
+    visit(ByteRun{run.window_offset, run.region_offset, size});
+    run = {run.window_offset + size, run.region_offset + size, run.size - size};
+  }
+}
+
+// Calls visit(run), and prefetches the window's later runs: each row of a strip is in another page.
+template <class Visitor>
+void visit_runs(std::span<const ByteRun> runs, const std::byte* window, Visitor&& visit) {
+  constexpr size_t kPrefetchDistance = 8;
+  for (size_t index = 0; index < runs.size(); ++index) {
+    if (index + kPrefetchDistance < runs.size())
+      __builtin_prefetch(window + runs[index + kPrefetchDistance].window_offset);
+    visit(runs[index]);
+  }
+}
+
+// Leaves equal bytes unwritten, so that a page without changes needs neither a fault nor a diff.
+void copy_changed_bytes(std::byte* target, const std::byte* source, size_t size) {
+  if (std::memcmp(target, source, size) != 0) std::memcpy(target, source, size);
+}
+
+}  // namespace
+
+std::string Window::describe_byte(size_t offset) const {
+  const auto indices = layout_.get_placement().find_cell(offset / array_.element.size_bytes);
+  return fmt::format("{} of tiled array \"{}\"",
+                     indices ? layout_.get_tiling().get_tile().describe_cell(*indices)
+                             : fmt::format("byte {}, beyond the stored cells,", offset),
+                     array_.name);
+}
+
+size_t Window::get_number_size() const {
+  return array_.element.size_bytes / (array_.element.kind == ElementKind::complex ? 2 : 1);
+}
+
+bool Window::is_page_written(size_t rank, size_t region_offset) const {
+  const TileStorage& storage = layout_.get_storage();
+  const size_t page = (region_offset - storage.get_tile_offset(rank)) / kPageSize;
+  const std::byte bits = array_.region[storage.get_page_mask_offset(rank) + page / CHAR_BIT];
+  return (bits >> page % CHAR_BIT & std::byte{1}) != std::byte{0};
+}
+
+void Window::mark_page_written(size_t region_offset) const {
+  const TileStorage& storage = layout_.get_storage();
+  const size_t rank = layout_.get_tiling().rank;
+  const size_t page = (region_offset - storage.get_tile_offset(rank)) / kPageSize;
+  array_.region[storage.get_page_mask_offset(rank) + page / CHAR_BIT] |= std::byte{1}
+                                                                         << page % CHAR_BIT;
+}
+
+void Window::gather_cells(const CellSet& cells, const Placement& placement,
+                          std::byte* buffer) const {
+  const size_t size = array_.element.size_bytes;
+  const auto copy_run = [&](size_t rank, const CellRun& run) {
+    const size_t offset = layout_.get_storage().get_tile_offset(rank) + run.source_offset * size;
+    split_by_region_page({run.target_offset * size, offset, run.count * size}, [&](ByteRun part) {
+      const bool is_written = is_page_written(rank, part.region_offset);
+      std::memcpy(buffer + part.window_offset,
+                  is_written ? array_.region + part.region_offset : kZeroPage.data(), part.size);
+    });
+  };
+  for_each_tile_run(layout_.get_tiling().tiles, cells, placement, copy_run);
+}
+
+void Window::create_memory(WindowFile& file) {
+  if (memory_ != nullptr) return;
+  memory_ = std::make_unique<WindowMemory>(file, array_.address, layout_.get_window_size(),
+                                           layout_.get_halo_size());
+}
+
+void Window::abandon_memory() {
+  if (memory_ != nullptr) memory_->abandon_mappings();
+  memory_.reset();
+  std::ranges::fill(states_, ChunkState{});
+}
+
+// Pages without poison, halo cells or written cells stay holes, so dry land needs no memory.
+void Window::fill_chunk(const Chunk& chunk) const {
+  std::byte* const window = memory_->get_alias();
+  for (const IndexRange& bytes : chunk.undeclared_bytes) {
+    fill_poison({window + bytes.begin, bytes.size()}, get_number_size(),
+                array_.location + bytes.begin);
+  }
+  for (const ByteRun& run : chunk.tile_runs) {
+    split_by_region_page(run, [&](ByteRun part) {
+      if (!is_page_written(layout_.get_tiling().rank, part.region_offset)) return;
+      std::memcpy(window + part.window_offset, array_.region + part.region_offset, part.size);
+    });
+  }
+}
+
+// Reads the pages that fill_chunk() would, because a replay from the last checkpoint calls that
+// instead, and finds only the pages that this process has read.
+void Window::read_tile_pages(const Chunk& chunk) const {
+  const volatile std::byte* const region = array_.region;
+  for (const ByteRun& run : chunk.tile_runs) {
+    split_by_region_page(run, [&](ByteRun part) {
+      if (is_page_written(layout_.get_tiling().rank, part.region_offset))
+        std::ignore = std::byte{region[part.region_offset]};
+    });
+  }
+}
+
+// An edge may already have a neighbour's later commit, in any of its pages, if the program does not
+// read the halo in this interval. So each opening copies it all, and no version is compared.
+void Window::unpack_halo(const Chunk& chunk) const {
+  std::byte* const window = memory_->get_alias();
+  visit_runs(chunk.import_runs, window, [&](const ByteRun& run) {
+    std::memcpy(window + run.window_offset, array_.region + run.region_offset, run.size);
+  });
+}
+
+// For the same reason, the edges are no twin of the halo.
+void Window::save_halo(const Chunk& chunk) const {
+  std::byte* twin = memory_->get_twin() + chunk.halo_offset;
+  for (const ByteRun& run : chunk.import_runs) {
+    std::memcpy(twin, memory_->get_alias() + run.window_offset, run.size);
+    twin += run.size;
+  }
+}
+
+size_t Window::open_chunk(size_t offset, bool is_write, uint64_t checkpoint_count) {
+  const std::optional<size_t> index = layout_.find_chunk(offset / kPageSize);
+  if (!index) {
+    throw std::invalid_argument(
+        fmt::format("the program {} {}, which is outside this rank's tile and halo",
+                    is_write ? "writes" : "reads", describe_byte(offset)));
+  }
+  const Chunk& chunk = layout_.get_chunks()[*index];
+  ChunkState& state = states_[*index];
+  if (state.access == Access::none) {
+    if (!state.is_filled) {
+      fill_chunk(chunk);
+      state.is_filled = true;
+      state.has_guards = memory_->guard_gaps(chunk.pages);
+    } else if (state.checkpoint_count != checkpoint_count) {
+      read_tile_pages(chunk);
+    }
+    state.checkpoint_count = checkpoint_count;
+    unpack_halo(chunk);
+    state.access = Access::read;
+    open_chunks_.push_back(*index);
+  }
+  if (is_write && state.access == Access::read) {
+    save_halo(chunk);
+    state.access = Access::write;
+  }
+  const PageRange hull = chunk.get_hull();
+  const auto ranges = state.has_guards ? std::span(&hull, 1) : std::span(chunk.pages);
+  for (const PageRange& pages : ranges)
+    memory_->protect_pages(pages, PROT_READ | (state.access == Access::write ? PROT_WRITE : 0));
+  return 2 * ranges.size();
+}
+
+void Window::revoke_access() {
+  if (!is_open()) return;
+  const auto [first, last] = std::ranges::minmax(open_chunks_);
+  const std::vector<Chunk>& chunks = layout_.get_chunks();
+  memory_->protect_pages(chunks[first].get_hull().extend_to(chunks[last].get_hull()), PROT_NONE);
+}
+
+void Window::find_data_pages() {
+  for (const size_t index : open_chunks_) {
+    for (const PageRange& pages : layout_.get_chunks()[index].pages)
+      memory_->find_data_pages(pages);
+  }
+}
+
+void Window::check_foreign_cells(const Chunk& chunk) const {
+  const auto reject_write = [&](size_t offset, const char* area) {
+    throw std::invalid_argument(
+        fmt::format("the program has written {}, which is {}", describe_byte(offset), area));
+  };
+  const std::byte* const window = memory_->get_alias();
+  const std::byte* twin = memory_->get_twin() + chunk.halo_offset;
+  visit_runs(chunk.import_runs, window, [&](const ByteRun& run) {
+    const std::byte* const cells = window + run.window_offset;
+    if (std::memcmp(cells, twin, run.size) != 0) {
+      reject_write(std::mismatch(cells, cells + run.size, twin).first - window,
+                   "in this rank's halo and not in its tile");
+    }
+    twin += run.size;
+  });
+  for (const IndexRange& bytes : chunk.undeclared_bytes) {
+    if (const auto offset = find_overwritten_poison(
+            {window + bytes.begin, bytes.size()}, get_number_size(), array_.location + bytes.begin))
+      reject_write(bytes.begin + *offset, "outside this rank's tile and halo");
+  }
+}
+
+// Whether it accesses the region depends only on the cells' values, as a replay requires.
+void Window::pack_tile_part(const ByteRun& part) const {
+  const std::span<const std::byte> cells(memory_->get_alias() + part.window_offset, part.size);
+  std::byte* const target = array_.region + part.region_offset;
+  if (is_page_written(layout_.get_tiling().rank, part.region_offset)) {
+    if (std::memcmp(cells.data(), target, part.size) == 0) return;
+  } else if (!memory_->has_data(part.window_offset, part.size) ||
+             std::memcmp(cells.data(), kZeroPage.data(), part.size) == 0) {
+    return;
+  } else {
+    mark_page_written(part.region_offset);
+  }
+  if (const auto offset = find_poison(cells, get_number_size())) {
+    throw PoisonError(describe_byte(part.window_offset + *offset),
+                      find_poison_location(cells.subspan(*offset, get_number_size())));
+  }
+  std::memcpy(target, cells.data(), part.size);
+}
+
+void Window::pack_chunk(size_t index) {
+  if (index >= states_.size() || states_[index].access != Access::write) return;
+  const Chunk& chunk = layout_.get_chunks()[index];
+  const std::byte* const window = memory_->get_alias();
+  check_foreign_cells(chunk);
+  visit_runs(chunk.tile_runs, window, [&](const ByteRun& run) {
+    split_by_region_page(run, [&](ByteRun part) { pack_tile_part(part); });
+  });
+  for (const ByteRun& run : chunk.export_runs)
+    copy_changed_bytes(array_.region + run.region_offset, window + run.window_offset, run.size);
+}
+
+void Window::close_chunks() {
+  for (const size_t index : open_chunks_) states_[index].access = Access::none;
+  open_chunks_.clear();
+}
+
+}  // namespace tidemark

@@ -1,0 +1,93 @@
+// A *window* is a rank's private memory for a tiled array, with the program's own indexing. The
+// first access to a chunk *opens* it, which unpacks its cells from the region. Each synchronization
+// call *closes* all chunks, and packs the written ones. See journal/decisions/tiled-arrays.md.
+#pragma once
+
+#include <memory>
+
+#include "worker/tiles/window_layout.h"
+#include "worker/tiles/window_memory.h"
+
+namespace tidemark {
+
+// The program has stored poison in its tile.
+struct PoisonError : std::invalid_argument {
+  PoisonError(const std::string& cell, std::optional<size_t> location)
+      : std::invalid_argument(cell), location(location) {}
+  // See find_poison_location().
+  std::optional<size_t> location;
+};
+
+// The const functions are thread-safe. The functions access the region, and so cause page faults.
+// They throw std::invalid_argument for a wrong declaration, and std::system_error.
+class Window {
+ public:
+  struct Array {
+    std::string name;
+    ElementType element;
+    std::byte* region = nullptr;
+    std::byte* address = nullptr;
+    // The offset of `address` in the shared address range.
+    size_t location = 0;
+  };
+
+  // `layout` must outlive the window.
+  Window(Array array, const WindowLayout& layout)
+      : array_(std::move(array)), layout_(layout), states_(layout.get_chunks().size()) {}
+
+  const Array& get_array() const { return array_; }
+  const WindowLayout& get_layout() const { return layout_; }
+  // For example `cell [3, 5] of tiled array "depth"`.
+  std::string describe_byte(size_t offset) const;
+  // Copies `cells` from their owners' tiles to `buffer`. Other cells of `buffer` stay unchanged.
+  void gather_cells(const CellSet& cells, const Placement& placement, std::byte* buffer) const;
+
+  // Does nothing if the window has its memory. `file` must outlive that.
+  void create_memory(WindowFile& file);
+  // For a restored process. The window must be closed.
+  void abandon_memory();
+
+  // Lets the program repeat its access at `offset`, and returns the number of new kernel mappings.
+  // `checkpoint_count` is that of the worker. Requires create_memory() before.
+  size_t open_chunk(size_t offset, bool is_write, uint64_t checkpoint_count);
+  bool is_open() const { return !open_chunks_.empty(); }
+  // Makes the open chunks fault again, which joins their kernel mappings.
+  void revoke_access();
+
+  // These three close the window, in this order, after revoke_access(). The first is needed only if
+  // the file has unknown data. The second does nothing for an unwritten or absent chunk.
+  void find_data_pages();
+  void pack_chunk(size_t index);
+  void close_chunks();
+
+ private:
+  enum class Access : uint8_t { none, read, write };
+
+  struct ChunkState {
+    Access access = Access::none;
+    bool is_filled = false;
+    bool has_guards = false;
+    // The worker's count when the chunk was last opened.
+    uint64_t checkpoint_count = 0;
+  };
+
+  size_t get_number_size() const;
+  // The page mask of `rank`. `region_offset` is in its tile.
+  bool is_page_written(size_t rank, size_t region_offset) const;
+  void mark_page_written(size_t region_offset) const;
+
+  void fill_chunk(const Chunk& chunk) const;
+  void read_tile_pages(const Chunk& chunk) const;
+  void unpack_halo(const Chunk& chunk) const;
+  void save_halo(const Chunk& chunk) const;
+  void check_foreign_cells(const Chunk& chunk) const;
+  void pack_tile_part(const ByteRun& part) const;
+
+  const Array array_;
+  const WindowLayout& layout_;
+  std::unique_ptr<WindowMemory> memory_;
+  std::vector<ChunkState> states_;
+  std::vector<size_t> open_chunks_;
+};
+
+}  // namespace tidemark

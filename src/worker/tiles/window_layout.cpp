@@ -1,0 +1,114 @@
+#include "worker/tiles/window_layout.h"
+
+#include <algorithm>
+
+namespace tidemark {
+namespace {
+
+// The pages of one chunk. Its cells should stay in the processor's cache while they are packed.
+constexpr size_t kMaxPageCount = 512;
+
+// Returns the bytes of `chunk` that are not in `declared_bytes`.
+std::vector<IndexRange> list_undeclared_bytes(const Chunk& chunk, const IndexSet& declared_bytes) {
+  std::vector<IndexRange> result;
+  for (const PageRange& pages : chunk.pages) {
+    size_t offset = pages.begin * kPageSize;
+    const size_t end = pages.end * kPageSize;
+    for (auto range = std::ranges::upper_bound(declared_bytes, offset, {}, &IndexRange::end);
+         range != declared_bytes.end() && range->begin < end; ++range) {
+      if (offset < range->begin) result.push_back({offset, range->begin});
+      offset = range->end;
+    }
+    if (offset < end) result.push_back({offset, end});
+  }
+  return result;
+}
+
+}  // namespace
+
+WindowLayout::WindowLayout(const Tiling& tiling, size_t element_size)
+    : tiling_(tiling),
+      element_size_(element_size),
+      placement_(tiling.declaration.stored_indices),
+      storage_(tiling.tiles, element_size) {
+  std::vector<ByteRun> tile_runs;
+  std::vector<ByteRun> export_runs;
+  std::vector<ByteRun> import_runs;
+  append_runs(tiling.get_tile().owned_cells, storage_.get_tile_offset(tiling.rank), tile_runs);
+  for (const TileStorage::Edge& edge : storage_.get_edges()) {
+    if (edge.writer != tiling.rank && edge.reader != tiling.rank) continue;
+    append_runs(intersect_cells(tiling.tiles[edge.writer].owned_cells,
+                                tiling.tiles[edge.reader].readable_cells),
+                edge.offset_bytes, edge.writer == tiling.rank ? export_runs : import_runs);
+  }
+  std::vector<IndexRange> declared_bytes;
+  for (const std::vector<ByteRun>* runs : {&tile_runs, &import_runs}) {
+    for (const ByteRun& run : *runs)
+      declared_bytes.push_back({run.window_offset, run.window_offset + run.size});
+  }
+  create_chunks(unite_ranges(std::move(declared_bytes)));
+  distribute_runs(std::move(tile_runs), &Chunk::tile_runs);
+  distribute_runs(std::move(export_runs), &Chunk::export_runs);
+  distribute_runs(std::move(import_runs), &Chunk::import_runs);
+  for (Chunk& chunk : chunks_) {
+    chunk.halo_offset = halo_size_;
+    for (const ByteRun& run : chunk.import_runs) halo_size_ += run.size;
+  }
+}
+
+size_t WindowLayout::get_window_size() const {
+  return (placement_.get_cell_count() * element_size_ / kHugePageSize + 1) * kHugePageSize;
+}
+
+void WindowLayout::append_runs(const CellSet& cells, size_t region_offset,
+                               std::vector<ByteRun>& runs) const {
+  for_each_cell_run(cells, placement_, Placement(cells), [&](const CellRun& run) {
+    runs.push_back({run.source_offset * element_size_,
+                    region_offset + run.target_offset * element_size_, run.count * element_size_});
+  });
+}
+
+void WindowLayout::create_chunks(const IndexSet& declared_bytes) {
+  std::vector<IndexRange> declared_pages;
+  for (const IndexRange& bytes : declared_bytes)
+    declared_pages.push_back({bytes.begin / kPageSize, (bytes.end - 1) / kPageSize + 1});
+  size_t page_count = kMaxPageCount;
+  for (IndexRange pages : unite_ranges(std::move(declared_pages))) {
+    while (pages.size() != 0) {
+      if (page_count == kMaxPageCount || chunks_.back().pages.size() == kMaxRangeCount) {
+        chunks_.emplace_back();
+        page_count = 0;
+      }
+      const size_t count = std::min(pages.size(), kMaxPageCount - page_count);
+      chunks_.back().pages.push_back({pages.begin, pages.begin + count});
+      page_count += count;
+      pages.begin += count;
+    }
+  }
+  for (Chunk& chunk : chunks_)
+    chunk.undeclared_bytes = list_undeclared_bytes(chunk, declared_bytes);
+}
+
+void WindowLayout::distribute_runs(std::vector<ByteRun> runs, std::vector<ByteRun> Chunk::*list) {
+  std::ranges::stable_sort(runs, {}, &ByteRun::window_offset);
+  for (ByteRun run : runs) {
+    while (run.size != 0) {
+      Chunk& chunk = chunks_[find_chunk(run.window_offset / kPageSize).value()];
+      const size_t size = std::min(run.size, chunk.get_hull().end * kPageSize - run.window_offset);
+      (chunk.*list).push_back({run.window_offset, run.region_offset, size});
+      run = {run.window_offset + size, run.region_offset + size, run.size - size};
+    }
+  }
+}
+
+std::optional<size_t> WindowLayout::find_chunk(size_t page) const {
+  const auto chunk = std::ranges::upper_bound(
+      chunks_, page, {}, [](const Chunk& candidate) { return candidate.get_hull().end; });
+  if (chunk == chunks_.end() ||
+      !std::ranges::upper_bound(chunk->pages, page, {}, &PageRange::end)->contains_page(page)) {
+    return std::nullopt;
+  }
+  return chunk - chunks_.begin();
+}
+
+}  // namespace tidemark

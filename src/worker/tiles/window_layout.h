@@ -1,0 +1,65 @@
+// The run lists that connect a rank's window with the region of a tiled array.
+#pragma once
+
+#include "tiling/tile_storage.h"
+#include "worker/tiles/tiling.h"
+
+namespace tidemark {
+
+// Bytes that are consecutive in the window and in the region.
+struct ByteRun {
+  size_t window_offset = 0;
+  size_t region_offset = 0;
+  size_t size = 0;
+};
+
+// A part of a window that is opened, filled and packed as a whole. All lists ascend in the window.
+// Chunks depend only on the declaration, so a replay on another kernel has the same ones.
+struct Chunk {
+  // The pages that have a cell of the tile or the halo.
+  std::vector<PageRange> pages;
+  std::vector<ByteRun> tile_runs;
+  // The cells of the tile that other ranks read, and their edges.
+  std::vector<ByteRun> export_runs;
+  // The halo, and the edges of other ranks.
+  std::vector<ByteRun> import_runs;
+  // The remaining bytes of `pages`.
+  std::vector<IndexRange> undeclared_bytes;
+  // The size of the import runs of the earlier chunks.
+  size_t halo_offset = 0;
+
+  PageRange get_hull() const { return {pages.front().begin, pages.back().end}; }
+};
+
+// Immutable. Arrays of one tiling and element size share it. `tiling` must outlive it.
+class WindowLayout {
+ public:
+  // A chunk has at most this many ranges of pages.
+  static constexpr size_t kMaxRangeCount = 128;
+
+  WindowLayout(const Tiling& tiling, size_t element_size);
+
+  const Tiling& get_tiling() const { return tiling_; }
+  const Placement& get_placement() const { return placement_; }
+  const TileStorage& get_storage() const { return storage_; }
+  const std::vector<Chunk>& get_chunks() const { return chunks_; }
+  // A positive multiple of kHugePageSize.
+  size_t get_window_size() const;
+  size_t get_halo_size() const { return halo_size_; }
+  // Returns the index of the chunk that has `page` among its pages.
+  std::optional<size_t> find_chunk(size_t page) const;
+
+ private:
+  void append_runs(const CellSet& cells, size_t region_offset, std::vector<ByteRun>& runs) const;
+  void create_chunks(const std::vector<IndexRange>& declared_bytes);
+  void distribute_runs(std::vector<ByteRun> runs, std::vector<ByteRun> Chunk::*list);
+
+  const Tiling& tiling_;
+  size_t element_size_;
+  Placement placement_;
+  TileStorage storage_;
+  std::vector<Chunk> chunks_;
+  size_t halo_size_ = 0;
+};
+
+}  // namespace tidemark

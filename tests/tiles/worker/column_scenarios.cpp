@@ -1,0 +1,242 @@
+// Two ranks with the left and the right half of a grid, and the mistakes that they can make.
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <csignal>
+#include <fstream>
+#include <thread>
+
+#include "scenarios.h"
+
+namespace tidemark::test {
+namespace {
+
+// A halo has four pages, and a row has pages without a declared cell.
+constexpr size_t kRowCount = 2000;
+constexpr size_t kColumnCount = 3001;
+constexpr size_t kMiddle = 1500;
+
+std::array<tdm_tile_dimension, 2> create_dimensions(size_t halo_width = 1) {
+  const bool is_left = tdm_get_rank() == 0;
+  return {{{kRowCount, 0, kRowCount},
+           {kColumnCount, is_left ? 0 : kMiddle, is_left ? kMiddle : kColumnCount, halo_width}}};
+}
+
+const tdm_tiling* declare_tiling(const std::array<tdm_tile_dimension, 2>& dimensions,
+                                 unsigned flags = 0, const char* name = "grid") {
+  const tdm_tiling* tiling = nullptr;
+  tdm_declare_tiling(name, dimensions.size(), dimensions.data(), flags, &tiling);
+  return tiling;
+}
+
+template <class Number = double>
+struct Grid {
+  explicit Grid(unsigned flags = 0, size_t halo_width = 1)
+      : tiling(declare_tiling(create_dimensions(halo_width), flags)),
+        cells(map_tiled_array<Number>("depth", tiling)) {
+    tdm_get_stored_range(tiling, 1, &first_column, &end_column);
+  }
+
+  volatile Number& get_cell(size_t row, size_t column) const {
+    return cells[row * (end_column - first_column) + column - first_column];
+  }
+
+  const tdm_tiling* tiling;
+  Number* cells;
+  ptrdiff_t first_column = 0;
+  ptrdiff_t end_column = 0;
+  const size_t own_column = tdm_get_rank() == 0 ? kMiddle - 1 : kMiddle;
+  const size_t halo_column = 2 * kMiddle - 1 - own_column;
+};
+
+void write_rows(const Grid<>& grid, size_t begin, size_t end, double value) {
+  for (size_t row = begin; row < end; ++row) grid.get_cell(row, grid.own_column) = value;
+}
+
+void expect_halo(const Grid<>& grid, double value) {
+  for (size_t row = 0; row < kRowCount; ++row) {
+    expect_true(grid.get_cell(row, grid.halo_column) == value,
+                std::to_string(value) + " in the halo of row " + std::to_string(row));
+  }
+}
+
+// Rank 1 opens some rows before rank 0 commits, and the others afterwards. It has not read the edge
+// for several barriers, so it fetches new pages beside old ones.
+void race_with_commit(const Arguments&) {
+  const Grid grid;
+  for (int step = 1; step <= 6; ++step) {
+    const std::string name = std::to_string(step);
+    const size_t first_late_row = step * 300;
+    if (tdm_get_rank() == 0) {
+      wait_for_file("opened." + name);
+      write_rows(grid, 0, kRowCount, step);
+      tdm_acquire_lock(0);
+      tdm_release_lock(0);
+      std::ofstream("committed." + name).close();
+    } else {
+      write_rows(grid, 0, first_late_row, step);
+      std::ofstream("opened." + name).close();
+      wait_for_file("committed." + name);
+      write_rows(grid, first_late_row, kRowCount, step);
+    }
+    tdm_wait_barrier();
+    expect_halo(grid, step);
+    tdm_wait_barrier();
+    for (int count = 0; count < 4; ++count) {
+      if (tdm_get_rank() == 0) write_rows(grid, 0, kRowCount, -count);
+      tdm_wait_barrier();
+    }
+  }
+}
+
+// The ranks take turns under a lock, and then under split barriers.
+void alternate_turns(const Arguments&) {
+  const Grid grid;
+  for (double own_value = 0; own_value < 10;) {
+    tdm_acquire_lock(0);
+    const double other_value = grid.get_cell(0, grid.halo_column);
+    expect_halo(grid, other_value);
+    if (other_value == own_value + tdm_get_rank()) {
+      write_rows(grid, 0, kRowCount, ++own_value);
+      tdm_signal_condition(0);
+    } else {
+      tdm_wait_condition(0, 0, TDM_NO_TIMEOUT);
+    }
+    tdm_release_lock(0);
+  }
+  tdm_wait_barrier();
+  for (size_t row = 0; row < 4; ++row) {
+    tdm_arrive_at_barrier();
+    grid.get_cell(row, grid.own_column) = 20;
+    tdm_complete_barrier();
+    expect_true(row == 0 || grid.get_cell(row - 1, grid.halo_column) == 20, "the previous write");
+    expect_true(grid.get_cell(row, grid.own_column) == 20, "the write inside the barrier");
+  }
+}
+
+void transfer_rows(const Arguments&) {
+  // The fault handler then starts on a small stack, as under Python's faulthandler.
+  static std::array<char, 32768> stack;
+  const stack_t alternate_stack{.ss_sp = stack.data(), .ss_size = stack.size()};
+  struct sigaction action {};
+  action.sa_handler = [](int) { std::_Exit(3); };
+  action.sa_flags = SA_ONSTACK;
+  ::sigaltstack(&alternate_stack, nullptr);
+  ::sigaction(SIGSEGV, &action, nullptr);
+  const Grid grid;
+  const int descriptor = ::open(std::to_string(tdm_get_rank()).c_str(), O_RDWR | O_CREAT, 0600);
+  write_rows(grid, 0, 1, 5 + tdm_get_rank());
+  tdm_wait_barrier();
+  expect_true(::write(descriptor, grid.cells + grid.halo_column, 8) == 8, "a complete write");
+  expect_true(::pread(descriptor, grid.cells + 1000 * kColumnCount + grid.own_column, 8, 0) == 8,
+              "a complete read");
+  tdm_wait_barrier();
+  expect_true(grid.get_cell(1000, grid.halo_column) == 5 + tdm_get_rank(), "the file's value");
+  stack_t current_stack{};
+  ::sigaltstack(nullptr, &current_stack);
+  expect_true(current_stack.ss_sp == stack.data(), "the same alternate stack");
+}
+
+void keep_barrier_results(const Arguments&) {
+  tdm_contribute_value(3, TDM_SUM, 1.5);
+  tdm_wait_barrier();
+  const Grid grid;
+  double sum = 0;
+  tdm_get_reduction(3, TDM_SUM, &sum);
+  expect_true(sum == 3 && tdm_get_barrier_count() == 1, "the results of the program's barrier");
+  expect_true(Grid().cells == grid.cells, "the same array from a second declaration");
+}
+
+// Of a tile of 24 MB, one page is used.
+void leave_dry_land(const Arguments&) {
+  const Grid grid(TDM_COMPACT, 0);
+  const size_t size = kRowCount * (grid.end_column - grid.first_column) * sizeof(double);
+  write_rows(grid, 0, 1, 1);
+  tdm_wait_barrier();
+  std::vector<unsigned char> residency(size / 4096 + 1);
+  ::mincore(grid.cells, size, residency.data());
+  const size_t page_count = std::count(residency.begin(), residency.end(), 1);
+  expect_true(page_count != 0 && page_count <= 512, "only the pages of one chunk");
+}
+
+void gather_unowned_cell(const Arguments&) {
+  auto dimensions = create_dimensions();
+  if (tdm_get_rank() == 1) ++dimensions[1].begin;
+  const double* cells = map_tiled_array<double>("depth", declare_tiling(dimensions));
+  const std::array<tdm_slice, 2> slices{{{0, 1, 1}, {kMiddle - 1, kMiddle + 2, 1}}};
+  std::array<double, 3> values{};
+  tdm_gather_cells(cells, slices.data(), values.data(), sizeof values);
+  expect_true(values[0] == 0 && std::isnan(values[1]) && values[2] == 0, "NaN in the gap");
+}
+
+// Rank 1 applies arguments[0] to the cell in row 7 and column arguments[1].
+template <class Number>
+void access_cell(const Arguments& arguments) {
+  const Grid<Number> grid(std::stoul(arguments.at(2)));
+  if (tdm_get_rank() == 0) return;
+  volatile Number& cell = grid.get_cell(7, std::stoul(arguments[1]));
+  volatile Number& own_cell = grid.get_cell(7, kMiddle);
+  if (arguments[0] == "write") cell = 1;
+  if (arguments[0] == "copy") own_cell = cell;
+  if (arguments[0] == "add") own_cell = 2 * cell + 1;
+  if (arguments[0] == "compare") own_cell = cell > 0 ? 1 : 2;
+}
+
+void access_while_synchronizing(const Arguments&) {
+  const Grid grid;
+  // The barrier never completes.
+  if (tdm_get_rank() == 0) ::pause();
+  std::thread([&] {
+    for (;; ::usleep(100)) std::ignore = double{grid.get_cell(7, kMiddle)};
+  }).detach();
+  tdm_wait_barrier();
+}
+
+void make_mistake(const Arguments& arguments) {
+  const std::string mistake = tdm_get_rank() == 1 ? arguments[0] : "";
+  auto dimensions = create_dimensions();
+  const std::array<size_t, 3> indices{4, 5, 4};
+  void* address = nullptr;
+  tdm_position* position = nullptr;
+  if (mistake == "overlap") --dimensions[1].begin;
+  if (mistake == "extent") ++dimensions[0].extent;
+  if (mistake == "range") ++dimensions[1].end;
+  if (mistake == "repeated_index") dimensions[0] = {kRowCount, 0, 0, 0, 0, indices.data(), 2, 1};
+  if (mistake == "periodic") dimensions[0].is_periodic = 1;
+  if (mistake == "contribution") tdm_contribute_value(0, TDM_SUM, 1);
+  if (mistake == "position") tdm_map_position("position", &position);
+  if (mistake == "barrier") tdm_wait_barrier(), ::pause();
+  const tdm_tiling* tiling = declare_tiling(dimensions, TDM_COMPACT);
+  if (mistake == "redeclaration") declare_tiling(create_dimensions(2));
+  if (mistake == "integer") tdm_map_tiled_array("mask", tiling, TDM_SIGNED_INTEGER, 4, &address);
+  const tdm_tiling* other_tiling = declare_tiling(dimensions, 0, "other");
+  const double* cells = tdm_get_rank() == 0 ? map_tiled_array<double>("depth", tiling) : nullptr;
+  tdm_wait_barrier();
+  if (mistake == "element") map_tiled_array<float>("depth", tiling);
+  if (mistake == "tiling") map_tiled_array<double>("depth", other_tiling);
+  if (mistake == "region") tdm_map_region("depth", kRowCount * kColumnCount * 8, &address);
+  cells = map_tiled_array<double>("depth", tiling);
+  if (mistake == "buffer") tdm_gather_cells(cells, nullptr, &address, sizeof address);
+  if (mistake == "array") tdm_gather_cells(cells + 1, nullptr, &address, sizeof address);
+}
+
+}  // namespace
+
+Scenarios list_column_scenarios() {
+  return {{"race", race_with_commit},
+          {"turns", alternate_turns},
+          {"transfer", transfer_rows},
+          {"barrier_results", keep_barrier_results},
+          {"dry_land", leave_dry_land},
+          {"unowned", gather_unowned_cell},
+          {"access_double", access_cell<double>},
+          {"access_float", access_cell<float>},
+          {"concurrent_access", access_while_synchronizing},
+          {"mistake", make_mistake}};
+}
+
+}  // namespace tidemark::test
