@@ -20,6 +20,7 @@ int main(int argument_count, char** arguments) try {
       ->check(CLI::NonNegativeNumber);
   CLI11_PARSE(parser, argument_count, arguments);
   solver_options.layout = options.layout;
+  solver_options.reports_grid = false;
 
   const bench::Workload workload(options);
   const flood::Model& model = workload.get_model();

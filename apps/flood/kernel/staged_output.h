@@ -27,7 +27,12 @@ std::vector<double> sample_field(const GridView& grid, const Rectangle& part);
 // `samples` starts with those of `part`. The sum over parts is independent of the decomposition.
 uint64_t hash_field(int64_t step, const Rectangle& part, std::span<const double> samples);
 
-// Returns the hash of all output of `step`, for a `grid` that covers the whole terrain.
+// Returns the depth in every `stride`th row and column of `cells`, from the first.
+using DepthReader = std::function<std::vector<double>(const Rectangle& cells, int64_t stride)>;
+std::vector<double> read_depths(const GridView& grid, const Rectangle& cells, int64_t stride);
+
+// Returns the hash of all output of `step`. `reader` or `grid` covers the whole terrain.
+uint64_t hash_step_output(const Model& model, const DepthReader& reader, int64_t step);
 uint64_t hash_step_output(const Model& model, const GridView& grid, int64_t step);
 
 }  // namespace tidemark::flood

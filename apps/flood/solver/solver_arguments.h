@@ -20,8 +20,17 @@ inline void add_layout_option(CLI::App& parser, Layout& layout) {
 
 inline void add_solver_flags(CLI::App& parser, SolverOptions& options, bool& is_serial) {
   parser.add_flag("--serial", is_serial, "Run in this process alone, without Tidemark nodes");
-  parser.add_flag("--initialize-on-rank-zero", options.initializes_on_rank_zero,
-                  "Rank 0 initializes the whole grid, instead of each rank its own part");
+  CLI::Option* const initialization =
+      parser.add_flag("--initialize-on-rank-zero", options.initializes_on_rank_zero,
+                      "Rank 0 initializes the whole grid, instead of each rank its own part");
+  CLI::Option* const tiled = parser.add_flag_callback(
+      "--tiled", [&options] { options.storage = ArrayStorage::kTiled; },
+      "Declare each worker's part and halo with tiled arrays");
+  CLI::Option* const compact = parser.add_flag_callback(
+      "--compact", [&options] { options.storage = ArrayStorage::kCompact; },
+      "The same, with compact storage");
+  initialization->excludes(tiled, compact);
+  tiled->excludes(compact);
   parser.add_flag("--plain", options.is_plain,
                   "Run without TDM_RESTARTABLE, so that only automatic restart continues a rank");
 }

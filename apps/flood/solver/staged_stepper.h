@@ -2,6 +2,7 @@
 #pragma once
 
 #include "flood/kernel/staged_kernel.h"
+#include "flood/solver/shared_grid.h"
 
 namespace tidemark::flood {
 
@@ -12,8 +13,8 @@ class StagedStepper {
  public:
   static constexpr int kPhaseCount = 3;
 
-  // `model` outlives this object, and all ranks have initialized their parts of `grid`.
-  StagedStepper(const Model& model, const GridView& grid, const Rectangle& part);
+  // `model` and `grid` outlive this object, and all ranks have initialized their parts of `grid`.
+  StagedStepper(const Model& model, const SharedGrid& grid, const Rectangle& part);
 
   // The caller waits at the barrier afterwards.
   void run_phase(int64_t step, int phase);
@@ -23,7 +24,7 @@ class StagedStepper {
 
  private:
   const Model& model_;
-  GridView grid_;
+  const SharedGrid& grid_;
   StagedKernel kernel_;
   // Rank 0 writes the time of step s to index s % 2, while others read that of the step before.
   StepTime* step_times_;

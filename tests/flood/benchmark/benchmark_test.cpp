@@ -54,6 +54,12 @@ INSTANTIATE_TEST_SUITE_P(, SolverScale,
 
 class SolverLayout : public testing::TestWithParam<std::string> {};
 
+TEST_P(SolverLayout, MatchesSerialRunWithTiledArrays) {
+  const Arguments workload = get_workload({"--layout", GetParam()});
+  expect_job_matches_serial(3, 7, join_arguments(workload, {"--tiled"}));
+  expect_job_matches_serial(3, 7, select_staged_scheme(join_arguments(workload, {"--compact"})));
+}
+
 TEST_P(SolverLayout, MatchesSerialRunWhenRankZeroInitializes) {
   expect_job_matches_serial(4, 8,
                             get_workload({"--layout", GetParam(), "--initialize-on-rank-zero"}));
