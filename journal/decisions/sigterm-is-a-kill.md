@@ -47,3 +47,16 @@ the next commit. The finalization is a commit, and an exit after it already coun
 | Mark whatever the node's `StopScope` | Rejected. A node that stops refuses the finalization anyway, and the last snapshot of a cancelled job must stay verified |
 | Let the node refuse a worker that initializes after the node's signal | It misses a signal to the worker alone. The worker reads the `StopScope` instead |
 | Count what the program reads from a `signalfd` | Not built: a `read` may precede the call filter. The signal is fatal from `tdm_init_worker` on, so such a program cannot close its files when the job stops |
+
+## Three more ways to the program
+
+A second independent test got status 0 with each of these.
+
+| Way | Now |
+|---|---|
+| The program blocks the signal after its `signalfd` exists, or creates that with `syscall` | The descriptor's mask loses `SIGTERM`, so no read can return it. Under `--restart auto` that begins when the library loads |
+| `sigset` or `ssignal` before `tdm_init_worker` | They are redirected too |
+| A finalized worker handles the signal, and leaves by `execve` or a raw `exit_group` | The handler's wrapper sends the exit notice at once |
+
+Code that runs before the library loads stays a precondition. The node could start each worker with the signal blocked, but wrappers such as
+`timeout` and all their children would inherit that mask. The kernel keeps no count of handled signals that the library could read later.

@@ -139,6 +139,8 @@ void add_worker_environment(SubprocessOptions& process, const NodeOptions& optio
   variables.push_back(fmt::format("TIDEMARK_WORKER_COUNT={}", options.layout.worker_count));
   variables.push_back(fmt::format("TIDEMARK_LOCAL_RANK={}", slot_index));
   variables.push_back(fmt::format("{}={}", kCommandHashVariable, hash_command(options.command)));
+  if (options.restart.mode == RestartMode::automatic)
+    variables.push_back(fmt::format("{}=1", kAutomaticRestartVariable));
   // A restore rebuilds the directory that its checkpoint names.
   if (const std::string path = options.restart.get_scratch_path(to_index(rank));
       !is_replay && create_scratch_directory(path)) {

@@ -146,6 +146,16 @@ long run_copy(const Call& call) {
   }
 }
 
+// The library would not see the program read SIGTERM.
+long create_signal_descriptor(Call call) {
+  unsigned long mask = 0;
+  if (call.arguments[1] != 0) {
+    mask = *reinterpret_cast<const unsigned long*>(call.arguments[1]) & ~to_signal_bit(SIGTERM);
+    call.arguments[1] = reinterpret_cast<long>(&mask);
+  }
+  return run_unreplayable_call(call);
+}
+
 long run_application_call(const Call& call) {
   switch (call.treatment) {
     case Treatment::input:
@@ -171,6 +181,7 @@ long run_application_call(const Call& call) {
       }
       mark_descriptor_used(call.get_descriptor());
       check_host_path(call);
+      if (call.number == SYS_signalfd4) return create_signal_descriptor(call);
       return run_unreplayable_call(call);
   }
 }

@@ -161,6 +161,21 @@ sighandler_t wrap_sysv_signal(int signal, sighandler_t handler) {
   return exchange_handler(signal, handler, SA_RESETHAND | SA_NODEFER);
 }
 
+sighandler_t wrap_sigset(int signal, sighandler_t handler) {
+  sigset_t signals;
+  sigset_t old_signals;
+  ::sigemptyset(&signals);
+  SignalAction action{};
+  action.sa_handler = handler;
+  const bool is_hold = handler == SIG_HOLD;
+  if (::sigaddset(&signals, signal) != 0 ||
+      wrap_sigaction(signal, is_hold ? nullptr : &action, &action) != 0 ||
+      ::sigprocmask(is_hold ? SIG_BLOCK : SIG_UNBLOCK, &signals, &old_signals) != 0) {
+    return SIG_ERR;
+  }
+  return ::sigismember(&old_signals, signal) == 1 ? SIG_HOLD : action.sa_handler;
+}
+
 }  // namespace
 
 void install_signal_handler(int signal, LibrarySignalHandler handler) {
@@ -181,6 +196,9 @@ void redirect_signal_actions() {
   redirect_functions({{"sigaction", wrap_sigaction},
                       {"signal", wrap_signal},
                       {"bsd_signal", wrap_signal},
+                      {"ssignal", wrap_signal},
+                      {"sigset", wrap_sigset},
+                      {"__sigaction", wrap_sigaction},
                       {"sysv_signal", wrap_sysv_signal},
                       {"__sysv_signal", wrap_sysv_signal}});
 }

@@ -8,6 +8,7 @@
 #include <thread>
 #include <utility>
 
+#include "channel/replay_messages.h"
 #include "common/posix.h"
 #include "interpose/redirection.h"
 #include "restart/system/proc_files.h"
@@ -28,6 +29,7 @@ constexpr auto kPollInterval = 5ms;
 std::array<std::atomic<sighandler_t>, 2> handlers;
 std::atomic<unsigned> handler_count = 0;
 std::atomic<unsigned> termination_count = 0;
+std::atomic<void (*)()> termination_callback = nullptr;
 std::atomic<bool> is_termination_reported = false;
 std::atomic<bool> are_descriptors_disabled = false;
 
@@ -100,23 +102,19 @@ void make_termination_fatal() {
   call_kernel(SYS_rt_sigprocmask, SIG_UNBLOCK, &mask, nullptr, sizeof mask);
 }
 
+// No thread can then read the signal, even if the program blocks it again.
+void disable_descriptor(int descriptor, unsigned long mask) {
+  if ((mask & to_signal_bit(SIGTERM)) == 0) return;
+  make_termination_fatal();
+  mask &= ~to_signal_bit(SIGTERM);
+  call_kernel(SYS_signalfd4, descriptor, &mask, sizeof mask, 0);
+}
+
 int wrap_signalfd(int descriptor, const sigset_t* signals, int flags) {
   // In this order, a concurrent disable_termination_descriptors() cannot miss the descriptor.
   const int result = ::signalfd(descriptor, signals, flags);
-  if (result >= 0 && are_descriptors_disabled && ::sigismember(signals, SIGTERM) == 1)
-    make_termination_fatal();
+  if (result >= 0 && are_descriptors_disabled) disable_descriptor(result, signals->__val[0]);
   return result;
-}
-
-bool has_termination_descriptor() {
-  unsigned long mask = 0;
-  for_each_numeric_entry("/proc/self/fdinfo", [&](int descriptor) {
-    for_each_line(fmt::format("/proc/self/fdinfo/{}", descriptor).c_str(),
-                  [&](std::string_view line) {
-                    if (take_word(line) == "sigmask:") mask |= parse_integer(take_word(line), 16);
-                  });
-  });
-  return (mask & to_signal_bit(SIGTERM)) != 0;
 }
 
 }  // namespace
@@ -129,6 +127,7 @@ void redirect_signal_waits() {
                       {"sigtimedwait", wrap_sigtimedwait},
                       {"sigpending", wrap_sigpending},
                       {"signalfd", wrap_signalfd}});
+  if (std::getenv(kAutomaticRestartVariable) != nullptr) disable_termination_descriptors();
 }
 
 void wrap_termination_handler() {
@@ -167,7 +166,12 @@ void request_termination_sender() {
 
 unsigned get_termination_count() { return termination_count; }
 
-void count_termination() { ++termination_count; }
+void count_termination() {
+  ++termination_count;
+  if (const auto callback = termination_callback.load()) callback();
+}
+
+void set_termination_callback(void (*callback)()) { termination_callback = callback; }
 
 void kill_worker_unless_job_stops(const std::atomic<StopScope>& stop_scope) {
   for (auto time = 0ms; time < kMaxDecisionTime; time += kPollInterval) {
@@ -197,7 +201,13 @@ void wait_for_node_shutdown() { std::this_thread::sleep_for(kShutdownSignalDelay
 
 void disable_termination_descriptors() {
   are_descriptors_disabled = true;
-  if (has_termination_descriptor()) make_termination_fatal();
+  for_each_numeric_entry("/proc/self/fdinfo", [](int descriptor) {
+    for_each_line(fmt::format("/proc/self/fdinfo/{}", descriptor).c_str(),
+                  [&](std::string_view line) {
+                    if (take_word(line) == "sigmask:")
+                      disable_descriptor(descriptor, parse_integer(take_word(line), 16));
+                  });
+  });
 }
 
 }  // namespace tidemark

@@ -10,7 +10,8 @@
 
 namespace tidemark {
 
-// Call it before the program starts threads, which may wait in sigwait(). Throws std::system_error.
+// Call it before the program starts threads, which may wait in sigwait(). Under automatic restart
+// it calls disable_termination_descriptors(). Throws std::system_error.
 void redirect_signal_waits();
 // Wraps the application's present handler, unless it is wrapped. Throws std::system_error.
 void wrap_termination_handler();
@@ -29,6 +30,9 @@ void kill_worker_unless_job_stops(const std::atomic<StopScope>& stop_scope);
 // Ends the process with SIGTERM if the application has received that signal.
 void kill_worker_if_terminated();
 
+// count_termination() calls `callback` from now on, possibly in a signal handler.
+void set_termination_callback(void (*callback)());
+
 // Returns true, at most once, if the application has received the signal and its node does not
 // stop. A node that stops refuses the finalization.
 bool take_unreported_termination(const std::atomic<StopScope>& stop_scope);
@@ -38,7 +42,7 @@ bool take_unreported_termination(const std::atomic<StopScope>& stop_scope);
 void wait_for_node_shutdown();
 
 // The library cannot see what the program reads from a signalfd. If one accepts SIGTERM, now or
-// later, that signal gets its default action and is unblocked.
+// later, it no longer does, and that signal gets its default action and is unblocked.
 void disable_termination_descriptors();
 
 }  // namespace tidemark

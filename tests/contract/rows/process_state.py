@@ -1,6 +1,6 @@
 """Rule A: process state is an allow list of calls and their arguments."""
 
-from driver.table import NODE, NODE_SIGTERM, REFUSED, UNVERIFIED, WORKER_SIGTERM, Fault, Row
+from driver.table import EXACT, NODE, NODE_SIGTERM, REFUSED, UNVERIFIED, WORKER_SIGTERM, Fault, Row
 
 UNRESTORABLE = "is not protected: .*no restart restores"
 LOST = "rank 1 (is|was) lost"
@@ -22,6 +22,12 @@ def build_sigterm_row(name, description, variant, points, cause="", **fields):
 def build_unverified_row(name, description, variant, fault, cause, **fields):
     return Row(name, description, UNVERIFIED, cause, is_combinable=False,
                features=[f"process_state/termination.c {variant}"], faults=[fault], **fields)
+
+
+def build_hidden_row(name, description, variant, point, outcome=EXACT, cause="", **fields):
+    return Row(name, description, outcome, cause, is_combinable=False, launch_modes=[NODE],
+               features=[f"process_state/hidden_termination.c {variant}"],
+               faults=[Fault(WORKER_SIGTERM, point)], **fields)
 
 
 ROWS = [
@@ -113,6 +119,18 @@ ROWS = [
                       "sigwait", ["exit"], LOST, options=["--restart", "phases"]),
     build_sigterm_row("sigterm_by_signalfd_phases", "It has a `signalfd`, under `--restart phases`",
                       "signalfd", ["exit"], LOST, options=["--restart", "phases"]),
+    build_hidden_row("sigterm_by_sigset", "`sigset` installs the handler before `tdm_init_worker`",
+                     "sigset", "setup", UNVERIFIED, SECOND_START),
+    build_hidden_row("sigterm_by_ssignal", "`ssignal` does", "ssignal", "setup", UNVERIFIED,
+                     SECOND_START),
+    build_unverified_row("sigterm_by_signalfd_in_setup", "A `signalfd` would accept it at that "
+                         "time", "signalfd_result", Fault(WORKER_SIGTERM, "setup"), SECOND_START),
+    build_hidden_row("sigterm_blocked_after_signalfd", "The program blocks `SIGTERM` after it has "
+                     "created a `signalfd`", "signalfd", "step3", restarts_rank=False),
+    build_hidden_row("sigterm_by_raw_signalfd", "It creates that with `syscall`", "raw_signalfd",
+                     "step3", restarts_rank=False),
+    build_hidden_row("sigterm_before_execve", "An unprotected, finalized worker handles `SIGTERM` "
+                     "and calls `execve`", "execution", "exit", REFUSED, LOST),
     Row("sigterm_from_child", "An unprotected, finalized worker handles its own child's `SIGTERM`",
         REFUSED, r"rank \d is lost",
         features=["process_state/termination.c handler_flag_pipe_child"],
