@@ -8,3 +8,6 @@ See [paths on another host](../decisions/paths-on-another-host.md#changes-by-oth
 | The simulator's marks from a node | A mark | For odd ranks, a conflict of paths | The same checks now cover both |
 | The findings that use `local_disks.sh` | Exact | Exact | Their marker file was created in a common directory during the job. The rank now sees it through a read-only mount |
 | `dlopen_returns_earlier_library` | Exact | Exact | The script passes the inode number on by a rename. Its hard links were changes of the common file |
+
+A tester (a model) that did not write the change accepts these. The job of `copied_common_input` was right, but Tidemark cannot tell it from one whose
+copies differ, so the row now asserts the stricter rule and its cause. The findings keep their faults and assertions.
