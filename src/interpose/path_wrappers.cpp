@@ -34,7 +34,7 @@ auto call_with_local_path(const char* path, Call call) {
 // Returns `result`, which is negative or null if the call has failed.
 template <class Result>
 Result report_change(Result result, int directory, const char* path,
-                     PathUse use = PathUse::directory_entry) {
+                     SetupPathUse use = SetupPathUse::directory_entry) {
   const PathObserver observer = path_observer;
   if (observer == nullptr || path == nullptr) return result;
   if constexpr (std::is_pointer_v<Result>) {
@@ -46,12 +46,13 @@ Result report_change(Result result, int directory, const char* path,
 }
 
 int report_open(int result, int directory, const char* path, int flags) {
-  return is_modifying_open(flags) ? report_change(result, directory, path, PathUse::file) : result;
+  return is_modifying_open(flags) ? report_change(result, directory, path, SetupPathUse::file)
+                                  : result;
 }
 
 FILE* report_stream(FILE* stream, const char* path, const char* mode) {
   const bool is_writable = mode[0] != 'r' || std::strchr(mode, '+') != nullptr;
-  return is_writable ? report_change(stream, AT_FDCWD, path, PathUse::file) : stream;
+  return is_writable ? report_change(stream, AT_FDCWD, path, SetupPathUse::file) : stream;
 }
 
 mode_t get_mode(int flags, va_list arguments) {
@@ -121,7 +122,7 @@ int wrap_renameat2(int source_directory, const char* source, int directory, cons
 #define TIDEMARK_ENTRY_WRAPPER(name, parameters, arguments, directory) \
   TIDEMARK_CHANGE_WRAPPER(name, parameters, arguments, directory, path)
 #define TIDEMARK_ATTRIBUTE_WRAPPER(name, parameters, arguments, directory) \
-  TIDEMARK_CHANGE_WRAPPER(name, parameters, arguments, directory, path, PathUse::attributes)
+  TIDEMARK_CHANGE_WRAPPER(name, parameters, arguments, directory, path, SetupPathUse::attributes)
 // NOLINTEND(bugprone-macro-parentheses)
 
 }  // namespace
@@ -142,9 +143,10 @@ std::vector<Redirection> list_path_wrappers() {
       {"renameat", wrap_renameat},
       {"renameat2", wrap_renameat2},
       TIDEMARK_CHANGE_WRAPPER(mkdir, (const char* path, mode_t mode), (path, mode), AT_FDCWD, path,
-                              PathUse::new_directory),
+                              SetupPathUse::new_directory),
       TIDEMARK_CHANGE_WRAPPER(mkdirat, (int directory, const char* path, mode_t mode),
-                              (directory, path, mode), directory, path, PathUse::new_directory),
+                              (directory, path, mode), directory, path,
+                              SetupPathUse::new_directory),
       TIDEMARK_CHANGE_WRAPPER(fchmod, (int descriptor, mode_t mode), (descriptor, mode), descriptor,
                               ""),
       TIDEMARK_CHANGE_WRAPPER(fchown, (int descriptor, uid_t user, gid_t group),

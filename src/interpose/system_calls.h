@@ -12,14 +12,14 @@ namespace tidemark {
 // the shared address range. Throws std::system_error.
 void interpose_system_calls(uint64_t base_address);
 
-enum class PathUse {
+enum class SetupPathUse {
   file,             // The call opens the file to which its path resolves, for writing.
   attributes,       // It changes the size or another attribute of that file.
   directory_entry,  // It changes the last name of its path, or the link of that name.
   new_directory,
 };
 // `path` is relative to the descriptor `directory`, which may be AT_FDCWD. It must preserve errno.
-using PathObserver = void (*)(int directory, const char* path, PathUse use);
+using PathObserver = void (*)(int directory, const char* path, SetupPathUse use);
 // `observer`, unless it is null, follows each successful call of a function of the C library that
 // creates, changes or removes a path, or opens one for writing. It may precede
 // interpose_system_calls(), and has the same requirements.

@@ -107,14 +107,15 @@ class SetupFiles {
 
 constinit SetupFiles setup_files;
 
-void track_setup_path(int directory, const char* path, PathUse use) {
-  if (use == PathUse::file) {
+void track_setup_path(int directory, const char* path, SetupPathUse use) {
+  if (use == SetupPathUse::file) {
     track_change(directory, path, PathAccess::update, /*follows_link=*/true);
     return setup_files.add_file(directory, path);
   }
-  track_change(directory, path,
-               use == PathUse::new_directory ? PathAccess::create_directory : PathAccess::change,
-               /*follows_link=*/use == PathUse::attributes);
+  track_change(
+      directory, path,
+      use == SetupPathUse::new_directory ? PathAccess::create_directory : PathAccess::change,
+      /*follows_link=*/use == SetupPathUse::attributes);
 }
 
 void track_write(int descriptor) {
