@@ -123,7 +123,8 @@ StreamOffsets WorkerStreams::get_offsets() const {
           output_->get_end_offset(), error_->get_end_offset()};
 }
 
-bool WorkerStreams::are_unused_since(const StreamOffsets& offsets, pid_t process_id) const {
+bool WorkerStreams::are_unused_since(const StreamOffsets& offsets, pid_t process_id,
+                                     const std::string& unused_pipe_name) const {
   const auto is_known = [&](int descriptor) {
     const std::string path = fmt::format("/proc/{}/fd/{}", process_id, descriptor);
     std::error_code error;
@@ -134,6 +135,7 @@ bool WorkerStreams::are_unused_since(const StreamOffsets& offsets, pid_t process
     return is_pipe(input_read_end_.get()) || is_pipe(output_->get_descriptor()) ||
            is_pipe(error_->get_descriptor()) || is_pipe(output_->get_program_descriptor()) ||
            is_pipe(error_->get_program_descriptor()) || target == "/dev/null" ||
+           (!target.empty() && target == unused_pipe_name) ||
            std::filesystem::is_regular_file(path, error);
   };
   const StreamOffsets current = get_offsets();

@@ -32,8 +32,10 @@ class WorkerStreams {
   // The positions of the worker's next read and writes.
   StreamOffsets get_offsets() const;
   // Returns whether no byte has passed the process's standard streams since get_offsets() was
-  // `offsets`. It is false if one is a pipe, a socket or a terminal that the node does not see.
-  bool are_unused_since(const StreamOffsets& offsets, pid_t process_id) const;
+  // `offsets`. It is false if one is a pipe, a socket or a terminal that the node does not see,
+  // unless /proc has `unused_pipe_name` for it.
+  bool are_unused_since(const StreamOffsets& offsets, pid_t process_id,
+                        const std::string& unused_pipe_name) const;
   // Whether the process has received input that the other nodes lack, or could not compare.
   bool has_unreplicated_input() const;
   // Returns whether the output before `offsets` is delivered, apart from incomplete lines.

@@ -269,6 +269,25 @@ void WorkerSupervisor::handle_replay_report(Rank rank, const ReplayReport& repor
   worker.channel->send_reply(Acknowledged{});
 }
 
+void WorkerSupervisor::Worker::begin_shell_command() {
+  wrapper->measure_tee_output([this](std::optional<uint64_t> tee_offset) {
+    shell_command_offsets = streams->get_offsets();
+    shell_command_tee_offset = tee_offset;
+    channel->send_reply(Committed{});
+  });
+}
+
+void WorkerSupervisor::Worker::end_shell_command() {
+  wrapper->measure_tee_output([this](std::optional<uint64_t> tee_offset) {
+    const auto offsets = std::exchange(shell_command_offsets, std::nullopt);
+    const bool is_tee_unused = tee_offset && tee_offset == shell_command_tee_offset;
+    const bool is_silent =
+        offsets && streams->are_unused_since(*offsets, channel->get_connected_process().process_id,
+                                             is_tee_unused ? wrapper->get_tee_input_name() : "");
+    channel->send_reply(Committed{.is_checkpoint_due = !is_silent});
+  });
+}
+
 void WorkerSupervisor::warn_of_local_file(Rank rank, const std::string& path) {
   if (!has_other_hosts(options_) || std::exchange(has_warned_of_local_file_, true)) return;
   spdlog::warn(

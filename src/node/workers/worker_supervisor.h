@@ -137,16 +137,8 @@ class WorkerSupervisor {
       deferred_requests.clear();
       channel->refuse_requests(refusal);
     }
-    void begin_shell_command() {
-      shell_command_offsets = streams->get_offsets();
-      channel->send_reply(Committed{});
-    }
-    void end_shell_command() {
-      const auto offsets = std::exchange(shell_command_offsets, std::nullopt);
-      const pid_t process_id = channel->get_connected_process().process_id;
-      channel->send_reply(Committed{
-          .is_checkpoint_due = !offsets || !streams->are_unused_since(*offsets, process_id)});
-    }
+    void begin_shell_command();
+    void end_shell_command();
 
     std::unique_ptr<NodeChannel> channel;
     // The input closes after the process is killed, which therefore reads no truncated input.
@@ -168,6 +160,7 @@ class WorkerSupervisor {
     std::string host_dependency;
     // The offsets at its ShellCommandStarted, until ShellCommandEnded.
     std::optional<StreamOffsets> shell_command_offsets;
+    std::optional<uint64_t> shell_command_tee_offset;
     // Those of InitializeRequest::code_hashes.
     std::vector<std::string> code_paths;
     // It is set while the worker replays.

@@ -97,6 +97,9 @@ class TeeProcess : public TeeFile {
   }
 
   void finish_output() override { sync_file(file_, path_); }
+  std::string get_input_name() const override {
+    return read_proc_link(process_.process_id, "fd/0");
+  }
 
  private:
   // Under `set -x` the process has printed its command before execve(). Each error message of tee
@@ -230,6 +233,10 @@ TeePosition RestoredTee::flush_output() {
   if (const std::string error = get_error(); !error.empty()) throw std::runtime_error(error);
   sync_file(file_, position_.path);
   return position_;
+}
+
+std::string RestoredTee::get_input_name() const {
+  return read_proc_link(::getpid(), fmt::format("fd/{}", input_.get()));
 }
 
 std::string RestoredTee::get_error() {

@@ -24,6 +24,8 @@ class TeeFile {
   virtual TeePosition flush_output() = 0;
   // Likewise after the program and its filters have exited.
   virtual void finish_output() = 0;
+  // The name of the pipe that is copied, as in /proc. It does not block.
+  virtual std::string get_input_name() const = 0;
 };
 
 // Returns null unless `process` is the system's `tee` with one regular file, to which it does not
@@ -45,6 +47,7 @@ class RestoredTee : public TeeFile {
   std::string get_error();
   TeePosition flush_output() override;
   void finish_output() override { flush_output(); }
+  std::string get_input_name() const override;
 
  private:
   void run_thread();

@@ -129,6 +129,18 @@ WrapperState WrapperMonitor::record_checkpoint() {
   return state_;
 }
 
+void WrapperMonitor::measure_tee_output(std::function<void(std::optional<uint64_t>)> on_offset) {
+  if (!tee_ || task_.valid()) return on_offset(std::nullopt);
+  start_task([tee = tee_, on_offset = std::move(on_offset)]() -> Completion {
+    try {
+      return std::bind_front(on_offset, tee->flush_output().offset);
+    } catch (const std::runtime_error&) {
+      // The next checkpoint records the error.
+      return std::bind_front(on_offset, std::nullopt);
+    }
+  });
+}
+
 bool WrapperMonitor::prepare_exit() {
   check_streams();
   if (task_.valid()) return false;
