@@ -99,6 +99,7 @@ The order of a change and a use does not matter, which makes the rule independen
 - A rank tests that its output is absent, and then creates it. A change therefore conflicts only with dependencies on *other* nodes. On its own node, the
   rank looks into the table at the time of its call.
 - A moved rank can also disturb the ranks of its new host. Every rank therefore records the common paths that it uses, at the cost of one path walk per call.
+- The first version missed a subprocess that writes through `O_RDWR`, because such an open is no change. An independent test found it. The tracer now records each write.
 - The loss: a job that copies the same input to each host *while it runs* is now unverified (`copied_common_input`). Digests of the changed files could recover it.
 
 What stays a precondition:

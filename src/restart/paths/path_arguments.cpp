@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sched.h>
+#include <sys/mman.h>
 
 #include <algorithm>
 
@@ -126,6 +127,30 @@ bool follows_link(const PathRow& row, const SystemCallArguments& arguments) {
 }
 
 }  // namespace
+
+int find_written_descriptor(long number, const SystemCallArguments& arguments) {
+  switch (number) {
+    case SYS_write:
+    case SYS_writev:
+    case SYS_pwrite64:
+    case SYS_pwritev:
+    case SYS_pwritev2:
+    case SYS_ftruncate:
+    case SYS_fallocate:
+    case SYS_sendfile:
+      return static_cast<int>(arguments[0]);
+    case SYS_copy_file_range:
+    case SYS_splice:
+      return static_cast<int>(arguments[2]);
+    case SYS_mmap:
+      return (arguments[2] & PROT_WRITE) != 0 &&
+                     (arguments[3] & (MAP_SHARED | MAP_ANONYMOUS)) == MAP_SHARED
+                 ? static_cast<int>(arguments[4])
+                 : -1;
+    default:
+      return -1;
+  }
+}
 
 PathAccess get_open_access(int flags) {
   if ((flags & O_PATH) != 0) return status;

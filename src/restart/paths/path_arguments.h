@@ -32,6 +32,8 @@ struct PathArgument {
 
 inline bool may_change_path(PathAccess access) { return access >= PathAccess::create_directory; }
 PathAccess get_open_access(int flags);
+// Returns the descriptor whose file the call may change, or a negative value.
+int find_written_descriptor(long number, const SystemCallArguments& arguments);
 
 class PathArguments {
  public:

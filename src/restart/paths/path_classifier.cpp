@@ -163,6 +163,15 @@ void PathClassifier::record_common_path(int process_id, int directory, std::stri
   }
 }
 
+void PathClassifier::record_common_write(int process_id, int descriptor) const {
+  if (recorder_ == nullptr || !recorder_->has_table()) return;
+  PathWalk walk(process_id, descriptor, "", /*follows_link=*/true);
+  while (const PathEntry* const entry = walk.find_next_entry()) {
+    if (entry->is_target && is_watched_entry(*entry, PathAccess::change))
+      recorder_->record_write(*entry, PathAccess::change);
+  }
+}
+
 bool PathClassifier::is_watched_entry(const PathEntry& entry, PathAccess access) const {
   return recorder_ != nullptr && recorder_->has_table() && access != PathAccess::create_unnamed &&
          is_within_any(entry.path, first_host_.common_directories) &&

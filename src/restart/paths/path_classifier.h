@@ -46,6 +46,9 @@ class PathClassifier {
   // Like check_path(), but for a rank on its first host, which only records its common paths.
   void record_common_path(int process_id, int directory, std::string_view path, PathAccess access,
                           bool follows_link) const;
+  // A subprocess of a displaced rank writes to its `descriptor`, which it may have opened with
+  // O_RDWR.
+  void record_common_write(int process_id, int descriptor) const;
   // Whether the node watches `entry` for changes, as a part of a common directory.
   bool is_watched_entry(const PathEntry& entry, PathAccess access) const;
 

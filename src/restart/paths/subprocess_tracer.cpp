@@ -220,10 +220,13 @@ void SubprocessTracer::check_call(int thread_id) {
     call_kernel(SYS_ptrace, PTRACE_SETREGS, thread_id, 0, &registers);
     return;
   }
-  const PathArguments arguments(number,
-                                {static_cast<long>(registers.rdi), static_cast<long>(registers.rsi),
-                                 static_cast<long>(registers.rdx), static_cast<long>(registers.r10),
-                                 static_cast<long>(registers.r8), static_cast<long>(registers.r9)});
+  const SystemCallArguments values{
+      static_cast<long>(registers.rdi), static_cast<long>(registers.rsi),
+      static_cast<long>(registers.rdx), static_cast<long>(registers.r10),
+      static_cast<long>(registers.r8),  static_cast<long>(registers.r9)};
+  if (const int descriptor = find_written_descriptor(number, values); descriptor >= 0)
+    classifier_->record_common_write(thread_id, descriptor);
+  const PathArguments arguments(number, values);
   if (arguments.is_opaque()) {
     exit_with_violation(FixedMessage("makes system call {}, whose paths are unknown", number));
   }

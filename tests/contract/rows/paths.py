@@ -263,6 +263,8 @@ FOREIGN_ROWS = [
                        "has changed.*which rank . uses"),
     define_foreign_row("common_input_of_other_rank", "The rank replaces a common file that a rank "
                        "of its new host reads", "replaced_input", "has changed.*which rank . uses"),
+    define_foreign_row("common_input_updated_by_command", "Its subprocess overwrites that file "
+                       "through `O_RDWR`", "updated_input", "has changed.*which rank . uses"),
     define_foreign_row("common_inputs_and_outputs", "Each rank runs `mkdir -p`, and writes and "
                        "reads its own files beside a common input", "outputs", cause="",
                        faults=TWO_FAULTS[:1]),

@@ -53,7 +53,8 @@ static const char* get_command(void) {
 static int run_other_rank(int step) {
   if (step == 1 && is_variant("new_host")) return write_rank(INPUT_PATH);
   if (step == 6 && is_variant("same_output")) return write_rank(DIRECTORY "/result");
-  return step == 6 && is_variant("replaced_input") ? read_first_byte(INPUT_PATH) : 0;
+  const int is_reader = is_variant("replaced_input") || is_variant("updated_input");
+  return step == 6 && is_reader ? read_first_byte(INPUT_PATH) : 0;
 }
 
 int run_step(int step) {
@@ -66,6 +67,7 @@ int run_step(int step) {
   if (is_variant("hard_link")) return read_first_byte(DIRECTORY "/script");
   if (is_variant("new_directory")) return read_first_byte(DIRECTORY "/a/b/input");
   if (is_variant("same_output")) return write_rank(DIRECTORY "/result");
+  if (is_variant("updated_input")) return system("printf 7 1<>" INPUT_PATH);
   if (is_variant("replaced_input")) return write_rank(INPUT_PATH);
   return read_first_byte(INPUT_PATH);
 }
