@@ -33,12 +33,13 @@ TEST_OPTIONS ?=
 BASE_BRANCH ?= main
 
 BUILD_PACKAGES := g++ ccache cmake ninja-build pkgconf libasio-dev libbenchmark-dev libcairo2-dev \
-  libcereal-dev libcli11-dev libcurl4-openssl-dev libfmt-dev libgdal-dev libhwy-dev liblz4-dev \
-  libjemalloc-dev libspdlog-dev libssl-dev libxxhash-dev nlohmann-json3-dev python3-pip python3-setuptools \
+  libcapstone-dev libcereal-dev libcli11-dev libcurl4-openssl-dev libfmt-dev libgdal-dev libhwy-dev \
+  liblz4-dev libjemalloc-dev libspdlog-dev libssl-dev libxxhash-dev nlohmann-json3-dev python3-pip python3-setuptools \
   libprotobuf-c-dev protobuf-c-compiler protobuf-compiler python3-wheel valgrind
 DEMO_PACKAGES := ferret-datasets fonts-dejavu-core
 PACKAGING_PACKAGES := dpkg-dev file
-TEST_PACKAGES := $(PACKAGING_PACKAGES) etcd-client etcd-server fonts-dejavu-core gfortran iproute2 \
+TEST_PACKAGES := $(PACKAGING_PACKAGES) clang etcd-client etcd-server fonts-dejavu-core gfortran \
+  iproute2 libomp-dev \
   libgmock-dev libgtest-dev libhdf5-dev libnetcdf-dev libopenmpi-dev librapidcheck-dev nftables \
   openmpi-bin openssh-client openssh-server openssl procps python3 python3-numpy python3-venv
 FINDING_PACKAGES := bindfs btrfs-progs e2fsprogs fuse3 gdal-bin gdb munge netcdf-bin \

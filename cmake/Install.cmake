@@ -10,6 +10,9 @@ if(TARGET tidemark-flood)
   install(TARGETS tidemark-flood COMPONENT flood)
 endif()
 install(TARGETS tidemark EXPORT TidemarkTargets INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
+if(TARGET tidemark_decoder)
+  install(TARGETS tidemark_decoder DESTINATION ${CMAKE_INSTALL_LIBDIR}/tidemark)
+endif()
 install(DIRECTORY include/tidemark TYPE INCLUDE)
 
 # The manual and the examples keep the repository's layout, because they link to each other.

@@ -31,13 +31,13 @@ outputs:
         - ninja
         - pkg-config
         - protobuf-c
-      host: [asio, cereal, cli11, fmt, jemalloc, libcurl, libhwy, nlohmann_json, openssl,
-             protobuf-c, spdlog >=1.16, xxhash]
+      host: [asio, cereal, cli11, fmt, jemalloc, libcapstone, libcurl, libhwy, nlohmann_json,
+             openssl, protobuf-c, spdlog >=1.16, xxhash]
       run:
         - etcd >=3.4
-      # Only the headers of these packages are used.
+      # Only the headers and static libraries of these packages are used.
       ignore_run_exports:
-        from_package: [fmt, libhwy, spdlog, xxhash]
+        from_package: [fmt, libcapstone, libhwy, spdlog, xxhash]
     tests:
       - files:
           source: [tests/system/consumer/sum.c]
@@ -90,8 +90,8 @@ outputs:
         - pkg-config
         - protobuf-c
       # The pkg-config file of cairo requires those of the packages after it.
-      host: [asio, cereal, cli11, fmt, jemalloc, libcurl, libhwy, nlohmann_json, openssl,
-             protobuf-c, spdlog >=1.16, xxhash, libgdal-core, libgdal-netcdf, sqlite >=3.40,
+      host: [asio, cereal, cli11, fmt, jemalloc, libcapstone, libcurl, libhwy, nlohmann_json,
+             openssl, protobuf-c, spdlog >=1.16, xxhash, libgdal-core, libgdal-netcdf, sqlite >=3.40,
              cairo, expat, freetype, glib, xorg-xorgproto, zlib]
       run:
         - ${{ pin_subpackage('tidemark', exact=True) }}
@@ -99,8 +99,8 @@ outputs:
         # Older releases overwrite the library of libsqlite.
         - sqlite >=3.40
       ignore_run_exports:
-        from_package: [expat, fmt, freetype, glib, jemalloc, libcurl, libhwy, openssl,
-                       protobuf-c, spdlog, sqlite, xxhash, zlib]
+        from_package: [expat, fmt, freetype, glib, jemalloc, libcapstone, libcurl, libhwy,
+                       openssl, protobuf-c, spdlog, sqlite, xxhash, zlib]
     tests:
       - script: [tidemark-flood --help]
     about:

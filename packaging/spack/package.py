@@ -22,6 +22,7 @@ class Tidemark(CMakePackage):
     depends_on("cmake@3.25:", type="build")
     depends_on("pkgconfig", type="build")
     depends_on("asio@1.22:")
+    depends_on("capstone@4:")
     depends_on("cereal@1.3:")
     depends_on("cli11@2.1:")
     depends_on("curl@7.88: +nghttp2 tls=openssl")

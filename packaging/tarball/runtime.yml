@@ -7,6 +7,7 @@ dependencies:
   - cli11=2
   - fmt=12
   - jemalloc=5
+  - libcapstone=5
   - libcurl=8
   - libhwy=1
   - nlohmann_json=3

@@ -140,6 +140,9 @@ void add_restart_options(CLI::App& app, RestartOptions& restart) {
   add_choice(app, "--restart", "MODE",
              "A failed rank continues from a checkpoint (auto, default) or from main (phases)",
              restart.mode, {{"auto", RestartMode::automatic}, {"phases", RestartMode::phases}});
+  add_choice(app, "--openmp", "MODE",
+             "Regions are deterministic (ordered, default) or followed by checkpoints (native)",
+             restart.openmp, {{"ordered", OpenMpMode::ordered}, {"native", OpenMpMode::native}});
   add_timeout(app, "--max-replay-time", restart.max_replay_time_ms,
               "Time between checkpoints, and so the most work that is repeated (default: 45)");
   add_directory(app, "--checkpoint-directory", restart.directory,

@@ -509,6 +509,11 @@ void NodeRuntime::report_diff_fallback(Rank rank, const std::string& reason) {
   spdlog::warn("rank {} is replicated by diffs: {}", to_index(rank), reason);
 }
 
+void NodeRuntime::report_failed_audit(Rank rank, const std::string& reason) {
+  spdlog::warn("rank {} takes a checkpoint at each commit after a parallel region: {}",
+               to_index(rank), reason);
+}
+
 void NodeRuntime::report_missed_replay(Rank /*rank*/, const std::string& description) {
   spdlog::warn("{}", description);
 }

@@ -23,6 +23,23 @@ struct AuditResult {
   TIDEMARK_FIELDS(shard, error)
 };
 
-using ReplayMessage = std::variant<AuditRequest, AuditResult>;
+// The same for IntervalAudits. The receiver always answers.
+struct IntervalAuditRequest {
+  ShardId shard{};
+  CheckpointId checkpoint{};
+  uint64_t commit_count = 0;
+  TIDEMARK_FIELDS(shard, checkpoint, commit_count)
+};
+
+struct IntervalAuditResult {
+  ShardId shard{};
+  // It is false if the receiver has replaced the checkpoint.
+  bool has_run = false;
+  std::string error;
+  TIDEMARK_FIELDS(shard, has_run, error)
+};
+
+using ReplayMessage =
+    std::variant<AuditRequest, AuditResult, IntervalAuditRequest, IntervalAuditResult>;
 
 }  // namespace tidemark

@@ -27,6 +27,8 @@ class JobHost {
   virtual void report_unprotected_rank(Rank /*rank*/, const std::string& /*reason*/) {}
   // With ReplicationMode::replay: the rank sends all its diffs, for `reason`.
   virtual void report_diff_fallback(Rank /*rank*/, const std::string& /*reason*/) {}
+  // The rank takes commit checkpoints instead of relying on audits, for `reason`.
+  virtual void report_failed_audit(Rank /*rank*/, const std::string& /*reason*/) {}
   // A failed rank that takes checkpoints is lost or starts again in main, as `description` says.
   virtual void report_missed_replay(Rank /*rank*/, const std::string& /*description*/) {}
   // The record of a local rank has received its mark.

@@ -22,6 +22,16 @@ enum class ReplicationMode : uint8_t {
   replay,
 };
 
+enum class OpenMpMode : uint8_t {
+  // Parallel regions get a fixed order and static schedules, and a replay may pass them.
+  ordered,
+  // The runtime is unchanged, and each commit after a region takes a checkpoint. That is off by
+  // default because it is many times slower, but it also protects a program with a data race that
+  // no
+  // audit sees; see journal/decisions/deterministic-openmp.md.
+  native,
+};
+
 struct RestartOptions {
   RestartMode mode = RestartMode::automatic;
   ReplicationMode replication = ReplicationMode::diffs;
@@ -35,8 +45,9 @@ struct RestartOptions {
   std::string scratch_root;
   // The text of --restore-prefix; see resolve_restore_prefix().
   std::string restore_prefix;
+  OpenMpMode openmp = OpenMpMode::ordered;
   TIDEMARK_FIELDS(mode, replication, max_replay_time_ms, directory, common_directories,
-                  scratch_root, restore_prefix)
+                  scratch_root, restore_prefix, openmp)
 
   // Returns an empty path if the rank with `rank_index` has no private TMPDIR.
   std::string get_scratch_path(uint32_t rank_index) const {

@@ -32,6 +32,7 @@
 #include "restart/log/strict_mode.h"
 #include "restart/log/unrestorable_state.h"
 #include "restart/log/write_run.h"
+#include "restart/openmp/parallel_regions.h"
 #include "restart/process/call_filter.h"
 #include "restart/process/code_scan.h"
 #include "restart/process/descendants.h"
@@ -231,6 +232,7 @@ void clear_replay_events() {
 }
 
 void start_event_detection() {
+  resume_ordered_regions();
   is_checkpoint_in_progress = false;
   if (log_state.is_detached) return;
   // The vDSO's own functions execute RDTSC.

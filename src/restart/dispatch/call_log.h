@@ -24,6 +24,7 @@
 #include "restart/descriptors/interface.h"
 #include "restart/files/interface.h"
 #include "restart/log/interface.h"
+#include "restart/openmp/interface.h"
 #include "restart/process/interface.h"
 #include "restart/signals/interface.h"
 #include "restart/threads/interface.h"

@@ -9,6 +9,7 @@
 #include "restart/dispatch/call_log.h"
 #include "restart/dispatch/external_termination.h"
 #include "restart/image/process_image.h"
+#include "restart/image/thread_state.h"
 #include "restart/log/cancellation.h"
 #include "restart/log/hints.h"
 #include "restart/log/strict_mode.h"
@@ -100,13 +101,6 @@ long wait_for_futex(SystemCallArguments arguments) {
   if (is_second_thread()) return execute_sleep(wait_until_deadline);
   require_commit_checkpoint(FixedMessage("a thread of the program waited with a deadline"));
   return wait_until_deadline();
-}
-
-// The identifier that the C library has kept since the thread's creation.
-int get_original_thread_id() {
-  int* address = nullptr;
-  call_kernel(SYS_prctl, PR_GET_TID_ADDRESS, &address);
-  return address != nullptr ? *address : get_real_thread_id();
 }
 
 // A trap with SIGSYS blocked is fatal, and checkpoints must be able to suspend the application.
@@ -388,7 +382,7 @@ long emulate_application_call(Call& call) {
     case SYS_getpid:
       return log_state.original_process_id;
     case SYS_gettid:
-      return get_original_thread_id();
+      return read_own_original_id();
     case SYS_clock_gettime:
       return read_application_clock(static_cast<clockid_t>(call.arguments[0]),
                                     static_cast<timespec*>(get_pointer(1)));
@@ -459,7 +453,7 @@ long emulate_call(Call call, ucontext_t& context) {
       if ((signal_mask & kThreadingSignals) != 0) return call.execute_call();
       break;
     case SYS_exit:
-      abandon_robust_mutexes(get_original_thread_id());
+      abandon_robust_mutexes(read_own_original_id());
       return call.execute_call();
     case SYS_kill:
     case SYS_tkill:
@@ -476,7 +470,7 @@ long emulate_call(Call call, ucontext_t& context) {
 
 long emulate_futex(SystemCallArguments arguments) {
   if (is_priority_inheritance_operation(arguments[1])) {
-    return emulate_priority_inheritance(arguments, get_original_thread_id());
+    return emulate_priority_inheritance(arguments, read_own_original_id());
   }
   return is_application_code() ? wait_for_futex(arguments)
                                : invoke_cancellable_call(SYS_futex, arguments);

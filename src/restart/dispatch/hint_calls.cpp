@@ -6,6 +6,7 @@
 #include "restart/dispatch/call_log.h"
 #include "restart/files/mapped_files.h"
 #include "restart/log/hints.h"
+#include "restart/openmp/parallel_regions.h"
 #include "restart/process/shared_mappings.h"
 #include "restart/process/translated_calls.h"
 
@@ -42,6 +43,8 @@ bool may_write_shared_mapping(const Call& call) {
 
 long map_memory(const Call& call) {
   const bool is_remap = call.number == SYS_mremap;
+  // A replay would get another address, which the log may have for a later mapping.
+  if (is_on_pool_thread()) handle_unrecorded_hint(call.name);
   if (!is_recorded_thread || !is_log_active()) return call.execute_call();
   const RecordingScope scope;
   const uint64_t size = call.arguments[is_remap ? 2 : 1];

@@ -46,6 +46,9 @@ uint64_t get_binding_record_count() { return 0; }
 std::optional<std::string> get_unreplayable_reason() { return kReason; }
 std::optional<std::string> find_unreproducible_event() { return kReason; }
 void check_other_threads(ThreadRule) {}
+void install_openmp_wrappers() {}
+bool take_region_activity() { return false; }
+void record_failed_audit() {}
 bool is_commit_checkpoint_required() { return false; }
 std::optional<std::string> get_commit_checkpoint_reason() { return std::nullopt; }
 InitialThreadScope::InitialThreadScope(bool) {}

@@ -63,6 +63,12 @@ bool has_foreign_sequence_area() {
   return has_seen_foreign_area;
 }
 
+int read_own_original_id() {
+  int* address = nullptr;
+  call_kernel(SYS_prctl, PR_GET_TID_ADDRESS, &address);
+  return address != nullptr ? *address : get_real_thread_id();
+}
+
 void locate_restartable_sequences() {
   // glibc defines these from version 2.35.
   const auto* offset = static_cast<ptrdiff_t*>(::dlsym(RTLD_DEFAULT, "__rseq_offset"));

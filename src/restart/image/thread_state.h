@@ -41,7 +41,10 @@ struct ThreadState {
   void restore_affinity(int thread_id) const;
 };
 
-// Precedes the other functions of this header. Calls malloc().
+// The identifier that the C library has for the calling thread, which a restore keeps.
+int read_own_original_id();
+
+// Precedes the following functions of this header. Calls malloc().
 void locate_restartable_sequences();
 
 // The kernel writes to the calling thread's rseq area, so that must be unregistered before it is

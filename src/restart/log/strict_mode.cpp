@@ -19,6 +19,16 @@ constexpr std::string_view kSystemFileNames[] = {
     "LC_NUMERIC",  "LC_PAPER",        "LC_TELEPHONE",        "LC_TIME"};
 
 constinit thread_local bool has_timestamp_trap [[gnu::tls_model("initial-exec")]] = false;
+constinit AddressRange exempt_code;
+
+void emulate_rdtsc(greg_t* registers) {
+  set_timestamp_trap(false);
+  const uint64_t count = __builtin_ia32_rdtsc();
+  set_timestamp_trap(true);
+  registers[REG_RAX] = static_cast<uint32_t>(count);
+  registers[REG_RDX] = static_cast<uint32_t>(count >> 32);
+  registers[REG_RIP] += 2;
+}
 
 }  // namespace
 
@@ -38,13 +48,16 @@ void set_timestamp_trap(bool is_enabled) {
   call_kernel(SYS_prctl, PR_SET_TSC, is_enabled ? PR_TSC_SIGSEGV : PR_TSC_ENABLE);
 }
 
+void exempt_timestamp_code(AddressRange code) { exempt_code = code; }
+
 bool handle_timestamp_fault(const siginfo_t& info, void* context) {
   if (!has_timestamp_trap || info.si_signo != SIGSEGV || info.si_code != SI_KERNEL) return false;
-  const auto* code = reinterpret_cast<const unsigned char*>(
-      static_cast<ucontext_t*>(context)->uc_mcontext.gregs[REG_RIP]);
+  greg_t* const registers = static_cast<ucontext_t*>(context)->uc_mcontext.gregs;
+  const auto* code = reinterpret_cast<const unsigned char*>(registers[REG_RIP]);
   const bool is_rdtsc = code[0] == 0x0f && code[1] == 0x31;
   const bool is_rdtscp = code[0] == 0x0f && code[1] == 0x01 && code[2] == 0xf9;
   if (!is_rdtsc && !is_rdtscp) return false;
+  if (is_rdtsc && exempt_code.contains(registers[REG_RIP])) return emulate_rdtsc(registers), true;
   // This also ends the trap, so the instruction succeeds when the handler returns.
   require_commit_checkpoint(FixedMessage("the program read the time-stamp counter"));
   return true;

@@ -7,6 +7,7 @@
 
 #include "restart/log/log_state.h"
 #include "restart/log/wakeup_deferral.h"
+#include "restart/openmp/parallel_regions.h"
 #include "restart/system/proc_files.h"
 #include "restart/threads/interface.h"
 
@@ -31,6 +32,8 @@ struct IdleThread {
 // The other threads at the last inspection. Never destroyed.
 constinit std::vector<IdleThread>* idle_threads = nullptr;
 constinit std::atomic<bool> were_threads_idle = false;
+// Whether that inspection has omitted the threads of the OpenMP pool.
+constinit bool was_pool_omitted = false;
 constinit std::atomic<long> monitored_wait_count = 0;
 // Whether a MonitoredWait has ended since inspect_threads_before_checkpoint().
 constinit std::atomic<bool> has_wakeup = false;
@@ -97,7 +100,8 @@ std::vector<int> list_other_threads() {
   std::vector<int> thread_ids;
   const std::vector<int> library_ids = get_library_thread_ids();
   for_each_numeric_entry("/proc/self/task", [&](int id) {
-    if (id != get_real_thread_id() && std::ranges::count(library_ids, id) == 0) {
+    if (id != get_real_thread_id() && std::ranges::count(library_ids, id) == 0 &&
+        !(was_pool_omitted && is_pool_thread(id))) {
       thread_ids.push_back(id);
     }
   });
@@ -108,6 +112,7 @@ std::vector<int> list_other_threads() {
 bool inspect_threads() {
   if (idle_threads == nullptr) idle_threads = new std::vector<IdleThread>;
   idle_threads->clear();
+  was_pool_omitted = is_pool_quiescent();
   const std::vector<int> thread_ids = list_other_threads();
   for (const int id : thread_ids) {
     idle_threads->push_back({id, read_run_time(id), read_blocking_call(id)});
@@ -132,10 +137,16 @@ std::multiset<std::string> get_blocking_calls() {
   return calls;
 }
 
+FixedMessage describe_thread_activity() {
+  const char* error = get_installation_error();
+  return error == nullptr ? FixedMessage("a second thread of the program has run")
+                          : FixedMessage("its OpenMP threads have no fixed order: {}", error);
+}
+
 void record_thread_activity() {
   were_threads_idle = false;
   // This also ends the timestamp trap, which a new thread would inherit.
-  disable_page_rebuild(FixedMessage("a second thread of the program has run"));
+  disable_page_rebuild(describe_thread_activity());
 }
 
 void record_wakeup() {
@@ -197,23 +208,29 @@ void restart_thread_checks() {
   start_thread_checks();
 }
 
-void record_thread_start() { record_thread_activity(); }
+void record_thread_start() {
+  clear_pool_threads();
+  record_thread_activity();
+}
 
 bool detect_thread_activity() {
+  if (was_pool_omitted && !is_pool_quiescent()) were_threads_idle = false;
   if (were_threads_idle && are_threads_unchanged()) return false;
   record_thread_activity();
   return true;
 }
 
 void check_other_threads(ThreadRule rule) {
-  if (!is_log_active() || log_state.is_detached) return;
+  if (!is_log_active()) return;
+  check_pool(/*is_replay=*/rule == ThreadRule::replay);
+  if (log_state.is_detached) return;
   if (rule == ThreadRule::replay) {
     if (detect_thread_activity()) wait_for_idle_threads(Clock::time_point::max());
     return;
   }
   if (log_state.is_commit_checkpoint_required || !detect_thread_activity()) return;
   if (rule == ThreadRule::relaxed && wait_for_idle_threads(Clock::now() + kSpinTimeout)) return;
-  require_commit_checkpoint(FixedMessage("a second thread of the program has run"));
+  require_commit_checkpoint(describe_thread_activity());
 }
 
 }  // namespace tidemark

@@ -32,13 +32,14 @@ def wait_for_replay(job: RestartJob, checkpoint_count: int = 1) -> dict[str, Any
 
 
 class StrictTest(unittest.TestCase):
-    def start_job(self, *sources: str, max_replay_time: float = 600) -> RestartJob:
+    def start_job(self, *sources: str, max_replay_time: float = 600,
+                  options: str = "") -> RestartJob:
         command = ["env", "OMP_WAIT_POLICY=passive", get_program("restart_private_values")]
-        options = f"{OPTIONS} --max-replay-time {max_replay_time}"
+        options = f"{OPTIONS} {options} --max-replay-time {max_replay_time}"
         return self.enterContext(RestartJob([*command, *sources], options))
 
-    def crash_nondeterministic_rank(self, *sources: str) -> RestartJob:
-        job = self.start_job(*sources)
+    def crash_nondeterministic_rank(self, *sources: str, options: str = "") -> RestartJob:
+        job = self.start_job(*sources, options=options)
         node = wait_for_replay(job)["node"]
         job.wait_for_steps(DETERMINISTIC_STEP_COUNT)
         (job.path / "begin").touch()
@@ -48,9 +49,9 @@ class StrictTest(unittest.TestCase):
         job.wait_for_exit()
         return job
 
-    def expect_fallback_to_diffs(self, source: str) -> None:
+    def expect_fallback_to_diffs(self, source: str, options: str = "") -> None:
         """The rank may be lost, because its private state cannot be replayed."""
-        job = self.crash_nondeterministic_rank(source)
+        job = self.crash_nondeterministic_rank(source, options=options)
         self.assertIn("is replicated by diffs", job.read_messages())
         self.assertIn("rank 0 has verified all values", job.read_messages())
         self.assertGreater(sum_counter(job, "unsent_page_count"), 0)
@@ -87,7 +88,7 @@ class StrictTest(unittest.TestCase):
         self.expect_fallback_to_diffs("signal_counts")
 
     def test_thread_sums_are_sent(self) -> None:
-        self.expect_fallback_to_diffs("thread_sums")
+        self.expect_fallback_to_diffs("thread_sums", "--openmp native")
 
     def test_timestamps_are_sent(self) -> None:
         self.expect_fallback_to_diffs("timestamps")

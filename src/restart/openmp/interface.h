@@ -1,0 +1,16 @@
+// The functions of the layer `openmp` that the worker calls. The rules of call_log.h apply.
+#pragma once
+
+namespace tidemark {
+
+// Makes the regions of a loaded OpenMP runtime deterministic. If that is not possible, the
+// runtime's threads are like any others. It does nothing without a call filter, or in a restored
+// process.
+void install_openmp_wrappers();
+// Returns whether several threads have run a deterministic region since the last call. Only an
+// audit can show that they have no data race.
+bool take_region_activity();
+// From now on each interval with such a region needs a commit checkpoint.
+void record_failed_audit();
+
+}  // namespace tidemark

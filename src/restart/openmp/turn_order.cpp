@@ -1,0 +1,194 @@
+// Nothing here may use a vector register, or call a function of another file.
+#include "restart/openmp/turn_order.h"
+
+#include <linux/futex.h>
+
+#include <climits>
+#include <ctime>
+
+#include "restart/log/library_scope.h"
+#include "restart/system/raw_system_call.h"
+
+namespace tidemark {
+namespace {
+
+// A logical time has the phase above these bits, and the thread's count of operations in them.
+constexpr int kCountBitCount = 16;
+constexpr uint32_t kFinishedCount = (1 << kCountBitCount) - 1;
+// Turns would serialize a loop with an atomic operation in each iteration.
+constexpr uint32_t kMaxOperationCount = 2048;
+constexpr unsigned kSpinCount = 1000;
+constexpr unsigned kSleepTimeMs = 50;
+// Another thread may poll for a store that follows the waiting thread's operation.
+constexpr unsigned kTurnTimeoutMs = 5000;
+
+struct alignas(64) MemberClock {
+  std::atomic<uint64_t> logical_time;
+  // A futex.
+  std::atomic<uint32_t> wake_count;
+  std::atomic<int> waiter_count;
+};
+
+struct alignas(64) Disorder {
+  // The phases before this one are unordered.
+  std::atomic<uint64_t> first_ordered_phase;
+  std::atomic<const char*> cause;
+  std::atomic<bool> is_unreported;
+  std::atomic<bool> has_timed_out;
+};
+
+struct Member {
+  uint64_t phase = 0;
+  uint32_t operation_count = 0;
+  int index = 0;
+  int team_size = 0;
+  int lock_depth = 0;
+};
+
+constinit std::array<MemberClock, kMaxTeamSize> clocks{};
+constinit Disorder disorder{};
+[[gnu::tls_model("initial-exec")]] constinit thread_local Member member;
+
+uint64_t get_logical_time(uint32_t count) { return member.phase << kCountBitCount | count; }
+bool is_phase_ordered() { return member.phase >= disorder.first_ordered_phase; }
+
+void wake_waiters(MemberClock& clock) {
+  if (clock.waiter_count == 0) return;
+  ++clock.wake_count;
+  call_kernel(SYS_futex, &clock.wake_count, FUTEX_WAKE_PRIVATE, INT_MAX);
+}
+
+void publish_operation_count(uint32_t count) {
+  member.operation_count = count;
+  clocks[member.index].logical_time = get_logical_time(count);
+  wake_waiters(clocks[member.index]);
+}
+
+// Returns false after a timeout. A wait for a page does not count, because it may span a recovery.
+bool wait_for_logical_time(MemberClock& clock, uint64_t time, unsigned timeout_ms) {
+  const auto must_wait = [&] { return clock.logical_time < time && is_phase_ordered(); };
+  for (unsigned count = 0; count < kSpinCount && must_wait(); ++count) __builtin_ia32_pause();
+  for (unsigned elapsed_ms = 0; must_wait();) {
+    if (elapsed_ms >= timeout_ms) return false;
+    const timespec sleep_time{0, kSleepTimeMs * 1'000'000L};
+    ++clock.waiter_count;
+    const uint32_t wake_count = clock.wake_count;
+    const bool has_slept =
+        must_wait() && call_kernel(SYS_futex, &clock.wake_count, FUTEX_WAIT_PRIVATE, wake_count,
+                                   &sleep_time) == -ETIMEDOUT;
+    --clock.waiter_count;
+    if (has_slept && faulting_thread_count == 0) elapsed_ms += kSleepTimeMs;
+  }
+  return true;
+}
+
+[[gnu::used]] void wait_for_turn() asm("tidemark_wait_for_turn");
+[[gnu::used]] void pass_turn() asm("tidemark_pass_turn");
+[[gnu::used]] void abandon_order_from_stub(const char* cause) asm("tidemark_abandon_order");
+
+void wait_for_turn() {
+  if (!needs_turn || !is_phase_ordered()) return;
+  // Each thread has the count 0 from the start of the phase, without publishing it.
+  const int member_count = member.operation_count == 0 ? member.index : member.team_size;
+  for (int index = 0; index < member_count; ++index) {
+    const uint64_t time = get_logical_time(member.operation_count + (index < member.index));
+    if (wait_for_logical_time(clocks[index], time, kTurnTimeoutMs * turn_timeout_factor)) continue;
+    disorder.has_timed_out = true;
+    return abandon_order("a thread waited 5 s for its turn");
+  }
+}
+
+void pass_turn() {
+  if (!needs_turn || member.lock_depth != 0) return;
+  if (member.operation_count == kMaxOperationCount) {
+    abandon_order("a thread made over 2048 atomic or critical operations between two barriers");
+  }
+  needs_turn = is_phase_ordered();
+  if (needs_turn) publish_operation_count(member.operation_count + 1);
+}
+
+void abandon_order_from_stub(const char* cause) { abandon_order(cause); }
+
+}  // namespace
+
+asm(R"(
+.macro define_trampoline function
+  .pushsection .text
+  .globl \function\()_trampoline
+  .hidden \function\()_trampoline
+\function\()_trampoline:
+  pushfq
+  .irp register, rax, rcx, rdx, rsi, rdi, r8, r9, r10, r11, rbx
+  push %\register
+  .endr
+  mov %rsp, %rbx
+  and $-16, %rsp
+  mov %r11, %rdi
+  call \function
+  mov %rbx, %rsp
+  .irp register, rbx, r11, r10, r9, r8, rdi, rsi, rdx, rcx, rax
+  pop %\register
+  .endr
+  popfq
+  ret
+  .popsection
+.endm
+define_trampoline tidemark_wait_for_turn
+define_trampoline tidemark_pass_turn
+define_trampoline tidemark_abandon_order
+)");
+
+uint64_t get_phase() { return member.phase; }
+
+void begin_phase(uint64_t phase, int thread_index, int team_size) {
+  member = {.phase = phase, .index = thread_index, .team_size = team_size};
+  needs_turn = team_size > 1;
+}
+
+void finish_phase() {
+  needs_turn = false;
+  if (member.team_size == 1) return;
+  if (!is_phase_ordered()) disorder.is_unreported = true;
+  publish_operation_count(kFinishedCount);
+}
+
+bool wait_for_team(unsigned timeout_ms) {
+  for (int index = 0; index < member.team_size; ++index) {
+    if (index == member.index) continue;
+    if (!wait_for_logical_time(clocks[index], get_logical_time(kFinishedCount), timeout_ms)) {
+      return false;
+    }
+  }
+  return is_phase_ordered();
+}
+
+void begin_critical_section() {
+  wait_for_turn();
+  ++member.lock_depth;
+}
+
+void end_critical_section() {
+  if (member.lock_depth != 0 && --member.lock_depth == 0) pass_turn();
+}
+
+void abandon_order(const char* cause) {
+  if (!disorder.is_unreported || disorder.first_ordered_phase != UINT64_MAX) {
+    if (disorder.first_ordered_phase != UINT64_MAX) disorder.cause = cause;
+    disorder.first_ordered_phase = UINT64_MAX;
+    disorder.is_unreported = true;
+    // The waiters of a team that the caller is no member of notice this after their sleep.
+    for (int index = 0; index < member.team_size; ++index) wake_waiters(clocks[index]);
+  }
+}
+
+void resume_order(uint64_t first_phase) {
+  if (!disorder.has_timed_out && first_phase < disorder.first_ordered_phase) {
+    disorder.first_ordered_phase = first_phase;
+  }
+}
+
+const char* take_disorder_cause() {
+  return disorder.is_unreported.exchange(false) ? disorder.cause.load() : nullptr;
+}
+
+}  // namespace tidemark
