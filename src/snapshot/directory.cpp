@@ -89,6 +89,12 @@ SnapshotFileName generate_file_name(uint64_t barrier_count, SnapshotFileKind kin
 std::filesystem::path publish_generation(const std::filesystem::path& directory,
                                          const Manifest& manifest) {
   const std::string text = encode_manifest(manifest);
+  if (text.size() > kMaxManifestSize) {
+    throw std::runtime_error(fmt::format(
+        "its manifest would have {} bytes, and the limit is {}; reduce or broadcast less data "
+        "at this barrier",
+        text.size(), kMaxManifestSize));
+  }
   const SnapshotFileName name = compute_manifest_name(manifest.header.barrier_count, text);
   std::filesystem::path path = directory / format_file_name(name);
   const SnapshotFileName temporary_name =

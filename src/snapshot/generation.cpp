@@ -6,7 +6,6 @@
 namespace tidemark {
 namespace {
 
-constexpr uint64_t kMaxManifestSize = uint64_t{64} << 20;
 constexpr size_t kMaxOpenPartCount = 1000;
 
 }  // namespace

@@ -4,6 +4,8 @@
 
 namespace tidemark {
 
+inline constexpr uint64_t kMaxManifestSize = uint64_t{64} << 20;
+
 // These two throw DamagedSnapshot unless the text matches the checksum in the name, and another
 // std::exception for a later version. `path` is for the message.
 std::string read_manifest_text(const std::filesystem::path& directory,

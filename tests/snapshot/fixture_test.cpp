@@ -50,6 +50,15 @@ TEST(Fixture, ManifestKeepsEveryKindOfReduction) {
   EXPECT_THROW(decode_manifest(encode_manifest(manifest)), std::runtime_error);
 }
 
+TEST(Fixture, ManifestThatIsTooLargeToReadIsNotPublished) {
+  Manifest manifest = open_newest_generation(kFixture).get_manifest();
+  manifest.header.reduction_results[{}].words.resize(kMaxManifestSize / 16);
+  const TemporaryDirectory directory;
+  EXPECT_THAT([&] { publish_generation(directory.get_path(), manifest); },
+              testing::ThrowsMessage<std::runtime_error>(HasSubstr("the limit is")));
+  EXPECT_TRUE(std::filesystem::is_empty(directory.get_path()));
+}
+
 class Export : public testing::Test {
  protected:
   ProcessResult run_export(std::vector<std::string> arguments) const {

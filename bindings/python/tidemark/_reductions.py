@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike, NDArray
 
-from ._arrays import convert_integers
+from ._arrays import convert_integers, convert_unmasked
 from ._errors import InvalidArgumentError
 from ._library import check_status, check_unsigned, load_library
 from ._regions import Shape
@@ -41,7 +41,8 @@ def _pass_array(function: str, slot: int, operation: Reduction, array: NDArray[A
 
 def contribute_values(slot: int, operation: Reduction, values: ArrayLike) -> None:
     """Adds `values` to a reduction of float64, element by element in C order."""
-    array = np.asarray(values).astype(np.float64, "C", casting="same_kind", copy=False)
+    array = convert_unmasked("contribute_values: values", values)
+    array = array.astype(np.float64, "C", casting="same_kind", copy=False)
     _pass_array("contribute_values", slot, operation, array)
 
 
@@ -92,7 +93,7 @@ def get_location(slot: int, operation: Reduction) -> tuple[float, int]:
 def broadcast_array(slot: int, values: ArrayLike) -> None:
     """Sends the bytes of an array, in C order, to all workers with the next barrier."""
     check_unsigned("broadcast_array: slot", slot, 32)
-    array = np.ascontiguousarray(values)
+    array = np.ascontiguousarray(convert_unmasked("broadcast_array: values", values))
     if array.dtype.hasobject:
         raise InvalidArgumentError("broadcast_array: values has Python objects; pickle them first")
     check_status(load_library().tdm_broadcast_bytes(slot, array.ctypes.data, array.nbytes))

@@ -51,6 +51,10 @@ def check_refusals():
     for value in (1.5, 2**63, 2**64):
         expect_error("fit int64", tidemark.contribute_integer, 0, Reduction.SUM, value)
     expect_error("Python objects", tidemark.broadcast_array, 0, {})
+    masked = np.ma.masked_equal([1, 2], 2)
+    expect_error("masked elements", tidemark.contribute_values, 0, Reduction.SUM, masked)
+    expect_error("masked elements", tidemark.contribute_integers, 0, Reduction.SUM, masked)
+    expect_error("masked elements", tidemark.broadcast_array, 0, masked)
     too_long = np.zeros(MAX_LENGTH + 1)
     expect_error("count 131073 exceeds", tidemark.contribute_values, 0, Reduction.SUM, too_long)
     expect_error("size 1048584 exceeds", tidemark.broadcast_array, 0, too_long)
