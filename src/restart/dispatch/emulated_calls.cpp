@@ -13,6 +13,7 @@
 #include "restart/log/cancellation.h"
 #include "restart/log/hints.h"
 #include "restart/log/strict_mode.h"
+#include "restart/openmp/parallel_regions.h"
 #include "restart/process/process_attributes.h"
 #include "restart/process/translated_calls.h"
 #include "restart/signals/deferred_signals.h"
@@ -195,6 +196,8 @@ long change_signal_mask(const Call& call, unsigned long& signal_mask) {
   // A trapped RDTSC would be fatal.
   if (is_timestamp_trapped() && is_application_code() &&
       (signal_mask & to_signal_bit(SIGSEGV)) != 0) {
+    // The region sets the trap again.
+    if (is_starting_pool_threads()) return set_timestamp_trap(false), 0;
     disable_page_rebuild(
         FixedMessage("the program blocked SIGSEGV, or started a thread or process"));
   }

@@ -99,6 +99,7 @@ void wrap_runtime(const LoadedObject& runtime, const std::vector<LoadedObject>& 
   stubs.activate_stubs();
   redirect_functions(wrappers.get_redirections());
   exempt_timestamp_code(get_address_range(runtime));
+  activate_regions();
 }
 
 }  // namespace

@@ -27,13 +27,20 @@ struct Pool {
   std::atomic<bool> traps_timestamps = false;
   // The C library's identifiers, which a restore keeps, by index in the last team that had it.
   std::array<std::atomic<int>, kMaxTeamSize> thread_ids{};
-  std::atomic<bool> has_threads = false;
+  // The runtime is starting that region.
+  bool is_starting_team = false;
+  std::atomic<bool> is_in_barrier = false;
+  int max_team_size = 0;
+  // GNU's runtime ends the threads that a smaller team does not need. Whether a later thread reuses
+  // such a thread's stack depends on timing.
+  bool has_smaller_team = false;
   // LLVM's runtime lends the threads of the pool to the regions of other threads.
   std::atomic<bool> has_foreign_region = false;
   std::atomic<bool> has_activity = false;
   std::atomic<bool> has_failed_audit = false;
   unsigned remaining_skip_count = 0;
   unsigned next_skip_count = 0;
+  bool is_prepared = false;
   const char* installation_error = nullptr;
   // Never destroyed.
   std::vector<AddressRange>* patched_code = nullptr;
@@ -56,7 +63,6 @@ constinit Pool pool;
 void update_pool_thread() {
   if (std::exchange(role.process_id, log_state.process_id) != log_state.process_id) {
     role.original_id = read_own_original_id();
-    pool.has_threads = true;
     // A restored thread has the variable of the trap, but not the trap.
     set_timestamp_trap(false);
   }
@@ -74,13 +80,23 @@ void begin_member_phase(uint64_t phase) {
   begin_phase(phase, role.index, role.team_size);
 }
 
+void finish_team_start() {
+  pool.is_starting_team = false;
+  pool.has_smaller_team |= role.team_size > 1 && role.team_size < pool.max_team_size;
+  pool.max_team_size = std::max(pool.max_team_size, role.team_size);
+  set_timestamp_trap(pool.traps_timestamps && !log_state.unreproducible_reason.is_set());
+}
+
 void run_member(void* /*data*/) {
   role.team_size = query_runtime<"omp_get_num_threads">();
   if (role.team_size > kMaxTeamSize) {
     abandon_order("a team has over 1024 threads");
+    if (is_recorded_thread) pool.is_starting_team = false;
+    pool.has_foreign_region = true;
     return pool.body.function(pool.body.data);
   }
   role.index = query_runtime<"omp_get_thread_num">();
+  if (role.index == 0) finish_team_start();
   begin_member_phase(pool.first_phase);
   pool.body.function(pool.body.data);
   finish_phase();
@@ -131,6 +147,13 @@ bool prepare_regions(const RuntimeWrappers& wrappers) {
          query_runtime<"omp_get_level">() == 0;
 }
 
+void activate_regions() {
+  // LLVM's runtime inspects the host in its first region, which a replay could not repeat.
+  void (*const do_nothing)(void*) = [](void*) {};
+  call_original<"GOMP_parallel">({reinterpret_cast<long>(do_nothing), 0, /*team size*/ 1});
+  pool.is_prepared = true;
+}
+
 void set_installation_error(const char* reason) { pool.installation_error = reason; }
 const char* get_installation_error() { return pool.installation_error; }
 
@@ -149,6 +172,7 @@ RegionScope::RegionScope(RegionBody body, const void* code_address) : body_(body
     pool.body = std::exchange(body_, {run_member, nullptr});
     pool.first_phase = get_phase() + 1;
     pool.traps_timestamps = is_timestamp_trapped();
+    pool.is_starting_team = true;
     return;
   }
   ++role.nesting_depth;
@@ -167,8 +191,10 @@ int get_member_index() { return role.index; }
 
 long run_barrier(RuntimeHandler barrier, const RuntimeArguments& arguments) {
   if (role.index == 0) pool.traps_timestamps = is_timestamp_trapped();
-  finish_phase();
+  // In an unordered phase, the barrier may run tasks.
+  if (finish_phase() && role.index == 0) pool.is_in_barrier = true;
   const long result = barrier(arguments);
+  if (role.index == 0) pool.is_in_barrier = false;
   begin_member_phase(get_phase() + 1);
   return result;
 }
@@ -185,7 +211,7 @@ void check_pool(bool is_replay) {
 }
 
 bool is_pool_quiescent() {
-  if (!pool.has_threads || pool.has_foreign_region || !is_recorded_thread) return false;
+  if (!pool.is_prepared || pool.has_foreign_region || !is_recorded_thread) return false;
   return role.index < 0 ? query_runtime<"omp_get_level">() == 0
                         : is_initial_member() && wait_for_team(0);
 }
@@ -196,9 +222,24 @@ bool is_pool_thread(int thread_id) {
   });
 }
 
-void clear_pool_threads() {
-  if (pool.has_threads) std::ranges::fill(pool.thread_ids, 0);
+bool is_starting_pool_threads() {
+  return is_recorded_thread && pool.is_starting_team && !pool.has_smaller_team &&
+         !pool.has_foreign_region;
 }
+
+bool record_possible_pool_thread() {
+  if (!pool.is_prepared) return false;
+  if (is_starting_pool_threads()) {
+    // The new thread would inherit the trap without its variable.
+    set_timestamp_trap(false);
+    return true;
+  }
+  // The new thread may get the identifier of an ended one.
+  std::ranges::fill(pool.thread_ids, 0);
+  return false;
+}
+
+bool is_initial_thread_in_barrier() { return pool.is_in_barrier; }
 
 void resume_ordered_regions() {
   if (log_state.is_restored) turn_timeout_factor = kRestoredTimeoutFactor;

@@ -12,6 +12,8 @@ namespace tidemark {
 
 // Precedes the first region. Returns false if the runtime lacks a function, or a region is active.
 bool prepare_regions(const RuntimeWrappers& wrappers);
+// Follows the redirection of the runtime's functions.
+void activate_regions();
 // No region will be wrapped, for the constant `reason`.
 void set_installation_error(const char* reason);
 // The atomic instructions in `range` are patched.
@@ -85,8 +87,13 @@ void check_pool(bool is_replay);
 bool is_pool_quiescent();
 // `thread_id` is the kernel's identifier.
 bool is_pool_thread(int thread_id);
-// Precedes the creation of a thread, which may get the identifier of an ended one.
-void clear_pool_threads();
+// Precedes the creation of a thread. Returns whether it will join the pool, and a replay would
+// create it in the same way.
+bool record_possible_pool_thread();
+// Whether the caller is in the runtime, which may be creating such threads.
+bool is_starting_pool_threads();
+// Whether the initial thread is inside a barrier of its team, where it may spin. Async-signal-safe.
+bool is_initial_thread_in_barrier();
 // Returns the argument of set_installation_error(), or null.
 const char* get_installation_error();
 // Follows each checkpoint, also in a restored process.

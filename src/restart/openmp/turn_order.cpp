@@ -145,11 +145,13 @@ void begin_phase(uint64_t phase, int thread_index, int team_size) {
   needs_turn = team_size > 1;
 }
 
-void finish_phase() {
+bool finish_phase() {
   needs_turn = false;
-  if (member.team_size == 1) return;
-  if (!is_phase_ordered()) disorder.is_unreported = true;
+  if (member.team_size == 1) return true;
+  const bool is_ordered = is_phase_ordered();
+  if (!is_ordered) disorder.is_unreported = true;
   publish_operation_count(kFinishedCount);
+  return is_ordered;
 }
 
 bool wait_for_team(unsigned timeout_ms) {

@@ -23,7 +23,8 @@ inline constinit std::atomic<unsigned> turn_timeout_factor = 1;
 // The phases of all regions have consecutive numbers.
 uint64_t get_phase();
 void begin_phase(uint64_t phase, int thread_index, int team_size);
-void finish_phase();
+// Returns whether the phase is ordered so far.
+bool finish_phase();
 // Returns whether the other threads have finished the caller's phase within about `timeout_ms`,
 // and that phase is ordered. They then run none of the program's code until the caller finishes it.
 bool wait_for_team(unsigned timeout_ms);

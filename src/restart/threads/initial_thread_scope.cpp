@@ -11,6 +11,7 @@
 #include "restart/image/process_image.h"
 #include "restart/log/cancellation.h"
 #include "restart/log/log_state.h"
+#include "restart/openmp/parallel_regions.h"
 #include "restart/system/library_heap.h"
 #include "restart/threads/thread_checks.h"
 
@@ -44,8 +45,9 @@ State wait_for_change(State old_state) {
 }
 
 bool has_interrupted_program_wait(const void* context) {
-  return is_restarting_call(SYS_futex, context) && is_recorded_thread && is_application_code() &&
-         get_trapped_call_address() == 0 && !is_inside_library_heap();
+  return (is_initial_thread_in_barrier() || is_restarting_call(SYS_futex, context)) &&
+         is_recorded_thread && is_application_code() && get_trapped_call_address() == 0 &&
+         !is_inside_library_heap();
 }
 
 void request_initial_thread() {

@@ -189,7 +189,8 @@ void interrupt_idle_initial_thread(bool may_wait, bool (*try_interrupt)()) {
       Clock::now() + (has_exceeded_release_timeout ? kSpinTimeout : kReleaseTimeout);
   if (interrupted_threads == nullptr) interrupted_threads = new std::vector<IdleThread>;
   do {
-    if (is_untimed_futex_call(read_blocking_call(log_state.process_id))) {
+    if (is_initial_thread_in_barrier() ||
+        is_untimed_futex_call(read_blocking_call(log_state.process_id))) {
       // The inspection must not hide that a thread has run, because the checkpoint may be omitted.
       const bool has_activity = detect_thread_activity();
       *interrupted_threads = inspect_threads() ? *idle_threads : std::vector<IdleThread>();
@@ -209,8 +210,7 @@ void restart_thread_checks() {
 }
 
 void record_thread_start() {
-  clear_pool_threads();
-  record_thread_activity();
+  if (!record_possible_pool_thread()) record_thread_activity();
 }
 
 bool detect_thread_activity() {
