@@ -5,5 +5,5 @@
 - Expected: the job resumes. Actual: "has no complete snapshot".
 - Cause: only one node writes each part; see journal/decisions/snapshot-local-disks.md.
 - Found by: reading, and shown by the auditor of the known issues (both models).
-- Fix: none was attempted.
-- Test: `snapshot_lost_with_one_local_disk`, in the state `open`.
+- Fix: the next node stores a copy of each part; see journal/decisions/process-snapshots.md.
+- Test: `snapshot_lost_with_one_local_disk`.

@@ -214,6 +214,11 @@ json build_job_status(const Configuration* configuration, uint32_t replica_count
       status["store_fault"] =
           fmt::format("node {}: {}", to_index(node), node_status["store_fault"].get<std::string>());
     }
+    if (node_status.contains("snapshot_directory")) {
+      status["snapshot_directory"] = node_status["snapshot_directory"];
+      status["is_stop_requested"] =
+          status.value("is_stop_requested", false) || node_status.at("is_stop_requested");
+    }
     const json& snapshot = node_status.at("last_snapshot");
     json& latest = status["last_snapshot"];
     if (latest.is_null() ||

@@ -104,7 +104,8 @@ void StatusService::handle_request(const RequestInbox::Message& request) {
   const auto send_reply = [this, path = request.path](json reply) {
     inbox_.send_reply({path, std::move(reply)});
   };
-  if (request.contents.contains("snapshot") && !handlers_.request_snapshot()) {
+  if (request.contents.contains("snapshot") &&
+      !handlers_.request_snapshot(request.contents.contains("stop"))) {
     return send_reply({{"error", "the job was started without --snapshot-directory"}});
   }
   query_members(send_reply);

@@ -22,7 +22,7 @@ class StatusService {
     // See build_job_status(); without "barriers_per_hour".
     std::function<nlohmann::json()> get_node_status;
     // Returns false if the job writes no snapshots.
-    std::function<bool()> request_snapshot;
+    std::function<bool(bool stops_job)> request_snapshot;
     // See InputCache. The offset travels in this service's datagrams, and each tick repeats it.
     std::function<std::optional<uint64_t>()> poll_stalled_input;
     std::function<void(uint64_t offset)> unblock_input;

@@ -26,6 +26,10 @@ File::File(const std::filesystem::path& path, int flags, mode_t mode)
   check_system_call(descriptor_.get(), path_);
 }
 
+File::File(const FileDescriptor& descriptor, const std::filesystem::path& path)
+    : path_(path),
+      descriptor_(check_system_call(::fcntl(descriptor.get(), F_DUPFD_CLOEXEC, 0), path_)) {}
+
 uint64_t File::get_size() const {
   struct stat status {};
   check_system_call(::fstat(descriptor_.get(), &status), path_);

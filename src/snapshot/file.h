@@ -21,6 +21,8 @@ class File {
  public:
   // `flags` and `mode` as for open(). A snapshot is all of a job's memory, so it is private.
   File(const std::filesystem::path& path, int flags, mode_t mode = 0600);
+  // Duplicates `descriptor`. `path` is for messages.
+  File(const FileDescriptor& descriptor, const std::filesystem::path& path);
 
   uint64_t get_size() const;
   void read_bytes(uint64_t offset, std::span<std::byte> target) const;

@@ -31,10 +31,12 @@ void PageLoader::accept_plan(ResumePlan plan) {
   plan_ = std::move(plan);
   const Manifest manifest = decode_manifest(plan_.manifest_text);
   const SnapshotFileName name = parse_file_name(plan_.manifest_name).value();
-  resume_point_.record_generation({name.barrier_count, name.id, manifest.lineage_id,
-                                   plan_.newest_checksum, manifest.predecessor_checksum},
-                                  manifest.base_address);
+  resume_point_.record_generation(
+      {name.barrier_count, name.id, manifest.lineage_id, plan_.newest_checksum,
+       manifest.predecessor_checksum, plan_.has_images},
+      manifest.base_address);
   header_ = manifest.header;
+  header_->rollback_warning = plan_.unverified_reason;
   std::ranges::copy_if(manifest.parts, std::back_inserter(parts_),
                        [](const PartDescription& part) { return part.size_bytes != 0; });
   spdlog::info("reading the snapshot's pages");

@@ -38,7 +38,8 @@ void PeerCalls::send_request(NodeId node, PeerRequest request, ReplyHandler on_r
 
 void PeerCalls::send_frame(Peer destination, const Frame& frame) {
   const auto* reply = std::get_if<PeerReply>(&frame.contents);
-  const bool is_bulk = reply != nullptr && std::holds_alternative<ImageReply>(*reply);
+  const bool is_bulk = reply != nullptr && (std::holds_alternative<ImageReply>(*reply) ||
+                                            std::holds_alternative<ChunkReply>(*reply));
   transport_.send_message(destination, Service::snapshot, is_bulk ? Lane::bulk : Lane::control,
                           encode_pieces(frame));
 }

@@ -25,6 +25,7 @@ class PeerCalls {
   // Forgets all open calls.
   void handle_configuration(const Configuration& configuration);
   const std::vector<Member>& get_members() const { return members_; }
+  Epoch get_epoch() const { return epoch_; }
 
   template <class Reply>
   void call_node(NodeId node, PeerRequest request, std::function<void(Reply)> on_reply) {

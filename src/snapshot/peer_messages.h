@@ -53,7 +53,12 @@ struct ResumePlan {
   std::map<std::string, Source> sources;
   // Of the newest manifest, whether the plan uses or skips it.
   uint64_t newest_checksum = 0;
-  TIDEMARK_FIELDS(manifest_name, manifest_text, sources, newest_checksum)
+  // The ranks continue from the generation's images, and the files are rolled back.
+  bool has_images = false;
+  // Why that rollback may be incomplete, or empty.
+  std::string unverified_reason;
+  TIDEMARK_FIELDS(manifest_name, manifest_text, sources, newest_checksum, has_images,
+                  unverified_reason)
 };
 
 // Reply: ImageReply.
@@ -85,7 +90,37 @@ struct Inventory {
   std::set<std::string> intact_parts;
   // If it is not empty, the snapshot fails.
   std::string error;
-  TIDEMARK_FIELDS(generations, intact_parts, error)
+  // Those of `generations` whose processes can continue. Their images count as parts.
+  std::set<std::string> generations_with_images;
+  TIDEMARK_FIELDS(generations, intact_parts, error, generations_with_images)
+};
+
+// From the coordinator, to a node whose directory has the manifest but not `part`. Reply:
+// CopyReply.
+struct CopyRequest {
+  PartDescription part;
+  NodeId source{};
+  TIDEMARK_FIELDS(part, source)
+};
+
+struct CopyReply {
+  // It is empty if the copy is durable.
+  std::string error;
+  TIDEMARK_FIELDS(error)
+};
+
+// For a file in the --snapshot-directory. Reply: ChunkReply.
+struct ChunkRequest {
+  std::string file_name;
+  uint64_t offset = 0;
+  uint64_t size_bytes = 0;
+  TIDEMARK_FIELDS(file_name, offset, size_bytes)
+};
+
+struct ChunkReply {
+  Bytes bytes;
+  std::string error;
+  TIDEMARK_FIELDS(bytes, error)
 };
 
 // From the coordinator, if the nodes do not share the directory. Reply: Acknowledgement.
@@ -98,6 +133,12 @@ struct SnapshotResult {
   TIDEMARK_FIELDS(barrier_count, kept_names, failed_names)
 };
 
+// From the coordinator, after the failure of a snapshot that was to stop the job. Reply:
+// Acknowledgement.
+struct StopCancellation {
+  TIDEMARK_FIELDS()
+};
+
 struct Acknowledgement {
   TIDEMARK_FIELDS()
 };
@@ -108,9 +149,10 @@ struct PeerError {
   TIDEMARK_FIELDS(message)
 };
 
-using PeerRequest = std::variant<ManifestQuery, PartQuery, PlanRequest, ImageRequest,
-                                 PublishRequest, SnapshotResult>;
+using PeerRequest =
+    std::variant<ManifestQuery, PartQuery, PlanRequest, ImageRequest, PublishRequest,
+                 SnapshotResult, StopCancellation, CopyRequest, ChunkRequest>;
 using PeerReply = std::variant<ManifestList, PartList, ResumePlan, ImageReply, Inventory,
-                               Acknowledgement, PeerError>;
+                               Acknowledgement, PeerError, CopyReply, ChunkReply>;
 
 }  // namespace tidemark

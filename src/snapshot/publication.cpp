@@ -12,9 +12,14 @@ Publication::Publication(std::filesystem::path directory, const Manifest& manife
       barrier_count_(manifest.header.barrier_count),
       manifest_text_(encode_manifest(manifest)),
       manifest_name_(format_file_name(compute_manifest_name(barrier_count_, manifest_text_))),
-      error_(std::move(error)) {
+      error_(std::move(error)),
+      stops_job_(manifest.header.stops_job),
+      parts_(manifest.parts) {
   std::vector<std::string>& part_names = total_.generations[manifest_name_];
   for (const PartDescription& part : manifest.parts) part_names.push_back(part.file_name);
+  if (!manifest.processes) return;
+  std::ranges::copy(manifest.processes->file_names, std::back_inserter(part_names));
+  missing_image_reason_ = manifest.processes->missing_reason;
 }
 
 PublishRequest Publication::build_request() const {
@@ -23,9 +28,12 @@ PublishRequest Publication::build_request() const {
   return request;
 }
 
-void Publication::add_inventory(const Inventory& inventory) {
+void Publication::add_inventory(NodeId node, const Inventory& inventory) {
+  node_parts_[node] = inventory.intact_parts;
   total_.generations.insert(inventory.generations.begin(), inventory.generations.end());
   total_.intact_parts.insert(inventory.intact_parts.begin(), inventory.intact_parts.end());
+  total_.generations_with_images.insert(inventory.generations_with_images.begin(),
+                                        inventory.generations_with_images.end());
   record_error(inventory.error);
   if (!remote_part_count_) remote_part_count_ = list_missing_parts(manifest_name_).size();
 }
@@ -40,6 +48,20 @@ std::vector<std::string> Publication::list_missing_parts(const std::string& mani
   return names;
 }
 
+std::multimap<NodeId, CopyRequest> Publication::plan_copies() const {
+  std::multimap<NodeId, CopyRequest> copies;
+  if (!get_outcome().error.empty()) return copies;
+  for (const PartDescription& part : parts_) {
+    const auto has_part = [&](const auto& entry) { return entry.second.contains(part.file_name); };
+    const auto source = std::ranges::find_if(node_parts_, has_part);
+    auto target = std::find_if_not(source, node_parts_.end(), has_part);
+    if (target == node_parts_.end()) target = std::ranges::find_if_not(node_parts_, has_part);
+    if (part.size_bytes != 0 && target != node_parts_.end())
+      copies.emplace(target->first, CopyRequest{part, source->first});
+  }
+  return copies;
+}
+
 SnapshotOutcome Publication::get_outcome() const {
   if (has_error()) return {barrier_count_, "", error_};
   if (!lacks_parts()) return {barrier_count_, directory_ / manifest_name_};
@@ -51,15 +73,22 @@ SnapshotOutcome Publication::get_outcome() const {
 std::set<std::string> Publication::select_kept_names() const {
   // Whether a generation is complete, and its manifest.
   std::optional<std::pair<bool, SnapshotFileName>> best;
+  std::optional<std::pair<bool, SnapshotFileName>> best_with_images;
   for (const auto& [name, part_names] : total_.generations) {
     const std::pair candidate(list_missing_parts(name).empty(), parse_file_name(name).value());
-    if (candidate.second.barrier_count < barrier_count_ && candidate > best) best = candidate;
+    if (candidate.second.barrier_count >= barrier_count_) continue;
+    if (candidate > best) best = candidate;
+    if (total_.generations_with_images.contains(name) && candidate > best_with_images)
+      best_with_images = candidate;
   }
-  if (!best) return {};
-  const std::string manifest_name = format_file_name(best->second);
-  const std::vector<std::string>& part_names = total_.generations.at(manifest_name);
-  std::set<std::string> names(part_names.begin(), part_names.end());
-  names.insert(manifest_name);
+  std::set<std::string> names;
+  for (const auto& generation : {best, best_with_images}) {
+    if (!generation) continue;
+    const std::string manifest_name = format_file_name(generation->second);
+    const std::vector<std::string>& part_names = total_.generations.at(manifest_name);
+    names.insert(part_names.begin(), part_names.end());
+    names.insert(manifest_name);
+  }
   return names;
 }
 
@@ -72,6 +101,10 @@ SnapshotResult Publication::build_result() const {
 
 void Publication::log_outcome() const {
   const SnapshotOutcome outcome = get_outcome();
+  if (outcome.error.empty() && !missing_image_reason_.empty()) {
+    spdlog::warn("--resume cannot continue the processes from the snapshot of barrier {}: {}",
+                 barrier_count_, missing_image_reason_);
+  }
   if (!outcome.error.empty()) {
     spdlog::error("the snapshot of barrier {} FAILED, and the job continues: {}", barrier_count_,
                   outcome.error);

@@ -20,12 +20,16 @@ class Publication {
 
   PublishRequest build_request() const;
   // The first call adds the coordinator's own directory.
-  void add_inventory(const Inventory& inventory);
+  void add_inventory(NodeId node, const Inventory& inventory);
   // The first error is kept.
   void record_error(const std::string& error);
   bool has_error() const { return !error_.empty(); }
+  bool stops_job() const { return stops_job_; }
   // Whether no inventory has had one of the snapshot's parts.
   bool lacks_parts() const { return !list_missing_parts(manifest_name_).empty(); }
+
+  // Requires the inventories of all members. Gives each part a copy on the next node that lacks it.
+  std::multimap<NodeId, CopyRequest> plan_copies() const;
 
   // These three require the inventories of all members, unless no part is lacking.
   SnapshotOutcome get_outcome() const;
@@ -35,7 +39,8 @@ class Publication {
  private:
   std::vector<std::string> list_missing_parts(const std::string& manifest_name) const;
   // The manifest and parts of the newest earlier generation that is complete. If there is none,
-  // because a host is absent, those of the newest earlier one.
+  // because a host is absent, those of the newest earlier one. Likewise among the generations
+  // with images, so that one without them never displaces the last.
   std::set<std::string> select_kept_names() const;
 
   std::filesystem::path directory_;
@@ -43,7 +48,13 @@ class Publication {
   std::string manifest_text_;
   std::string manifest_name_;
   std::string error_;
+  bool stops_job_;
+  // See SnapshotProcesses::missing_reason.
+  std::string missing_image_reason_;
   Inventory total_;
+  std::vector<PartDescription> parts_;
+  // The intact parts in each node's directory.
+  std::map<NodeId, std::set<std::string>> node_parts_;
   // The number of parts that the coordinator's directory lacks.
   std::optional<size_t> remote_part_count_;
 };

@@ -111,6 +111,47 @@ void ResumePlanner::finish_generation() {
     errors_ += "; " + damage_[name];
     return try_newest_generation();
   }
+  check_processes();
+}
+
+void ResumePlanner::check_processes() {
+  if (!manifest_.processes || !settings_.prepare_processes) return finish_plan();
+  if (!manifest_.processes->has_images()) {
+    const std::string reason = fmt::format("{} lacks its process images ({})",
+                                           (settings_.directory / plan_.manifest_name).string(),
+                                           manifest_.processes->missing_reason);
+    if (has_candidate_with_images()) {
+      errors_ += "; " + reason;
+      return try_newest_generation();
+    }
+    spdlog::warn("{}, so the ranks start in main", reason);
+    return finish_plan();
+  }
+  settings_.prepare_processes({plan_.manifest_name, manifest_, newest_checksum_, needs_rollback_},
+                              [this](const ProcessOutcome& outcome) {
+                                if (!outcome.error.empty()) return on_error_(outcome.error);
+                                plan_.has_images = true;
+                                plan_.unverified_reason = outcome.unverified_reason;
+                                if (outcome.damage.empty()) return finish_plan();
+                                errors_ += "; " + outcome.damage;
+                                try {
+                                  try_newest_generation();
+                                } catch (const std::exception& error) {
+                                  on_error_(error.what());
+                                }
+                              });
+}
+
+bool ResumePlanner::has_candidate_with_images() const {
+  return std::ranges::any_of(candidates_, [this](const SnapshotFileName& name) {
+    const auto text = manifest_texts_.find(format_file_name(name));
+    if (text == manifest_texts_.end()) return false;
+    const Manifest manifest = parse_manifest(settings_.directory / text->first, text->second);
+    return manifest.processes && manifest.processes->has_images();
+  });
+}
+
+void ResumePlanner::finish_plan() {
   log_skipped_generations(manifest_.header.barrier_count, errors_);
   spdlog::info("resuming from {}", (settings_.directory / plan_.manifest_name).string());
   is_complete_ = true;

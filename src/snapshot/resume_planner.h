@@ -6,6 +6,28 @@
 
 namespace tidemark {
 
+// A generation with images whose parts are intact.
+struct ProcessRequest {
+  std::string manifest_name;
+  Manifest manifest;
+  // As in ResumePlan.
+  uint64_t newest_checksum = 0;
+  // No worker of this job has started.
+  bool needs_rollback = false;
+};
+
+// At most one member is not empty.
+struct ProcessOutcome {
+  // The previous generation may be intact.
+  std::string damage;
+  // The job must end.
+  std::string error;
+  // As in ResumePlan.
+  std::string unverified_reason;
+};
+
+using ProcessHandler = std::function<void(ProcessOutcome)>;
+
 // At the coordinator, for one epoch: finds the newest generation of which every part is intact on
 // some member. Errors reach PeerCalls::Handlers::on_error.
 class ResumePlanner {
@@ -18,9 +40,12 @@ class ResumePlanner {
     std::vector<NodeId> absent_nodes;
     // Until then, a plan that lacks a part waits for an epoch with those nodes.
     asio::steady_timer::time_point join_deadline;
+    // Verifies the images, and rolls the files back. It never calls back synchronously, nor after
+    // the end of the epoch. If it is empty, the ranks start in main.
+    std::function<void(const ProcessRequest&, ProcessHandler)> prepare_processes;
   };
 
-  // `on_error` reports that `join_deadline` has passed.
+  // `on_error` reports that `join_deadline` has passed, or that the processes cannot continue.
   ResumePlanner(asio::io_context& io_context, PeerCalls& calls, Settings settings,
                 std::function<void(const std::string& message)> on_error)
       : calls_(calls),
@@ -29,6 +54,8 @@ class ResumePlanner {
         join_timer_(std::make_shared<asio::steady_timer>(io_context, settings_.join_deadline)) {}
 
   void request_plan(PeerCalls::ReplyHandler on_plan);
+  // Precedes the first request_plan() if no worker of the job has started.
+  void require_rollback() { needs_rollback_ = true; }
 
  private:
   void find_manifests();
@@ -42,6 +69,9 @@ class ResumePlanner {
   void add_parts(NodeId node, const PartList& list);
   PartQuery list_missing_parts() const;
   void finish_generation();
+  void check_processes();
+  bool has_candidate_with_images() const;
+  void finish_plan();
   void await_absent_nodes(const std::string& part_name);
 
   PeerCalls& calls_;
@@ -62,6 +92,7 @@ class ResumePlanner {
   ResumePlan plan_;
   size_t open_query_count_ = 0;
   bool is_complete_ = false;
+  bool needs_rollback_ = false;
   std::vector<PeerCalls::ReplyHandler> waiters_;
 };
 

@@ -29,7 +29,10 @@ class ResumePoint {
     uint64_t newest_checksum = 0;
     // As in Manifest.
     uint64_t predecessor_checksum = 0;
-    TIDEMARK_FIELDS(barrier_count, checksum, lineage_id, newest_checksum, predecessor_checksum)
+    // As in ResumePlan. The encoding has the size of this structure.
+    uint64_t has_images = 0;
+    TIDEMARK_FIELDS(barrier_count, checksum, lineage_id, newest_checksum, predecessor_checksum,
+                    has_images)
   };
 
   ResumePoint(const SnapshotOptions& options, uint64_t base_address)

@@ -16,6 +16,13 @@ struct SnapshotOptions {
   std::string resume_directory;
   // The job starts although `directory` has another job's snapshots. It cannot write its own there.
   bool accepts_used_directory = false;
+  // The ranks start in main although the snapshot has their processes.
+  bool ignores_images = false;
+
+  // The directory that has the job's undo journal, or an empty string.
+  const std::string& get_journal_directory() const {
+    return directory.empty() && !ignores_images ? resume_directory : directory;
+  }
 };
 
 // If the job writes snapshots, keeps their signal pending for a signalfd in this process, and makes

@@ -127,6 +127,8 @@ TEST_F(SnapshotJob, ResumesAfterAllNodesAreKilledWhileWriting) {
     const auto job = start_job(options, node_count, 3 + round);
     job->wait_for_output(fmt::format("started at barrier {}\n", barrier));
     for (int index = 0; index < 3; ++index) wait_for_snapshot(*job);
+    // A node that outlived the others would make the job fall back to its snapshot.
+    for (unsigned node = 0; node < node_count; ++node) job->signal_node(node, SIGSTOP);
     for (unsigned node = 0; node < node_count; ++node) job->signal_node(node, SIGKILL);
     EXPECT_THAT(job->wait_for_exit().error_output, Not(HasSubstr("wrong values")));
   }

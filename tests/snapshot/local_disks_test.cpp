@@ -19,6 +19,8 @@ using testing::HasSubstr;
 using testing::Not;
 
 constexpr auto kMergeOptions = fs::copy_options::recursive | fs::copy_options::skip_existing;
+// Two generations, each with its manifest, the disk's own part and the copy of another.
+constexpr size_t kFilesPerDisk = 6;
 
 class LocalDisks : public testing::Test {
  protected:
@@ -113,6 +115,19 @@ class LocalDisks : public testing::Test {
     throw std::runtime_error(fmt::format("disk {} has no file of barrier {}", disk_index, barrier));
   }
 
+  // Returns the paths of both copies of one part, which the disks `disk_index` and the next have.
+  std::vector<fs::path> find_part_copies(unsigned disk_index, uint64_t barrier) const {
+    const fs::path next_disk = get_disk((disk_index + 1) % 3);
+    for (const SnapshotFileName& name : list_files(get_disk(disk_index))) {
+      const std::string file_name = format_file_name(name);
+      if (name.barrier_count == barrier && name.kind == SnapshotFileKind::part &&
+          fs::exists(next_disk / file_name)) {
+        return {get_disk(disk_index) / file_name, next_disk / file_name};
+      }
+    }
+    throw std::runtime_error(fmt::format("disk {} has no copied part of {}", disk_index, barrier));
+  }
+
   static auto starts_at(uint64_t barrier) {
     return HasSubstr(fmt::format("started at barrier {}\n", barrier));
   }
@@ -127,7 +142,7 @@ class LocalDisks : public testing::Test {
 TEST_F(LocalDisks, ResumesInAnyOrderAndWithEmptyDisks) {
   write_generations();
   EXPECT_THAT(stop_job(0), HasSubstr("2 of its 3 parts are on the disks of other hosts"));
-  for (unsigned disk = 0; disk < 3; ++disk) EXPECT_EQ(count_files(disk), 4);
+  for (unsigned disk = 0; disk < 3; ++disk) EXPECT_EQ(count_files(disk), kFilesPerDisk);
   EXPECT_THAT(resume_job({2, 0, 1}), starts_at(newest_barrier_));
   EXPECT_THAT(resume_job({7, 1, 2, 0, 8}), starts_at(newest_barrier_));
 }
@@ -143,18 +158,28 @@ TEST_F(LocalDisks, OneCopyOfTheManifestSuffices) {
 TEST_F(LocalDisks, DamagedPartGivesPreviousGenerationAndMissingDiskRefusal) {
   write_generations();
   stop_job(0);
-  fs::resize_file(find_file(2, newest_barrier_, SnapshotFileKind::part), 5000);
+  for (const fs::path& path : find_part_copies(2, newest_barrier_)) fs::resize_file(path, 5000);
   EXPECT_THAT(resume_job({0, 1, 2}),
               testing::AllOf(starts_at(previous_barrier_), HasSubstr("has 5000 bytes")));
-  EXPECT_THAT(resume_job({0, 2}, 1),
+  EXPECT_THAT(resume_job({0, 7}, 1),
               testing::AllOf(HasSubstr("is missing on all hosts"), Not(HasSubstr("started at"))));
+}
+
+TEST_F(LocalDisks, AnyDiskOrCopyMayBeLost) {
+  write_generations();
+  stop_job(0);
+  for (unsigned disk = 0; disk < 3; ++disk)
+    EXPECT_THAT(resume_job({disk, (disk + 1) % 3}), starts_at(newest_barrier_));
+  fs::resize_file(find_part_copies(0, newest_barrier_).front(), 5000);
+  fs::resize_file(find_part_copies(1, newest_barrier_).back(), 5000);
+  EXPECT_THAT(resume_job({0, 1, 2}), starts_at(newest_barrier_));
 }
 
 TEST_F(LocalDisks, CopiedFilesResumeOnFewerHosts) {
   write_generations();
   stop_job(0);
   fs::copy(get_disk(0), get_disk(2), kMergeOptions);
-  EXPECT_THAT(resume_job({1, 2}), starts_at(newest_barrier_));
+  EXPECT_THAT(resume_job({7, 2}), starts_at(newest_barrier_));
   fs::copy(get_disk(1), get_disk(2), kMergeOptions);
   EXPECT_EQ(open_newest_generation(get_disk(2)).get_manifest().header.barrier_count,
             newest_barrier_);
@@ -178,7 +203,7 @@ TEST_F(LocalDisks, DisksOfTwoJobsAreRefused) {
 TEST_F(LocalDisks, AbsentNodeCausesRefusalInsteadOfPreviousGeneration) {
   write_generations();
   stop_job(0);
-  fs::copy(find_file(2, previous_barrier_, SnapshotFileKind::part), get_disk(1));
+  fs::remove(find_part_copies(2, newest_barrier_).back());
   start_job({0, 1, 2}, 4, {"--resume=", "--spares=1", "--start-timeout=8"}, 2);
   EXPECT_THAT(stop_job(1), testing::AllOf(HasSubstr("an absent node (2); start all nodes"),
                                           Not(HasSubstr("started at"))));
@@ -187,12 +212,12 @@ TEST_F(LocalDisks, AbsentNodeCausesRefusalInsteadOfPreviousGeneration) {
 TEST_F(LocalDisks, DamagedGenerationDoesNotDisplaceIntactOne) {
   write_generations();
   const uint64_t intact_barrier = take_snapshot();
-  fs::resize_file(find_file(2, take_snapshot(), SnapshotFileKind::part), 5000);
+  for (const fs::path& path : find_part_copies(2, take_snapshot())) fs::resize_file(path, 5000);
   const uint64_t last_barrier = take_snapshot();
-  wait_until([&] { return count_files(0) + count_files(1) + count_files(2) == 3 * 4; },
+  wait_until([&] { return count_files(0) + count_files(1) + count_files(2) == 3 * kFilesPerDisk; },
              "the removal of one generation");
   stop_job(0);
-  fs::remove(find_file(1, last_barrier, SnapshotFileKind::part));
+  for (const fs::path& path : find_part_copies(1, last_barrier)) fs::remove(path);
   EXPECT_THAT(resume_job({0, 1, 2}), starts_at(intact_barrier));
 }
 
@@ -202,7 +227,7 @@ TEST_F(LocalDisks, FailedWriteRemovesThePartsOfAllHosts) {
   ASSERT_EQ(::prlimit(nodes_.back().get_process_id(), RLIMIT_FSIZE, &limit, nullptr), 0);
   nodes_.front().send_signal(SIGUSR1);
   nodes_.front().wait_for_output("FAILED, and the job continues: node 2");
-  wait_until([&] { return count_files(0) + count_files(1) + count_files(2) == 3 * 4; },
+  wait_until([&] { return count_files(0) + count_files(1) + count_files(2) == 3 * kFilesPerDisk; },
              "the removal of the parts");
   stop_job(0);
   EXPECT_THAT(resume_job({0, 1, 2}), starts_at(newest_barrier_));

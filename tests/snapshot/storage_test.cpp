@@ -39,7 +39,7 @@ class SnapshotStorage : public testing::Test {
   Publication publish_manifest(const Manifest& manifest) const {
     Publication publication(directory_, manifest, "");
     publication.add_inventory(
-        OwnedDirectory{directory_}.publish_manifest(publication.build_request()));
+        NodeId{0}, OwnedDirectory{directory_}.publish_manifest(publication.build_request()));
     return publication;
   }
 
@@ -205,7 +205,7 @@ TEST_F(SnapshotStorage, SkippedGenerationDoesNotReplaceTheResumedOne) {
   Manifest manifest = write_parts(3);
   manifest.job_id = directory.job_id;
   Publication publication(directory_, manifest, "");
-  publication.add_inventory(directory.publish_manifest(publication.build_request()));
+  publication.add_inventory(NodeId{0}, directory.publish_manifest(publication.build_request()));
   EXPECT_TRUE(publication.build_result().kept_names.contains(resumed_path.filename()));
 }
 
@@ -219,7 +219,7 @@ TEST_F(SnapshotStorage, GenerationOfTheSameBarrierDoesNotReplaceTheResumedOne) {
         .barrier_count = 1, .checksum = parse_file_name(resumed_path.filename()).value().id};
     const OwnedDirectory directory{directory_, manifest.job_id, 0, inherited};
     Publication publication(directory_, manifest, "");
-    publication.add_inventory(directory.publish_manifest(publication.build_request()));
+    publication.add_inventory(NodeId{0}, directory.publish_manifest(publication.build_request()));
     EXPECT_TRUE(publication.build_result().kept_names.contains(resumed_path.filename()));
   }
 }

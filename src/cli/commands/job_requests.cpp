@@ -3,8 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include "cli/job/files.h"
+#include "common/files.h"
 #include "diagnosis/job_status.h"
 #include "diagnosis/request_files.h"
+#include "snapshot/directory.h"
 
 namespace tidemark {
 namespace {
@@ -29,10 +31,12 @@ std::vector<fs::path> find_job_directories(const RequestOptions& options) {
 }
 
 // Returns the statuses of those directories that have a running job. A request is repeated if the
-// node that has accepted it does not reply, because that node may have failed.
+// node that has accepted it does not reply, because that node may have failed. The wait also ends
+// once `has_job_stopped` holds.
 std::map<fs::path, json> query_jobs(const std::vector<fs::path>& directories,
                                     const RequestOptions& options,
                                     const json& request_body = json::object(),
+                                    const std::function<bool()>& has_job_stopped = {},
                                     unsigned attempt_count = kMaxAttemptCount) {
   std::map<fs::path, PendingRequest> requests;
   for (const fs::path& directory : directories) {
@@ -48,6 +52,7 @@ std::map<fs::path, json> query_jobs(const std::vector<fs::path>& directories,
   const auto deadline = Clock::now() + std::chrono::milliseconds(options.timeout_ms);
   while (!requests.empty()) {
     std::this_thread::sleep_for(kPollInterval);
+    if (has_job_stopped && has_job_stopped()) return {};
     std::erase_if(requests, [&](const auto& entry) {
       const auto& [directory, request] = entry;
       if (std::optional<json> reply = request.read_reply()) {
@@ -62,7 +67,8 @@ std::map<fs::path, json> query_jobs(const std::vector<fs::path>& directories,
     });
   }
   if (attempt_count > 1 && !unanswered_directories.empty()) {
-    statuses.merge(query_jobs(unanswered_directories, options, request_body, attempt_count - 1));
+    statuses.merge(query_jobs(unanswered_directories, options, request_body, has_job_stopped,
+                              attempt_count - 1));
   }
   return statuses;
 }
@@ -130,6 +136,57 @@ json send_snapshot_request(const std::vector<fs::path>& directories,
   }
 }
 
+// Returns the path of a manifest, other than `old_names`, at which a job has stopped.
+std::optional<fs::path> find_final_manifest(const fs::path& directory,
+                                            const std::set<SnapshotFileName>& old_names) {
+  revalidate_directory(directory);
+  for (const SnapshotFileName& name : list_manifests(directory)) {
+    try {
+      if (!old_names.contains(name) &&
+          decode_manifest(read_manifest_text(directory, name)).header.stops_job) {
+        return directory / format_file_name(name);
+      }
+    } catch (const DamagedSnapshot&) {
+      continue;
+    }
+  }
+  return std::nullopt;
+}
+
+// The job ends without a reply, so only its manifest tells a stop from a failure.
+int stop_job(const std::vector<fs::path>& directories, const RequestOptions& options,
+             const json& first_status) {
+  const json& barrier_count = first_status.at("barrier_count");
+  const fs::path snapshot_directory = first_status.value("snapshot_directory", "");
+  const std::set<SnapshotFileName> old_names = list_files(snapshot_directory);
+  std::optional<fs::path> manifest_path;
+  const auto has_job_stopped = [&] {
+    manifest_path = find_final_manifest(snapshot_directory, old_names);
+    return manifest_path.has_value();
+  };
+  const json stop_request{{"snapshot", true}, {"stop", true}};
+  for (json request_body = stop_request;; std::this_thread::sleep_for(kSnapshotPollInterval)) {
+    const auto statuses = query_jobs(directories, options, request_body, has_job_stopped);
+    if (statuses.empty() && has_job_stopped()) break;
+    const json status = get_only_status(statuses);
+    if (status.contains("error")) throw std::runtime_error(status["error"].get<std::string>());
+    const json& snapshot = status.at("last_snapshot");
+    const bool is_stopping = status.value("is_stop_requested", false);
+    if (!is_stopping && !snapshot.is_null() && snapshot.at("barrier_count") > barrier_count &&
+        snapshot.at("manifest_path") == "") {
+      throw std::runtime_error(format_snapshot(snapshot) + "; the job continues");
+    }
+    // The node that held the request may have failed.
+    request_body = is_stopping ? json::object() : stop_request;
+  }
+  const json snapshot{
+      {"barrier_count", parse_file_name(manifest_path->filename()).value().barrier_count},
+      {"manifest_path", *manifest_path},
+      {"error", ""}};
+  write_text(STDOUT_FILENO, format_snapshot(snapshot) + "\n", "writing the result");
+  return 0;
+}
+
 }  // namespace
 
 int print_status(const RequestOptions& options) {
@@ -158,6 +215,7 @@ int request_snapshot(const RequestOptions& options) {
   while (is_from_minority(first_status))
     first_status = get_only_status(query_jobs(directories, options));
   if (!first_status.contains("epoch")) throw std::runtime_error("the job has not formed yet");
+  if (options.is_stopping) return stop_job(directories, options, first_status);
   const json& first_barrier_count = first_status.at("barrier_count");
   json status = send_snapshot_request(directories, options);
   for (json previous_status = first_status;;) {

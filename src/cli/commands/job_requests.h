@@ -15,6 +15,8 @@ struct RequestOptions {
   uint32_t barriers_per_step = 0;
   bool is_watching = false;
   bool is_json = false;
+  // The job ends at the snapshot.
+  bool is_stopping = false;
 };
 
 int print_status(const RequestOptions& options);

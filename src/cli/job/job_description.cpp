@@ -16,7 +16,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RestartOptions, mode, replication, max_replay
                                    common_directories, restore_prefix, openmp)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeAddress, host, port)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SnapshotOptions, directory, interval_ms, signal_number,
-                                   resume_directory)
+                                   resume_directory, ignores_images)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DiagnosisOptions, is_checking_races, is_profiling,
                                    is_measuring_memory, is_tracing, long_wait_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobDescription, addresses, worker_count, rank_counts,

@@ -29,6 +29,9 @@ class ReplayService final : public ReplayHost {
   void handle_lost_protection(Rank rank, const std::string& reason);
   // Opens the files from which the rank's next worker replays.
   void prepare_replay(const ReplayPlan& plan, std::function<void(ReplayFiles)> on_opened);
+  void open_replay_files(const ReplayPlan& plan, std::function<void(ReplayFiles)> on_opened) {
+    store_.open_replay_files(plan.shard, plan.checkpoint, std::move(on_opened));
+  }
   void handle_tick(std::chrono::steady_clock::duration interval);
   // Returns the ranks whose prepare_replay() waits for a stalled disk, and that should use the
   // checkpoint of a backup instead. It returns no rank twice.

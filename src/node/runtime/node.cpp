@@ -83,7 +83,8 @@ NodeResult run_node(const NodeOptions& options, const FileDescriptor& listener,
   NodeResult result = run_incarnations(options, listener, store, output);
   const bool may_job_continue = !result.is_job_result && options.addresses.size() > 1;
   // Without files, only this copy has the incomplete lines if all nodes are stopping.
-  output.finish_output(/*has_successors=*/result.exit_status == 0 || (may_job_continue && files));
+  output.finish_output(/*has_successors=*/result.exit_status == 0 ||
+                       result.report.contains("stopped") || (may_job_continue && files));
   std::string message = output.get_write_error();
   if (message.empty()) message = output.get_stream_error();
   if (!message.empty() && !result.reason.ends_with(message)) {

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
+#include <sysexits.h>
 
 #include <asio/post.hpp>
 #include <random>
@@ -93,7 +94,11 @@ NodeRuntime::NodeRuntime(const NodeOptions& options, const FileDescriptor& liste
                   MemoryBudget(options.memory_limit_bytes).get_max_snapshot_bytes(), options.key,
                   options.addresses.size(), options.start_timeout},
                  {[this] { request_snapshot(); },
-                  [this](std::string part) { protocol_.handle_snapshot_part(std::move(part)); }}),
+                  [this](std::string part) {
+                    processes_.get_exporter().handle_part_written(std::move(part));
+                  },
+                  [this](uint64_t barrier_count) { processes_.begin_snapshot(barrier_count); },
+                  [this](const std::string& reason) { end_job(kStoppedJobStatus, reason); }}),
       membership_(io_context_, listener, store,
                   {.transport = build_transport_options(options, self_.incarnation),
                    .membership = {self_, options.layout, options.failure_timeout,
@@ -112,7 +117,8 @@ NodeRuntime::NodeRuntime(const NodeOptions& options, const FileDescriptor& liste
           options.node, options.layout.replica_count, options.addresses,
           options.request_directories, std::chrono::milliseconds(options.diagnosis.long_wait_ms),
           profiler, transport_,
-          {[this] { return get_node_status(); }, [this] { return request_snapshot(); },
+          {[this] { return get_node_status(); },
+           [this](bool stops_job) { return request_snapshot(stops_job); },
            [this] { return options_.input ? options_.input->poll_stalled_offset() : std::nullopt; },
            [this](uint64_t offset) {
              if (options_.input) options_.input->unblock_source(offset);
@@ -134,7 +140,8 @@ NodeRuntime::NodeRuntime(const NodeOptions& options, const FileDescriptor& liste
                                   std::bind_front(&StencilService::handle_message, &stencils_));
   snapshots_.connect_peers(
       transport_, {[this](const auto& continuation) { protocol_.run_continuation(continuation); },
-                   [this](const std::string& reason) { end_job(1, reason); }});
+                   [this](const std::string& reason) { end_job(1, reason); },
+                   std::bind_front(&ProcessResumer::prepare_processes, &processes_.get_resumer())});
   schedule_tick();
 }
 
@@ -160,7 +167,8 @@ void NodeRuntime::end_node(int exit_status, const std::string& reason) {
   // Another node may reach the timeout of the same outage first.
   if (reason.starts_with(kOutageReasonPrefix)) fencing_reason_ = reason;
   is_unverified_ = exit_status == kUnverifiedJobStatus;
-  result_ = {is_unverified_ ? 1 : exit_status, reason};
+  is_stopped_ = exit_status == kStoppedJobStatus;
+  result_ = {is_unverified_ ? 1 : is_stopped_ ? EX_TEMPFAIL : exit_status, reason};
   io_context_.stop();
 }
 
@@ -182,9 +190,14 @@ WorkerSupervisor::Handlers NodeRuntime::build_worker_handlers() {
             end_job(exit_status, reason);
           },
           [this] { return memory_.is_pool_exceeded(); },
-          std::bind_front(&ReplayService::offer_checkpoint, &replays_),
+          [this](Rank rank, const CheckpointRequest& request, FileDescriptor file) {
+            processes_.get_exporter().offer_checkpoint(rank, request, file);
+            replays_.offer_checkpoint(rank, request, std::move(file));
+          },
           [this](Rank rank, const std::string& reason) {
             remove_worker(rank);
+            if (processes_.starts_from_image(rank))
+              return end_job(1, fmt::format("--resume: rank {}: {}", to_index(rank), reason));
             protocol_.handle_replay_failure(rank, reason);
           },
           std::bind_front(&SharedPageStore::attach_worker, &store_),
@@ -194,6 +207,7 @@ WorkerSupervisor::Handlers NodeRuntime::build_worker_handlers() {
           std::bind_front(&NodeRuntime::undo_move, this),
           std::bind_front(&NodeProtocol::report_unverified_result, &protocol_),
           std::bind_front(&StatusService::report_wrapper_warning, &status_),
+          std::bind_front(&ImageExporter::handle_interruption_end, &processes_.get_exporter()),
           std::bind_front(&NodeProtocol::handle_replayed_pages, &protocol_)};
 }
 
@@ -214,6 +228,7 @@ void NodeRuntime::remove_worker(Rank rank) {
   profiler_.record_stop(rank);
   memory_.remove_worker(rank);
   replays_.remove_worker(rank);
+  processes_.remove_worker(rank);
 }
 
 std::optional<NodeResult> NodeRuntime::run_event_loop() {
@@ -233,7 +248,8 @@ std::optional<NodeResult> NodeRuntime::run_event_loop() {
   if (result_) {
     if (fencing_reason_) {
       report_outage_to_workers();
-    } else {
+    } else if (!is_stopped_) {
+      // The workers of a stopped job continue in the next one, so their handlers must not run.
       std::atomic<StopScope>& stop_scope = store_.get_node_state().stop_scope;
       if (stop_scope != StopScope::job)
         stop_scope = has_job_result() ? StopScope::job : StopScope::node;
@@ -246,6 +262,7 @@ std::optional<NodeResult> NodeRuntime::run_event_loop() {
     result_->report = metrics_.build_report(protocol_.get_statistics());
     result_->report["node"] = to_index(self_.node);
     if (has_program_failed_ && has_job_result()) result_->report["program_error"] = true;
+    if (is_stopped_) result_->report["stopped"] = true;
     if (is_unverified_) result_->report["unverified"] = result_->reason;
     profiler_.extend_report(result_->report, protocol_.get_home_map());
     result_->report["counters"].update(stencil_runner_.build_counters());
@@ -259,8 +276,9 @@ std::optional<NodeResult> NodeRuntime::run_event_loop() {
   return std::move(result_);
 }
 
-bool NodeRuntime::request_snapshot() {
+bool NodeRuntime::request_snapshot(bool stops_job) {
   if (options_.snapshots.directory.empty()) return false;
+  if (stops_job) snapshots_.request_stop();
   protocol_.request_snapshot();
   return true;
 }
@@ -273,6 +291,7 @@ void NodeRuntime::handle_configuration(std::shared_ptr<const Configuration> conf
   configuration_ = configuration;
   status_.set_configuration(configuration);
   memory_.handle_configuration(*configuration);
+  processes_.handle_configuration(*configuration);
   prepare_job_output(options_, output_, *configuration);
   try {
     snapshots_.handle_configuration(*configuration);
@@ -345,6 +364,7 @@ void NodeRuntime::flush_batch() {
   if (std::exchange(is_recovering_, false)) metrics_.record_recovery();
   if (barrier_count_ != protocol_.get_barrier_count()) {
     barrier_count_ = protocol_.get_barrier_count();
+    store_.get_node_state().barrier_count = barrier_count_;
     metrics_.record_barrier(barrier_count_, protocol_.get_event_counts());
   }
 }
@@ -372,6 +392,7 @@ void NodeRuntime::schedule_tick() {
       membership_.report_worker_failure(rank, incarnation, /*must_relocate=*/true);
     }
     replays_.handle_tick(kTickInterval);
+    processes_.get_resumer().advance_time(kTickInterval);
     store_.get_node_state().is_disk_hung = replays_.is_disk_hung();
     membership_.report_protection(!protocol_.has_unprotected_rank() &&
                                   !workers_.has_unrestartable_shell_command());
@@ -394,6 +415,10 @@ nlohmann::json NodeRuntime::get_node_status() const {
                         {"last_snapshot", nullptr}};
   if (const auto reason = membership_.get_outage_reason()) status["outage"] = *reason;
   if (const auto fault = membership_.get_store_fault()) status["store_fault"] = *fault;
+  if (!options_.snapshots.directory.empty()) {
+    status["snapshot_directory"] = std::filesystem::absolute(options_.snapshots.directory);
+    status["is_stop_requested"] = snapshots_.is_stop_requested();
+  }
   if (const auto& outcome = snapshots_.get_last_outcome()) {
     status["last_snapshot"] = {{"barrier_count", outcome->barrier_count},
                                {"manifest_path", outcome->manifest_path},
@@ -456,10 +481,13 @@ void NodeRuntime::start_worker(Rank rank, const WorkerStart& start) {
   if (fencing_reason_ || is_ending_) return;
   memory_.add_worker(rank);
   const bool is_restart = configuration_->get_placement(to_shard(rank)).incarnation != 0;
+  const auto start_replay = [=, this](const WorkerStart& replay_start, const ReplayFiles& files) {
+    if (!fencing_reason_ && !is_ending_)
+      workers_.start_worker(rank, is_restart, replay_start, files);
+  };
+  if (processes_.try_open_image(rank, start, start_replay)) return;
   if (!start.replay) return start_command(rank, is_restart, start);
-  replays_.prepare_replay(*start.replay, [=, this](const ReplayFiles& files) {
-    if (!fencing_reason_ && !is_ending_) workers_.start_worker(rank, is_restart, start, files);
-  });
+  replays_.prepare_replay(*start.replay, std::bind_front(start_replay, start));
 }
 
 void NodeRuntime::start_command(Rank rank, bool is_restart, WorkerStart start) {

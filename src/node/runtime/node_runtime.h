@@ -11,6 +11,7 @@
 #include "node/runtime/outage_monitor.h"
 #include "node/runtime/stencil_runner.h"
 #include "node/runtime/stop_signal_handler.h"
+#include "node/snapshots/process_snapshots.h"
 #include "node/workers/common_directory_watcher.h"
 #include "node/workers/setup_gate.h"
 #include "node/workers/worker_supervisor.h"
@@ -44,7 +45,7 @@ class NodeRuntime final : private NodeHost {
 
   // Asks for a snapshot at the next barrier that allows one. Returns false if the job has no
   // snapshot directory.
-  bool request_snapshot();
+  bool request_snapshot(bool stops_job = false);
 
  private:
   using Clock = std::chrono::steady_clock;
@@ -127,6 +128,9 @@ class NodeRuntime final : private NodeHost {
                                 std::bind_front(&NodeRuntime::send_pieces, this)};
   StencilService& stencils_ = stencil_runner_.get_service();
   WorkerSupervisor workers_;
+  ProcessSnapshots processes_{
+      {io_context_, options_, launcher_, store_.get_descriptor()},
+      {protocol_, replays_, workers_, resume_point_, store_.get_node_state()}};
   SetupGate setup_gate_{
       io_context_, [this](Rank rank) { protocol_.handle_request(rank, SetupEffectRequest{}); }};
   std::optional<CommonDirectoryWatcher> directory_watcher_;
@@ -147,6 +151,8 @@ class NodeRuntime final : private NodeHost {
   bool has_program_failed_ = false;
   // The job has ended with kUnverifiedJobStatus.
   bool is_unverified_ = false;
+  // It has ended with kStoppedJobStatus.
+  bool is_stopped_ = false;
   uint64_t barrier_count_ = 0;
   // Since the last acquire or commit.
   uint64_t staged_bytes_ = 0;

@@ -10,6 +10,7 @@
 
 #include "channel/replay_messages.h"
 #include "common/memory_budget.h"
+#include "common/undo_record.h"
 #include "node/workers/library_variables.h"
 
 namespace tidemark {
@@ -121,14 +122,18 @@ bool has_other_hosts(const NodeOptions& options) {
 
 WorkerSettings build_worker_settings(const NodeOptions& options, Rank rank) {
   const HostShare share = compute_host_share(options);
-  return {rank,
-          options.layout.worker_count,
-          options.base_address,
-          MemoryBudget(options.memory_limit_bytes).get_worker_share_bytes(share.workers_per_node),
-          share.cores_per_worker,
-          options.restart,
-          options.diagnosis.is_checking_races,
-          has_other_hosts(options)};
+  WorkerSettings settings{
+      rank,
+      options.layout.worker_count,
+      options.base_address,
+      MemoryBudget(options.memory_limit_bytes).get_worker_share_bytes(share.workers_per_node),
+      share.cores_per_worker,
+      options.restart,
+      options.diagnosis.is_checking_races,
+      has_other_hosts(options)};
+  if (const std::string& directory = options.snapshots.get_journal_directory(); !directory.empty())
+    settings.undo_directory = std::filesystem::absolute(directory) / kUndoDirectoryName;
+  return settings;
 }
 
 void add_worker_environment(SubprocessOptions& process, const NodeOptions& options, Rank rank,

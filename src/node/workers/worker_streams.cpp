@@ -100,7 +100,25 @@ void WorkerStreams::add_environment_entries(std::vector<std::string>& entries) c
                                 get_inode(error_->get_program_descriptor())));
 }
 
+void WorkerStreams::continue_snapshot_streams() {
+  const auto start_output = [this](OutputPipe& pipe, uint64_t offset, const std::string& line,
+                                   uint64_t final_offset, std::string final_line) {
+    const uint64_t end_offset = offset + line.size();
+    if (final_offset + final_line.size() < end_offset)
+      final_line = line.substr(std::max(final_offset, offset) - offset);
+    const uint64_t final_end_offset = std::max(final_offset + final_line.size(), end_offset);
+    pipe.start_repetition(final_line.size(), 0, final_end_offset - end_offset);
+    if (!final_line.empty()) forwarder_.add_stream_text({pipe.get_stream(), 0, final_line});
+  };
+  const StreamOffsets& first = start_.checkpoint_streams;
+  const StreamOffsets& last = *start_.snapshot_streams;
+  if (checker_) checker_->open_streams(output_->get_stream(), error_->get_stream(), {});
+  start_output(*output_, first.output, first.unwritten_output, last.output, last.unwritten_output);
+  start_output(*error_, first.error, first.unwritten_error, last.error, last.unwritten_error);
+}
+
 void WorkerStreams::start_repetition() {
+  if (start_.snapshot_streams) return continue_snapshot_streams();
   if (input_) seek_input(start_.logged_streams.input);
   const StreamOffsets printed = has_launcher_ ? StreamOffsets{} : start_.logged_streams;
   const auto start_output = [this](OutputPipe& pipe, uint64_t offset,
@@ -212,14 +230,13 @@ StreamOffsets WorkerStreams::get_delivered_offsets() const {
   return offsets;
 }
 
-StreamOffsets WorkerStreams::record_checkpoint() {
+StreamOffsets WorkerStreams::split_incomplete_lines(StreamOffsets offsets) {
   const auto take_line = [this](OutputPipe& pipe, uint64_t& offset) {
     std::string line = forwarder_.get_deliveries().get_incomplete_line(
         pipe.get_stream(), pipe.get_min_offset(), offset);
     offset -= line.size();
     return line;
   };
-  StreamOffsets offsets = get_offsets();
   offsets.unwritten_output = take_line(*output_, offsets.output);
   offsets.unwritten_error = take_line(*error_, offsets.error);
   return offsets;

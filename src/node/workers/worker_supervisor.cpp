@@ -49,6 +49,10 @@ void WorkerSupervisor::start_worker(Rank rank, bool is_restart, const WorkerStar
     settings.replay = {start.replay->commit_count, /*is_detached=*/false, start.missing_pages,
                        files.log_size};
   }
+  if (start.snapshot_streams) {
+    settings.replay->is_from_snapshot = true;
+    settings.replay->has_consumed_input = start.snapshot_streams->input != 0;
+  }
   try {
     Worker worker{.start_time = std::chrono::steady_clock::now(), .is_restart = is_restart};
     worker.streams = std::make_unique<WorkerStreams>(
@@ -252,6 +256,11 @@ void WorkerSupervisor::handle_replay_report(Rank rank, const ReplayReport& repor
           dependency->directory_warning);
     }
   }
+  if (const auto* interruption = std::get_if<InterruptionEnded>(&report)) {
+    if (interruption->view_size_bytes)
+      return handlers_.on_interruption_ended(rank, *interruption, {});
+    worker.interruption_offsets = worker.streams->get_offsets();
+  }
   if (std::holds_alternative<ShellCommandStarted>(report)) return worker.begin_shell_command();
   if (std::holds_alternative<ShellCommandEnded>(report)) return worker.end_shell_command();
   if (worker.watchdog) worker.watchdog->record_progress();
@@ -316,6 +325,11 @@ void WorkerSupervisor::advance_time(ReplayWatchdog::Duration tick) {
     worker.streams->check_output();
     worker.wrapper->check_streams();
     if (worker.streams->has_read_other_input()) return;
+    if (auto& offsets = worker.interruption_offsets;
+        offsets && worker.streams->is_delivered(*offsets) && worker.streams->is_stored(*offsets)) {
+      handlers_.on_interruption_ended(
+          rank, {}, worker.streams->split_incomplete_lines(*std::exchange(offsets, std::nullopt)));
+    }
     if (worker.is_finalized) worker.process->detect_blocked_exit();
     if (!worker.watchdog) continue;
     if (const auto reason = worker.watchdog->advance_time(tick))

@@ -54,6 +54,9 @@ class WorkerSupervisor {
     std::function<void(Rank, const std::string& reason)> on_unverified_result;
     // See WrapperMonitor::Handlers.
     std::function<void(const std::string& text)> on_wrapper_warning;
+    // The output up to the offsets is delivered.
+    std::function<void(Rank, const InterruptionEnded&, const StreamOffsets&)>
+        on_interruption_ended = [](Rank, const InterruptionEnded&, const StreamOffsets&) {};
     // See NodeProtocol::handle_replayed_pages().
     std::function<void(Rank, std::vector<PageImage>)> on_replayed_pages;
   };
@@ -177,6 +180,8 @@ class WorkerSupervisor {
     std::deque<WorkerRequest> deferred_requests;
     std::optional<StreamOffsets> awaited_offsets;
     bool is_exit_deferred = false;
+    // An InterruptionEnded without a checkpoint waits until the output up to here is delivered.
+    std::optional<StreamOffsets> interruption_offsets;
     // Since when an output has been waiting for the backups.
     std::chrono::steady_clock::time_point output_request_time = kNever;
   };

@@ -23,6 +23,7 @@ class Snapshots final : public BarrierParticipant {
 
   void merge_arrival(BarrierArrive& total, const BarrierArrive& part) override {
     total.is_snapshot_requested |= part.is_snapshot_requested;
+    total.is_stop_requested |= part.is_stop_requested;
   }
   void build_arrival(BarrierArrive& total) override;
   void build_release(BarrierArrive& total, BarrierRelease& release) override;

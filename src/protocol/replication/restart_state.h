@@ -54,6 +54,8 @@ struct RestartState {
   std::set<LockId> inherited_locks;
   // See FileLockRequest.
   std::optional<LockId> file_lock;
+  // See InitializeRequest.
+  bool needs_snapshot_image = false;
 
   const std::optional<Checkpoint>& get_newest() const { return pending ? pending : selected; }
   bool has_pending_commit_checkpoint() const { return pending && pending->is_part_of_commit; }
@@ -68,7 +70,8 @@ struct RestartState {
 
   TIDEMARK_FIELDS(takes_checkpoints, first_incarnation, setup_incarnation, has_effects, selected,
                   pending, selected_count, input_log_size, streams, stream_usage,
-                  unprotected_reason, committed_locks, reserved_locks, inherited_locks, file_lock)
+                  unprotected_reason, committed_locks, reserved_locks, inherited_locks, file_lock,
+                  needs_snapshot_image)
 };
 
 }  // namespace tidemark

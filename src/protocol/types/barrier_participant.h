@@ -32,10 +32,12 @@ struct BarrierArrive {
   std::optional<UnverifiedResult> unverified_result;
   // Those that the subtree has not sent in this epoch.
   std::vector<PathUse> path_uses;
+  // See SnapshotHeader::stops_job.
+  bool is_stop_requested = false;
   size_t count_payload_bytes() const { return proposed_moves.count_bytes(); }
   TIDEMARK_FIELDS(has_waiting_rank, exited_rank, update_counts, proposed_moves, has_first_writes,
                   proposed_combined_pages, combined_writes, contributions, is_snapshot_requested,
-                  prevents_snapshot, unverified_result, path_uses)
+                  prevents_snapshot, unverified_result, path_uses, is_stop_requested)
 };
 
 // Also commits the moves of a preceding MigrationPrepare.
@@ -47,8 +49,9 @@ struct BarrierRelease {
   std::vector<PageImage> new_combined_pages;
   BarrierResults results;
   bool starts_snapshot = false;
+  bool stops_job = false;
   TIDEMARK_FIELDS(update_counts, lamport_time, combined_diffs, new_combined_pages, results,
-                  starts_snapshot)
+                  starts_snapshot, stops_job)
 };
 
 // The lesser of two optional ranks, ignoring absent ones.

@@ -25,6 +25,7 @@
 #include "restart/files/path_changes.h"
 #include "restart/files/saved_mappings.h"
 #include "restart/files/scratch_directory.h"
+#include "restart/files/undo_journal.h"
 #include "restart/files/unlogged_inputs.h"
 #include "restart/image/process_image.h"
 #include "restart/log/expected_record.h"
@@ -89,7 +90,8 @@ std::optional<std::string> install_call_filter(const CallLogOptions& options,
   if (auto reason = prepare_filter(options.is_strict)) return reason;
   log_state.options = options;
   log_state.hooks = {.repeat_signals = repeat_signals_before_record,
-                     .send_deferred_signals = unblock_deferred_signals};
+                     .send_deferred_signals = unblock_deferred_signals,
+                     .mark_undo_journal = mark_undo_journal_incomplete};
   log_state.original_process_id = log_state.process_id = get_real_process_id();
   log_state.writer.map_buffer(options.max_pending_size_bytes);
   identify_standard_streams();

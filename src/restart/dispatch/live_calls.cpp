@@ -21,6 +21,7 @@
 #include "restart/files/output_locks.h"
 #include "restart/files/path_changes.h"
 #include "restart/files/scratch_directory.h"
+#include "restart/files/undo_journal.h"
 #include "restart/log/attachment.h"
 #include "restart/log/hints.h"
 #include "restart/log/write_run.h"
@@ -33,6 +34,7 @@ namespace {
 constinit std::atomic<int> unrecorded_effect_count = 0;
 constinit FirstReason host_local_output;
 constinit bool has_wrapper_input = false;
+constinit bool has_consumed_input = false;
 
 // For a call that reads or writes through a descriptor.
 bool transfers_data(const Call& call) {
@@ -51,6 +53,10 @@ DescriptorStatus inspect_descriptor(const Call& call) {
   if (descriptor.stream == STDIN_FILENO && has_wrapper_input && log_state.is_restored) {
     fail_replay(
         FixedMessage("its standard input is a pipe from its wrapper; redirect a file instead"));
+  }
+  if (descriptor.stream == STDIN_FILENO && has_consumed_input) {
+    fail_replay(FixedMessage(
+        "it reads the standard input, of which the job before its snapshot has read a part"));
   }
   if (descriptor.kind == DescriptorKind::other) {
     disable_replay(FixedMessage("the program called {} on descriptor {} ({})", call.name,
@@ -265,6 +271,8 @@ std::optional<struct stat> find_path_status(const Call& call) {
 
 void mark_wrapper_input() { has_wrapper_input = true; }
 
+void mark_consumed_input() { has_consumed_input = true; }
+
 void count_stream_bytes(const Call&, int stream, long result) {
   if (stream < 0 || result <= 0) return;
   log_state.stream_offsets[stream] += result;
@@ -274,6 +282,7 @@ long record_call(const Call& call) {
   check_outputs_restored();
   DescriptorStatus descriptor = inspect_descriptor(call);
   check_host_path(call);
+  begin_undoable_call(call);
   CallRecord record = begin_record(call, descriptor);
   if (call.treatment == Treatment::output && call.effect != Effect::write &&
       call.effect != Effect::resize && call.effect != Effect::open) {
@@ -300,6 +309,7 @@ long record_call(const Call& call) {
     replicate_synced_records();
   }
   const long result = execute_with_sync(call);
+  finish_undoable_call(call, result);
   return finish_record(call, record, descriptor, result, attachment, /*is_repetition=*/false);
 }
 
@@ -318,6 +328,7 @@ long execute_unrecorded_call(const Call& call) {
   if (!has_external_effect(call, descriptor) && descriptor.kind != DescriptorKind::stream) {
     return execute_with_translation(call);
   }
+  if (is_recorded_thread) begin_undoable_call(call);
   // The successors of other ranks rely on the lock while this rank is unprotected.
   if (is_recorded_thread && log_state.has_started && needs_output_lock(call, descriptor) &&
       get_real_process_id() == log_state.process_id) {
@@ -331,9 +342,13 @@ long execute_unrecorded_call(const Call& call) {
   ++unrecorded_effect_count;
   const std::unique_ptr<std::atomic<int>, void (*)(std::atomic<int>*)> guard(
       &unrecorded_effect_count, [](std::atomic<int>* count) { --*count; });
-  disable_replay(FixedMessage("a signal handler, or a thread other than the initial one, called {}",
-                              call.name));
+  const FixedMessage reason("a signal handler, or a thread other than the initial one, called {}",
+                            call.name);
+  const bool lacks_undo_record = !is_recorded_thread && descriptor.kind != DescriptorKind::stream;
+  lacks_undo_record ? disable_replay(reason) : stop_log(reason);
   const long result = execute_with_translation(call);
+  // A snapshot may have begun during the call.
+  if (lacks_undo_record) mark_undo_journal_incomplete(reason);
   count_stream_bytes(call, descriptor.stream, result);
   return result;
 }

@@ -13,6 +13,7 @@
 #include "restart/dispatch/replayed_calls.h"
 #include "restart/files/host_paths.h"
 #include "restart/files/scratch_directory.h"
+#include "restart/files/undo_journal.h"
 #include "restart/files/unlogged_inputs.h"
 #include "restart/log/attachment.h"
 #include "restart/log/expected_record.h"
@@ -57,6 +58,7 @@ int record_command(const char* command, CallRecord record) {
   const std::optional<std::string> files = describe_inherited_files();
   if (!files || has_child_signal_handler()) stop_log_for_subprocess(reason);
   check_outputs_restored();
+  mark_undo_journal_incomplete(reason);
   const ScratchObserver scratch_observer;
   record.kind = CallRecordKind::intent;
   append_record(record);

@@ -1,5 +1,6 @@
 // The call log of a build without process images: it is never installed.
 #include "restart/dispatch/call_log.h"
+#include "restart/files/undo_interface.h"
 #include "restart/process/descendants.h"
 #include "restart/threads/initial_thread_scope.h"
 
@@ -66,6 +67,10 @@ std::optional<std::string> find_host_local_file() { return std::nullopt; }
 std::vector<std::string> get_written_paths() { return {}; }
 std::array<uint64_t, 3> get_stream_offsets() { return {}; }
 void mark_wrapper_input() {}
+void mark_consumed_input() {}
+void configure_undo_journal(const UndoJournalOptions&) {}
+void record_barrier_arrival() {}
+bool has_changed_file_since_arrival() { return false; }
 void mark_future_descendants() {}
 void restore_call_state(std::span<const std::byte>, std::span<const std::byte>, ReplayMode) {}
 bool has_unconsumed_records() { return false; }

@@ -279,8 +279,8 @@ void check_live_output(const Call& output) {
   log_directory_statuses();
   log_input_files(output);
   if (!unverifiable_input.is_set()) return;
-  disable_replay(FixedMessage("{}, and then called {} before its next commit",
-                              unverifiable_input.get_text(), output.name));
+  stop_log(FixedMessage("{}, and then called {} before its next commit",
+                        unverifiable_input.get_text(), output.name));
 }
 
 void verify_file_statuses() {

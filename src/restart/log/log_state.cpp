@@ -71,7 +71,7 @@ void replicate_unreplayable_reason() {
   log_state.unprotected_log_number = log_number;
 }
 
-void disable_replay(const FixedMessage& reason) {
+void stop_log(const FixedMessage& reason) {
   if (is_log_active() && get_real_process_id() == log_state.process_id) {
     if (is_replaying()) {
       report_divergence(FixedMessage("{}, which the log does not have", reason.get_text()));
@@ -80,6 +80,11 @@ void disable_replay(const FixedMessage& reason) {
     log_state.unreplayable_reason.set_reason(reason);
   }
   replicate_unreplayable_reason();
+}
+
+void disable_replay(const FixedMessage& reason) {
+  stop_log(reason);
+  log_state.hooks.mark_undo_journal(reason);
 }
 
 void stop_log_for_subprocess(const FixedMessage& reason) {
@@ -120,7 +125,7 @@ FixedMessage describe_overflow() {
 void append_record(const CallRecord& record, std::span<const iovec> segments) {
   if (is_binding(record)) ++log_state.binding_record_count;
   if (is_log_active() && !log_state.writer.append_record(record, segments)) {
-    disable_replay(describe_overflow());
+    stop_log(describe_overflow());
   }
 }
 

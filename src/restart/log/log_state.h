@@ -57,6 +57,8 @@ struct RecordingHooks {
   void (*repeat_signals)() = nullptr;
   // Sends the signals that a RecordingScope has deferred; see handler_scope.h.
   void (*send_deferred_signals)() = nullptr;
+  // Precedes an operation that may change a file without an undo record; see undo_journal.h.
+  void (*mark_undo_journal)(const FixedMessage& reason) = [](const FixedMessage&) {};
 };
 
 struct LogState {
@@ -142,6 +144,8 @@ void replicate_records();
 void replicate_unreplayable_reason();
 // Precedes an operation that replay cannot repeat. In replay it fails.
 void disable_replay(const FixedMessage& reason);
+// Likewise for one that changes no file, or has its undo records.
+void stop_log(const FixedMessage& reason);
 // Likewise for a subprocess or its pipe. Until the next commit, a successor replays the log up to
 // this point, runs the subprocess again, and marks the result as unverified.
 void stop_log_for_subprocess(const FixedMessage& reason);

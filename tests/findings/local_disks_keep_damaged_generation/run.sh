@@ -18,7 +18,8 @@ start_nodes() {
   done
   wait_until 40 grep -q 'starting at\|no complete snapshot' job.log || { cat job.log; finish_test 2 "NOT REACHED: no start"; }
 }
-truncate_part() { truncate -s 100 "$(find host-* -name "barrier-$1-*.part" -size +0 | head -1)"; }
+# Truncates every copy of one part.
+truncate_part() { truncate -s 100 host-*/snapshots/"$(find host-* -name "barrier-$1-*.part" -size +0 -printf '%f\n' | head -1)"; }
 list_generations() { find host-* -name '*.part' | sed 's/.*barrier-\([0-9]*\)-.*/\1/' | sort -nu | xargs; }
 start_nodes
 barrier_a=$(take_snapshot); barrier_b=$(take_snapshot)

@@ -1,0 +1,59 @@
+#include "cli/launch/snapshot_fallback.h"
+
+#include <spdlog/spdlog.h>
+
+#include "cli/job/hosts.h"
+#include "cli/job/secret.h"
+#include "snapshot/directory.h"
+
+namespace tidemark {
+namespace {
+
+constexpr unsigned kMaxAttemptCount = 3;
+
+// A job starts only with most of its nodes, and waits for the silent ones.
+void remove_lost_nodes(JobDescription& job, const std::set<NodeId>& lost_nodes) {
+  if (lost_nodes.empty() || job.addresses.size() - lost_nodes.size() < job.replica_count) return;
+  std::vector<NodeAddress> addresses;
+  std::vector<uint32_t> slot_counts;
+  for (uint32_t index = 0; index < job.addresses.size(); ++index) {
+    if (lost_nodes.contains(NodeId{index})) continue;
+    addresses.push_back(job.addresses[index]);
+    // A spare that replaces a lost node has the slots of the last other node.
+    const std::vector<uint32_t>& counts = job.rank_counts;
+    slot_counts.push_back(counts.empty() ? 1 : counts[std::min<size_t>(index, counts.size() - 1)]);
+  }
+  job.addresses = std::move(addresses);
+  job.spare_count -= std::min<uint32_t>(job.spare_count, lost_nodes.size());
+  slot_counts.resize(job.addresses.size() - job.spare_count);
+  job.rank_counts = divide_ranks(slot_counts, job.worker_count);
+}
+
+}  // namespace
+
+bool SnapshotFallback::prepare_attempt(LaunchOptions& options, const std::set<NodeId>& lost_nodes) {
+  JobDescription& job = options.job;
+  SnapshotOptions& snapshots = job.snapshots;
+  if (!snapshots.directory.empty() && !list_manifests(snapshots.directory).empty()) {
+    snapshots.resume_directory = snapshots.directory;
+  }
+  const std::vector<SnapshotFileName> manifests = list_manifests(snapshots.resume_directory);
+  if (manifests.empty()) return false;
+  const uint64_t barrier_count = manifests.front().barrier_count;
+  if (std::exchange(barrier_count_, barrier_count) != barrier_count) attempt_count_ = 0;
+  if (attempt_count_++ == kMaxAttemptCount) {
+    spdlog::error("the job has fallen back to its snapshot of barrier {} {} times, and ends",
+                  barrier_count, kMaxAttemptCount);
+    return false;
+  }
+  spdlog::warn(
+      "the job falls back to its snapshot of barrier {}: it has discarded the later commits, and "
+      "may repeat their standard output",
+      barrier_count);
+  if (options.ssh) remove_lost_nodes(job, lost_nodes);
+  // Another key excludes the nodes of the lost attempt.
+  job.job_id = generate_random_text(8);
+  return true;
+}
+
+}  // namespace tidemark

@@ -1,0 +1,150 @@
+#include "node/snapshots/image_exporter.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+namespace tidemark {
+
+std::string describe_image_options(const NodeOptions& options) {
+  return fmt::format("{} {} {}", to_index(options.restart.mode),
+                     to_index(options.restart.replication), options.diagnosis.is_checking_races);
+}
+
+bool ImageExporter::begin_snapshot(uint64_t barrier_count) {
+  snapshot_ = std::make_shared<Snapshot>(Snapshot{barrier_count});
+  for (const RankStatus& status : protocol_.get_rank_statuses()) add_rank(status);
+  return !snapshot_->exports.empty();
+}
+
+void ImageExporter::add_rank(const RankStatus& status) {
+  const Rank rank = status.rank;
+  const ShardReplica& replica = protocol_.get_replica(to_shard(rank));
+  const RestartState& restart = replica.get_restart_state();
+  if (!restart.needs_snapshot_image) return;
+  Export& entry = snapshot_->exports[rank];
+  entry.source.image = {.rank = rank, .final_streams = restart.streams};
+  entry.has_answer =
+      !restart.takes_checkpoints || status.activity != RankActivity::awaiting_barrier;
+  if (!entry.has_answer) workers_.send_reply(rank, Granted{.is_interruption = true});
+  if (!restart.selected) {
+    entry.source.files = std::make_shared<ReplayFiles>(
+        ReplayFiles{.error = restart.takes_checkpoints ? restart.explain_missing_protection()
+                                                       : "the job has --restart phases"});
+    return;
+  }
+  const ReplayPlan plan = restart.plan_replay(to_shard(rank), replica.get_record().interval);
+  entry.source.image.commit_count = plan.commit_count;
+  entry.source.image.checkpoint_streams = restart.selected->streams;
+  replays_.open_replay_files(
+      plan, [this, rank, weak_snapshot = std::weak_ptr(snapshot_),
+             log_size = restart.get_log_size(*restart.selected)](ReplayFiles files) {
+        if (weak_snapshot.expired() || !snapshot_->exports.contains(rank)) return;
+        Source& source = snapshot_->exports.at(rank).source;
+        files.log_size = log_size;
+        if (!source.files) source.files = std::make_shared<ReplayFiles>(std::move(files));
+        advance_exports();
+      });
+}
+
+ImageExporter::Export* ImageExporter::find_unanswered_export(Rank rank) {
+  if (!snapshot_) return nullptr;
+  const auto entry = snapshot_->exports.find(rank);
+  return entry == snapshot_->exports.end() || entry->second.has_answer ? nullptr : &entry->second;
+}
+
+void ImageExporter::offer_checkpoint(Rank rank, const CheckpointRequest& request,
+                                     const FileDescriptor& file) {
+  Export* const entry = find_unanswered_export(rank);
+  if (entry == nullptr) return;
+  entry->candidate = {
+      {.rank = rank, .checkpoint_streams = request.streams, .final_streams = request.streams},
+      std::make_shared<ReplayFiles>(
+          ReplayFiles{.checkpoint = FileDescriptor(::fcntl(file.get(), F_DUPFD_CLOEXEC, 0)),
+                      .checkpoint_size = request.size_bytes})};
+}
+
+void ImageExporter::handle_interruption_end(Rank rank, const InterruptionEnded& report,
+                                            const StreamOffsets& streams) {
+  Export* const entry = find_unanswered_export(rank);
+  if (entry == nullptr) return;
+  if (entry->candidate && report.view_size_bytes) {
+    entry->source = std::move(*entry->candidate);
+    entry->source.files->checkpoint_size -= *report.view_size_bytes;
+  } else {
+    entry->source.image.final_streams = streams;
+  }
+  remove_worker(rank);
+}
+
+void ImageExporter::remove_worker(Rank rank) {
+  Export* const entry = find_unanswered_export(rank);
+  if (entry == nullptr) return;
+  entry->has_answer = true;
+  entry->candidate.reset();
+  // The protocol may be the caller, and must not be reentered.
+  disk_thread_.post_task_with_continuation(
+      [this] { return std::bind_front(&ImageExporter::advance_exports, this); });
+}
+
+void ImageExporter::handle_part_written(std::string description) {
+  snapshot_->part_description = std::move(description);
+  advance_exports();
+}
+
+void ImageExporter::advance_exports() {
+  if (!snapshot_) return;
+  for (auto& [rank, entry] : snapshot_->exports) {
+    if (entry.has_answer && entry.source.files && !std::exchange(entry.is_writing, true))
+      write_image(rank, entry.source);
+  }
+  if (snapshot_->exports.empty() && snapshot_->part_description) report_part();
+}
+
+void ImageExporter::write_image(Rank rank, const Source& source) {
+  disk_thread_.post_task_with_continuation(
+      [this, rank, image = source.image, files = source.files, runtime = runtime_,
+       directory = options_.snapshots.directory, barrier_count = snapshot_->barrier_count,
+       weak_snapshot = std::weak_ptr(snapshot_)]() mutable -> DiskThread::Continuation {
+        if (weak_snapshot.expired()) return {};
+        ImageSet images;
+        std::string error;
+        try {
+          if (files->error.empty()) {
+            images.build_id = runtime->store_files(directory);
+            image.checkpoint = write_image_file(directory, barrier_count, files->checkpoint,
+                                                files->checkpoint_size);
+            image.log = write_image_file(directory, barrier_count, files->log, files->log_size);
+            images.images = {image};
+          } else {
+            images.missing_reason = fmt::format("rank {}: {}", to_index(rank), files->error);
+          }
+        } catch (const std::exception& exception) {
+          error = fmt::format("the image of rank {}: {}", to_index(rank), exception.what());
+        }
+        *files = {};
+        return [this, rank, images, error, weak_snapshot] {
+          if (weak_snapshot.expired()) return;
+          if (!error.empty()) snapshot_->error = error;
+          snapshot_->images.merge_images(images);
+          snapshot_->exports.erase(rank);
+          advance_exports();
+        };
+      });
+}
+
+void ImageExporter::report_part() {
+  const std::shared_ptr<Snapshot> snapshot = std::exchange(snapshot_, nullptr);
+  auto json = nlohmann::json::parse(*snapshot->part_description);
+  if (json.is_object() && (!snapshot->images.is_empty() || !snapshot->error.empty())) {
+    snapshot->images.command = options_.command;
+    snapshot->images.options = describe_image_options(options_);
+    json["image_set"] = encode_image_set(snapshot->images);
+    json["image_error"] = snapshot->error;
+  }
+  protocol_.handle_snapshot_part(
+      json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
+}
+
+}  // namespace tidemark

@@ -1,0 +1,80 @@
+#pragma once
+
+#include "node/replay/replay_service.h"
+#include "node/snapshots/stored_runtime.h"
+#include "snapshot/process_images.h"
+
+namespace tidemark {
+
+// Adds the process images of this node's ranks to its part of a snapshot.
+//
+// The release of the barrier interrupts each rank's wait. A checkpoint that the rank takes there
+// needs neither its shared pages nor a log. Otherwise its image is its selected checkpoint, with
+// the input log up to the release.
+class ImageExporter {
+ public:
+  ImageExporter(asio::io_context& io_context, const NodeOptions& options, NodeProtocol& protocol,
+                ReplayService& replays, WorkerSupervisor& workers,
+                std::shared_ptr<const StoredRuntime> runtime)
+      : options_(options),
+        protocol_(protocol),
+        replays_(replays),
+        workers_(workers),
+        runtime_(std::move(runtime)),
+        disk_thread_(io_context, "--snapshot-directory " + options.snapshots.directory) {}
+
+  // See SnapshotHost::begin_images(). Returns whether a local rank needs an image.
+  bool begin_snapshot(uint64_t barrier_count);
+  // Passes the description to the protocol, with the images once they are durable.
+  void handle_part_written(std::string description);
+  void abandon_snapshot() { snapshot_.reset(); }
+
+  void offer_checkpoint(Rank rank, const CheckpointRequest& request, const FileDescriptor& file);
+  // The rank has printed `streams`, and continues only after the barrier.
+  void handle_interruption_end(Rank rank, const InterruptionEnded& report,
+                               const StreamOffsets& streams);
+  // The rank's worker will not answer.
+  void remove_worker(Rank rank);
+
+ private:
+  struct Source {
+    RankImage image;
+    // Null until they are open.
+    std::shared_ptr<ReplayFiles> files;
+  };
+  struct Export {
+    Source source;
+    // The rank's last checkpoint since the release.
+    std::optional<Source> candidate;
+    bool has_answer = false;
+    bool is_writing = false;
+  };
+  struct Snapshot {
+    uint64_t barrier_count = 0;
+    std::map<Rank, Export> exports;
+    ImageSet images;
+    std::optional<std::string> part_description;
+    // Why a file could not be written.
+    std::string error;
+  };
+
+  void add_rank(const RankStatus& status);
+  Export* find_unanswered_export(Rank rank);
+  void advance_exports();
+  void write_image(Rank rank, const Source& source);
+  void report_part();
+
+  const NodeOptions& options_;
+  NodeProtocol& protocol_;
+  ReplayService& replays_;
+  WorkerSupervisor& workers_;
+  const std::shared_ptr<const StoredRuntime> runtime_;
+  // Callbacks have weak references to it.
+  std::shared_ptr<Snapshot> snapshot_;
+  DiskThread disk_thread_;
+};
+
+// The options of a job on which its images depend, apart from its command and its worker count.
+std::string describe_image_options(const NodeOptions& options);
+
+}  // namespace tidemark

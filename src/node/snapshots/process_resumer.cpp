@@ -1,0 +1,332 @@
+#include "node/snapshots/process_resumer.h"
+
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+#include <thread>
+
+#include "node/snapshots/image_exporter.h"
+#include "snapshot/directory.h"
+
+namespace tidemark {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kMaxTrialCount = 4;
+constexpr std::chrono::milliseconds kLockPollInterval{50};
+constexpr const char* kDataRemedy =
+    "a program with TDM_RESTARTABLE or TDM_RESUMABLE can use the snapshot's memory alone with "
+    "--ignore-images";
+
+ReplayFiles open_image_files(const fs::path& directory, const RankImage& image) {
+  return {open_image_file(directory, image.checkpoint), open_image_file(directory, image.log),
+          image.checkpoint.size_bytes, image.log.size_bytes};
+}
+
+}  // namespace
+
+struct ProcessResumer::Preparation {
+  ProcessRequest request;
+  ImageSet images;
+  std::optional<FileRollback> rollback;
+  std::string unverified_reason;
+  // It guards `is_cancelled`, and the calls of Context::has_lease.
+  std::mutex mutex;
+  bool is_cancelled = false;
+
+  uint64_t get_barrier_count() const { return request.manifest.header.barrier_count; }
+  const SnapshotProcesses& get_processes() const { return request.manifest.processes.value(); }
+};
+
+// Only the disk thread changes it.
+struct ProcessResumer::Context {
+  void check_job(Preparation& preparation) const;
+  void verify_images(Preparation& preparation) const;
+  // Waits while this node has no lease. Throws if the preparation is cancelled.
+  void await_lease(Preparation& preparation) const;
+  void lock_exclusively(Preparation& preparation);
+  void roll_back_files(Preparation& preparation);
+  void lock_shared();
+  // Precedes the start of a worker whose changes the resumed directory's journal will not have.
+  void leave_journal(uint64_t barrier_count);
+
+  const NodeOptions options;
+  const fs::path directory;
+  const std::shared_ptr<const StoredRuntime> runtime;
+  const std::function<bool()> has_lease;
+  // The first is that of a rollback, and the second that of the workers.
+  std::optional<UndoLock> rollback_lock;
+  std::optional<UndoLock> worker_lock;
+  bool has_left_journal = false;
+};
+
+void ProcessResumer::Context::check_job(Preparation& preparation) const {
+  const uint64_t build_id = preparation.get_processes().build_id;
+  if (build_id != runtime->get_build_id()) {
+    throw std::runtime_error(fmt::format(
+        "the snapshot's processes continue only under the build of Tidemark that wrote them; "
+        "repeat the command with {}/bin/tidemark. Otherwise {}",
+        StoredRuntime::get_directory(directory, build_id).string(), kDataRemedy));
+  }
+  preparation.images = decode_image_set(preparation.get_processes().image_set);
+  const ImageSet& images = preparation.images;
+  std::string difference;
+  if (images.images.size() != options.layout.worker_count) {
+    difference = fmt::format("--workers {}", images.images.size());
+  } else if (images.command != options.command) {
+    difference = fmt::format("the command `{}`", fmt::join(images.command, " "));
+  } else if (images.options != describe_image_options(options)) {
+    difference = "the same --restart, --replication and --check-races";
+  }
+  if (difference.empty()) return;
+  throw std::runtime_error(fmt::format(
+      "the snapshot's processes continue only with {}. Otherwise {}", difference, kDataRemedy));
+}
+
+void ProcessResumer::Context::verify_images(Preparation& preparation) const {
+  const fs::path manifest_path = directory / preparation.request.manifest_name;
+  open_trusted_file(manifest_path);
+  if (!UndoDirectory(directory).has_generation(preparation.get_processes())) {
+    throw DamagedSnapshot(fmt::format("the undo journal {} does not lead to {}",
+                                      UndoDirectory(directory).get_path().string(),
+                                      manifest_path.string()));
+  }
+  check_job(preparation);
+  for (const RankImage& image : preparation.images.images) open_image_files(directory, image);
+}
+
+void ProcessResumer::Context::await_lease(Preparation& preparation) const {
+  for (;; std::this_thread::sleep_for(kLockPollInterval)) {
+    const std::scoped_lock lock(preparation.mutex);
+    if (preparation.is_cancelled) throw std::runtime_error("the epoch has ended");
+    if (has_lease()) return;
+  }
+}
+
+void ProcessResumer::Context::lock_exclusively(Preparation& preparation) {
+  const UndoDirectory journal(directory);
+  rollback_lock.emplace(journal);
+  const auto deadline = std::chrono::steady_clock::now() + options.start_timeout;
+  for (unsigned attempt_count = 0; !rollback_lock->try_lock_exclusive(); ++attempt_count) {
+    await_lease(preparation);
+    const std::string reason =
+        fmt::format("a node of another job still uses {}", journal.get_path().string());
+    if (std::chrono::steady_clock::now() > deadline)
+      throw std::runtime_error(reason + " after --start-timeout; end that job first");
+    if (attempt_count * kLockPollInterval == std::chrono::seconds(1))
+      spdlog::warn("{}; waiting until the start timeout", reason);
+    std::this_thread::sleep_for(kLockPollInterval);
+  }
+  // That job may have written a snapshot meanwhile, or rolled back to an earlier one.
+  if (!journal.has_generation(preparation.get_processes()) ||
+      list_manifests(directory).front().id != preparation.request.newest_checksum) {
+    throw std::runtime_error(
+        fmt::format("another job has changed {} since this job started; repeat the command",
+                    directory.string()));
+  }
+  preparation.rollback.emplace(directory, preparation.get_barrier_count());
+}
+
+void ProcessResumer::Context::roll_back_files(Preparation& preparation) {
+  const UndoDirectory journal(directory);
+  const uint64_t barrier_count = preparation.get_barrier_count();
+  if (preparation.rollback) {
+    FileRollback& rollback = *preparation.rollback;
+    for (const RankImage& image : preparation.images.images) {
+      const std::optional<WrapperState>& wrapper = image.checkpoint_streams.wrapper;
+      if (wrapper && wrapper->tee) rollback.add_tee_file(*wrapper->tee);
+    }
+    rollback.apply_records(preparation.get_processes(), [&] { await_lease(preparation); });
+    rollback_lock->try_lock_shared();
+    spdlog::warn("continuing {} processes from barrier {}{}", preparation.images.images.size(),
+                 barrier_count,
+                 !fs::exists(rollback.get_backup_directory())
+                     ? ""
+                     : "; the files are rolled back to it, and their later contents are in " +
+                           rollback.get_backup_directory().string());
+  }
+  preparation.unverified_reason = journal.find_incomplete_mark(barrier_count);
+  if (!journal.is_original(preparation.get_processes()))
+    preparation.unverified_reason =
+        "the snapshot directory was copied, and its job may have continued";
+}
+
+void ProcessResumer::Context::lock_shared() {
+  if (worker_lock) return;
+  const std::string& journal_directory = options.snapshots.get_journal_directory();
+  if (!worker_lock.emplace(UndoDirectory(journal_directory)).try_lock_shared()) {
+    worker_lock.reset();
+    throw std::runtime_error(
+        fmt::format("another job is rolling back the files of {}", journal_directory));
+  }
+}
+
+void ProcessResumer::Context::leave_journal(uint64_t barrier_count) {
+  const UndoDirectory journal(directory);
+  if (std::exchange(has_left_journal, true) || !fs::exists(journal.get_path())) return;
+  if (options.snapshots.ignores_images) {
+    journal.mark_incomplete(barrier_count, "a job has resumed from it with --ignore-images");
+  } else if (!fs::equivalent(directory, options.snapshots.get_journal_directory())) {
+    journal.mark_incomplete(barrier_count,
+                            "a job has resumed from it with another --snapshot-directory");
+  }
+}
+
+ProcessResumer::ProcessResumer(const DetachedReplay::Context& context,
+                               const ResumePoint& resume_point,
+                               std::shared_ptr<const StoredRuntime> runtime,
+                               std::function<bool()> has_lease)
+    : replay_context_(context),
+      resume_point_(resume_point),
+      context_(new Context{context.options, resume_point.get_directory(), std::move(runtime),
+                           std::move(has_lease)}),
+      disk_thread_(context.io_context, "--resume " + resume_point.get_directory().string()) {}
+
+void ProcessResumer::cancel_preparation() {
+  trials_.clear();
+  const std::shared_ptr<Preparation> preparation = std::exchange(preparation_, nullptr);
+  if (preparation) {
+    const std::scoped_lock lock(preparation->mutex);
+    preparation->is_cancelled = true;
+  }
+  // The next epoch may have another coordinator.
+  disk_thread_.post_task([context = context_] { context->rollback_lock.reset(); });
+}
+
+void ProcessResumer::run_step(std::function<void(Context&, Preparation&)> task,
+                              std::function<void()> continuation) {
+  disk_thread_.post_task_with_continuation([this, task = std::move(task),
+                                            continuation = std::move(continuation),
+                                            context = context_, preparation = preparation_] {
+    std::optional<ProcessOutcome> failure;
+    try {
+      task(*context, *preparation);
+    } catch (const DamagedSnapshot& error) {
+      failure = {.damage = error.what()};
+    } catch (const std::exception& error) {
+      failure = {.error = error.what()};
+    }
+    return [this, continuation, preparation, failure] {
+      if (preparation != preparation_) return;
+      if (failure) return finish_preparation(*failure);
+      continuation();
+    };
+  });
+}
+
+void ProcessResumer::prepare_processes(const ProcessRequest& request, ProcessHandler on_prepared) {
+  preparation_ = std::make_shared<Preparation>();
+  preparation_->request = request;
+  on_prepared_ = std::move(on_prepared);
+  run_step(
+      [](Context& context, Preparation& preparation) {
+        context.verify_images(preparation);
+        if (preparation.request.needs_rollback) context.lock_exclusively(preparation);
+      },
+      [this] {
+        started_trial_count_ = preparation_->rollback ? 0 : preparation_->images.images.size();
+        start_trials();
+      });
+}
+
+void ProcessResumer::start_trials() {
+  const std::vector<RankImage>& images = preparation_->images.images;
+  while (trials_.size() < kMaxTrialCount && started_trial_count_ < images.size())
+    start_trial(images[started_trial_count_++]);
+  if (!trials_.empty()) return;
+  run_step(&Context::roll_back_files,
+           [this] { finish_preparation({.unverified_reason = preparation_->unverified_reason}); });
+}
+
+void ProcessResumer::start_trial(const RankImage& image) {
+  const Rank rank = image.rank;
+  trials_[rank] = nullptr;
+  const auto files = std::make_shared<ReplayFiles>();
+  // A log or the rollback may move the files that the checkpoint has open.
+  const ReplaySettings settings{
+      .is_detached = true,
+      .is_from_snapshot = true,
+      .checks_files = image.log.size_bytes == 0 && !preparation_->rollback->restores_paths()};
+  const auto finish_trial = [this, rank](const ReplayOutcome& outcome) {
+    trials_.erase(rank);
+    if (outcome.error.empty()) return start_trials();
+    finish_preparation({.error = fmt::format("rank {} cannot continue, so no file was changed: {}",
+                                             to_index(rank), outcome.error)});
+  };
+  run_step(
+      [files, checkpoint = image.checkpoint](Context& context, Preparation&) {
+        *files = open_image_files(context.directory, {.checkpoint = checkpoint});
+      },
+      [=, this] {
+        trials_[rank] =
+            std::make_unique<DetachedReplay>(replay_context_, rank, settings, finish_trial);
+        trials_[rank]->start_process(std::move(*files));
+      });
+}
+
+void ProcessResumer::finish_preparation(ProcessOutcome outcome) {
+  if (outcome.damage.empty() && outcome.error.empty()) {
+    preparation_.reset();
+  } else {
+    cancel_preparation();
+  }
+  std::exchange(on_prepared_, {})(std::move(outcome));
+}
+
+void ProcessResumer::advance_time(ReplayWatchdog::Duration tick) {
+  std::vector<Rank> ranks;
+  ranks.reserve(trials_.size());
+  for (const auto& [rank, trial] : trials_) ranks.push_back(rank);
+  // The end of a trial may remove any of them.
+  for (const Rank rank : ranks) {
+    if (trials_.contains(rank) && trials_.at(rank)) trials_.at(rank)->advance_time(tick);
+  }
+}
+
+void ProcessResumer::lock_journal() {
+  disk_thread_.post_task([context = context_] { context->lock_shared(); });
+}
+
+void ProcessResumer::record_start_in_main() {
+  if (!context_->options.snapshots.ignores_images) return;
+  disk_thread_.post_task(
+      [context = context_, barrier_count = resume_point_.get_id().barrier_count] {
+        context->leave_journal(barrier_count);
+      });
+}
+
+void ProcessResumer::open_image(
+    Rank rank, WorkerStart start,
+    std::function<void(const WorkerStart&, const ReplayFiles&)> on_opened) {
+  const ResumePoint::GenerationId& id = resume_point_.get_id();
+  const SnapshotFileName name{id.barrier_count, SnapshotFileKind::manifest, id.checksum};
+  starts_[rank] = std::make_shared<bool>();
+  disk_thread_.post_task_with_continuation([context = context_, name, rank,
+                                            start = std::move(start),
+                                            on_opened = std::move(on_opened),
+                                            token = std::weak_ptr(starts_[rank])]() mutable {
+    const auto files = std::make_shared<ReplayFiles>();
+    try {
+      context->lock_shared();
+      context->leave_journal(name.barrier_count);
+      const Manifest manifest = decode_manifest(read_manifest_text(context->directory, name));
+      for (const RankImage& image : decode_image_set(manifest.processes.value().image_set).images) {
+        if (image.rank != rank) continue;
+        *files = open_image_files(context->directory, image);
+        start.replay = ReplayPlan{.shard = to_shard(rank), .commit_count = image.commit_count};
+        start.checkpoint_streams = image.checkpoint_streams;
+        start.snapshot_streams = image.final_streams;
+        // The job's executable may load another build of the library by now.
+        if (auto& wrapper = start.checkpoint_streams.wrapper) wrapper->is_job_executable = false;
+      }
+    } catch (const std::exception& error) {
+      files->error = error.what();
+    }
+    return [start, files, on_opened, token] {
+      if (!token.expired()) on_opened(start, *files);
+    };
+  });
+}
+
+}  // namespace tidemark

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <atomic>
+
+#include "node/replay/detached_replay.h"
+#include "node/snapshots/stored_runtime.h"
+#include "snapshot/file_rollback.h"
+#include "snapshot/resume_planner.h"
+#include "snapshot/resume_point.h"
+
+namespace tidemark {
+
+// Continues the processes of a snapshot, for one incarnation of a node.
+//
+// The coordinator verifies the images, locks the undo journal, restores each image on trial, and
+// only then rolls the files back. An image then replaces its rank's start in main, until the rank
+// has a checkpoint in this job.
+class ProcessResumer {
+ public:
+  // `has_lease` is called on another thread, only while this object exists.
+  ProcessResumer(const DetachedReplay::Context& context, const ResumePoint& resume_point,
+                 std::shared_ptr<const StoredRuntime> runtime, std::function<bool()> has_lease);
+  ~ProcessResumer() { cancel_preparation(); }
+
+  // See ResumePlanner::Settings.
+  void prepare_processes(const ProcessRequest& request, ProcessHandler on_prepared);
+  // At the end of an epoch. No file changes once it has returned, apart from a change in progress.
+  void cancel_preparation();
+  void advance_time(ReplayWatchdog::Duration tick);
+
+  // Keeps another job from rolling back the files, until this object is destroyed.
+  void lock_journal();
+  bool has_images() const { return resume_point_.get_id().has_images != 0; }
+  // Precedes each start of a rank unless has_images().
+  void record_start_in_main();
+  // Calls `on_opened` in any case, unless cancel_start() precedes that.
+  void open_image(Rank rank, WorkerStart start,
+                  std::function<void(const WorkerStart&, const ReplayFiles&)> on_opened);
+  void cancel_start(Rank rank) { starts_.erase(rank); }
+
+ private:
+  // The disk thread shares these two.
+  struct Context;
+  struct Preparation;
+
+  // Runs `task` on the disk thread, and then `continuation` unless there was an error.
+  void run_step(std::function<void(Context&, Preparation&)> task,
+                std::function<void()> continuation);
+  void start_trials();
+  void start_trial(const RankImage& image);
+  void finish_preparation(ProcessOutcome outcome);
+
+  const DetachedReplay::Context replay_context_;
+  const ResumePoint& resume_point_;
+  const std::shared_ptr<Context> context_;
+  std::shared_ptr<Preparation> preparation_;
+  ProcessHandler on_prepared_;
+  // A null entry waits for its files.
+  std::map<Rank, std::unique_ptr<DetachedReplay>> trials_;
+  size_t started_trial_count_ = 0;
+  // The continuations of open_image() have weak references to these.
+  std::map<Rank, std::shared_ptr<bool>> starts_;
+  DiskThread disk_thread_;
+};
+
+}  // namespace tidemark

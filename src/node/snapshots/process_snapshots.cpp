@@ -1,0 +1,70 @@
+#include "node/snapshots/process_snapshots.h"
+
+namespace tidemark {
+namespace {
+
+// All incarnations have the files that the node was started from.
+std::shared_ptr<const StoredRuntime> get_runtime(const SnapshotOptions& options) {
+  if (options.get_journal_directory().empty()) return nullptr;
+  static const auto kRuntime = std::make_shared<const StoredRuntime>();
+  return kRuntime;
+}
+
+}  // namespace
+
+ProcessSnapshots::ProcessSnapshots(const DetachedReplay::Context& context,
+                                   const Components& components)
+    : options_(context.options),
+      components_(components),
+      exporter_(context.io_context, options_, components.protocol, components.replays,
+                components.workers, get_runtime(options_.snapshots)),
+      resumer_(context, components.resume_point, get_runtime(options_.snapshots),
+               [&state = components.node_state] {
+                 return BootClock::now() < state.lease_deadline.load();
+               }) {}
+
+void ProcessSnapshots::handle_configuration(const Configuration& configuration) {
+  exporter_.abandon_snapshot();
+  resumer_.cancel_preparation();
+  // The job may have a snapshot from before this node's first epoch.
+  std::atomic<uint64_t>& generation = components_.node_state.snapshot_generation;
+  if (generation == 0 &&
+      (configuration.epoch != Epoch{1} || !options_.snapshots.resume_directory.empty()))
+    generation = 1;
+}
+
+void ProcessSnapshots::begin_snapshot(uint64_t barrier_count) {
+  ++components_.node_state.snapshot_generation;
+  if (exporter_.begin_snapshot(barrier_count)) resumer_.lock_journal();
+}
+
+void ProcessSnapshots::remove_worker(Rank rank) {
+  exporter_.remove_worker(rank);
+  resumer_.cancel_start(rank);
+}
+
+bool ProcessSnapshots::starts_from_image(Rank rank) const {
+  const RestartState& restart =
+      components_.protocol.get_replica(to_shard(rank)).get_restart_state();
+  return resumer_.has_images() && !restart.selected && !restart.has_effects;
+}
+
+bool ProcessSnapshots::try_open_image(
+    Rank rank, const WorkerStart& start,
+    std::function<void(const WorkerStart&, const ReplayFiles&)> on_opened) {
+  if (start.replay) {
+    const RestartState& restart =
+        components_.protocol.get_replica(to_shard(rank)).get_restart_state();
+    if (restart.needs_snapshot_image && !options_.snapshots.get_journal_directory().empty())
+      resumer_.lock_journal();
+    return false;
+  }
+  if (!resumer_.has_images()) {
+    resumer_.record_start_in_main();
+    return false;
+  }
+  resumer_.open_image(rank, start, std::move(on_opened));
+  return true;
+}
+
+}  // namespace tidemark

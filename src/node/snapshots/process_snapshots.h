@@ -1,0 +1,44 @@
+#pragma once
+
+#include "channel/node_memory.h"
+#include "node/snapshots/image_exporter.h"
+#include "node/snapshots/process_resumer.h"
+
+namespace tidemark {
+
+// Connects the images and the undo journal of snapshots to one incarnation of a node. See
+// docs/design/process-snapshots.md.
+class ProcessSnapshots {
+ public:
+  struct Components {
+    NodeProtocol& protocol;
+    ReplayService& replays;
+    WorkerSupervisor& workers;
+    const ResumePoint& resume_point;
+    SharedNodeState& node_state;
+  };
+
+  ProcessSnapshots(const DetachedReplay::Context& context, const Components& components);
+
+  ImageExporter& get_exporter() { return exporter_; }
+  ProcessResumer& get_resumer() { return resumer_; }
+
+  void handle_configuration(const Configuration& configuration);
+  // See SnapshotHost::begin_snapshot().
+  void begin_snapshot(uint64_t barrier_count);
+  void remove_worker(Rank rank);
+
+  // Whether the rank has only its image, because it has had no effect in this job.
+  bool starts_from_image(Rank rank) const;
+  // Precedes each start of a worker. Returns whether an image replaces its start in main.
+  bool try_open_image(Rank rank, const WorkerStart& start,
+                      std::function<void(const WorkerStart&, const ReplayFiles&)> on_opened);
+
+ private:
+  const NodeOptions& options_;
+  const Components components_;
+  ImageExporter exporter_;
+  ProcessResumer resumer_;
+};
+
+}  // namespace tidemark

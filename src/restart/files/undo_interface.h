@@ -1,0 +1,27 @@
+// The functions of the undo journal that the worker calls. The rules of call_log.h apply.
+#pragma once
+
+#include <atomic>
+#include <string>
+
+namespace tidemark {
+
+struct UndoJournalOptions {
+  // See common/undo_record.h.
+  std::string directory;
+  // These two are the node's; see SharedNodeState.
+  const std::atomic<uint64_t>* barrier_count = nullptr;
+  const std::atomic<uint64_t>* generation = nullptr;
+  // A signal ends the node, so no barrier may be released any more.
+  bool (*is_node_stopping)() = nullptr;
+};
+
+// Starts the journal. A restored process calls it again, before its threads run.
+void configure_undo_journal(const UndoJournalOptions& options);
+// Precedes the commit of each arrival at a barrier, also in a replay.
+void record_barrier_arrival();
+bool has_changed_file_since_arrival();
+// An earlier job has read a part of the standard input, so a live read fails the replay.
+void mark_consumed_input();
+
+}  // namespace tidemark

@@ -1,0 +1,147 @@
+#include "restart/files/undo_journal.h"
+
+#include <cstring>
+
+#include "restart/files/undo_recorder.h"
+#include "restart/log/library_scope.h"
+
+namespace tidemark {
+namespace {
+
+// A change waits at most 5 s for the release of a barrier. Another rank's arrival may depend on it.
+constexpr timespec kReleasePollInterval{0, 500'000};
+constexpr int kMaxReleasePollCount = 10'000;
+
+class UndoJournal {
+ public:
+  UndoJournal(const UndoJournalOptions& options, uint64_t arrival_count)
+      : options_(options), writer_(options.directory), arrival_count_(arrival_count) {}
+
+  void record_arrival() {
+    has_changed_file_ = false;
+    ++arrival_count_;
+  }
+  uint64_t get_arrival_count() const { return arrival_count_; }
+  bool has_changed_file() const { return has_changed_file_; }
+
+  void begin_call(const Call& call);
+  void finish_call(const Call& call, long result) {
+    if (recorder_) recorder_->record_result(call, result);
+  }
+  void mark_incomplete(const FixedMessage& reason);
+
+ private:
+  bool is_barrier_released() const { return *options_.barrier_count >= arrival_count_; }
+  bool await_release();
+  void write_mark(uint64_t barrier_count, const char* extension, const FixedMessage& reason) const;
+
+  const UndoJournalOptions options_;
+  UndoWriter writer_;
+  std::optional<UndoRecorder> recorder_;
+  // The value of `*options_.generation` for which `recorder_` is valid.
+  uint64_t recorder_generation_ = 0;
+  std::atomic<uint64_t> arrival_count_;
+  std::atomic<bool> has_changed_file_ = false;
+  // The last arrival after which a change has not awaited the release.
+  uint64_t unordered_arrival_count_ = 0;
+  // The generation of the last mark, and the arrival of the last one that preceded its release.
+  std::atomic<uint64_t> marked_generation_ = 0;
+  std::atomic<uint64_t> marked_arrival_count_ = 0;
+};
+
+// Never destroyed: exit handlers make system calls too.
+constinit UndoJournal* undo_journal = nullptr;
+
+// Inside a split barrier, a change must follow all that any rank has made before its arrival. A
+// rollback could not otherwise separate two appends to one file.
+bool UndoJournal::await_release() {
+  for (int poll_count = 0; !is_barrier_released(); ++poll_count) {
+    if (poll_count == kMaxReleasePollCount || unordered_arrival_count_ == arrival_count_ ||
+        options_.is_node_stopping()) {
+      return false;
+    }
+    call_kernel(SYS_nanosleep, &kReleasePollInterval, nullptr);
+  }
+  return true;
+}
+
+void UndoJournal::begin_call(const Call& call) {
+  if (call.effect == Effect::write &&
+      get_descriptor_status(call.get_descriptor()).kind != DescriptorKind::file) {
+    return;
+  }
+  has_changed_file_ = true;
+  const bool is_in_barrier = !await_release();
+  if (is_in_barrier && std::exchange(unordered_arrival_count_, arrival_count_) != arrival_count_) {
+    write_mark(
+        arrival_count_, kUnorderedExtension,
+        FixedMessage("the program called {} inside its barrier, before the release", call.name));
+  }
+  const uint64_t generation = *options_.generation;
+  if (generation == 0) return;
+  if (std::exchange(recorder_generation_, generation) != generation) recorder_.emplace(writer_);
+  const UndoPosition position{arrival_count_ - (is_in_barrier ? 1 : 0), is_in_barrier};
+  if (const auto failure = recorder_->record_call(position, call)) mark_incomplete(*failure);
+}
+
+void UndoJournal::mark_incomplete(const FixedMessage& reason) {
+  const uint64_t arrival_count = arrival_count_;
+  // The release may start a snapshot, which then has no generation yet.
+  const bool is_released = is_barrier_released();
+  const uint64_t generation = *options_.generation;
+  if (is_released ? generation == marked_generation_ : arrival_count == marked_arrival_count_)
+    return;
+  write_mark(arrival_count, kIncompleteExtension, reason);
+  if (!is_released) marked_arrival_count_ = arrival_count;
+  marked_generation_ = generation;
+}
+
+void UndoJournal::write_mark(uint64_t barrier_count, const char* extension,
+                             const FixedMessage& reason) const {
+  if (const long result = writer_.write_mark(barrier_count, extension, reason.get_text())) {
+    fail_replay(FixedMessage("{} is unwritable ({}), so --resume could not undo its next output",
+                             options_.directory, std::strerror(static_cast<int>(-result))));
+  }
+}
+
+bool has_undo_journal() {
+  return undo_journal != nullptr && !log_state.is_detached &&
+         get_real_process_id() == log_state.process_id;
+}
+
+}  // namespace
+
+void configure_undo_journal(const UndoJournalOptions& options) {
+  const uint64_t arrival_count = undo_journal != nullptr ? undo_journal->get_arrival_count() : 0;
+  // A suspended thread may still refer to the previous object.
+  undo_journal = new UndoJournal(options, arrival_count);
+}
+
+void record_barrier_arrival() {
+  if (undo_journal != nullptr) undo_journal->record_arrival();
+}
+
+bool has_changed_file_since_arrival() {
+  return undo_journal != nullptr && undo_journal->has_changed_file();
+}
+
+void begin_undoable_call(const Call& call) {
+  if (call.treatment != Treatment::output || !has_undo_journal()) return;
+  // A signal handler must not interrupt the recorder, also while no log is active.
+  std::optional<RecordingScope> recording_scope;
+  if (is_recorded_thread) recording_scope.emplace();
+  const LibraryScope scope;
+  undo_journal->begin_call(call);
+}
+
+void finish_undoable_call(const Call& call, long result) {
+  if (call.treatment != Treatment::output || !has_undo_journal()) return;
+  const LibraryScope scope;
+  undo_journal->finish_call(call, result);
+}
+
+void mark_undo_journal_incomplete(const FixedMessage& reason) {
+  if (has_undo_journal()) undo_journal->mark_incomplete(reason);
+}
+
+}  // namespace tidemark

@@ -1,0 +1,280 @@
+#include "restart/files/undo_recorder.h"
+
+#include <fcntl.h>
+#include <linux/falloc.h>
+
+#include <algorithm>
+#include <climits>
+#include <cstring>
+
+#include "restart/descriptors/file_repair.h"
+#include "restart/descriptors/scratch_root.h"
+#include "restart/files/output_locks.h"
+#include "restart/files/path_changes.h"
+#include "restart/system/proc_files.h"
+
+namespace tidemark {
+namespace {
+
+constexpr int64_t kMaxRecordDataSize = int64_t{4} << 20;
+constexpr int kMaxLinkDepth = 40;
+constexpr int kChangeModeAt2 = 452;
+constexpr std::string_view kDeletedSuffix = " (deleted)";
+
+// A transient descriptor of the library. It is negative after an error.
+class Handle {
+ public:
+  Handle(const std::string& path, int flags)
+      : number_(static_cast<int>(call_kernel(SYS_open, path.c_str(), flags | O_CLOEXEC))) {}
+  Handle(const Handle&) = delete;
+  ~Handle() { call_kernel(SYS_close, number_); }
+  int get() const { return number_; }
+
+ private:
+  const int number_;
+};
+
+std::string get_parent(const std::string& path) { return path.substr(0, path.rfind('/') + 1); }
+
+std::optional<struct stat> find_status(const std::string& path) {
+  revalidate_inode(AT_FDCWD, get_parent(path).c_str());
+  struct stat status {};
+  return call_kernel(SYS_lstat, path.c_str(), &status) == 0 ? std::optional(status) : std::nullopt;
+}
+
+// An image has the scratch directory, and Python writes its bytecode again when it needs it.
+bool is_exempt_path(const std::string& path) {
+  return is_scratch_path(path) || path.find("/__pycache__") != std::string::npos ||
+         is_within_directory(path, "/proc") || is_within_directory(path, "/sys");
+}
+
+// The file that the call's path leads to, which need not exist.
+std::string follow_call_path(const Call& call) {
+  std::string path = resolve_directory(call.get_directory(), call.get_path());
+  if (!path.empty()) return path;
+  path = resolve_call_path(call);
+  std::string target(PATH_MAX, '\0');
+  for (int depth = 0; depth < kMaxLinkDepth; ++depth) {
+    const long size = call_kernel(SYS_readlink, path.c_str(), target.data(), target.size());
+    if (size <= 0) break;
+    const std::string next = (target[0] == '/' ? "" : get_parent(path)) + target.substr(0, size);
+    path = resolve_directory(AT_FDCWD, get_parent(next).c_str()) + next.substr(next.rfind('/'));
+  }
+  return path;
+}
+
+bool is_open_file(const struct stat& status) {
+  return std::ranges::any_of(list_application_descriptors(), [&](int descriptor) {
+    return get_identity(get_descriptor_status(descriptor).status) == get_identity(status);
+  });
+}
+
+}  // namespace
+
+UndoRecorder::UndoRecorder(UndoWriter& writer) : writer_(writer) {
+  for_each_line(kBootIdPath, [this](std::string_view line) { boot_id_ = line; });
+}
+
+std::optional<FixedMessage> UndoRecorder::record_call(UndoPosition position, const Call& call) {
+  position_ = position;
+  is_creating_file_ = false;
+  if (call.effect == Effect::write || call.effect == Effect::resize) {
+    record_write(call);
+  } else if (call.effect == Effect::open) {
+    record_open(call);
+  } else if (call.effect == Effect::create_path) {
+    // The new entry is no new regular file, so an earlier record of its name is not enough.
+    const std::string path = resolve_call_path(call);
+    if (!find_status(path)) append_record({UndoAction::remove_path, path});
+  } else if (call.effect == Effect::remove_path) {
+    record_removal(call);
+  } else if (call.number == SYS_truncate) {
+    save_suffix(follow_call_path(call), call.arguments[1]);
+  } else {
+    record_attribute(call);
+  }
+  return std::exchange(failure_, std::nullopt);
+}
+
+void UndoRecorder::record_result(const Call& call, long result) {
+  if (!std::exchange(is_creating_file_, false) || call.effect != Effect::open || result < 0) return;
+  const struct stat status = get_descriptor_status(static_cast<int>(result)).status;
+  files_[{status.st_dev, status.st_ino}] = {.is_new = true};
+}
+
+void UndoRecorder::record_write(const Call& call) {
+  const int descriptor = call.get_descriptor();
+  if (call.number == SYS_ftruncate) return save_range(descriptor, call.arguments[1], INT64_MAX);
+  if (call.number == SYS_fallocate) {
+    const long mode = call.arguments[1] & ~FALLOC_FL_KEEP_SIZE;
+    const int64_t offset = call.arguments[2];
+    // The other modes move the rest of the file.
+    const bool is_local = mode == FALLOC_FL_PUNCH_HOLE || mode == FALLOC_FL_ZERO_RANGE;
+    if (mode == 0) return save_range(descriptor, offset, offset);
+    return save_range(descriptor, offset, is_local ? offset + call.arguments[3] : INT64_MAX);
+  }
+  if (is_appending(descriptor)) return save_range(descriptor, 0, 0);
+  const int64_t offset =
+      call.has_offset() ? call.arguments[3] : call_kernel(SYS_lseek, descriptor, 0, SEEK_CUR);
+  save_range(descriptor, offset, offset + static_cast<int64_t>(call.get_buffer_size()));
+}
+
+void UndoRecorder::record_open(const Call& call) {
+  const std::string path = follow_call_path(call);
+  const std::optional<struct stat> status = find_status(path);
+  if (!status && (call.get_open_flags() & O_CREAT) != 0) {
+    is_creating_file_ = true;
+    save_entry(path);
+  } else if (status && (call.get_open_flags() & O_TRUNC) != 0) {
+    save_suffix(path, 0);
+  }
+}
+
+void UndoRecorder::record_removal(const Call& call) {
+  const std::string path = resolve_call_path(call);
+  const std::string target = resolve_rename_target(call);
+  const std::optional<struct stat> status = find_status(path);
+  if (!status) return;
+  if (target.empty()) return save_entry(path);
+  save_entry(target);
+  if (is_new_file(*status)) return;
+  append_record({UndoAction::reverse_rename, path, target});
+  if (const auto parent = find_status(get_parent(path)))
+    entries_.erase({{parent->st_dev, parent->st_ino}, path.substr(path.rfind('/'))});
+}
+
+void UndoRecorder::record_attribute(const Call& call) {
+  const long number = call.number;
+  // A rollback does not restore the times of any file.
+  if (number == SYS_utime || number == SYS_utimes || number == SYS_futimesat ||
+      number == SYS_utimensat) {
+    return;
+  }
+  const bool is_link_itself = number == SYS_lchown || number == SYS_lsetxattr;
+  const std::string path = *call.get_path() == '\0' ? find_path(call.get_descriptor())
+                           : is_link_itself         ? resolve_call_path(call)
+                                                    : follow_call_path(call);
+  const std::optional<struct stat> status = find_status(path);
+  if (!status || is_new_file(*status) || is_exempt_path(path)) return;
+  if (number == SYS_chmod || number == SYS_fchmod || number == SYS_fchmodat ||
+      number == kChangeModeAt2) {
+    return append_record({UndoAction::restore_mode, path});
+  }
+  failure_ = FixedMessage("the program called {} on {}", call.name, path);
+}
+
+std::string UndoRecorder::find_path(int descriptor) {
+  if (descriptor == AT_FDCWD) return resolve_directory(AT_FDCWD, ".");
+  const auto [kind, stream, status] = get_descriptor_status(descriptor);
+  std::string path = read_descriptor_path(descriptor);
+  if (kind != DescriptorKind::file || is_exempt_path(path) ||
+      status.st_nlink <= (is_unlinked_nfs_path(path) ? 1 : 0)) {
+    return {};
+  }
+  const auto is_own_path = [&, &status = status] {
+    const std::optional<struct stat> path_status = find_status(path);
+    return path_status && get_identity(*path_status) == get_identity(status);
+  };
+  if (is_own_path()) return path;
+  // A shared file system's client may drop the entry of a file that still has this name.
+  if (path.ends_with(kDeletedSuffix)) path.resize(path.size() - kDeletedSuffix.size());
+  if (is_own_path()) return path;
+  failure_ = FixedMessage("the program changed {}, which has another name", path);
+  return {};
+}
+
+void UndoRecorder::save_range(int descriptor, int64_t begin, int64_t end) {
+  struct stat status = get_descriptor_status(descriptor).status;
+  // An image has the contents of an open file without a name.
+  if (!S_ISREG(status.st_mode) || status.st_nlink == 0 || begin < 0) return;
+  const auto [entry, is_first] = files_.try_emplace({status.st_dev, status.st_ino});
+  SavedFile& file = entry->second;
+  if (!is_first && begin >= std::min(end, file.size)) return;
+  revalidate_inode(descriptor, "");
+  status = get_descriptor_status(descriptor).status;
+  if (is_first) file.size = status.st_size;
+  end = std::min({end, file.size, status.st_size});
+  if (begin >= end) {
+    if (is_first) save_bytes(descriptor, 0, 0, status.st_size);
+    return;
+  }
+  auto range = file.ranges.upper_bound(begin);
+  if (range != file.ranges.begin() && std::prev(range)->second >= begin) --range;
+  int64_t offset = begin;
+  for (; range != file.ranges.end() && range->first <= end; range = file.ranges.erase(range)) {
+    if (offset < range->first) save_bytes(descriptor, offset, range->first, status.st_size);
+    begin = std::min(begin, range->first);
+    offset = range->second;
+  }
+  if (offset < end) save_bytes(descriptor, offset, end, status.st_size);
+  file.ranges[begin] = std::max(offset, end);
+}
+
+void UndoRecorder::save_suffix(const std::string& path, int64_t offset) {
+  // Closing any other descriptor would release the process's record locks on the file.
+  const Handle file(path, O_PATH);
+  if (file.get() >= 0) save_range(file.get(), offset, INT64_MAX);
+}
+
+void UndoRecorder::save_bytes(int descriptor, int64_t begin, int64_t end, int64_t file_size) {
+  const std::string path = find_path(descriptor);
+  if (path.empty()) return;
+  do {
+    const auto bytes = std::make_shared<std::vector<std::byte>>();
+    const int64_t size = std::min(end - begin, kMaxRecordDataSize);
+    if (size != 0) check_result(read_bytes(descriptor, begin, size, *bytes), path);
+    append_record(
+        {.path = path, .offset = begin, .file_size = file_size, .bytes = {bytes, *bytes}});
+    begin += size;
+  } while (begin < end && !failure_);
+}
+
+void UndoRecorder::save_entry(const std::string& path) {
+  const std::optional<struct stat> parent = find_status(get_parent(path));
+  if (!parent || is_exempt_path(path)) return;
+  const std::optional<struct stat> status = find_status(path);
+  if (status && S_ISDIR(status->st_mode))
+    return append_record({UndoAction::restore_directory, path});
+  const bool is_first =
+      entries_.insert({{parent->st_dev, parent->st_ino}, path.substr(path.rfind('/'))}).second;
+  if (status && !is_new_file(*status)) return save_removed_file(path, *status);
+  if (is_first) append_record({UndoAction::remove_path, path});
+}
+
+// A link keeps the inode, by which an image finds an open file. The call log restores a removed
+// open file only if it has no other name, so that is copied, like one on another file system.
+void UndoRecorder::save_removed_file(const std::string& path, const struct stat& status) {
+  std::string link_name;
+  const long result =
+      is_open_file(status) ? -EBUSY : writer_.link_file(position_.barrier_count, path, link_name);
+  if (result == 0) return append_record({UndoAction::restore_link, path, link_name});
+  if (!S_ISREG(status.st_mode) || status.st_nlink != 1) return check_result(result, path);
+  const Handle file(path, O_PATH);
+  save_bytes(file.get(), 0, status.st_size, status.st_size);
+  append_record({UndoAction::restore_file, path});
+}
+
+bool UndoRecorder::is_new_file(const struct stat& status) const {
+  const auto file = files_.find({status.st_dev, status.st_ino});
+  return S_ISREG(status.st_mode) && file != files_.end() && file->second.is_new;
+}
+
+void UndoRecorder::append_record(UndoRecord record) {
+  if (failure_ || is_exempt_path(record.path)) return;
+  struct statx status {};
+  call_kernel(SYS_statx, AT_FDCWD, record.path.c_str(), AT_SYMLINK_NOFOLLOW,
+              STATX_MODE | STATX_INO | STATX_BTIME, &status);
+  record.identity = get_inode_identity(status);
+  record.mode = status.stx_mode & ALLPERMS;
+  if (is_on_host_local_file_system(Handle(get_parent(record.path), O_PATH).get()))
+    record.boot_id = boot_id_;
+  check_result(writer_.append_record(position_, record), record.path);
+}
+
+void UndoRecorder::check_result(long result, const std::string& path) {
+  if (result >= 0 || failure_) return;
+  failure_ = FixedMessage("the undo record of {} could not be written ({})", path,
+                          std::strerror(static_cast<int>(-result)));
+}
+
+}  // namespace tidemark

@@ -1,0 +1,64 @@
+// Derives the undo records of a call from the present state of its files. The earliest record
+// decides, so each byte and each path needs only one between two snapshots.
+#pragma once
+
+#include <map>
+#include <set>
+#include <tuple>
+
+#include "restart/descriptors/descriptor_table.h"
+#include "restart/files/undo_writer.h"
+#include "restart/log/call.h"
+
+namespace tidemark {
+
+// For the initial thread, inside a LibraryScope. It is valid until the next snapshot begins.
+class UndoRecorder {
+ public:
+  explicit UndoRecorder(UndoWriter& writer);
+
+  // Precedes a live output. Returns why it has no complete records, if that is so.
+  std::optional<FixedMessage> record_call(UndoPosition position, const Call& call);
+  // Follows it.
+  void record_result(const Call& call, long result);
+
+ private:
+  using InodeKey = std::pair<dev_t, ino_t>;
+  struct SavedFile {
+    // The bytes from this offset on need no record.
+    int64_t size = 0;
+    // The ends of the disjoint ranges that have one, by their offsets.
+    std::map<int64_t, int64_t> ranges;
+    // This process has created it.
+    bool is_new = false;
+  };
+
+  void record_write(const Call& call);
+  void record_open(const Call& call);
+  void record_removal(const Call& call);
+  void record_attribute(const Call& call);
+  // Returns an empty string if the file needs no record, or has an unknown name.
+  std::string find_path(int descriptor);
+  // Saves the file's size, and those of its bytes from `begin` to `end` that have no record.
+  void save_range(int descriptor, int64_t begin, int64_t end);
+  void save_suffix(const std::string& path, int64_t offset);
+  void save_bytes(int descriptor, int64_t begin, int64_t end, int64_t file_size);
+  // Precedes the creation, removal or replacement of `path`.
+  void save_entry(const std::string& path);
+  void save_removed_file(const std::string& path, const struct stat& status);
+  bool is_new_file(const struct stat& status) const;
+  void append_record(UndoRecord record);
+  void check_result(long result, const std::string& path);
+
+  UndoWriter& writer_;
+  std::string boot_id_;
+  std::map<InodeKey, SavedFile> files_;
+  // The names that have a record, with the inodes of their directories.
+  std::set<std::pair<InodeKey, std::string>> entries_;
+  // These three belong to the present call.
+  UndoPosition position_;
+  std::optional<FixedMessage> failure_;
+  bool is_creating_file_ = false;
+};
+
+}  // namespace tidemark

@@ -1,0 +1,81 @@
+// The processes of a snapshot. Unlike its pages, they continue only under the release that wrote
+// them. See docs/design/process-snapshots.md.
+#pragma once
+
+#include <filesystem>
+#include <nlohmann/json_fwd.hpp>
+
+#include "common/posix.h"
+#include "protocol/types/worker_messages.h"
+
+namespace tidemark {
+
+// The name is empty if the size is 0.
+struct ImageFileDescription {
+  std::string file_name;
+  uint64_t size_bytes = 0;
+  uint64_t checksum = 0;
+  TIDEMARK_FIELDS(file_name, size_bytes, checksum)
+};
+
+// A checkpoint and an input log whose replay ends in the rank's arrival at a snapshot's barrier.
+struct RankImage {
+  Rank rank{};
+  // The commits in the log.
+  uint64_t commit_count = 0;
+  ImageFileDescription checkpoint;
+  ImageFileDescription log;
+  StreamOffsets checkpoint_streams;
+  // The job has read and printed this much.
+  StreamOffsets final_streams;
+  TIDEMARK_FIELDS(rank, commit_count, checkpoint, log, checkpoint_streams, final_streams)
+};
+
+// The images of one node, or of all.
+struct ImageSet {
+  std::vector<RankImage> images;
+  // Why a rank that cannot resume in main has no image, or empty.
+  std::string missing_reason;
+  // A resume must have the same.
+  std::vector<std::string> command;
+  std::string options;
+  uint64_t build_id = 0;
+  TIDEMARK_FIELDS(images, missing_reason, command, options, build_id)
+
+  bool is_empty() const { return images.empty() && missing_reason.empty(); }
+  void merge_images(const ImageSet& other);
+  std::vector<std::string> list_file_names() const;
+};
+
+std::string encode_image_set(const ImageSet& set);
+// Throws std::exception.
+ImageSet decode_image_set(const std::string& text);
+
+// The key `processes` of a manifest, which every release can read.
+struct SnapshotProcesses {
+  // If it is not empty, the snapshot has no images, and the other members are unset.
+  std::string missing_reason;
+  uint64_t build_id = 0;
+  std::vector<std::string> file_names;
+  // The generation's file in the undo journal. A copy of the journal has another inode.
+  std::string journal_file_name;
+  uint64_t journal_inode = 0;
+  // The result of encode_image_set(), for the release with `build_id`.
+  std::string image_set;
+
+  bool has_images() const { return missing_reason.empty(); }
+};
+
+// Writes the first `size_bytes` of `source` durably. Throws std::exception.
+ImageFileDescription write_image_file(const std::filesystem::path& directory,
+                                      uint64_t barrier_count, const FileDescriptor& source,
+                                      uint64_t size_bytes);
+// Throws DamagedSnapshot for other contents, and otherwise as open_trusted_file().
+FileDescriptor open_image_file(const std::filesystem::path& directory,
+                               const ImageFileDescription& description);
+
+// Opens a file or a directory for reading. Throws DamagedSnapshot if it is missing, and another
+// std::exception unless only this user can have written it: its contents run as this user.
+FileDescriptor open_trusted_file(const std::filesystem::path& path);
+
+}  // namespace tidemark

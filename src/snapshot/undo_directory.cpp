@@ -1,0 +1,141 @@
+#include "snapshot/undo_directory.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cinttypes>
+
+#include "common/files.h"
+#include "snapshot/directory.h"
+
+namespace tidemark {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kGenerationExtension = ".generation";
+
+// Returns 0 if the file is missing.
+uint64_t read_inode(const fs::path& path) {
+  struct stat status {};
+  if (::lstat(path.c_str(), &status) != 0 && errno != ENOENT) check_system_call(-1, path);
+  return status.st_ino;
+}
+
+bool try_lock_file(const FileDescriptor& file, short type, const std::string& path) {
+  struct flock lock {
+    .l_type = type, .l_whence = SEEK_SET
+  };
+  const int result = ::fcntl(file.get(), F_OFD_SETLK, &lock);
+  if (result != 0 && (errno == EAGAIN || errno == EACCES)) return false;
+  return check_system_call(result, "locking " + path) == 0;
+}
+
+}  // namespace
+
+std::vector<UndoDirectory::Entry> UndoDirectory::list_entries(std::string_view extension,
+                                                              uint64_t first_barrier_count) const {
+  std::vector<Entry> entries;
+  if (!fs::exists(path_)) return entries;
+  revalidate_directory(path_);
+  for (const fs::directory_entry& file : fs::directory_iterator(path_)) {
+    Entry entry{.path = file.path()};
+    // NOLINTNEXTLINE(cert-err34-c): only this user writes the journal.
+    if (std::sscanf(entry.path.filename().c_str(), "%" SCNu64 "-%" SCNu64, &entry.barrier_count,
+                    &entry.number) == 2 &&
+        entry.barrier_count >= first_barrier_count && entry.path.native().ends_with(extension)) {
+      entries.push_back(std::move(entry));
+    }
+  }
+  std::ranges::sort(entries);
+  return entries;
+}
+
+UndoRecord UndoDirectory::read_record(const Entry& entry) {
+  const File file(open_trusted_file(entry.path), entry.path);
+  uint64_t checksum = 0;
+  file.read_bytes(0, std::as_writable_bytes(std::span(&checksum, 1)));
+  const Bytes encoding = Bytes::create(file.get_size() - sizeof checksum, [&](auto target) {
+    file.read_bytes(sizeof checksum, target);
+  });
+  std::optional<UndoRecord> record;
+  if (compute_record_checksum(encoding) == checksum) record = decode_value<UndoRecord>(encoding);
+  if (!record) throw DamagedSnapshot(entry.path.string() + " does not match its checksum");
+  return std::move(*record);
+}
+
+fs::path UndoDirectory::generate_path(uint64_t barrier_count, std::string_view extension) const {
+  return path_ / fmt::format("{}-{}{}", barrier_count,
+                             generate_file_name(barrier_count, SnapshotFileKind::temporary).id,
+                             extension);
+}
+
+void UndoDirectory::add_generation(uint64_t barrier_count, SnapshotProcesses& processes) const {
+  create_private_directory(path_);
+  const fs::path path = generate_path(barrier_count, kGenerationExtension);
+  File(path, O_WRONLY | O_CREAT | O_EXCL).sync_to_disk();
+  sync_directory(path_);
+  processes.journal_file_name = path.filename();
+  processes.journal_inode = read_inode(path);
+}
+
+bool UndoDirectory::has_generation(const SnapshotProcesses& processes) const {
+  return processes.has_images() && read_inode(path_ / processes.journal_file_name) != 0;
+}
+
+bool UndoDirectory::is_original(const SnapshotProcesses& processes) const {
+  return read_inode(path_ / processes.journal_file_name) == processes.journal_inode;
+}
+
+void UndoDirectory::remove_later_generations(uint64_t barrier_count,
+                                             const SnapshotProcesses& processes) const {
+  for (const Entry& entry : list_entries(kGenerationExtension, barrier_count)) {
+    if (entry.path.filename() != processes.journal_file_name) fs::remove(entry.path);
+  }
+  sync_directory(path_);
+}
+
+void UndoDirectory::remove_unused_entries(uint64_t barrier_count) const {
+  if (!fs::exists(path_)) return;
+  const std::vector<SnapshotFileName> manifests = list_manifests(path_.parent_path());
+  uint64_t first_barrier_count = barrier_count;
+  for (const Entry& entry : list_entries(kGenerationExtension, 0)) {
+    if (entry.barrier_count >= barrier_count) break;
+    if (std::ranges::count(manifests, entry.barrier_count, &SnapshotFileName::barrier_count) == 0) {
+      fs::remove(entry.path);
+    } else {
+      first_barrier_count = std::min(first_barrier_count, entry.barrier_count);
+    }
+  }
+  sync_directory(path_);
+  for (const Entry& entry : list_entries("", 0)) {
+    if (entry.barrier_count < first_barrier_count) fs::remove(entry.path);
+  }
+}
+
+void UndoDirectory::mark_incomplete(uint64_t barrier_count, const std::string& reason) const {
+  fs::create_symlink(reason.substr(0, PATH_MAX / 4),
+                     generate_path(barrier_count, kIncompleteExtension));
+  sync_directory(path_);
+}
+
+std::string UndoDirectory::find_incomplete_mark(uint64_t first_barrier_count) const {
+  std::vector<Entry> entries = list_entries(kUnorderedExtension, first_barrier_count);
+  if (entries.empty() || entries.front().barrier_count != first_barrier_count)
+    entries = list_entries(kIncompleteExtension, first_barrier_count);
+  if (entries.empty()) return {};
+  return fs::is_symlink(entries.front().path) ? fs::read_symlink(entries.front().path)
+                                              : "an undo record could not be written";
+}
+
+UndoLock::UndoLock(const UndoDirectory& directory) : path_(directory.get_path() / "lock") {
+  create_private_directory(directory.get_path());
+  file_ = FileDescriptor(
+      check_system_call(::open(path_.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600), path_));
+}
+
+bool UndoLock::try_lock_shared() const { return try_lock_file(file_, F_RDLCK, path_); }
+bool UndoLock::try_lock_exclusive() const { return try_lock_file(file_, F_WRLCK, path_); }
+
+}  // namespace tidemark

@@ -1,0 +1,69 @@
+// The undo journal of a snapshot directory as the nodes use it; see common/undo_record.h. The
+// functions block, and throw std::exception.
+#pragma once
+
+#include <filesystem>
+#include <vector>
+
+#include "common/posix.h"
+#include "common/undo_record.h"
+#include "snapshot/process_images.h"
+
+namespace tidemark {
+
+class UndoDirectory {
+ public:
+  struct Entry {
+    uint64_t barrier_count = 0;
+    uint64_t number = 0;
+    std::filesystem::path path;
+    auto operator<=>(const Entry&) const = default;
+  };
+
+  explicit UndoDirectory(const std::filesystem::path& snapshot_directory)
+      : path_(snapshot_directory / kUndoDirectoryName) {}
+
+  const std::filesystem::path& get_path() const { return path_; }
+  // The files with `extension` from `first_barrier_count` on, in ascending order.
+  std::vector<Entry> list_entries(std::string_view extension, uint64_t first_barrier_count) const;
+  // Throws DamagedSnapshot for a wrong checksum.
+  static UndoRecord read_record(const Entry& entry);
+
+  // Sets the journal's members of `processes`. It precedes the publication of their manifest.
+  void add_generation(uint64_t barrier_count, SnapshotProcesses& processes) const;
+  bool has_generation(const SnapshotProcesses& processes) const;
+  // Whether the journal is the one to which the generation's job has written, and no copy of it.
+  bool is_original(const SnapshotProcesses& processes) const;
+  // Precedes a rollback, after which the journal no longer leads to any later generation.
+  void remove_later_generations(uint64_t barrier_count, const SnapshotProcesses& processes) const;
+  // Follows the removal of the manifests that the snapshot of `barrier_count` supersedes.
+  void remove_unused_entries(uint64_t barrier_count) const;
+
+  // After this, every resume from `barrier_count` or an earlier one is unverified.
+  void mark_incomplete(uint64_t barrier_count, const std::string& reason) const;
+  // Returns the reason of a mark that concerns a resume from `first_barrier_count`, or an empty
+  // string.
+  std::string find_incomplete_mark(uint64_t first_barrier_count) const;
+
+ private:
+  std::filesystem::path generate_path(uint64_t barrier_count, std::string_view extension) const;
+
+  const std::filesystem::path path_;
+};
+
+// Each node whose workers may change files holds this lock shared, and a rollback holds it alone.
+// It ends with this object or with the process. Thread-safe.
+class UndoLock {
+ public:
+  explicit UndoLock(const UndoDirectory& directory);
+
+  // These two return false if another node's lock conflicts. They convert this node's atomically.
+  bool try_lock_shared() const;
+  bool try_lock_exclusive() const;
+
+ private:
+  const std::string path_;
+  FileDescriptor file_;
+};
+
+}  // namespace tidemark
