@@ -127,12 +127,28 @@ TEST_F(SnapshotJob, ResumesAfterAllNodesAreKilledWhileWriting) {
     const auto job = start_job(options, node_count, 3 + round);
     job->wait_for_output(fmt::format("started at barrier {}\n", barrier));
     for (int index = 0; index < 3; ++index) wait_for_snapshot(*job);
-    // A node that outlived the others would make the job fall back to its snapshot.
-    for (unsigned node = 0; node < node_count; ++node) job->signal_node(node, SIGSTOP);
     for (unsigned node = 0; node < node_count; ++node) job->signal_node(node, SIGKILL);
     EXPECT_THAT(job->wait_for_exit().error_output, Not(HasSubstr("wrong values")));
   }
   expect_resume_from(get_newest_barrier());
+}
+
+// Under --restart auto, a start in main could repeat outputs.
+TEST_F(SnapshotJob, LostShardFallsBackToMainOnlyUnderPhases) {
+  for (const bool has_phases : {false, true}) {
+    fs::remove_all(directory_);
+    const auto job =
+        start_job({write_option_, "--snapshot-interval=0.02", "--unavailable-timeout=20",
+                   has_phases ? "--restart=phases" : "--restart=auto"});
+    job->wait_for_output("wrote the snapshot");
+    for (const int signal_number : {SIGSTOP, SIGKILL}) {
+      for (const unsigned node : {0, 1}) job->signal_node(node, signal_number);
+    }
+    if (has_phases) job->wait_for_output("it has discarded the later commits");
+    const ProcessResult result = has_phases ? stop_job(*job) : job->wait_for_exit();
+    EXPECT_EQ(result.exit_status, has_phases ? 0 : 1) << result;
+    EXPECT_EQ(result.error_output.find("falls back") != std::string::npos, has_phases) << result;
+  }
 }
 
 class SnapshotNodeFailure : public SnapshotJob, public testing::WithParamInterface<unsigned> {};

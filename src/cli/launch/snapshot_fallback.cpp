@@ -11,6 +11,23 @@ namespace {
 
 constexpr unsigned kMaxAttemptCount = 3;
 
+// Returns the barrier of the newest generation from which `job` continues exactly. A second start
+// in main repeats its outputs, which only the rules of --restart phases exclude.
+std::optional<uint64_t> find_exact_generation(const JobDescription& job) {
+  const std::string& directory = job.snapshots.resume_directory;
+  for (const SnapshotFileName& name : list_manifests(directory)) {
+    if (job.restart.mode == RestartMode::phases) return name.barrier_count;
+    try {
+      const auto processes = decode_manifest(read_manifest_text(directory, name)).processes;
+      if (!processes || job.snapshots.ignores_images) break;
+      if (processes->has_images()) return name.barrier_count;
+    } catch (const DamagedSnapshot&) {
+      continue;
+    }
+  }
+  return std::nullopt;
+}
+
 // A job starts only with most of its nodes, and waits for the silent ones.
 void remove_lost_nodes(JobDescription& job, const std::set<NodeId>& lost_nodes) {
   if (lost_nodes.empty() || job.addresses.size() - lost_nodes.size() < job.replica_count) return;
@@ -37,9 +54,9 @@ bool SnapshotFallback::prepare_attempt(LaunchOptions& options, const std::set<No
   if (!snapshots.directory.empty() && !list_manifests(snapshots.directory).empty()) {
     snapshots.resume_directory = snapshots.directory;
   }
-  const std::vector<SnapshotFileName> manifests = list_manifests(snapshots.resume_directory);
-  if (manifests.empty()) return false;
-  const uint64_t barrier_count = manifests.front().barrier_count;
+  const std::optional<uint64_t> generation = find_exact_generation(job);
+  if (!generation) return false;
+  const uint64_t barrier_count = *generation;
   if (std::exchange(barrier_count_, barrier_count) != barrier_count) attempt_count_ = 0;
   if (attempt_count_++ == kMaxAttemptCount) {
     spdlog::error("the job has fallen back to its snapshot of barrier {} {} times, and ends",

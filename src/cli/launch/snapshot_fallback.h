@@ -10,7 +10,7 @@ namespace tidemark {
 class SnapshotFallback {
  public:
   // Changes `options` into those of the next attempt, and logs that. Returns false if there is no
-  // snapshot, or if too many attempts have begun at the same one.
+  // snapshot that continues exactly, or if too many attempts have begun at the same one.
   bool prepare_attempt(LaunchOptions& options, const std::set<NodeId>& lost_nodes);
 
  private:
