@@ -9,6 +9,7 @@
 
 #include "channel/unnamed_file.h"
 #include "common/files.h"
+#include "node/checkpoints/file_delta.h"
 
 namespace tidemark {
 namespace {
@@ -80,6 +81,23 @@ TEST_F(CheckpointStoreTest, PartWithABaseHasLittleMoreThanTheChangedPages) {
   EXPECT_EQ(store_.count_bytes(), older.size() + 2 * newer.size());
 }
 
+TEST(FileDelta, FindsTheStartOfALongMatchAfterManyNewBytes) {
+  std::mt19937 random(1);  // NOLINT(*-msc51-cpp,*-random-generator-seed)
+  std::string base(1 << 20, '\0');
+  std::ranges::generate(base, random);
+  std::string text = base;
+  std::generate_n(text.begin() + 8, 100'000, random);
+  const BaseReader read_base = [&](uint64_t offset, size_t size) {
+    return to_bytes(base.substr(offset, size));
+  };
+  const FileDelta delta = FileDeltaEncoder(read_base, base.size()).encode_bytes(to_bytes(text));
+  size_t new_size = 0;
+  for (const FileDelta::Piece& piece : delta.pieces) new_size += piece.new_bytes.size();
+  EXPECT_LE(new_size, 100'008);
+  EXPECT_TRUE(
+      std::ranges::equal(delta.decode_bytes(read_base).get_view(), std::as_bytes(std::span(text))));
+}
+
 TEST_F(CheckpointStoreTest, ExtendedFileTravelsAndIsStoredWithoutItsBase) {
   constexpr ShardId kPrimaryShard{4};
   constexpr size_t kPartSize = 256 << 10;
@@ -94,6 +112,8 @@ TEST_F(CheckpointStoreTest, ExtendedFileTravelsAndIsStoredWithoutItsBase) {
                             text.size());
   }
   store_.store_part({kShard, kOlder}, to_bytes(older), [] {});
+  EXPECT_EQ(store_.count_shared_bytes({kPrimaryShard, kNewer, CheckpointFile::image, 0, kOlder}),
+            older.size());
   size_t sent_size = 0;
   for (const size_t offset : {3 * kPartSize, 0 * kPartSize, 2 * kPartSize, kPartSize}) {
     store_.read_part(

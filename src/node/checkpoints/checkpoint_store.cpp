@@ -253,6 +253,12 @@ void CheckpointStore::adopt_checkpoint(ShardId shard, CheckpointId checkpoint, F
            });
 }
 
+uint64_t CheckpointStore::count_shared_bytes(const PartAddress& address) const {
+  const auto& checkpoints = shards_.at(address.shard).checkpoints;
+  const StoredCheckpoint& base = checkpoints.at(address.base.value());
+  return base.file_id == checkpoints.at(address.checkpoint).file_id ? base.size : 0;
+}
+
 void CheckpointStore::read_part(const PartAddress& address, size_t size,
                                 std::function<void(Bytes)> on_read) {
   if (address.file == CheckpointFile::input_log) write_inputs(address.shard, {});

@@ -57,6 +57,8 @@ class CheckpointStore {
   // The first `size` bytes of `file` replace the contents of an open checkpoint. If an older one
   // has the same file, the destinations of its parts extend their files too.
   void adopt_checkpoint(ShardId shard, CheckpointId checkpoint, FileDescriptor file, uint64_t size);
+  // See ReplayHost.
+  uint64_t count_shared_bytes(const PartAddress& address) const;
   void read_part(const PartAddress& address, size_t size, std::function<void(Bytes)> on_read);
   void store_part(const PartAddress& address, Bytes bytes, std::function<void()> on_stored);
   void store_inputs(ShardId shard, const Bytes& bytes);

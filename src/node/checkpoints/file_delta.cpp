@@ -1,8 +1,8 @@
 #include "node/checkpoints/file_delta.h"
 
 #include <algorithm>
-#include <string_view>
 
+#include "common/checksum.h"
 #include "common/pages.h"
 
 namespace tidemark {
@@ -10,10 +10,12 @@ namespace {
 
 constexpr size_t kAlignment = 8;
 constexpr size_t kKeySize = 128;
+// This many bytes after a match are searched. Each later search covers one page, and follows a gap
+// of kSkipFactor times the distance to that match.
+constexpr size_t kFirstSearchSize = 3 * kPageSize;
+constexpr size_t kSkipFactor = 3;
 
-size_t hash_key(const std::byte* bytes) {
-  return std::hash<std::string_view>()({reinterpret_cast<const char*>(bytes), kKeySize});
-}
+size_t hash_key(const std::byte* bytes) { return compute_checksum(bytes, kKeySize, 0); }
 
 }  // namespace
 
@@ -58,21 +60,38 @@ size_t FileDeltaEncoder::measure_match(std::span<const std::byte> bytes,
   return size;
 }
 
+size_t FileDeltaEncoder::measure_preceding_match(std::span<const std::byte> bytes,
+                                                 uint64_t base_end) const {
+  const size_t max_size = std::min<uint64_t>(bytes.size(), base_end);
+  const Bytes base = read_base_(base_end - max_size, max_size);
+  const std::span<const std::byte> base_view = base.get_view();
+  const auto end = std::mismatch(base_view.rbegin(), base_view.rend(), bytes.rbegin()).first;
+  return (end - base_view.rbegin()) / kAlignment * kAlignment;
+}
+
 FileDelta FileDeltaEncoder::encode_bytes(const Bytes& bytes) const {
   FileDelta delta;
+  const std::span<const std::byte> view = bytes.get_view();
   size_t new_begin = 0;
-  for (size_t offset = 0; offset + kKeySize <= bytes.size();) {
-    const auto candidate = offsets_.find(hash_key(bytes.data() + offset));
-    const size_t size = candidate == offsets_.end()
-                            ? 0
-                            : measure_match(bytes.get_view().subspan(offset), candidate->second);
+  for (size_t offset = 0, search_end = kFirstSearchSize; offset + kKeySize <= view.size();) {
+    const auto candidate = offsets_.find(hash_key(&view[offset]));
+    const size_t size =
+        candidate == offsets_.end() ? 0 : measure_match(view.subspan(offset), candidate->second);
     if (size == 0) {
       offset += kAlignment;
+      if (offset < search_end) continue;
+      // Searching a byte costs more than sending it, so a long run of new bytes is only sampled.
+      offset += kSkipFactor * (offset - new_begin);
+      search_end = offset + kPageSize + kKeySize;
       continue;
     }
-    delta.pieces.push_back({bytes.get_slice(new_begin, offset - new_begin), candidate->second,
-                            static_cast<uint32_t>(size)});
+    const size_t prefix_size =
+        measure_preceding_match(view.subspan(new_begin, offset - new_begin), candidate->second);
+    delta.pieces.push_back({bytes.get_slice(new_begin, offset - prefix_size - new_begin),
+                            candidate->second - prefix_size,
+                            static_cast<uint32_t>(prefix_size + size)});
     new_begin = offset += size;
+    search_end = offset + kFirstSearchSize;
   }
   delta.pieces.push_back({bytes.get_slice(new_begin, bytes.size() - new_begin)});
   return delta;

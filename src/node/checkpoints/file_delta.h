@@ -33,7 +33,8 @@ struct FileDelta {
   TIDEMARK_FIELDS(pieces, shared_size)
 };
 
-// Finds ranges that have moved by multiples of 8 bytes, and compares them byte by byte.
+// Finds ranges that have moved by multiples of 8 bytes, and compares them byte by byte. It may miss
+// one that is shorter than three times the preceding run of new bytes.
 class FileDeltaEncoder {
  public:
   // Indexes the first `base_size` bytes of the base, in about 1% of their size.
@@ -44,6 +45,8 @@ class FileDeltaEncoder {
  private:
   // The length of the common prefix of `bytes` and the base at `base_offset`.
   size_t measure_match(std::span<const std::byte> bytes, uint64_t base_offset) const;
+  // The length of the common suffix of `bytes` and the base before `base_end`.
+  size_t measure_preceding_match(std::span<const std::byte> bytes, uint64_t base_end) const;
 
   BaseReader read_base_;
   uint64_t base_size_;

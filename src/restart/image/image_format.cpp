@@ -5,16 +5,20 @@
 #include <algorithm>
 #include <csignal>
 #include <cstring>
-#include <optional>
 #include <stdexcept>
 #include <utility>
 
+#include "common/checksum.h"
 #include "restart/system/disk_calls.h"
 
 namespace tidemark {
 namespace {
 
 using Kind = ImageRecord::Kind;
+
+// Pages become write-protected in one of this many images. That bounds the faults of a program that
+// keeps storing the same values.
+constexpr size_t kProtectionPeriod = 8;
 
 bool is_zero_page(const std::byte* page) {
   static constexpr std::array<std::byte, kImagePageSize> kZeroPage{};
@@ -145,45 +149,98 @@ ImageWriter::ImageWriter(int descriptor, ImageHeader header, const ImageOptions&
 }
 
 void ImageWriter::write_region(AddressRange range, int protection, bool is_stack) {
+  finish_run();
   append_record({is_stack ? Kind::stack_region : Kind::region, static_cast<uint32_t>(protection),
                  range.begin, range.size()});
 }
 
-void ImageWriter::write_pages(uintptr_t address, std::span<const std::byte> pages) {
-  for (size_t begin = 0; begin < pages.size() && result_ >= 0; begin += kMaxDataRecordSize) {
-    auto chunk = pages.subspan(begin, std::min(pages.size() - begin, kMaxDataRecordSize));
-    if (options_.hashes != nullptr) {
-      std::memcpy(chunk_.data(), chunk.data(), chunk.size());
-      chunk = std::span(chunk_).first(chunk.size());
-    }
-    write_chunk(address + begin, chunk);
+void ImageWriter::write_pages(uintptr_t address, std::span<const std::byte> pages,
+                              PageVersion version) {
+  for (size_t offset = 0; offset < pages.size() && result_ >= 0; offset += kImagePageSize) {
+    if (!reuse_page(address + offset, version))
+      write_page(address + offset, &pages[offset], version);
   }
 }
 
-void ImageWriter::write_chunk(uintptr_t address, std::span<const std::byte> pages) {
-  // A zero page has no record.
-  const auto select_kind = [&](size_t offset) -> std::optional<Kind> {
-    if (offset == pages.size() || is_zero_page(&pages[offset])) return std::nullopt;
-    const bool is_unchanged =
-        options_.hashes != nullptr &&
-        options_.hashes->add_page(address + offset, pages.subspan(offset, kImagePageSize));
-    return is_unchanged && options_.is_increment ? Kind::unchanged_data : Kind::data;
-  };
-  std::optional<Kind> run_kind;
-  for (size_t begin = 0, end = 0; end <= pages.size(); end += kImagePageSize) {
-    const std::optional<Kind> kind = select_kind(end);
-    if (kind == run_kind) continue;
-    const auto run = pages.subspan(begin, end - begin);
-    if (run_kind)
-      append_record({.kind = *run_kind, .address = address + begin, .size = run.size()});
-    if (run_kind == Kind::data) append_bytes(run);
-    if (run_kind == Kind::unchanged_data) unchanged_size_ += run.size();
-    run_kind = kind;
-    begin = end;
+bool ImageWriter::reuse_page(uintptr_t address, PageVersion version) {
+  if (version == kUnknownVersion || !options_.is_increment) return false;
+  const PageHashes::Entry* const previous = options_.hashes->find_previous_entry(address);
+  if (previous == nullptr || previous->version != version) return false;
+  add_page(*previous, previous);
+  return true;
+}
+
+void ImageWriter::write_page(uintptr_t address, const std::byte* page, PageVersion version) {
+  if (options_.hashes == nullptr) {
+    if (is_zero_page(page)) return;
+    copy_page(address, page);
+    return add_to_run(Kind::data, address);
   }
+  const PageHashes::Entry* const previous = options_.hashes->find_previous_entry(address);
+  const auto describe_contents = [&](const std::byte* contents) {
+    const bool is_zero = is_zero_page(contents);
+    return PageHashes::Entry{.address = address,
+                             .is_zero = is_zero,
+                             .hash = is_zero ? 0 : compute_checksum(contents, kImagePageSize, 0),
+                             .version = version};
+  };
+  const auto is_unchanged = [&](const PageHashes::Entry& entry) {
+    return previous != nullptr && previous->is_zero == entry.is_zero &&
+           previous->hash == entry.hash;
+  };
+  // A page that was unchanged in the previous image probably needs no copy.
+  if (options_.is_increment && previous != nullptr && previous->repetition_count != 0) {
+    if (const auto entry = describe_contents(page); is_unchanged(entry))
+      return add_page(entry, previous);
+  }
+  const PageHashes::Entry entry = describe_contents(copy_page(address, page));
+  add_page(entry, is_unchanged(entry) ? previous : nullptr);
+}
+
+const std::byte* ImageWriter::copy_page(uintptr_t address, const std::byte* page) {
+  if (run_.kind == Kind::data &&
+      (run_.address + run_.size != address || run_.size == chunk_.size())) {
+    finish_run();
+  }
+  std::byte* const copy = &chunk_[run_.kind == Kind::data ? run_.size : 0];
+  std::memcpy(copy, page, kImagePageSize);
+  return copy;
+}
+
+void ImageWriter::add_page(PageHashes::Entry entry, const PageHashes::Entry* previous) {
+  if (previous != nullptr) {
+    entry.repetition_count =
+        std::min<uint8_t>(previous->repetition_count + 1, PageHashes::kStableImageCount);
+  }
+  options_.hashes->add_entry(entry);
+  if (entry.version == kUnknownVersion && entry.repetition_count == PageHashes::kStableImageCount &&
+      options_.write_monitor != nullptr &&
+      options_.hashes->get_image_count() % kProtectionPeriod == PageHashes::kStableImageCount + 1) {
+    options_.write_monitor->add_page({entry.address, entry.address + kImagePageSize});
+  }
+  // A zero page has no record.
+  if (entry.is_zero) return;
+  const bool is_omitted = previous != nullptr && options_.is_increment;
+  if (is_omitted) unchanged_size_ += kImagePageSize;
+  add_to_run(is_omitted ? Kind::unchanged_data : Kind::data, entry.address);
+}
+
+void ImageWriter::add_to_run(Kind kind, uintptr_t address) {
+  if (run_.kind != kind || run_.address + run_.size != address) {
+    finish_run();
+    run_ = {.kind = kind, .address = address};
+  }
+  run_.size += kImagePageSize;
+}
+
+void ImageWriter::finish_run() {
+  const ImageRecord run = std::exchange(run_, {});
+  if (run.size != 0) append_record(run);
+  if (run.kind == Kind::data) append_bytes(std::span(chunk_).first(run.size));
 }
 
 long ImageWriter::finish_image() {
+  finish_run();
   flush_buffer();
   append_record({.kind = Kind::end, .address = XXH3_64bits_digest(&checksum_)});
   flush_buffer();

@@ -16,6 +16,7 @@
 
 #include "common/posix.h"
 #include "restart/image/page_hashes.h"
+#include "restart/image/write_monitor.h"
 
 namespace tidemark {
 
@@ -56,6 +57,8 @@ struct ImageOptions {
   bool is_increment = false;
   // The image has these writable shared mappings as private memory, and refuses all others.
   std::span<const AddressRange> exclusive_mappings;
+  // Requires `hashes`, and must have been the same for the previous image of those.
+  WriteMonitor* write_monitor = nullptr;
 };
 
 // Allocates nothing. After an error it discards all input.
@@ -65,15 +68,25 @@ class ImageWriter {
 
   void write_region(AddressRange range, int protection, bool is_stack);
   // Omits the pages that are zero. Other threads may change `pages` meanwhile.
-  void write_pages(uintptr_t address, std::span<const std::byte> pages);
+  // `version` must have been determined before this call.
+  void write_pages(uintptr_t address, std::span<const std::byte> pages,
+                   PageVersion version = kUnknownVersion);
+  // Returns whether the previous image has `version` of the page, which is then part of this one.
+  bool reuse_page(uintptr_t address, PageVersion version);
   // Returns the number of bytes written, or the negated error number of write().
   long finish_image();
   // The size of the pages that an increment has not written.
   uint64_t get_unchanged_size() const { return unchanged_size_; }
 
  private:
-  // `pages` has at most kMaxDataRecordSize bytes.
-  void write_chunk(uintptr_t address, std::span<const std::byte> pages);
+  void write_page(uintptr_t address, const std::byte* page, PageVersion version);
+  // Returns a copy of `page`, at the position that add_to_run() expects.
+  const std::byte* copy_page(uintptr_t address, const std::byte* page);
+  // Adds a page to the hashes, and to the image. `previous` is its entry if that has equal
+  // contents.
+  void add_page(PageHashes::Entry entry, const PageHashes::Entry* previous);
+  void add_to_run(ImageRecord::Kind kind, uintptr_t address);
+  void finish_run();
   void append_bytes(std::span<const std::byte> bytes);
   void append_record(const ImageRecord& record);
   void flush_buffer();
@@ -82,11 +95,13 @@ class ImageWriter {
   ImageOptions options_;
   long result_ = 0;
   uint64_t unchanged_size_ = 0;
+  // The record of the last pages, which later ones may extend. It is empty if its size is 0.
+  ImageRecord run_;
   XXH3_state_t checksum_;
   size_t buffer_size_ = 0;
   // The checksum is computed from this copy, and therefore matches what is written.
-  std::array<std::byte, kMaxDataRecordSize> buffer_;
-  // Likewise for the hashes of the pages.
+  std::array<std::byte, 4 * kMaxDataRecordSize> buffer_;
+  // Likewise for the hashes of the pages. It has the data of `run_`.
   std::array<std::byte, kMaxDataRecordSize> chunk_;
 };
 

@@ -1,8 +1,10 @@
 #include "restart/image/memory_saver.h"
 
 #include <fmt/format.h>
+#include <sys/stat.h>
 
 #include <algorithm>
+#include <climits>
 
 #include "restart/system/proc_files.h"
 
@@ -20,14 +22,52 @@ struct Region {
   int protection;
   Contents contents;
   bool is_stack;
+  bool is_private_memory;
+  // That of the pages of a private file mapping which the program has not written.
+  PageVersion file_version;
 };
+
+// See the kernel's Documentation/admin-guide/mm/pagemap.rst. No lower bit is of interest.
+constexpr int kFirstFlagBit = 57;
+constexpr uint64_t kPresentBit = uint64_t{1} << 63;
+constexpr uint64_t kSwappedBit = uint64_t{1} << 62;
+constexpr uint64_t kFilePageBit = uint64_t{1} << 61;
+constexpr PageVersion kWriteProtectedVersion = 1;
+
+// Returns a value that changes with the contents of the file at `path`, if that has `inode`.
+PageVersion read_file_version(std::string_view path, uint64_t inode) {
+  // A later change could get the same time, on a file system that stores whole seconds.
+  constexpr time_t kMinAgeSeconds = 3;
+  std::array<char, PATH_MAX> terminated_path;
+  terminated_path[path.copy(terminated_path.data(), terminated_path.size() - 1)] = 0;
+  timespec now{};
+  call_kernel(SYS_clock_gettime, CLOCK_REALTIME, &now);
+  struct stat status {};
+  if (!path.starts_with('/') || call_kernel(SYS_stat, terminated_path.data(), &status) != 0 ||
+      !S_ISREG(status.st_mode) || status.st_ino != inode ||
+      status.st_ctim.tv_sec + kMinAgeSeconds > now.tv_sec) {
+    return kUnknownVersion;
+  }
+  const std::array<int64_t, 5> fields{static_cast<int64_t>(status.st_dev),
+                                      static_cast<int64_t>(inode), status.st_size,
+                                      status.st_ctim.tv_sec, status.st_ctim.tv_nsec};
+  return XXH3_64bits(fields.data(), sizeof fields);
+}
+
+// `is_monitored` is the result of WriteMonitor::begin_mapping().
+PageVersion get_page_version(const Region& region, bool is_monitored, uint64_t pagemap_entry) {
+  constexpr uint64_t kProtectedBits = kPresentBit | WriteMonitor::kWriteProtectedBit;
+  if (is_monitored && (pagemap_entry & kProtectedBits) == kProtectedBits)
+    return kWriteProtectedVersion;
+  const bool is_copy =
+      (pagemap_entry & (kPresentBit | kSwappedBit)) != 0 && (pagemap_entry & kFilePageBit) == 0;
+  return is_copy ? kUnknownVersion : region.file_version;
+}
 
 // A page is read through /proc/self/mem if a load from it could raise a signal.
 enum class PageAccess { omitted, direct, through_kernel };
 
 PageAccess get_page_access(const Region& region, uint64_t pagemap_entry) {
-  constexpr uint64_t kPresentBit = uint64_t{1} << 63;
-  constexpr uint64_t kSwappedBit = uint64_t{1} << 62;
   if ((pagemap_entry & kPresentBit) != 0 && (region.protection & PROT_READ) != 0) {
     return PageAccess::direct;
   }
@@ -44,6 +84,8 @@ class MemorySaver {
       : writer_(descriptor, header, options),
         shared_range_(shared_range),
         exclusive_mappings_(options.exclusive_mappings),
+        write_monitor_(options.write_monitor),
+        has_hashes_(options.hashes != nullptr),
         is_counting_(descriptor == kNoImageDescriptor) {}
 
   MemorySaveResult save_regions() {
@@ -89,7 +131,7 @@ class MemorySaver {
       return;
     }
     const std::string_view permissions = take_word(line);
-    take_word(line);
+    const uint64_t file_offset = parse_integer(take_word(line), 16);
     take_word(line);
     const uint64_t inode = parse_integer(take_word(line));
     const std::string_view name = line.substr(std::min(line.find_first_not_of(' '), line.size()));
@@ -105,16 +147,37 @@ class MemorySaver {
     }
     // The dynamic linker leaves inaccessible gaps between the segments of a library.
     const bool is_gap = protection == PROT_NONE && inode != 0 && inode == previous_inode_;
+    const bool is_private = permissions[3] == 'p';
+    const bool has_version = has_hashes_ && is_private && inode != 0 && !is_gap;
+    const PageVersion file_version =
+        has_version ? get_file_version(name, inode, range.begin - file_offset) : kUnknownVersion;
     previous_inode_ = inode;
     Contents contents = inode != 0 && !is_gap ? Contents::file : Contents::anonymous;
     if (name == "[vdso]") contents = Contents::file;
     if (name.starts_with("[vvar")) contents = Contents::none;
-    regions_[region_count_++] = {range, protection, contents, name == "[stack]"};
+    regions_[region_count_++] = {
+        range, protection, contents, name == "[stack]", is_private && inode == 0, file_version};
+  }
+
+  // For a mapping that has the start of the file at `file_address`.
+  PageVersion get_file_version(std::string_view path, uint64_t inode, uintptr_t file_address) {
+    // The segments of a library are consecutive.
+    const uint64_t key = XXH3_64bits_withSeed(path.data(), path.size(), inode);
+    if (std::exchange(last_file_key_, key) != key)
+      last_file_version_ = read_file_version(path, inode);
+    if (last_file_version_ == kUnknownVersion) return kUnknownVersion;
+    return XXH3_64bits_withSeed(&file_address, sizeof file_address, last_file_version_);
   }
 
   void save_region(const Region& region) {
     if (!is_counting_) writer_.write_region(region.range, region.protection, region.is_stack);
     if (region.contents == Contents::none) return;
+    if (write_monitor_ == nullptr || !region.is_private_memory) return save_pages(region, false);
+    save_pages(region, write_monitor_->begin_mapping(region.range));
+    write_monitor_->end_mapping();
+  }
+
+  void save_pages(const Region& region, bool is_monitored) {
     for (uintptr_t address = region.range.begin; address < region.range.end;) {
       const size_t count = std::min(kBatchPageCount, (region.range.end - address) / kImagePageSize);
       const long size =
@@ -125,22 +188,28 @@ class MemorySaver {
       }
       for (size_t begin = 0, end = 0; begin < count; begin = end) {
         const PageAccess access = get_page_access(region, entries_[begin]);
-        while (end < count && get_page_access(region, entries_[end]) == access) ++end;
+        const PageVersion version = get_page_version(region, is_monitored, entries_[begin]);
+        while (end < count && (entries_[end] ^ entries_[begin]) >> kFirstFlagBit == 0) ++end;
         const AddressRange run{address, address + (end - begin) * kImagePageSize};
         if (is_counting_) {
           if (access != PageAccess::omitted) result_.size_bytes += run.size();
         } else if (access == PageAccess::direct) {
-          writer_.write_pages(address, {reinterpret_cast<const std::byte*>(address), run.size()});
+          writer_.write_pages(address, {reinterpret_cast<const std::byte*>(address), run.size()},
+                              version);
         } else if (access == PageAccess::through_kernel) {
-          copy_through_kernel(run);
+          copy_through_kernel(run, version);
         }
         address = run.end;
       }
     }
   }
 
-  void copy_through_kernel(AddressRange range) {
+  void copy_through_kernel(AddressRange range, PageVersion version) {
     while (range.begin < range.end) {
+      if (writer_.reuse_page(range.begin, version)) {
+        range.begin += kImagePageSize;
+        continue;
+      }
       const long size = call_kernel(SYS_pread64, memory_.get(), pages_.data(),
                                     std::min(range.size(), pages_.size()), range.begin);
       // The program could not read such a page either: it is a guard, or beyond the end of a file.
@@ -149,7 +218,7 @@ class MemorySaver {
         continue;
       }
       if (size <= 0) return set_error("/proc/self/mem is unreadable at {:#x}", range.begin);
-      writer_.write_pages(range.begin, std::span(pages_).first(size));
+      writer_.write_pages(range.begin, std::span(pages_).first(size), version);
       range.begin += size;
     }
   }
@@ -157,11 +226,15 @@ class MemorySaver {
   ImageWriter writer_;
   AddressRange shared_range_;
   std::span<const AddressRange> exclusive_mappings_;
+  WriteMonitor* write_monitor_;
+  bool has_hashes_;
   bool is_counting_;
   RawFile pagemap_{"/proc/self/pagemap"};
   RawFile memory_{"/proc/self/mem"};
   MemorySaveResult result_;
   uint64_t previous_inode_ = 0;
+  uint64_t last_file_key_ = 0;
+  PageVersion last_file_version_ = kUnknownVersion;
   size_t region_count_ = 0;
   std::array<uint64_t, kBatchPageCount> entries_;
   std::array<std::byte, kMaxDataRecordSize> pages_;

@@ -39,7 +39,7 @@ struct FlaggedRange {
 FlaggedRange parse_flags(AddressRange range, std::string_view line) {
   const auto has_flag = [&](const char* flag) { return line.find(flag) != line.npos; };
   // The kernel sets the flags of its own mappings, such as [vvar].
-  if (has_flag(" pf") || has_flag(" io")) return {};
+  if (has_flag(" pf") || has_flag(" io") || has_flag(" mm")) return {};
   FlaggedRange flagged{range, has_flag(" lo"), has_flag(" lf")};
   for (size_t index = 0; index < std::size(kAdviceFlags); ++index) {
     if (has_flag(kAdviceFlags[index].name)) flagged.advice_mask |= 1U << index;

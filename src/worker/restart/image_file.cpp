@@ -7,7 +7,8 @@
 namespace tidemark {
 namespace {
 
-// The increments take the place of an input log, which may be larger.
+// The increments take the place of an input log, which may be larger. Half of the image is
+// allowed in any case, so that its rewriting costs at most twice the changes.
 constexpr uint64_t kMaxIncrementsSizeBytes = uint64_t{512} << 20;
 
 // Increments must not exhaust a limit within which two images fit.
@@ -27,13 +28,19 @@ void ImageFile::open_file(const WorkerChannel& channel, AddressRange shared_rang
   // The previous change predicts this one.
   options_.is_increment =
       size_bytes_ != 0 &&
-      size_bytes_ - first_image_size_bytes_ + 2 * hashes_->get_changed_size_bytes() <=
-          std::min(first_image_size_bytes_, kMaxIncrementsSizeBytes);
+      size_bytes_ - first_image_size_bytes_ +
+              2 * hashes_->get_changed_page_count() * kImagePageSize <=
+          std::clamp(kMaxIncrementsSizeBytes, first_image_size_bytes_ / 2, first_image_size_bytes_);
+  if (!options_.is_increment) file_ = channel.create_checkpoint_file();
+  is_open_ = true;
   if (options_.is_increment) return;
-  file_ = channel.create_checkpoint_file();
   size_bytes_ = first_image_size_bytes_ = 0;
   if (!is_extensible) return;
-  if (!hashes_) hashes_.emplace(measure_image(shared_range) / kPageSize * 3 / 2 + 1);
+  if (!hashes_) {
+    hashes_.emplace(measure_image(shared_range) / kPageSize * 3 / 2 + 1);
+    write_monitor_.emplace();
+  }
+  options_.write_monitor = &*write_monitor_;
   options_.hashes = &*hashes_;
 }
 

@@ -16,19 +16,23 @@ class ImageFile {
   // Throws std::system_error.
   void open_file(const WorkerChannel& channel, AddressRange shared_range, bool is_extensible);
 
-  bool is_open() const { return file_.get() >= 0; }
+  bool is_open() const { return is_open_; }
   int get_descriptor() const { return file_.get(); }
   const ImageOptions& get_image_options() const { return options_; }
   // Follows a save of `size_bytes`. Returns the size of the checkpoint, with its earlier images.
   uint64_t add_image(uint64_t size_bytes);
   // Follows the transfer of the descriptor to the node.
   void finish_checkpoint();
+  // Ends a checkpoint that has not been saved yet. A later one may still extend the file.
+  void cancel_checkpoint() { is_open_ = false; }
   // Must follow a failed save.
   void close_file() { *this = {}; }
 
  private:
   FileDescriptor file_;
+  bool is_open_ = false;
   std::optional<PageHashes> hashes_;
+  std::optional<WriteMonitor> write_monitor_;
   ImageOptions options_;
   uint64_t first_image_size_bytes_ = 0;
   uint64_t size_bytes_ = 0;
