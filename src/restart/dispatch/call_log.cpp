@@ -12,6 +12,7 @@
 #include "restart/descriptors/saved_descriptors.h"
 #include "restart/dispatch/emulated_calls.h"
 #include "restart/dispatch/live_calls.h"
+#include "restart/dispatch/private_semaphores.h"
 #include "restart/dispatch/process_resources.h"
 #include "restart/dispatch/replayed_calls.h"
 #include "restart/dispatch/shell_commands.h"
@@ -114,6 +115,7 @@ std::optional<std::string> install_call_filter(const CallLogOptions& options,
   is_recorded_thread = true;
   redirect_clock_functions();
   redirect_system_function();
+  redirect_semaphore_functions();
   redirect_backtrace_function();
   redirect_vdso();
   return std::nullopt;
@@ -187,6 +189,7 @@ bool is_unreplayable_operation_in_progress() {
 
 std::optional<std::string> prepare_call_checkpoint() {
   if (is_replaying()) return "the replay has not ended";
+  check_named_semaphore();
   if (auto reason = unrestorable_state.find_reason()) return reason;
   const bool has_child = has_child_process();
   check_subprocess_paths();

@@ -12,6 +12,7 @@
 #include "restart/dispatch/emulated_calls.h"
 #include "restart/dispatch/hint_calls.h"
 #include "restart/dispatch/live_calls.h"
+#include "restart/dispatch/private_semaphores.h"
 #include "restart/dispatch/replayed_calls.h"
 #include "restart/dispatch/shell_commands.h"
 #include "restart/dispatch/unlogged_calls.h"
@@ -86,6 +87,7 @@ void redirect_clone(const Call& call, greg_t* registers) {
 }
 
 long record_or_replay_call(const Call& call) {
+  check_named_semaphore();
   if (call.treatment == Treatment::output && log_state.has_dropped_hint)
     disable_replay(FixedMessage("an output follows more queries than one interval can log"));
   if (!is_log_active()) return execute_unrecorded_call(call);
