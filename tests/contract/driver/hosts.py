@@ -8,6 +8,7 @@ import uuid
 from pathlib import Path
 
 NOBODY_ID = 65534
+SKIPPED_INODE_COUNT = 3000
 # The holder of the host's namespaces prints its ID in the outer PID namespace, and reaps orphans.
 HOST_SCRIPT = """read -r process_id _ </proc/self/stat
 mount -t proc proc /proc
@@ -43,6 +44,9 @@ def mount_file_systems(prefix, disk_directory):
         chmod 777 control/*
         bindfs -o attr_timeout=0,entry_timeout=0,negative_timeout=0 server shared
         """, prefix, disk_directory], check=True)
+    # A FUSE file whose inode number equals its node ID counts as one without a stable number.
+    for _ in range(SKIPPED_INODE_COUNT):
+        os.close(os.open("/srv/server", os.O_TMPFILE | os.O_WRONLY))
     Path("/srv/control/ssh").write_text(REMOTE_SHELL_SCRIPT)
     Path("/srv/control/ssh").chmod(0o755)
 

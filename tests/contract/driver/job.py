@@ -155,7 +155,9 @@ class Job:
         is_pipe = isinstance(source, bytes)
         input_descriptor, write_descriptor = os.pipe() if is_pipe else (
             os.open(WORKING_DIRECTORY / source, os.O_RDONLY), None)
-        with open("/srv/disk/output", "ab") as output, open("/srv/disk/errors", "ab") as errors:
+        # A node prints an incomplete line after a delay, so the nodes must not share this file.
+        output_path = f"/srv/disk/output-{len(self.processes)}"
+        with open(output_path, "ab") as output, open("/srv/disk/errors", "ab") as errors:
             process = subprocess.Popen(
                 command, cwd=WORKING_DIRECTORY, env=dict(environment, PWD=str(WORKING_DIRECTORY)),
                 stdin=input_descriptor, stdout=output, stderr=errors, start_new_session=True)
@@ -247,7 +249,8 @@ class Job:
     def read_streams(self):
         """Returns the standard output and the standard error that the job has delivered."""
         if self.request.launch_mode == LAUNCHER or not (RUN_DIRECTORY / "tidemark-output").is_dir():
-            return Path("/srv/disk/output").read_bytes(), Path("/srv/disk/errors").read_bytes()
+            outputs = [path.read_bytes() for path in sorted(Path("/srv/disk").glob("output-*"))]
+            return b"".join(outputs), Path("/srv/disk/errors").read_bytes()
         process = subprocess.run(
             [*hosts.get_user_command(self.row.runs_as_root), "tidemark", "output",
              "--run-directory", RUN_DIRECTORY], env=LOGIN_ENVIRONMENT, capture_output=True)

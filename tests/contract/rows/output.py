@@ -76,7 +76,7 @@ ROWS = [
         has_run_directory=False, faults=[Fault(point="step1")]),
     create_node_row(
         "no_run_directory_and_same_node", "There is no run directory, but the rank keeps its node",
-        has_run_directory=False, features=["output/many_lines.c"],
+        has_run_directory=False, features=["output/incomplete_output_line.c"],
         faults=[Fault(WORKER_KILL, "output3")]),
     Row("phases_and_incomplete_line",
         "Under `--restart phases`, a commit follows an incomplete line",
