@@ -12,6 +12,8 @@ namespace {
 
 constexpr size_t kSize = size_t{2} << 20;
 
+alignas(kImagePageSize) std::array<std::array<std::byte, kSize>, 3> static_arrays;
+
 // The parameter says whether the images have a WriteMonitor, which Linux 4.18 lacks.
 class IncrementTest : public testing::TestWithParam<bool> {
  protected:
@@ -28,7 +30,8 @@ class IncrementTest : public testing::TestWithParam<bool> {
   }
 
   // Saves an image, and returns whether it has the present contents of `memory`.
-  bool is_saved(const Mapping& memory) {
+  template <class Memory>
+  bool is_saved(const Memory& memory) {
     save_images(1);
     const auto begin = reinterpret_cast<uintptr_t>(memory.data());
     std::vector<std::byte> contents(memory.size());
@@ -67,7 +70,8 @@ class IncrementTest : public testing::TestWithParam<bool> {
 };
 
 TEST_P(IncrementTest, HasEachKindOfWriteToAStablePage) {
-  const Mapping memory = map_filled_memory(1);
+  auto& memory = static_arrays[0];
+  memory.fill(std::byte{1});
   const auto get_page = [&](size_t index) { return memory.data() + index * kImagePageSize; };
   std::memset(get_page(100), 0, 50 * kImagePageSize);
   save_images(5);
@@ -89,15 +93,32 @@ TEST_P(IncrementTest, HasEachKindOfWriteToAStablePage) {
 }
 
 TEST_P(IncrementTest, HasStablePagesThatReplaceOthers) {
-  const Mapping target = map_filled_memory(1);
-  Mapping source = map_filled_memory(2);
+  auto& [unused, target, source] = static_arrays;
+  target.fill(std::byte{1});
+  source.fill(std::byte{2});
   save_images(5);
-  ASSERT_NE(::mremap(source.release(), kSize, kSize, MREMAP_MAYMOVE | MREMAP_FIXED, target.data()),
+  ASSERT_NE(::mremap(source.data(), kSize, kSize, MREMAP_MAYMOVE | MREMAP_FIXED, target.data()),
+            MAP_FAILED);
+  ASSERT_NE(::mmap(source.data(), kSize, PROT_READ | PROT_WRITE,
+                   MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0),
             MAP_FAILED);
   for (size_t index = 1; index <= 10; ++index) {
-    target.data()[index * 16 * kImagePageSize] = std::byte{3};
+    target[index * 16 * kImagePageSize] = std::byte{3};
     EXPECT_TRUE(is_saved(target)) << "after store " << index;
   }
+}
+
+TEST_P(IncrementTest, LetsTheProgramResizeAPartlyReplacedMapping) {
+  auto* const memory = static_cast<std::byte*>(
+      ::mmap(nullptr, kSize, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+  std::memset(memory, 1, kSize);
+  save_images(5);
+  ASSERT_NE(::mmap(memory + kSize / 4, kSize / 4, PROT_READ | PROT_WRITE,
+                   MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0),
+            MAP_FAILED);
+  void* const resized = ::mremap(memory, kSize, 2 * kSize, MREMAP_MAYMOVE);
+  ASSERT_NE(resized, MAP_FAILED);
+  ::munmap(resized, 2 * kSize);
 }
 
 TEST_P(IncrementTest, HasEachChangeOfAMappedFile) {

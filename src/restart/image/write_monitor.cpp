@@ -2,7 +2,10 @@
 
 #include <fcntl.h>
 #include <linux/userfaultfd.h>
+#include <sys/auxv.h>
 #include <sys/ioctl.h>
+
+#include <utility>
 
 #include "common/pages.h"
 #include "restart/system/raw_system_call.h"
@@ -25,6 +28,12 @@ constexpr size_t kMinMappingSize = size_t{1} << 20;
 // Hashing a shorter run in a few images costs less than the system call.
 constexpr size_t kMinRunSize = 8 * kPageSize;
 
+// Whether `mapping` lies between the executable's header and the program break.
+bool is_static_or_heap_memory(AddressRange mapping) {
+  return ::getauxval(AT_PHDR) < mapping.begin &&
+         std::cmp_less(mapping.begin, call_kernel(SYS_brk, 0));
+}
+
 }  // namespace
 
 WriteMonitor::WriteMonitor() {
@@ -42,6 +51,7 @@ long WriteMonitor::set_protection(AddressRange range, bool is_protected) const {
 
 bool WriteMonitor::begin_mapping(AddressRange mapping) {
   if (!is_available() || mapping.size() < kMinMappingSize) return false;
+  if (!is_static_or_heap_memory(mapping)) return false;
   mapping_ = mapping;
   // This fails for an unregistered mapping. mremap() ends the registration, but before Linux 6.13
   // it keeps the bits, which writes then do not clear.

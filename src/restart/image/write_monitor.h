@@ -9,6 +9,9 @@ namespace tidemark {
 // It uses the asynchronous write protection of userfaultfd: the first write to a protected page, by
 // the program or by the kernel, succeeds and clears kWriteProtectedBit. Before Linux 6.7, or
 // without permission, it protects nothing. Only the constructor allocates.
+//
+// It covers only the executable's static data and the heap of brk(). A registered mapping does not
+// merge with a new neighbour, so the program's mremap() of a range from mmap() could fail.
 class WriteMonitor {
  public:
   // Of an entry of /proc/self/pagemap.
