@@ -1,5 +1,6 @@
 // Tiled arrays keep the serial result through failures and snapshots.
 #include <csignal>
+#include <numeric>
 
 #include "tiles/tile_jobs.h"
 
@@ -53,6 +54,35 @@ const std::vector<Recovery> kRecoveries {
 INSTANTIATE_TEST_SUITE_P(Tiles, NodeFailures, testing::ValuesIn(kRecoveries),
                          [](const auto& info) { return info.param.name; });
 
+std::string run_command(const TemporaryDirectory& directory,
+                        const std::vector<std::string>& arguments) {
+  const ProcessResult result =
+      Process(directory, build_command(get_tidemark_executable().c_str(), arguments))
+          .wait_for_exit();
+  EXPECT_EQ(result.exit_status, 0) << result;
+  return result.output;
+}
+
+// The export assembles this array in two parts.
+TEST(TiledSnapshots, ExportHasTheOrderOfTheWholeArray) {
+  Job job(build_options(2, {"numbers"}, {"--snapshot-directory", "snapshots"}));
+  job.wait_for_output("numbered");
+  run_command(job, {"snapshot", "--run-directory", "run"});
+  write_file(job.get_path() / "stop", "");
+  expect_success(job.wait_for_exit());
+  EXPECT_THAT(run_command(job, {"export", "snapshots"}),
+              testing::HasSubstr("depth (24008000 bytes): float32 (2000, 3001)"));
+  std::vector<float> expected_values(2000 * 3001);
+  std::iota(expected_values.begin(), expected_values.end(), 0.0F);
+  const std::string_view expected_bytes(reinterpret_cast<const char*>(expected_values.data()),
+                                        expected_values.size() * sizeof(float));
+  for (const size_t offset : {0, 16'000'004}) {
+    run_command(job, {"export", "snapshots", "--region", "depth", "--output", "depth.bin",
+                      "--offset", std::to_string(offset)});
+    EXPECT_TRUE(read_file(job.get_path() / "depth.bin") == expected_bytes.substr(offset)) << offset;
+  }
+}
+
 TEST(TiledSnapshots, ResumeOnlyWithTheSameWorkerCount) {
   const TemporaryDirectory directory;
   const std::string path = directory.get_path() / "snapshots";
@@ -60,10 +90,7 @@ TEST(TiledSnapshots, ResumeOnlyWithTheSameWorkerCount) {
     Job job(build_options(4, {"until_stopped", "6", "1"},
                           {"--restart", "phases", "--snapshot-directory", path}));
     wait_for_step(job, 10);
-    const ProcessResult result =
-        Process(job, {get_tidemark_executable(), "snapshot", "--run-directory", "run"})
-            .wait_for_exit();
-    ASSERT_EQ(result.exit_status, 0) << result;
+    run_command(job, {"snapshot", "--run-directory", "run"});
   }
   const std::vector<std::string> options{"--restart", "phases", "--resume", path};
   expect_error(build_options(3, {"until_stopped", "6", "1"}, options), "resume with --workers 4");

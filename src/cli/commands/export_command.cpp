@@ -9,6 +9,7 @@
 #include <CLI/CLI.hpp>
 #include <charconv>
 
+#include "cli/commands/snapshot_regions.h"
 #include "common/files.h"
 #include "snapshot/directory.h"
 
@@ -52,7 +53,8 @@ uint64_t parse_count(const std::string& text, const std::string& option_name) {
 std::string describe_regions(const Generation& generation) {
   const SnapshotHeader& header = generation.get_manifest().header;
   std::string text = fmt::format("regions at barrier {}:", header.barrier_count);
-  for (const Region& region : header.regions) {
+  for (const Region& stored_region : header.regions) {
+    const Region region = RegionReader(generation, stored_region).get_region();
     text += fmt::format("\n  {} ({} bytes)", region.name, region.size);
     if (region.array_type) text += ": " + describe_array_type(*region.array_type);
   }
@@ -94,21 +96,6 @@ std::string build_npy_header(const ArrayType& type) {
   text.append(kAlignment - 1 - (kPrefixSize + text.size()) % kAlignment, ' ').push_back('\n');
   return std::string("\x93NUMPY\x01") + '\0' + static_cast<char>(text.size() & 0xff) +
          static_cast<char>(text.size() >> 8) + text;
-}
-
-using ByteSink = std::function<void(std::span<const std::byte>)>;
-
-void copy_range(const Generation& generation, uint64_t begin, uint64_t end,
-                const ByteSink& append_bytes) {
-  std::vector<std::byte> block(kBlockSize);
-  while (begin < end) {
-    std::fill(block.begin(), block.end(), std::byte{0});
-    generation.read_pages({BlockId{static_cast<uint32_t>(begin / kBlockSize)}, kAllPages},
-                          block.data());
-    const uint64_t size = std::min(end - begin, kBlockSize - begin % kBlockSize);
-    append_bytes(std::span(block).subspan(begin % kBlockSize, size));
-    begin += size;
-  }
 }
 
 // Follows symbolic links, also to a target that does not exist yet. It stops at a link in /proc,
@@ -192,7 +179,8 @@ int export_region(const ExportOptions& options) {
     return 0;
   }
   generation.keep_parts_open();
-  const Region& region = find_region(generation, options.region_name);
+  const RegionReader reader(generation, find_region(generation, options.region_name));
+  const Region& region = reader.get_region();
   const ArrayType type = select_array_type(options, region);
   const uint64_t size = compute_array_size(type).value_or(UINT64_MAX);
   if (options.offset_bytes > region.size || size > region.size - options.offset_bytes) {
@@ -206,8 +194,7 @@ int export_region(const ExportOptions& options) {
       const std::string header = build_npy_header(type);
       append_bytes(std::as_bytes(std::span(header)));
     }
-    const uint64_t begin = to_index(region.first_block) * kBlockSize + options.offset_bytes;
-    copy_range(generation, begin, begin + size, append_bytes);
+    reader.copy_bytes(options.offset_bytes, options.offset_bytes + size, append_bytes);
   });
   return mark ? 1 : 0;
 }

@@ -173,6 +173,22 @@ void gather_unowned_cell(const Arguments&) {
   expect_true(values[0] == 0 && std::isnan(values[1]) && values[2] == 0, "NaN in the gap");
 }
 
+// Each cell has its own offset as its value, until the file "stop" exists.
+void number_cells(const Arguments&) {
+  const Grid<float> grid(TDM_COMPACT);
+  const tdm_tile_dimension columns = create_dimensions()[1];
+  for (size_t row = 0; row < kRowCount; ++row) {
+    for (size_t column = columns.begin; column < columns.end; ++column)
+      grid.get_cell(row, column) = static_cast<float>(row * kColumnCount + column);
+  }
+  for (double should_stop = 0; should_stop <= 0; ::usleep(2000)) {
+    tdm_contribute_value(0, TDM_MAXIMUM, ::access("stop", F_OK) == 0 ? 1 : 0);
+    tdm_wait_barrier();
+    if (tdm_get_barrier_count() == 1) std::puts("numbered");
+    tdm_get_reduction(0, TDM_MAXIMUM, &should_stop);
+  }
+}
+
 // Rank 1 applies arguments[0] to the cell in row 7 and column arguments[1].
 template <class Number>
 void access_cell(const Arguments& arguments) {
@@ -233,6 +249,7 @@ Scenarios list_column_scenarios() {
           {"barrier_results", keep_barrier_results},
           {"dry_land", leave_dry_land},
           {"unowned", gather_unowned_cell},
+          {"numbers", number_cells},
           {"access_double", access_cell<double>},
           {"access_float", access_cell<float>},
           {"concurrent_access", access_while_synchronizing},
