@@ -20,16 +20,17 @@ struct Format {
   static constexpr Bits kPattern = kExponentBits | Bits{kMarker} << kMarkerShift;
   static constexpr Bits kMask = kExponentBits | ((Bits{1} << kMarkerBitCount) - 1) << kMarkerShift;
 
+  // The difference between the poison of two adjacent numbers.
+  static constexpr Bits kIncrement = sizeof(Bits) == 4 ? 0 : 2;
+
   // The lowest bit shows that no conversion has truncated the location.
   static Bits create_poison(size_t location) {
     if constexpr (sizeof(Bits) == 4) return kPattern;
     return static_cast<Bits>(kPattern + 1 + location / 4);
   }
-  // It tests only the upper 32 bits, for which every processor has a vector comparison.
-  static uint32_t is_poison(Bits bits) {
-    constexpr unsigned kShift = 8 * (sizeof(Bits) - sizeof(uint32_t));
-    return (static_cast<uint32_t>(bits >> kShift) & static_cast<uint32_t>(kMask >> kShift)) ==
-           static_cast<uint32_t>(kPattern >> kShift);
+  // Only poison borrows from the sign bit. Unlike a comparison, SSE2 can do that with 64 bits.
+  static Bits is_poison(Bits bits) {
+    return (((bits & kMask) ^ kPattern) - 1) >> (8 * sizeof(Bits) - 1);
   }
 };
 
@@ -49,12 +50,12 @@ auto dispatch_format(size_t number_size, Operation&& operation) {
   return number_size == sizeof(float) ? operation(SingleFormat{}) : operation(DoubleFormat{});
 }
 
-// Returns the first offset at which test(bits, offset) is not 0. The first loop has no exit, so
+// Returns the first offset at which test(bits, index) is not 0. The first loop has no exit, so
 // that the compiler vectorizes it.
 template <class Bits, class Test>
 std::optional<size_t> find_number(std::span<const std::byte> numbers, Test&& test) {
   const auto test_number = [&](size_t index) {
-    return test(load_bits<Bits>(numbers.data() + index * sizeof(Bits)), index * sizeof(Bits));
+    return test(load_bits<Bits>(numbers.data() + index * sizeof(Bits)), index);
   };
   decltype(test_number(0)) results = 0;
   for (size_t index = 0; index < numbers.size() / sizeof(Bits); ++index)
@@ -79,8 +80,9 @@ void fill_poison(std::span<std::byte> numbers, size_t number_size, size_t locati
 std::optional<size_t> find_overwritten_poison(std::span<const std::byte> numbers,
                                               size_t number_size, size_t location) {
   return dispatch_format(number_size, [&]<class Number>(Number) {
-    return find_number<typename Number::Bits>(numbers, [&](auto bits, size_t offset) {
-      return bits ^ Number::create_poison(location + offset);
+    const auto first = Number::create_poison(location);
+        return find_number<typename Number::Bits>(numbers, [&](auto bits, size_t index) {
+      return bits ^ static_cast<decltype(bits)>(first + index * Number::kIncrement);
     });
   });
 }

@@ -78,8 +78,7 @@ void* TiledArrays::map_array(const std::string& name, const Tiling& tiling, Elem
     throw std::invalid_argument(fmt::format(
         "this rank has mapped \"{}\" with other flags or another order of indices", name));
   }
-  // An inaccessible gap separates the windows.
-  const size_t size = layout.get_window_size() + kHugePageSize;
+  const size_t size = WindowMemory::get_address_range_size(layout.get_window_size());
   if (size + kAddressSpaceSize / 8 > window_area_offset_) {
     throw WorkerError(TDM_ERROR_OUT_OF_MEMORY,
                       fmt::format("the {} bytes of addresses of tiled array \"{}\" exceed the rest "

@@ -150,7 +150,7 @@ size_t Window::open_chunk(size_t offset, bool is_write, uint64_t checkpoint_coun
     if (!state.is_filled) {
       fill_chunk(chunk);
       state.is_filled = true;
-      state.has_guards = memory_->guard_gaps(chunk.pages);
+      state.is_movable = memory_->guard_gaps(chunk.get_hull(), chunk.pages);
     } else if (state.checkpoint_count != checkpoint_count) {
       read_tile_pages(chunk);
     }
@@ -163,18 +163,27 @@ size_t Window::open_chunk(size_t offset, bool is_write, uint64_t checkpoint_coun
     save_halo(chunk);
     state.access = Access::write;
   }
-  const PageRange hull = chunk.get_hull();
-  const auto ranges = state.has_guards ? std::span(&hull, 1) : std::span(chunk.pages);
-  for (const PageRange& pages : ranges)
-    memory_->protect_pages(pages, PROT_READ | (state.access == Access::write ? PROT_WRITE : 0));
-  return 2 * ranges.size();
+  return map_chunk(*index, state.access);
+}
+
+size_t Window::map_chunk(size_t index, Access access) {
+  const Chunk& chunk = layout_.get_chunks()[index];
+  const Access old_access = std::exchange(states_[index].mapped_access, access);
+  if (access == old_access) return 0;
+  if (states_[index].is_movable) {
+    memory_->move_pages(chunk.get_hull(), old_access, access);
+    return 3;
+  }
+  if (access == Access::none) {
+    memory_->protect_pages(chunk.get_hull(), access);
+    return 0;
+  }
+  for (const PageRange& pages : chunk.pages) memory_->protect_pages(pages, access);
+  return 2 * chunk.pages.size();
 }
 
 void Window::revoke_access() {
-  if (!is_open()) return;
-  const auto [first, last] = std::ranges::minmax(open_chunks_);
-  const std::vector<Chunk>& chunks = layout_.get_chunks();
-  memory_->protect_pages(chunks[first].get_hull().extend_to(chunks[last].get_hull()), PROT_NONE);
+  for (const size_t index : open_chunks_) map_chunk(index, Access::none);
 }
 
 void Window::find_data_pages() {

@@ -61,12 +61,15 @@ class Window {
   void close_chunks();
 
  private:
-  enum class Access : uint8_t { none, read, write };
+  using Access = WindowAccess;
 
   struct ChunkState {
     Access access = Access::none;
+    // What the kernel allows, which is less after revoke_access().
+    Access mapped_access = Access::none;
     bool is_filled = false;
-    bool has_guards = false;
+    // The aliases have no accessible page in its hull but its own.
+    bool is_movable = false;
     // The worker's count when the chunk was last opened.
     uint64_t checkpoint_count = 0;
   };
@@ -76,6 +79,8 @@ class Window {
   bool is_page_written(size_t rank, size_t region_offset) const;
   void mark_page_written(size_t region_offset) const;
 
+  // Returns the number of new kernel mappings, at most.
+  size_t map_chunk(size_t index, Access access);
   void fill_chunk(const Chunk& chunk) const;
   void read_tile_pages(const Chunk& chunk) const;
   void unpack_halo(const Chunk& chunk) const;

@@ -5,8 +5,9 @@
 namespace tidemark {
 namespace {
 
-// The pages of one chunk. Its cells should stay in the processor's cache while they are packed.
-constexpr size_t kMaxPageCount = 512;
+// A chunk ends with the extent in which it reaches one of these counts.
+constexpr size_t kTargetPageCount = kPagesPerExtent / 2;
+constexpr size_t kTargetRangeCount = WindowLayout::kMaxRangeCount - kPagesPerExtent / 2;
 
 // Returns the bytes of `chunk` that are not in `declared_bytes`.
 std::vector<IndexRange> list_undeclared_bytes(const Chunk& chunk, const IndexSet& declared_bytes) {
@@ -72,17 +73,20 @@ void WindowLayout::create_chunks(const IndexSet& declared_bytes) {
   std::vector<IndexRange> declared_pages;
   for (const IndexRange& bytes : declared_bytes)
     declared_pages.push_back({bytes.begin / kPageSize, (bytes.end - 1) / kPageSize + 1});
-  size_t page_count = kMaxPageCount;
+  size_t page_count = 0;
   for (IndexRange pages : unite_ranges(std::move(declared_pages))) {
     while (pages.size() != 0) {
-      if (page_count == kMaxPageCount || chunks_.back().pages.size() == kMaxRangeCount) {
+      if (chunks_.empty() ||
+          (pages.begin >= chunks_.back().get_hull().end &&
+           (page_count >= kTargetPageCount || chunks_.back().pages.size() >= kTargetRangeCount))) {
         chunks_.emplace_back();
         page_count = 0;
       }
-      const size_t count = std::min(pages.size(), kMaxPageCount - page_count);
-      chunks_.back().pages.push_back({pages.begin, pages.begin + count});
-      page_count += count;
-      pages.begin += count;
+      std::vector<PageRange>& ranges = chunks_.back().pages;
+      if (ranges.empty() || ranges.back().end != pages.begin) ranges.push_back({pages.begin});
+      ranges.back().end = std::min(pages.end, get_aligned_range(pages.begin, kPagesPerExtent).end);
+      page_count += ranges.back().end - pages.begin;
+      pages.begin = ranges.back().end;
     }
   }
   for (Chunk& chunk : chunks_)
@@ -104,10 +108,9 @@ void WindowLayout::distribute_runs(std::vector<ByteRun> runs, std::vector<ByteRu
 std::optional<size_t> WindowLayout::find_chunk(size_t page) const {
   const auto chunk = std::ranges::upper_bound(
       chunks_, page, {}, [](const Chunk& candidate) { return candidate.get_hull().end; });
-  if (chunk == chunks_.end() ||
-      !std::ranges::upper_bound(chunk->pages, page, {}, &PageRange::end)->contains_page(page)) {
-    return std::nullopt;
-  }
+  if (chunk == chunks_.end()) return std::nullopt;
+  const auto range = std::ranges::upper_bound(chunk->pages, page, {}, &PageRange::end);
+  if (range == chunk->pages.end() || !range->contains_page(page)) return std::nullopt;
   return chunk - chunks_.begin();
 }
 

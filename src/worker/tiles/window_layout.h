@@ -28,14 +28,18 @@ struct Chunk {
   // The size of the import runs of the earlier chunks.
   size_t halo_offset = 0;
 
-  PageRange get_hull() const { return {pages.front().begin, pages.back().end}; }
+  // The aligned extents that have `pages`. No other chunk has a page of them.
+  PageRange get_hull() const {
+    return {get_aligned_range(pages.front().begin, kPagesPerExtent).begin,
+            get_aligned_range(pages.back().end - 1, kPagesPerExtent).end};
+  }
 };
 
 // Immutable. Arrays of one tiling and element size share it. `tiling` must outlive it.
 class WindowLayout {
  public:
   // A chunk has at most this many ranges of pages.
-  static constexpr size_t kMaxRangeCount = 128;
+  static constexpr size_t kMaxRangeCount = 128 + kPagesPerExtent / 2;
 
   WindowLayout(const Tiling& tiling, size_t element_size);
 

@@ -1,6 +1,7 @@
 #include "worker/tiles/window_memory.h"
 
 #include <algorithm>
+#include <cstring>
 
 #include "restart/system/raw_system_call.h"
 
@@ -9,6 +10,9 @@ namespace {
 
 // MADV_GUARD_INSTALL, which older headers lack.
 constexpr int kInstallGuardAdvice = 102;
+
+// By WindowAccess.
+constexpr std::array kProtections{PROT_NONE, PROT_READ, PROT_READ | PROT_WRITE};
 
 // Unlike the C library's functions, this does not trap into the call filter.
 template <class... Arguments>
@@ -25,36 +29,57 @@ WindowMemory::WindowMemory(WindowFile& file, std::byte* address, size_t size, si
   const int descriptor = file.descriptor.get();
   check_file_size_limit(file_offset_ + size);
   call_or_throw("ftruncate", SYS_ftruncate, descriptor, file_offset_ + size);
-  view_ = {size, PROT_NONE, MAP_SHARED | MAP_FIXED_NOREPLACE, descriptor, file_offset_, address};
-  if (view_.data() != address) throw std::system_error(EEXIST, std::generic_category(), "mmap");
-  alias_ = Mapping::map_aligned(size, PROT_READ | PROT_WRITE, descriptor, file_offset_);
+  for (size_t index = 0; index < mappings_.size(); ++index, address += size + kHugePageSize) {
+    mappings_[index] = {size,       kProtections[index], MAP_SHARED | MAP_FIXED_NOREPLACE,
+                        descriptor, file_offset_,        address};
+    if (mappings_[index].data() != address)
+      throw std::system_error(EEXIST, std::generic_category(), "mapping a tiled array");
+    exclude_from_fork(address, size);
+  }
   scratch_ = {size / kPageSize + twin_size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS};
-  for (const Mapping* mapping : {&view_, &alias_, &scratch_})
-    exclude_from_fork(mapping->data(), mapping->size());
   file.size_bytes += size;
 }
 
 WindowMemory::~WindowMemory() {
-  if (view_.data() == nullptr) return;
+  if (scratch_.data() == nullptr) return;
   punch_hole(file_.descriptor.get(), file_offset_, size_);
   file_.data_page_count -= data_page_count_;
 }
 
 void WindowMemory::abandon_mappings() {
-  for (Mapping* mapping : {&view_, &alias_, &scratch_}) mapping->release();
+  for (Mapping& mapping : mappings_) mapping.release();
+  scratch_.release();
 }
 
-void WindowMemory::protect_pages(PageRange pages, int protection) const {
+void WindowMemory::protect_pages(PageRange pages, WindowAccess access) const {
   call_or_throw("mprotect (see vm.max_map_count)", SYS_mprotect,
-                view_.data() + pages.begin * kPageSize, pages.size() * kPageSize, protection);
+                get_mapping(WindowAccess::none) + pages.begin * kPageSize, pages.size() * kPageSize,
+                kProtections[to_index(access)]);
 }
 
-bool WindowMemory::guard_gaps(std::span<const PageRange> ranges) const {
-  for (size_t index = 1; index < ranges.size(); ++index) {
-    const PageRange gap{ranges[index - 1].end, ranges[index].begin};
-    if (call_kernel(SYS_madvise, view_.data() + gap.begin * kPageSize, gap.size() * kPageSize,
-                    kInstallGuardAdvice) != 0) {
-      return false;
+void WindowMemory::move_pages(PageRange extents, WindowAccess old_access,
+                              WindowAccess access) const {
+  const auto move_mapping = [&](WindowAccess source, WindowAccess target) {
+    if (source == target) return;
+    const size_t offset = extents.begin * kPageSize;
+    const size_t size = extents.size() * kPageSize;
+    call_or_throw("mremap (see vm.max_map_count)", SYS_mremap, get_mapping(source) + offset, size,
+                  size, MREMAP_MAYMOVE | MREMAP_FIXED, get_mapping(target) + offset);
+  };
+  move_mapping(WindowAccess::none, old_access);
+  move_mapping(access, WindowAccess::none);
+}
+
+bool WindowMemory::guard_gaps(PageRange extents, std::span<const PageRange> ranges) const {
+  for (size_t index = 0; index <= ranges.size(); ++index) {
+    const PageRange gap{index == 0 ? extents.begin : ranges[index - 1].end,
+                        index == ranges.size() ? extents.end : ranges[index].begin};
+    if (gap.size() == 0) continue;
+    for (const WindowAccess access : {WindowAccess::read, WindowAccess::write}) {
+      if (call_kernel(SYS_madvise, get_mapping(access) + gap.begin * kPageSize,
+                      gap.size() * kPageSize, kInstallGuardAdvice) != 0) {
+        return false;
+      }
     }
   }
   return true;
@@ -69,6 +94,20 @@ size_t WindowMemory::seek_page(size_t page, int whence) const {
   return (offset - file_offset_) / kPageSize;
 }
 
+void WindowMemory::add_data_page(size_t page) {
+  // The kernel may free a page that has only been read.
+  volatile std::byte& first_byte = get_alias()[page * kPageSize];
+  first_byte = std::byte{first_byte};
+  std::byte* const flags = scratch_.data();
+  flags[page] = std::byte{1};
+  ++data_page_count_;
+  ++file_.data_page_count;
+  const PageRange extent = get_aligned_range(page, kPagesPerExtent);
+  if (std::memchr(flags + extent.begin, 0, extent.size()) != nullptr) return;
+  for (const WindowAccess access : {WindowAccess::write, WindowAccess::read})
+    collapse_memory(get_mapping(access) + extent.begin * kPageSize);
+}
+
 void WindowMemory::find_data_pages(PageRange pages) {
   std::byte* const flags = scratch_.data();
   for (size_t page = pages.begin; page < pages.end;) {
@@ -77,12 +116,7 @@ void WindowMemory::find_data_pages(PageRange pages) {
     } else if (const size_t data_page = seek_page(page, SEEK_DATA); data_page != page) {
       page = data_page;
     } else {
-      // The kernel may free a page that has only been read.
-      volatile std::byte& first_byte = get_alias()[page * kPageSize];
-      first_byte = std::byte{first_byte};
-      flags[page] = std::byte{1};
-      ++data_page_count_;
-      ++file_.data_page_count;
+      add_data_page(page);
     }
   }
 }

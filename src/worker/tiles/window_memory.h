@@ -1,6 +1,7 @@
 // The memory of windows. No checkpoint contains it, so a restored process creates it again.
 #pragma once
 
+#include <array>
 #include <span>
 
 #include "common/posix.h"
@@ -21,11 +22,17 @@ struct WindowFile {
   }
 };
 
-// A part of that file, which is mapped twice: for the program, without access at first, and as an
-// always-writable alias. A forked child inherits neither. Throws std::system_error.
+enum class WindowAccess : uint8_t { none, read, write };
+
+// A part of that file, which is mapped three times: for the program, without access at first, and
+// then as a read-only and a writable *alias*. A forked child inherits none of them. The functions
+// throw std::system_error.
 class WindowMemory {
  public:
-  // `file` must outlive this object. `twin_size` may be 0.
+  // The addresses that a window of `size` bytes needs. An inaccessible gap follows each mapping.
+  static size_t get_address_range_size(size_t size) { return 3 * (size + kHugePageSize); }
+
+  // `file` must outlive this object. `address` and `size` are multiples of kHugePageSize.
   WindowMemory(WindowFile& file, std::byte* address, size_t size, size_t twin_size);
   WindowMemory(const WindowMemory&) = delete;
   ~WindowMemory();
@@ -33,15 +40,18 @@ class WindowMemory {
   // For a restored process, in which the mappings do not exist.
   void abandon_mappings();
 
-  std::byte* get_alias() const { return alias_.data(); }
+  // The writable alias. It lacks the pages that move_pages() has given to the program.
+  std::byte* get_alias() const { return get_mapping(WindowAccess::write); }
   // Private memory of `twin_size` bytes.
   std::byte* get_twin() const { return scratch_.data() + size_ / kPageSize; }
 
-  // `protection` is an argument of mprotect().
-  void protect_pages(PageRange pages, int protection) const;
-  // Makes the gaps between `ranges` inaccessible under any protection. Returns whether the kernel
-  // has guard markers (Linux 6.15).
-  bool guard_gaps(std::span<const PageRange> ranges) const;
+  // Changes the program's access, at a cost for each page.
+  void protect_pages(PageRange pages, WindowAccess access) const;
+  // The same for whole extents, at a cost for each extent: the program gets an alias's page tables.
+  void move_pages(PageRange extents, WindowAccess old_access, WindowAccess access) const;
+  // Makes the pages of `extents` that are not in `ranges` inaccessible in both aliases. Returns false
+  // if there are any, and the kernel has no guard markers (Linux 6.15).
+  bool guard_gaps(PageRange extents, std::span<const PageRange> ranges) const;
 
   // Finds the pages that have been accessed. Requires that the program cannot access `pages`.
   void find_data_pages(PageRange pages);
@@ -49,6 +59,9 @@ class WindowMemory {
   bool has_data(size_t offset, size_t size) const;
 
  private:
+  // With WindowAccess::none, that of the program.
+  std::byte* get_mapping(WindowAccess access) const { return mappings_[to_index(access)].data(); }
+  void add_data_page(size_t page);
   // The result of lseek() in pages of this window.
   size_t seek_page(size_t page, int whence) const;
 
@@ -56,8 +69,7 @@ class WindowMemory {
   size_t file_offset_;
   size_t size_;
   size_t data_page_count_ = 0;
-  Mapping view_;
-  Mapping alias_;
+  std::array<Mapping, 3> mappings_;
   // A flag per page for has_data(), and then the twin.
   Mapping scratch_;
 };
