@@ -62,6 +62,7 @@ The first complete version, tagged `baseline`, is commit `b86ede7aaed59bdeee3793
 | | [checkpoint-transfer](decisions/checkpoint-transfer.md) | Getting checkpoints and inputs to the backups, reserved locks, moves and standard output |
 | | [commit-checkpoints](decisions/commit-checkpoints.md) | A checkpoint in place of the input log of column strips |
 | | [replication-by-replay](decisions/replication-by-replay.md) | Unsent pages, and where a step's time goes without their diffs |
+| | [tiled-arrays](decisions/tiled-arrays.md) | Declared tiles and halos, so that each page has one writer |
 | Snapshots | [snapshots](decisions/snapshots.md) | Design and cost of snapshots on disk |
 | | [snapshot-local-disks](decisions/snapshot-local-disks.md) | Local disks, power loss and other worker counts |
 | Launching | [launching](decisions/launching.md) | What survives the launcher |

@@ -18,7 +18,7 @@ from runner.command_line import (
     run_script,
 )
 from runner.flood import run_systems
-from runner.systems import MPI_SUFFIX, SYSTEMS
+from runner.systems import MPI_SUFFIX, SYSTEMS, TILED_SYSTEMS
 from runner.tables import format_report
 from runner.targets import check_targets
 
@@ -26,7 +26,9 @@ from runner.targets import check_targets
 def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
     parser = create_parser(__doc__)
     add_placement_options(parser, default_node_count=8)
-    parser.add_argument("--systems", help=f"comma-separated subset of {','.join(SYSTEMS)}")
+    parser.add_argument(
+        "--systems", help=f"comma-separated subset of {','.join(SYSTEMS + TILED_SYSTEMS)}"
+    )
     parser.add_argument(
         "--reference",
         choices=["serial", "halo"],
@@ -41,6 +43,7 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
     uses_mpi = options.setting == "loopback"
     available = [name for name in SYSTEMS if uses_mpi or not name.endswith(MPI_SUFFIX)]
     options.systems = options.systems.split(",") if options.systems else available
+    available = available + TILED_SYSTEMS
     for system in options.systems:
         if system not in available:
             parser.error(f"--systems: '{system}' is not one of {','.join(available)}")

@@ -59,6 +59,7 @@ module tidemark_core
 
   include 'c_functions.inc'
   include 'collective_interfaces.inc'
+  include 'tile_interfaces.inc'
 
 contains
 
@@ -363,6 +364,7 @@ contains
   end function
 
   include 'collectives.inc'
+  include 'tiles.inc'
   include 'map_elements.inc'
 
 end module
@@ -444,6 +446,38 @@ module tidemark_logical64
   include 'array_procedures.inc'
 end module
 
+module tidemark_tiled_real32
+  use, intrinsic :: iso_c_binding, only: c_loc
+  use tidemark_core
+  implicit real(real32) (a, e)
+  integer(c_int), parameter :: element_kind = real_kind
+  include 'tile_procedures.inc'
+end module
+
+module tidemark_tiled_real64
+  use, intrinsic :: iso_c_binding, only: c_loc
+  use tidemark_core
+  implicit real(real64) (a, e)
+  integer(c_int), parameter :: element_kind = real_kind
+  include 'tile_procedures.inc'
+end module
+
+module tidemark_tiled_complex32
+  use, intrinsic :: iso_c_binding, only: c_loc
+  use tidemark_core
+  implicit complex(real32) (a, e)
+  integer(c_int), parameter :: element_kind = complex_kind
+  include 'tile_procedures.inc'
+end module
+
+module tidemark_tiled_complex64
+  use, intrinsic :: iso_c_binding, only: c_loc
+  use tidemark_core
+  implicit complex(real64) (a, e)
+  integer(c_int), parameter :: element_kind = complex_kind
+  include 'tile_procedures.inc'
+end module
+
 ! Programs use only this module.
 module tidemark
   use tidemark_core
@@ -458,9 +492,13 @@ module tidemark
   use tidemark_complex64
   use tidemark_logical32
   use tidemark_logical64
+  use tidemark_tiled_real32
+  use tidemark_tiled_real64
+  use tidemark_tiled_complex32
+  use tidemark_tiled_complex64
   implicit none(type, external)
   private :: c_associated, c_f_pointer, c_int, c_ptr
   private :: int8, int16, int32, int64, real32, real64, real128
   private :: map_elements, max_rank, integer_kind, real_kind, complex_kind, logical_kind
-  private :: quadruple_kind
+  private :: quadruple_kind, map_tiled_elements, gather_elements, copy_elements
 end module

@@ -75,7 +75,7 @@ tdm_status tdm_get_stored_range(const tdm_tiling* tiling, size_t dimension, ptrd
  * signaling NaN. The job ends, even with TDM_RETURN_ERRORS, if a rank:
  * - accesses an inaccessible cell, or changes a cell outside its tile;
  * - stores such a NaN, or a result of it, in its tile;
- * - has FE_INVALID set when it synchronizes. The first call clears that flag;
+ * - raises FE_INVALID in any thread after this call, which handles SIGFPE;
  * - accesses a tiled array in a thread or signal handler while it synchronizes. */
 tdm_status tdm_map_tiled_array(const char* name, const tdm_tiling* tiling, int element_kind,
                                size_t element_size, void** address);

@@ -193,7 +193,9 @@ std::string format_summary(const json& summary) {
   if (const double fraction = summary.at("many_writer_page_fraction"); fraction > 0.5) {
     text += fmt::format(
         "  layout: {:.0f}% of the written pages have {} or more writers. If the ranks divide an "
-        "array along its contiguous index, dividing it along the other index would be faster\n",
+        "array along its contiguous index, dividing it along the other index would be faster. "
+        "For any other partition, declare the parts with tdm_declare_tiling; see "
+        "docs/guide/tiled-arrays.md\n",
         100 * fraction, kManyWriterCount);
   }
   if (const double fraction = summary.value("replayed_page_fraction", 0.0); fraction != 0) {

@@ -33,6 +33,14 @@ TEST(WrongDeclaration, ComparisonWithAnUndeclaredCellRaisesTheInvalidFlag) {
   expect_success(run_job(build_access("compare", "1499")));
 }
 
+#ifdef __x86_64__
+TEST(WrongDeclaration, ComparisonOnAnotherThreadOrAfterFinalizationEndsTheJob) {
+  for (const char* variant : {"early_thread", "late_thread", "finalized"})
+    expect_error(build_options(2, {"unnoticed", variant}),
+                 "rank 1: the program has raised FE_INVALID");
+}
+#endif
+
 TEST(WrongDeclaration, WriteOutsideTheTileNamesTheCell) {
   expect_error(build_access("write", "1499"),
                "rank 1: the program has written cell [7, 1499] of tiled array \"depth\", which is "

@@ -20,6 +20,8 @@ Result = dict[str, Any]
 BASELINES = ["halo", "partner", "partner-lz4", "periodic"]
 MPI_SUFFIX = "-mpi"
 SYSTEMS = ["tidemark", *BASELINES, *(name + MPI_SUFFIX for name in BASELINES)]
+# Tidemark with tiled arrays. They run only on request, and are named after their flags.
+TILED_SYSTEMS = ["tiled", "compact"]
 MPIRUN = (
     "mpirun --allow-run-as-root --oversubscribe --bind-to none --mca pml ob1 --mca btl tcp,self"
     " --mca btl_tcp_if_include lo --mca oob_tcp_if_include lo"
@@ -41,11 +43,13 @@ class Launcher:
         return measure_link(self.network, self.binary_directory, self._allocate_ports())
 
     def run_system(self, system: str) -> Result:
-        """`system` is in SYSTEMS, or "serial"."""
+        """`system` is in SYSTEMS or TILED_SYSTEMS, or "serial"."""
         if system == "serial":
             return self._run_commands([self._build_command("tidemark-bench", "--serial")])
         if system == "tidemark":
             return self.run_on_tidemark("tidemark-bench")
+        if system in TILED_SYSTEMS:
+            return self.run_on_tidemark("tidemark-bench", f"--{system}")
         if system.endswith(MPI_SUFFIX):
             return self._run_mpi_baseline(system.removesuffix(MPI_SUFFIX))
         command = self._build_command("tidemark-baseline", "--system", system)

@@ -5,7 +5,7 @@ import statistics
 from collections.abc import Callable, Iterable
 
 from runner.networks import Link
-from runner.systems import Result
+from runner.systems import TILED_SYSTEMS, Result
 
 Runs = dict[str, list[Result]]
 
@@ -59,7 +59,8 @@ def compute_roofline_seconds(system: str, runs: Runs, link: Link) -> float:
     sent_bytes = summarize_nodes(results, lambda node: get_per_step(node, "sent_bytes"))[1]
     # Each round of the baselines' barrier is one one-way message.
     barrier_round_trips = math.ceil(math.log2(results[0]["worker_count"])) / 2
-    round_trips = TIDEMARK_ROUND_TRIP_COUNT if system == "tidemark" else barrier_round_trips
+    is_tidemark = system in ("tidemark", *TILED_SYSTEMS)
+    round_trips = TIDEMARK_ROUND_TRIP_COUNT if is_tidemark else barrier_round_trips
     return max(compute, sent_bytes / link.bytes_per_second) + round_trips * link.round_trip_seconds
 
 

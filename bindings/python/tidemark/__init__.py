@@ -30,17 +30,20 @@ from ._reductions import (
 )
 from ._regions import allocate_array, free_memory, free_region, map_array, map_heap, view_array
 from ._synchronization import Condition, Lock, arrive_at_barrier, complete_barrier, wait_barrier
+from ._tiles import IndexList, Tiling, copy_tiled_array
 from ._worker import Worker
 
 __all__ = [
     "Condition",
     "Error",
+    "IndexList",
     "InvalidArgumentError",
     "Layout",
     "Lock",
     "OutOfMemoryError",
     "Progress",
     "Reduction",
+    "Tiling",
     "UnavailableError",
     "Worker",
     "WorkerLostError",
@@ -53,6 +56,7 @@ __all__ = [
     "contribute_location",
     "contribute_value",
     "contribute_values",
+    "copy_tiled_array",
     "free_memory",
     "free_region",
     "get_broadcast",

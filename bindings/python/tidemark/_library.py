@@ -32,6 +32,15 @@ _ARGUMENT_TYPES: dict[str, list[Any]] = {
     "tdm_partition_grid": [
         ctypes.c_void_p, *[ctypes.c_size_t] * 2, *[ctypes.c_int] * 3, *[ctypes.c_void_p] * 2
     ],
+    "tdm_declare_tiling": [
+        ctypes.c_char_p, ctypes.c_size_t, ctypes.c_void_p, ctypes.c_uint, ctypes.c_void_p
+    ],
+    "tdm_get_stored_range": [ctypes.c_void_p, ctypes.c_size_t, ctypes.c_void_p, ctypes.c_void_p],
+    "tdm_map_tiled_array": [
+        ctypes.c_char_p, ctypes.c_void_p, ctypes.c_int, ctypes.c_size_t, ctypes.c_void_p
+    ],
+    "tdm_gather_cells": [*[ctypes.c_void_p] * 3, ctypes.c_size_t],
+    "tdm_copy_tiled_array": [ctypes.c_void_p] * 2,
     "tdm_acquire_lock": [ctypes.c_uint64],
     "tdm_try_acquire_lock": [ctypes.c_uint64, ctypes.c_int64],
     "tdm_release_lock": [ctypes.c_uint64],

@@ -1,5 +1,6 @@
 #include "cli/commands/snapshot_regions.h"
 
+#include <algorithm>
 #include <cstring>
 
 namespace tidemark {

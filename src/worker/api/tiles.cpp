@@ -6,6 +6,7 @@
 #include "tidemark/tiles.h"
 #include "worker/api/process_state.h"
 #include "worker/api/region_name.h"
+#include "worker/tiles/invalid_operations.h"
 #include "worker/tiles/tiled_arrays.h"
 
 namespace tidemark {
@@ -13,7 +14,18 @@ namespace {
 
 // The first tdm_declare_tiling creates it. Like the worker, it is never destroyed.
 std::atomic<TiledArrays*> tiled_arrays = nullptr;
-std::atomic<bool> has_mapped_array = false;
+// The process has mapped an array without TDM_ALLOW_INVALID_OPERATIONS.
+std::atomic<bool> has_checked_array = false;
+std::atomic<bool> has_trapped_operation = false;
+
+// The next synchronization reports it, because that may also find the cell.
+void record_invalid_operation() {
+  has_trapped_operation = true;
+  if (!is_finalized()) return;
+  exit_immediately(
+      "the program has raised FE_INVALID after tdm_finalize_worker, as arithmetic or a comparison "
+      "does with a cell outside this rank's tile and halo; read other cells with tdm_gather_cells");
+}
 
 // Runs `operation` with asynchronous signals blocked.
 template <class Operation>
@@ -68,7 +80,7 @@ void allow_nested_faults() {
 }  // namespace
 
 bool has_invalid_tile_operation() {
-  return tiled_arrays != nullptr && std::fetestexcept(FE_INVALID) != 0;
+  return has_checked_array && (has_trapped_operation || std::fetestexcept(FE_INVALID) != 0);
 }
 
 ClosedWindowScope::ClosedWindowScope(const char* function, bool has_invalid_operation) {
@@ -124,6 +136,7 @@ tdm_status tdm_get_stored_range(const tdm_tiling* tiling, size_t dimension, ptrd
 
 tdm_status tdm_map_tiled_array(const char* name, const tdm_tiling* tiling, int element_kind,
                                size_t element_size, void** address) {
+  bool is_checked = false;
   const tdm_status status = call_checked(__func__, [&] {
     const SignalBlocker signal_blocker;
     get_running_worker();
@@ -131,10 +144,14 @@ tdm_status tdm_map_tiled_array(const char* name, const tdm_tiling* tiling, int e
     TiledArrays& arrays = get_tiled_arrays();
     *address = arrays.map_array(copy_region_name(name), arrays.get_tiling(tiling),
                                 parse_element_type(element_kind, element_size));
+    is_checked = !arrays.get_tiling(tiling).declaration.allows_invalid_operations;
     return TDM_OK;
   });
   // From now on, the flag is evidence of a wrong declaration.
-  if (status == TDM_OK && !has_mapped_array.exchange(true)) std::feclearexcept(FE_INVALID);
+  if (is_checked && !has_checked_array.exchange(true)) {
+    std::feclearexcept(FE_INVALID);
+    trap_invalid_operations(record_invalid_operation);
+  }
   return status;
 }
 

@@ -4,7 +4,7 @@
 
 namespace tidemark {
 
-// Returns the calling thread's FE_INVALID if the process has a tiling, and otherwise false.
+// Returns whether a thread has raised FE_INVALID since the first mapping of a checked array.
 bool has_invalid_tile_operation();
 
 // While one exists, the regions have all writes to tiled arrays, and no window opens. At most one

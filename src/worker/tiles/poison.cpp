@@ -81,7 +81,7 @@ std::optional<size_t> find_overwritten_poison(std::span<const std::byte> numbers
                                               size_t number_size, size_t location) {
   return dispatch_format(number_size, [&]<class Number>(Number) {
     const auto first = Number::create_poison(location);
-        return find_number<typename Number::Bits>(numbers, [&](auto bits, size_t index) {
+    return find_number<typename Number::Bits>(numbers, [&](auto bits, size_t index) {
       return bits ^ static_cast<decltype(bits)>(first + index * Number::kIncrement);
     });
   });

@@ -245,7 +245,8 @@ void TiledArrays::begin_synchronization(const char* function, bool has_invalid_o
   if (has_invalid_operation && checked_window != windows_.end()) {
     throw TileViolation(fmt::format(
         "the program has raised FE_INVALID before {}, as arithmetic or a comparison does with a "
-        "cell outside this rank's tile and halo. To find the line, trap that exception. If the "
+        "cell outside this rank's tile and halo. To find the line, trap that exception from the "
+        "start. If the "
         "operation is intended, declare tiling \"{}\" with TDM_ALLOW_INVALID_OPERATIONS",
         function, checked_window->get_layout().get_tiling().name));
   }

@@ -49,8 +49,8 @@ class WindowMemory {
   void protect_pages(PageRange pages, WindowAccess access) const;
   // The same for whole extents, at a cost for each extent: the program gets an alias's page tables.
   void move_pages(PageRange extents, WindowAccess old_access, WindowAccess access) const;
-  // Makes the pages of `extents` that are not in `ranges` inaccessible in both aliases. Returns false
-  // if there are any, and the kernel has no guard markers (Linux 6.15).
+  // Makes the pages of `extents` that are not in `ranges` inaccessible in both aliases. Returns
+  // false if there are any, and the kernel has no guard markers (Linux 6.15).
   bool guard_gaps(PageRange extents, std::span<const PageRange> ranges) const;
 
   // Finds the pages that have been accessed. Requires that the program cannot access `pages`.

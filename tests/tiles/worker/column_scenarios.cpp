@@ -8,6 +8,7 @@
 #include <cmath>
 #include <csignal>
 #include <fstream>
+#include <future>
 #include <thread>
 
 #include "scenarios.h"
@@ -158,7 +159,9 @@ void leave_dry_land(const Arguments&) {
   write_rows(grid, 0, 1, 1);
   tdm_wait_barrier();
   std::vector<unsigned char> residency(size / 4096 + 1);
-  ::mincore(grid.cells, size, residency.data());
+  // A closed chunk has no mapping, which mincore() needs.
+  expect_true(grid.get_cell(0, grid.own_column) == 1, "the written value");
+  expect_true(::mincore(grid.cells, size, residency.data()) == 0, "a result of mincore");
   const size_t page_count = std::count(residency.begin(), residency.end(), 1);
   expect_true(page_count != 0 && page_count <= 512, "only the pages of one chunk");
 }
@@ -200,6 +203,33 @@ void access_cell(const Arguments& arguments) {
   if (arguments[0] == "copy") own_cell = cell;
   if (arguments[0] == "add") own_cell = 2 * cell + 1;
   if (arguments[0] == "compare") own_cell = cell > 0 ? 1 : 2;
+}
+
+// Rank 1 compares an undeclared cell where no flag of the synchronizing thread shows it.
+void compare_unnoticed(const Arguments& arguments) {
+  std::promise<volatile double*> cell_promise;
+  const auto compare_cell = [](volatile double* cell) {
+    if (tdm_get_rank() == 1) std::puts(*cell > 0 ? "wet" : "dry");
+  };
+  std::future<volatile double*> cell_future = cell_promise.get_future();
+  std::promise<void> start_promise;
+  const std::future<void> start_future = start_promise.get_future();
+  std::thread early_thread([&] {
+    start_promise.set_value();
+    if (volatile double* cell = cell_future.get()) compare_cell(cell);
+  });
+  start_future.wait();
+  const Grid grid;
+  volatile double* const cell = &grid.get_cell(7, kMiddle - 2);
+  // The other thread then causes no fault.
+  std::ignore = double{grid.get_cell(7, kMiddle)};
+  cell_promise.set_value(arguments[0] == "early_thread" ? cell : nullptr);
+  early_thread.join();
+  if (arguments[0] == "late_thread") std::thread(compare_cell, cell).join();
+  if (arguments[0] != "finalized") return;
+  tdm_finalize_worker();
+  compare_cell(cell);
+  std::_Exit(0);
 }
 
 void access_while_synchronizing(const Arguments&) {
@@ -252,6 +282,7 @@ Scenarios list_column_scenarios() {
           {"numbers", number_cells},
           {"access_double", access_cell<double>},
           {"access_float", access_cell<float>},
+          {"unnoticed", compare_unnoticed},
           {"concurrent_access", access_while_synchronizing},
           {"mistake", make_mistake}};
 }

@@ -1,0 +1,54 @@
+# Tiled arrays
+
+**Problem.** At 48 GB, tiles made 1,260 steps an hour and column strips 229. Reads within a page are invisible, so a machine with columns
+receives two foreign words for each of its own, and encodes 366,000 diffs per step. No change of the protocol can avoid that traffic.
+
+**Decision.** The program declares its tile and halo. Each tile is stored densely in an ordinary region, so each page of the protocol has one writer,
+and the program accesses a private *window* with its own indexing. The protocol and the node do not change.
+
+| Invariant | How |
+|---|---|
+| A commit has all earlier writes to the tile, and both copies of each edge | Each synchronization call closes all windows, and packs the written chunks |
+| A closed window is a function of its region | Checkpoints omit windows. A restored process fills them again |
+| No window is open across a grant or a checkpoint | An access during such a call ends the job |
+| After a checkpoint, the live rank reads each page that a restore would | `Window::read_tile_pages`, at each chunk's next opening |
+| An undeclared cell is inaccessible or poison | Guard markers or `mprotect`, and a signaling NaN |
+
+## Options
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| The API | One collective call per array, with a box in two dimensions, as in the prototype | A tiling that is a product of index sets. Boxes, interleaved variables, periodic halos and meshes are then one case |
+| Reads beyond the halo | Making cells of the window valid until the next synchronization, which any phase or heap call would have ended | A copy to a buffer, which also serves compact arrays and repartitioning |
+| The exchange of declarations | A lock and a condition, which hang if a rank omits the call. A counted barrier, which shifts programs that use the count as their position | Two internal barriers. Their number travels as a reduction, so restarts and snapshots have it |
+| Stale halos | A version per halo, which a new page beside an old one defeats: the prototype's one wrong checksum. A version per page | No version. Each opening copies the chunk's halo, and a private twin serves the write check |
+| Dry land | Filling whole windows, which took 1,460 MB per array for the widest strip | Holes stay holes. A stored mask has the pages that were ever written, and `SEEK_DATA` finds new ones. `mincore` would miss swapped pages |
+| The write check | Scanning 1/16 of the poison per commit, which lets a snapshot keep a wrong state | All poison of the written chunks. It takes 8% of the processor time of tiles that are not compact |
+| Comparisons with poison | Testing `FE_INVALID` when synchronizing. It missed OpenMP threads and code after finalization, and NumPy clears the flag | A trap in every thread, which records the event and continues, so that packing can still name the cell |
+
+## Opening and closing
+
+The first version called `mprotect` for each chunk. The guess was 20 ns per page; it was about 300 ns in a virtual machine, and 17% of a job's
+processor time. Moving the page tables of a read-only and a writable alias with `mremap` left 2.5%, which is the regions' own
+tracking. Without guard markers, a chunk with gaps still uses `mprotect`, once per row.
+
+## Measured
+
+The flood benchmark with 256 MiB, 60% wet, 60 steps, and 16 workers on 4 nodes of one loaded machine, whose step times varied by a factor of 4. Cells are
+the range of two or three alternating runs. All had the same checksum.
+
+| Program | Sent MB, diffs | Replay | Processor seconds, diffs | Replay |
+|---|---|---|---|---|
+| Rows, unchanged | 2,540-2,568 | 418-422 | 24-38 | 18-25 |
+| Tiles, unchanged | 7,579-7,592 | 7,143-7,156 | 83-94 | 88-99 |
+| Tiles, tiled | 2,705-2,709 | 526-527 | 41-46 | 42-43 |
+| Columns, unchanged | 6,506-6,542 | 6,829-6,831 | 171-187 | 183-185 |
+| Columns, tiled | 2,835-2,836 | 644-645 | 55-67 | 48-59 |
+| Columns, compact | 2,808-2,824 | 637-642 | 30-43 | 23-37 |
+
+## Not done
+
+- The targets on real machines at 750 MB per machine, and a mesh in the benchmark.
+- Packing starts after the computation, so diffs do not travel during it. It also copies each written byte once more than rows do.
+- Resuming with another worker count, compact periodic dimensions, and charging windows to the memory ledger.
+- Audits with another poison, which would reveal undeclared cells that are read as integers.

@@ -1,0 +1,5 @@
+# The probe of a window's memory
+
+| Test | Change | Reason | Old verdict | New verdict |
+|---|---|---|---|---|
+| `tiles.TiledArrays.UnusedCellsNeedNoMemory` | Reads its cell before `mincore`, and checks that call's result. The bound of 512 pages stays | A closed chunk is now unmapped instead of protected, so `mincore` failed and counted no page | Failed after that change | Passes |
