@@ -35,6 +35,7 @@
 #include "restart/log/unrestorable_state.h"
 #include "restart/log/write_run.h"
 #include "restart/openmp/parallel_regions.h"
+#include "restart/openmp/pool_parking.h"
 #include "restart/process/call_filter.h"
 #include "restart/process/code_scan.h"
 #include "restart/process/descendants.h"
@@ -134,6 +135,7 @@ std::vector<std::byte> take_records() {
 uint64_t get_binding_record_count() { return log_state.binding_record_count; }
 
 void mark_grant() {
+  release_parked_threads();
   write_run.end_run();
   invalidate_shared_copies();
 }
@@ -188,6 +190,7 @@ bool is_unreplayable_operation_in_progress() {
 }
 
 std::optional<std::string> prepare_call_checkpoint() {
+  release_parked_threads();
   if (is_replaying()) return "the replay has not ended";
   check_named_semaphore();
   if (auto reason = unrestorable_state.find_reason()) return reason;

@@ -50,6 +50,7 @@ void check_other_threads(ThreadRule) {}
 void install_openmp_wrappers() {}
 bool take_region_activity() { return false; }
 void record_failed_audit() {}
+bool handle_parking_signal(const siginfo_t&) { return false; }
 bool is_commit_checkpoint_required() { return false; }
 std::optional<std::string> get_commit_checkpoint_reason() { return std::nullopt; }
 InitialThreadScope::InitialThreadScope(bool) {}

@@ -1,6 +1,8 @@
 // The functions of the layer `openmp` that the worker calls. The rules of call_log.h apply.
 #pragma once
 
+#include <csignal>
+
 namespace tidemark {
 
 // Makes the regions of a loaded OpenMP runtime deterministic. If that is not possible, the
@@ -12,5 +14,7 @@ void install_openmp_wrappers();
 bool take_region_activity();
 // From now on each interval with such a region needs a commit checkpoint.
 void record_failed_audit();
+// Part of the handler of kSuspendSignal. Returns false if the signal has another purpose.
+bool handle_parking_signal(const siginfo_t& info);
 
 }  // namespace tidemark

@@ -7,6 +7,7 @@
 #include "restart/log/log_state.h"
 #include "restart/log/strict_mode.h"
 #include "restart/openmp/interface.h"
+#include "restart/openmp/pool_parking.h"
 #include "restart/system/raw_system_call.h"
 
 namespace tidemark {
@@ -38,6 +39,8 @@ struct Pool {
   std::atomic<bool> has_foreign_region = false;
   std::atomic<bool> has_activity = false;
   std::atomic<bool> has_failed_audit = false;
+  // The size of the last team whose threads may be spinning, or 0.
+  int spinning_team_size = 0;
   unsigned remaining_skip_count = 0;
   unsigned next_skip_count = 0;
   bool is_prepared = false;
@@ -74,7 +77,8 @@ void update_pool_thread() {
 void begin_member_phase(uint64_t phase) {
   if (role.index != 0) {
     update_pool_thread();
-  } else if (role.team_size > 1 && !pool.has_activity) {
+  } else if (role.team_size > 1 && (pool.spinning_team_size == 0 || !pool.has_activity)) {
+    pool.spinning_team_size = role.team_size;
     pool.has_activity = true;
   }
   begin_phase(phase, role.index, role.team_size);
@@ -99,6 +103,7 @@ void run_member(void* /*data*/) {
   if (role.index == 0) finish_team_start();
   begin_member_phase(pool.first_phase);
   pool.body.function(pool.body.data);
+  if (role.index == 0) release_parked_threads();
   finish_phase();
   role.index = -1;
 }
@@ -121,6 +126,15 @@ void wait_for_live_team() {
     pool.next_skip_count = std::min(2 * pool.next_skip_count + 1, kMaxSkippedWaitCount);
   } else {
     --pool.remaining_skip_count;
+  }
+}
+
+void park_pool() {
+  // An unwrapped function would wait for the parked threads.
+  if (!is_pool_quiescent() || was_order_ever_abandoned()) return;
+  const int team_size = std::exchange(pool.spinning_team_size, 0);
+  for (int index = 1; index < team_size; ++index) {
+    if (const int id = pool.thread_ids[index]) park_thread(translate_thread_id(id));
   }
 }
 
@@ -169,6 +183,7 @@ RegionScope::RegionScope(RegionBody body, const void* code_address) : body_(body
   if (!is_patched_code(code_address)) abandon_order("tdm_init_worker preceded a library's loading");
   is_outermost_ = role.index < 0 && is_recorded_thread && query_runtime<"omp_get_level">() == 0;
   if (is_outermost_) {
+    release_parked_threads();
     pool.body = std::exchange(body_, {run_member, nullptr});
     pool.first_phase = get_phase() + 1;
     pool.traps_timestamps = is_timestamp_trapped();
@@ -190,7 +205,10 @@ bool is_in_outermost_region() {
 int get_member_index() { return role.index; }
 
 long run_barrier(RuntimeHandler barrier, const RuntimeArguments& arguments) {
-  if (role.index == 0) pool.traps_timestamps = is_timestamp_trapped();
+  if (role.index == 0) {
+    release_parked_threads();
+    pool.traps_timestamps = is_timestamp_trapped();
+  }
   // In an unordered phase, the barrier may run tasks.
   if (finish_phase() && role.index == 0) pool.is_in_barrier = true;
   const long result = barrier(arguments);
@@ -208,6 +226,7 @@ void check_pool(bool is_replay) {
     }
   }
   if (!is_replay || log_state.is_detached) report_pool_events();
+  if (!is_replay) park_pool();
 }
 
 bool is_pool_quiescent() {

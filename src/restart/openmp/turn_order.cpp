@@ -189,6 +189,8 @@ void resume_order(uint64_t first_phase) {
   }
 }
 
+bool was_order_ever_abandoned() { return disorder.cause != nullptr; }
+
 const char* take_disorder_cause() {
   return disorder.is_unreported.exchange(false) ? disorder.cause.load() : nullptr;
 }

@@ -38,6 +38,7 @@ void end_critical_section();
 void abandon_order(const char* cause);
 // Orders the phases from `first_phase` again, unless a turn has timed out.
 void resume_order(uint64_t first_phase);
+bool was_order_ever_abandoned();
 // Returns the cause if the order was abandoned, or an unordered phase ended, since the last call.
 const char* take_disorder_cause();
 
