@@ -67,6 +67,10 @@ void ModelWorker::log_commit(CommitRequest& request) {
   has_acquired_since_commit_ = false;
   if (!log_) return;
   CommitState state{{process_, ++commit_count_}, position_ + 1, held_locks_};
+  // Some processes run a parallel region in each interval. A real worker follows an event with a
+  // commit checkpoint, which the model does not.
+  request.needs_audit = process_ % 4 == 1 && !has_commit_checkpoint_ &&
+                        checkpoints_->unreproducible_events_per_mille == 0;
   if (keeps_replayed_pages_) {
     if (!has_commit_checkpoint_) state.pages = memory_.copy_usable_pages();
     if (loop_.get_random().draw_below(1000) < checkpoints_->unreproducible_events_per_mille) {
