@@ -28,6 +28,7 @@
 #include "restart/files/scratch_directory.h"
 #include "restart/files/undo_journal.h"
 #include "restart/files/unlogged_inputs.h"
+#include "restart/image/kernel_state.h"
 #include "restart/image/process_image.h"
 #include "restart/log/expected_record.h"
 #include "restart/log/hints.h"
@@ -264,6 +265,8 @@ void restore_call_state(std::span<const std::byte> committed_records,
   set_removed_inputs(list_removed_inputs());
   load_directory_listings();
   load_directory_statuses();
+  // The memory budget has no room for an audit outside strict mode.
+  if (mode == ReplayMode::detached && !log_state.options.is_strict) maximize_oom_score();
   if (log_state.is_detached) {
     // The default action of an alarm would end a replay that is slower than the original.
     const itimerval never{};

@@ -30,6 +30,12 @@ void set_limit(size_t resource, rlimit value) {
 
 nanoseconds to_duration(const timeval& time) { return time.tv_sec * 1s + time.tv_usec * 1us; }
 
+void write_oom_score(const char* adjustment) {
+  const long descriptor = call_kernel(SYS_open, kOomScorePath, O_WRONLY);
+  call_kernel(SYS_write, descriptor, adjustment, std::strlen(adjustment));
+  call_kernel(SYS_close, descriptor);
+}
+
 }  // namespace
 
 nanoseconds to_duration(const timespec& time) { return time.tv_sec * 1s + time.tv_nsec * 1ns; }
@@ -160,6 +166,8 @@ void KernelState::restore_state() {
   restore_attributes();
 }
 
+void maximize_oom_score() { write_oom_score("1000"); }
+
 void KernelState::save_attributes() {
   call_kernel(SYS_prctl, PR_GET_CHILD_SUBREAPER, &is_subreaper_);
   is_dumpable_ = call_kernel(SYS_prctl, PR_GET_DUMPABLE);
@@ -173,10 +181,7 @@ void KernelState::save_attributes() {
 void KernelState::restore_attributes() const {
   call_kernel(SYS_prctl, PR_SET_CHILD_SUBREAPER, is_subreaper_);
   call_kernel(SYS_prctl, PR_SET_THP_DISABLE, huge_page_flags_ & 1, huge_page_flags_ & ~1, 0, 0);
-  const long descriptor = call_kernel(SYS_open, kOomScorePath, O_WRONLY);
-  call_kernel(SYS_write, descriptor, oom_score_adjustment_.data(),
-              std::strlen(oom_score_adjustment_.data()));
-  call_kernel(SYS_close, descriptor);
+  write_oom_score(oom_score_adjustment_.data());
   call_kernel(SYS_prctl, PR_SET_DUMPABLE, is_dumpable_);
 }
 

@@ -80,4 +80,7 @@ class KernelState {
   std::array<char, PATH_MAX> working_directory_{};
 };
 
+// Makes this process the first one that the kernel ends when memory runs out.
+void maximize_oom_score();
+
 }  // namespace tidemark

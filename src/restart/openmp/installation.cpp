@@ -75,12 +75,19 @@ void add_atomic_stubs(const LoadedObject& object, CodeStubs& stubs) {
   add_patched_code(get_address_range(object));
 }
 
+// LLVM's runtime inspects the host in its first calls, which a replay could not repeat.
+void initialize_runtime(const RuntimeWrappers& wrappers) {
+  if (!wrappers.find_originals<"__kmpc_global_thread_num", "omp_get_num_procs", "GOMP_parallel">())
+    return;
+  call_original<"omp_get_num_procs">();
+  void (*const do_nothing)(void*) = [](void*) {};
+  call_original<"GOMP_parallel">({reinterpret_cast<long>(do_nothing), 0, /*team size*/ 1});
+}
+
 // Changes no function unless it succeeds.
-void wrap_runtime(const LoadedObject& runtime, const std::vector<LoadedObject>& objects) {
-  // The handle also keeps the runtime loaded.
-  void* const handle = ::dlopen(runtime.get_path(), RTLD_LAZY | RTLD_NOLOAD);
-  RuntimeWrappers wrappers(handle);
-  if (*runtime.get_path() == '\0' || handle == nullptr || !prepare_regions(wrappers)) {
+void wrap_runtime(const LoadedObject& runtime, RuntimeWrappers& wrappers,
+                  const std::vector<LoadedObject>& objects) {
+  if (*runtime.get_path() == '\0' || !prepare_regions(wrappers)) {
     throw std::runtime_error("the runtime is static or incomplete, or a region is active");
   }
   add_supported_wrappers(wrappers);
@@ -99,12 +106,11 @@ void wrap_runtime(const LoadedObject& runtime, const std::vector<LoadedObject>& 
   stubs.activate_stubs();
   redirect_functions(wrappers.get_redirections());
   exempt_timestamp_code(get_address_range(runtime));
-  activate_regions();
 }
 
 }  // namespace
 
-void install_openmp_wrappers() {
+void prepare_openmp_runtime(bool is_ordered, unsigned core_count) {
   if (!is_recorded_thread || log_state.is_restored) return;
   const std::vector<LoadedObject> objects = list_objects();
   std::vector<LoadedObject> runtimes = objects;
@@ -113,8 +119,16 @@ void install_openmp_wrappers() {
   });
   if (runtimes.empty()) return;
   try {
-    if (runtimes.size() > 1) throw std::runtime_error("the program has several OpenMP runtimes");
-    wrap_runtime(runtimes.front(), objects);
+    // The handle also keeps the runtime loaded.
+    void* const handle = ::dlopen(runtimes.front().get_path(), RTLD_LAZY | RTLD_NOLOAD);
+    if (handle == nullptr) throw std::runtime_error(::dlerror());
+    RuntimeWrappers wrappers(handle);
+    initialize_runtime(wrappers);
+    if (is_ordered) {
+      if (runtimes.size() > 1) throw std::runtime_error("the program has several OpenMP runtimes");
+      wrap_runtime(runtimes.front(), wrappers, objects);
+      activate_regions(core_count);
+    }
   } catch (const std::runtime_error& error) {
     set_installation_error(store_text(error.what()));
   }

@@ -5,10 +5,10 @@
 
 namespace tidemark {
 
-// Makes the regions of a loaded OpenMP runtime deterministic. If that is not possible, the
-// runtime's threads are like any others. It does nothing without a call filter, or in a restored
-// process.
-void install_openmp_wrappers();
+// Initializes a loaded OpenMP runtime, and makes its regions deterministic if `is_ordered`. If that
+// is not possible, the runtime's threads are like any others. `core_count` is the worker's share of
+// the cores. It does nothing without a call filter, or in a restored process.
+void prepare_openmp_runtime(bool is_ordered, unsigned core_count);
 // Returns whether several threads have run a deterministic region since the last call. Only an
 // audit can show that they have no data race.
 bool take_region_activity();

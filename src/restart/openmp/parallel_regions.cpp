@@ -1,6 +1,7 @@
 #include "restart/openmp/parallel_regions.h"
 
 #include <climits>
+#include <utility>
 
 #include "restart/image/process_image.h"
 #include "restart/image/thread_state.h"
@@ -44,6 +45,7 @@ struct Pool {
   unsigned remaining_skip_count = 0;
   unsigned next_skip_count = 0;
   bool is_prepared = false;
+  unsigned core_count = 0;
   const char* installation_error = nullptr;
   // Never destroyed.
   std::vector<AddressRange>* patched_code = nullptr;
@@ -133,6 +135,8 @@ void park_pool() {
   // An unwrapped function would wait for the parked threads.
   if (!is_pool_quiescent() || was_order_ever_abandoned()) return;
   const int team_size = std::exchange(pool.spinning_team_size, 0);
+  // A spare core serves the commit, and parking would only delay the next region.
+  if (std::cmp_less(team_size, pool.core_count)) return;
   for (int index = 1; index < team_size; ++index) {
     if (const int id = pool.thread_ids[index]) park_thread(translate_thread_id(id));
   }
@@ -161,10 +165,8 @@ bool prepare_regions(const RuntimeWrappers& wrappers) {
          query_runtime<"omp_get_level">() == 0;
 }
 
-void activate_regions() {
-  // LLVM's runtime inspects the host in its first region, which a replay could not repeat.
-  void (*const do_nothing)(void*) = [](void*) {};
-  call_original<"GOMP_parallel">({reinterpret_cast<long>(do_nothing), 0, /*team size*/ 1});
+void activate_regions(unsigned core_count) {
+  pool.core_count = core_count;
   pool.is_prepared = true;
 }
 

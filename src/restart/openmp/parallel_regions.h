@@ -13,7 +13,7 @@ namespace tidemark {
 // Precedes the first region. Returns false if the runtime lacks a function, or a region is active.
 bool prepare_regions(const RuntimeWrappers& wrappers);
 // Follows the redirection of the runtime's functions.
-void activate_regions();
+void activate_regions(unsigned core_count);
 // No region will be wrapped, for the constant `reason`.
 void set_installation_error(const char* reason);
 // The atomic instructions in `range` are patched.

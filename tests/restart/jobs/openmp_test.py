@@ -1,6 +1,7 @@
 """A replay passes deterministic OpenMP regions, and all other regions get commit checkpoints."""
 
 import json
+import os
 import unittest
 
 from jobs import get_program
@@ -27,8 +28,10 @@ def have_steps_checkpoints(job, step_count=10):
 
 
 class RegionTest(unittest.TestCase):
+    environment = ["OMP_WAIT_POLICY=passive"]
+
     def start_job(self, program, constructs=(), options="", max_replay_time=600):
-        command = ["env", "OMP_WAIT_POLICY=passive", get_program(f"openmp_{program}"), *constructs]
+        command = ["env", *self.environment, get_program(f"openmp_{program}"), *constructs]
         options = f"{OPTIONS} {options} --max-replay-time {max_replay_time}"
         return self.enterContext(RestartJob(command, options))
 
@@ -79,6 +82,25 @@ class RegionTest(unittest.TestCase):
     def test_llvm_regions_are_rebuilt(self):
         job = self.check_replay("constructs_llvm", SUPPORTED_CONSTRUCTS, "--replication replay")
         self.assertGreater(sum_counter(job, "rebuilt_page_count"), 0)
+
+    def test_llvm_runtime_without_threads_is_replayed(self):
+        self.environment = ["OMP_THREAD_LIMIT=1", "KMP_WARNINGS=0"]
+        for options in ("--openmp ordered", "--openmp native"):
+            with self.subTest(options):
+                job = self.start_job("constructs_llvm", ["reductions"], options)
+                job.crash_node_of_rank(1)
+                job.finish_steps()
+
+    def test_creation_of_the_pool_needs_no_checkpoint(self):
+        job = self.start_job("constructs_gnu", ["reductions"], "--replication replay")
+        job.finish_steps()
+        self.assertNotRegex(job.read_messages(), "second thread|started a thread")
+
+    def test_parked_threads_are_replayed(self):
+        """Each worker's share of these cores is smaller than its team."""
+        self.addCleanup(os.sched_setaffinity, 0, os.sched_getaffinity(0))
+        os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[-8:])
+        self.check_replay("constructs_gnu", ["outer_region"])
 
     def test_fortran_regions_are_replayed(self):
         self.check_replay("sums")
