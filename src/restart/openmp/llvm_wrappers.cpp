@@ -1,4 +1,3 @@
-#include <bit>
 #include <cstdarg>
 
 #include "restart/openmp/parallel_regions.h"
@@ -40,8 +39,8 @@ void wrap_fork_call(void* location, int capture_count, OutlinedFunction function
   va_end(list);
   const RegionScope scope({run_microtask, &task}, reinterpret_cast<void*>(function));
   const RegionBody body = scope.get_body();
-  const auto fork_call =
-      std::bit_cast<void (*)(void*, int, ...)>(original_function<"__kmpc_fork_call">);
+  const auto fork_call = reinterpret_cast<void (*)(void*, int, ...)>(
+      reinterpret_cast<void (*)()>(original_function<"__kmpc_fork_call">));
   fork_call(location, 1, run_body, &body);
 }
 

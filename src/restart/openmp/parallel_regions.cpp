@@ -117,6 +117,8 @@ bool can_nested_region_have_threads() {
 bool is_initial_member() { return role.index == 0 && is_in_outermost_region(); }
 
 void wait_for_live_team() {
+  // A second abandon_order() would follow the commit checkpoint, and affect the next phases.
+  if (!is_phase_ordered()) return;
   const bool may_wait = pool.remaining_skip_count == 0;
   if (wait_for_team(may_wait ? kTeamTimeoutMs : 0)) {
     pool.remaining_skip_count = pool.next_skip_count = 0;

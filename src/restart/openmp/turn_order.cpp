@@ -50,7 +50,6 @@ constinit Disorder disorder{};
 [[gnu::tls_model("initial-exec")]] constinit thread_local Member member;
 
 uint64_t get_logical_time(uint32_t count) { return member.phase << kCountBitCount | count; }
-bool is_phase_ordered() { return member.phase >= disorder.first_ordered_phase; }
 
 void wake_waiters(MemberClock& clock) {
   if (clock.waiter_count == 0) return;
@@ -139,6 +138,7 @@ define_trampoline tidemark_abandon_order
 )");
 
 uint64_t get_phase() { return member.phase; }
+bool is_phase_ordered() { return member.phase >= disorder.first_ordered_phase; }
 
 void begin_phase(uint64_t phase, int thread_index, int team_size) {
   member = {.phase = phase, .index = thread_index, .team_size = team_size};

@@ -22,6 +22,7 @@ inline constinit std::atomic<unsigned> turn_timeout_factor = 1;
 
 // The phases of all regions have consecutive numbers.
 uint64_t get_phase();
+bool is_phase_ordered();
 void begin_phase(uint64_t phase, int thread_index, int team_size);
 // Returns whether the phase is ordered so far.
 bool finish_phase();

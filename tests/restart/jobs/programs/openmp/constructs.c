@@ -215,13 +215,15 @@ static void finish_step(void) {
   ++step;
 }
 
-/* It runs all steps. */
+/* It runs all steps. In one of them, a thread has not reached its barrier at the commit. */
 static void run_outer_region(void) {
   static double sum;
 #pragma omp parallel num_threads(kThreadCount)
   while (!has_stopped) {
+    const int is_late = step == 3 && omp_get_thread_num() == 1;
 #pragma omp for schedule(dynamic) reduction(+ : sum)
     for (int index = 0; index < kItemCount; ++index) sum += visit_item(index);
+    if (is_late) usleep(300000);
 #pragma omp single
     {
       check_visits(1);
