@@ -1,5 +1,5 @@
 #!/bin/bash
-# Runs a restartable program to its end, across node failures and time limits.
+# Runs a program to its end, across node failures and time limits.
 #
 #   sbatch --nodes=8 --time=12:00:00 job.sbatch [--common-directory DIR]... ./solver input.tif
 #
@@ -179,6 +179,12 @@ wait_for_steps() {
   done
 }
 
+# The requeue's SIGTERM must not reach the workers, whose handlers could change files.
+wait_for_stopped_steps() {
+  local deadline=$((SECONDS + 10))
+  while ((SECONDS < deadline)) && is_any_step_running; do sleep 0.2; done
+}
+
 mapfile -t hosts < <(scontrol show hostnames "$SLURM_JOB_NODELIST")
 # A node needs four ports. Jobs that share a machine rarely get the same ones.
 options=(--hosts "$(IFS=, && echo "${hosts[*]}")" --port $((10000 + SLURM_JOB_ID * 37 % 1500 * 4))
@@ -197,6 +203,8 @@ if [[ -n $(find -H "$snapshot_directory" -name '*.manifest' 2>/dev/null) ]]; the
     exit 1
   fi
   options+=(--resume "$snapshot_directory")
+  [[ -z ${SLURM_RESTART_COUNT:-} ]] || has_report_line '^ *"stopped": true' ||
+    echo "the job falls back to its last snapshot: it has discarded the later commits" >&2
 fi
 mkdir -p "$run_directory"
 if [[ -n ${SLURM_ARRAY_JOB_ID:-} ]]; then
@@ -245,7 +253,8 @@ wait_for_steps
 
 if $is_expiring; then
   # If this fails, the next run continues from the previous snapshot.
-  timeout $((margin_seconds * 4 / 5 + 1)) tidemark snapshot --run-directory "$run_directory"
+  timeout $((margin_seconds * 4 / 5 + 1)) tidemark snapshot --stop --run-directory "$run_directory" &&
+    wait_for_stopped_steps
   has_program_succeeded && is_expiring=false && wait_for_steps
 fi
 
@@ -259,6 +268,10 @@ fi
 has_report_line '^  "exit_status": 130,\|^  "unverified": \|^ *"program_error": true' && exit 1
 if $is_expiring; then
   requeue_job "the time limit is near"
+fi
+if has_report_line '^ *"stopped": true'; then
+  echo "the job has stopped at a snapshot; continue it with STATE_DIRECTORY=$state_directory" >&2
+  exit 75
 fi
 # Slurm notices a lost machine only minutes later, but its node has left no complete report, or one
 # with the status of SIGTERM. Without any report file, no node has started.

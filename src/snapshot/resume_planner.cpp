@@ -124,8 +124,10 @@ void ResumePlanner::check_processes() {
       errors_ += "; " + reason;
       return try_newest_generation();
     }
-    spdlog::warn("{}, so the ranks start in main", reason);
-    return finish_plan();
+    throw std::runtime_error(fmt::format(
+        "{}{}; a program with TDM_RESTARTABLE or TDM_RESUMABLE can use its memory alone "
+        "with --ignore-images",
+        reason, errors_));
   }
   settings_.prepare_processes({plan_.manifest_name, manifest_, newest_checksum_, needs_rollback_},
                               [this](const ProcessOutcome& outcome) {

@@ -114,6 +114,15 @@ void UndoDirectory::remove_unused_entries(uint64_t barrier_count) const {
   }
 }
 
+bool UndoDirectory::try_remove_all_entries() const {
+  if (!fs::exists(path_) || !list_manifests(path_.parent_path()).empty()) return true;
+  const UndoLock lock(*this);
+  if (!lock.try_lock_exclusive()) return false;
+  for (const Entry& entry : list_entries("", 0)) fs::remove(entry.path);
+  sync_directory(path_);
+  return true;
+}
+
 void UndoDirectory::mark_incomplete(uint64_t barrier_count, const std::string& reason) const {
   fs::create_symlink(reason.substr(0, PATH_MAX / 4),
                      generate_path(barrier_count, kIncompleteExtension));

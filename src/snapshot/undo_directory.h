@@ -38,6 +38,9 @@ class UndoDirectory {
   void remove_later_generations(uint64_t barrier_count, const SnapshotProcesses& processes) const;
   // Follows the removal of the manifests that the snapshot of `barrier_count` supersedes.
   void remove_unused_entries(uint64_t barrier_count) const;
+  // Removes what an earlier job without a remaining snapshot has left. Returns false if a job still
+  // uses the journal.
+  bool try_remove_all_entries() const;
 
   // After this, every resume from `barrier_count` or an earlier one is unverified.
   void mark_incomplete(uint64_t barrier_count, const std::string& reason) const;

@@ -109,6 +109,9 @@ void add_snapshot_options(CLI::App& app, SnapshotOptions& snapshots) {
   }
   add_directory(app, "--resume", snapshots.resume_directory,
                 "Continue from the newest complete snapshot in this directory");
+  app.add_flag("--ignore-images", snapshots.ignores_images,
+               "Resume only the shared memory, and start the ranks in main")
+      ->needs("--resume");
 }
 
 template <class Value>
@@ -271,6 +274,11 @@ void add_request_options(CLI::App& app, RequestOptions& request) {
   add_timeout(app, "--timeout", request.timeout_ms, "Wait for the job to answer (default: 5)");
 }
 
+void add_snapshot_request_options(CLI::App& app, RequestOptions& request) {
+  add_request_options(app, request);
+  app.add_flag("--stop", request.is_stopping, "End the job at the snapshot, with status 75");
+}
+
 void add_status_options(CLI::App& app, RequestOptions& request) {
   add_request_options(app, request);
   app.add_flag("--watch", request.is_watching, "Repeat every 2 s until the job ends");
@@ -330,9 +338,9 @@ void add_subcommands(CLI::App& app, CommandLine& result, RawOptions& raw) {
 
   add_status_options(*add_subcommand(Subcommand::status, "status", "Show what a job is doing"),
                      result.request);
-  add_request_options(*add_subcommand(Subcommand::snapshot, "snapshot",
-                                      "Have a job write a snapshot, and wait for it"),
-                      result.request);
+  add_snapshot_request_options(*add_subcommand(Subcommand::snapshot, "snapshot",
+                                               "Have a job write a snapshot, and wait for it"),
+                               result.request);
   add_output_options(*add_subcommand(Subcommand::output, "output",
                                      "Print the exact output of a job of `tidemark node`"),
                      result.output);

@@ -126,6 +126,13 @@ void ProcessResumer::Context::lock_exclusively(Preparation& preparation) {
                     directory.string()));
   }
   preparation.rollback.emplace(directory, preparation.get_barrier_count());
+  if (preparation.rollback->get_record_count() != 0 &&
+      !journal.is_original(preparation.get_processes())) {
+    throw std::runtime_error(fmt::format(
+        "{} is a copy, and its rollback would change the files of the original job; resume from "
+        "the original directory",
+        directory.string()));
+  }
 }
 
 void ProcessResumer::Context::roll_back_files(Preparation& preparation) {

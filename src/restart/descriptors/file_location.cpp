@@ -236,6 +236,16 @@ bool is_same_file(const FileLocation& expected, const FileLocation& present) {
 
 std::string read_descriptor_path(int descriptor) {
   std::string path = read_long_path(descriptor);
+  // The client of a shared file system may drop the entry of a file that still has its name.
+  if (constexpr std::string_view kSuffix = " (deleted)"; path.ends_with(kSuffix)) {
+    std::string name = path.substr(0, path.size() - kSuffix.size());
+    const struct stat status = get_descriptor_status(descriptor).status;
+    if (struct stat named{}; S_ISREG(status.st_mode) && status.st_nlink != 0 &&
+                             call_kernel(SYS_lstat, name.c_str(), &named) == 0 &&
+                             get_identity(named) == get_identity(status)) {
+      return name;
+    }
+  }
   if (!path.starts_with("/proc/")) return path;
   const std::string own_directory = fmt::format("/proc/{}/", get_real_process_id());
   if (path.starts_with(own_directory)) path.replace(0, own_directory.size(), "/proc/self/");

@@ -19,7 +19,6 @@ namespace {
 constexpr int64_t kMaxRecordDataSize = int64_t{4} << 20;
 constexpr int kMaxLinkDepth = 40;
 constexpr int kChangeModeAt2 = 452;
-constexpr std::string_view kDeletedSuffix = " (deleted)";
 
 // A transient descriptor of the library. It is negative after an error.
 class Handle {
@@ -44,8 +43,11 @@ std::optional<struct stat> find_status(const std::string& path) {
 
 // An image has the scratch directory, and Python writes its bytecode again when it needs it.
 bool is_exempt_path(const std::string& path) {
-  return is_scratch_path(path) || path.find("/__pycache__") != std::string::npos ||
-         is_within_directory(path, "/proc") || is_within_directory(path, "/sys");
+  const bool is_bytecode =
+      path.ends_with("/__pycache__") || (get_parent(path).ends_with("/__pycache__/") &&
+                                         path.find(".pyc", path.rfind('/')) != std::string::npos);
+  return is_bytecode || is_scratch_path(path) || is_within_directory(path, "/proc") ||
+         is_within_directory(path, "/sys");
 }
 
 // The file that the call's path leads to, which need not exist.
@@ -145,11 +147,6 @@ void UndoRecorder::record_removal(const Call& call) {
 
 void UndoRecorder::record_attribute(const Call& call) {
   const long number = call.number;
-  // A rollback does not restore the times of any file.
-  if (number == SYS_utime || number == SYS_utimes || number == SYS_futimesat ||
-      number == SYS_utimensat) {
-    return;
-  }
   const bool is_link_itself = number == SYS_lchown || number == SYS_lsetxattr;
   const std::string path = *call.get_path() == '\0' ? find_path(call.get_descriptor())
                            : is_link_itself         ? resolve_call_path(call)
@@ -159,6 +156,13 @@ void UndoRecorder::record_attribute(const Call& call) {
   if (number == SYS_chmod || number == SYS_fchmod || number == SYS_fchmodat ||
       number == kChangeModeAt2) {
     return append_record({UndoAction::restore_mode, path});
+  }
+  if (number == SYS_utime || number == SYS_utimes || number == SYS_futimesat ||
+      number == SYS_utimensat) {
+    if (!timed_files_.insert({status->st_dev, status->st_ino}).second) return;
+    return append_record({.action = UndoAction::restore_time,
+                          .path = path,
+                          .offset = get_modification_time_ns(*status)});
   }
   failure_ = FixedMessage("the program called {} on {}", call.name, path);
 }
@@ -171,14 +175,8 @@ std::string UndoRecorder::find_path(int descriptor) {
       status.st_nlink <= (is_unlinked_nfs_path(path) ? 1 : 0)) {
     return {};
   }
-  const auto is_own_path = [&, &status = status] {
-    const std::optional<struct stat> path_status = find_status(path);
-    return path_status && get_identity(*path_status) == get_identity(status);
-  };
-  if (is_own_path()) return path;
-  // A shared file system's client may drop the entry of a file that still has this name.
-  if (path.ends_with(kDeletedSuffix)) path.resize(path.size() - kDeletedSuffix.size());
-  if (is_own_path()) return path;
+  const std::optional<struct stat> path_status = find_status(path);
+  if (path_status && get_identity(*path_status) == get_identity(status)) return path;
   failure_ = FixedMessage("the program changed {}, which has another name", path);
   return {};
 }

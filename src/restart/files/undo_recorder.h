@@ -53,6 +53,8 @@ class UndoRecorder {
   UndoWriter& writer_;
   std::string boot_id_;
   std::map<InodeKey, SavedFile> files_;
+  // Their modification times have a record.
+  std::set<InodeKey> timed_files_;
   // The names that have a record, with the inodes of their directories.
   std::set<std::pair<InodeKey, std::string>> entries_;
   // These three belong to the present call.

@@ -9,7 +9,7 @@ enum { kStepCount = 6, kStoredValue = 1000 };
 
 static unsigned get_flags(const char* mode) {
   if (strcmp(mode, "any_worker_count") == 0) return TDM_RESUMABLE | TDM_ANY_WORKER_COUNT;
-  return strcmp(mode, "resumable") == 0 ? TDM_RESUMABLE : 0;
+  return strcmp(mode, "undeclared") == 0 ? 0 : TDM_RESUMABLE;
 }
 
 int main(int argument_count, char** arguments) {

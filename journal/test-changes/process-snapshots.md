@@ -1,0 +1,9 @@
+# Tests changed for snapshots with process images
+
+| Test | Change | Reason | Old and new verdict |
+|---|---|---|---|
+| `LocalDisks.*` | A disk has 6 files instead of 4. Where a test damaged or removed one part, it now does so to both copies. `MissingDiskRefusal` loses two disks, `CopiedFilesResumeOnFewerHosts` resumes from the one merged disk, and `AbsentNode...` removes the newest part's second copy instead of adding the previous one's | Each part has two copies, so the old faults no longer lose a part. The new `AnyDiskOrCopyMayBeLost` applies those | Five failed with two copies. All pass |
+| `local_disks_keep_damaged_generation` | It truncates both copies of the part | Likewise | Not reached with two copies. Passes |
+| `SnapshotStorage.*` | `add_inventory` gets a node | Its signature | Pass, pass |
+| The simulator's scenarios with conditions and snapshots | One node asks for a stop in every second epoch, which then fails. No rank may leave that barrier before | The new flag of the barrier | Pass, pass |
+| The contract's rows `*_resume` and `*_worker_count` | The job that writes their snapshot passes `TDM_RESUMABLE` | They resume it with another command, which a snapshot with processes refuses | Unchanged verdicts and messages |
