@@ -7,3 +7,5 @@
 | `SnapshotStorage.*` | `add_inventory` gets a node | Its signature | Pass, pass |
 | The simulator's scenarios with conditions and snapshots | One node asks for a stop in every second epoch, which then fails. No rank may leave that barrier before | The new flag of the barrier | Pass, pass |
 | The contract's rows `*_resume` and `*_worker_count` | The job that writes their snapshot passes `TDM_RESUMABLE` | They resume it with another command, which a snapshot with processes refuses | Unchanged verdicts and messages |
+
+A tester (a model) that did not write the change accepts these. Each old fault now hits every copy, the assertions are unchanged, and a new test has the single faults.
