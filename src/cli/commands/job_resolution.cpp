@@ -106,9 +106,6 @@ void resolve_job(CommandLine& command_line, RawOptions& raw) {
   require_condition(job.restart.replication != ReplicationMode::replay ||
                         job.restart.mode == RestartMode::automatic,
                     "--replication replay needs --restart auto, whose checkpoints it replays");
-  require_condition(
-      !job.restart.has_exclusive_pages || job.restart.replication == ReplicationMode::replay,
-      "--exclusive-pages needs --replication replay");
   job.rank_counts = divide_ranks(slot_counts, job.worker_count);
   if (command_line.subcommand == Subcommand::run) {
     job.has_launcher = true;

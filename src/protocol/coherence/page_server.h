@@ -14,12 +14,11 @@ class PageServer {
  public:
   using FetchHandler = std::function<void(Fetched)>;
 
-  PageServer(const NodeEnvironment& node, ReplicatedLog& log, Sequencer& sequencer,
+  PageServer(const NodeEnvironment& node, const ReplicaSet& replicas, Sequencer& sequencer,
              WorkerCopies& copies, PageCache& cache, const CombinedPages& combined,
              PageUseObserver& uses)
       : node_(node),
-        replicas_(log.get_replicas()),
-        exclusive_(log.get_exclusive_pages()),
+        replicas_(replicas),
         sequencer_(sequencer),
         copies_(copies),
         cache_(cache),
@@ -42,7 +41,6 @@ class PageServer {
   struct MissingPages {
     PageMask pages = 0;
     PageMask pinnable_pages = 0;
-    PageMask optional_pages = 0;
     unsigned outdated_reply_count = 0;
   };
   struct PendingFetch {
@@ -62,9 +60,6 @@ class PageServer {
   // No write happens before the accesses of a rank that has never synchronized (P2), so it
   // initializes its part without a round trip.
   bool can_assume_zero(Rank rank) const;
-  // Returns whether the fetch needs a local exclusive page. It then starts again after the return.
-  bool await_exclusive_pages(Rank rank, const FetchRequest& request,
-                             const FetchHandler& on_fetched);
   void serve_pages(Rank rank, BlockId block, MissingPages missing);
   void serve_local_pages(Rank rank, ShardId home, PageSet pages, PageMask pinnable_pages);
   void locate_local_pages(ShardId home, PageSet pages, PageSource& source) const;
@@ -73,7 +68,6 @@ class PageServer {
 
   const NodeEnvironment& node_;
   const ReplicaSet& replicas_;
-  ExclusivePages& exclusive_;
   Sequencer& sequencer_;
   WorkerCopies& copies_;
   PageCache& cache_;

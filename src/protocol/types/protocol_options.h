@@ -65,11 +65,6 @@ struct ProtocolOptions {
   ReplicationMode replication = ReplicationMode::diffs;
   // The commits after each checkpoint that the backups replay; see ReplayReplication.
   unsigned audit_commit_count = 4;
-  // The barriers for which a page must be unshared before it becomes exclusive, or 0 for never. Any
-  // other value must be at least 2; see RestartOptions::has_exclusive_pages.
-  unsigned exclusive_page_period = 0;
-  // Ticks of the ReplayHost, after which a worker that has not returned recalled pages is replaced.
-  unsigned recall_timeout_tick_count = 1200;
   // Bytes of a checkpoint in one message, and the messages that a node has in flight.
   size_t checkpoint_part_size = size_t{256} << 10;
   unsigned checkpoint_window_part_count = 2;

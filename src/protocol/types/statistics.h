@@ -51,10 +51,6 @@ struct ProtocolStatistics {
   uint64_t resent_page_count = 0;
   uint64_t rebuilt_page_count = 0;
   uint64_t passed_audit_count = 0;
-  // Pages that became exclusive, those that their workers returned, and the workers that did not.
-  uint64_t exclusive_page_count = 0;
-  uint64_t returned_page_count = 0;
-  uint64_t recall_timeout_count = 0;
 
   // Current sizes. Outbox entries and log entries are collected in batches, so a few remain while
   // a rank is idle.
