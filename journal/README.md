@@ -60,6 +60,7 @@ The first complete version, tagged `baseline`, is commit `b86ede7aaed59bdeee3793
 | | [process-image](decisions/process-image.md) | Saving and restoring a process without privileges |
 | | [call-log](decisions/call-log.md) | Output that happens once, and enforced determinism |
 | | [checkpoint-transfer](decisions/checkpoint-transfer.md) | Getting checkpoints and inputs to the backups, reserved locks, moves and standard output |
+| | [deterministic-openmp](decisions/deterministic-openmp.md) | Parallel regions that a replay may pass, and their audits |
 | | [commit-checkpoints](decisions/commit-checkpoints.md) | A checkpoint in place of the input log of column strips |
 | | [replication-by-replay](decisions/replication-by-replay.md) | Unsent pages, and where a step's time goes without their diffs |
 | | [tiled-arrays](decisions/tiled-arrays.md) | Declared tiles and halos, so that each page has one writer |

@@ -1,0 +1,69 @@
+# Deterministic OpenMP regions
+
+## The problem
+
+A replay cannot repeat the order of threads, so each commit after a second thread had run took a commit checkpoint. The aquifer example needed
+32.8 s with two threads and 2.29 s with one. With 256 MiB of private scratch arrays, a step of a stencil took 3,734 ms instead of 41.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Track the changed private pages | Rejected for this purpose. Even with free tracking, 256 MiB take 3.4 s on a link of 80 MB/s (calculated) |
+| Omit the pool's threads from the checks, and change nothing else | Replays diverged in all four jobs of a prototype |
+| Log the results of reductions, and store them in the replay | Unsound: it mixes the private states of two executions |
+| Fix the schedules, and order the synchronization | Chosen. It logs and sends nothing, so the roofline is the single-threaded rank |
+
+A replay whose visible effects equal the recorded ones is a legal execution, and every effect is compared. A missed source of nondeterminism
+therefore costs a job, but no wrong result. [The guide](../../docs/guide/openmp.md) has the rules.
+
+## Choices within that design
+
+- **Decoder.** Zydis is not on conda-forge, so it is Capstone. Its library has 6 to 9 MB, which every checkpoint would contain. A plugin links it statically,
+  and is loaded only while an object with the bytes of an atomic instruction is scanned. Vector instructions are measured as a `MOV` with the same operands,
+  because Capstone 4 lacks much of AVX-512. The test against `objdump` passes with versions 4.0.2 and 5.0.9.
+- **Sites of four bytes.** The prototype used `HLT` and two signals: 41 µs for an empty region with a reduction, instead of 3.8. Moving the next instruction
+  into the stub fails if a jump table targets it. The jump instead shares its last byte with that instruction, and the stub is mapped where the jump then points.
+- **Many atomic operations.** The prototype let a thread keep the turn after 1,024 of them, which serializes the loop. Now the phase becomes unordered after 2,048, and
+  costs the commit checkpoint that it had before.
+- **The allow list.** Each imported function of the runtime without a wrapper gets a stub that ends the order. A check at load time would also punish code that never runs.
+- **The pool's start.** An early pool can hang a forked child. Treating the start as an event cost one checkpoint of all private memory: a loop with 256 MiB
+  took 3,599 ms with two threads and 1,559 with one. A replay now creates the pool itself (1,177 against 1,647 ms, single runs on a loaded machine).
+- **Audits.** They need a log without commit checkpoints, so the commits before the first result have neither protection. Auditing before the commit would
+  close that window, but stalls the job for a restore and a whole interval; it was not built. A tester (a model) lost programs with a race, with `rand()` and with
+  an atomic exchange by crashing them in that window, and two of three jobs with a race in every ninth step. `--openmp native` saved them. No result was wrong in 115 jobs.
+
+## Measurements
+
+One idle 32-core AMD EPYC virtual machine ran three alternating runs without parking (`9b16df8d`) and with parking in every team. Each cell has the
+minimum / median / maximum. The stencil has 4,096 x 2,048 cells and a sum reduction, on two nodes that share eight cores, with no OpenMP variable set. Its figure is the median step in ms.
+
+| Per node | Diffs | Diffs, parking | Replay | Replay, parking |
+|---|---|---|---|---|
+| 4 ranks x 1 thread | 31.7 / 36.5 / 36.6 | 33.3 / 35.4 / 36.1 | 16.8 / 26.3 / 26.7 | 25.4 / 25.6 / 26.4 |
+| 1 x 4, static | 41.7 / 42.8 / 45.3 | 36.9 / 38.2 / 40.9 | 23.8 / 30.0 / 31.1 | 21.6 / 28.3 / 30.4 |
+| 1 x 4, dynamic | 42.0 / 52.0 / 55.3 | 44.6 / 44.6 / 47.3 | 21.9 / 28.4 / 31.9 | 30.0 / 30.2 / 30.4 |
+| 4 x 1, 256 MiB of scratch | 40.3 / 50.1 / 53.6 | 46.0 / 48.6 / 49.5 | 33.3 / 34.6 / 41.4 | 32.2 / 37.2 / 43.3 |
+| 1 x 4, the same scratch | 49.9 / 55.3 / 62.3 | 52.3 / 55.8 / 58.1 | 35.4 / 36.9 / 37.5 | 43.8 / 44.4 / 45.5 |
+
+| Aquifer, 8 nodes on 32 cores, seconds | No parking | Parking |
+|---|---|---|
+| One thread | 2.32 / 2.34 / 2.36 | 2.27 / 2.37 / 2.40 |
+| Two passive threads | 2.51 / 2.60 / 2.68 | 2.61 / 2.69 / 2.70 |
+| Two threads, default policy | 2.73 / 2.74 / 2.75 | 3.23 / 3.23 / 3.49 |
+
+Parking gains 11 to 14% under diffs when the team has all cores, and loses 18% in the aquifer, whose nodes have spare ones. So only a team with all of its worker's cores is
+parked. That rule was not timed again; it selects the parking columns for the stencil, and the other one for the aquifer. Under replay replication, parking shows no gain, and may lose with scratch arrays.
+
+The aquifer meets its target of 1.2 (1.17, and 1.11 with passive threads), with identical gauges. The stencil's target of 1.1 is met with static schedules under diffs (1.08), and
+missed elsewhere: 1.11 under replay replication, 1.26 and 1.18 with dynamic schedules, and 1.15 and 1.19 with scratch arrays. Slow links were not measured.
+
+SFINCS, with one rank of four threads, 360,000 private cells and a barrier in each step, took no commit checkpoint. It survived a node's crash in both modes with the native
+build's sum of levels. Its target of 1.3 is not assessed, because the machine had a load of 75: native steps took 37, 42 and 10 ms, and the alternating protected ones 40, 18 and 26 ms.
+On such a machine each turn needs a wake-up, so 1,000 ordered operations per thread cost about 0.25 s.
+
+## Mistakes
+
+- A synchronization function that found a late thread ended the order again at its grant, after the commit checkpoint had resumed it. The rank would have taken checkpoints for ever.
+- `--replication replay` reported an event again after the checkpoint that was to end it, so the rank kept sending diffs.
+- LLVM's runtime initializes itself in stages. Each stage had to precede the first checkpoint, also when no thread is ever started.
