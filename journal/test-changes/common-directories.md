@@ -11,3 +11,5 @@ See [paths on another host](../decisions/paths-on-another-host.md#changes-by-oth
 
 A tester (a model) that did not write the change accepts these. The job of `copied_common_input` was right, but Tidemark cannot tell it from one whose
 copies differ, so the row now asserts the stricter rule and its cause. The findings keep their faults and assertions.
+
+`move_leaves_unobserved_path_behind` has the same read-only mount. Its moved rank was first marked for the file `stop`, which hid the cause that it asserts.

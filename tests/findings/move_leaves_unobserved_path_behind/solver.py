@@ -22,7 +22,7 @@ def run_solver():
             tidemark.wait_barrier()
             time.sleep(0.02)
             if IS_RANK_ONE:
-                should_stop[...] = os.path.exists("stop")
+                should_stop[...] = os.path.exists("/mnt/stop")
             tidemark.wait_barrier()
         if IS_RANK_ONE:
             print("result:", PATH.exists())
