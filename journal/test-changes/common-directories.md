@@ -13,3 +13,4 @@ A tester (a model) that did not write the change accepts these. The job of `copi
 copies differ, so the row now asserts the stricter rule and its cause. The findings keep their faults and assertions.
 
 `move_leaves_unobserved_path_behind` has the same read-only mount. Its moved rank was first marked for the file `stop`, which hid the cause that it asserts.
+The same tester accepts that too: only the marker's path has changed.
