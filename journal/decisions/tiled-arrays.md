@@ -34,7 +34,24 @@ tracking. Without guard markers, a chunk with gaps still uses `mprotect`, once p
 
 ## Measured
 
-The flood benchmark with 256 MiB, 60% wet, 60 steps, and 16 workers on 4 nodes of one loaded machine, whose step times varied by a factor of 4. Cells are
+The flood benchmark with 1,536 MiB, 60% wet, and 32 workers on 8 nodes of one idle 32-core machine, over loopback. Cells are the median step in
+milliseconds, as the minimum, median and maximum of three alternating runs. Steps 30 to 50 are timed, and all those runs had the checksum of `halo`.
+Unchanged tiles and columns are timed from step 5 to 10.
+
+| Program | Diffs | Replay |
+|---|---|---|
+| Rows, unchanged | 86 / 86 / 90 | 48 / 50 / 50 |
+| Tiles, unchanged | 261 / 266 / 267 | |
+| Tiles, tiled | 108 / 108 / 122 | 77 / 79 / 80 |
+| Tiles, compact | | 65 / 67 / 70 |
+| Columns, unchanged | 810 / 928 / 1,002 | |
+| Columns, tiled | 148 / 157 / 170 | 111 / 115 / 118 |
+| Columns, compact | 108 / 110 / 117 | 81 / 82 / 83 |
+
+`halo` takes 15 / 16 / 16 with tiles and 17 / 18 / 19 with columns. The goal of 1.3 times the time of rows is met with diffs by tiles and by compact
+columns, and missed with replay, at 1.3 to 2.3 times. Packing is one more pass over the written cells, and 32 workers share one memory bus.
+
+The traffic is from runs with 256 MiB, 60% wet, 60 steps, and 16 workers on 4 nodes of one loaded machine, whose step times varied by a factor of 4. Cells are
 the range of two or three alternating runs. All had the same checksum.
 
 | Program | Sent MB, diffs | Replay | Processor seconds, diffs | Replay |
