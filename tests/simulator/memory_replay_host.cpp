@@ -61,6 +61,12 @@ void MemoryReplayHost::adopt_checkpoint(ShardId shard, CheckpointId checkpoint) 
   shards_.at(shard).at(checkpoint).bytes.assign(bytes.begin(), bytes.end());
 }
 
+uint64_t MemoryReplayHost::count_shared_bytes(const PartAddress& address) const {
+  const std::vector<std::byte>& base = shards_.at(address.shard).at(address.base.value()).bytes;
+  const std::vector<std::byte>& bytes = shards_.at(address.shard).at(address.checkpoint).bytes;
+  return std::ranges::mismatch(base, bytes).in1 - base.begin();
+}
+
 void MemoryReplayHost::read_checkpoint_part(const PartAddress& address, size_t size,
                                             std::function<void(Bytes)> on_read) {
   const std::vector<std::byte>& bytes =
@@ -79,6 +85,12 @@ void MemoryReplayHost::store_checkpoint_part(const PartAddress& address, Bytes b
   TIDEMARK_CHECK(!address.base || shards_.at(address.shard).contains(*address.base));
   std::vector<std::byte>& stored =
       shards_.at(address.shard).at(address.checkpoint).get_file(address.file);
+  if (address.base && stored.size() < address.offset) {
+    // Parts that arrive later overwrite what is not shared.
+    const std::vector<std::byte>& base = shards_.at(address.shard).at(*address.base).bytes;
+    const size_t end = std::min<size_t>(base.size(), address.offset);
+    for (size_t offset = stored.size(); offset < end; ++offset) stored.push_back(base[offset]);
+  }
   stored.resize(std::max<size_t>(stored.size(), address.offset + bytes.size()));
   std::memcpy(stored.data() + address.offset, bytes.data(), bytes.size());
   handlers_.schedule_continuation(draw_disk_delay(), std::move(on_stored));

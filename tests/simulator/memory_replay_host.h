@@ -30,6 +30,7 @@ class MemoryReplayHost final : public ReplayHost {
                        const InputLogSummary& earlier_inputs) override;
   InputLogSummary summarize_input_log(ShardId shard, CheckpointId checkpoint) const override;
   void adopt_checkpoint(ShardId shard, CheckpointId checkpoint) override;
+  uint64_t count_shared_bytes(const PartAddress& address) const override;
   void read_checkpoint_part(const PartAddress& address, size_t size,
                             std::function<void(Bytes)> on_read) override;
   void store_checkpoint_part(const PartAddress& address, Bytes bytes,

@@ -39,6 +39,7 @@ void ShardReplica::execute(const CheckpointEntry& entry) {
 
 void ShardReplica::execute(const SelectCheckpointEntry& /*entry*/) {
   header_.restart.selected = std::exchange(header_.restart.pending, std::nullopt);
+  header_.restart.transfer_base.reset();
   ++header_.restart.selected_count;
   header_.restart.unprotected_reason.clear();
   retain_checkpoints();
@@ -49,6 +50,7 @@ void ShardReplica::execute(const UnprotectEntry& entry) {
   // The worker no longer announces its outputs.
   restart.has_effects = true;
   restart.unprotected_reason = entry.reason;
+  restart.transfer_base = restart.selected ? std::optional(restart.selected->id) : std::nullopt;
   restart.selected.reset();
   restart.pending.reset();
   retain_checkpoints();
@@ -102,6 +104,7 @@ void ShardReplica::retain_checkpoints() {
   const RestartState& restart = header_.restart;
   if (!restart.takes_checkpoints) return;
   std::vector<CheckpointId> checkpoints;
+  if (restart.transfer_base) checkpoints.push_back(*restart.transfer_base);
   if (restart.selected) checkpoints.push_back(restart.selected->id);
   if (restart.pending) checkpoints.push_back(restart.pending->id);
   replay_host_->retain_checkpoints(shard_, std::move(checkpoints));

@@ -36,6 +36,9 @@ struct RestartState {
   // `pending` is newer, and on its way to the backups.
   std::optional<Checkpoint> selected;
   std::optional<Checkpoint> pending;
+  // The checkpoint that the last UnprotectEntry has deselected, until another one is selected. No
+  // replay starts from it, but the next commit checkpoint may be sent as the changes since.
+  std::optional<CheckpointId> transfer_base;
   uint64_t selected_count = 0;
   // The bytes of all inputs so far.
   uint64_t input_log_size = 0;
@@ -69,7 +72,7 @@ struct RestartState {
   std::string explain_missing_protection() const;
 
   TIDEMARK_FIELDS(takes_checkpoints, first_incarnation, setup_incarnation, has_effects, selected,
-                  pending, selected_count, input_log_size, streams, stream_usage,
+                  pending, transfer_base, selected_count, input_log_size, streams, stream_usage,
                   unprotected_reason, committed_locks, reserved_locks, inherited_locks, file_lock,
                   needs_snapshot_image)
 };

@@ -38,6 +38,8 @@ class CheckpointTransfers {
   void advance_transfers();
   // Whether every replica has stored the shard's pending commit checkpoint.
   bool is_pending_stored(ShardId shard) const;
+  // Every replica of this epoch has the shard's RestartState::transfer_base.
+  void record_base(ShardId shard) { shards_with_base_.insert(shard); }
 
   void handle_message(NodeId source, const CheckpointCopyStart& start);
   void handle_message(NodeId source, CheckpointPart& part);
@@ -87,6 +89,7 @@ class CheckpointTransfers {
   const bool is_transitional_ = node_.configuration->is_transitional();
   // The shards whose joining replicas have no checkpoint yet; see ShardCopier::delay_completion().
   std::map<ShardId, Continuation> open_copies_;
+  std::set<ShardId> shards_with_base_;
   // The oldest transfer takes the whole window.
   std::list<Transfer> transfers_;
   // The host's callbacks have weak references to this, because they may outlive the epoch.

@@ -67,12 +67,23 @@ void Checkpoints::record_delayed_request(Rank rank) {
     node_.defer_continuation([this, rank] { on_change_(rank); });
 }
 
+void Checkpoints::append_unprotect_entry(ShardId shard, const std::string& reason) {
+  const bool has_failed = failed_shards_.erase(shard) != 0;
+  log_.append_entry(shard, UnprotectEntry{reason});
+  if (!get_state(shard).transfer_base) return;
+  const std::vector<Replica>& replicas = node_.configuration->get_placement(shard).replicas;
+  if (!has_failed && std::ranges::all_of(replicas, &Replica::is_in_sync))
+    return transfers_.record_base(shard);
+  // A second entry frees the base.
+  log_.append_entry(shard, UnprotectEntry{reason});
+}
+
 void Checkpoints::remove_protection(Rank rank, const std::string& reason, Continuation on_removed) {
   removals_.insert(rank);
   node_.host.report_unprotected_rank(rank, reason);
   log_.await_copied_writes(to_shard(rank), [this, rank, reason, on_removed] {
     removals_.erase(removals_.find(rank));
-    log_.append_entry(to_shard(rank), UnprotectEntry{reason});
+    append_unprotect_entry(to_shard(rank), reason);
     node_.defer_continuation([this, rank] { on_change_(rank); });
     log_.await_replication({to_shard(rank)}, on_removed);
     transfers_.advance_transfers();
@@ -91,8 +102,10 @@ void Checkpoints::report_storage_error(ShardId shard) {
 }
 
 void Checkpoints::handle_message(NodeId source, const StorageFailed& failure) {
-  if (!get_state(failure.shard).get_newest() || is_protection_pinned(to_rank(failure.shard)))
-    return;
+  const RestartState& state = get_state(failure.shard);
+  if (!state.get_newest() && !state.transfer_base) return;
+  failed_shards_.insert(failure.shard);
+  if (is_protection_pinned(to_rank(failure.shard))) return;
   remove_protection(to_rank(failure.shard),
                     fmt::format("node {} cannot store its checkpoint and input log: {}",
                                 to_index(source), failure.reason));

@@ -79,6 +79,7 @@ class Checkpoints {
   const RestartState& get_state(ShardId shard) const {
     return replicas_.get_replica(shard).get_restart_state();
   }
+  void append_unprotect_entry(ShardId shard, const std::string& reason);
 
   const Endpoint<RestartMessage>& node_;
   ReplicatedLog& log_;
@@ -87,6 +88,8 @@ class Checkpoints {
   const std::function<void(Rank)> on_change_;
   std::map<Rank, uint64_t> unacknowledged_input_sizes_;
   std::set<Rank> pinned_ranks_;
+  // A replica of these has a storage error, which lasts until it retains no checkpoint.
+  std::set<ShardId> failed_shards_;
   std::map<Rank, std::optional<CheckpointId>> holds_;
   std::set<Rank> delayed_ranks_;
   // The ranks whose UnprotectEntry waits for a commit.
