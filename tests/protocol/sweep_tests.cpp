@@ -114,6 +114,7 @@ TEST(Simulator, ReachesEveryMessageTypeAndRareBranch) {
       {.seed_count = kSeedsPerTest, .job_count = kJobCount, .has_conditions_and_snapshots = true});
   EXPECT_THAT(extended.violations, IsEmpty());
   EXPECT_GT(extended.coverage["snapshot: completed"], 0);
+  EXPECT_GT(extended.coverage["snapshot: stop"], 0);
   SweepResult replayed =
       run_sweep({.seed_count = 4 * kSeedsPerTest, .job_count = kJobCount, .has_checkpoints = true});
   EXPECT_THAT(replayed.violations, IsEmpty());
