@@ -40,7 +40,9 @@ struct ImageSet {
   std::vector<std::string> command;
   std::string options;
   uint64_t build_id = 0;
-  TIDEMARK_FIELDS(images, missing_reason, command, options, build_id)
+  // The job has changed a path in a --common-directory on some host.
+  bool has_common_change = false;
+  TIDEMARK_FIELDS(images, missing_reason, command, options, build_id, has_common_change)
 
   bool is_empty() const { return images.empty() && missing_reason.empty(); }
   void merge_images(const ImageSet& other);

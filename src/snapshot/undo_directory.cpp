@@ -123,6 +123,15 @@ bool UndoDirectory::try_remove_all_entries() const {
   return true;
 }
 
+void UndoDirectory::add_recreated_file(uint64_t barrier_count, uint64_t inode) const {
+  const File file(path_ / fmt::format("{}-{}.recreated", barrier_count, inode), O_WRONLY | O_CREAT);
+  sync_directory(path_);
+}
+
+bool UndoDirectory::is_recreated_file(uint64_t inode) const {
+  return std::ranges::count(list_entries(".recreated", 0), inode, &Entry::number) != 0;
+}
+
 void UndoDirectory::mark_incomplete(uint64_t barrier_count, const std::string& reason) const {
   fs::create_symlink(reason.substr(0, PATH_MAX / 4),
                      generate_path(barrier_count, kIncompleteExtension));

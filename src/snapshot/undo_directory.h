@@ -42,6 +42,10 @@ class UndoDirectory {
   // uses the journal.
   bool try_remove_all_entries() const;
 
+  // The records of a removed file also apply to the copy that a rollback has made of it.
+  void add_recreated_file(uint64_t barrier_count, uint64_t inode) const;
+  bool is_recreated_file(uint64_t inode) const;
+
   // After this, every resume from `barrier_count` or an earlier one is unverified.
   void mark_incomplete(uint64_t barrier_count, const std::string& reason) const;
   // Returns the reason of a mark that concerns a resume from `first_barrier_count`, or an empty

@@ -77,7 +77,16 @@ class ContinuationTest(ResumeTestCase):
         SNAPSHOT_DIRECTORY.mkdir()
         subprocess.run(["mount", "-t", "tmpfs", "-o", f"uid={hosts.NOBODY_ID},mode=700", "tmpfs",
                         SNAPSHOT_DIRECTORY], check=True)
-        self.check_crash()
+        # The second rollback meets the copies that the first has made of removed files.
+        self.crash_job(3, 5)
+        self.set_holds(5)
+        attempt = self.resume_job(2)
+        attempt.wait_for_hold(5)
+        attempt.kill_hosts()
+        list_images(list_manifests()[1])[0].unlink()
+        self.set_holds()
+        self.expect_exit(self.resume_job(2), 0, "using the previous generation")
+        self.expect_exact_files()
 
     @run_in_sandbox
     def test_crash_of_a_wrapper_with_tee(self):

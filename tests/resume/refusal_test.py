@@ -88,6 +88,15 @@ class RefusalTest(ResumeTestCase):
         self.expect_exit(self.resume_job(2), 1, UNVERIFIED_PATTERN + "thread other than")
 
     @run_in_sandbox
+    def test_common_file_that_changed_before_stop_is_unverified(self):
+        self.command = ["resume_solver", "common"]
+        self.options = ["--common-directory", "/srv/local"]
+        self.set_holds(4)
+        self.stop_job(self.start_job(2), 4)
+        self.set_holds()
+        self.expect_exit(self.resume_job(2), 1, "has finished, but .*changed before the snapshot")
+
+    @run_in_sandbox
     def test_missing_record_is_unverified(self):
         self.crash_job(4)
         path = next(SNAPSHOT_DIRECTORY.glob("undo/*-1.record"))

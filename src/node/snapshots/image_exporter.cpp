@@ -1,15 +1,16 @@
 #include "node/snapshots/image_exporter.h"
 
 #include <fcntl.h>
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <nlohmann/json.hpp>
 
 namespace tidemark {
 
 std::string describe_image_options(const NodeOptions& options) {
-  return fmt::format("{} {} {}", to_index(options.restart.mode),
-                     to_index(options.restart.replication), options.diagnosis.is_checking_races);
+  return fmt::format("{} {} {} {}", to_index(options.restart.mode),
+                     to_index(options.restart.replication), options.diagnosis.is_checking_races,
+                     options.restart.common_directories);
 }
 
 bool ImageExporter::begin_snapshot(uint64_t barrier_count) {
@@ -23,6 +24,8 @@ void ImageExporter::add_rank(const RankStatus& status) {
   const ShardReplica& replica = protocol_.get_replica(to_shard(rank));
   const RestartState& restart = replica.get_restart_state();
   if (!restart.needs_snapshot_image) return;
+  snapshot_->has_common_change |=
+      std::ranges::count(replica.get_record().path_uses, PathUseKind::change, &PathUse::kind) != 0;
   Export& entry = snapshot_->exports[rank];
   entry.source.image = {.rank = rank, .final_streams = restart.streams};
   entry.has_answer =
@@ -138,6 +141,7 @@ void ImageExporter::report_part() {
   const std::shared_ptr<Snapshot> snapshot = std::exchange(snapshot_, nullptr);
   auto json = nlohmann::json::parse(*snapshot->part_description);
   if (json.is_object() && (!snapshot->images.is_empty() || !snapshot->error.empty())) {
+    snapshot->images.has_common_change = snapshot->has_common_change;
     snapshot->images.command = options_.command;
     snapshot->images.options = describe_image_options(options_);
     json["image_set"] = encode_image_set(snapshot->images);

@@ -53,6 +53,7 @@ class ImageExporter {
     uint64_t barrier_count = 0;
     std::map<Rank, Export> exports;
     ImageSet images;
+    bool has_common_change = false;
     std::optional<std::string> part_description;
     // Why a file could not be written.
     std::string error;

@@ -77,7 +77,7 @@ void ProcessResumer::Context::check_job(Preparation& preparation) const {
   } else if (images.command != options.command) {
     difference = fmt::format("the command `{}`", fmt::join(images.command, " "));
   } else if (images.options != describe_image_options(options)) {
-    difference = "the same --restart, --replication and --check-races";
+    difference = "the same --restart, --replication, --check-races and --common-directory";
   }
   if (difference.empty()) return;
   throw std::runtime_error(fmt::format(
@@ -304,36 +304,41 @@ void ProcessResumer::record_start_in_main() {
 }
 
 void ProcessResumer::open_image(
-    Rank rank, WorkerStart start,
+    Rank rank, WorkerStart start, std::function<void()> on_common_change,
     std::function<void(const WorkerStart&, const ReplayFiles&)> on_opened) {
   const ResumePoint::GenerationId& id = resume_point_.get_id();
   const SnapshotFileName name{id.barrier_count, SnapshotFileKind::manifest, id.checksum};
   starts_[rank] = std::make_shared<bool>();
-  disk_thread_.post_task_with_continuation([context = context_, name, rank,
-                                            start = std::move(start),
-                                            on_opened = std::move(on_opened),
-                                            token = std::weak_ptr(starts_[rank])]() mutable {
-    const auto files = std::make_shared<ReplayFiles>();
-    try {
-      context->lock_shared();
-      context->leave_journal(name.barrier_count);
-      const Manifest manifest = decode_manifest(read_manifest_text(context->directory, name));
-      for (const RankImage& image : decode_image_set(manifest.processes.value().image_set).images) {
-        if (image.rank != rank) continue;
-        *files = open_image_files(context->directory, image);
-        start.replay = ReplayPlan{.shard = to_shard(rank), .commit_count = image.commit_count};
-        start.checkpoint_streams = image.checkpoint_streams;
-        start.snapshot_streams = image.final_streams;
-        // The job's executable may load another build of the library by now.
-        if (auto& wrapper = start.checkpoint_streams.wrapper) wrapper->is_job_executable = false;
-      }
-    } catch (const std::exception& error) {
-      files->error = error.what();
-    }
-    return [start, files, on_opened, token] {
-      if (!token.expired()) on_opened(start, *files);
-    };
-  });
+  disk_thread_.post_task_with_continuation(
+      [context = context_, name, rank, start = std::move(start), on_opened = std::move(on_opened),
+       on_common_change = std::move(on_common_change),
+       token = std::weak_ptr(starts_[rank])]() mutable {
+        const auto files = std::make_shared<ReplayFiles>();
+        ImageSet images;
+        try {
+          context->lock_shared();
+          context->leave_journal(name.barrier_count);
+          const Manifest manifest = decode_manifest(read_manifest_text(context->directory, name));
+          images = decode_image_set(manifest.processes.value().image_set);
+          for (const RankImage& image : images.images) {
+            if (image.rank != rank) continue;
+            *files = open_image_files(context->directory, image);
+            start.replay = ReplayPlan{.shard = to_shard(rank), .commit_count = image.commit_count};
+            start.checkpoint_streams = image.checkpoint_streams;
+            start.snapshot_streams = image.final_streams;
+            // The job's executable may load another build of the library by now.
+            if (auto& wrapper = start.checkpoint_streams.wrapper)
+              wrapper->is_job_executable = false;
+          }
+        } catch (const std::exception& error) {
+          files->error = error.what();
+        }
+        return [=, has_common_change = images.has_common_change] {
+          if (token.expired()) return;
+          if (has_common_change) on_common_change();
+          if (!token.expired()) on_opened(start, *files);
+        };
+      });
 }
 
 }  // namespace tidemark

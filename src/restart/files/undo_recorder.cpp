@@ -152,7 +152,7 @@ void UndoRecorder::record_attribute(const Call& call) {
                            : is_link_itself         ? resolve_call_path(call)
                                                     : follow_call_path(call);
   const std::optional<struct stat> status = find_status(path);
-  if (!status || is_new_file(*status) || is_exempt_path(path)) return;
+  if (!status || S_ISCHR(status->st_mode) || is_new_file(*status) || is_exempt_path(path)) return;
   if (number == SYS_chmod || number == SYS_fchmod || number == SYS_fchmodat ||
       number == kChangeModeAt2) {
     return append_record({UndoAction::restore_mode, path});

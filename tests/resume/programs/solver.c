@@ -1,5 +1,5 @@
 // A deterministic program without restart code, whose every output depends on the earlier ones.
-// Usage: resume_solver [split|subprocess|thread|pipe|input|handler]
+// Usage: resume_solver [split|subprocess|thread|pipe|input|handler|common]
 //
 // All three solvers of these tests take 12 steps. While the file ../hold/N exists, they repeat a
 // barrier after step N, and rank 0 appends a byte to ../held/N in each repetition.
@@ -71,7 +71,10 @@ static void run_variant(int step, uint64_t value) {
   if (is_variant("pipe") && step == kStepCount) close(pipe_ends[0]), close(pipe_ends[1]);
   if (is_variant("input") && (step == 1 || step == kVariantStep))
     REQUIRE(read(STDIN_FILENO, &value, 1) >= 0);
+  // NOLINTNEXTLINE(cert-env33-c,bugprone-command-processor)
+  if (is_variant("common") && step == 1) REQUIRE(system("echo 7 >/srv/local/value") == 0);
   if (step != kVariantStep) return;
+  if (is_variant("common")) write_value("common.log", O_EXCL, read_value("/srv/local/value"));
   // NOLINTNEXTLINE(cert-env33-c,bugprone-command-processor)
   if (is_variant("subprocess")) REQUIRE(system("echo done >>subprocess.log") == 0);
   if (is_variant("thread")) {
