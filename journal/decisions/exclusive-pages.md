@@ -1,0 +1,64 @@
+# Exclusive pages
+
+**State: built, and only in the history.** Commit `ab7a1aef` adds `--exclusive-pages`, with its tests and `docs/design/exclusive-pages.md`, and
+`6be2fe0d` reverts it. It changes about 100 files, and had had neither the linters, nor the whole test suite, nor an independent check.
+
+## Problem
+
+Under [replication by replay](replication-by-replay.md), each step copies every written page into the primary, hashes it and write-protects it.
+A prototype showed that only removing all three gives a step near `halo`'s, but it did not survive a crash.
+
+## Design
+
+An unsent page that nobody else has held for four barriers becomes *exclusive*: it stays writable, and no replica stores it. No other worker then
+has a copy or a diff, so no seal or recovery changes it. A fetch, snapshot, move or loss of the checkpoint *recalls* it. The owner returns it while it
+waits at a barrier, or in its next commit, and its hash enters the replicated log before anyone sees it. Read-ahead omits such pages.
+
+**Why that is exact.** Every byte that leaves a rank has a hash, which every later replay verifies. The other ranks depend only on those bytes, so
+replacing the rank's execution by a replay that passes gives a legal execution. That requires that the private memory and the pages come from one replay, and that
+the first execution never continues.
+
+| For an owner that is blocked inside an interval | Verdict |
+|---|---|
+| Wait for its commit | Deadlocks if it awaits the reader's lock or pages |
+| Serve its present bytes | Breaks I1 for a racing reader |
+| Commit early | Breaks I2 |
+| A detached replay beside the live owner | The reader gets one execution's bytes while another continues, and no hash can compare them |
+| Hash all writable pages at each commit, so that one can | Not built. Three commits per step would each read both time levels, about six times today's hashing (computed) |
+| After 2 s, restart the owner from its checkpoint | Chosen. It is also why the switch is off by default: a healthy job can restart ranks |
+
+Hashing blocks while they are in the cache needs a fault per block, which is the protection that had to go. It was not built. A rotating 1/64 of
+the blocks is hashed at each barrier, as a check of the replay itself.
+
+## Measurements
+
+Rows at 750 MB, 2 nodes, 4 plain workers, 200 steps, one run each on a loaded machine, with equal checksums. These runs precede the two fixes below.
+
+| | `--replication replay` | With `--exclusive-pages` |
+|---|---|---|
+| Median step | 45.2 ms | 17.8 ms |
+| Of that, the kernel | 19.9 ms | 14.1 ms |
+| Pages listed by commits | 18.4 million | 0.71 million |
+| Whole program | 10.8 s | 20.0 s, with four restarts |
+
+The gain of each part alone, the steady memory and real machines were not measured. The peak memory stayed at 3.0 to 3.4 times the grid, probably from the first diffs and the audits.
+
+## What went wrong
+
+- All four ranks timed out in the final read. A worker omits pages that it has only opened, so dry pages had probably become exclusive for a rank
+  whose part they are not in. With zero pages excluded, no timeout occurred.
+- Faults at a strip's edges then opened those dry pages in every step: 4.7 million listed pages. A grant now clears the write predictions of its extents.
+- A snapshot's image may be a checkpoint with a log, whose replay no stored hash binds to the snapshot's pages. With the switch, only a checkpoint at the barrier is accepted.
+
+## Tests in that commit
+
+`tidemark-simulate --exclusive-pages` aims half of its faults at a recall or a return. An early version passed 13,100 seeds. `restart_jobs.exclusive` has 11 tests with real processes: kills,
+a move, a snapshot, racing readers, a cycle through a lock, a signal, `fork`, and a replay that differs in a page that a reader has seen. None was checked by mutation.
+
+## To continue
+
+1. Revert `6be2fe0d`, run the linters and all tests, and add the switch to the recorded workloads.
+2. Simulate full disks: the replay after a timeout needs the owner's disk.
+3. Until the owner's next commit, a new backup holds such pages without an audit. State that in `guarantees.md`, or wait for it.
+4. `tdm_finalize_worker` returns all pages, which allocates the primary's copy once more.
+5. A default needs the detection of events, which `--replication replay` has, and a cheaper answer to ranks that read each other's pages for the first time in one step.
