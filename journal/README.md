@@ -78,6 +78,7 @@ The first complete version, tagged `baseline`, is commit `b86ede7aaed59bdeee3793
 | | [fault-check](measurements/fault-check.md) | The independent check of the promises |
 | | [contract-check](measurements/contract-check.md) | The independent check of the restart contract |
 | | [second-contract-check](measurements/second-contract-check.md) | A second such check, of `SIGTERM`, second starts, the mark and common directories |
+| | [third-independent-check](bugs/third-independent-check.md) | A third one, which includes moves, replays, OpenMP, tiled arrays and commit checkpoints |
 | | [test-changes](test-changes/README.md) | The review of fault tests that were changed |
 | | [bugs](bugs/README.md) | The bugs that were fixed, tried and left |
 | | [check-time](measurements/check-time.md) | Keeping `.ci/run` short |

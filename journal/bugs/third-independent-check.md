@@ -34,7 +34,7 @@ Seeded programs derive every expected word from their seed, and run on local nod
 | The fallback to a snapshot starts a restartable program in `main`, which appends 20 lines twice | One killed node | Fixed in 579e6b2d, and checked again |
 | Write monitoring keeps mappings apart, so `mremap` fails in an undisturbed job | `--restart phases` | Fixed in 8710f26d, and checked again |
 | An undeclared cell of a tiled array is compared on an OpenMP thread, or after finalizing | The initial thread | Fixed in 1a6002c1, and checked again |
-| `numpy.nansum`, or a mask from `numpy.isfinite`, skips an undeclared cell | `numpy.where` | Open. It needs a wrong declaration |
+| `numpy.nansum`, or a mask from `numpy.isfinite`, skips an undeclared cell | `numpy.where` | A known issue. It needs a wrong declaration |
 
 ## Lost jobs and stalls
 
