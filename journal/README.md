@@ -62,6 +62,7 @@ The first complete version, tagged `baseline`, is commit `b86ede7aaed59bdeee3793
 | | [checkpoint-transfer](decisions/checkpoint-transfer.md) | Getting checkpoints and inputs to the backups, reserved locks, moves and standard output |
 | | [deterministic-openmp](decisions/deterministic-openmp.md) | Parallel regions that a replay may pass, and their audits |
 | | [commit-checkpoints](decisions/commit-checkpoints.md) | A checkpoint in place of the input log of column strips |
+| | [checkpoint-costs](decisions/checkpoint-costs.md) | Finding the changed pages of a commit checkpoint, and the semaphore of Numba |
 | | [replication-by-replay](decisions/replication-by-replay.md) | Unsent pages, and where a step's time goes without their diffs |
 | | [tiled-arrays](decisions/tiled-arrays.md) | Declared tiles and halos, so that each page has one writer |
 | Snapshots | [snapshots](decisions/snapshots.md) | Design and cost of snapshots on disk |
