@@ -80,6 +80,7 @@ The first complete version, tagged `baseline`, is commit `b86ede7aaed59bdeee3793
 | | [contract-check](measurements/contract-check.md) | The independent check of the restart contract |
 | | [second-contract-check](measurements/second-contract-check.md) | A second such check, of `SIGTERM`, second starts, the mark and common directories |
 | | [third-independent-check](bugs/third-independent-check.md) | A third one, which includes moves, replays, OpenMP, tiled arrays and commit checkpoints |
+| | [resume-check](bugs/resume-check.md) | An independent check of stops, resumes and rollbacks |
 | | [test-changes](test-changes/README.md) | The review of fault tests that were changed |
 | | [bugs](bugs/README.md) | The bugs that were fixed, tried and left |
 | | [check-time](measurements/check-time.md) | Keeping `.ci/run` short |
