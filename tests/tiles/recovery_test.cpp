@@ -54,6 +54,18 @@ const std::vector<Recovery> kRecoveries {
 INSTANTIATE_TEST_SUITE_P(Tiles, NodeFailures, testing::ValuesIn(kRecoveries),
                          [](const auto& info) { return info.param.name; });
 
+#if TIDEMARK_HAS_RESTART
+TEST(TiledArrays, ReplayFillsAWindowThatWasOnlyReadSinceTheCheckpoint) {
+  JobOptions options = build_options(2, {"constant"});
+  options.node_count = 3;
+  Job job(options);
+  wait_for_step(job, 20);
+  EXPECT_TRUE(job.signal_node(1, SIGKILL));
+  write_file(job.get_path() / "stop", "");
+  expect_success(job.wait_for_exit());
+}
+#endif
+
 std::string run_command(const TemporaryDirectory& directory,
                         const std::vector<std::string>& arguments) {
   const ProcessResult result =

@@ -192,6 +192,20 @@ void number_cells(const Arguments&) {
   }
 }
 
+// The thread causes a checkpoint without shared pages. The later steps only read the tile.
+void read_constant_cell(const Arguments&) {
+  const Grid grid;
+  write_rows(grid, 0, 1, 7);
+  for (double should_stop = 0; should_stop <= 0; ::usleep(2000)) {
+    if (tdm_get_barrier_count() == 5) std::thread([] { ::usleep(1000); }).join();
+    expect_true(grid.get_cell(0, grid.own_column) == 7, "the constant value");
+    tdm_contribute_value(0, TDM_MAXIMUM, ::access("stop", F_OK) == 0 ? 1 : 0);
+    tdm_wait_barrier();
+    if (tdm_get_rank() == 0 && tdm_get_barrier_count() == 20) std::puts("step 20");
+    tdm_get_reduction(0, TDM_MAXIMUM, &should_stop);
+  }
+}
+
 // Rank 1 applies arguments[0] to the cell in row 7 and column arguments[1].
 template <class Number>
 void access_cell(const Arguments& arguments) {
@@ -280,6 +294,7 @@ Scenarios list_column_scenarios() {
           {"dry_land", leave_dry_land},
           {"unowned", gather_unowned_cell},
           {"numbers", number_cells},
+          {"constant", read_constant_cell},
           {"access_double", access_cell<double>},
           {"access_float", access_cell<float>},
           {"unnoticed", compare_unnoticed},
