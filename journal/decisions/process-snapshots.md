@@ -19,5 +19,20 @@ worse, with status 0 and wrong files.
 | The second copy on local disks | Sending the frozen pages to a peer would hold their copy-on-write memory for the time of the link | After the inventories have shown the disks to differ, the next node pulls the finished file in chunks of 2 MiB, verifies it, and stores it under the same name. The resume and the cleanup are unchanged |
 | The stop's reply | The job's temporary directory may vanish before the command reads a reply | The command looks for a new manifest with `stopped` |
 
+**What independent tests found.** Each of these passed my own tests first.
+
+| Case | Result | Fix |
+|---|---|---|
+| The fallback of a `TDM_RESTARTABLE` program | 80 lines of 60, status 0 | It needs images, or `--restart phases` |
+| A new job in a directory whose manifests were removed | The old job's records were applied, status 0 | The first coordinator empties the journal |
+| A user truncates or replaces an output after a crash | Zeros, status 0 | The rollback compares inodes, and tracks the ranges that no record fills |
+| That comparison, after an interrupted rollback | It took its own copy for a replacement, and deleted the records | `.recreated` entries. A record that is not applied moves to the backup |
+| A common path changes before the stop | The next host's copy was read, status 0 | One flag in the manifest, which conflicts with every use |
+| Only snapshots without images | The start in `main` truncated the outputs before `tdm_init_worker` refused | The node refuses |
+| A resume from a copy | It rolled back the original job's files | Refused |
+
+With images of 69 MB for 6 ranks and `--snapshot-interval 0.3`, a job of 10 ms steps fell to about 10 steps per second on a busy disk: the `fsync` of
+a record waits behind the images. That is one run, and no other cost of the journal was measured.
+
 **Not done.** Images on node-local disks would need the journal there too, with a rollback on each host. A host's own disk is identified by its boot
 ID, so a workstation that has rebooted is refused. `tidemark node` leaves the fallback to its script. The cost of the records on NFS or Lustre is unmeasured.

@@ -55,7 +55,8 @@ std::vector<std::string> ImageSet::list_file_names() const {
 
 std::string encode_image_set(const ImageSet& set) {
   const Bytes bytes = encode_value(set);
-  return fmt::format("{:02x}", fmt::join(bytes.get_view(), ""));
+  const std::span values(reinterpret_cast<const uint8_t*>(bytes.data()), bytes.size());
+  return fmt::format("{:02x}", fmt::join(values, ""));
 }
 
 ImageSet decode_image_set(const std::string& text) {
