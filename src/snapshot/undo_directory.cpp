@@ -123,6 +123,15 @@ bool UndoDirectory::try_remove_all_entries() const {
   return true;
 }
 
+void UndoDirectory::record_rollback(uint64_t barrier_count) const {
+  const File file(path_ / fmt::format("{}-0.rollback", barrier_count), O_WRONLY | O_CREAT);
+  sync_directory(path_);
+}
+
+bool UndoDirectory::has_rollback_since(uint64_t barrier_count) const {
+  return !list_entries(".rollback", barrier_count).empty();
+}
+
 void UndoDirectory::add_recreated_file(uint64_t barrier_count, uint64_t inode) const {
   const File file(path_ / fmt::format("{}-{}.recreated", barrier_count, inode), O_WRONLY | O_CREAT);
   sync_directory(path_);

@@ -42,6 +42,9 @@ class UndoDirectory {
   // uses the journal.
   bool try_remove_all_entries() const;
 
+  // Precedes a rollback that changes files, whose times then differ from those at any barrier.
+  void record_rollback(uint64_t barrier_count) const;
+  bool has_rollback_since(uint64_t barrier_count) const;
   // The records of a removed file also apply to the copy that a rollback has made of it.
   void add_recreated_file(uint64_t barrier_count, uint64_t inode) const;
   bool is_recreated_file(uint64_t inode) const;

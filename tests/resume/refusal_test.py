@@ -97,6 +97,14 @@ class RefusalTest(ResumeTestCase):
         self.expect_exit(self.resume_job(2), 1, "has finished, but .*changed before the snapshot")
 
     @run_in_sandbox
+    def test_open_file_that_changed_after_stop_is_unverified(self):
+        self.set_holds(4)
+        self.stop_job(self.start_job(2), 4)
+        (SHARED_DIRECTORY / "work/history-1").write_text("")
+        self.set_holds()
+        self.expect_exit(self.resume_job(2), 1, UNVERIFIED_PATTERN + "history-1, which rank 1 has")
+
+    @run_in_sandbox
     def test_missing_record_is_unverified(self):
         self.crash_job(4)
         path = next(SNAPSHOT_DIRECTORY.glob("undo/*-1.record"))

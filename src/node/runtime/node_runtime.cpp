@@ -97,7 +97,9 @@ NodeRuntime::NodeRuntime(const NodeOptions& options, const FileDescriptor& liste
                   [this](std::string part) {
                     processes_.get_exporter().handle_part_written(std::move(part));
                   },
-                  [this](uint64_t barrier_count) { processes_.begin_snapshot(barrier_count); },
+                  [this](uint64_t barrier_count, bool stops_job) {
+                    processes_.begin_snapshot(barrier_count, stops_job);
+                  },
                   [this](const std::string& reason) { end_job(kStoppedJobStatus, reason); }}),
       membership_(io_context_, listener, store,
                   {.transport = build_transport_options(options, self_.incarnation),

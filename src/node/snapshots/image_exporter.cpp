@@ -13,8 +13,8 @@ std::string describe_image_options(const NodeOptions& options) {
                      options.restart.common_directories);
 }
 
-bool ImageExporter::begin_snapshot(uint64_t barrier_count) {
-  snapshot_ = std::make_shared<Snapshot>(Snapshot{barrier_count});
+bool ImageExporter::begin_snapshot(uint64_t barrier_count, bool stops_job) {
+  snapshot_ = std::make_shared<Snapshot>(Snapshot{barrier_count, stops_job});
   for (const RankStatus& status : protocol_.get_rank_statuses()) add_rank(status);
   return !snapshot_->exports.empty();
 }
@@ -78,6 +78,7 @@ void ImageExporter::handle_interruption_end(Rank rank, const InterruptionEnded& 
   } else {
     entry->source.image.final_streams = streams;
   }
+  if (snapshot_->stops_job) entry->source.stopped_process_id = workers_.get_program_id(rank);
   remove_worker(rank);
 }
 
@@ -107,7 +108,8 @@ void ImageExporter::advance_exports() {
 
 void ImageExporter::write_image(Rank rank, const Source& source) {
   disk_thread_.post_task_with_continuation(
-      [this, rank, image = source.image, files = source.files, runtime = runtime_,
+      [this, rank, image = source.image, files = source.files,
+       process_id = source.stopped_process_id, runtime = runtime_,
        directory = options_.snapshots.directory, barrier_count = snapshot_->barrier_count,
        weak_snapshot = std::weak_ptr(snapshot_)]() mutable -> DiskThread::Continuation {
         if (weak_snapshot.expired()) return {};
@@ -119,6 +121,7 @@ void ImageExporter::write_image(Rank rank, const Source& source) {
             image.checkpoint = write_image_file(directory, barrier_count, files->checkpoint,
                                                 files->checkpoint_size);
             image.log = write_image_file(directory, barrier_count, files->log, files->log_size);
+            if (process_id != 0) image.open_files = list_open_files(process_id);
             images.images = {image};
           } else {
             images.missing_reason = fmt::format("rank {}: {}", to_index(rank), files->error);

@@ -24,7 +24,7 @@ class ImageExporter {
         disk_thread_(io_context, "--snapshot-directory " + options.snapshots.directory) {}
 
   // See SnapshotHost::begin_images(). Returns whether a local rank needs an image.
-  bool begin_snapshot(uint64_t barrier_count);
+  bool begin_snapshot(uint64_t barrier_count, bool stops_job);
   // Passes the description to the protocol, with the images once they are durable.
   void handle_part_written(std::string description);
   void abandon_snapshot() { snapshot_.reset(); }
@@ -41,6 +41,8 @@ class ImageExporter {
     RankImage image;
     // Null until they are open.
     std::shared_ptr<ReplayFiles> files;
+    // It is set if the program stays in the barrier.
+    pid_t stopped_process_id = 0;
   };
   struct Export {
     Source source;
@@ -51,6 +53,7 @@ class ImageExporter {
   };
   struct Snapshot {
     uint64_t barrier_count = 0;
+    bool stops_job = false;
     std::map<Rank, Export> exports;
     ImageSet images;
     bool has_common_change = false;

@@ -47,6 +47,7 @@ struct ProcessResumer::Context {
   void await_lease(Preparation& preparation) const;
   void lock_exclusively(Preparation& preparation);
   void roll_back_files(Preparation& preparation);
+  void check_open_files(const Preparation& preparation) const;
   void lock_shared();
   // Precedes the start of a worker whose changes the resumed directory's journal will not have.
   void leave_journal(uint64_t barrier_count);
@@ -135,6 +136,19 @@ void ProcessResumer::Context::lock_exclusively(Preparation& preparation) {
   }
 }
 
+void ProcessResumer::Context::check_open_files(const Preparation& preparation) const {
+  const UndoDirectory journal(directory);
+  if (journal.has_rollback_since(preparation.get_barrier_count())) return;
+  for (const RankImage& image : preparation.images.images) {
+    const auto file = std::ranges::find_if(image.open_files, has_file_changed);
+    if (file == image.open_files.end()) continue;
+    return journal.mark_incomplete(
+        preparation.get_barrier_count(),
+        fmt::format("{}, which rank {} has open, has changed since the stop", file->path,
+                    to_index(image.rank)));
+  }
+}
+
 void ProcessResumer::Context::roll_back_files(Preparation& preparation) {
   const UndoDirectory journal(directory);
   const uint64_t barrier_count = preparation.get_barrier_count();
@@ -145,6 +159,7 @@ void ProcessResumer::Context::roll_back_files(Preparation& preparation) {
       if (wrapper && wrapper->tee) rollback.add_tee_file(*wrapper->tee);
     }
     rollback.apply_records(preparation.get_processes(), [&] { await_lease(preparation); });
+    check_open_files(preparation);
     rollback_lock->try_lock_shared();
     spdlog::warn("continuing {} processes from barrier {}{}", preparation.images.images.size(),
                  barrier_count,

@@ -33,9 +33,9 @@ void ProcessSnapshots::handle_configuration(const Configuration& configuration) 
     generation = 1;
 }
 
-void ProcessSnapshots::begin_snapshot(uint64_t barrier_count) {
+void ProcessSnapshots::begin_snapshot(uint64_t barrier_count, bool stops_job) {
   ++components_.node_state.snapshot_generation;
-  if (exporter_.begin_snapshot(barrier_count)) resumer_.lock_journal();
+  if (exporter_.begin_snapshot(barrier_count, stops_job)) resumer_.lock_journal();
 }
 
 void ProcessSnapshots::remove_worker(Rank rank) {

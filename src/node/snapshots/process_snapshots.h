@@ -25,7 +25,7 @@ class ProcessSnapshots {
 
   void handle_configuration(const Configuration& configuration);
   // See SnapshotHost::begin_snapshot().
-  void begin_snapshot(uint64_t barrier_count);
+  void begin_snapshot(uint64_t barrier_count, bool stops_job);
   void remove_worker(Rank rank);
 
   // Whether the rank has only its image, because it has had no effect in this job.

@@ -128,6 +128,10 @@ class WorkerSupervisor {
   std::optional<Rank> find_uninitialized_worker() const;
   // For a worker that initializes now. It is 0 after a restart.
   std::chrono::seconds get_setup_time(Rank rank) const;
+  // That of the program, also under a wrapper.
+  pid_t get_program_id(Rank rank) const {
+    return workers_.at(rank).channel->get_connected_process().process_id;
+  }
   std::map<Rank, pid_t> get_process_ids() const;
   // Without those of memory.
   MoveRequirements get_move_requirements(Rank rank) const;
