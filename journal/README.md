@@ -64,6 +64,7 @@ The first complete version, tagged `baseline`, is commit `b86ede7aaed59bdeee3793
 | | [commit-checkpoints](decisions/commit-checkpoints.md) | A checkpoint in place of the input log of column strips |
 | | [checkpoint-costs](decisions/checkpoint-costs.md) | Finding the changed pages of a commit checkpoint, and the semaphore of Numba |
 | | [replication-by-replay](decisions/replication-by-replay.md) | Unsent pages, and where a step's time goes without their diffs |
+| | [exclusive-pages](decisions/exclusive-pages.md) | Pages without a copy, hashes or protection per step; only in the history |
 | | [tiled-arrays](decisions/tiled-arrays.md) | Declared tiles and halos, so that each page has one writer |
 | Snapshots | [snapshots](decisions/snapshots.md) | Design and cost of snapshots on disk |
 | | [snapshot-local-disks](decisions/snapshot-local-disks.md) | Local disks, power loss and other worker counts |
