@@ -32,16 +32,18 @@ the blocks is hashed at each barrier, as a check of the replay itself.
 
 ## Measurements
 
-Rows at 750 MB, 2 nodes, 4 plain workers, 200 steps, one run each on a loaded machine, with equal checksums. These runs precede the two fixes below.
+Rows at 3 GB on one idle machine with 32 cores: 8 nodes, 32 plain workers, 200 timed steps and no periodic checkpoint. The table has the minimum, median and maximum of three
+alternating runs of commit `ab7a1aef` and its revert. All checksums were equal, and no recall timed out.
 
-| | `--replication replay` | With `--exclusive-pages` |
-|---|---|---|
-| Median step | 45.2 ms | 17.8 ms |
-| Of that, the kernel | 19.9 ms | 14.1 ms |
-| Pages listed by commits | 18.4 million | 0.71 million |
-| Whole program | 10.8 s | 20.0 s, with four restarts |
+| | `halo` on Open MPI | `--replication replay` | With `--exclusive-pages` |
+|---|---|---|---|
+| Median step, ms | 28.3 / 28.9 / 30.0 | 78.7 / 85.3 / 90.2 | 35.3 / 37.4 / 38.2 |
+| Whole program, s | 6.2 / 6.4 / 6.6 | 18.6 / 20.4 / 20.8 | 10.3 / 10.6 / 11.3 |
+| Final read, s | 0.05 to 0.06 | 0.15 to 0.16 | 0.34 to 0.47 |
+| Pages listed by commits, millions | | 59.8 | 3.1 |
+| Peak memory, GB | | 8.3 | 7.7 to 7.8 |
 
-The gain of each part alone, the steady memory and real machines were not measured. The peak memory stayed at 3.0 to 3.4 times the grid, probably from the first diffs and the audits.
+The step takes 1.29 times `halo`'s, against a goal of 1.25. The gain of each part alone, the steady memory and real machines were not measured.
 
 ## What went wrong
 
@@ -52,7 +54,7 @@ The gain of each part alone, the steady memory and real machines were not measur
 
 ## Tests in that commit
 
-`tidemark-simulate --exclusive-pages` aims half of its faults at a recall or a return. An early version passed 13,100 seeds. `restart_jobs.exclusive` has 11 tests with real processes: kills,
+`tidemark-simulate --exclusive-pages` aims half of its faults at a recall or a return. An early version passed 13,100 seeds, and that commit 1,000. `restart_jobs.exclusive` has 11 tests with real processes: kills,
 a move, a snapshot, racing readers, a cycle through a lock, a signal, `fork`, and a replay that differs in a page that a reader has seen. None was checked by mutation.
 
 ## To continue
