@@ -1,7 +1,7 @@
 # The third independent check
 
 A tester (a model) that wrote no product code checked the rest of the restart contract, and then each new feature as it appeared, from
-f0d07b70 to 235c4b77. Some ran before they were merged. Most cases ran once, on a loaded machine, and none on real hosts or NFS.
+f0d07b70 to ca34bc03. Some ran before they were merged. Most cases ran once, on a loaded machine, and none on real hosts or NFS.
 
 Two methods were used. Rows for a copy of the [contract's driver](../../docs/design/contract-tests.md) have an undisturbed job as their reference.
 Seeded programs derive every expected word from their seed, and run on local nodes with up to three kills or pauses. Neither is in the repository.
@@ -14,12 +14,12 @@ Seeded programs derive every expected word from their seed, and run on local nod
 | A paused launcher | 12 | Pauses of 8 and 14 s, most with a kill. All exact |
 | Common directories | 34 | Changes by subprocesses and children, read through descriptors, mappings and threads |
 | File operations | 30 | Random sequences with a killed host |
-| One replay, and `--replication auto` | 600 | The contract's rows with unsent pages: 215 in each mode, and 170 with the loss of an exited rank's host |
-| Shared memory | 57 | Changing owners, racing reads, locks, split barriers, eviction, in three replication modes |
+| One replay, and `--replication auto` | 600 | The contract's rows with unsent pages: 215 in each mode, and 170 with the loss of an exited rank's host. Under `auto`, the rows in Python send diffs |
+| Shared memory | 75 | Changing owners, racing reads, locks, split barriers, eviction, in three replication modes |
 | Collectives | 20 | Against exact sums, with kills and `--resume` |
-| Tiled arrays | 168 and about 55 | Random tilings of 1 to 3 dimensions; system calls, threads, Python, export, wrong declarations |
-| OpenMP | 173 | 52 constructs with GCC and Clang, 8 in Fortran, and libraries in Python |
-| Private memory in commit checkpoints | 77 | `mremap`, `madvise`, `mprotect`, `realloc` and `read`, also on threads |
+| Tiled arrays | 174 and about 55 | Random tilings of 1 to 3 dimensions; system calls, threads, Python, export, wrong declarations |
+| OpenMP | 175 | 52 constructs with GCC and Clang, 8 in Fortran, and libraries in Python |
+| Private memory in commit checkpoints | 97 | `mremap`, `madvise`, `mprotect`, `realloc` and `read`, also on threads |
 | Stop and resume | 15 | Tiled arrays, OpenMP and the two memory programs, most with two resumes. All right |
 
 ## A difference with status 0
@@ -45,7 +45,7 @@ Seeded programs derive every expected word from their seed, and run on local nod
 | A `single nowait` block waits for a later one | A known issue |
 | A withdrawal moves a rank whose wrapper has work left, or that has read a local file | Open: `withdrawal_moves_wrapped_rank` |
 | `main` calls `pthread_exit` | Open: `thread_exit_after_finalization_hangs` |
-| Under `--replication auto`, the host of an exited rank fails while another rank still reads its pages. Its rebuild diverges after a signal handler's `open`; diffs survive | Reported before that mode was merged |
+| Under `--replication auto`, the host of an exited rank fails while another rank still reads its pages. Its rebuild diverges after a signal handler's `open`; diffs survive | That row now passes. A shorter window remains, before the exited rank's pages are sent |
 
 The row `no_run_directory_and_same_node` also failed whenever a step took over 1 s; see [its change](../test-changes/contract-driver.md).
 With a load of 100 on 32 cores, 1,000 ordered critical sections per thread made a step about 0.25 s longer than with `--openmp native` (one pair of runs).
@@ -54,4 +54,4 @@ Apart from the `mremap` case, reading the code suggested each difference with st
 
 ## Not covered
 
-No case aimed at leases or fencing, whose change was only reviewed. None had a partition, Slurm, a launcher that never returns, or tiled arrays in Fortran or C++.
+The last version of `--replication auto` had only 20 cases. No case aimed at leases or fencing, whose change was only reviewed. None had a partition, Slurm, a launcher that never returns, or tiled arrays in Fortran or C++.
