@@ -14,3 +14,6 @@ copies differ, so the row now asserts the stricter rule and its cause. The findi
 
 `move_leaves_unobserved_path_behind` has the same read-only mount. Its moved rank was first marked for the file `stop`, which hid the cause that it asserts.
 The same tester accepts that too: only the marker's path has changed.
+
+`SecondStartOnAnotherHost.IsExactWithCommonDirectories` created its input and its two marker files in the common directory during the job. The input now
+precedes the job, and only the first start waits for the markers. The fault and the assertions are the same.

@@ -101,7 +101,12 @@ class SecondStartOnAnotherHost : public SecondStart {
     options_.node_count = 0;
     // The script takes the place of ssh, and runs its last argument on this machine.
     const std::filesystem::path script_path = scripts_.get_path() / "ssh";
-    write_file(script_path, R"(for command; do :; done; exec sh -c "$command")");
+    // A common directory must not change during the job, so the second start sees no such file.
+    write_file(script_path, R"(for argument; do host=$command command=$argument; done
+        [ "$host" = 127.0.0.2 ] || export SKIP_WAITS=1
+        INPUT_PATH=$(dirname "$0")/data/input exec sh -c "$command")");
+    std::filesystem::create_directory(get_data_directory());
+    write_file(get_data_directory() / "input", "terrain");
     options_.options = {"--hosts",
                         "127.0.0.1,127.0.0.2,127.0.0.3",
                         "--ssh-command",
@@ -109,6 +114,8 @@ class SecondStartOnAnotherHost : public SecondStart {
                         "--membership-directory",
                         scripts_.get_path() / "store"};
   }
+
+  std::filesystem::path get_data_directory() const { return scripts_.get_path() / "data"; }
 
   TemporaryDirectory scripts_;
 };
@@ -120,7 +127,8 @@ TEST_F(SecondStartOnAnotherHost, IsUnverifiedIfItsSetupUsesALocalPath) {
 }
 
 TEST_F(SecondStartOnAnotherHost, IsExactWithCommonDirectories) {
-  options_.options.insert(options_.options.end(), {"--common-directory", "."});
+  options_.options.insert(options_.options.end(),
+                          {"--common-directory", ".", "--common-directory", get_data_directory()});
   const ProcessResult result = run_with_failure({SETUP_PROGRAM, "read_input"});
   EXPECT_EQ(result.exit_status, 0) << result;
 }

@@ -1,6 +1,6 @@
 // Usage: restart_setup_program OPERATION. Before tdm_init_worker, rank 1 waits for the file
 // "begin", performs OPERATION, and waits for the file "continue". Its name tells which file it
-// awaits.
+// awaits. With SKIP_WAITS in the environment it waits for neither. INPUT_PATH replaces "input".
 #include <fcntl.h>
 #include <sys/prctl.h>
 #include <sys/stat.h>
@@ -20,13 +20,15 @@
 namespace {
 
 void wait_for_file(const char* name) {
+  if (std::getenv("SKIP_WAITS") != nullptr) return;
   ::prctl(PR_SET_NAME, name);
   while (::access(name, F_OK) != 0) ::usleep(2000);
 }
 
 bool read_input() {
   std::string word;
-  std::ifstream("input") >> word;
+  const char* const path = std::getenv("INPUT_PATH");
+  std::ifstream(path != nullptr ? path : "input") >> word;
   return word == "terrain";
 }
 
