@@ -9,3 +9,6 @@ The replay that restarts a rank now returns its unsent pages, so a crash starts 
 
 A tester (a model) that did not write the change accepts both. The killed process no longer exists after such a crash. The two new tests kill each remaining kind
 of replay, verify every word, and require rebuilt pages. The finding keeps its five kills and its control.
+
+`Simulator.ReachesEveryMessageTypeAndRareBranch` keeps its seeds and assertions, and adds a sweep with `--replication auto`. The simulator's comparison
+of replicas skips a shard whose exited rank has lost its pages, which no worker can fetch.

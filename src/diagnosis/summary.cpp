@@ -136,6 +136,27 @@ std::string format_checkpoints(const json& total) {
       total.at("replay_count").dump());
 }
 
+// Adds up the nodes' commits by mode and reason, with the most frequent choice first.
+json summarize_replication(const std::vector<json>& node_reports) {
+  std::map<json, uint64_t> commit_counts;
+  double total_count = 0;
+  for (const json& report : node_reports) {
+    for (json choice : report.value("replication_choices", json::array())) {
+      const auto count = choice.at("commit_count").get<uint64_t>();
+      choice.erase("commit_count");
+      commit_counts[choice] += count;
+      total_count += static_cast<double>(count);
+    }
+  }
+  std::vector<json> choices;
+  for (const auto& [choice, count] : commit_counts)
+    choices.emplace_back(choice)["commit_fraction"] = static_cast<double>(count) / total_count;
+  std::ranges::stable_sort(choices, std::greater<>(), [](const json& choice) {
+    return choice.at("commit_fraction").get<double>();
+  });
+  return choices;
+}
+
 uint64_t sum_counters(const std::vector<json>& node_reports, const char* name) {
   uint64_t total = 0;
   for (const json& report : node_reports) {
@@ -163,6 +184,7 @@ json build_summary(const std::vector<json>& node_reports) {
   if (json total = summarize_checkpoints(node_reports); !total.is_null()) {
     summary["checkpoints"] = std::move(total);
   }
+  summary["replication_choices"] = summarize_replication(node_reports);
   if (const auto unsent_count =
           static_cast<double>(sum_counters(node_reports, "unsent_page_count"));
       unsent_count != 0) {
@@ -197,6 +219,12 @@ std::string format_summary(const json& summary) {
         "For any other partition, declare the parts with tdm_declare_tiling; see "
         "docs/guide/tiled-arrays.md\n",
         100 * fraction, kManyWriterCount);
+  }
+  for (const json& choice : summary.at("replication_choices")) {
+    text += fmt::format("  replication: {} for {:.1f}% of the commits{}\n",
+                        choice.at("mode").get<std::string>(),
+                        100 * choice.at("commit_fraction").get<double>(),
+                        choice.contains("reason") ? ", because " + choice.value("reason", "") : "");
   }
   if (const double fraction = summary.value("replayed_page_fraction", 0.0); fraction != 0) {
     text += fmt::format("  written pages: {:.1f}% replicated by replay, {:.1f}% by diffs\n",

@@ -128,6 +128,13 @@ TEST(Simulator, ReachesEveryMessageTypeAndRareBranch) {
     EXPECT_GT(unsent.coverage[name], 0) << name;
     std::erase(names, name);
   }
+  SweepResult automatic = run_sweep(
+      {.seed_count = 4 * kSeedsPerTest, .job_count = kJobCount, .has_automatic_replication = true});
+  EXPECT_THAT(automatic.violations, IsEmpty());
+  for (const char* name : {"unsent: rebuilt pages", "LossToleranceReport", "LossToleranceResult"}) {
+    EXPECT_GT(automatic.coverage[name], 0) << name;
+    std::erase(names, name);
+  }
   for (const std::string_view name : names) {
     EXPECT_GT(basic.coverage[name] + extended.coverage[name] + replayed.coverage[name], 0) << name;
   }

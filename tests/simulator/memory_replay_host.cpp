@@ -133,6 +133,12 @@ std::shared_ptr<void> MemoryReplayHost::start_detached_replay(
     }
     outcome = read_pages(state, pages);
   }
+  // Diffs need no replay of such a rank, so neither may the automatic mode.
+  if (!is_audit && scenario_.options.replication == ReplicationMode::automatic &&
+      handlers_.has_rank_exited(plan.shard)) {
+    loop_.count_branch("unsent: abandoned pages");
+    outcome = {"its replay diverged"};
+  }
   if (is_audit && loop_.get_random().draw_chance(scenario_.checkpoints->divergence_percent)) {
     loop_.count_branch("unsent: failed audit");
     outcome.error = "its replay diverged";

@@ -14,6 +14,7 @@ class MemoryReplayHost final : public ReplayHost {
     std::function<void(Ticks delay, Action)> schedule_continuation;
     // The same for NodeProtocol::handle_storage_error().
     std::function<void(Ticks delay, ShardId)> schedule_error;
+    std::function<bool(ShardId)> has_rank_exited;
   };
 
   MemoryReplayHost(EventLoop& loop, const Scenario& scenario, const CommitStates& states,

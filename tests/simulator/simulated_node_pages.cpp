@@ -20,7 +20,7 @@ void SimulatedNode::check_backup(ShardId shard, SimulatedNode& primary, const Si
   const ShardReplica& actual = protocol_->get_replica(shard);
   const HomeMap& map =
       root.protocol_->get_replica(configuration_->get_metadata_shard()).get_header().home_map;
-  if (actual.get_log_index() != expected.get_log_index() ||
+  if (actual.get_log_index() != expected.get_log_index() || actual.get_record().lost_pages_reason ||
       protocol_->get_home_map().get_move_count() != map.get_move_count() ||
       primary.protocol_->get_home_map().get_move_count() != map.get_move_count()) {
     return loop_.count_branch("backup: not compared");

@@ -134,9 +134,12 @@ void add_choice(CLI::App& app, const std::string& name, const std::string& type_
 
 void add_replication_option(CLI::App& app, RestartOptions& restart) {
   add_choice(app, "--replication", "MODE",
-             "Backups receive all diffs (diffs, default) or rebuild unshared pages (replay)",
+             "Backups receive all diffs (diffs, default), rebuild unshared pages (replay), or "
+             "either (auto)",
              restart.replication,
-             {{"diffs", ReplicationMode::diffs}, {"replay", ReplicationMode::replay}});
+             {{"diffs", ReplicationMode::diffs},
+              {"replay", ReplicationMode::replay},
+              {"auto", ReplicationMode::automatic}});
 }
 
 void add_restart_options(CLI::App& app, RestartOptions& restart) {

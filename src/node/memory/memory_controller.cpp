@@ -137,6 +137,9 @@ MemoryDecision MemoryController::publish_limits() {
   MemoryDecision decision = decide_memory_limits(budget_, state_);
   ledger_.set_limits(decision.limits);
   protocol_.set_cache_limit(ledger_.get_allowance(MemoryLedger::kCacheAccount) / kPageSize + 1);
+  protocol_.set_resend_capacity(
+      decision.limits.soft_bytes >=
+      state_.load.rank_count * (state_.shape.get_rewrite_bytes() + state_.shape.get_shard_bytes()));
   if (!ledger_.is_under_pressure()) return decision;
   ledger_.notify_accounts();
   // The heap keeps freed receive buffers.

@@ -27,6 +27,19 @@ void append_bounded(std::deque<Value>& values, Value value, size_t max_count) {
   if (values.size() > max_count) values.pop_front();
 }
 
+nlohmann::json list_replication_choices(const ProtocolStatistics& statistics) {
+  nlohmann::json choices = nlohmann::json::array();
+  if (statistics.omitting_commit_count != 0)
+    choices.push_back({{"mode", "replay"}, {"commit_count", statistics.omitting_commit_count}});
+  for (size_t index = 0; index < kDiffReasonTexts.size(); ++index) {
+    if (const uint64_t count = statistics.diff_commit_counts.at(index)) {
+      choices.push_back(
+          {{"mode", "diffs"}, {"reason", kDiffReasonTexts.at(index)}, {"commit_count", count}});
+    }
+  }
+  return choices;
+}
+
 }  // namespace
 
 void NodeMetrics::record_message(TrafficClass traffic_class, size_t size_bytes) {
@@ -122,6 +135,7 @@ nlohmann::json NodeMetrics::build_report(const ProtocolStatistics& statistics) c
                         {"epoch_count", epoch_count_},
                         {"epochs", epochs_},
                         {"restarts", restarts_}};
+  report["replication_choices"] = list_replication_choices(statistics);
   if (checkpoints_.checkpoint_count != 0 || checkpoints_.peak_disk_bytes != 0) {
     report["checkpoints"] = {{"count", checkpoints_.checkpoint_count},
                              {"file_bytes", checkpoints_.file_bytes},

@@ -71,8 +71,9 @@ class EpochState {
                        transfers_,          sequencer_,     coherence_,     policy_};
 
   const Endpoint<ReplayMessage> replay_endpoint_;
-  ReplayReplication replay_{replay_endpoint_, replicator_, sequencer_,
-                            coherence_,       committer_,  node_.replay_records};
+  LossToleranceSurvey loss_tolerance_{replay_endpoint_, node_.replicas, node_.tolerates_loss};
+  ReplayReplication replay_{replay_endpoint_, replicator_,          sequencer_,     coherence_,
+                            committer_,       node_.replay_records, loss_tolerance_};
 
   UnverifiedResults results_{node_.environment, replicator_, node_.unverified_reasons,
                              node_.path_uses};

@@ -52,6 +52,8 @@ class NodeProtocol {
   void run_continuation(const std::function<void()>& continuation);
   // The next flush_messages() evicts the cached pages beyond `page_count`.
   void set_cache_limit(size_t page_count);
+  // Whether the node has the memory to send all pages of its ranks at once.
+  void set_resend_capacity(bool has_capacity);
   // Frees the buffers of superseded diffs that a few live ones keep allocated. Call periodically.
   void free_superseded_diffs();
   // Sends what the preceding events have batched. Called after one or more events.

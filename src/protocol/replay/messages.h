@@ -39,7 +39,19 @@ struct IntervalAuditResult {
   TIDEMARK_FIELDS(shard, has_run, error)
 };
 
-using ReplayMessage =
-    std::variant<AuditRequest, AuditResult, IntervalAuditRequest, IntervalAuditResult>;
+// Up the tree, and again if it changes; see LossToleranceSurvey.
+struct LossToleranceReport {
+  bool tolerates_loss = false;
+  TIDEMARK_FIELDS(tolerates_loss)
+};
+
+// Down the tree.
+struct LossToleranceResult {
+  bool tolerates_loss = false;
+  TIDEMARK_FIELDS(tolerates_loss)
+};
+
+using ReplayMessage = std::variant<AuditRequest, AuditResult, IntervalAuditRequest,
+                                   IntervalAuditResult, LossToleranceReport, LossToleranceResult>;
 
 }  // namespace tidemark

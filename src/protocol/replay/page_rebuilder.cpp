@@ -74,11 +74,16 @@ void PageRebuilder::install_finished_pages() {
     const ShardId shard = rebuild->first;
     const std::string error = install_pages(shard, *rebuild->second.outcome);
     if (!error.empty()) {
-      log_ = nullptr;
-      return node_.host.end_job(
-          1, fmt::format("the pages of rank {} cannot be rebuilt on node {}, so the job can "
-                         "continue only from a snapshot: {}",
-                         to_index(shard), to_index(node_.self), error));
+      const std::string reason = fmt::format(
+          "the pages of rank {} cannot be rebuilt on node {}, so the job can continue only from a "
+          "snapshot: {}",
+          to_index(shard), to_index(node_.self), error);
+      if (replicas_.get_record(to_rank(shard)).state != RankState::exited) {
+        log_ = nullptr;
+        return node_.host.end_job(1, reason);
+      }
+      // The final barrier has completed, after which few programs access shared memory.
+      log_->append_entry(shard, AbandonPagesEntry{reason});
     }
     rebuild = rebuilds_.erase(rebuild);
   }

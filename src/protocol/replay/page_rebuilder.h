@@ -18,8 +18,8 @@ class PageRebuilder {
   void enter_epoch();
   bool has_missing_pages() const;
   // Continues once the local primaries have all their pages. Ends the job if a detached replay
-  // fails, because no other copy of them exists. Requires synchronized logs, and that the workers
-  // start without waiting for `on_rebuilt`.
+  // fails, because no other copy of them exists, unless their rank has exited. Requires
+  // synchronized logs, and that the workers start without waiting for `on_rebuilt`.
   void rebuild_pages(ReplicatedLog& log, Continuation on_rebuilt);
 
   // These two report the replay of the shard's worker, possibly before rebuild_pages().

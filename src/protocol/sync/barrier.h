@@ -17,6 +17,8 @@ struct BarrierState {
   BarrierResults previous_results;
   // Of the ranks that were lost before this epoch, the one with the fewest arrivals.
   std::optional<LostRank> lost_rank;
+  // See AbandonPagesEntry.
+  std::optional<std::string> lost_pages_reason;
 };
 
 // The tree barrier, for one epoch. Arrivals and reductions combine on each node and up the tree,

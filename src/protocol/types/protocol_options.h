@@ -65,6 +65,12 @@ struct ProtocolOptions {
   ReplicationMode replication = ReplicationMode::diffs;
   // The commits after each checkpoint that the backups replay; see ReplayReplication.
   unsigned audit_commit_count = 4;
+  // With ReplicationMode::automatic, the unsent pages per barrier that outweigh the fixed costs of
+  // omitting diffs, and the barriers before the first decision; see OmissionPolicy.
+  unsigned min_unsent_page_count = 64;
+  unsigned min_trial_barrier_count = 16;
+  // NodeProtocol::set_resend_capacity() changes this one while the job runs.
+  bool has_resend_capacity = true;
   // Bytes of a checkpoint in one message, and the messages that a node has in flight.
   size_t checkpoint_part_size = size_t{256} << 10;
   unsigned checkpoint_window_part_count = 2;

@@ -20,6 +20,10 @@ enum class ReplicationMode : uint8_t {
   diffs,
   // The backups rebuild the pages that only one rank uses by replaying that rank.
   replay,
+  // Like `diffs` for the worker's process. The node lets it omit diffs where that is faster, and if
+  // a failed replay would end the job anyway. It is not the default until independent tests have
+  // compared the two modes; see journal/decisions/automatic-replication.md.
+  automatic,
 };
 
 enum class OpenMpMode : uint8_t {

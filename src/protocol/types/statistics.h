@@ -2,6 +2,8 @@
 
 #include <cstdint>
 
+#include "protocol/types/diff_reason.h"
+
 namespace tidemark {
 
 struct ProtocolStatistics {
@@ -51,6 +53,9 @@ struct ProtocolStatistics {
   uint64_t resent_page_count = 0;
   uint64_t rebuilt_page_count = 0;
   uint64_t passed_audit_count = 0;
+  // The commits after which a worker could omit diffs, and the others by DiffReason.
+  uint64_t omitting_commit_count = 0;
+  std::array<uint64_t, kDiffReasonTexts.size()> diff_commit_counts{};
 
   // Current sizes. Outbox entries and log entries are collected in batches, so a few remain while
   // a rank is idle.

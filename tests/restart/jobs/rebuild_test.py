@@ -78,3 +78,24 @@ class RebuildTest(unittest.TestCase):
         job.wait_for_output("rank 1 restarts on another node, because the disk")
         slow_path.unlink()
         self.finish_job(job)
+
+    def crash_exited_rank_with_unrepeatable_pages(self, *features: str) -> OwnPagesJob:
+        job = self.start_job("late_exit", "process_id", *features)
+        node = job.wait_for_unsent_pages()[1]["node"]
+        (job.path / "begin").touch()
+        job.wait_for_steps(3)
+        job.request_stop()
+        job.wait_for_exited_ranks()
+        job.kill_nodes(node)
+        job.wait_for_successor(1, node)
+        (job.path / "exit").touch()
+        return job
+
+    def test_unused_pages_of_an_exited_rank_need_no_replay(self) -> None:
+        job = self.crash_exited_rank_with_unrepeatable_pages()
+        self.assertEqual(job.wait_for_exit(), {0}, job.read_messages())
+
+    def test_read_of_such_pages_ends_the_job(self) -> None:
+        job = self.crash_exited_rank_with_unrepeatable_pages("late_read")
+        self.assertEqual(job.wait_for_exit(), {1}, job.read_messages())
+        self.assertRegex(job.read_messages(), "pages of rank 1 cannot be rebuilt.*diverged")

@@ -4,6 +4,8 @@
 // While the file "hold" exists, a restored process creates "held-PID" in its next step, and waits.
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/prctl.h>
+#include <sys/stat.h>
 #include <tidemark/tidemark.h>
 #include <unistd.h>
 
@@ -18,6 +20,9 @@ namespace {
 
 using tidemark::call_kernel;
 
+constexpr size_t kWordsPerPage = 512;
+constexpr size_t kUnverifiedIndex = 64 * kWordsPerPage;
+constexpr uint64_t kEventStep = 30;
 constexpr timespec kPollInterval{0, 5'000'000};
 
 std::set<std::string> features;
@@ -34,25 +39,45 @@ void wait_while_held() {
   while (has_file("hold")) call_kernel(SYS_nanosleep, &kPollInterval, nullptr);
 }
 
+size_t get_part_size() {
+  const size_t page_count = features.contains("small")   ? 4
+                            : features.contains("large") ? 4096
+                                                         : 128;
+  return page_count * kWordsPerPage;
+}
+
 uint64_t compute_word(uint64_t step, size_t index) { return step * (index + 1); }
 
 void verify_words(std::span<const uint64_t> words, uint64_t step) {
   for (size_t index = 0; index < words.size(); ++index)
-    TIDEMARK_CHECK(words[index] == compute_word(step, index));
+    TIDEMARK_CHECK(
+        words[index] == compute_word(step, index) ||
+        (features.contains("process_id") && index % get_part_size() == kUnverifiedIndex));
   fmt::print("verified {} words\n", words.size());
+}
+
+void make_calls(uint64_t step) {
+  if (features.contains("raise")) std::raise(SIGUSR1);
+  if (features.contains("timestamp")) __builtin_ia32_rdtsc();
+  if (features.contains("events") || (features.contains("one_event") && step == kEventStep))
+    ::prctl(PR_SET_NAME, "own_pages");
 }
 
 // Returns the number of steps.
 uint64_t run_steps(std::span<uint64_t> words) {
-  const size_t part_size = words.size() / tdm_get_worker_count();
+  const size_t part_size = get_part_size();
   const size_t first_index = part_size * tdm_get_rank();
   uint64_t step = 0;
   double stop_count = 0;
   while (stop_count == 0) {
     ++step;
     wait_while_held();
+    make_calls(step);
     for (size_t index = first_index; index < first_index + part_size; ++index)
       words[index] += compute_word(1, index);
+    // No replay repeats this.
+    if (features.contains("process_id") && has_file("begin"))
+      words[first_index + kUnverifiedIndex] = call_kernel(SYS_getpid);
     if (tdm_get_rank() == 0) tdm_contribute_value(0, TDM_SUM, ::access("stop", F_OK) == 0);
     call_kernel(SYS_nanosleep, &kPollInterval, nullptr);
     tdm_wait_barrier();
@@ -67,8 +92,11 @@ uint64_t run_steps(std::span<uint64_t> words) {
 
 int main(int argument_count, char** arguments) {
   features.insert(arguments + 1, arguments + argument_count);
-  tdm_init_worker(0);
-  const size_t word_count = (size_t{1} << 16) * tdm_get_worker_count();
+  std::signal(SIGUSR1, [](int) {});
+  // Only the first process to create the directory has the flag.
+  tdm_init_worker(
+      features.contains("return_errors") && ::mkdir("flag", 0700) == 0 ? TDM_RETURN_ERRORS : 0);
+  const size_t word_count = get_part_size() * tdm_get_worker_count();
   void* address = nullptr;
   tdm_map_region("words", word_count * sizeof(uint64_t), &address);
   const std::span words(static_cast<uint64_t*>(address), word_count);

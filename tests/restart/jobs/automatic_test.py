@@ -1,0 +1,80 @@
+"""--replication auto omits diffs where that is faster, and ends no job that diffs would save."""
+
+import os
+import re
+import unittest
+from pathlib import Path
+
+from unsent_jobs import OwnPagesJob
+
+# The policy decides after 16 barriers.
+STEP_COUNT_AFTER_DECISION = 60
+LARGE_PART_SIZE = 16 << 20
+
+
+def measure_node_pages(process_id: int) -> int:
+    """The allocated bytes of the file with the node's replicas."""
+    return max(link.stat().st_blocks * 512 for link in Path(f"/proc/{process_id}/fd").iterdir()
+               if os.path.realpath(link).startswith("/memfd:tidemark-node"))
+
+
+class AutomaticTest(unittest.TestCase):
+    def start_job(self, *features: str, options: str = "") -> OwnPagesJob:
+        return self.enterContext(OwnPagesJob(f"--replication auto --summary {options}", *features))
+
+    def finish_job(self, job: OwnPagesJob) -> str:
+        """Returns the summary's line about the choice of most commits."""
+        job.wait_for_steps(STEP_COUNT_AFTER_DECISION)
+        job.finish_steps()
+        self.assertIn("verified", job.read_messages())
+        return re.findall(r"  replication: (.*)", job.read_messages())[0]
+
+    def expect_rebuild_after_crash(self, *features: str) -> None:
+        job = self.start_job(*features)
+        job.wait_for_steps(STEP_COUNT_AFTER_DECISION)
+        job.kill_nodes(job.wait_for_unsent_pages()[1]["node"])
+        self.assertRegex(self.finish_job(job), "^replay for")
+        self.assertGreater(job.get_counter("rebuilt_page_count"), 0)
+
+    def test_plain_program_uses_replay_and_survives_a_crash(self) -> None:
+        self.expect_rebuild_after_crash()
+
+    def test_raised_signals_and_timestamps_keep_replay(self) -> None:
+        self.expect_rebuild_after_crash("raise", "timestamp")
+
+    def test_replay_resumes_after_a_commit_checkpoint(self) -> None:
+        self.expect_rebuild_after_crash("one_event")
+
+    def test_one_rank_that_returns_errors_selects_diffs(self) -> None:
+        job = self.start_job("return_errors")
+        self.assertRegex(self.finish_job(job), "^diffs for .* because a rank has .*RETURN_ERRORS")
+        self.assertEqual(job.get_counter("unsent_page_count"), 0)
+
+    def test_few_pages_select_diffs(self) -> None:
+        self.assertRegex(self.finish_job(self.start_job("small")), "^diffs for .* few pages")
+
+    def test_an_event_in_each_step_selects_diffs(self) -> None:
+        self.assertRegex(self.finish_job(self.start_job("events")),
+                         "^diffs for .* commit checkpoints")
+
+    def test_small_memory_limit_selects_diffs(self) -> None:
+        job = self.start_job("large", options="--memory-limit 96M")
+        self.assertRegex(self.finish_job(job), "^diffs for .* memory limit")
+
+    def test_backups_free_their_outdated_pages(self) -> None:
+        job = self.start_job("large")
+        job.wait_for_unsent_pages()
+        self.assertLess(measure_node_pages(job.get_node_process_id(2)), 1.5 * LARGE_PART_SIZE)
+
+    def test_pages_of_an_exited_rank_are_sent_while_another_runs(self) -> None:
+        job = self.start_job("late_exit", "late_read", "large")
+        node = job.wait_for_unsent_pages()[1]["node"]
+        job.request_stop()
+        job.wait_for_exited_ranks()
+        # The backup of a shard is on the next node.
+        backup_process_id = job.get_node_process_id(node + 1)
+        job.wait_until(lambda: measure_node_pages(backup_process_id) >= 2 * LARGE_PART_SIZE,
+                       "the backup has the pages")
+        (job.path / "exit").touch()
+        self.assertEqual(job.wait_for_exit(), {0}, job.read_messages())
+        self.assertIn("verified", job.read_messages())
