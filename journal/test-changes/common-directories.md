@@ -17,3 +17,7 @@ The same tester accepts that too: only the marker's path has changed.
 
 `SecondStartOnAnotherHost.IsExactWithCommonDirectories` created its input and its two marker files in the common directory during the job. The input now
 precedes the job, and only the first start waits for the markers. The fault and the assertions are the same.
+
+A model that did not write the change accepts it. The old test broke the new rule, and the move in `move_leaves_unobserved_path_behind` keeps its trigger.
+The fixture also serves `IsUnverifiedIfItsSetupUsesALocalPath`, whose assertions are unchanged. In both tests the second start now reads its input by an
+absolute path and tests no marker file, so neither still covers a relative path in a second start.

@@ -6,3 +6,6 @@
 | Finding `printed_openmp_sum` | Marked as fixed | Its replay now rounds as the original did | BUG | PASS |
 
 A tester (a model) that did not write the change accepts both: the option keeps the old test's subject, and the finding is unchanged.
+
+Every fourth process of the simulator's scenarios with checkpoints and without unreproducible events now asks for audits. That can change the schedules of existing seeds.
+A model that did not write the change accepts it: it removes no check.

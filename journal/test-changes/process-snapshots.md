@@ -9,3 +9,6 @@
 | The contract's rows `*_resume` and `*_worker_count` | The job that writes their snapshot passes `TDM_RESUMABLE` | They resume it with another command, which a snapshot with processes refuses | Unchanged verdicts and messages |
 
 A tester (a model) that did not write the change accepts these. Each old fault now hits every copy, the assertions are unchanged, and a new test has the single faults.
+
+A second model that did not write the change agrees. `AbsentNode...` still leaves the previous generation complete and the newest one not, and `CopiedFilesResumeOnFewerHosts`
+still needs the copied files. `undeclared_resume` keeps its message, but its snapshot now comes from a program with `TDM_RESUMABLE`.
