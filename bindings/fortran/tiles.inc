@@ -18,11 +18,16 @@ end function
 type(tdm_tile_dimension) function list_int64_indices(extent, owned, ghosts) result(part)
   class(*), intent(in) :: extent
   integer(int64), intent(in) :: owned(:), ghosts(:)
+  integer(c_size_t), allocatable :: indices(:)
 
   part%counts%extent = convert_integer(extent, 'extent')
   part%counts%owned_count = size(owned, kind=c_size_t)
   part%counts%ghost_count = size(ghosts, kind=c_size_t)
-  allocate (part%indices, source=int([owned, ghosts] - 1, c_size_t))
+  ! ALLOCATE or a temporary array would require the runtime of gfortran 10.
+  indices = spread(0_c_size_t, 1, part%counts%owned_count + part%counts%ghost_count)
+  indices(:part%counts%owned_count) = owned - 1
+  indices(part%counts%owned_count + 1:) = ghosts - 1
+  call move_alloc(indices, part%indices)
 end function
 
 type(tdm_tile_dimension) function list_int32_indices(extent, owned, ghosts) result(part)

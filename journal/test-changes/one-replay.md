@@ -15,4 +15,4 @@ of replicas skips a shard whose exited rank has lost its pages, which no worker 
 
 A model that did not write the change accepts the sweep, which only adds assertions. **The comparison of replicas is less strict.** A failed rebuild of an exited
 rank now abandons its pages instead of ending the job, and `check_backup` then skips that shard in every mode. Only the automatic mode injects that failure, so
-under `--replay` a wrongly failed rebuild of an exited rank shows only if a worker fetches a page afterwards. The simulator should report abandoned pages that no injected failure explains.
+under `--replay` a wrongly failed rebuild of an exited rank shows only if a worker fetches a page afterwards. The simulator now reports abandoned pages in the other modes as a violation of P1.

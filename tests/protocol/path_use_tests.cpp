@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <span>
+
 #include "protocol/types/path_uses.h"
 
 namespace tidemark {

@@ -43,6 +43,12 @@ class RefusalTest(ResumeTestCase):
         self.expect_exact_files()
 
     @run_in_sandbox
+    def test_ignored_images_start_in_main_without_rollback(self):
+        self.crash_job(4)
+        self.expect_exit(self.resume_job(2, "--ignore-images"), 1, "TDM_RESUMABLE, so the program")
+        self.assertEqual(list(SNAPSHOT_DIRECTORY.glob("rolled-back*")), [])
+
+    @run_in_sandbox
     def test_trial_restore_precedes_rollback(self):
         self.set_holds(4)
         attempt = self.start_job(2)
