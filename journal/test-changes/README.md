@@ -557,7 +557,7 @@ has died by itself. It passed 60 times in a row, each time with the kill before 
 The checker rejected seed 205082 with `--conditions-and-snapshots --link-stalls`, and that was first taken for a repeated `TDM_OWNER_DIED`.
 The trace shows the first report of another failure, which happened after the previous grant had been decided. The checker had attributed it to that
 grant: it advanced a waiter's count only at epochs, and so skipped the epoch in which the grant was decided if the previous holder's release was
-acknowledged later. It now keeps the count of each epoch, and selects one at the grant by the same rule. `protocol.OwnerDied.ReportsALaterFailureToTheNextAcquirer` has the seed.
+acknowledged later. It now keeps the count of each epoch, and selects one at the grant by the same rule. A [history](pinned-seed.md) has replaced the test of that seed.
 A reviewer (a model) accepts this. From reading, the new count is lower than the old one only if the old rule skipped an epoch with an unreported
 failure, and otherwise equal or higher. The old checker rejects the seed. With a token that keeps its dead owners after a grant, the new one still reports P4.
 

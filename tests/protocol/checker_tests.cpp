@@ -123,6 +123,34 @@ TEST_F(History, RejectsASecondReportOfAHolderAndAWaiterThatFailedTogether) {
   EXPECT_THAT(loop_.get_violation(), StartsWith("P4"));
 }
 
+// The second grant is decided between two failures, before the first release is acknowledged.
+TEST_F(History, AcceptsOneReportOfAFailureThatFollowsTheDecisionOfAGrant) {
+  const ProcessIndex waiter = checker_.add_process(Rank{0});
+  const auto fail_another_waiter = [&] {
+    const ProcessIndex process = checker_.add_process(Rank{0});
+    checker_.record_request(process, AcquireRequest{kLock});
+    checker_.fence_process(process);
+    checker_.record_new_epoch();
+  };
+  acquire_lock(0);
+  checker_.fence_process(0);
+  checker_.record_new_epoch();
+  acquire_lock(1, TDM_OWNER_DIED);
+  request_release(1);
+  checker_.record_request(waiter, AcquireRequest{kLock});
+  fail_another_waiter();
+  checker_.check_reply(1, Committed{});
+  fail_another_waiter();
+  checker_.check_reply(waiter, Granted{TDM_OWNER_DIED});
+  checker_.finish_acquire(waiter);
+  release_lock(waiter);
+  acquire_lock(1, TDM_OWNER_DIED);
+  release_lock(1);
+  EXPECT_EQ(loop_.get_violation(), "");
+  acquire_lock(1, TDM_OWNER_DIED);
+  EXPECT_THAT(loop_.get_violation(), StartsWith("P4"));
+}
+
 TEST_F(History, RejectsABarrierThatCompletesEarly) {
   checker_.record_request(0, CommitRequest{CommitKind::barrier});
   checker_.check_reply(0, Committed{});

@@ -39,14 +39,12 @@ TEST_P(WideScenarios, KeepAllPromises) {
 INSTANTIATE_TEST_SUITE_P(FromSeed, WideScenarios,
                          testing::Range<uint64_t>(1, 4 * kSeedsPerTest, kSeedsPerTest));
 
-// In this seed a rank fails while another is being told of the earlier dead owners of their lock.
-TEST(OwnerDied, ReportsALaterFailureToTheNextAcquirer) {
-  SweepResult result = run_sweep({.first_seed = 205082,
-                                  .seed_count = 1,
+TEST(Simulator, NoRankLeavesTheBarrierOfAStop) {
+  SweepResult result = run_sweep({.seed_count = kSeedsPerTest,
                                   .has_conditions_and_snapshots = true,
-                                  .extensions = {.has_link_stalls = true}});
+                                  .has_snapshot_stops = true});
   EXPECT_THAT(result.violations, IsEmpty());
-  EXPECT_GT(result.coverage["lock: TDM_OWNER_DIED"], 1);
+  EXPECT_GT(result.coverage["snapshot: stop"], 0);
 }
 
 // In this seed a link stalls for long while it carries the token of a free lock.
@@ -114,7 +112,6 @@ TEST(Simulator, ReachesEveryMessageTypeAndRareBranch) {
       {.seed_count = kSeedsPerTest, .job_count = kJobCount, .has_conditions_and_snapshots = true});
   EXPECT_THAT(extended.violations, IsEmpty());
   EXPECT_GT(extended.coverage["snapshot: completed"], 0);
-  EXPECT_GT(extended.coverage["snapshot: stop"], 0);
   SweepResult replayed =
       run_sweep({.seed_count = 4 * kSeedsPerTest, .job_count = kJobCount, .has_checkpoints = true});
   EXPECT_THAT(replayed.violations, IsEmpty());

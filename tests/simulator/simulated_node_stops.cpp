@@ -6,7 +6,7 @@ namespace tidemark::simulator {
 
 // One node asks once in every second epoch.
 bool SimulatedNode::is_stop_requested() const {
-  return context_.scenario.has_conditions_and_snapshots && to_index(get_epoch()) % 2 == 0 &&
+  return context_.scenario.has_snapshot_stops && to_index(get_epoch()) % 2 == 0 &&
          member_ == configuration_->members.back() && stop_epoch_ != get_epoch();
 }
 

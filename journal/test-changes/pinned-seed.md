@@ -1,0 +1,10 @@
+# A pinned seed of the simulator
+
+`OwnerDied.ReportsALaterFailureToTheNextAcquirer` ran seed 205082, for which the history checker had once [miscounted dead owners](README.md#the-simulators-count-of-reported-dead-owners).
+A scenario draws a stall rule for each message type, so the new types of `--replication auto` gave the seed another schedule, without any dead owner. It had no
+violation, and failed only its assertion of coverage. Another seed would last until the next message type.
+
+`History.AcceptsOneReportOfAFailureThatFollowsTheDecisionOfAGrant` gives the checker that order of events directly. It fails with the checker's old rule, and also
+requires that a further report is rejected. `TimedAcquire.SendsABoundedNumberOfProbesWhileALinkStalls` pins a seed in the same way. It passes, but may no longer have its long stall.
+
+Stops at snapshots had also changed the schedules of all seeds with snapshots. They now have the option `--snapshot-stops` and a sweep of their own.
