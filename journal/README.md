@@ -94,6 +94,7 @@ The first complete version, tagged `baseline`, is commit `b86ede7aaed59bdeee3793
 | | [raster-input](decisions/raster-input.md) | Units, directions and axes of real rasters |
 | | [processor-time](measurements/processor-time.md) | Row strips on fast links: profile, rooflines and the missed targets |
 | | [restart-contract-cost](measurements/restart-contract-cost.md) | What the restart contract and the earlier fixes cost |
+| | [features-cost](measurements/features-cost.md) | What threads, tiled arrays, process snapshots and automatic replication cost other jobs |
 | | [heuristics](measurements/heuristics.md) | What each heuristic gains alone, and the two that were removed |
 | | [step-time](measurements/step-time.md) | Where a step's time goes, and the missed targets |
 | | [site-conventions](decisions/site-conventions.md) | OpenMP, Slurm, a start without a launcher, OpenSSL and missing barriers |
