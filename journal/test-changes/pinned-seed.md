@@ -8,3 +8,5 @@ violation, and failed only its assertion of coverage. Another seed would last un
 requires that a further report is rejected. `TimedAcquire.SendsABoundedNumberOfProbesWhileALinkStalls` pins a seed in the same way. It passes, but may no longer have its long stall.
 
 Stops at snapshots had also changed the schedules of all seeds with snapshots. They now have the option `--snapshot-stops` and a sweep of their own.
+
+A model that did not write the change accepts it. No test now runs the protocol through that order of events deterministically.

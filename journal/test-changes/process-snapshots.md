@@ -12,3 +12,13 @@ A tester (a model) that did not write the change accepts these. Each old fault n
 
 A second model that did not write the change agrees. `AbsentNode...` still leaves the previous generation complete and the newest one not, and `CopiedFilesResumeOnFewerHosts`
 still needs the copied files. `undeclared_resume` keeps its message, but its snapshot now comes from a program with `TDM_RESUMABLE`.
+
+## The handler of `SIGTERM`
+
+`outputs_of_termination_handlers_are_rolled_back` required status 0 after a signal handler had written a file. The manual says that such a resume is unverified, and
+it is exact only if the signal interrupts the rank at certain points. The test failed once in a full check. With rank 0's handler silent, it still failed in 9 of 81 runs
+under load, so that rank's system calls were a wrong guess. The points have not been identified.
+
+Two tests replace it, and passed 64 runs each under that load. `outputs_after_termination_signal_are_rolled_back` has the same assertions, but its handler sets a flag, and
+the program writes afterwards. `outputs_of_termination_handlers_are_rolled_back_or_unverified` keeps the handler, and requires exact files in both outcomes.
+**It is weaker:** it also accepts status 1 with the handler as the cause. No independent reviewer has checked this change.

@@ -46,9 +46,8 @@ class ContinuationTest(ResumeTestCase):
         self.command, self.options = ["resume_solver", "split"], ["--replication", "replay"]
         self.check_crash()
 
-    @run_in_sandbox
-    def test_outputs_of_termination_handlers_are_rolled_back(self):
-        self.command = ["resume_solver", "handler"]
+    def terminate_job(self, variant):
+        self.command = ["resume_solver", variant]
         self.set_holds(4)
         attempt = self.start_job(2, has_launcher=True)
         self.write_snapshot(attempt, 4)
@@ -57,7 +56,20 @@ class ContinuationTest(ResumeTestCase):
         self.expect_exit(attempt, 143)
         self.assertIn(b"terminated", self.read_files()["shared.log"][1])
         self.set_holds()
+
+    @run_in_sandbox
+    def test_outputs_after_termination_signal_are_rolled_back(self):
+        self.terminate_job("flag")
         self.expect_exit(self.resume_job(3), 0)
+        self.expect_exact_files()
+
+    @run_in_sandbox
+    def test_outputs_of_termination_handlers_are_rolled_back_or_unverified(self):
+        """Whether a handler's output has an undo record depends on what the signal interrupts."""
+        self.terminate_job("handler")
+        attempt = self.resume_job(3)
+        if attempt.wait_for_exit() != {0}:
+            self.expect_exit(attempt, 1, "has finished, but .* unverified: .* a signal handler")
         self.expect_exact_files()
 
     @run_in_sandbox

@@ -1,5 +1,5 @@
 // A deterministic program without restart code, whose every output depends on the earlier ones.
-// Usage: resume_solver [split|subprocess|thread|pipe|input|handler|common]
+// Usage: resume_solver [split|subprocess|thread|pipe|input|handler|flag|common]
 //
 // All three solvers of these tests take 12 steps. While the file ../hold/N exists, they repeat a
 // barrier after step N, and rank 0 appends a byte to ../held/N in each repetition.
@@ -59,6 +59,10 @@ static void* write_on_thread(void* value) {
   return NULL;
 }
 
+static volatile sig_atomic_t termination_signal = 0;
+
+static void record_termination(int signal_number) { termination_signal = signal_number; }
+
 static void handle_termination(int signal_number) {
   const int file = open("shared.log", O_WRONLY | O_APPEND);
   _exit(write(file, "terminated\n", 11) < 0 ? 3 : 128 + signal_number);
@@ -100,6 +104,7 @@ static void hold_step(int step, int scratch_file) {
     } else {
       tdm_contribute_value(0, TDM_MAXIMUM, 0);
     }
+    if (termination_signal != 0) handle_termination(termination_signal);
     pass_barrier(scratch_file);
     tdm_get_reduction(0, TDM_MAXIMUM, &is_held);
   }
@@ -109,6 +114,7 @@ int main(int argument_count, char** arguments) {
   if (argument_count > 1) variant = arguments[1];
   tdm_init_worker(0);
   if (is_variant("handler")) signal(SIGTERM, handle_termination);
+  if (is_variant("flag")) signal(SIGTERM, record_termination);
   const int rank = (int)tdm_get_rank(), rank_count = (int)tdm_get_worker_count();
   const size_t total_count = (size_t)rank_count * kCellCount;
   uint64_t* grids = NULL;
