@@ -20,10 +20,11 @@ class IncrementTest : public testing::TestWithParam<bool> {
   void save_images(int count) {
     for (int index = 0; index < count; ++index) {
       const MemorySaveResult result =
-          save_memory(file_.get(), {}, {},
+          save_memory(file_.get(), {}, shared_range_,
                       {.hashes = &hashes_,
                        .is_increment = end_offset_ != 0,
-                       .write_monitor = GetParam() ? &monitor_ : nullptr});
+                       .write_monitor = GetParam() ? &monitor_ : nullptr,
+                       .is_constant_file = is_constant_file_});
       ASSERT_STREQ(result.error.data(), "");
       end_offset_ += result.size_bytes;
     }
@@ -66,7 +67,9 @@ class IncrementTest : public testing::TestWithParam<bool> {
   const FileDescriptor file_ = create_memory_file("images", 0);
   PageHashes hashes_{1 << 18};
   WriteMonitor monitor_;
+  AddressRange shared_range_;
   uint64_t end_offset_ = 0;
+  bool (*is_constant_file_)(std::string_view) = [](std::string_view) { return true; };
 };
 
 TEST_P(IncrementTest, HasEachKindOfWriteToAStablePage) {
@@ -139,6 +142,26 @@ TEST_P(IncrementTest, HasEachChangeOfAMappedFile) {
   EXPECT_TRUE(is_saved(memory)) << "after a mapping at another offset";
   ASSERT_EQ(::pwrite(file.get(), "new", 3, kSize), 3);
   EXPECT_TRUE(is_saved(memory)) << "after a write to the file";
+  ::unlink(path.c_str());
+}
+
+TEST_P(IncrementTest, HasStoresThroughASharedMappingOfAMappedFile) {
+  is_constant_file_ = [](std::string_view path) {
+    return path.find("tidemark-stored-") == std::string_view::npos;
+  };
+  std::string path = testing::TempDir() + "tidemark-stored-XXXXXX";
+  const FileDescriptor file(::mkstemp(path.data()));
+  ASSERT_EQ(::ftruncate(file.get(), kSize), 0);
+  const Mapping shared_memory(kSize, PROT_READ | PROT_WRITE, MAP_SHARED, file.get());
+  const auto shared_begin = reinterpret_cast<uintptr_t>(shared_memory.data());
+  shared_range_ = {shared_begin, shared_begin + kSize};
+  // Only the first store to a clean page changes the file's timestamps, which then become old.
+  std::memset(shared_memory.data(), 1, kSize);
+  std::this_thread::sleep_for(std::chrono::seconds(4));
+  const Mapping memory(kSize, PROT_READ, MAP_PRIVATE, file.get());
+  save_images(2);
+  std::memset(shared_memory.data(), 2, kSize);
+  EXPECT_TRUE(is_saved(memory));
   ::unlink(path.c_str());
 }
 

@@ -12,6 +12,7 @@
 #include "restart/descriptors/scratch_root.h"
 #include "restart/files/interface.h"
 #include "restart/files/path_changes.h"
+#include "restart/log/strict_mode.h"
 #include "restart/paths/path_classifier.h"
 #include "restart/paths/setup_paths.h"
 #include "restart/paths/subprocess_tracer.h"
@@ -188,6 +189,10 @@ void set_path_use_table(PathUseTable* table, Rank rank) {
 void record_displaced_call(long number, const SystemCallArguments& arguments) {
   host_paths.record_displaced_start();
   setup_paths.record_call(number, arguments);
+}
+
+bool is_installed_library(std::string_view path) {
+  return is_system_data(path) && host_paths.get_classifier().is_installed_file(path);
 }
 
 void record_displaced_gap() {

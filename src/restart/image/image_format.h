@@ -59,6 +59,9 @@ struct ImageOptions {
   std::span<const AddressRange> exclusive_mappings;
   // Requires `hashes`, and must have been the same for the previous image of those.
   WriteMonitor* write_monitor = nullptr;
+  // Selects the mapped files that count as constant. Increments hash the pages of all others,
+  // because a store through a shared mapping need not change a timestamp. It must not allocate.
+  bool (*is_constant_file)(std::string_view path) = nullptr;
 };
 
 // Allocates nothing. After an error it discards all input.

@@ -23,7 +23,7 @@ struct Region {
   Contents contents;
   bool is_stack;
   bool is_private_memory;
-  // That of the pages of a private file mapping which the program has not written.
+  // That of the pages which the program has not written, in a private mapping of a constant file.
   PageVersion file_version;
 };
 
@@ -34,7 +34,8 @@ constexpr uint64_t kSwappedBit = uint64_t{1} << 62;
 constexpr uint64_t kFilePageBit = uint64_t{1} << 61;
 constexpr PageVersion kWriteProtectedVersion = 1;
 
-// Returns a value that changes with the contents of the file at `path`, if that has `inode`.
+// Identifies the constant file at `path`, if that has `inode`. Its status only serves to notice an
+// upgrade that overwrites the file.
 PageVersion read_file_version(std::string_view path, uint64_t inode) {
   // A later change could get the same time, on a file system that stores whole seconds.
   constexpr time_t kMinAgeSeconds = 3;
@@ -85,7 +86,7 @@ class MemorySaver {
         shared_range_(shared_range),
         exclusive_mappings_(options.exclusive_mappings),
         write_monitor_(options.write_monitor),
-        has_hashes_(options.hashes != nullptr),
+        is_constant_file_(options.hashes != nullptr ? options.is_constant_file : nullptr),
         is_counting_(descriptor == kNoImageDescriptor) {}
 
   MemorySaveResult save_regions() {
@@ -148,7 +149,7 @@ class MemorySaver {
     // The dynamic linker leaves inaccessible gaps between the segments of a library.
     const bool is_gap = protection == PROT_NONE && inode != 0 && inode == previous_inode_;
     const bool is_private = permissions[3] == 'p';
-    const bool has_version = has_hashes_ && is_private && inode != 0 && !is_gap;
+    const bool has_version = is_constant_file_ != nullptr && is_private && inode != 0 && !is_gap;
     const PageVersion file_version =
         has_version ? get_file_version(name, inode, range.begin - file_offset) : kUnknownVersion;
     previous_inode_ = inode;
@@ -164,7 +165,8 @@ class MemorySaver {
     // The segments of a library are consecutive.
     const uint64_t key = XXH3_64bits_withSeed(path.data(), path.size(), inode);
     if (std::exchange(last_file_key_, key) != key)
-      last_file_version_ = read_file_version(path, inode);
+      last_file_version_ =
+          is_constant_file_(path) ? read_file_version(path, inode) : kUnknownVersion;
     if (last_file_version_ == kUnknownVersion) return kUnknownVersion;
     return XXH3_64bits_withSeed(&file_address, sizeof file_address, last_file_version_);
   }
@@ -227,7 +229,7 @@ class MemorySaver {
   AddressRange shared_range_;
   std::span<const AddressRange> exclusive_mappings_;
   WriteMonitor* write_monitor_;
-  bool has_hashes_;
+  bool (*is_constant_file_)(std::string_view path);
   bool is_counting_;
   RawFile pagemap_{"/proc/self/pagemap"};
   RawFile memory_{"/proc/self/mem"};

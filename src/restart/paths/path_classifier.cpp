@@ -179,6 +179,11 @@ bool PathClassifier::is_watched_entry(const PathEntry& entry, PathAccess access)
          is_host_local_file_system(read_file_system_type(entry));
 }
 
+bool PathClassifier::is_installed_file(std::string_view path) const {
+  return is_installed_entry({.path = path}, PathAccess::read) ||
+         !PrefixHandle(path, path.size()).is_modifiable();
+}
+
 const char* PathClassifier::check_entry(const PathEntry& entry, PathAccess access) const {
   const std::string_view path = entry.path;
   if (S_ISDIR(entry.status.st_mode)) {

@@ -51,6 +51,8 @@ class PathClassifier {
   void record_common_write(int process_id, int descriptor) const;
   // Whether the node watches `entry` for changes, as a part of a common directory.
   bool is_watched_entry(const PathEntry& entry, PathAccess access) const;
+  // Whether the installation contains the existing file `path`, which has no symbolic links.
+  bool is_installed_file(std::string_view path) const;
 
   // In a restored process that cannot create the scratch directory.
   void clear_scratch_directory() { first_host_.scratch_directory.clear(); }
