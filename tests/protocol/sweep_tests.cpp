@@ -47,15 +47,14 @@ TEST(Simulator, NoRankLeavesTheBarrierOfAStop) {
   EXPECT_GT(result.coverage["snapshot: stop"], 0);
 }
 
-// In this seed a link stalls for long while it carries the token of a free lock.
-TEST(TimedAcquire, SendsABoundedNumberOfProbesWhileALinkStalls) {
-  SweepResult result = run_sweep({.first_seed = 61083,
-                                  .seed_count = 1,
+TEST(TimedAcquire, KeepsAllPromisesWithCheckpointsAndStalls) {
+  SweepResult result = run_sweep({.seed_count = 20,
                                   .has_conditions_and_snapshots = true,
                                   .has_checkpoints = true,
                                   .extensions = {true, true, true, true}});
   EXPECT_THAT(result.violations, IsEmpty());
-  EXPECT_GT(result.coverage["LockProbe"], 0);
+  for (const char* name : {"LockProbe", "network: stall", "worker: acquire timed out"})
+    EXPECT_GT(result.coverage[name], 0) << name;
 }
 
 TEST(Simulator, ReachesEveryMessageTypeAndRareBranch) {

@@ -12,6 +12,8 @@ void ReplicationChecker::record_sent_message(const Member& source, const Message
   add_entries(source, message);
   if (const auto* append = std::get_if<LogAppend>(&message)) {
     for (size_t offset = 0; offset < append->entries.size(); ++offset) {
+      if (const auto* entry = std::get_if<AbandonPagesEntry>(&append->entries[offset]))
+        check_abandoned_pages(entry->reason);
       if (!std::holds_alternative<CommitEntry>(append->entries[offset])) continue;
       std::optional<uint64_t>& index = logs_[{source, append->shard}].commit_index;
       index = std::max(index.value_or(0), append->first_index + offset);
@@ -19,6 +21,8 @@ void ReplicationChecker::record_sent_message(const Member& source, const Message
   } else if (const auto* start = std::get_if<CopyStart>(&message)) {
     Log& log = logs_[{source, start->shard}];
     log.commit_index = log.copied_index = start->header.log_index;
+    // A primary without a backup has sent no entry.
+    if (const auto& reason = start->header.record.lost_pages_reason) check_abandoned_pages(*reason);
   }
 }
 
@@ -78,6 +82,12 @@ bool ReplicationChecker::is_redundant(const Configuration& configuration) const 
     if (machines.size() < 2) return false;
   }
   return true;
+}
+
+void ReplicationChecker::check_abandoned_pages(const std::string& reason) {
+  loop_.count_branch("unsent: AbandonPagesEntry");
+  // Only the automatic mode has injected failures of a rebuild.
+  if (replication_ != ReplicationMode::automatic) loop_.report_violation("P1", reason);
 }
 
 void ReplicationChecker::add_entries(const Member& member, const Message& message) {

@@ -8,7 +8,8 @@ namespace tidemark::simulator {
 // acknowledged commit is on enough machines (P1, P5).
 class ReplicationChecker {
  public:
-  ReplicationChecker(EventLoop& loop, const JobLayout& layout) : loop_(loop), layout_(layout) {}
+  ReplicationChecker(EventLoop& loop, const Scenario& scenario)
+      : loop_(loop), layout_(scenario.layout), replication_(scenario.options.replication) {}
 
   void record_sent_message(const Member& source, const Message& message);
   void record_delivered_message(const Member& destination, const Message& message);
@@ -33,10 +34,12 @@ class ReplicationChecker {
   };
 
   bool is_redundant(const Configuration& configuration) const;
+  void check_abandoned_pages(const std::string& reason);
   void add_entries(const Member& member, const Message& message);
 
   EventLoop& loop_;
   const JobLayout& layout_;
+  const ReplicationMode replication_;
   std::map<std::pair<Member, ShardId>, Log> logs_;
 };
 
