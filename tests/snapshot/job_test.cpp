@@ -151,6 +151,32 @@ TEST_F(SnapshotJob, LostShardFallsBackToMainOnlyUnderPhases) {
   }
 }
 
+// The other nodes repeat the snapshot, and remove its files before the coordinator continues.
+TEST_F(SnapshotJob, PublicationThatAnEpochInterruptsIsRepeatedWithoutAnError) {
+  Job job({.options = {write_option_},
+           .command = {WORKER_PROGRAM},
+           .environment = {"LD_PRELOAD=" HELD_RENAME_LIBRARY,
+                           "ASAN_OPTIONS=verify_asan_link_order=0"}});
+  job.wait_for_output("started at barrier 0");
+  write_file(job.get_path() / "hold", "");
+  ::kill(job.get_node_process_id(0), SIGUSR1);
+  job.wait_for_condition([&] { return fs::exists(job.get_path() / "held"); }, "a publication");
+  const std::set<SnapshotFileName> names = list_files(directory_);
+  const auto temporary_name =
+      std::ranges::find(names, SnapshotFileKind::temporary, &SnapshotFileName::kind);
+  ASSERT_NE(temporary_name, names.end());
+  job.signal_node(2, SIGKILL);
+  job.wait_for_condition([&] { return !list_files(directory_).contains(*temporary_name); },
+                         "the removal of the temporary manifest");
+  fs::remove(job.get_path() / "hold");
+  job.wait_for_output("wrote the snapshot");
+  const ProcessResult result = stop_job(job);
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_THAT(result.error_output, Not(HasSubstr("FAILED")));
+  EXPECT_GT(get_newest_barrier(), temporary_name->barrier_count);
+  expect_resume_from(get_newest_barrier());
+}
+
 class SnapshotNodeFailure : public SnapshotJob, public testing::WithParamInterface<unsigned> {};
 
 TEST_P(SnapshotNodeFailure, SnapshotsContinueAfterKillWhileWriting) {
