@@ -5,7 +5,10 @@ A scenario draws a stall rule for each message type, so the new types of `--repl
 violation, and failed only its assertion of coverage. Another seed would last until the next message type.
 
 `History.AcceptsOneReportOfAFailureThatFollowsTheDecisionOfAGrant` gives the checker that order of events directly. It fails with the checker's old rule, and also
-requires that a further report is rejected. `TimedAcquire.SendsABoundedNumberOfProbesWhileALinkStalls` pins a seed in the same way. It passes, but may no longer have its long stall.
+requires that a further report is rejected. `TimedAcquire.SendsABoundedNumberOfProbesWhileALinkStalls` pinned a seed in the same way, and asserted only that some probe was sent.
+
+`LockProbes.AreBoundedWhileALinkStallsWithTheTokenOfAFreeLock` replaces it. It drives three nodes into that state, asserts that the stalled link holds the token, and requires
+exactly 64 probes and the later grant. `TimedAcquire.KeepsAllPromisesWithCheckpointsAndStalls` keeps the seed's options, for 20 seeds. No other test pins a seed.
 
 Stops at snapshots had also changed the schedules of all seeds with snapshots. They now have the option `--snapshot-stops` and a sweep of their own.
 
