@@ -9,6 +9,7 @@ namespace tidemark {
 struct UndoJournalOptions {
   // See common/undo_record.h.
   std::string directory;
+  uint32_t rank = 0;
   // These two are the node's; see SharedNodeState.
   const std::atomic<uint64_t>* barrier_count = nullptr;
   const std::atomic<uint64_t>* generation = nullptr;
