@@ -20,7 +20,7 @@ void verify_successor(const Configuration& previous, const Configuration& next,
     if (!next.has_member(member)) changed_nodes.insert(member.node);
   }
   // A node that withdraws leaves completed copies behind.
-  if (is_withdrawal && !next.has_joining_replicas() && changed_nodes.size() == 1) {
+  if (is_withdrawal && !next.has_joining_replicas()) {
     for (size_t shard = 0; shard < next.shards.size(); ++shard) {
       for (const Replica& replica : next.shards[shard].replicas) {
         EXPECT_THAT(previous.shards[shard].replicas,
@@ -315,7 +315,9 @@ class Cluster::Node final : public MachineHost, public std::enable_shared_from_t
           return node.schedule_copy_completion(epoch);
         }
       }
-      node.machine_.report_copies_complete(epoch, node.cluster_.options_.is_restartable);
+      const ClusterOptions& options = node.cluster_.options_;
+      node.machine_.report_copies_complete(
+          epoch, options.is_restartable && options.move_obstacle.empty(), options.move_obstacle);
     });
   }
 
@@ -364,7 +366,8 @@ StoreResult Cluster::execute_store_call(const std::shared_ptr<const JobRecord>& 
              (!is_failing || random_() % 16 == 0)) {
     if (proposal->configuration.epoch != Epoch{1}) {
       verify_successor(get_configuration(), proposal->configuration,
-                       proposal->configuration.reason.ends_with("stops pausing"));
+                       records_.back().record->withdrawing &&
+                           proposal->configuration.reason.starts_with("all shard copies"));
     } else if (!records_.empty()) {
       std::set<NodeId> exited_nodes;
       for (const Member& member : get_configuration().members) {

@@ -23,6 +23,8 @@ struct ClusterOptions {
   bool is_resuming = false;
   // Whether moving ranks take their checkpoints.
   bool are_moves_completed = true;
+  // If it is not empty, ranks cannot move, for this reason.
+  std::string move_obstacle;
 };
 
 enum class StoreState { available, failing, hung, delaying_swaps, restoring };

@@ -39,19 +39,23 @@ Duration Admission::get_back_off() const {
 }
 
 bool Admission::is_quarantined() const {
+  // A new process on a drained machine joins.
+  if (view_.options.eviction_count > 0 && view_.record->drained_nodes.contains(view_.get_node()))
+    return true;
+  if (get_history().quarantine_ms == 0) return false;
   const Duration window =
       std::max<Duration>(std::chrono::milliseconds(get_history().quarantine_ms), get_back_off());
-  if (view_.now >= window &&
-      view_.pauses.get_paused_time(window) <= kMaxQuarantinePausedFraction * window) {
-    return false;
-  }
-  // Redundancy comes before speed.
+  return view_.now < window ||
+         view_.pauses.get_paused_time(window) > kMaxQuarantinePausedFraction * window;
+}
+
+bool Admission::would_add_copy() const {
   const JobLayout& layout = view_.options.layout;
   std::vector<Member> members = view_.record->configuration.members;
   const uint32_t copy_count = Topology(layout, members).get_copy_count();
   members.insert(std::upper_bound(members.begin(), members.end(), view_.options.self),
                  view_.options.self);
-  return Topology(layout, members).get_copy_count() == copy_count;
+  return Topology(layout, members).get_copy_count() != copy_count;
 }
 
 ShardId Admission::get_observed_shard() const {
@@ -140,7 +144,7 @@ void Admission::handle_tick(bool was_paused) {
   const bool has_withdrawn = get_history().quarantine_ms != 0;
   const Duration ready_time = view_.now - unstable_time_ - (has_withdrawn ? 0s : get_back_off());
   if (ready_time < 0s || !get_unreachable_nodes().empty() ||
-      view_.now - request_time_ < kRequestInterval || (has_withdrawn && is_quarantined())) {
+      view_.now - request_time_ < kRequestInterval || (is_quarantined() && !would_add_copy())) {
     return;
   }
   request_time_ = view_.now;

@@ -33,8 +33,9 @@ class Admission {
  private:
   EvictionHistory get_history() const;
   Duration get_back_off() const;
-  // Whether this node, which has withdrawn, may still be pausing and would add no redundancy.
+  // Whether this node has been drained, or has withdrawn and may still be pausing.
   bool is_quarantined() const;
+  bool would_add_copy() const;
   // A shard whose replicas tell whether the job's data still exists.
   ShardId get_observed_shard() const;
   void monitor_replica(NodeId node);

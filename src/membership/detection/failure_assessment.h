@@ -14,6 +14,8 @@ struct FailureAssessment {
   std::vector<NodeId> awaited_non_members;
   // This node's request to leave. The caller of assess_failures() takes it from Withdrawal.
   std::optional<WithdrawalRequest> withdrawal;
+  // The caller also adds the drains that can begin.
+  std::vector<DrainRequest> drains;
 };
 
 FailureAssessment assess_failures(const NodeView& view, const FailureDetector& detector,

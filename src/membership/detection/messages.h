@@ -144,6 +144,15 @@ struct WithdrawalRequest {
   TIDEMARK_FIELDS(paused_ms, window_ms, quarantine_ms)
 };
 
+// A user asks that `nodes` leave the job together, and stay out; see drain.h.
+struct DrainRequest {
+  std::set<NodeId> nodes;
+  // The latest epoch that was known when the user asked.
+  Epoch first_epoch{};
+  auto operator<=>(const DrainRequest&) const = default;
+  TIDEMARK_FIELDS(nodes, first_epoch)
+};
+
 // What a member needs from the successor of the record whose version is in the header.
 struct ChangeRequest {
   std::vector<Eviction> evictions;
@@ -157,13 +166,16 @@ struct ChangeRequest {
   uint32_t fallback_index = 0;
   // See MembershipChange.
   std::vector<Rank> relocated_ranks;
+  std::vector<DrainRequest> drains;
+  // Why `can_move_ranks` is false, if that is known.
+  std::string move_obstacle;
 
   size_t get_item_count() const {
     return evictions.size() + failed_ranks.size() + size_t{are_copies_complete} +
-           size_t{result.has_value()} + size_t{withdrawal.has_value()};
+           size_t{result.has_value()} + size_t{withdrawal.has_value()} + drains.size();
   }
   TIDEMARK_FIELDS(evictions, failed_ranks, are_copies_complete, can_move_ranks, result, withdrawal,
-                  fallback_index, relocated_ranks)
+                  fallback_index, relocated_ranks, drains, move_obstacle)
 };
 
 struct JoinRequest {};

@@ -144,7 +144,9 @@ JobRecord NodeView::create_successor(Configuration configuration) const {
           .configuration = std::move(configuration),
           .evictions = record->evictions,
           .could_move_ranks = record->could_move_ranks,
-          .completed_copy_count = record->completed_copy_count};
+          .completed_copy_count = record->completed_copy_count,
+          .drained_nodes = record->drained_nodes,
+          .last_cancelled_drain = record->last_cancelled_drain};
 }
 
 void NodeView::send_message(NodeId node, MessageBody body) const {

@@ -371,7 +371,7 @@ void MembershipMachine::adopt_record(const std::shared_ptr<const JobRecord>& rec
     return;
   }
   // A withdrawal that is cancelled is repeated only after further pauses.
-  if (record->withdrawing && record->withdrawing->node == view_.get_node()) {
+  if (record->withdrawing && record->withdrawing->nodes.contains(view_.get_node())) {
     view_.pauses.clear_pauses();
   }
   detector_.handle_record();
@@ -420,6 +420,10 @@ void MembershipMachine::advance_state() {
 void MembershipMachine::advance_member() {
   FailureAssessment assessment = assess_failures(view_, detector_, prober_, store_);
   assessment.withdrawal = withdrawal_.get_request();
+  for (const DrainRequest& drain : drains_) {
+    if (assess_drain(view_.options.layout, get_drain_view(), drain).state == DrainState::ready)
+      assessment.drains.push_back(drain);
+  }
   requester_.send_due_requests(assessment);
   prober_.probe_next_node(assessment.awaited_non_members);
   detected_outage_ = std::move(assessment.outage_reason);
@@ -490,8 +494,9 @@ void MembershipMachine::report_worker_failure(Rank rank, uint32_t incarnation, b
   advance_state();
 }
 
-void MembershipMachine::report_copies_complete(Epoch epoch, bool can_move_ranks) {
-  requester_.report_copies_complete(epoch, can_move_ranks);
+void MembershipMachine::report_copies_complete(Epoch epoch, bool can_move_ranks,
+                                               std::string move_obstacle) {
+  requester_.report_copies_complete(epoch, can_move_ranks, std::move(move_obstacle));
   advance_state();
 }
 

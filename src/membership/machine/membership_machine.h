@@ -4,6 +4,7 @@
 #include "membership/detection/lease.h"
 #include "membership/detection/protection_monitor.h"
 #include "membership/detection/stop_notices.h"
+#include "membership/machine/drain.h"
 #include "membership/machine/formation.h"
 #include "membership/machine/requester.h"
 #include "membership/machine/termination.h"
@@ -40,7 +41,8 @@ class MembershipMachine {
   void report_protection(bool is_protected);
   void report_load_cost(const LoadCost& cost) { withdrawal_.set_load_cost(cost); }
   void report_worker_failure(Rank rank, uint32_t incarnation, bool must_relocate = false);
-  void report_copies_complete(Epoch epoch, bool can_move_ranks);
+  void report_copies_complete(Epoch epoch, bool can_move_ranks, std::string move_obstacle = {});
+  void set_drain_requests(std::vector<DrainRequest> requests) { drains_ = std::move(requests); }
   void end_job(JobResult result);
   void report_stop_signal();
 
@@ -63,6 +65,7 @@ class MembershipMachine {
     return std::chrono::seconds(view_.modes.setup_seconds);
   }
   std::optional<std::string> get_outage_reason() const;
+  DrainView get_drain_view() const { return membership::get_drain_view(view_); }
 
  private:
   bool is_active() const { return !is_finished_ && !termination_; }
@@ -108,6 +111,7 @@ class MembershipMachine {
   Proposer proposer_{view_, grantor_};
   Requester requester_{view_, detector_, prober_, proposer_};
   std::optional<Termination> termination_;
+  std::vector<DrainRequest> drains_;
   // The end of the last pause that may have caused an eviction.
   Duration long_pause_time_ = kDistantPast;
   bool is_finished_ = false;

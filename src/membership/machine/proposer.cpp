@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
-#include "membership/machine/withdrawal.h"
 #include "membership/planning/eviction_guard.h"
 
 namespace tidemark::membership {
@@ -149,9 +148,9 @@ std::optional<JobRecord> Proposer::plan_record() {
   for (const auto& [origin, request] : requests_) {
     if (!request.value.are_copies_complete || must_wait_for_store() || must_wait_for_eviction())
       continue;
-    const std::optional<WithdrawingNode>& withdrawing = view_.record->withdrawing;
-    if (!withdrawing || !request.value.can_move_ranks || try_fence_node(withdrawing->node))
-      return plan_completion(request.value.can_move_ranks);
+    const std::optional<WithdrawingNodes>& withdrawing = view_.record->withdrawing;
+    if (!withdrawing || !request.value.can_move_ranks || try_fence_nodes(withdrawing->nodes))
+      return plan_completion(request.value);
   }
   MembershipChange change{.can_move_ranks = view_.is_job_restartable()};
   std::vector<std::string> reasons;
@@ -162,6 +161,7 @@ std::optional<JobRecord> Proposer::plan_record() {
     if (!awaited_nodes_.empty()) return std::nullopt;
   }
   if (is_change_due()) return plan_requested_change(std::move(change), std::move(reasons));
+  if (auto record = plan_requested_drain()) return record;
   if (auto record = plan_requested_withdrawal()) return record;
   return plan_rebalancing();
 }
@@ -198,12 +198,13 @@ void Proposer::request_confirmations(const std::vector<NodeId>& suspects) {
 }
 
 // The ranks of a withdrawing node restart on its joining replicas, so any partner may be a grantor.
-bool Proposer::try_fence_node(NodeId node) {
-  std::vector<NodeId> partners;
-  std::ranges::set_difference(find_partners(view_.record->configuration, node),
-                              find_confirmed_nodes({node}), std::back_inserter(partners));
-  request_revocation(partners, {node});
-  return partners.empty();
+bool Proposer::try_fence_nodes(const std::set<NodeId>& nodes) {
+  std::set<NodeId> partners;
+  for (const NodeId node : nodes) partners.merge(find_partners(view_.record->configuration, node));
+  std::vector<NodeId> grantors;
+  std::ranges::set_difference(partners, find_confirmed_nodes(nodes), std::back_inserter(grantors));
+  request_revocation(grantors, nodes);
+  return grantors.empty();
 }
 
 std::set<NodeId> Proposer::find_confirmed_nodes(const std::set<NodeId>& leaseholders) const {
@@ -240,22 +241,26 @@ bool Proposer::must_wait_for_store() const {
          view_.host.is_store_restoring(view_.record->configuration.members);
 }
 
-JobRecord Proposer::plan_completion(bool can_move_ranks) const {
-  const std::optional<WithdrawingNode>& withdrawing = view_.record->withdrawing;
+JobRecord Proposer::plan_completion(const ChangeRequest& request) const {
+  const std::optional<WithdrawingNodes>& withdrawing = view_.record->withdrawing;
   // The target must be the one that was copied.
-  can_move_ranks &= withdrawing || view_.record->could_move_ranks;
-  std::optional<NodeId> node;
-  if (withdrawing && can_move_ranks) node = withdrawing->node;
-  JobRecord record = view_.create_successor(plan_completed_copies(
-      view_.options.layout, view_.record->configuration, can_move_ranks, node));
+  const bool can_move_ranks =
+      request.can_move_ranks && (withdrawing || view_.record->could_move_ranks);
+  const bool is_leaving = withdrawing && can_move_ranks;
+  JobRecord record = view_.create_successor(
+      plan_completed_copies(view_.options.layout, view_.record->configuration, can_move_ranks,
+                            is_leaving ? withdrawing->nodes : std::set<NodeId>{}));
   if (view_.record->configuration.has_joining_replicas()) ++record.completed_copy_count;
   record.configuration.reason = "all shard copies are complete";
-  if (node) {
-    record.configuration.reason +=
-        fmt::format("; node {} stays out until it stops pausing", to_index(*node));
-    record_eviction(record, *node, withdrawing->quarantine_ms);
-  }
-  if (!can_move_ranks && !view_.record->configuration.moving_ranks.empty()) {
+  if (is_leaving) record.configuration.reason += "; " + record_departure(record, *withdrawing);
+  if (!can_move_ranks && withdrawing && withdrawing->is_drain()) {
+    record.configuration.reason += "; the drain is cancelled";
+    record.last_cancelled_drain = {record.configuration.epoch, withdrawing->nodes,
+                                   request.move_obstacle.empty()
+                                       ? "a rank has neither checkpoints nor TDM_RESTARTABLE"
+                                       : request.move_obstacle.substr(0, kMaxMoveObstacleSize)};
+    keep_cancelled_counts(record);
+  } else if (!can_move_ranks && !view_.record->configuration.moving_ranks.empty()) {
     record.configuration.reason += "; the move of ranks is cancelled";
     keep_cancelled_counts(record);
     ++(withdrawing ? record.cancelled_withdrawal_count : record.cancelled_rebalancing_count);
@@ -274,38 +279,6 @@ bool Proposer::is_retry_due(uint32_t cancelled_count) const {
 void Proposer::keep_cancelled_counts(JobRecord& record) const {
   record.cancelled_rebalancing_count = view_.record->cancelled_rebalancing_count;
   record.cancelled_withdrawal_count = view_.record->cancelled_withdrawal_count;
-}
-
-// One node at a time, and none while a node is about to be evicted.
-std::optional<JobRecord> Proposer::plan_requested_withdrawal() const {
-  if (!is_retry_due(view_.record->cancelled_withdrawal_count)) return std::nullopt;
-  for (const auto& [origin, request] : requests_) {
-    if (!request.value.evictions.empty()) return std::nullopt;
-  }
-  const JobLayout& layout = view_.options.layout;
-  const Configuration& current = view_.record->configuration;
-  for (const auto& [origin, request] : requests_) {
-    const std::optional<WithdrawalRequest>& withdrawal = request.value.withdrawal;
-    if (!withdrawal || !can_withdraw_node(view_, origin)) continue;
-    const std::string cause =
-        fmt::format("node {} (paused repeatedly, for {:.1f} s of the last {:.1f} s)",
-                    to_index(origin), static_cast<double>(withdrawal->paused_ms) / 1000,
-                    static_cast<double>(withdrawal->window_ms) / 1000);
-    JobRecord record = view_.create_successor(plan_withdrawal(layout, current, origin));
-    if (record.configuration.is_transitional()) {
-      record.configuration.reason = "moving the shards of " + cause;
-      record.withdrawing = {origin, withdrawal->quarantine_ms};
-      keep_cancelled_counts(record);
-    } else {
-      record.configuration = plan_completed_copies(layout, current, true, origin);
-      record.configuration.reason = "evicted " + cause;
-      record_eviction(record, origin, withdrawal->quarantine_ms);
-    }
-    // The withdrawal may replace other moves.
-    record.could_move_ranks &= current.moving_ranks.empty();
-    return record;
-  }
-  return std::nullopt;
 }
 
 bool Proposer::is_change_due() const {
@@ -413,6 +386,7 @@ JobRecord Proposer::create_record(Configuration configuration,
   JobRecord record = view_.create_successor(std::move(configuration));
   record.could_move_ranks = change.can_move_ranks;
   for (const NodeId node : change.evicted_nodes) record_eviction(record, node, 0);
+  for (const Member& member : change.joining_members) record.drained_nodes.erase(member.node);
   return record;
 }
 

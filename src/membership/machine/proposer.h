@@ -45,8 +45,8 @@ class Proposer {
   JobRecord plan_suspension_record(const std::vector<NodeId>& suspects) const;
   // Sets `awaited_nodes_`, and asks them to confirm the epoch and the end of the suspects' leases.
   void request_confirmations(const std::vector<NodeId>& suspects);
-  // Revokes the lease of the withdrawing `node`, and returns whether it has expired.
-  bool try_fence_node(NodeId node);
+  // Revokes the leases of the withdrawing `nodes`, and returns whether they have expired.
+  bool try_fence_nodes(const std::set<NodeId>& nodes);
   // The members that have confirmed the epoch, and the expiry of their grants to `leaseholders`.
   std::set<NodeId> find_confirmed_nodes(const std::set<NodeId>& leaseholders) const;
   void request_revocation(const std::vector<NodeId>& grantors,
@@ -58,7 +58,12 @@ class Proposer {
   std::optional<JobRecord> plan_requested_change(MembershipChange change,
                                                  std::vector<std::string> reasons) const;
   bool must_wait_for_store() const;
-  JobRecord plan_completion(bool can_move_ranks) const;
+  JobRecord plan_completion(const ChangeRequest& request) const;
+  // `record` has a configuration without the nodes. Returns a part of its reason.
+  std::string record_departure(JobRecord& record, const WithdrawingNodes& withdrawing) const;
+  // The nodes of the running drain and of the requests that can extend it, if there is one.
+  std::optional<std::set<NodeId>> merge_drain_requests() const;
+  std::optional<JobRecord> plan_requested_drain() const;
   std::optional<JobRecord> plan_requested_withdrawal() const;
   std::optional<JobRecord> plan_rebalancing();
   bool is_retry_due(uint32_t cancelled_count) const;

@@ -18,10 +18,12 @@ void Requester::report_worker_failure(Rank rank, uint32_t incarnation, bool must
   if (must_relocate) relocated_incarnations_.emplace(rank, incarnation);
 }
 
-void Requester::report_copies_complete(Epoch epoch, bool can_move_ranks) {
+void Requester::report_copies_complete(Epoch epoch, bool can_move_ranks,
+                                       std::string move_obstacle) {
   if (copied_epoch_ && epoch < *copied_epoch_) return;
   copied_epoch_ = epoch;
   can_move_ranks_ = can_move_ranks;
+  move_obstacle_ = std::move(move_obstacle);
 }
 
 void Requester::report_result(JobResult result) {
@@ -49,7 +51,9 @@ ChangeRequest Requester::create_request(const FailureAssessment& assessment) con
                         .are_copies_complete = copied_epoch_ == configuration.epoch,
                         .can_move_ranks = can_move_ranks_,
                         .result = is_result_valid ? result_ : std::nullopt,
-                        .withdrawal = assessment.withdrawal};
+                        .withdrawal = assessment.withdrawal,
+                        .drains = assessment.drains};
+  if (request.are_copies_complete) request.move_obstacle = move_obstacle_;
   for (const auto& [rank, incarnation] : failed_incarnations_) {
     if (configuration.get_placement(to_shard(rank)).incarnation <= incarnation) {
       request.failed_ranks.push_back(rank);
@@ -70,7 +74,8 @@ void Requester::send_due_requests(const FailureAssessment& assessment) {
   // The job makes progress while only a withdrawal waits, or copies that it does not depend on.
   const bool has_optional_copies =
       request.are_copies_complete && !view_.record->configuration.is_degraded;
-  is_blocking_ = item_count > size_t{request.withdrawal.has_value()} + size_t{has_optional_copies};
+  is_blocking_ = item_count > size_t{request.withdrawal.has_value()} + request.drains.size() +
+                                  size_t{has_optional_copies};
   is_awaiting_lease_ =
       std::ranges::count(request.evictions, EvictionCause::closed, &Eviction::cause) != 0;
   if (item_count == sent_item_count_ && view_.now - send_time_ < kRepeatInterval) return;

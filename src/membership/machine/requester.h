@@ -15,7 +15,7 @@ class Requester {
       : view_(view), detector_(detector), prober_(prober), proposer_(proposer) {}
 
   void report_worker_failure(Rank rank, uint32_t incarnation, bool must_relocate);
-  void report_copies_complete(Epoch epoch, bool can_move_ranks);
+  void report_copies_complete(Epoch epoch, bool can_move_ranks, std::string move_obstacle);
   // Only the first call has an effect.
   void report_result(JobResult result);
   // The view has a new record.
@@ -42,6 +42,7 @@ class Requester {
   std::set<std::pair<Rank, uint32_t>> relocated_incarnations_;
   std::optional<Epoch> copied_epoch_;
   bool can_move_ranks_ = false;
+  std::string move_obstacle_;
   std::optional<JobResult> result_;
   // The last time since the result's report at which this node had a majority.
   Duration majority_time_{};

@@ -33,7 +33,7 @@ bool can_withdraw_node(const NodeView& view, NodeId node) {
     return false;
   }
   const JobLayout& layout = view.options.layout;
-  if (Topology(layout, configuration.members, node).get_copy_count() <
+  if (Topology(layout, configuration.members, {node}).get_copy_count() <
       Topology(layout, configuration.members).get_copy_count()) {
     return false;
   }
@@ -45,18 +45,19 @@ bool can_withdraw_node(const NodeView& view, NodeId node) {
          withdrawn_count < std::max(1U, view.get_node_count() / kNodesPerUnreplacedWithdrawal);
 }
 
-// It assumes this node's limit everywhere. The targets of ranks check their own; see RankMoves.
-bool Withdrawal::has_memory_for_withdrawal() const {
-  const JobLayout& layout = view_.options.layout;
-  const Configuration& current = view_.record->configuration;
+bool has_memory_for_withdrawal(const JobLayout& layout, const Configuration& current,
+                               const std::set<NodeId>& nodes, const LoadCost& cost) {
   const std::vector<ShardLoad> loads = count_loads(layout, current);
   const std::vector<ShardLoad> later_loads =
-      count_loads_after_moves(layout, plan_withdrawal(layout, current, view_.get_node()));
-  const uint64_t local_missing_bytes =
-      load_cost_.get_missing_bytes(loads[to_index(view_.get_node())]);
+      count_loads_after_moves(layout, plan_withdrawal(layout, current, nodes));
+  uint64_t leaving_missing_bytes = 0;
+  for (const NodeId node : nodes) {
+    leaving_missing_bytes =
+        std::max(leaving_missing_bytes, cost.get_missing_bytes(loads[to_index(node)]));
+  }
   for (size_t index = 0; index < loads.size(); ++index) {
-    if (load_cost_.get_missing_bytes(later_loads[index]) >
-        std::max(local_missing_bytes, load_cost_.get_missing_bytes(loads[index]))) {
+    if (cost.get_missing_bytes(later_loads[index]) >
+        std::max(leaving_missing_bytes, cost.get_missing_bytes(loads[index]))) {
       return false;
     }
   }
@@ -84,7 +85,8 @@ void Withdrawal::handle_tick() {
   }
   if (view_.now - query_time_ < kQueryInterval) return;
   query_time_ = view_.now;
-  has_memory_ = has_memory_for_withdrawal();
+  has_memory_ = has_memory_for_withdrawal(view_.options.layout, view_.record->configuration,
+                                          {view_.get_node()}, load_cost_);
   reports_.clear();
   for (const NodeId node : sample) {
     view_.send_datagram(node, PauseQuery{to_milliseconds(pattern->window)});

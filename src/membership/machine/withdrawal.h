@@ -18,8 +18,6 @@ class Withdrawal {
   const std::optional<WithdrawalRequest>& get_request() const { return request_; }
 
  private:
-  bool has_memory_for_withdrawal() const;
-
   const NodeView& view_;
   LoadCost load_cost_;
   // As of the latest query.
@@ -33,5 +31,10 @@ class Withdrawal {
 // Whether the view's record permits the member `node` to withdraw: the job is restartable, lacks no
 // copy, keeps its number of copies, and has a spare or few withdrawn nodes.
 bool can_withdraw_node(const NodeView& view, NodeId node);
+
+// Whether the other members have the memory for the share of `nodes`, if each has `cost`. The
+// targets of ranks check their own memory; see RankMoves. For `nodes`, see plan_withdrawal().
+bool has_memory_for_withdrawal(const JobLayout& layout, const Configuration& current,
+                               const std::set<NodeId>& nodes, const LoadCost& cost);
 
 }  // namespace tidemark::membership

@@ -31,11 +31,26 @@ struct EvictionHistory {
   TIDEMARK_FIELDS(last_incarnation, eviction_count, quarantine_ms, has_exited)
 };
 
-// A member that pauses repeatedly. It leaves when the epoch's copies are complete.
-struct WithdrawingNode {
-  NodeId node{};
+// A member that pauses repeatedly, or the nodes of a drain. They leave when the epoch's copies are
+// complete.
+struct WithdrawingNodes {
+  std::set<NodeId> nodes;
   uint64_t quarantine_ms = 0;
-  TIDEMARK_FIELDS(node, quarantine_ms)
+
+  bool is_drain() const { return quarantine_ms == 0; }
+  TIDEMARK_FIELDS(nodes, quarantine_ms)
+};
+
+inline constexpr size_t kMaxMoveObstacleSize = 2048;
+
+// A drain whose ranks could not move.
+struct CancelledDrain {
+  // The epoch that its cancellation has begun.
+  Epoch epoch{};
+  std::set<NodeId> nodes;
+  // It has at most kMaxMoveObstacleSize bytes.
+  std::string reason;
+  TIDEMARK_FIELDS(epoch, nodes, reason)
 };
 
 struct JobRecord {
@@ -51,7 +66,7 @@ struct JobRecord {
   // This is false if the last change postponed the moves that would balance the nodes.
   bool could_move_ranks = true;
   // A withdrawal applies to this epoch only, so any other change cancels it.
-  std::optional<WithdrawingNode> withdrawing;
+  std::optional<WithdrawingNodes> withdrawing;
   // Whether the epoch suspends commits for a failed link, whose ends may both complete its
   // recovery.
   bool has_failed_link = false;
@@ -60,11 +75,15 @@ struct JobRecord {
   // The attempts whose ranks could not move, since the last other change. They delay the next one.
   uint32_t cancelled_rebalancing_count = 0;
   uint32_t cancelled_withdrawal_count = 0;
+  // The nodes that a drain has removed, until they join again.
+  std::set<NodeId> drained_nodes;
+  CancelledDrain last_cancelled_drain;
 
   bool has_evicted(const Member& member) const;
   TIDEMARK_FIELDS(version, job_id, proposer_incarnation, shape, configuration, evictions,
                   could_move_ranks, withdrawing, has_failed_link, completed_copy_count,
-                  cancelled_rebalancing_count, cancelled_withdrawal_count)
+                  cancelled_rebalancing_count, cancelled_withdrawal_count, drained_nodes,
+                  last_cancelled_drain)
 };
 
 JobShape get_job_shape(const JobLayout& layout);

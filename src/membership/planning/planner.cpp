@@ -32,11 +32,11 @@ JobState get_job_state(const Topology& topology) {
 }
 
 ShardNodes plan_target(const Topology& topology, const std::vector<ShardPlacement>& shards,
-                       bool can_move_ranks, std::optional<NodeId> excluded_node = {}) {
+                       bool can_move_ranks, const std::set<NodeId>& excluded_nodes = {}) {
   ShardNodes current(shards.size());
   for (size_t shard = 0; shard < shards.size(); ++shard) {
     for (const Replica& replica : shards[shard].replicas) {
-      if (replica.is_in_sync && replica.node != excluded_node) {
+      if (replica.is_in_sync && !excluded_nodes.contains(replica.node)) {
         current[shard].push_back(replica.node);
       }
     }
@@ -193,7 +193,8 @@ std::vector<ShardLoad> count_loads_after_moves(const JobLayout& layout,
   return loads;
 }
 
-Configuration plan_withdrawal(const JobLayout& layout, const Configuration& current, NodeId node) {
+Configuration plan_withdrawal(const JobLayout& layout, const Configuration& current,
+                              const std::set<NodeId>& nodes) {
   Configuration next{.epoch = get_next(current.epoch),
                      .state = current.state,
                      .members = current.members,
@@ -201,25 +202,25 @@ Configuration plan_withdrawal(const JobLayout& layout, const Configuration& curr
                      .job_id = current.job_id};
   for (ShardPlacement& shard : next.shards)
     std::erase_if(shard.replicas, [](const Replica& replica) { return !replica.is_in_sync; });
-  const Topology topology(layout, current.members, node);
-  const ShardNodes target = plan_target(topology, current.shards, true, node);
+  const Topology topology(layout, current.members, nodes);
+  const ShardNodes target = plan_target(topology, current.shards, true, nodes);
   add_joining_replicas(next.shards, target);
   next.moving_ranks = list_moving_ranks(layout, next, target);
   return next;
 }
 
 Configuration plan_completed_copies(const JobLayout& layout, const Configuration& current,
-                                    bool can_move_ranks, std::optional<NodeId> withdrawing_node) {
-  TIDEMARK_CHECK(can_move_ranks || !withdrawing_node);
-  const Topology topology(layout, current.members, withdrawing_node);
+                                    bool can_move_ranks, const std::set<NodeId>& leaving_nodes) {
+  TIDEMARK_CHECK(can_move_ranks || leaving_nodes.empty());
+  const Topology topology(layout, current.members, leaving_nodes);
   Configuration next{.epoch = get_next(current.epoch),
                      .state = get_job_state(topology),
                      .members = current.members,
                      .shards = current.shards,
                      .job_id = current.job_id};
   std::erase_if(next.members,
-                [&](const Member& member) { return member.node == withdrawing_node; });
-  const ShardNodes target = plan_target(topology, current.shards, can_move_ranks, withdrawing_node);
+                [&](const Member& member) { return leaving_nodes.contains(member.node); });
+  const ShardNodes target = plan_target(topology, current.shards, can_move_ranks, leaving_nodes);
   for (size_t index = 0; index < target.size(); ++index) {
     ShardPlacement& shard = next.shards[index];
     const NodeId old_primary = shard.replicas.front().node;
@@ -228,7 +229,7 @@ Configuration plan_completed_copies(const JobLayout& layout, const Configuration
                                        [&](NodeId node) { return has_replica_on(shard, node); }) &&
                            (target[index].front() == old_primary ||
                             may_become_primary(layout, current, index, target[index].front()));
-    TIDEMARK_CHECK(is_copied || !withdrawing_node);
+    TIDEMARK_CHECK(is_copied || leaving_nodes.empty());
     set_in_sync_replicas(shard,
                          is_copied ? target[index] : select_existing_replicas(topology, shard));
     if (shard.replicas.front().node == old_primary) continue;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "common/memory_budget.h"
@@ -54,16 +55,17 @@ std::vector<ShardLoad> count_loads(const JobLayout& layout, const Configuration&
 std::vector<ShardLoad> count_loads_after_moves(const JobLayout& layout,
                                                const Configuration& configuration);
 
-// Replaces the joining replicas by those that let the member `node` leave with every copy kept.
+// Replaces the joining replicas by those that let `nodes` leave with every copy kept.
 // Requires that ranks can move, and that the other members supply as many machines as there are
 // copies.
-Configuration plan_withdrawal(const JobLayout& layout, const Configuration& current, NodeId node);
+Configuration plan_withdrawal(const JobLayout& layout, const Configuration& current,
+                              const std::set<NodeId>& nodes);
 
 // The successor of an epoch whose copies are complete: all replicas are in-sync, surplus ones are
 // removed, and with `can_move_ranks` primaries move to underloaded nodes that hold a replica.
-// `withdrawing_node`, the argument of plan_withdrawal(), is removed. It requires `can_move_ranks`.
+// `leaving_nodes`, the argument of plan_withdrawal(), are removed. That requires `can_move_ranks`.
 Configuration plan_completed_copies(const JobLayout& layout, const Configuration& current,
                                     bool can_move_ranks,
-                                    std::optional<NodeId> withdrawing_node = {});
+                                    const std::set<NodeId>& leaving_nodes = {});
 
 }  // namespace tidemark

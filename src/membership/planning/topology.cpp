@@ -8,7 +8,7 @@
 namespace tidemark {
 
 Topology::Topology(const JobLayout& layout, const std::vector<Member>& members,
-                   std::optional<NodeId> excluded_node)
+                   const std::set<NodeId>& excluded_nodes)
     : machines_(layout.host_indices), rank_counts_(layout.rank_counts) {
   TIDEMARK_CHECK(!members.empty() && to_index(members.back().node) < machines_.size());
   TIDEMARK_CHECK(layout.spare_count < machines_.size() && layout.replica_count > 0);
@@ -17,7 +17,7 @@ Topology::Topology(const JobLayout& layout, const std::vector<Member>& members,
   }
   std::set<uint32_t> member_machines;
   for (const Member& member : members) {
-    if (member.node == excluded_node) continue;
+    if (excluded_nodes.contains(member.node)) continue;
     nodes_.push_back(member.node);
     member_machines.insert(get_machine(member.node));
   }

@@ -9,10 +9,10 @@ namespace tidemark {
 // The members of one configuration and the machines on which they run.
 class Topology {
  public:
-  // Requires at least one member besides `excluded_node`, in ascending order, and each in
+  // Requires at least one member besides `excluded_nodes`, in ascending order, and each in
   // `layout.host_indices`.
   Topology(const JobLayout& layout, const std::vector<Member>& members,
-           std::optional<NodeId> excluded_node = {});
+           const std::set<NodeId>& excluded_nodes = {});
 
   // The members, in ascending order.
   const std::vector<NodeId>& get_nodes() const { return nodes_; }
