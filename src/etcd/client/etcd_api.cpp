@@ -103,4 +103,8 @@ void remove_member(EtcdClient& client, uint64_t member_id) {
   client.call_method("Cluster/MemberRemove", encode_member_request(member_id));
 }
 
+void transfer_leadership(EtcdClient& client, uint64_t member_id) {
+  client.call_method("Maintenance/MoveLeader", encode_member_request(member_id));
+}
+
 }  // namespace tidemark::etcd

@@ -39,5 +39,7 @@ void add_learner(EtcdClient& client, const std::string& peer_url);
 // etcd refuses until the learner has caught up.
 void promote_learner(EtcdClient& client, uint64_t member_id);
 void remove_member(EtcdClient& client, uint64_t member_id);
+// `client` must be connected to the leader.
+void transfer_leadership(EtcdClient& client, uint64_t member_id);
 
 }  // namespace tidemark::etcd

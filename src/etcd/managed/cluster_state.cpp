@@ -69,6 +69,16 @@ void ClusterState::set_job_members(uint64_t version, std::vector<NodeId> members
   for (auto& [node, contact] : contacts_) contact.is_outside_job = false;
 }
 
+void ClusterState::set_drained_nodes(std::set<NodeId> nodes) {
+  const std::scoped_lock lock(mutex_);
+  drained_nodes_ = std::move(nodes);
+}
+
+bool ClusterState::is_drained(NodeId node) const {
+  const std::scoped_lock lock(mutex_);
+  return drained_nodes_.contains(node);
+}
+
 bool ClusterState::check_same_run(const NodeStatus& status) {
   const std::scoped_lock lock(mutex_);
   if (status.view.cluster_id == status_.view.cluster_id) return true;

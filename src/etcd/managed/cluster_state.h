@@ -115,6 +115,8 @@ class ClusterState {
   std::optional<std::vector<NodeId>> get_job_members() const;
   // Has no effect unless `version` is higher than that of the previous call. `members` is sorted.
   void set_job_members(uint64_t version, std::vector<NodeId> members);
+  void set_drained_nodes(std::set<NodeId> nodes);
+  bool is_drained(NodeId node) const;
 
   // Called for each status that another node sends. Records whether this node has missed the end
   // of its job. Returns false if the sender has missed the end of this node's previous job.
@@ -193,6 +195,7 @@ class ClusterState {
   NodeStatus status_;
   std::optional<int> missed_exit_status_;
   std::optional<std::vector<NodeId>> job_members_;
+  std::set<NodeId> drained_nodes_;
   // For each of `job_members_`, the first of the consecutive versions that are known to list it.
   std::map<NodeId, uint64_t> join_versions_;
   std::map<NodeId, uint64_t> final_versions_;

@@ -133,6 +133,24 @@ class ManagedStore final : public MembershipStore {
   void set_members(uint64_t version, const std::vector<NodeId>& members) override {
     state_.set_job_members(version, members);
   }
+  void set_drained_nodes(const std::set<NodeId>& nodes) override {
+    state_.set_drained_nodes(nodes);
+  }
+  bool has_replica_on_drained_node() override {
+    // Another node of the host restarts the member of a voter pair.
+    if (layout_.has_voter_pair()) return false;
+    const std::vector<NodeId> nodes = state_.get_status().view.get_nodes();
+    if (std::ranges::none_of(nodes, [&](NodeId node) { return state_.is_drained(node); }))
+      return false;
+    discovery_.poll_nodes(nodes, kIdleInterval);
+    return true;
+  }
+  std::string find_drain_obstacle(const std::vector<NodeId>& remaining_nodes) const override {
+    if (count_hosts(layout_, remaining_nodes) >=
+        std::min(kPairVoterCount, layout_.get_target_voter_count()))
+      return {};
+    return "the job's etcd needs two hosts for its quorum";
+  }
   void resign_leadership() override { is_resignation_requested_ = true; }
   void announce_exit() override { state_.announce_exit(); }
   void leave_job() override {

@@ -118,11 +118,43 @@ bool MemberReplacement::advance_replacement() {
     advance_learner(*view, *learner, !contains_element(live_members, *learner));
     return true;
   }
-  if (voter_count >= layout_.get_target_voter_count()) return false;
-  const std::optional<MemberIdentity> candidate = find_candidate(view->members);
-  if (!candidate) return false;
-  add_learner(client_, layout_.get_peer_url(*candidate));
-  return true;
+  const bool has_drained_voter =
+      std::ranges::any_of(view->get_nodes(), [&](NodeId node) { return state_.is_drained(node); });
+  if (voter_count < layout_.get_target_voter_count() + size_t{has_drained_voter}) {
+    if (const std::optional<MemberIdentity> candidate = find_candidate(view->members)) {
+      add_learner(client_, layout_.get_peer_url(*candidate));
+      return true;
+    }
+  }
+  if (has_drained_voter) remove_drained_voter(*view);
+  return has_drained_voter;
+}
+
+void MemberReplacement::remove_drained_voter(const ClusterView& view) {
+  // A quorum may need the drained voter until a silent one has been replaced.
+  const StatusMap statuses = discovery_.exchange_statuses(view.get_nodes());
+  std::vector<ClusterMember> drained_voters;
+  std::vector<ClusterMember> other_voters;
+  for (const ClusterMember& member : view.members) {
+    const auto status = statuses.find(member.identity.node);
+    const bool is_running = status != statuses.end() && !status->second.is_member_hung &&
+                            status->second.identity == member.identity;
+    if (state_.is_drained(member.identity.node)) {
+      // The removal of a silent one helps every quorum.
+      drained_voters.insert(is_running ? drained_voters.end() : drained_voters.begin(), member);
+    } else if (is_running) {
+      other_voters.push_back(member);
+    } else {
+      return;
+    }
+  }
+  if (drained_voters.empty() || other_voters.empty()) return;
+  // A leader that removed itself would leave the cluster waiting for an election.
+  if (state_.is_drained(layout_.get_self()))
+    return transfer_leadership(client_, other_voters.front().id);
+  read_key(client_, "/");
+  if (state_.record_pending_removal(drained_voters.front().identity))
+    remove_member(drained_voters.front());
 }
 
 std::optional<MemberIdentity> MemberReplacement::find_candidate(
@@ -132,9 +164,10 @@ std::optional<MemberIdentity> MemberReplacement::find_candidate(
   std::vector<NodeId> other_nodes = layout_.get_nodes();
   for (std::vector<NodeId>* candidates : {&nodes, &other_nodes}) {
     std::erase_if(*candidates, [&](NodeId node) {
-      return std::any_of(members.begin(), members.end(), [&](const ClusterMember& member) {
-        return layout_.get_host(member.identity.node) == layout_.get_host(node);
-      });
+      return state_.is_drained(node) ||
+             std::any_of(members.begin(), members.end(), [&](const ClusterMember& member) {
+               return layout_.get_host(member.identity.node) == layout_.get_host(node);
+             });
     });
     // Waiting for a silent node would delay the reaction to the next failure.
     const auto first_silent =

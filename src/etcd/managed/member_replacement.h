@@ -15,7 +15,8 @@ namespace tidemark::etcd {
 // A member is lost if its node reports another identity or a hung member, or is the only one of
 // four voters that does not answer. It is also lost if its node is outside the job, and refuses
 // connections or has been silent for the failure timeout. A node that has withdrawn for shorter
-// pauses therefore keeps its vote.
+// pauses therefore keeps its vote. The member of a drained node is removed after the promotion of
+// its replacement, if there is one.
 class MemberReplacement {
  public:
   // The references outlive this object.
@@ -39,6 +40,8 @@ class MemberReplacement {
   // Returns whether the nodes of all members have confirmed the announcement. See VoterPair.
   bool announce_promotion(const ClusterView& view, const ClusterMember& learner);
   void advance_learner(const ClusterView& view, const ClusterMember& learner, bool is_lost);
+  // Takes one step towards a view without the voters of drained nodes, of which it has some.
+  void remove_drained_voter(const ClusterView& view);
   void remove_member(const ClusterMember& member);
 
   const ClusterLayout& layout_;

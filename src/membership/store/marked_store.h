@@ -36,6 +36,13 @@ class MarkedStore final : public MembershipStore {
   }
   void leave_job() override { store_->leave_job(); }
   void set_members(uint64_t version, const std::vector<NodeId>& members) override;
+  void set_drained_nodes(const std::set<NodeId>& nodes) override {
+    store_->set_drained_nodes(nodes);
+  }
+  bool has_replica_on_drained_node() override { return store_->has_replica_on_drained_node(); }
+  std::string find_drain_obstacle(const std::vector<NodeId>& remaining_nodes) const override {
+    return store_->find_drain_obstacle(remaining_nodes);
+  }
   bool is_restoring_redundancy(const std::vector<Member>& members) override {
     return store_->is_restoring_redundancy(members);
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <stdexcept>
 #include <string>
 #include <vector>
@@ -67,6 +68,13 @@ class MembershipStore {
   virtual uint64_t get_identity() const { return 0; }
   // Tells a store that runs on the job's nodes which of them are members in the value of `version`.
   virtual void set_members(uint64_t /*version*/, const std::vector<NodeId>& /*members*/) {}
+  // Such a store moves its replicas away from `nodes`; see JobRecord::drained_nodes.
+  virtual void set_drained_nodes(const std::set<NodeId>& /*nodes*/) {}
+  virtual bool has_replica_on_drained_node() { return false; }
+  // Returns why the store could not continue on `remaining_nodes` alone, or an empty string.
+  virtual std::string find_drain_obstacle(const std::vector<NodeId>& /*remaining_nodes*/) const {
+    return {};
+  }
   // Whether the store would not survive the loss of one of `members`, but is about to replace a
   // lost replica of its own so that it will.
   virtual bool is_restoring_redundancy(const std::vector<Member>& /*members*/) { return false; }
