@@ -47,7 +47,7 @@ uint64_t get_binding_record_count() { return 0; }
 std::optional<std::string> get_unreplayable_reason() { return kReason; }
 std::optional<std::string> find_unreproducible_event() { return kReason; }
 void check_other_threads(ThreadRule) {}
-void prepare_openmp_runtime(bool, unsigned) {}
+void prepare_threads(bool, unsigned) {}
 bool take_region_activity() { return false; }
 void record_failed_audit() {}
 bool handle_parking_signal(const siginfo_t&) { return false; }

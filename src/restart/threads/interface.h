@@ -14,7 +14,11 @@ enum class ThreadRule {
   replay,
 };
 
-// Precedes each commit and grant, on the synchronizing thread. It makes four system calls per idle
+// Calls prepare_openmp_runtime(), which may suspend the other threads. If they were idle, they are
+// idle again on return, so that the first checkpoint does not take them for active ones.
+void prepare_threads(bool is_openmp_ordered, unsigned core_count);
+
+// Precedes each commit and grant, on the synchronizing thread. It makes nine system calls per idle
 // thread.
 void check_other_threads(ThreadRule rule);
 

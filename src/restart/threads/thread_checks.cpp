@@ -7,9 +7,11 @@
 
 #include "restart/log/log_state.h"
 #include "restart/log/wakeup_deferral.h"
+#include "restart/openmp/interface.h"
 #include "restart/openmp/parallel_regions.h"
 #include "restart/system/proc_files.h"
 #include "restart/threads/interface.h"
+#include "restart/threads/thread_progress.h"
 
 namespace tidemark {
 namespace {
@@ -24,7 +26,7 @@ constexpr timespec kPollInterval{0, 100'000};
 
 struct IdleThread {
   int id = 0;
-  int64_t run_time_ns = 0;
+  ThreadProgress progress;
   // The line of /proc/PID/task/TID/syscall, with the arguments and the stack pointer.
   std::string blocking_call;
 };
@@ -43,15 +45,6 @@ constinit std::atomic<bool> has_wakeup = false;
 constinit std::vector<IdleThread>* interrupted_threads = nullptr;
 // Whether the initial thread has once stayed busy for all of kReleaseTimeout.
 constinit bool has_exceeded_release_timeout = false;
-
-// Returns -1 if the thread has ended.
-int64_t read_run_time(int thread_id) {
-  // The kernel's identifier of a thread's scheduler clock.
-  const auto clock = static_cast<clockid_t>(~static_cast<unsigned>(thread_id) << 3 | 6);
-  timespec time{};
-  if (call_kernel(SYS_clock_gettime, clock, &time) != 0) return -1;
-  return time.tv_sec * 1'000'000'000 + time.tv_nsec;
-}
 
 std::string read_blocking_call(int thread_id) {
   std::string call;
@@ -87,12 +80,12 @@ bool is_sleeping(const IdleThread& thread) {
   return is_sleeping;
 }
 
-// A woken thread gains no run time until it has a processor. If no thread has run during the two
+// A woken thread makes no progress until it has a processor. If no thread has run during the two
 // passes, all were blocked at once, and none can wake another.
 bool are_threads_unchanged() {
   return std::ranges::all_of(*idle_threads, is_sleeping) &&
          std::ranges::all_of(*idle_threads, [](const IdleThread& thread) {
-           return read_run_time(thread.id) == thread.run_time_ns;
+           return read_thread_progress(thread.id) == thread.progress;
          });
 }
 
@@ -115,7 +108,7 @@ bool inspect_threads() {
   was_pool_omitted = is_pool_quiescent();
   const std::vector<int> thread_ids = list_other_threads();
   for (const int id : thread_ids) {
-    idle_threads->push_back({id, read_run_time(id), read_blocking_call(id)});
+    idle_threads->push_back({id, read_thread_progress(id), read_blocking_call(id)});
   }
   // A thread may have started another one before it blocked.
   return were_threads_idle =
@@ -164,6 +157,13 @@ bool MonitoredWait::try_wakeup() {
   // Either a concurrent commit sees this event, or this thread sees that commit's deferral.
   record_wakeup();
   return !are_wakeups_deferred;
+}
+
+void prepare_threads(bool is_openmp_ordered, unsigned core_count) {
+  // After a checkpoint, an inspection would hide that a thread has run.
+  const bool were_idle = is_recorded_thread && !log_state.has_started && inspect_threads();
+  prepare_openmp_runtime(is_openmp_ordered, core_count);
+  if (were_idle) wait_for_idle_threads(Clock::now() + kReleaseTimeout);
 }
 
 void inspect_threads_before_checkpoint() {

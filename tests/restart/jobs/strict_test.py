@@ -70,6 +70,15 @@ class StrictTest(unittest.TestCase):
         job.finish_steps()
         self.assertNotIn("replicated by diffs", job.read_messages())
 
+    def test_idle_thread_that_waits_for_a_processor_is_no_unreproducible_event(self) -> None:
+        """The patching of OpenMP code wakes the thread shortly before the first checkpoint."""
+        command = ["taskset", "--cpu-list", str(max(os.sched_getaffinity(0))),
+                   "chrt", "--batch", "0", get_program("restart_private_values")]
+        job = self.enterContext(RestartJob(command, f"{OPTIONS} --max-replay-time 600"))
+        wait_for_replay(job)
+        job.finish_steps()
+        self.assertNotIn("replicated by diffs", job.read_messages())
+
     def test_expired_lease_is_no_unreproducible_event_and_ends_no_sleep(self) -> None:
         command = ["env", "IS_SINGLE_THREADED=1", get_program("restart_private_values"), "sleeps"]
         job = self.enterContext(RestartJob(command, f"{OPTIONS} --max-replay-time 600"))
