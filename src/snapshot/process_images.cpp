@@ -37,7 +37,7 @@ void ImageSet::merge_images(const ImageSet& other) {
     return;
   }
   images.insert(images.end(), other.images.begin(), other.images.end());
-  has_common_change |= other.has_common_change;
+  path_uses.insert(other.path_uses.begin(), other.path_uses.end());
   if (missing_reason.empty()) missing_reason = other.missing_reason;
   if (missing_reason.empty() && build_id != other.build_id)
     missing_reason = "the nodes run different builds of Tidemark";

@@ -4,8 +4,10 @@
 
 #include <filesystem>
 #include <nlohmann/json_fwd.hpp>
+#include <set>
 
 #include "common/posix.h"
+#include "protocol/types/path_uses.h"
 #include "protocol/types/worker_messages.h"
 #include "snapshot/open_files.h"
 
@@ -44,9 +46,9 @@ struct ImageSet {
   std::vector<std::string> command;
   std::string options;
   uint64_t build_id = 0;
-  // The job has changed a path in a --common-directory on some host.
-  bool has_common_change = false;
-  TIDEMARK_FIELDS(images, missing_reason, command, options, build_id, has_common_change)
+  // The result of summarize_path_uses() for each rank.
+  std::set<PathUse> path_uses;
+  TIDEMARK_FIELDS(images, missing_reason, command, options, build_id, path_uses)
 
   bool is_empty() const { return images.empty() && missing_reason.empty(); }
   void merge_images(const ImageSet& other);

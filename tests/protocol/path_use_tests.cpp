@@ -2,7 +2,7 @@
 
 #include <span>
 
-#include "protocol/types/path_uses.h"
+#include "protocol/types/path_use_summary.h"
 
 namespace tidemark {
 namespace {
@@ -55,6 +55,31 @@ TEST(PathConflicts, RanksOnTheirFirstHostsHaveNone) {
                 {create_use(PathUseKind::change, 0, 1), create_use(PathUseKind::change, 0, 2),
                  create_use(PathUseKind::access, 1, 1), create_use(PathUseKind::access, 2, 2)}),
             std::nullopt);
+}
+
+// `earlier_uses` are those of one rank before a snapshot.
+std::optional<Rank> find_marked_rank_after_resume(const std::set<PathUse>& earlier_uses,
+                                                  std::vector<PathUse> later_uses) {
+  std::ranges::copy(summarize_path_uses(earlier_uses), std::back_inserter(later_uses));
+  return find_marked_rank(later_uses);
+}
+
+TEST(PathConflicts, WriteAndAccessConflictAcrossASnapshot) {
+  const PathUse write = create_use(PathUseKind::write, 5, 1);
+  const PathUse access = create_use(PathUseKind::access, 4, 2);
+  EXPECT_EQ(find_marked_rank_after_resume({access}, {write}), Rank{5});
+  EXPECT_EQ(find_marked_rank_after_resume({write}, {access}), Rank{5});
+  EXPECT_EQ(find_marked_rank_after_resume({access}, {{kAnyPathKey, PathUseKind::write, Rank{5}}}),
+            std::nullopt);
+}
+
+TEST(PathConflicts, ManyAccessesBeforeASnapshotConflictWithEveryWrite) {
+  std::set<PathUse> accesses;
+  for (uint64_t key = 10; key < 1000; ++key)
+    accesses.insert({PathKey{key}, PathUseKind::access, Rank{4}});
+  ASSERT_EQ(summarize_path_uses(accesses).size(), 1);
+  EXPECT_EQ(find_marked_rank_after_resume(accesses, {{kAnyPathKey, PathUseKind::write, Rank{5}}}),
+            Rank{5});
 }
 
 }  // namespace

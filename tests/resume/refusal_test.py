@@ -1,6 +1,7 @@
 """A resume that cannot be shown to be exact is refused before any file changes, or unverified."""
 
 import shutil
+import subprocess
 
 from sandbox import (SHARED_DIRECTORY, SNAPSHOT_DIRECTORY, Attempt, ResumeTestCase, run_as_user,
                      run_in_sandbox)
@@ -101,6 +102,29 @@ class RefusalTest(ResumeTestCase):
         self.stop_job(self.start_job(2), 4)
         self.set_holds()
         self.expect_exit(self.resume_job(2), 1, "has finished, but .*changed before the snapshot")
+
+    def resume_on_first_host(self, output_name):
+        """Rank 0 keeps /srv/local/input open. Rank 3 then writes `output_name` on its host."""
+        self.command = ["resume_solver", "open_input", f"/srv/local/{output_name}"]
+        self.options = ["--common-directory", "/srv/local"]
+        hosts = Attempt.create_hosts(2)
+        for host in hosts:
+            subprocess.run(host.build_command("/srv/local", ["sh", "-c", "echo 7 >input"]),
+                           check=True)
+        self.set_holds(4)
+        self.stop_job(self.start_job(2, existing_hosts=hosts), 4)
+        self.set_holds()
+        return self.resume_job(1, "--replicas", "1", existing_hosts=hosts[:1])
+
+    @run_in_sandbox
+    def test_change_of_common_file_that_was_opened_before_stop_is_unverified(self):
+        self.expect_exit(self.resume_on_first_host("input"), 1,
+                         "has finished, but .*it has changed .*, which rank 0 uses")
+
+    @run_in_sandbox
+    def test_common_output_beside_file_that_was_opened_before_stop_is_exact(self):
+        self.expect_exit(self.resume_on_first_host("output"), 0)
+        self.assertEqual((SHARED_DIRECTORY / "work/input.log").read_text(), "7\n")
 
     @run_in_sandbox
     def test_open_file_that_changed_after_stop_is_unverified(self):

@@ -59,9 +59,10 @@ class Attempt:
     host_count = 0
 
     def __init__(self, node_count, command, options=(), name="work", has_launcher=False,
-                 program="tidemark", standard_input=b""):
-        self.hosts = [hosts.Host(Attempt.host_count + index, False) for index in range(node_count)]
-        Attempt.host_count += node_count
+                 program="tidemark", standard_input=b"", existing_hosts=None):
+        self.hosts = existing_hosts or Attempt.create_hosts(node_count)
+        # The count also names the attempt's files.
+        Attempt.host_count += bool(existing_hosts)
         self.run_directory = SHARED_DIRECTORY / f"run{Attempt.host_count}"
         self.log_path = Path(f"/srv/disk/log{Attempt.host_count}")
         self.output_path = self.log_path.with_suffix(".output")
@@ -87,6 +88,11 @@ class Attempt:
                 self.processes.append(subprocess.Popen(
                     node_command, cwd=directory, stdin=source, stdout=output, stderr=log,
                     env=dict(ENVIRONMENT, PWD=str(directory)), start_new_session=True))
+
+    @staticmethod
+    def create_hosts(count):
+        Attempt.host_count += count
+        return [hosts.Host(Attempt.host_count - count + index, False) for index in range(count)]
 
     def read_log(self):
         return self.log_path.read_text(errors="replace")

@@ -5,6 +5,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "protocol/types/path_use_summary.h"
+
 namespace tidemark {
 
 std::string describe_image_options(const NodeOptions& options) {
@@ -24,8 +26,7 @@ void ImageExporter::add_rank(const RankStatus& status) {
   const ShardReplica& replica = protocol_.get_replica(to_shard(rank));
   const RestartState& restart = replica.get_restart_state();
   if (!restart.needs_snapshot_image) return;
-  snapshot_->has_common_change |=
-      std::ranges::count(replica.get_record().path_uses, PathUseKind::change, &PathUse::kind) != 0;
+  snapshot_->path_uses.merge(summarize_path_uses(replica.get_record().path_uses));
   Export& entry = snapshot_->exports[rank];
   entry.source.image = {.rank = rank, .final_streams = restart.streams};
   entry.has_answer =
@@ -144,7 +145,7 @@ void ImageExporter::report_part() {
   const std::shared_ptr<Snapshot> snapshot = std::exchange(snapshot_, nullptr);
   auto json = nlohmann::json::parse(*snapshot->part_description);
   if (json.is_object() && (!snapshot->images.is_empty() || !snapshot->error.empty())) {
-    snapshot->images.has_common_change = snapshot->has_common_change;
+    snapshot->images.path_uses = std::move(snapshot->path_uses);
     snapshot->images.command = options_.command;
     snapshot->images.options = describe_image_options(options_);
     json["image_set"] = encode_image_set(snapshot->images);

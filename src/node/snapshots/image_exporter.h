@@ -56,7 +56,7 @@ class ImageExporter {
     bool stops_job = false;
     std::map<Rank, Export> exports;
     ImageSet images;
-    bool has_common_change = false;
+    std::set<PathUse> path_uses;
     std::optional<std::string> part_description;
     // Why a file could not be written.
     std::string error;

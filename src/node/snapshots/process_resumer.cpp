@@ -319,15 +319,14 @@ void ProcessResumer::record_start_in_main() {
 }
 
 void ProcessResumer::open_image(
-    Rank rank, WorkerStart start, std::function<void()> on_common_change,
+    Rank rank, WorkerStart start, std::function<void(const std::vector<PathUse>&)> on_path_uses,
     std::function<void(const WorkerStart&, const ReplayFiles&)> on_opened) {
   const ResumePoint::GenerationId& id = resume_point_.get_id();
   const SnapshotFileName name{id.barrier_count, SnapshotFileKind::manifest, id.checksum};
   starts_[rank] = std::make_shared<bool>();
   disk_thread_.post_task_with_continuation(
       [context = context_, name, rank, start = std::move(start), on_opened = std::move(on_opened),
-       on_common_change = std::move(on_common_change),
-       token = std::weak_ptr(starts_[rank])]() mutable {
+       on_path_uses = std::move(on_path_uses), token = std::weak_ptr(starts_[rank])]() mutable {
         const auto files = std::make_shared<ReplayFiles>();
         ImageSet images;
         try {
@@ -348,9 +347,14 @@ void ProcessResumer::open_image(
         } catch (const std::exception& error) {
           files->error = error.what();
         }
-        return [=, has_common_change = images.has_common_change] {
+        std::vector<PathUse> path_uses;
+        std::ranges::copy_if(images.path_uses, std::back_inserter(path_uses),
+                             [rank](const PathUse& use) {
+                               return use.kind == PathUseKind::change || use.rank == rank;
+                             });
+        return [=] {
           if (token.expired()) return;
-          if (has_common_change) on_common_change();
+          on_path_uses(path_uses);
           if (!token.expired()) on_opened(start, *files);
         };
       });

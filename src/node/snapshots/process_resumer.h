@@ -34,8 +34,9 @@ class ProcessResumer {
   // Precedes each start of a rank unless has_images().
   void record_start_in_main();
   // Calls `on_opened` in any case, unless cancel_start() precedes that.
-  // If ImageSet::has_common_change, `on_common_change` precedes that call.
-  void open_image(Rank rank, WorkerStart start, std::function<void()> on_common_change,
+  // Before that, `on_path_uses` gets the rank's part of ImageSet::path_uses.
+  void open_image(Rank rank, WorkerStart start,
+                  std::function<void(const std::vector<PathUse>&)> on_path_uses,
                   std::function<void(const WorkerStart&, const ReplayFiles&)> on_opened);
   void cancel_start(Rank rank) { starts_.erase(rank); }
 

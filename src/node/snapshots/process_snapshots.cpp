@@ -63,13 +63,9 @@ bool ProcessSnapshots::try_open_image(
     resumer_.record_start_in_main();
     return false;
   }
-  // It conflicts with every use of a common directory on another host.
-  const auto report_common_change = [this] {
-    components_.protocol.report_path_uses(
-        {{.key = kAnyPathKey,
-          .path = "a --common-directory (in which a path has changed before the snapshot)"}});
-  };
-  resumer_.open_image(rank, start, report_common_change, std::move(on_opened));
+  resumer_.open_image(rank, start,
+                      std::bind_front(&NodeProtocol::report_path_uses, &components_.protocol),
+                      std::move(on_opened));
   return true;
 }
 

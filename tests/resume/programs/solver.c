@@ -1,5 +1,5 @@
 // A deterministic program without restart code, whose every output depends on the earlier ones.
-// Usage: resume_solver [split|subprocess|thread|pipe|input|handler|flag|common]
+// Usage: resume_solver [split|subprocess|thread|pipe|input|handler|flag|common|open_input OUTPUT]
 //
 // All three solvers of these tests take 12 steps. While the file ../hold/N exists, they repeat a
 // barrier after step N, and rank 0 appends a byte to ../held/N in each repetition.
@@ -87,6 +87,19 @@ static void run_variant(int step, uint64_t value) {
   }
 }
 
+// Rank 0 reads its input long after it has opened it, and after the last rank has written `path`.
+static void use_open_input(int step, const char* path) {
+  static FILE* input;
+  char text[32] = "";
+  if (tdm_get_rank() + 1 == tdm_get_worker_count() && step == kVariantStep)
+    write_value(path, O_TRUNC, 8);
+  if (tdm_get_rank() != 0) return;
+  if (step == 1) REQUIRE((input = fopen("/srv/local/input", "r")) != NULL);
+  if (step != kStepCount) return;
+  REQUIRE(fgets(text, sizeof text, input) != NULL && fclose(input) == 0);
+  write_value("input.log", O_EXCL, strtoull(text, NULL, 10));
+}
+
 // The split variant has an output between the halves of every barrier.
 static void pass_barrier(int scratch_file) {
   if (!is_variant("split")) return (void)tdm_wait_barrier();
@@ -138,6 +151,7 @@ int main(int argument_count, char** arguments) {
     if (step % 2 == 0) fflush(history);
     if (step % rank_count == rank) write_value("shared.log", O_APPEND, sum);
     REQUIRE(pwrite(records, &sum, sizeof sum, 8L * (step % 5 * rank_count + rank)) == sizeof sum);
+    if (is_variant("open_input")) use_open_input(step, arguments[2]);
     if (rank == 0) {
       write_path_outputs(step, sum);
       run_variant(step, sum);
