@@ -13,3 +13,6 @@ exactly 64 probes and the later grant. `TimedAcquire.KeepsAllPromisesWithCheckpo
 Stops at snapshots had also changed the schedules of all seeds with snapshots. They now have the option `--snapshot-stops` and a sweep of their own.
 
 A model that did not write the change accepts it. No test now runs the protocol through that order of events deterministically.
+
+Another model, which wrote neither, accepts the replacement of seed 61083 from reading. The old test did not assert that its seed still
+stalled a link with a token, so it could pass without that case. The new one asserts the state, the exact bound and the grant.
