@@ -16,3 +16,6 @@ of replicas skips a shard whose exited rank has lost its pages, which no worker 
 A model that did not write the change accepts the sweep, which only adds assertions. **The comparison of replicas is less strict.** A failed rebuild of an exited
 rank now abandons its pages instead of ending the job, and `check_backup` then skips that shard in every mode. Only the automatic mode injects that failure, so
 under `--replay` a wrongly failed rebuild of an exited rank shows only if a worker fetches a page afterwards. The simulator now reports abandoned pages in the other modes as a violation of P1.
+
+That report came only when a backup was comparable with its primary. `ReplicationChecker` now makes it for each `AbandonPagesEntry` and each copied header that
+is sent. None of 2,000 seeds with `--automatic-replication` abandoned a page, so the two tests `AbandonedPages.*` crash a node at each of a job's last 30 steps.

@@ -46,12 +46,13 @@ Coverage run_with_many_schedules(const Scenario& scenario, uint64_t schedule_cou
 }
 
 Coverage run_with_fault_at_every_step(const Scenario& scenario, FaultKind kind,
-                                      uint64_t schedule_count) {
+                                      uint64_t schedule_count, uint64_t max_step_count) {
   Coverage total;
   for (uint64_t seed = 1; seed <= schedule_count; ++seed) {
     const uint64_t step_count = run_simulation(scenario, seed).step_count;
     Scenario faulty = scenario;
     Fault& fault = faulty.faults.emplace_back(Fault{kind});
+    fault.step_count += step_count - std::min(step_count, max_step_count);
     for (; fault.step_count <= step_count && !testing::Test::HasFailure(); ++fault.step_count) {
       for (uint32_t node = 0; node < scenario.layout.host_indices.size(); ++node) {
         SCOPED_TRACE(testing::Message()

@@ -39,8 +39,10 @@ Scenario create_scenario(const std::array<Instructions, kRankCount>& rank_instru
 
 // Both fail the test at the first violation, and return the total coverage.
 Coverage run_with_many_schedules(const Scenario& scenario, uint64_t schedule_count = 300);
-// Adds one fault to those of `scenario`, at each step and on each node in turn.
+// Adds one fault to those of `scenario`, at each step and on each node in turn. It omits the steps
+// before the last `max_step_count`.
 Coverage run_with_fault_at_every_step(const Scenario& scenario, FaultKind kind,
-                                      uint64_t schedule_count = 1);
+                                      uint64_t schedule_count = 1,
+                                      uint64_t max_step_count = UINT64_MAX);
 
 }  // namespace tidemark::simulator

@@ -18,11 +18,6 @@ void SimulatedNode::check_backup(ShardId shard, SimulatedNode& primary, const Si
   if (!is_running(this) || !is_running(&primary) || !is_running(&root)) return;
   const ShardReplica& expected = primary.protocol_->get_replica(shard);
   const ShardReplica& actual = protocol_->get_replica(shard);
-  // Only the automatic mode has injected failures of a rebuild.
-  if (actual.get_record().lost_pages_reason &&
-      context_.scenario.options.replication != ReplicationMode::automatic) {
-    return loop_.report_violation("P1", *actual.get_record().lost_pages_reason);
-  }
   const HomeMap& map =
       root.protocol_->get_replica(configuration_->get_metadata_shard()).get_header().home_map;
   if (actual.get_log_index() != expected.get_log_index() || actual.get_record().lost_pages_reason ||
