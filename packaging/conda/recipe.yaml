@@ -34,7 +34,7 @@ outputs:
       host: [asio, cereal, cli11, fmt, jemalloc, libcapstone, libcurl, libhwy, nlohmann_json,
              openssl, protobuf-c, spdlog >=1.16, xxhash]
       run:
-        - etcd >=3.4
+        - etcd >=3.4.10,<3.8
       # Only the headers and static libraries of these packages are used.
       ignore_run_exports:
         from_package: [fmt, libcapstone, libhwy, spdlog, xxhash]

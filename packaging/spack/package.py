@@ -35,7 +35,7 @@ class Tidemark(CMakePackage):
     depends_on("openssl@3:")
     depends_on("spdlog@1.10:")
     depends_on("xxhash@0.8.1:")
-    depends_on("etcd@3.4:", type="run")
+    depends_on("etcd@3.4.10:3.7", type="run")
     depends_on("cairo +fc +ft +png", when="+flood")
     depends_on("gdal@3.6: +netcdf", when="+flood")
 
