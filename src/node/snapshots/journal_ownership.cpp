@@ -1,0 +1,107 @@
+#include "node/snapshots/journal_ownership.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <thread>
+
+#include "snapshot/undo_directory.h"
+
+namespace tidemark {
+
+using namespace std::chrono_literals;
+
+JournalOwnership::JournalOwnership(const NodeOptions& options,
+                                   std::atomic<BootClock::time_point>& worker_deadline)
+    : lease_length_(
+          std::max(DirectoryLock::kMinLeaseLength, options.failure_timeout.value_or(0ms))),
+      start_timeout_(options.start_timeout),
+      unavailable_timeout_(options.unavailable_timeout),
+      worker_deadline_(&worker_deadline) {}
+
+void JournalOwnership::set_membership_deadline(BootClock::time_point deadline) {
+  {
+    const std::scoped_lock guard(mutex_);
+    membership_deadline_ = deadline;
+  }
+  publish_deadline();
+}
+
+std::unique_ptr<DirectoryLock> JournalOwnership::open_lock(
+    const std::filesystem::path& snapshot_directory) {
+  return std::make_unique<DirectoryLock>(UndoDirectory(snapshot_directory).get_path(), job_id_,
+                                         lease_length_, [weak_self = weak_from_this()] {
+                                           if (const auto self = weak_self.lock())
+                                             self->publish_deadline();
+                                         });
+}
+
+void JournalOwnership::lock_journal(const std::filesystem::path& snapshot_directory) try {
+  const std::scoped_lock locking(locking_mutex_);
+  {
+    const std::scoped_lock guard(mutex_);
+    std::erase_if(holds_,
+                  [](const Hold& hold) { return hold.lock->get_lease()->is_deleted.load(); });
+    if (std::ranges::count(holds_, snapshot_directory, &Hold::directory) != 0) return;
+  }
+  std::unique_ptr<DirectoryLock> lock = open_lock(snapshot_directory);
+  const auto deadline = std::chrono::steady_clock::now() + start_timeout_ + lease_length_;
+  for (; lock->try_lock_shared() != DirectoryLock::Result::locked;
+       std::this_thread::sleep_for(50ms)) {
+    if (std::chrono::steady_clock::now() > deadline)
+      throw SupersededJob("another job is rolling back the files of " +
+                          snapshot_directory.string());
+  }
+  {
+    const std::scoped_lock guard(mutex_);
+    holds_.push_back({snapshot_directory, std::move(lock)});
+  }
+  publish_deadline();
+} catch (const SupersededJob& error) {
+  const std::scoped_lock guard(mutex_);
+  superseded_reason_ = error.what();
+  throw;
+}
+
+void JournalOwnership::release_locks() {
+  std::vector<Hold> holds;
+  const std::scoped_lock guard(mutex_);
+  worker_deadline_ = nullptr;
+  holds.swap(holds_);
+}
+
+void JournalOwnership::publish_deadline() {
+  const std::scoped_lock guard(mutex_);
+  if (worker_deadline_ == nullptr) return;
+  BootClock::time_point deadline =
+      superseded_reason_ ? BootClock::time_point() : membership_deadline_;
+  for (const Hold& hold : holds_)
+    deadline = std::min(deadline, hold.lock->get_lease()->deadline.load());
+  *worker_deadline_ = deadline;
+}
+
+std::optional<std::string> JournalOwnership::check_leases() {
+  const std::scoped_lock guard(mutex_);
+  for (Hold& hold : holds_) {
+    const std::shared_ptr<const RecordLease> lease = hold.lock->get_lease();
+    const std::string path = UndoDirectory(hold.directory).get_path();
+    if (lease->is_superseded) return "another job has taken over " + path;
+    const BootClock::time_point now = BootClock::now();
+    const BootClock::time_point deadline = lease->deadline;
+    if (now < deadline) {
+      hold.expiry_report_time.reset();
+    } else if (!hold.expiry_report_time) {
+      hold.expiry_report_time = now;
+      spdlog::warn("the workers wait until their node has renewed its ownership record in {}",
+                   path);
+    } else if (now - *hold.expiry_report_time > unavailable_timeout_) {
+      return fmt::format(
+          "the ownership record in {} was not renewed within {} s "
+          "(--unavailable-timeout)",
+          path, unavailable_timeout_ / 1.0s);
+    }
+  }
+  return superseded_reason_;
+}
+
+}  // namespace tidemark

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <map>
+#include <stdexcept>
+
+#include "common/posix.h"
+#include "snapshot/ownership_record.h"
+
+namespace tidemark {
+
+// Another job has replaced this one as the user of a directory.
+struct SupersededJob : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+// A reader-writer lock between jobs, also on a file system whose locks do not reach other hosts.
+//
+// Each holder has a file lock and an OwnershipRecord, and may act only until its lease expires. An
+// exclusive lock removes the expired records, after which their jobs never get the lock again. A
+// file lock that reaches the successor keeps a paused holder from being superseded, and shows at
+// once that a holder on the same host has exited.
+//
+// The functions block, and throw std::exception. See docs/design/process-snapshots.md.
+class DirectoryLock {
+ public:
+  enum class Result : uint8_t {
+    locked,
+    // Another holder has its file lock, or has renewed its record since the first call.
+    in_use,
+    // Other holders have records, but show no sign of running.
+    awaiting_expiry,
+  };
+
+  static constexpr std::chrono::milliseconds kMinLeaseLength{4000};
+
+  // Creates `directory` as a private one. A `job_id` of 0 is never recorded as superseded. See
+  // OwnershipRecord::Handlers for `on_deadline_change`.
+  DirectoryLock(const std::filesystem::path& directory, uint64_t job_id,
+                std::chrono::milliseconds lease_length = kMinLeaseLength,
+                std::function<void()> on_deadline_change = {});
+
+  // The caller repeats these two until the result is `locked`. They throw SupersededJob.
+  // The first also converts an exclusive lock, atomically.
+  Result try_lock_shared();
+  Result try_lock_exclusive();
+  // Supersedes all holders at once, for a caller whose changes need not follow their last ones.
+  // Returns false instead if one has its file lock.
+  bool try_revoke_holders();
+  bool has_records() const { return !list_records().empty(); }
+
+  // Requires the lock.
+  std::shared_ptr<const RecordLease> get_lease() const { return record_->get_lease(); }
+
+ private:
+  struct Observation {
+    RecordName name;
+    // When `name` was first seen.
+    std::chrono::steady_clock::time_point time;
+    bool was_renewed = false;
+  };
+  using RecordMap = std::map<std::filesystem::path, RecordName>;
+
+  bool try_lock_file(short type) const;
+  RecordMap list_records() const;
+  std::unique_ptr<OwnershipRecord> try_create_record(const std::filesystem::path& path) const;
+  // Removes `records` if all have expired, and then returns `locked`. Requires a file lock that
+  // conflicts with those of their owners.
+  Result remove_expired_records(const RecordMap& records);
+  void mark_superseded(uint64_t job_id) const;
+  void check_not_superseded() const;
+  void supersede_previous_jobs() const;
+
+  const std::filesystem::path directory_;
+  const std::filesystem::path records_directory_ = directory_ / "owners";
+  const std::filesystem::path exclusive_path_ = records_directory_ / "exclusive";
+  const std::function<void()> on_deadline_change_;
+  FileDescriptor file_;
+  RecordName name_;
+  std::map<std::filesystem::path, Observation> observations_;
+  // It is removed before `file_` is closed.
+  std::unique_ptr<OwnershipRecord> record_;
+};
+
+}  // namespace tidemark
