@@ -12,6 +12,7 @@
 #include "restart/process/translated_calls.h"
 #include "restart/signals/timer_overruns.h"
 #include "restart/signals/wait_signals.h"
+#include "restart/signals/watchdog.h"
 
 namespace tidemark {
 namespace {
@@ -67,6 +68,7 @@ long run_unlogged_call(int number, const SystemCallArguments& arguments) {
   const auto execute = [&] { return execute_translated_call(number, arguments); };
   switch (rule) {
     case StateRule::process_local:
+      if (const auto result = try_run_watchdog_call(number, arguments)) return *result;
       require_commit_checkpoint(reason);
       return run_process_local_call(number, arguments);
     case StateRule::external_input:

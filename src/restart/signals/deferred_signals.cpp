@@ -7,6 +7,7 @@
 #include "restart/signals/handled_signals.h"
 #include "restart/signals/interface.h"
 #include "restart/signals/signal_timers.h"
+#include "restart/signals/watchdog.h"
 #include "restart/system/raw_system_call.h"
 
 namespace tidemark {
@@ -123,6 +124,7 @@ void release_signals_after_replay() {
   deferral = Deferral::none;
   for (DeferredSignal& signal : get_deferred_signals()) send_signal(signal);
   restore_timer_deadlines();
+  restore_watchdog_deadline();
 }
 
 }  // namespace tidemark

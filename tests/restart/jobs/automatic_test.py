@@ -2,6 +2,7 @@
 
 import os
 import re
+import time
 import unittest
 from pathlib import Path
 
@@ -10,6 +11,7 @@ from unsent_jobs import OwnPagesJob
 # The policy decides after 16 barriers.
 STEP_COUNT_AFTER_DECISION = 60
 LARGE_PART_SIZE = 16 << 20
+REPLAY_DELAY_SECONDS = 3
 
 
 def measure_node_pages(process_id: int) -> int:
@@ -44,6 +46,22 @@ class AutomaticTest(unittest.TestCase):
 
     def test_replay_resumes_after_a_commit_checkpoint(self) -> None:
         self.expect_rebuild_after_crash("one_event")
+
+    def test_watchdog_in_each_step_keeps_replay(self) -> None:
+        self.expect_rebuild_after_crash("watchdog")
+
+    def test_replayed_alarm_keeps_its_deadline(self) -> None:
+        job = self.start_job("deadline")
+        job.wait_for_steps(STEP_COUNT_AFTER_DECISION)
+        (job.path / "hold").touch()
+        job.kill_nodes(job.wait_for_unsent_pages()[1]["node"])
+        job.wait_for_held_process(set())
+        time.sleep(REPLAY_DELAY_SECONDS)
+        (job.path / "hold").unlink()
+        self.finish_job(job)
+        delays = [float(delay) for delay in re.findall(r"deadline delay (.*)", job.read_messages())]
+        self.assertEqual(len(delays), 4)
+        self.assertLess(max(delays), REPLAY_DELAY_SECONDS)
 
     def test_one_rank_that_returns_errors_selects_diffs(self) -> None:
         job = self.start_job("return_errors")

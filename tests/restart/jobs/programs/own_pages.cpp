@@ -5,10 +5,13 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
+#include <sys/time.h>
 #include <tidemark/tidemark.h>
 #include <unistd.h>
 
+#include <chrono>
 #include <csignal>
 #include <set>
 #include <span>
@@ -23,9 +26,11 @@ using tidemark::call_kernel;
 constexpr size_t kWordsPerPage = 512;
 constexpr size_t kUnverifiedIndex = 64 * kWordsPerPage;
 constexpr uint64_t kEventStep = 30;
+constexpr unsigned kAlarmSeconds = 2000;
 constexpr timespec kPollInterval{0, 5'000'000};
 
 std::set<std::string> features;
+std::chrono::system_clock::time_point latest_deadline;
 const long first_process_id = call_kernel(SYS_getpid);
 
 // These system calls bypass the input log.
@@ -56,7 +61,38 @@ void verify_words(std::span<const uint64_t> words, uint64_t step) {
   fmt::print("verified {} words\n", words.size());
 }
 
+void postpone_watchdog(uint64_t step) {
+  TIDEMARK_CHECK((::alarm(0) == 0) == (step == 1));
+  TIDEMARK_CHECK(::alarm(kAlarmSeconds / 2) == 0);
+  const itimerval setting{.it_value = {kAlarmSeconds, 0}};
+  itimerval previous{};
+  TIDEMARK_CHECK(::setitimer(ITIMER_REAL, &setting, &previous) == 0);
+  TIDEMARK_CHECK(previous.it_value.tv_sec > 0 && previous.it_value.tv_sec <= kAlarmSeconds / 2);
+  rlimit limit{};
+  TIDEMARK_CHECK(::getrlimit(RLIMIT_STACK, &limit) == 0);
+}
+
+// The second call is in the log, and sets the deadline.
+void set_deadline(uint64_t step) {
+  if (step == 1) ::alarm(2 * kAlarmSeconds);
+  if (step != kEventStep) return;
+  ::alarm(kAlarmSeconds);
+  latest_deadline = std::chrono::system_clock::now() + std::chrono::seconds(kAlarmSeconds);
+}
+
+void print_deadline_delay() {
+  const auto now = std::chrono::system_clock::now();
+  itimerval timer{};
+  TIDEMARK_CHECK(::getitimer(ITIMER_REAL, &timer) == 0 && timer.it_value.tv_sec > 0);
+  const auto deadline = now + std::chrono::seconds(timer.it_value.tv_sec) +
+                        std::chrono::microseconds(timer.it_value.tv_usec);
+  fmt::print("deadline delay {}\n",
+             std::chrono::duration<double>(deadline - latest_deadline).count());
+}
+
 void make_calls(uint64_t step) {
+  if (features.contains("watchdog")) postpone_watchdog(step);
+  if (features.contains("deadline")) set_deadline(step);
   if (features.contains("raise")) std::raise(SIGUSR1);
   if (features.contains("timestamp")) __builtin_ia32_rdtsc();
   if (features.contains("events") || (features.contains("one_event") && step == kEventStep))
@@ -101,6 +137,7 @@ int main(int argument_count, char** arguments) {
   tdm_map_region("words", word_count * sizeof(uint64_t), &address);
   const std::span words(static_cast<uint64_t*>(address), word_count);
   const uint64_t step_count = run_steps(words);
+  if (features.contains("deadline")) print_deadline_delay();
   const bool is_first_rank = tdm_get_rank() == 0;
   if (is_first_rank && !features.contains("late_exit")) verify_words(words, step_count);
   tdm_finalize_worker();
