@@ -9,6 +9,9 @@ namespace {
 constexpr int kRankBitCount = 20;
 constexpr int kKeyShift = kRankBitCount + 2;
 constexpr uint64_t kFirstHashedKey = 3;
+// The keys of paths are below it.
+constexpr uint64_t kFirstLockKey = uint64_t{3} << (62 - kKeyShift);
+constexpr uint64_t kLockedInodeCount = uint64_t{1} << (61 - kKeyShift);
 constexpr uint32_t kMaxCountPerKind = 25'000;
 static_assert(4 * kMaxCountPerKind + 10'000 < PathUseTable::kSlotCount);
 
@@ -23,6 +26,13 @@ PathKey compute_path_key(std::string_view path, PathAspect aspect) {
   const uint64_t hash = std::hash<std::string_view>()(path) >> (kKeyShift + 1);
   return PathKey{kFirstHashedKey + hash + to_index(aspect)};
 }
+
+PathKey compute_lock_key(uint64_t inode, bool is_exclusive) {
+  // The modulus is odd, so that the high bits count too.
+  return PathKey{kFirstLockKey + inode % (kLockedInodeCount - 1) * 2 + (is_exclusive ? 1 : 0)};
+}
+
+bool is_lock_key(PathKey key) { return to_index(key) >= kFirstLockKey; }
 
 bool is_bytecode_cache(std::string_view path) {
   return path.ends_with("/__pycache__") || path.find("/__pycache__/") != std::string_view::npos;

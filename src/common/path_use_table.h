@@ -1,5 +1,6 @@
-// What a node and its workers know about the uses of paths in the common directories. The table is
-// in their shared memory. All functions are lock-free and async-signal-safe.
+// What a node and its workers know about the uses of file locks, and of paths in the common
+// directories. The table is in their shared memory. Its functions are lock-free and
+// async-signal-safe.
 #pragma once
 
 #include <array>
@@ -21,7 +22,7 @@ enum class PathAspect : uint8_t {
   type,
 };
 
-// A hash of a path and an aspect, or one of the two constants.
+// A hash of a path and an aspect, that of a lock, or one of the two constants.
 enum class PathKey : uint64_t {};
 // Stands for all paths, when too many are in use.
 inline constexpr PathKey kAnyPathKey{1};
@@ -29,6 +30,10 @@ inline constexpr PathKey kAnyPathKey{1};
 inline constexpr PathKey kLinkedFileKey{2};
 // `path` is absolute, and has no symbolic links.
 PathKey compute_path_key(std::string_view path, PathAspect aspect);
+// The key of the locks of a file, or with `is_exclusive` that of its exclusive locks. To take a lock
+// is an `access`, and to take it again in a restore is a `write`.
+PathKey compute_lock_key(uint64_t inode, bool is_exclusive);
+bool is_lock_key(PathKey key);
 
 // Python validates each such file against its source, and ignores a failure to write it.
 bool is_bytecode_cache(std::string_view path);

@@ -32,7 +32,7 @@ CommonDirectoryWatcher::CommonDirectoryWatcher(const std::vector<std::string>& d
                                                Mapping table, uint64_t observer)
     : mapping_(std::move(table)),
       observer_(observer),
-      inotify_(::inotify_init1(IN_NONBLOCK | IN_CLOEXEC)) {
+      inotify_(directories.empty() ? -1 : ::inotify_init1(IN_NONBLOCK | IN_CLOEXEC)) {
   ::clock_gettime(CLOCK_REALTIME, &start_time_);
   for (const std::string& directory : directories)
     watch_tree(fs::weakly_canonical(directory), false);
@@ -72,7 +72,7 @@ void CommonDirectoryWatcher::watch_tree(const fs::path& directory, bool is_new) 
 }
 
 std::vector<PathUse> CommonDirectoryWatcher::take_new_uses() {
-  read_events();
+  if (inotify_.get() >= 0) read_events();
   if (const uint64_t version = table_.get_version();
       std::exchange(table_version_, version) != version) {
     is_slot_taken_.resize(PathUseTable::kSlotCount);

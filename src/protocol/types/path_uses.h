@@ -1,5 +1,5 @@
-// The uses of paths in the common directories that make a job's result unverified. Two uses with
-// one key conflict, in either order, if they are
+// The uses of file locks, and of paths in the common directories, that make a job's result
+// unverified. Two uses with one key conflict, in either order, if they are
 // - a dependency, and a change that another node has seen, or
 // - a write, and another rank's access.
 #pragma once

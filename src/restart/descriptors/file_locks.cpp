@@ -7,6 +7,7 @@
 
 #include "restart/descriptors/descriptor_table.h"
 #include "restart/descriptors/file_repair.h"
+#include "restart/descriptors/lock_uses.h"
 #include "restart/descriptors/predecessors.h"
 #include "restart/system/proc_files.h"
 
@@ -181,6 +182,7 @@ void restore_file_locks(const std::vector<FileLock>& locks) {
     mark_lock_holder();
     // A restore creates an unlinked file anew.
     lock.inode = get_inode(lock.descriptor);
+    record_restored_lock(lock.descriptor, lock.is_exclusive);
     wait_for_lock(lock);
   }
   read_file_locks(-1);
@@ -194,6 +196,7 @@ void restore_deferred_file_locks() {
 long execute_lock_call(const Call& call) {
   mark_lock_holder();
   const long result = call.execute_call();
+  if (result == 0) record_lock_call(call);
   std::vector<FileLock>& locks = get_lock_state().skipped_locks;
   if (locks.empty() || call.number != SYS_flock || (call.arguments[1] & LOCK_UN) != 0) {
     return result;

@@ -7,6 +7,7 @@
 #include <filesystem>
 
 #include "restart/descriptors/descriptor_table.h"
+#include "restart/descriptors/lock_uses.h"
 #include "restart/descriptors/file_location.h"
 #include "restart/descriptors/long_paths.h"
 #include "restart/descriptors/scratch_root.h"
@@ -64,7 +65,7 @@ class HostPaths final : public ProcessResource {
   }
   // Whether a rank on its first host records its common paths, which displaced ranks may change.
   bool requires_record() const {
-    return !is_on_other_host_ && classifier_ != nullptr && recorder_.has_table() &&
+    return !is_on_other_host_ && has_common_directories_ && recorder_.has_table() &&
            get_real_process_id() == log_state.process_id;
   }
   CommonPathRecorder& get_recorder() { return recorder_; }
@@ -86,6 +87,7 @@ class HostPaths final : public ProcessResource {
   PathClassifier* classifier_ = nullptr;
   CommonPathRecorder recorder_;
   SubprocessTracer tracer_;
+  bool has_common_directories_ = false;
   bool is_on_other_host_ = false;
   FirstReason reason_;
   std::atomic<bool> has_reported_ = false;
@@ -98,7 +100,9 @@ constinit SetupPaths setup_paths;
 
 void HostPaths::record_first_host(FirstHost first_host) {
   first_identity_ = read_host_identity();
+  const bool has_common_directories = !first_host.common_directories.empty();
   classifier_ = new PathClassifier(std::move(first_host), changed_paths, &recorder_);
+  has_common_directories_ = has_common_directories;
   if (is_on_other_host_) report_violation("it", setup_paths.check_paths(*classifier_));
 }
 
@@ -184,6 +188,7 @@ void record_first_host(const std::vector<std::string>& common_directories) {
 
 void set_path_use_table(PathUseTable* table, Rank rank) {
   host_paths.get_recorder() = {table, rank};
+  set_lock_use_table(table, rank);
 }
 
 void record_displaced_call(long number, const SystemCallArguments& arguments) {

@@ -20,7 +20,7 @@ void end_setup_tracking();
 // second says that later ones are missing. They make no system call, and are async-signal-safe.
 void record_displaced_call(long number, const SystemCallArguments& arguments);
 void record_displaced_gap();
-// Precedes install_call_filter() and each restore. `table` is null without common directories, and
+// Precedes install_call_filter() and each restore. `table` is null in a detached replay, and
 // otherwise stays mapped until the process ends.
 void set_path_use_table(PathUseTable* table, Rank rank);
 // Returns why another host may lack a file or a directory of the program. Thread-safe.

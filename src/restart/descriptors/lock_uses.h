@@ -1,0 +1,17 @@
+// A file lock is free between its holder's failure and the restore, so the result is unverified if
+// another rank ever takes a conflicting lock of that file. These functions enter both uses in the
+// node's PathUseTable. They do not allocate, and are thread-safe.
+#pragma once
+
+#include "common/path_use_table.h"
+#include "restart/log/call.h"
+
+namespace tidemark {
+
+// Nothing is recorded while `table` is null.
+void set_lock_use_table(PathUseTable* table, Rank rank);
+// Follows a successful call with Effect::lock.
+void record_lock_call(const Call& call);
+void record_restored_lock(int descriptor, bool is_exclusive);
+
+}  // namespace tidemark
