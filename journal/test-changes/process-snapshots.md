@@ -22,3 +22,13 @@ under load, so that rank's system calls were a wrong guess. The points have not 
 Two tests replace it, and passed 64 runs each under that load. `outputs_after_termination_signal_are_rolled_back` has the same assertions, but its handler sets a flag, and
 the program writes afterwards. `outputs_of_termination_handlers_are_rolled_back_or_unverified` keeps the handler, and requires exact files in both outcomes.
 **It is weaker:** it also accepts status 1 with the handler as the cause. No independent reviewer has checked this change.
+
+The cause was found later: the handler had run on the second thread of OpenMP ([the account](../bugs/termination-handler-on-second-thread.md)).
+`outputs_of_termination_handlers_are_rolled_back` is back with its original assertions, and the weaker test is gone. A new one forces that thread.
+
+## The states of files
+
+| Test | Change |
+|---|---|
+| `open_file_that_changed_after_stop_is_unverified` | It expects the new message, with the file's present size in place of the rank |
+| `journal_that_may_be_outdated_is_unverified` | Its first job resumes from a copy, and appends to `held/4`. The second one required that a resume from the original is not unverified, although that file was wrong. The test now restores the file between the jobs. Its assertions are unchanged |

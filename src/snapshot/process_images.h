@@ -9,7 +9,6 @@
 #include "common/posix.h"
 #include "protocol/types/path_uses.h"
 #include "protocol/types/worker_messages.h"
-#include "snapshot/open_files.h"
 
 namespace tidemark {
 
@@ -31,10 +30,7 @@ struct RankImage {
   StreamOffsets checkpoint_streams;
   // The job has read and printed this much.
   StreamOffsets final_streams;
-  // It is empty unless the job stops at the snapshot.
-  std::vector<OpenFile> open_files;
-  TIDEMARK_FIELDS(rank, commit_count, checkpoint, log, checkpoint_streams, final_streams,
-                  open_files)
+  TIDEMARK_FIELDS(rank, commit_count, checkpoint, log, checkpoint_streams, final_streams)
 };
 
 // The images of one node, or of all.

@@ -5,16 +5,16 @@
 
 #include <algorithm>
 #include <cinttypes>
+#include <fstream>
 
 #include "common/files.h"
 #include "snapshot/directory.h"
+#include "snapshot/undo_heads.h"
 
 namespace tidemark {
 namespace {
 
 namespace fs = std::filesystem;
-
-constexpr std::string_view kGenerationExtension = ".generation";
 
 // Returns 0 if the file is missing.
 uint64_t read_inode(const fs::path& path) {
@@ -34,6 +34,12 @@ bool try_lock_file(const FileDescriptor& file, short type, const std::string& pa
 
 }  // namespace
 
+std::string read_boot_id() {
+  std::string boot_id;
+  std::getline(std::ifstream(kBootIdPath), boot_id);
+  return boot_id;
+}
+
 std::vector<UndoDirectory::Entry> UndoDirectory::list_entries(std::string_view extension,
                                                               uint64_t first_barrier_count) const {
   std::vector<Entry> entries;
@@ -52,17 +58,15 @@ std::vector<UndoDirectory::Entry> UndoDirectory::list_entries(std::string_view e
   return entries;
 }
 
-UndoRecord UndoDirectory::read_record(const Entry& entry) {
-  const File file(open_trusted_file(entry.path), entry.path);
+Bytes UndoDirectory::read_encoding(const fs::path& path) {
+  const File file(open_trusted_file(path), path);
   uint64_t checksum = 0;
   file.read_bytes(0, std::as_writable_bytes(std::span(&checksum, 1)));
-  const Bytes encoding = Bytes::create(file.get_size() - sizeof checksum, [&](auto target) {
-    file.read_bytes(sizeof checksum, target);
-  });
-  std::optional<UndoRecord> record;
-  if (compute_record_checksum(encoding) == checksum) record = decode_value<UndoRecord>(encoding);
-  if (!record) throw DamagedSnapshot(entry.path.string() + " does not match its checksum");
-  return std::move(*record);
+  Bytes encoding = Bytes::create(file.get_size() - sizeof checksum,
+                                 [&](auto target) { file.read_bytes(sizeof checksum, target); });
+  if (compute_record_checksum(encoding) != checksum)
+    throw DamagedSnapshot(path.string() + " does not match its checksum");
+  return encoding;
 }
 
 fs::path UndoDirectory::generate_path(uint64_t barrier_count, std::string_view extension) const {
@@ -71,13 +75,25 @@ fs::path UndoDirectory::generate_path(uint64_t barrier_count, std::string_view e
                              extension);
 }
 
-void UndoDirectory::add_generation(uint64_t barrier_count, SnapshotProcesses& processes) const {
+std::string UndoDirectory::add_entry(uint64_t barrier_count, std::string_view extension,
+                                     const Bytes& encoding) const {
   create_private_directory(path_);
-  const fs::path path = generate_path(barrier_count, kGenerationExtension);
-  File(path, O_WRONLY | O_CREAT | O_EXCL).sync_to_disk();
+  const fs::path path = generate_path(barrier_count, extension);
+  const File file(path, O_WRONLY | O_CREAT | O_EXCL);
+  const uint64_t checksum = compute_record_checksum(encoding);
+  file.append_bytes(std::as_bytes(std::span(&checksum, 1)));
+  file.append_bytes(encoding.get_view());
+  file.sync_to_disk();
   sync_directory(path_);
-  processes.journal_file_name = path.filename();
-  processes.journal_inode = read_inode(path);
+  return path.filename();
+}
+
+void UndoDirectory::add_generation(uint64_t barrier_count, const Bytes& file_states,
+                                   SnapshotProcesses& processes) const {
+  create_private_directory(path_);
+  UndoHeads(*this).create_file();
+  processes.journal_file_name = add_entry(barrier_count, kGenerationExtension, file_states);
+  processes.journal_inode = read_inode(path_ / processes.journal_file_name);
 }
 
 bool UndoDirectory::has_generation(const SnapshotProcesses& processes) const {
@@ -93,6 +109,8 @@ void UndoDirectory::remove_later_generations(uint64_t barrier_count,
   for (const Entry& entry : list_entries(kGenerationExtension, barrier_count)) {
     if (entry.path.filename() != processes.journal_file_name) fs::remove(entry.path);
   }
+  for (const Entry& entry : list_entries(kStatesExtension, barrier_count + 1))
+    fs::remove(entry.path);
   sync_directory(path_);
 }
 
@@ -118,18 +136,10 @@ bool UndoDirectory::try_remove_all_entries() const {
   if (!fs::exists(path_) || !list_manifests(path_.parent_path()).empty()) return true;
   const UndoLock lock(*this);
   if (!lock.try_lock_exclusive()) return false;
+  fs::remove(path_ / kUndoHeadsName);
   for (const Entry& entry : list_entries("", 0)) fs::remove(entry.path);
   sync_directory(path_);
   return true;
-}
-
-void UndoDirectory::record_rollback(uint64_t barrier_count) const {
-  const File file(path_ / fmt::format("{}-0.rollback", barrier_count), O_WRONLY | O_CREAT);
-  sync_directory(path_);
-}
-
-bool UndoDirectory::has_rollback_since(uint64_t barrier_count) const {
-  return !list_entries(".rollback", barrier_count).empty();
 }
 
 void UndoDirectory::add_recreated_file(uint64_t barrier_count, uint64_t inode) const {

@@ -7,9 +7,16 @@
 
 #include "common/posix.h"
 #include "common/undo_record.h"
+#include "snapshot/file.h"
 #include "snapshot/process_images.h"
 
 namespace tidemark {
+
+inline constexpr std::string_view kGenerationExtension = ".generation";
+inline constexpr std::string_view kStatesExtension = ".files";
+
+// The contents of kBootIdPath.
+std::string read_boot_id();
 
 class UndoDirectory {
  public:
@@ -26,11 +33,21 @@ class UndoDirectory {
   const std::filesystem::path& get_path() const { return path_; }
   // The files with `extension` from `first_barrier_count` on, in ascending order.
   std::vector<Entry> list_entries(std::string_view extension, uint64_t first_barrier_count) const;
-  // Throws DamagedSnapshot for a wrong checksum.
-  static UndoRecord read_record(const Entry& entry);
+  // These two throw DamagedSnapshot for a missing file or a wrong checksum.
+  template <class Value>
+  static Value read_value(const std::filesystem::path& path) {
+    std::optional<Value> value = decode_value<Value>(read_encoding(path));
+    if (!value) throw DamagedSnapshot(path.string() + " cannot be decoded");
+    return std::move(*value);
+  }
+  static UndoRecord read_record(const Entry& entry) { return read_value<UndoRecord>(entry.path); }
+  // Durably adds a file for read_value(), and returns its name.
+  std::string add_entry(uint64_t barrier_count, std::string_view extension,
+                        const Bytes& encoding) const;
 
   // Sets the journal's members of `processes`. It precedes the publication of their manifest.
-  void add_generation(uint64_t barrier_count, SnapshotProcesses& processes) const;
+  void add_generation(uint64_t barrier_count, const Bytes& file_states,
+                      SnapshotProcesses& processes) const;
   bool has_generation(const SnapshotProcesses& processes) const;
   // Whether the journal is the one to which the generation's job has written, and no copy of it.
   bool is_original(const SnapshotProcesses& processes) const;
@@ -42,9 +59,6 @@ class UndoDirectory {
   // uses the journal.
   bool try_remove_all_entries() const;
 
-  // Precedes a rollback that changes files, whose times then differ from those at any barrier.
-  void record_rollback(uint64_t barrier_count) const;
-  bool has_rollback_since(uint64_t barrier_count) const;
   // The records of a removed file also apply to the copy that a rollback has made of it.
   void add_recreated_file(uint64_t barrier_count, uint64_t inode) const;
   bool is_recreated_file(uint64_t inode) const;
@@ -56,6 +70,7 @@ class UndoDirectory {
   std::string find_incomplete_mark(uint64_t first_barrier_count) const;
 
  private:
+  static Bytes read_encoding(const std::filesystem::path& path);
   std::filesystem::path generate_path(uint64_t barrier_count, std::string_view extension) const;
 
   const std::filesystem::path path_;

@@ -64,12 +64,15 @@ class ContinuationTest(ResumeTestCase):
         self.expect_exact_files()
 
     @run_in_sandbox
-    def test_outputs_of_termination_handlers_are_rolled_back_or_unverified(self):
-        """Whether a handler's output has an undo record depends on what the signal interrupts."""
+    def test_outputs_of_termination_handlers_are_rolled_back(self):
         self.terminate_job("handler")
-        attempt = self.resume_job(3)
-        if attempt.wait_for_exit() != {0}:
-            self.expect_exit(attempt, 1, "has finished, but .* unverified: .* a signal handler")
+        self.expect_exit(self.resume_job(3), 0)
+        self.expect_exact_files()
+
+    @run_in_sandbox
+    def test_outputs_of_termination_handlers_on_other_threads_are_rolled_back(self):
+        self.terminate_job("thread_handler")
+        self.expect_exit(self.resume_job(3), 0)
         self.expect_exact_files()
 
     @run_in_sandbox

@@ -132,7 +132,7 @@ class RefusalTest(ResumeTestCase):
         self.stop_job(self.start_job(2), 4)
         (SHARED_DIRECTORY / "work/history-1").write_text("")
         self.set_holds()
-        self.expect_exit(self.resume_job(2), 1, UNVERIFIED_PATTERN + "history-1, which rank 1 has")
+        self.expect_exit(self.resume_job(2), 1, UNVERIFIED_PATTERN + "history-1 .* has 0 bytes")
 
     @run_in_sandbox
     def test_missing_record_is_unverified(self):
@@ -161,6 +161,8 @@ class RefusalTest(ResumeTestCase):
         self.stop_job(self.start_job(2), 4)
         copy_directory = SHARED_DIRECTORY / "copy"
         run_as_user("cp", "-a", SNAPSHOT_DIRECTORY, copy_directory, check=True)
+        held_path = SHARED_DIRECTORY / "held/4"
+        held_contents = held_path.read_bytes()
         for options, message in (
                 (["--resume", copy_directory], "directory was copied"),
                 (["--resume", SNAPSHOT_DIRECTORY, "--snapshot-directory",
@@ -171,6 +173,8 @@ class RefusalTest(ResumeTestCase):
             attempt.kill_hosts()
             self.assertIn(message, attempt.read_log())
             self.assertEqual("unverified" in attempt.read_log(), "continuing" not in message)
+            # The job has appended to this file, which the next resume would report instead.
+            held_path.write_bytes(held_contents)
 
     @run_in_sandbox
     def test_partly_read_standard_input_is_refused(self):

@@ -5,7 +5,9 @@
 
 #include <nlohmann/json.hpp>
 
+#include "node/workers/worker_environment.h"
 #include "protocol/types/path_use_summary.h"
+#include "snapshot/file_states.h"
 
 namespace tidemark {
 
@@ -15,8 +17,8 @@ std::string describe_image_options(const NodeOptions& options) {
                      options.restart.common_directories);
 }
 
-bool ImageExporter::begin_snapshot(uint64_t barrier_count, bool stops_job) {
-  snapshot_ = std::make_shared<Snapshot>(Snapshot{barrier_count, stops_job});
+bool ImageExporter::begin_snapshot(uint64_t barrier_count) {
+  snapshot_ = std::make_shared<Snapshot>(Snapshot{barrier_count});
   for (const RankStatus& status : protocol_.get_rank_statuses()) add_rank(status);
   return !snapshot_->exports.empty();
 }
@@ -79,7 +81,6 @@ void ImageExporter::handle_interruption_end(Rank rank, const InterruptionEnded& 
   } else {
     entry->source.image.final_streams = streams;
   }
-  if (snapshot_->stops_job) entry->source.stopped_process_id = workers_.get_program_id(rank);
   remove_worker(rank);
 }
 
@@ -104,13 +105,35 @@ void ImageExporter::advance_exports() {
     if (entry.has_answer && entry.source.files && !std::exchange(entry.is_writing, true))
       write_image(rank, entry.source);
   }
-  if (snapshot_->exports.empty() && snapshot_->part_description) report_part();
+  if (!snapshot_->exports.empty() || !snapshot_->part_description) return;
+  if (snapshot_->images.images.empty() || !has_other_hosts(options_)) return report_part();
+  if (!std::exchange(snapshot_->has_local_states, true)) write_local_states();
+}
+
+void ImageExporter::write_local_states() {
+  disk_thread_.post_task_with_continuation(
+      [this, journal = UndoDirectory(options_.snapshots.directory), images = snapshot_->images,
+       barrier_count = snapshot_->barrier_count, weak_snapshot = std::weak_ptr(snapshot_)] {
+        std::string error;
+        try {
+          const FileStates states =
+              describe_used_files(journal, barrier_count, images, FileScope::host_local);
+          if (!states.files.empty())
+            journal.add_entry(barrier_count, kStatesExtension, encode_value(states));
+        } catch (const std::exception& exception) {
+          error = exception.what();
+        }
+        return [this, error, weak_snapshot] {
+          if (weak_snapshot.expired()) return;
+          if (snapshot_->images.missing_reason.empty()) snapshot_->images.missing_reason = error;
+          report_part();
+        };
+      });
 }
 
 void ImageExporter::write_image(Rank rank, const Source& source) {
   disk_thread_.post_task_with_continuation(
-      [this, rank, image = source.image, files = source.files,
-       process_id = source.stopped_process_id, runtime = runtime_,
+      [this, rank, image = source.image, files = source.files, runtime = runtime_,
        directory = options_.snapshots.directory, barrier_count = snapshot_->barrier_count,
        weak_snapshot = std::weak_ptr(snapshot_)]() mutable -> DiskThread::Continuation {
         if (weak_snapshot.expired()) return {};
@@ -122,7 +145,6 @@ void ImageExporter::write_image(Rank rank, const Source& source) {
             image.checkpoint = write_image_file(directory, barrier_count, files->checkpoint,
                                                 files->checkpoint_size);
             image.log = write_image_file(directory, barrier_count, files->log, files->log_size);
-            if (process_id != 0) image.open_files = list_open_files(process_id);
             images.images = {image};
           } else {
             images.missing_reason = fmt::format("rank {}: {}", to_index(rank), files->error);

@@ -24,7 +24,7 @@ class ImageExporter {
         disk_thread_(io_context, "--snapshot-directory " + options.snapshots.directory) {}
 
   // See SnapshotHost::begin_images(). Returns whether a local rank needs an image.
-  bool begin_snapshot(uint64_t barrier_count, bool stops_job);
+  bool begin_snapshot(uint64_t barrier_count);
   // Passes the description to the protocol, with the images once they are durable.
   void handle_part_written(std::string description);
   void abandon_snapshot() { snapshot_.reset(); }
@@ -41,8 +41,6 @@ class ImageExporter {
     RankImage image;
     // Null until they are open.
     std::shared_ptr<ReplayFiles> files;
-    // It is set if the program stays in the barrier.
-    pid_t stopped_process_id = 0;
   };
   struct Export {
     Source source;
@@ -53,19 +51,21 @@ class ImageExporter {
   };
   struct Snapshot {
     uint64_t barrier_count = 0;
-    bool stops_job = false;
     std::map<Rank, Export> exports;
     ImageSet images;
     std::set<PathUse> path_uses;
     std::optional<std::string> part_description;
     // Why a file could not be written.
     std::string error;
+    bool has_local_states = false;
   };
 
   void add_rank(const RankStatus& status);
   Export* find_unanswered_export(Rank rank);
   void advance_exports();
   void write_image(Rank rank, const Source& source);
+  // The coordinator describes only the files that it sees itself.
+  void write_local_states();
   void report_part();
 
   const NodeOptions& options_;

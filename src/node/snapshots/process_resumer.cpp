@@ -47,7 +47,7 @@ struct ProcessResumer::Context {
   void await_lease(Preparation& preparation) const;
   void lock_exclusively(Preparation& preparation);
   void roll_back_files(Preparation& preparation);
-  void check_open_files(const Preparation& preparation) const;
+  void check_files(const Preparation& preparation) const;
   void lock_shared();
   // Precedes the start of a worker whose changes the resumed directory's journal will not have.
   void leave_journal(uint64_t barrier_count);
@@ -60,6 +60,8 @@ struct ProcessResumer::Context {
   std::optional<UndoLock> rollback_lock;
   std::optional<UndoLock> worker_lock;
   bool has_left_journal = false;
+  // The result of check_local_files().
+  std::optional<std::string> local_change;
 };
 
 void ProcessResumer::Context::check_job(Preparation& preparation) const {
@@ -136,17 +138,14 @@ void ProcessResumer::Context::lock_exclusively(Preparation& preparation) {
   }
 }
 
-void ProcessResumer::Context::check_open_files(const Preparation& preparation) const {
+void ProcessResumer::Context::check_files(const Preparation& preparation) const {
   const UndoDirectory journal(directory);
-  if (journal.has_rollback_since(preparation.get_barrier_count())) return;
-  for (const RankImage& image : preparation.images.images) {
-    const auto file = std::ranges::find_if(image.open_files, has_file_changed);
-    if (file == image.open_files.end()) continue;
-    return journal.mark_incomplete(
-        preparation.get_barrier_count(),
-        fmt::format("{}, which rank {} has open, has changed since the stop", file->path,
-                    to_index(image.rank)));
-  }
+  const uint64_t barrier_count = preparation.get_barrier_count();
+  // A mark names the cause of a difference.
+  if (!journal.find_incomplete_mark(barrier_count).empty()) return;
+  const std::string reason =
+      find_changed_file(journal, barrier_count, preparation.get_processes(), FileScope::all);
+  if (!reason.empty()) journal.mark_incomplete(barrier_count, reason);
 }
 
 void ProcessResumer::Context::roll_back_files(Preparation& preparation) {
@@ -159,7 +158,7 @@ void ProcessResumer::Context::roll_back_files(Preparation& preparation) {
       if (wrapper && wrapper->tee) rollback.add_tee_file(*wrapper->tee);
     }
     rollback.apply_records(preparation.get_processes(), [&] { await_lease(preparation); });
-    check_open_files(preparation);
+    check_files(preparation);
     rollback_lock->try_lock_shared();
     spdlog::warn("continuing {} processes from barrier {}{}", preparation.images.images.size(),
                  barrier_count,
@@ -315,6 +314,22 @@ void ProcessResumer::record_start_in_main() {
   disk_thread_.post_task(
       [context = context_, barrier_count = resume_point_.get_id().barrier_count] {
         context->leave_journal(barrier_count);
+      });
+}
+
+void ProcessResumer::check_local_files(std::function<void(std::string reason)> on_change) {
+  disk_thread_.post_task_with_continuation(
+      [context = context_, on_change = std::move(on_change), id = resume_point_.get_id()] {
+        std::optional<std::string>& reason = context->local_change;
+        try {
+          if (!reason) {
+            reason = find_changed_file(UndoDirectory(context->directory), id.barrier_count, {},
+                                       FileScope::host_local);
+          }
+        } catch (const std::exception& error) {
+          reason = error.what();
+        }
+        return reason->empty() ? DiskThread::Continuation() : std::bind_front(on_change, *reason);
       });
 }
 

@@ -33,6 +33,8 @@ class ProcessResumer {
   bool has_images() const { return resume_point_.get_id().has_images != 0; }
   // Precedes each start of a rank unless has_images().
   void record_start_in_main();
+  // Precedes open_image(). It compares the files on this host's own disk with the snapshot, once.
+  void check_local_files(std::function<void(std::string reason)> on_change);
   // Calls `on_opened` in any case, unless cancel_start() precedes that.
   // Before that, `on_path_uses` gets the rank's part of ImageSet::path_uses.
   void open_image(Rank rank, WorkerStart start,

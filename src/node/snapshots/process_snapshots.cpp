@@ -33,9 +33,9 @@ void ProcessSnapshots::handle_configuration(const Configuration& configuration) 
     generation = 1;
 }
 
-void ProcessSnapshots::begin_snapshot(uint64_t barrier_count, bool stops_job) {
+void ProcessSnapshots::begin_snapshot(uint64_t barrier_count, bool) {
   ++components_.node_state.snapshot_generation;
-  if (exporter_.begin_snapshot(barrier_count, stops_job)) resumer_.lock_journal();
+  if (exporter_.begin_snapshot(barrier_count)) resumer_.lock_journal();
 }
 
 void ProcessSnapshots::remove_worker(Rank rank) {
@@ -63,6 +63,8 @@ bool ProcessSnapshots::try_open_image(
     resumer_.record_start_in_main();
     return false;
   }
+  resumer_.check_local_files(
+      std::bind_front(&NodeProtocol::report_unverified_result, &components_.protocol, rank));
   resumer_.open_image(rank, start,
                       std::bind_front(&NodeProtocol::report_path_uses, &components_.protocol),
                       std::move(on_opened));

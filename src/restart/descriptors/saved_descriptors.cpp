@@ -53,10 +53,6 @@ FileIdentity read_identity(int descriptor) {
   return get_identity(get_descriptor_status(descriptor).status);
 }
 
-bool is_inherited(int descriptor) {
-  return inherited_identities[descriptor] == read_identity(descriptor);
-}
-
 // Two descriptors share a description if a change of one's flags shows in the other's.
 bool is_same_description(const SavedDescriptor& first, const SavedDescriptor& second) {
   if (first.flags != second.flags || first.location.path != second.location.path) return false;
@@ -189,6 +185,10 @@ void open_placeholder(int descriptor, int flags) {
 }
 
 }  // namespace
+
+bool is_inherited(int descriptor) {
+  return inherited_identities[descriptor] == read_identity(descriptor);
+}
 
 void sync_open_files() {
   for (const int descriptor : list_application_descriptors()) {

@@ -77,6 +77,9 @@ void check_descriptor_restored(int descriptor);
 void check_outputs_restored();
 
 // In a trial, its restore only checks that the files can be opened.
+// Whether the process has had the file at `descriptor` since its start.
+bool is_inherited(int descriptor);
+
 ProcessResource& get_descriptor_resource();
 
 }  // namespace tidemark

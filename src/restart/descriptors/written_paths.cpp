@@ -29,6 +29,8 @@ void access_paths(Function&& function) {
   });
 }
 
+}  // namespace
+
 std::string to_absolute_path(int directory, const char* path) {
   if (path[0] == '/') return path;
   if (directory != AT_FDCWD)
@@ -37,8 +39,6 @@ std::string to_absolute_path(int directory, const char* path) {
   call_kernel(SYS_getcwd, working_directory.data(), working_directory.size());
   return fmt::format("{}/{}", working_directory.c_str(), path);
 }
-
-}  // namespace
 
 void add_written_path(int directory, const char* path) {
   // A child may have inherited the mutex locked.

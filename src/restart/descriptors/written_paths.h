@@ -1,9 +1,14 @@
 // Collects the results of get_written_paths(). Any thread may call these, also in a signal handler.
 #pragma once
 
+#include <string>
+
 #include "restart/log/call.h"
 
 namespace tidemark {
+
+// `path` is relative to the descriptor `directory`. No symbolic link in it is resolved.
+std::string to_absolute_path(int directory, const char* path);
 
 // `path` is relative to the descriptor `directory`, or to the working directory for AT_FDCWD.
 void add_written_path(int directory, const char* path);

@@ -22,6 +22,7 @@
 #include "restart/files/host_paths.h"
 #include "restart/files/library_identities.h"
 #include "restart/files/local_listings.h"
+#include "restart/files/undo_journal.h"
 #include "restart/files/unlogged_inputs.h"
 #include "restart/image/clone_stubs.h"
 #include "restart/image/process_image.h"
@@ -225,6 +226,7 @@ void run_trapped_call(int number, ucontext_t& user_context) {
     check_subprocess_paths();
     if (registers[REG_RAX] >= 0) {
       track_written_path(call);
+      track_snapshot_paths(call);
       track_host_dependency(call);
       record_library_identity(call);
       if (call.number == SYS_uname && log_state.is_restored)

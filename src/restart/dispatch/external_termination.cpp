@@ -3,6 +3,7 @@
 #include <ucontext.h>
 
 #include "restart/dispatch/shell_commands.h"
+#include "restart/files/undo_journal.h"
 #include "restart/image/process_image.h"
 #include "restart/log/unrestorable_state.h"
 #include "restart/signals/deferred_signals.h"
@@ -31,6 +32,7 @@ void accept_termination() {
   unrestorable_state.record_reason(reason);
   // The next output or commit tells the backup.
   log_state.unreplayable_reason.set_reason(reason);
+  accept_unlogged_outputs();
 }
 
 }  // namespace

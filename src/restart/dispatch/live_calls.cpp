@@ -282,7 +282,7 @@ long record_call(const Call& call) {
   check_outputs_restored();
   DescriptorStatus descriptor = inspect_descriptor(call);
   check_host_path(call);
-  begin_undoable_call(call);
+  const bool creates_file = begin_undoable_call(call);
   CallRecord record = begin_record(call, descriptor);
   if (call.treatment == Treatment::output && call.effect != Effect::write &&
       call.effect != Effect::resize && call.effect != Effect::open) {
@@ -309,7 +309,7 @@ long record_call(const Call& call) {
     replicate_synced_records();
   }
   const long result = execute_with_sync(call);
-  finish_undoable_call(call, result);
+  if (creates_file && result >= 0) record_created_file(static_cast<int>(result));
   return finish_record(call, record, descriptor, result, attachment, /*is_repetition=*/false);
 }
 
@@ -328,7 +328,8 @@ long execute_unrecorded_call(const Call& call) {
   if (!has_external_effect(call, descriptor) && descriptor.kind != DescriptorKind::stream) {
     return execute_with_translation(call);
   }
-  if (is_recorded_thread) begin_undoable_call(call);
+  const bool has_undo_record = is_recorded_thread || accepts_unlogged_outputs();
+  if (has_undo_record) begin_undoable_call(call);
   // The successors of other ranks rely on the lock while this rank is unprotected.
   if (is_recorded_thread && log_state.has_started && needs_output_lock(call, descriptor) &&
       get_real_process_id() == log_state.process_id) {
@@ -344,7 +345,7 @@ long execute_unrecorded_call(const Call& call) {
       &unrecorded_effect_count, [](std::atomic<int>* count) { --*count; });
   const FixedMessage reason("a signal handler, or a thread other than the initial one, called {}",
                             call.name);
-  const bool lacks_undo_record = !is_recorded_thread && descriptor.kind != DescriptorKind::stream;
+  const bool lacks_undo_record = !has_undo_record && descriptor.kind != DescriptorKind::stream;
   lacks_undo_record ? disable_replay(reason) : stop_log(reason);
   const long result = execute_with_translation(call);
   // A snapshot may have begun during the call.

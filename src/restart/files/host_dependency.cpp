@@ -14,6 +14,7 @@
 #include "restart/descriptors/scratch_root.h"
 #include "restart/files/host_paths.h"
 #include "restart/files/interface.h"
+#include "restart/files/used_paths.h"
 #include "restart/paths/path_classifier.h"
 #include "restart/process/program_filters.h"
 #include "restart/system/library_heap.h"
@@ -108,6 +109,7 @@ class SetupFiles {
 constinit SetupFiles setup_files;
 
 void track_setup_path(int directory, const char* path, SetupPathUse use) {
+  if (use != SetupPathUse::new_directory) add_used_path(directory, path, FileUse::output);
   if (use == SetupPathUse::file) {
     track_change(directory, path, PathAccess::update, /*follows_link=*/true);
     return setup_files.add_file(directory, path);

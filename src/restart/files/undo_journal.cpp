@@ -1,9 +1,12 @@
 #include "restart/files/undo_journal.h"
 
 #include <cstring>
+#include <mutex>
 
 #include "restart/files/undo_recorder.h"
+#include "restart/files/used_paths.h"
 #include "restart/log/library_scope.h"
+#include "restart/system/library_heap.h"
 
 namespace tidemark {
 namespace {
@@ -12,21 +15,42 @@ namespace {
 constexpr timespec kReleasePollInterval{0, 500'000};
 constexpr int kMaxReleasePollCount = 10'000;
 
+constinit thread_local bool is_inside_journal [[gnu::tls_model("initial-exec")]] = false;
+constinit std::atomic<bool> is_accepting_unlogged_outputs = false;
+
+// A signal handler that interrupts it must not create another.
+class JournalLock {
+ public:
+  explicit JournalLock(std::mutex& mutex) : mutex_(mutex) {
+    is_inside_journal = true;
+    mutex_.lock();
+  }
+  JournalLock(const JournalLock&) = delete;
+  ~JournalLock() {
+    mutex_.unlock();
+    is_inside_journal = false;
+  }
+
+ private:
+  const LibraryScope scope_;
+  std::mutex& mutex_;
+};
+
 class UndoJournal {
  public:
   UndoJournal(const UndoJournalOptions& options, uint64_t arrival_count)
-      : options_(options), writer_(options.directory), arrival_count_(arrival_count) {}
+      : options_(options),
+        writer_(options.directory, options.rank),
+        arrival_count_(arrival_count) {}
 
-  void record_arrival() {
-    has_changed_file_ = false;
-    ++arrival_count_;
-  }
+  void record_arrival();
   uint64_t get_arrival_count() const { return arrival_count_; }
   bool has_changed_file() const { return has_changed_file_; }
 
-  void begin_call(const Call& call);
-  void finish_call(const Call& call, long result) {
-    if (recorder_) recorder_->record_result(call, result);
+  bool begin_call(const Call& call);
+  void record_created_file(int descriptor) {
+    const JournalLock lock(mutex_);
+    if (recorder_) recorder_->record_created_file(descriptor);
   }
   void mark_incomplete(const FixedMessage& reason);
 
@@ -36,7 +60,11 @@ class UndoJournal {
   void write_mark(uint64_t barrier_count, const char* extension, const FixedMessage& reason) const;
 
   const UndoJournalOptions options_;
+  // It orders the records of several threads, and an arrival follows a record in progress.
+  std::mutex mutex_;
   UndoWriter writer_;
+  // Whether the journal has all paths that take_used_paths() has returned in this process.
+  bool has_written_paths_ = false;
   std::optional<UndoRecorder> recorder_;
   // The value of `*options_.generation` for which `recorder_` is valid.
   uint64_t recorder_generation_ = 0;
@@ -52,6 +80,18 @@ class UndoJournal {
 // Never destroyed: exit handlers make system calls too.
 constinit UndoJournal* undo_journal = nullptr;
 
+void UndoJournal::record_arrival() {
+  const JournalLock lock(mutex_);
+  has_changed_file_ = false;
+  ++arrival_count_;
+  if (log_state.is_detached) return;
+  const std::string entries = take_used_paths(/*includes_all=*/!has_written_paths_);
+  if (has_written_paths_ && entries.empty()) return;
+  // A first process may find the file of an earlier job, and a restored one that of a later state.
+  const bool replaces_file = !has_written_paths_ && !log_state.is_restored;
+  has_written_paths_ = writer_.append_used_paths(entries, replaces_file) == 0;
+}
+
 // Inside a split barrier, a change must follow all that any rank has made before its arrival. A
 // rollback could not otherwise separate two appends to one file.
 bool UndoJournal::await_release() {
@@ -65,11 +105,12 @@ bool UndoJournal::await_release() {
   return true;
 }
 
-void UndoJournal::begin_call(const Call& call) {
+bool UndoJournal::begin_call(const Call& call) {
   if (call.effect == Effect::write &&
       get_descriptor_status(call.get_descriptor()).kind != DescriptorKind::file) {
-    return;
+    return false;
   }
+  const JournalLock lock(mutex_);
   has_changed_file_ = true;
   const bool is_in_barrier = !await_release();
   if (is_in_barrier && std::exchange(unordered_arrival_count_, arrival_count_) != arrival_count_) {
@@ -78,10 +119,11 @@ void UndoJournal::begin_call(const Call& call) {
         FixedMessage("the program called {} inside its barrier, before the release", call.name));
   }
   const uint64_t generation = *options_.generation;
-  if (generation == 0) return;
+  if (generation == 0) return false;
   if (std::exchange(recorder_generation_, generation) != generation) recorder_.emplace(writer_);
   const UndoPosition position{arrival_count_ - (is_in_barrier ? 1 : 0), is_in_barrier};
   if (const auto failure = recorder_->record_call(position, call)) mark_incomplete(*failure);
+  return recorder_->is_creating_file();
 }
 
 void UndoJournal::mark_incomplete(const FixedMessage& reason) {
@@ -113,6 +155,7 @@ bool has_undo_journal() {
 
 void configure_undo_journal(const UndoJournalOptions& options) {
   const uint64_t arrival_count = undo_journal != nullptr ? undo_journal->get_arrival_count() : 0;
+  if (undo_journal == nullptr) add_open_files();
   // A suspended thread may still refer to the previous object.
   undo_journal = new UndoJournal(options, arrival_count);
 }
@@ -125,20 +168,29 @@ bool has_changed_file_since_arrival() {
   return undo_journal != nullptr && undo_journal->has_changed_file();
 }
 
-void begin_undoable_call(const Call& call) {
-  if (call.treatment != Treatment::output || !has_undo_journal()) return;
-  // A signal handler must not interrupt the recorder, also while no log is active.
+bool begin_undoable_call(const Call& call) {
+  if (call.treatment != Treatment::output || !has_undo_journal()) return false;
+  if (is_inside_journal || is_inside_library_heap()) {
+    undo_journal->mark_incomplete(
+        FixedMessage("a signal handler called {} while an undo record was written", call.name));
+    return false;
+  }
+  // It defers the signals of other processes and of timers, also while no log is active.
   std::optional<RecordingScope> recording_scope;
   if (is_recorded_thread) recording_scope.emplace();
   const LibraryScope scope;
-  undo_journal->begin_call(call);
+  return undo_journal->begin_call(call);
 }
 
-void finish_undoable_call(const Call& call, long result) {
-  if (call.treatment != Treatment::output || !has_undo_journal()) return;
-  const LibraryScope scope;
-  undo_journal->finish_call(call, result);
+void record_created_file(int descriptor) { undo_journal->record_created_file(descriptor); }
+
+void track_snapshot_paths(const Call& call) {
+  if (undo_journal != nullptr) track_used_paths(call);
 }
+
+void accept_unlogged_outputs() { is_accepting_unlogged_outputs = true; }
+
+bool accepts_unlogged_outputs() { return is_accepting_unlogged_outputs; }
 
 void mark_undo_journal_incomplete(const FixedMessage& reason) {
   if (has_undo_journal()) undo_journal->mark_incomplete(reason);

@@ -8,9 +8,19 @@
 
 namespace tidemark {
 
-// These enclose a live output of the initial thread.
-void begin_undoable_call(const Call& call);
-void finish_undoable_call(const Call& call, long result);
+// Precedes a live output of the initial thread, or any for which accepts_unlogged_outputs().
+// Returns whether the call creates a file, whose descriptor record_created_file() may then get.
+bool begin_undoable_call(const Call& call);
+void record_created_file(int descriptor);
+// Follows a successful call, live or replayed, on any thread.
+void track_snapshot_paths(const Call& call);
+
+// The log has ended, and the process takes no further checkpoint. No image can then have a part of
+// an output of another thread or of a signal handler, so those get records too. Both functions are
+// async-signal-safe.
+void accept_unlogged_outputs();
+bool accepts_unlogged_outputs();
+
 // Precedes an operation whose effects on files have no records. Async-signal-safe.
 void mark_undo_journal_incomplete(const FixedMessage& reason);
 

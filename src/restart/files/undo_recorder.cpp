@@ -7,10 +7,11 @@
 #include <climits>
 #include <cstring>
 
+#include "restart/descriptors/file_location.h"
 #include "restart/descriptors/file_repair.h"
-#include "restart/descriptors/scratch_root.h"
 #include "restart/files/output_locks.h"
 #include "restart/files/path_changes.h"
+#include "restart/files/used_paths.h"
 #include "restart/system/proc_files.h"
 
 namespace tidemark {
@@ -39,15 +40,6 @@ std::optional<struct stat> find_status(const std::string& path) {
   revalidate_inode(AT_FDCWD, get_parent(path).c_str());
   struct stat status {};
   return call_kernel(SYS_lstat, path.c_str(), &status) == 0 ? std::optional(status) : std::nullopt;
-}
-
-// An image has the scratch directory, and Python writes its bytecode again when it needs it.
-bool is_exempt_path(const std::string& path) {
-  const bool is_bytecode =
-      path.ends_with("/__pycache__") || (get_parent(path).ends_with("/__pycache__/") &&
-                                         path.find(".pyc", path.rfind('/')) != std::string::npos);
-  return is_bytecode || is_scratch_path(path) || is_within_directory(path, "/proc") ||
-         is_within_directory(path, "/sys");
 }
 
 // The file that the call's path leads to, which need not exist.
@@ -98,9 +90,8 @@ std::optional<FixedMessage> UndoRecorder::record_call(UndoPosition position, con
   return std::exchange(failure_, std::nullopt);
 }
 
-void UndoRecorder::record_result(const Call& call, long result) {
-  if (!std::exchange(is_creating_file_, false) || call.effect != Effect::open || result < 0) return;
-  const struct stat status = get_descriptor_status(static_cast<int>(result)).status;
+void UndoRecorder::record_created_file(int descriptor) {
+  const struct stat status = get_descriptor_status(descriptor).status;
   files_[{status.st_dev, status.st_ino}] = {.is_new = true};
 }
 
@@ -192,6 +183,10 @@ void UndoRecorder::save_range(int descriptor, int64_t begin, int64_t end) {
   status = get_descriptor_status(descriptor).status;
   if (is_first) file.size = status.st_size;
   end = std::min({end, file.size, status.st_size});
+  if (is_first && end - begin < status.st_size && status.st_size != 0 &&
+      is_unchanged_since_start(status)) {
+    save_checksums(descriptor, status.st_size);
+  }
   if (begin >= end) {
     if (is_first) save_bytes(descriptor, 0, 0, status.st_size);
     return;
@@ -206,6 +201,20 @@ void UndoRecorder::save_range(int descriptor, int64_t begin, int64_t end) {
   }
   if (offset < end) save_bytes(descriptor, offset, end, status.st_size);
   file.ranges[begin] = std::max(offset, end);
+}
+
+void UndoRecorder::save_checksums(int descriptor, int64_t file_size) {
+  UndoRecord record{.path = find_path(descriptor), .file_size = file_size};
+  if (record.path.empty()) return;
+  for (int64_t offset = 0; offset < file_size; offset += kFileChunkSize) {
+    std::vector<std::byte> bytes;
+    const long result =
+        read_bytes(descriptor, offset, std::min(kFileChunkSize, file_size - offset), bytes);
+    if (result == -EACCES) return;
+    check_result(result, record.path);
+    record.checksums.push_back(compute_checksum(bytes.data(), bytes.size(), 0));
+  }
+  append_record(std::move(record));
 }
 
 void UndoRecorder::save_suffix(const std::string& path, int64_t offset) {

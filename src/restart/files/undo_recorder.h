@@ -12,15 +12,16 @@
 
 namespace tidemark {
 
-// For the initial thread, inside a LibraryScope. It is valid until the next snapshot begins.
+// For one thread at a time, inside a LibraryScope. It is valid until the next snapshot begins.
 class UndoRecorder {
  public:
   explicit UndoRecorder(UndoWriter& writer);
 
   // Precedes a live output. Returns why it has no complete records, if that is so.
   std::optional<FixedMessage> record_call(UndoPosition position, const Call& call);
-  // Follows it.
-  void record_result(const Call& call, long result);
+  // Whether that call is an open() of a file that does not exist.
+  bool is_creating_file() const { return is_creating_file_; }
+  void record_created_file(int descriptor);
 
  private:
   using InodeKey = std::pair<dev_t, ino_t>;
@@ -41,6 +42,7 @@ class UndoRecorder {
   std::string find_path(int descriptor);
   // Saves the file's size, and those of its bytes from `begin` to `end` that have no record.
   void save_range(int descriptor, int64_t begin, int64_t end);
+  void save_checksums(int descriptor, int64_t file_size);
   void save_suffix(const std::string& path, int64_t offset);
   void save_bytes(int descriptor, int64_t begin, int64_t end, int64_t file_size);
   // Precedes the creation, removal or replacement of `path`.

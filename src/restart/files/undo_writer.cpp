@@ -6,6 +6,7 @@
 
 #include <array>
 #include <climits>
+#include <cstddef>
 
 #include "restart/descriptors/file_repair.h"
 #include "restart/system/raw_system_call.h"
@@ -17,6 +18,18 @@ uint64_t generate_id() {
   uint64_t id = 0;
   call_kernel(SYS_getrandom, &id, sizeof id, 0);
   return id;
+}
+
+// Writes durably, and closes `file`, which may be a negated error number. A negative `offset`
+// appends.
+long write_and_close(long file, std::span<const iovec> segments, int64_t offset) {
+  if (file < 0) return file;
+  size_t size = 0;
+  for (const iovec& segment : segments) size += segment.iov_len;
+  long result = write_segments(static_cast<int>(file), segments, size, offset);
+  if (result == 0) result = call_kernel(SYS_fdatasync, file);
+  call_kernel(SYS_close, file);
+  return result;
 }
 
 }  // namespace
@@ -44,6 +57,28 @@ long UndoWriter::sync_journal() const {
   return result == -EINVAL ? 0 : result;
 }
 
+long UndoWriter::open_entry(const char* path, int flags) const {
+  return create_entry(
+      [&] { return call_kernel(SYS_open, path, flags | O_CREAT | O_CLOEXEC, 0600); });
+}
+
+template <class Value>
+long UndoWriter::write_head(size_t member_offset, Value value) const {
+  const iovec segment{&value, sizeof value};
+  return write_and_close(open_entry(heads_path_.c_str(), O_WRONLY), {&segment, 1},
+                         get_head_offset(rank_) + static_cast<int64_t>(member_offset));
+}
+
+long UndoWriter::read_last_record() {
+  const long file = open_entry(heads_path_.c_str(), O_RDONLY);
+  if (file < 0) return file;
+  UndoHead head;
+  const long result = call_kernel(SYS_pread64, file, &head, sizeof head, get_head_offset(rank_));
+  call_kernel(SYS_close, file);
+  if (result >= 0) last_record_ = head.last_record;
+  return std::min(result, 0L);
+}
+
 std::string UndoWriter::get_record_path(uint64_t number) const {
   return fmt::format("{}/{}-{}.record", directory_, barrier_count_, number);
 }
@@ -66,7 +101,10 @@ bool UndoWriter::has_records(uint64_t barrier_count) const {
   return call_kernel(SYS_access, path.c_str(), F_OK) == 0;
 }
 
-long UndoWriter::append_record(UndoPosition position, const UndoRecord& record) {
+long UndoWriter::append_record(UndoPosition position, UndoRecord record) {
+  if (const long result = last_record_ ? 0 : read_last_record()) return result;
+  record.rank = rank_;
+  record.previous = last_record_.value_or(UndoRecordId{});
   // The record must follow those of every change that the caller may have observed.
   uint64_t barrier_count = position.barrier_count;
   if (position.is_in_barrier && has_records(barrier_count + 1)) ++barrier_count;
@@ -77,14 +115,7 @@ long UndoWriter::append_record(UndoPosition position, const UndoRecord& record) 
                             {const_cast<std::byte*>(encoding.data()), encoding.size()}};
   const std::string path =
       fmt::format("{}/{}-{}.temporary", directory_, barrier_count, generate_id());
-  const long file = create_entry([&] {
-    return call_kernel(SYS_open, path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600);
-  });
-  if (file < 0) return file;
-  long result =
-      write_segments(static_cast<int>(file), segments, sizeof checksum + encoding.size(), 0);
-  if (result == 0) result = call_kernel(SYS_fsync, file);
-  call_kernel(SYS_close, file);
+  long result = write_and_close(open_entry(path.c_str(), O_WRONLY | O_EXCL), segments, 0);
   // link() is atomic on every shared file system, and a cached lookup only errs towards "free".
   while (result == 0) {
     result = call_kernel(SYS_link, path.c_str(), get_record_path(next_number_).c_str());
@@ -94,7 +125,22 @@ long UndoWriter::append_record(UndoPosition position, const UndoRecord& record) 
     result = 0;
   }
   call_kernel(SYS_unlink, path.c_str());
-  return result == 0 ? sync_journal() : result;
+  if (result == 0) result = sync_journal();
+  if (result != 0) return result;
+  last_record_ = {barrier_count, next_number_};
+  return write_head(offsetof(UndoHead, last_record), *last_record_);
+}
+
+long UndoWriter::append_used_paths(const std::string& entries, bool replaces_file) const {
+  const std::string path = fmt::format("{}/{}{}", directory_, kUsedPathsPrefix, rank_);
+  // The first null byte ends an entry that a crash has truncated.
+  std::string text = '\0' + entries;
+  const iovec segment{text.data(), text.size()};
+  const long result =
+      write_and_close(open_entry(path.c_str(), O_WRONLY | O_APPEND | (replaces_file ? O_TRUNC : 0)),
+                      {&segment, 1}, -1);
+  if (result != 0) call_kernel(SYS_unlink, path.c_str());
+  return result;
 }
 
 long UndoWriter::link_file(uint64_t barrier_count, const std::string& path,
@@ -113,7 +159,15 @@ long UndoWriter::write_mark(uint64_t barrier_count, const char* extension,
   if (result == -ENOENT) return 0;
   // An empty file needs no block of a full disk.
   if (result != 0) result = call_kernel(SYS_mknod, path.data(), S_IFREG | 0600, 0);
-  return result == 0 ? sync_journal() : result;
+  if (result == 0) result = sync_journal();
+  // The mark suffices on a full disk.
+  if (result == 0) {
+    write_head(extension == std::string_view(kUnorderedExtension)
+                   ? offsetof(UndoHead, unordered_end)
+                   : offsetof(UndoHead, incomplete_end),
+               barrier_count + 1);
+  }
+  return result;
 }
 
 }  // namespace tidemark

@@ -2,6 +2,8 @@
 // file is durable, or a negated error number.
 #pragma once
 
+#include <optional>
+
 #include "common/undo_record.h"
 
 namespace tidemark {
@@ -18,12 +20,18 @@ struct UndoPosition {
 
 class UndoWriter {
  public:
-  explicit UndoWriter(std::string directory) : directory_(std::move(directory)) {}
+  UndoWriter(std::string directory, uint32_t rank)
+      : directory_(std::move(directory)),
+        heads_path_(directory_ + "/" + kUndoHeadsName),
+        rank_(rank) {}
 
-  // One thread at a time calls these two.
-  long append_record(UndoPosition position, const UndoRecord& record);
+  // One thread at a time calls these three.
+  long append_record(UndoPosition position, UndoRecord record);
   // Sets `link_name` to the name of a new hard link to `path`. The next record makes it durable.
   long link_file(uint64_t barrier_count, const std::string& path, std::string& link_name) const;
+  // After an error, the rank has no file of used paths, so that no snapshot trusts an incomplete
+  // one.
+  long append_used_paths(const std::string& entries, bool replaces_file) const;
   // Async-signal-safe. It also succeeds if the snapshot directory has been removed.
   long write_mark(uint64_t barrier_count, const char* extension, const char* reason) const;
 
@@ -32,12 +40,21 @@ class UndoWriter {
   // Returns a number from `number` on that was free, and whose predecessors are taken.
   uint64_t find_free_number(uint64_t number) const;
   long sync_journal() const;
+  long open_entry(const char* path, int flags) const;
+  // Sets one member of this rank's UndoHead. Async-signal-safe.
+  template <class Value>
+  long write_head(size_t member_offset, Value value) const;
+  long read_last_record();
   bool has_records(uint64_t barrier_count) const;
   // Calls `create` again after creating the directory, if that is missing.
   template <class Function>
   long create_entry(Function create) const;
 
   const std::string directory_;
+  const std::string heads_path_;
+  const uint32_t rank_;
+  // It is read from the head, because a predecessor of this process may have written it.
+  std::optional<UndoRecordId> last_record_;
   uint64_t barrier_count_ = 0;
   uint64_t next_number_ = 0;
 };

@@ -1,5 +1,6 @@
 // A deterministic program without restart code, whose every output depends on the earlier ones.
-// Usage: resume_solver [split|subprocess|thread|pipe|input|handler|flag|common|open_input OUTPUT]
+// Usage: resume_solver [split|subprocess|thread|pipe|input|[thread_]handler|flag|common|open_input
+// OUTPUT]
 //
 // All three solvers of these tests take 12 steps. While the file ../hold/N exists, they repeat a
 // barrier after step N, and rank 0 appends a byte to ../held/N in each repetition.
@@ -68,6 +69,14 @@ static void handle_termination(int signal_number) {
   _exit(write(file, "terminated\n", 11) < 0 ? 3 : 128 + signal_number);
 }
 
+// The handler then runs on the second thread of OpenMP.
+static void block_termination(void) {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGTERM);
+  pthread_sigmask(SIG_BLOCK, &signals, NULL);
+}
+
 static void run_variant(int step, uint64_t value) {
   static int pipe_ends[2];
   pthread_t thread;
@@ -126,7 +135,7 @@ static void hold_step(int step, int scratch_file) {
 int main(int argument_count, char** arguments) {
   if (argument_count > 1) variant = arguments[1];
   tdm_init_worker(0);
-  if (is_variant("handler")) signal(SIGTERM, handle_termination);
+  if (is_variant("handler") || is_variant("thread_handler")) signal(SIGTERM, handle_termination);
   if (is_variant("flag")) signal(SIGTERM, record_termination);
   const int rank = (int)tdm_get_rank(), rank_count = (int)tdm_get_worker_count();
   const size_t total_count = (size_t)rank_count * kCellCount;
@@ -146,6 +155,7 @@ int main(int argument_count, char** arguments) {
       private_cells[index] = private_cells[index] * 31 + source[(cell + 700) % total_count] + cell;
       sum += target[cell] = private_cells[index];
     }
+    if (is_variant("thread_handler")) block_termination();
     if (is_variant("split")) tdm_arrive_at_barrier();
     fprintf(history, "step %d sum %" PRIu64 "\n", step, sum);
     if (step % 2 == 0) fflush(history);

@@ -86,4 +86,5 @@ def main():
             hold_step(step, worker.rank)
 
 
-main()
+if __name__ == "__main__":
+    main()

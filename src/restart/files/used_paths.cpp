@@ -1,0 +1,120 @@
+#include "restart/files/used_paths.h"
+
+#include <fcntl.h>
+
+#include <map>
+#include <set>
+
+#include "interpose/system_calls.h"
+#include "restart/descriptors/descriptor_table.h"
+#include "restart/descriptors/file_location.h"
+#include "restart/descriptors/saved_descriptors.h"
+#include "restart/descriptors/scratch_root.h"
+#include "restart/descriptors/written_paths.h"
+#include "restart/log/path_lock.h"
+#include "restart/paths/path_arguments.h"
+#include "restart/system/library_heap.h"
+
+namespace tidemark {
+namespace {
+
+struct UsedPaths {
+  std::map<std::string, FileUse> uses;
+  // The keys that take_used_paths() has not returned with their present use.
+  std::set<std::string> new_paths;
+};
+
+// Never destroyed: exit handlers open files too.
+constinit UsedPaths* used_paths = nullptr;
+
+template <class Function>
+void access_used_paths(Function&& function) {
+  // A child may have inherited the mutex locked. The ID is 0 before the call filter.
+  const bool is_child = log_state.process_id != 0 && get_real_process_id() != log_state.process_id;
+  if (is_child || is_inside_library_heap()) return;
+  run_with_path_lock([&] {
+    if (used_paths == nullptr) used_paths = new UsedPaths;
+    function(*used_paths);
+  });
+}
+
+const char* get_path_text(const PathArgument& argument) {
+  return argument.address == 0 ? "" : reinterpret_cast<const char*>(argument.address);
+}
+
+void remove_used_path(const PathArgument& argument) {
+  access_used_paths([&](UsedPaths& paths) {
+    const std::string path = to_absolute_path(argument.directory, get_path_text(argument));
+    paths.uses.erase(path);
+    paths.new_paths.erase(path);
+  });
+}
+
+}  // namespace
+
+// An image has the scratch directory, and Python writes its bytecode again when it needs it.
+bool is_exempt_path(const std::string& path) {
+  const size_t name_offset = path.rfind('/') + 1;
+  const bool is_bytecode =
+      path.ends_with("/__pycache__") ||
+      (std::string_view(path).substr(0, name_offset).ends_with("/__pycache__/") &&
+       path.find(".pyc", name_offset) != std::string::npos);
+  return is_bytecode || is_scratch_path(path) || is_within_directory(path, "/proc") ||
+         is_within_directory(path, "/sys");
+}
+
+void add_used_path(int directory, const char* path, FileUse use) {
+  access_used_paths([&](UsedPaths& paths) {
+    const std::string absolute_path =
+        *path == '\0' ? read_descriptor_path(directory) : to_absolute_path(directory, path);
+    if (is_exempt_path(absolute_path)) return;
+    FileUse& known_use = paths.uses[absolute_path];
+    if (known_use >= use) return;
+    known_use = use;
+    paths.new_paths.insert(absolute_path);
+  });
+}
+
+void add_open_files() {
+  for (const int descriptor : list_application_descriptors()) {
+    if (!S_ISREG(get_descriptor_status(descriptor).status.st_mode)) continue;
+    const bool is_input = (call_kernel(SYS_fcntl, descriptor, F_GETFL) & O_ACCMODE) == O_RDONLY;
+    // A descriptor that the program has only inherited may be the log file of another program.
+    if (descriptor <= STDERR_FILENO || !is_inherited(descriptor) || is_descriptor_used(descriptor))
+      add_used_path(descriptor, "", is_input ? FileUse::input : FileUse::output);
+  }
+}
+
+void track_used_paths(const Call& call) {
+  if (call.number == SYS_openat) {
+    const int flags = call.get_open_flags();
+    if ((flags & (O_DIRECTORY | O_PATH)) != 0) return;
+    return add_used_path(call.get_directory(), call.get_path(),
+                         is_modifying_open(flags) ? FileUse::output : FileUse::input);
+  }
+  if (call.number == SYS_truncate) return add_used_path(AT_FDCWD, call.get_path(), FileUse::output);
+  if (call.effect != Effect::create_path && call.effect != Effect::remove_path) return;
+  const PathArguments arguments(call.number, call.arguments);
+  const std::span<const PathArgument> paths = arguments.get_paths();
+  if (call.effect == Effect::remove_path && !paths.empty()) remove_used_path(paths.front());
+  // The second path is the new name from a rename or a link.
+  if (paths.size() == 2) add_used_path(paths[1].directory, get_path_text(paths[1]), FileUse::tree);
+}
+
+std::string take_used_paths(bool includes_all) {
+  std::string text;
+  access_used_paths([&](UsedPaths& paths) {
+    const auto append_entry = [&](const std::string& path) {
+      text += fmt::format("{}{}{}", static_cast<char>(paths.uses.at(path)), path, '\0');
+    };
+    if (includes_all) {
+      for (const auto& [path, use] : paths.uses) append_entry(path);
+    } else {
+      for (const std::string& path : paths.new_paths) append_entry(path);
+    }
+    paths.new_paths.clear();
+  });
+  return text;
+}
+
+}  // namespace tidemark

@@ -1,0 +1,299 @@
+#include "snapshot/file_states.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <chrono>
+#include <deque>
+
+#include "snapshot/file.h"
+#include "snapshot/journal_view.h"
+#include "snapshot/used_files.h"
+
+namespace tidemark {
+namespace {
+
+// The journal is listed once for this many files, and once for this many bytes.
+constexpr size_t kMaxBatchFileCount = 256;
+constexpr size_t kMaxBatchSize = size_t{64} << 20;
+constexpr unsigned kMaxOpenCount = 100;
+// A change may get the timestamp of an earlier one within this time, also on a lagging file server.
+constexpr std::chrono::seconds kTimestampUncertainty{5};
+
+int64_t to_nanoseconds(const statx_timestamp& time) {
+  return time.tv_sec * std::nano::den + time.tv_nsec;
+}
+
+struct FileRequest {
+  std::string path;
+  // Otherwise it needs them only up to kMaxChecksummedInputSize.
+  bool needs_checksums = false;
+  std::optional<int64_t> prefix_size;
+  unsigned open_count = 0;
+};
+
+// Computes states at the view's barrier.
+class StateReader {
+ public:
+  // `earlier` has the states at the view's first barrier. If `trusts_records`, the records since
+  // then have all of the job's changes.
+  StateReader(JournalView view, const FileStates& earlier, bool trusts_records)
+      : view_(std::move(view)), earlier_(earlier), trusts_records_(trusts_records) {}
+
+  // It omits the paths that named no regular file.
+  std::map<std::string, FileState> read_states(std::deque<FileRequest> requests);
+
+ private:
+  struct Source {
+    FileRequest request;
+    JournalView::Location location;
+    // It has O_PATH, and is closed if the file was not found.
+    FileDescriptor handle;
+    struct statx status {};
+  };
+  struct Chunk {
+    InodeIdentity identity;
+    int64_t offset = 0;
+    std::vector<std::byte> bytes;
+    uint64_t* checksum = nullptr;
+  };
+
+  Source open_source(FileRequest request) const;
+  // Whether the records that have followed open_source() leave its result valid.
+  bool is_source_valid(const Source& source) const;
+  void add_state(const Source& source);
+  std::optional<uint64_t> find_earlier_checksum(const std::string& path, const FileState& state,
+                                                size_t index) const;
+  void finish_chunks();
+
+  JournalView view_;
+  const FileStates& earlier_;
+  const bool trusts_records_;
+  std::map<std::string, FileState> states_;
+  // They have been read since the last load of records.
+  std::vector<Chunk> chunks_;
+  size_t chunk_size_sum_ = 0;
+};
+
+StateReader::Source StateReader::open_source(FileRequest request) const {
+  Source source{.location = view_.locate_file(request.path)};
+  source.request = std::move(request);
+  for (const std::string& path : source.location.paths) {
+    source.handle = FileDescriptor(::open(path.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
+    if (::statx(source.handle.get(), "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC,
+                STATX_BASIC_STATS | STATX_BTIME, &source.status) == 0) {
+      return source;
+    }
+  }
+  source.handle = {};
+  return source;
+}
+
+bool StateReader::is_source_valid(const Source& source) const {
+  const JournalView::Location location = view_.locate_file(source.request.path);
+  return location == source.location || (source.handle.get() >= 0 && !location.is_copied &&
+                                         location.identity == get_inode_identity(source.status));
+}
+
+std::optional<uint64_t> StateReader::find_earlier_checksum(const std::string& path,
+                                                           const FileState& state,
+                                                           size_t index) const {
+  const auto found = earlier_.files.find(path);
+  if (found == earlier_.files.end()) return std::nullopt;
+  const FileState& earlier = found->second;
+  const int64_t begin = static_cast<int64_t>(index) * kFileChunkSize;
+  const int64_t end = std::min(begin + kFileChunkSize, state.size);
+  if (earlier.identity != state.identity || index >= earlier.checksums.size() ||
+      std::min(begin + kFileChunkSize, earlier.size) != end) {
+    return std::nullopt;
+  }
+  const bool is_unchanged = state.change_time_ns != 0 && earlier.size == state.size &&
+                            state.change_time_ns == earlier.change_time_ns;
+  const JournalView::SavedRanges& ranges = view_.get_saved_ranges(state.identity);
+  const bool is_changed_elsewhere =
+      trusts_records_ && !ranges.empty() && std::ranges::none_of(ranges, [&](const auto& entry) {
+        return std::max(entry.second.begin, begin) < std::min(entry.second.end, end);
+      });
+  return is_unchanged || is_changed_elsewhere ? std::optional(earlier.checksums[index])
+                                              : std::nullopt;
+}
+
+void StateReader::add_state(const Source& source) {
+  const bool is_copied = source.location.is_copied;
+  if (!is_copied && (source.handle.get() < 0 || !S_ISREG(source.status.stx_mode))) return;
+  const FileRequest& request = source.request;
+  FileState& state = states_[request.path];
+  state.identity = is_copied ? source.location.identity.value_or(InodeIdentity{})
+                             : get_inode_identity(source.status);
+  state.is_host_local = is_host_local_path(request.path);
+  const std::optional<int64_t> saved_size = view_.find_saved_size(state.identity);
+  state.size = saved_size.value_or(source.status.stx_size);
+  state.is_prefix = request.prefix_size.has_value();
+  state.size = std::min(state.size, request.prefix_size.value_or(state.size));
+  if (!saved_size) {
+    state.modification_time_ns = to_nanoseconds(source.status.stx_mtime);
+    const std::chrono::nanoseconds change_time(to_nanoseconds(source.status.stx_ctime));
+    if (change_time + kTimestampUncertainty < std::chrono::system_clock::now().time_since_epoch())
+      state.change_time_ns = change_time.count();
+    if (!request.needs_checksums && state.size > kMaxChecksummedInputSize) return;
+  }
+  const FileDescriptor file(
+      is_copied ? -1
+                : ::open(fmt::format("/proc/self/fd/{}", source.handle.get()).c_str(),
+                         O_RDONLY | O_CLOEXEC));
+  if (!is_copied && file.get() < 0 && errno == EACCES) return;
+  if (!is_copied) check_system_call(file.get(), request.path);
+  state.checksums.resize((state.size + kFileChunkSize - 1) / kFileChunkSize);
+  for (size_t index = 0; index < state.checksums.size(); ++index) {
+    if (const std::optional<uint64_t> checksum =
+            find_earlier_checksum(request.path, state, index)) {
+      state.checksums[index] = *checksum;
+      continue;
+    }
+    Chunk chunk{state.identity, static_cast<int64_t>(index) * kFileChunkSize};
+    chunk.checksum = &state.checksums[index];
+    chunk.bytes.resize(std::min(kFileChunkSize, state.size - chunk.offset));
+    // The records have what a truncation has removed.
+    for (ssize_t size = 0, count = 1; !is_copied && count != 0; size += count) {
+      count = check_system_call(::pread(file.get(), chunk.bytes.data() + size,
+                                        chunk.bytes.size() - size, chunk.offset + size),
+                                request.path);
+    }
+    chunk_size_sum_ += chunk.bytes.size();
+    chunks_.push_back(std::move(chunk));
+    if (chunk_size_sum_ >= kMaxBatchSize) finish_chunks();
+  }
+}
+
+void StateReader::finish_chunks() {
+  if (chunks_.empty()) return;
+  view_.load_records();
+  for (Chunk& chunk : std::exchange(chunks_, {})) {
+    view_.restore_bytes(chunk.identity, chunk.offset, chunk.bytes);
+    *chunk.checksum = compute_checksum(chunk.bytes.data(), chunk.bytes.size(), 0);
+  }
+  chunk_size_sum_ = 0;
+}
+
+std::map<std::string, FileState> StateReader::read_states(std::deque<FileRequest> requests) {
+  while (!requests.empty()) {
+    std::vector<Source> sources;
+    for (; !requests.empty() && sources.size() < kMaxBatchFileCount; requests.pop_front())
+      sources.push_back(open_source(std::move(requests.front())));
+    view_.load_records();
+    for (Source& source : sources) {
+      if (is_source_valid(source)) {
+        add_state(source);
+      } else if (++source.request.open_count < kMaxOpenCount) {
+        requests.push_back(source.request);
+      } else {
+        throw std::runtime_error(fmt::format("the job has renamed {} during {} attempts to read it",
+                                             source.request.path, kMaxOpenCount));
+      }
+    }
+  }
+  finish_chunks();
+  return std::move(states_);
+}
+
+// Omits what this host cannot see, and what `scope` excludes.
+FileStates read_visible_states(const std::filesystem::path& path, FileScope scope) {
+  auto states = UndoDirectory::read_value<FileStates>(path);
+  const bool is_same_host = states.boot_id == read_boot_id();
+  std::erase_if(states.files, [&](const auto& file) {
+    return file.second.is_host_local ? !is_same_host : scope == FileScope::host_local;
+  });
+  return states;
+}
+
+// Returns the last visible states before a barrier, and their own barrier.
+std::pair<uint64_t, FileStates> read_earlier_states(const UndoDirectory& journal,
+                                                    uint64_t barrier_count, FileScope scope) {
+  const std::vector<UndoDirectory::Entry> entries =
+      journal.list_entries(scope == FileScope::all ? kGenerationExtension : kStatesExtension, 0);
+  for (auto entry = entries.rbegin(); entry != entries.rend(); ++entry) {
+    if (entry->barrier_count >= barrier_count) continue;
+    try {
+      FileStates states = read_visible_states(entry->path, scope);
+      if (!states.files.empty()) return {entry->barrier_count, std::move(states)};
+    } catch (const DamagedSnapshot&) {
+      continue;
+    }
+  }
+  return {barrier_count, {}};
+}
+
+bool has_checksums(const FileState& state) { return state.size == 0 || !state.checksums.empty(); }
+
+std::string describe_difference(const FileState& expected, const FileState& present) {
+  if (present.size != expected.size)
+    return fmt::format("has {} bytes instead of {}", present.size, expected.size);
+  if (has_checksums(expected))
+    return present.checksums == expected.checksums ? "" : "has other contents";
+  return present.modification_time_ns == expected.modification_time_ns
+             ? ""
+             : "has another modification time";
+}
+
+std::string compare_states(const UndoDirectory& journal, uint64_t barrier_count,
+                           const FileStates& states) {
+  std::deque<FileRequest> requests;
+  for (const auto& [path, state] : states.files) {
+    requests.push_back(
+        {path, has_checksums(state), state.is_prefix ? std::optional(state.size) : std::nullopt});
+  }
+  const std::map<std::string, FileState> present_states =
+      StateReader({journal, barrier_count, barrier_count}, states, /*trusts_records=*/false)
+          .read_states(std::move(requests));
+  for (const auto& [path, state] : states.files) {
+    const auto present = present_states.find(path);
+    const std::string difference = present == present_states.end()
+                                       ? "is missing"
+                                       : describe_difference(state, present->second);
+    if (!difference.empty())
+      return fmt::format("{} has changed since the snapshot: it {}", path, difference);
+  }
+  return {};
+}
+
+}  // namespace
+
+FileStates describe_used_files(const UndoDirectory& journal, uint64_t barrier_count,
+                               const ImageSet& images, FileScope scope) {
+  std::deque<FileRequest> requests;
+  for (const auto& [path, use] : list_used_files(journal, images))
+    requests.push_back({path, use != FileUse::input});
+  for (const RankImage& image : images.images) {
+    const std::optional<WrapperState>& wrapper = image.checkpoint_streams.wrapper;
+    if (!wrapper || !wrapper->tee) continue;
+    const TeePosition& tee = *wrapper->tee;
+    std::erase_if(requests, [&](const FileRequest& request) { return request.path == tee.path; });
+    requests.push_back({tee.path, true, static_cast<int64_t>(tee.offset)});
+  }
+  if (scope == FileScope::host_local)
+    std::erase_if(requests, [](const auto& request) { return !is_host_local_path(request.path); });
+  if (requests.empty()) return {read_boot_id()};
+  const auto [earlier_barrier_count, earlier] = read_earlier_states(journal, barrier_count, scope);
+  StateReader reader({journal, barrier_count, earlier_barrier_count}, earlier,
+                     journal.find_incomplete_mark(earlier_barrier_count).empty());
+  return {read_boot_id(), reader.read_states(std::move(requests))};
+}
+
+std::string find_changed_file(const UndoDirectory& journal, uint64_t barrier_count,
+                              const SnapshotProcesses& processes, FileScope scope) try {
+  std::vector<std::filesystem::path> paths;
+  if (scope == FileScope::all) paths.push_back(journal.get_path() / processes.journal_file_name);
+  for (const UndoDirectory::Entry& entry : journal.list_entries(kStatesExtension, barrier_count)) {
+    if (entry.barrier_count == barrier_count) paths.push_back(entry.path);
+  }
+  for (const std::filesystem::path& path : paths) {
+    std::string reason = compare_states(journal, barrier_count, read_visible_states(path, scope));
+    if (!reason.empty()) return reason;
+  }
+  return {};
+} catch (const DamagedSnapshot& error) {
+  return error.what();
+}
+
+}  // namespace tidemark

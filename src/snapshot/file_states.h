@@ -1,0 +1,49 @@
+// The sizes and checksums that a job's files had at the barrier of a snapshot. A resume compares
+// them, so it detects the changes of other programs and of missing undo records. The functions
+// block, and throw std::exception. The job may change its files meanwhile.
+#pragma once
+
+#include <map>
+
+#include "snapshot/undo_directory.h"
+
+namespace tidemark {
+
+// An input above this size has no checksums, because a job may use only a small part of it.
+inline constexpr int64_t kMaxChecksummedInputSize = int64_t{64} << 20;
+
+struct FileState {
+  int64_t size = 0;
+  // One for each kFileChunkSize bytes, or none for a large input.
+  std::vector<uint64_t> checksums;
+  InodeIdentity identity;
+  int64_t modification_time_ns = 0;
+  // If it is not 0, every later change of the file has changed it.
+  int64_t change_time_ns = 0;
+  // The file is on the own disk of the host with FileStates::boot_id.
+  bool is_host_local = false;
+  // Another process appends to the file without undo records. Only `size` bytes count.
+  bool is_prefix = false;
+  TIDEMARK_FIELDS(size, checksums, identity, modification_time_ns, change_time_ns, is_host_local,
+                  is_prefix)
+};
+
+struct FileStates {
+  std::string boot_id;
+  // By their paths at the barrier, which have no symbolic links.
+  std::map<std::string, FileState> files;
+  TIDEMARK_FIELDS(boot_id, files)
+};
+
+enum class FileScope : uint8_t { all, host_local };
+
+// Describes the regular files that the ranks of `images` have used. It takes the unchanged
+// checksums from the journal's last states of that scope.
+FileStates describe_used_files(const UndoDirectory& journal, uint64_t barrier_count,
+                               const ImageSet& images, FileScope scope);
+// Says how one file differs from its state in the journal, or returns an empty string. It ignores
+// the own disks of other hosts.
+std::string find_changed_file(const UndoDirectory& journal, uint64_t barrier_count,
+                              const SnapshotProcesses& processes, FileScope scope);
+
+}  // namespace tidemark

@@ -1,0 +1,102 @@
+#include "snapshot/journal_view.h"
+
+#include <algorithm>
+
+namespace tidemark {
+namespace {
+
+bool changes_name(UndoAction action) {
+  return action == UndoAction::remove_path || action == UndoAction::restore_link ||
+         action == UndoAction::restore_file || action == UndoAction::reverse_rename;
+}
+
+}  // namespace
+
+bool is_at_or_below(std::string_view path, std::string_view ancestor) {
+  return path.starts_with(ancestor) &&
+         (path.size() == ancestor.size() || path[ancestor.size()] == '/');
+}
+
+void JournalView::load_records() {
+  for (const UndoDirectory::Entry& entry : journal_.list_entries(".record", first_barrier_count_)) {
+    if (!loaded_entries_.insert(entry).second) continue;
+    const UndoRecord record = UndoDirectory::read_record(entry);
+    if (record.action == UndoAction::restore_bytes) {
+      saved_ranges_[record.identity][entry] = {
+          record.offset, record.offset + std::ssize(record.bytes), record.file_size};
+    } else if (changes_name(record.action) && entry.barrier_count >= barrier_count_) {
+      name_records_[record.path][entry] = record;
+    }
+  }
+}
+
+JournalView::Location JournalView::locate_file(const std::string& path) const {
+  Location location{{path}};
+  for (UndoDirectory::Entry position;;) {
+    // The next record of one of the paths, or of a directory above it.
+    const std::pair<const UndoDirectory::Entry, UndoRecord>* next = nullptr;
+    for (std::filesystem::path name : location.paths) {
+      for (; name.has_relative_path(); name = name.parent_path()) {
+        const auto records = name_records_.find(name);
+        if (records == name_records_.end()) continue;
+        const auto found = records->second.upper_bound(position);
+        if (found != records->second.end() && (next == nullptr || found->first < next->first))
+          next = &*found;
+      }
+    }
+    if (next == nullptr) return location;
+    position = next->first;
+    const UndoRecord& record = next->second;
+    const auto is_affected = [&](const std::string& name) {
+      return is_at_or_below(name, record.path);
+    };
+    if (record.action == UndoAction::remove_path) {
+      std::erase_if(location.paths, is_affected);
+      continue;
+    }
+    const bool is_file = std::ranges::count(location.paths, record.path) != 0;
+    if (is_file && location.identity && location.identity != record.identity) continue;
+    if (is_file) location.identity = record.identity;
+    if (record.action == UndoAction::reverse_rename) {
+      for (const std::string& name : std::vector(location.paths)) {
+        if (!is_affected(name)) continue;
+        const std::string new_name = record.other_path + name.substr(record.path.size());
+        if (std::ranges::count(location.paths, new_name) == 0) location.paths.push_back(new_name);
+      }
+    } else if (is_file && record.action == UndoAction::restore_link) {
+      return {{journal_.get_path() / record.other_path}, location.identity};
+    } else if (is_file) {
+      return {{}, location.identity, /*is_copied=*/true};
+    }
+  }
+}
+
+const JournalView::SavedRanges& JournalView::get_saved_ranges(InodeIdentity identity) const {
+  static const SavedRanges kNoRanges;
+  const auto ranges = saved_ranges_.find(identity);
+  return ranges != saved_ranges_.end() ? ranges->second : kNoRanges;
+}
+
+std::optional<int64_t> JournalView::find_saved_size(InodeIdentity identity) const {
+  for (const auto& [entry, range] : get_saved_ranges(identity)) {
+    if (entry.barrier_count >= barrier_count_) return range.file_size;
+  }
+  return std::nullopt;
+}
+
+void JournalView::restore_bytes(InodeIdentity identity, int64_t offset,
+                                std::span<std::byte> bytes) const {
+  const SavedRanges& ranges = get_saved_ranges(identity);
+  // The earliest record of a byte decides.
+  for (auto entry = ranges.rbegin(); entry != ranges.rend(); ++entry) {
+    const SavedRange& range = entry->second;
+    const int64_t begin = std::max(range.begin, offset);
+    const int64_t end = std::min(range.end, offset + std::ssize(bytes));
+    if (entry->first.barrier_count < barrier_count_ || begin >= end) continue;
+    const UndoRecord record = UndoDirectory::read_record(entry->first);
+    std::copy_n(record.bytes.data() + (begin - range.begin), end - begin,
+                bytes.data() + (begin - offset));
+  }
+}
+
+}  // namespace tidemark

@@ -1,0 +1,61 @@
+// Reads a job's files as they were at a barrier, while its ranks go on changing them. Each change
+// follows its undo record, so whatever was observed before a load_records() is either unchanged
+// since the barrier, or has a record. The functions block, and throw std::exception.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+
+#include "snapshot/undo_directory.h"
+
+namespace tidemark {
+
+bool is_at_or_below(std::string_view path, std::string_view ancestor);
+
+class JournalView {
+ public:
+  // Where the file that had some path at the barrier is now.
+  struct Location {
+    // The first of them that exists. A rename may have failed, or not have begun.
+    std::vector<std::string> paths;
+    // It is known if a record names the file.
+    std::optional<InodeIdentity> identity;
+    // The file was removed, and the records have all its bytes.
+    bool is_copied = false;
+    bool operator==(const Location&) const = default;
+  };
+  // What a record of the action restore_bytes has saved.
+  struct SavedRange {
+    int64_t begin = 0;
+    int64_t end = 0;
+    int64_t file_size = 0;
+  };
+  using SavedRanges = std::map<UndoDirectory::Entry, SavedRange>;
+
+  // It also loads the ranges from `first_barrier_count` on, which may be an earlier barrier.
+  JournalView(UndoDirectory journal, uint64_t barrier_count, uint64_t first_barrier_count)
+      : journal_(std::move(journal)),
+        barrier_count_(barrier_count),
+        first_barrier_count_(first_barrier_count) {}
+
+  void load_records();
+  Location locate_file(const std::string& path) const;
+  // Of all loaded records of the file, in ascending order.
+  const SavedRanges& get_saved_ranges(InodeIdentity identity) const;
+  // Returns nothing if no record since the barrier has changed the file's size or contents.
+  std::optional<int64_t> find_saved_size(InodeIdentity identity) const;
+  // Overwrites `bytes`, which were read at `offset`, with what the records have saved.
+  void restore_bytes(InodeIdentity identity, int64_t offset, std::span<std::byte> bytes) const;
+
+ private:
+  const UndoDirectory journal_;
+  const uint64_t barrier_count_;
+  const uint64_t first_barrier_count_;
+  std::set<UndoDirectory::Entry> loaded_entries_;
+  // The records since the barrier that change a name, by that name.
+  std::map<std::string, std::map<UndoDirectory::Entry, UndoRecord>> name_records_;
+  std::map<InodeIdentity, SavedRanges> saved_ranges_;
+};
+
+}  // namespace tidemark

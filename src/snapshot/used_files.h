@@ -1,0 +1,18 @@
+#pragma once
+
+#include <map>
+
+#include "snapshot/undo_directory.h"
+
+namespace tidemark {
+
+// The paths without symbolic links that the ranks of `images` have opened or named, apart from the
+// system's own files. A directory that they have renamed stands for its files. It blocks, and
+// throws std::exception.
+std::map<std::string, FileUse> list_used_files(const UndoDirectory& journal,
+                                               const ImageSet& images);
+
+// It decides by the deepest existing ancestor if `path` is missing.
+bool is_host_local_path(std::filesystem::path path);
+
+}  // namespace tidemark

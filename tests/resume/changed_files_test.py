@@ -1,0 +1,109 @@
+"""A resume detects what other programs have done to the job's files and to its undo journal."""
+
+import os
+import shutil
+from itertools import dropwhile
+from pathlib import Path
+
+from languages_test import PYTHON_EXECUTABLE
+from refusal_test import UNVERIFIED_PATTERN
+from sandbox import (SHARED_DIRECTORY, SNAPSHOT_DIRECTORY, TESTS_DIRECTORY, Attempt,
+                     ResumeTestCase, hosts, run_in_sandbox)
+
+
+def edit_in_place(path):
+    """Changes the first byte, and keeps the size and the modification time."""
+    status = path.stat()
+    with open(path, "r+b") as file:
+        first_byte = file.read(1)[0]
+        file.seek(0)
+        file.write(bytes([first_byte ^ 1]))
+    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+
+
+def list_records():
+    return sorted(SNAPSHOT_DIRECTORY.glob("undo/*.record"),
+                  key=lambda path: [int(number) for number in path.stem.split("-")])
+
+
+class ChangedFilesTest(ResumeTestCase):
+    def select_program(self, function_name):
+        shutil.copy(TESTS_DIRECTORY / "resume/programs/file_user.py", SHARED_DIRECTORY)
+        self.command = [PYTHON_EXECUTABLE, "../file_user.py", function_name]
+
+    def prepare_older_files(self):
+        self.select_program("use_older_files")
+        for path in (SHARED_DIRECTORY / directory / name for directory in ("work", "reference")
+                     for name in ("input", "older")):
+            path.write_text("first line\n")
+            shutil.chown(path, hosts.NOBODY_ID)
+
+    def stop_new_job(self, **arguments):
+        self.set_holds(4)
+        self.stop_job(self.start_job(2, **arguments), 4)
+        self.set_holds()
+
+    def expect_detected_edit(self, name):
+        edit_in_place(SHARED_DIRECTORY / "work" / name)
+        self.expect_exit(self.resume_job(2), 1, UNVERIFIED_PATTERN +
+                         f"work/{name} has changed since the snapshot: it has other contents")
+
+    @run_in_sandbox
+    def test_closed_output_after_stop(self):
+        self.stop_new_job()
+        self.expect_detected_edit("frame-3/value")
+
+    @run_in_sandbox
+    def test_extended_output_after_crash(self):
+        self.crash_job(2, 4)
+        self.expect_detected_edit("shared.log")
+
+    @run_in_sandbox
+    def test_closed_input_after_crash(self):
+        self.prepare_older_files()
+        self.crash_job(4)
+        self.expect_detected_edit("input")
+
+    @run_in_sandbox
+    def test_older_file_that_job_first_uses_after_snapshot(self):
+        self.prepare_older_files()
+        self.crash_job(4)
+        self.expect_detected_edit("older")
+
+    @run_in_sandbox
+    def test_new_times_and_copies_are_exact(self):
+        self.prepare_older_files()
+        self.crash_job(4)
+        path = SHARED_DIRECTORY / "work/input"
+        os.replace(shutil.copy(path, f"{path}.new"), path)
+        os.utime(SHARED_DIRECTORY / "work/output")
+        self.expect_exit(self.resume_job(2), 0)
+        self.expect_exact_files()
+
+    @run_in_sandbox
+    def test_output_on_own_disk_of_each_host(self):
+        self.select_program("use_local_file")
+        own_hosts = Attempt.create_hosts(2)
+        self.stop_new_job(existing_hosts=own_hosts)
+        # The coordinator is on one host, and each check names only its first difference.
+        for host, name in zip(own_hosts, ("output-0", "output-3")):
+            edit_in_place(Path(f"/proc/{host.init_id}/root/srv/local/{name}"))
+        attempt = self.resume_job(2, existing_hosts=own_hosts)
+        self.expect_exit(attempt, 1, "output-0 has changed since the snapshot")
+        self.assertIn("output-3 has changed since the snapshot", attempt.read_log())
+
+    @run_in_sandbox
+    def test_newest_records_are_deleted(self):
+        self.prepare_older_files()
+        self.crash_job(4)
+        for path in dropwhile(lambda path: b"work/older" not in path.read_bytes(), list_records()):
+            path.unlink()
+        self.expect_exit(self.resume_job(2), 1, UNVERIFIED_PATTERN + "undo record .* is missing")
+
+    @run_in_sandbox
+    def test_mark_of_subprocess_is_deleted(self):
+        self.command = ["resume_solver", "subprocess"]
+        self.crash_job(4)
+        for path in SNAPSHOT_DIRECTORY.glob("undo/*.incomplete"):
+            path.unlink()
+        self.expect_exit(self.resume_job(2), 1, UNVERIFIED_PATTERN + "mark of a change .* missing")
