@@ -131,8 +131,7 @@ NodeRuntime::NodeRuntime(const NodeOptions& options, const FileDescriptor& liste
       outages_(options.node, options.unavailable_timeout, 5 * kTickInterval) {
   store_.get_node_state().delta_effort = DeltaEffort::smallest;
   store_.get_node_state().process_id = ::getpid();
-  if (options.restart.mode == RestartMode::automatic &&
-      !options.restart.common_directories.empty()) {
+  if (options.restart.mode == RestartMode::automatic) {
     directory_watcher_.emplace(options.restart.common_directories, store_.map_path_use_table(),
                                self_.incarnation);
   }
