@@ -7,6 +7,7 @@
 
 #include "restart/descriptors/descriptor_table.h"
 #include "restart/descriptors/file_repair.h"
+#include "restart/descriptors/interface.h"
 #include "restart/descriptors/lock_uses.h"
 #include "restart/descriptors/predecessors.h"
 #include "restart/system/proc_files.h"
@@ -25,6 +26,7 @@ struct LockState {
   // Those of HDF5 files that restore_file_locks() did not get.
   std::vector<FileLock> skipped_locks;
   std::vector<FileLock> deferred_locks;
+  bool may_wait = true;
 };
 
 // Never destroyed: exit handlers make system calls too.
@@ -173,16 +175,19 @@ const std::vector<FileLock>& read_file_locks(int descriptor) {
 std::vector<FileLock> get_file_locks() { return get_lock_state().held_locks; }
 
 void restore_file_locks(const std::vector<FileLock>& locks) {
+  LockState& state = get_lock_state();
+  const auto defer_locks = [&] {
+    if (state.deferred_locks.empty()) state.deferred_locks = locks;
+    state.held_locks.clear();
+  };
   // Their present holder may be waiting for the lock of that output.
-  if (log_state.reader.ends_in_locked_output()) {
-    get_lock_state().deferred_locks = locks;
-    return get_lock_state().held_locks.clear();
-  }
+  if (log_state.reader.ends_in_locked_output()) return defer_locks();
   for (FileLock lock : locks) {
     mark_lock_holder();
     // A restore creates an unlinked file anew.
     lock.inode = get_inode(lock.descriptor);
     record_restored_lock(lock.descriptor, lock.is_exclusive);
+    if (!state.may_wait && !try_lock(lock)) return defer_locks();
     wait_for_lock(lock);
   }
   read_file_locks(-1);
@@ -191,6 +196,12 @@ void restore_file_locks(const std::vector<FileLock>& locks) {
 void restore_deferred_file_locks() {
   const std::vector<FileLock> locks = std::exchange(get_lock_state().deferred_locks, {});
   if (!locks.empty()) restore_file_locks(locks);
+}
+
+void forbid_file_lock_waits() { get_lock_state().may_wait = false; }
+
+void allow_file_lock_waits() {
+  if (!std::exchange(get_lock_state().may_wait, true)) restore_deferred_file_locks();
 }
 
 long execute_lock_call(const Call& call) {

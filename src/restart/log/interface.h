@@ -48,6 +48,8 @@ struct CallLogOptions {
   bool is_strict = false;
   // The job has workers whose descriptors this process cannot see.
   bool has_other_hosts = true;
+  // See --max-replay-time.
+  std::chrono::milliseconds max_replay_time{};
   // More records than this between two calls of take_records() make the log unreplayable.
   size_t max_pending_size_bytes = size_t{256} << 20;
   // How long a restore waits for a file lock. NFS frees those of a failed host after 90 s.

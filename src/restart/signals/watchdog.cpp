@@ -15,6 +15,11 @@ namespace {
 using namespace std::chrono_literals;
 using std::chrono::microseconds;
 
+// The other ranks' alarms keep running during a replay. A shorter one therefore keeps its commit
+// checkpoints, which leave nothing to replay.
+constexpr std::chrono::seconds kMinDelay{60};
+constexpr int kMinDelayPerReplayTime = 4;
+
 // `absent` also stands for every other use of ITIMER_REAL.
 enum class WatchdogState : uint8_t { absent, armed, cancelled };
 
@@ -43,7 +48,9 @@ WatchdogState compute_next_state(const itimerval& setting, WatchdogState state) 
   if (timerisset(&setting.it_interval)) return WatchdogState::absent;
   if (!timerisset(&setting.it_value))
     return state == WatchdogState::absent ? state : WatchdogState::cancelled;
-  return seconds >= 1 && std::in_range<uint32_t>(seconds) && microsecond_count >= 0 &&
+  const auto min_delay =
+      std::max<microseconds>(kMinDelay, kMinDelayPerReplayTime * log_state.options.max_replay_time);
+  return std::in_range<uint32_t>(seconds) && seconds * 1s >= min_delay && microsecond_count >= 0 &&
                  microseconds(microsecond_count) < 1s
              ? WatchdogState::armed
              : WatchdogState::absent;

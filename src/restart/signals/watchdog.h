@@ -1,5 +1,6 @@
-// Logs the calls with which a program postpones or cancels its *watchdog*: an alarm of at least 1 s
-// without an interval. They need no commit checkpoint, unlike the call that first sets it.
+// Logs the calls with which a program postpones or cancels its *watchdog*: an alarm without an
+// interval that outlasts a replay. They need no commit checkpoint, unlike the call that first sets
+// it.
 #pragma once
 
 #include <optional>

@@ -26,7 +26,9 @@ using tidemark::call_kernel;
 constexpr size_t kWordsPerPage = 512;
 constexpr size_t kUnverifiedIndex = 64 * kWordsPerPage;
 constexpr uint64_t kEventStep = 30;
-constexpr unsigned kAlarmSeconds = 2000;
+// The tests have --max-replay-time 600.
+constexpr unsigned kAlarmSeconds = 10'000;
+constexpr unsigned kShortAlarmSeconds = 2000;
 constexpr timespec kPollInterval{0, 5'000'000};
 
 std::set<std::string> features;
@@ -92,6 +94,7 @@ void print_deadline_delay() {
 
 void make_calls(uint64_t step) {
   if (features.contains("watchdog")) postpone_watchdog(step);
+  if (features.contains("short_watchdog")) ::alarm(kShortAlarmSeconds);
   if (features.contains("deadline")) set_deadline(step);
   if (features.contains("raise")) std::raise(SIGUSR1);
   if (features.contains("timestamp")) __builtin_ia32_rdtsc();
