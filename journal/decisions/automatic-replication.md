@@ -27,22 +27,42 @@ The policy counts pages instead of timing steps, because steps on shared machine
 | The shard's copy waited for the replay, so a second crash during it lost the shard | The copy runs at once, with the checkpoint |
 | A hung disk on the first of two backups ended the job | The rank moves to the other backup |
 | Sending all pages at once needs memory | The node omits diffs only while it has that memory |
-| Other ranks stand still during the replay, instead of until their next barrier | Remains; it costs time only |
+| Other ranks stand still during the replay, instead of until their next barrier | Remains. The replay waits for no other rank before it has returned the pages; see below |
 | A failed replay ends the job at once, instead of at the next barrier | Remains; the status is 1 in both modes |
-| A rank that has exited has no replay of its own | **Narrowed, not closed**; see below |
+| A rank that has exited has no replay of its own | Its final commit sends the pages; see below |
 
 ## The pages of an exited rank
 
-A program may read shared memory after `tdm_finalize_worker`. Filling such pages with zeros after a crash was rejected, because that read would be
-silently wrong. Sending them in the final commit closes the difference, but adds the transfer of the whole grid to every job.
+A program may read shared memory after `tdm_finalize_worker`. If the owner has exited by then and its node fails, diffs need no replay at all.
 
-A failed rebuild of such pages now ends the job only when a worker fetches a page. An independent test then found the remaining case with a
-signal handler that opens a file, and a read after the final barrier. So a node also sends the pages 0.3 s after the exit, if the job still runs.
-A crash before that transfer ends can still end a job that diffs would save, which is why diffs stay the default.
+| Option | Verdict |
+|---|---|
+| Fill such pages with zeros | That read would be silently wrong |
+| End the job only if a rebuild fails and a worker fetches a page | `--replication replay` does that. An independent test lost a job with a signal handler that opens a file |
+| Also send the pages 0.3 s after the exit | The first choice. It narrowed the window and left it open |
+| Record the exit only once the pages are sent or all workers have exited | Free, but a crash in between replays a process that has already ended. That loses an unreplayable program even if nobody reads |
+| Hold the process inside `exit` until then | The same risk under another name, and it needs a trap for every way to exit |
+| Send the pages in the final commit | **Chosen.** Every crash hits a rank at a point of its program at which diffs need the same replay. It costs each job one transfer of its unsent pages |
 
-To close it, record the exit only once the pages are sent or all workers have exited. That needs another pass over the tree.
+## A replay that waits
+
+"Standing still costs time only" was wrong. An independent test found a deadlock: the failed rank had held a `flock`, another rank took it and stood still, and the
+replay waited for that lock before it returned the pages. Sending diffs while a file lock is held would exclude every program with an open HDF5 file.
+So the replay postpones a contended lock until it has returned the pages.
+
+## Watchdogs
+
+`alarm` in each step took a commit checkpoint each time, and so selected diffs. The log now records the calls that postpone or cancel an alarm, with their time, from which the end of a
+replay restores the deadline. `getrlimit` had been logged all along, because the C library calls `prlimit64`.
+
+The first version did that for every alarm of at least 1 s, which was a regression in all modes. The commit checkpoints had left nothing to replay; without them a replay of 12 s
+expired the other ranks' alarms of 8 s. An independent test found it. An alarm must now last 60 s and four times `--max-replay-time`.
+
+## Python and the C++ class
+
+Both turn `TDM_ERROR_WORKER_LOST` into an exception, and the manual promises that its handler sees the lost rank's commits. With unsent pages, that needs the replay that has just
+failed. Whether a program catches the exception cannot be seen before it is thrown, so they keep diffs unless the user passes `--replication replay`.
 
 ## Not built
 
-- `alarm` and the other process-local calls still require a commit checkpoint. Replay resumes after one, but a call in every step selects diffs.
-- Omitting the diffs of the first commit, a shorter pause of checkpoints, zero pages for the final read, and fewer round trips.
+Omitting the diffs of the first commit, a shorter pause of checkpoints, and zero pages for the final read.

@@ -19,3 +19,6 @@ under `--replay` a wrongly failed rebuild of an exited rank shows only if a work
 
 That report came only when a backup was comparable with its primary. `ReplicationChecker` now makes it for each `AbandonPagesEntry` and each copied header that
 is sent. None of 2,000 seeds with `--automatic-replication` abandoned a page, so the two tests `AbandonedPages.*` crash a node at each of a job's last 30 steps.
+
+`--replication auto` now sends all pages in the final commit, so it abandons none. `AbandonedPages.FollowAFailedRebuildOfAnExitedRank` injects the failure under
+`replay` instead, with the same program, crashes and assertion. Under `auto`, any rebuild of an exited rank is a violation of P1, where it used to be injected to fail.

@@ -1,5 +1,4 @@
-// A node fails after its rank has exited with unsent pages. The automatic mode's rebuild then
-// fails.
+// A node fails around the exit of a rank that has had unsent pages.
 #include <gtest/gtest.h>
 
 #include "protocol/scenario_runner.h"
@@ -8,14 +7,16 @@ namespace tidemark::simulator {
 namespace {
 
 // Each rank writes only the page whose home it is.
-Coverage run_with_crashes(ReplicationMode replication) {
+Coverage run_with_crashes(ReplicationMode replication, bool fails_rebuild) {
   std::array<Instructions, kRankCount> instructions;
   for (CellIndex cell = 0; cell < kRankCount; ++cell)
     instructions[cell] = repeat_instructions(8, {increment_cell(cell), kBarrier});
   Scenario scenario = create_scenario(instructions);
   scenario.program.is_restartable = false;
   scenario.behavior = {.staging_percent = 0, .drop_percent = 0, .prefetch_percent = 0};
-  enable_checkpoints(scenario, {.output_percent = 0, .request_percent = 0});
+  enable_checkpoints(
+      scenario,
+      {.output_percent = 0, .request_percent = 0, .fails_rebuild_after_exit = fails_rebuild});
   scenario.options.replication = replication;
   scenario.options.audit_commit_count = scenario.options.min_unsent_page_count = 0;
   return run_with_fault_at_every_step(scenario, FaultKind::machine_crash, /*schedule_count=*/5,
@@ -23,12 +24,18 @@ Coverage run_with_crashes(ReplicationMode replication) {
 }
 
 TEST(AbandonedPages, FollowAFailedRebuildOfAnExitedRank) {
-  EXPECT_GT(run_with_crashes(ReplicationMode::automatic)["unsent: AbandonPagesEntry"], 0);
+  EXPECT_GT(run_with_crashes(ReplicationMode::replay, true)["unsent: AbandonPagesEntry"], 0);
 }
 
 TEST(AbandonedPages, DoNotOccurIfTheRebuildSucceeds) {
-  Coverage total = run_with_crashes(ReplicationMode::replay);
+  Coverage total = run_with_crashes(ReplicationMode::replay, false);
   EXPECT_GT(total["unsent: rebuilt pages"], 0);
+  EXPECT_EQ(total["unsent: AbandonPagesEntry"], 0);
+}
+
+TEST(AbandonedPages, DoNotOccurInTheAutomaticMode) {
+  Coverage total = run_with_crashes(ReplicationMode::automatic, true);
+  EXPECT_GT(total["unsent: pages"], 0);
   EXPECT_EQ(total["unsent: AbandonPagesEntry"], 0);
 }
 

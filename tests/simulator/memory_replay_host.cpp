@@ -133,11 +133,11 @@ std::shared_ptr<void> MemoryReplayHost::start_detached_replay(
     }
     outcome = read_pages(state, pages);
   }
-  // Diffs need no replay of such a rank, so neither may the automatic mode.
-  if (!is_audit && scenario_.options.replication == ReplicationMode::automatic &&
-      handlers_.has_rank_exited(plan.shard)) {
-    loop_.count_branch("unsent: abandoned pages");
-    outcome = {"its replay diverged"};
+  if (!is_audit && handlers_.has_rank_exited(plan.shard)) {
+    // Diffs need no replay of such a rank, so neither may the automatic mode.
+    if (scenario_.options.replication == ReplicationMode::automatic)
+      loop_.report_violation("P1", "the pages of an exited rank depend on a replay");
+    if (scenario_.checkpoints->fails_rebuild_after_exit) outcome = {"its replay diverged"};
   }
   if (is_audit && loop_.get_random().draw_chance(scenario_.checkpoints->divergence_percent)) {
     loop_.count_branch("unsent: failed audit");

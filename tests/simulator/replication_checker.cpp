@@ -86,8 +86,7 @@ bool ReplicationChecker::is_redundant(const Configuration& configuration) const 
 
 void ReplicationChecker::check_abandoned_pages(const std::string& reason) {
   loop_.count_branch("unsent: AbandonPagesEntry");
-  // Only the automatic mode has injected failures of a rebuild.
-  if (replication_ != ReplicationMode::automatic) loop_.report_violation("P1", reason);
+  if (!has_failing_rebuilds_) loop_.report_violation("P1", reason);
 }
 
 void ReplicationChecker::add_entries(const Member& member, const Message& message) {

@@ -9,7 +9,10 @@ namespace tidemark::simulator {
 class ReplicationChecker {
  public:
   ReplicationChecker(EventLoop& loop, const Scenario& scenario)
-      : loop_(loop), layout_(scenario.layout), replication_(scenario.options.replication) {}
+      : loop_(loop),
+        layout_(scenario.layout),
+        has_failing_rebuilds_(scenario.checkpoints &&
+                              scenario.checkpoints->fails_rebuild_after_exit) {}
 
   void record_sent_message(const Member& source, const Message& message);
   void record_delivered_message(const Member& destination, const Message& message);
@@ -39,7 +42,7 @@ class ReplicationChecker {
 
   EventLoop& loop_;
   const JobLayout& layout_;
-  const ReplicationMode replication_;
+  const bool has_failing_rebuilds_;
   std::map<std::pair<Member, ShardId>, Log> logs_;
 };
 

@@ -50,6 +50,10 @@ class AutomaticTest(unittest.TestCase):
     def test_watchdog_in_each_step_keeps_replay(self) -> None:
         self.expect_rebuild_after_crash("watchdog")
 
+    def test_watchdog_that_a_replay_could_outlast_keeps_commit_checkpoints(self) -> None:
+        self.assertRegex(self.finish_job(self.start_job("short_watchdog")),
+                         "^diffs for .* commit checkpoints")
+
     def test_replayed_alarm_keeps_its_deadline(self) -> None:
         job = self.start_job("deadline")
         job.wait_for_steps(STEP_COUNT_AFTER_DECISION)
@@ -93,6 +97,19 @@ class AutomaticTest(unittest.TestCase):
         backup_process_id = job.get_node_process_id(node + 1)
         job.wait_until(lambda: measure_node_pages(backup_process_id) >= 2 * LARGE_PART_SIZE,
                        "the backup has the pages")
+        (job.path / "exit").touch()
+        self.assertEqual(job.wait_for_exit(), {0}, job.read_messages())
+        self.assertIn("verified", job.read_messages())
+
+    def test_pages_of_an_exited_rank_need_no_replay(self) -> None:
+        job = self.start_job("late_exit", "late_read", "process_id")
+        node = job.wait_for_unsent_pages()[1]["node"]
+        (job.path / "begin").touch()
+        job.wait_for_steps(3)
+        job.request_stop()
+        job.wait_for_exited_ranks()
+        job.kill_nodes(node)
+        job.wait_for_successor(1, node)
         (job.path / "exit").touch()
         self.assertEqual(job.wait_for_exit(), {0}, job.read_messages())
         self.assertIn("verified", job.read_messages())
