@@ -12,6 +12,7 @@
 #include "restart/descriptors/file_repair.h"
 #include "restart/descriptors/high_descriptors.h"
 #include "restart/descriptors/last_write.h"
+#include "restart/descriptors/lock_uses.h"
 #include "restart/descriptors/saved_descriptors.h"
 #include "restart/descriptors/wrapper_descriptors.h"
 #include "restart/dispatch/call_log.h"
@@ -324,7 +325,12 @@ long execute_unrecorded_call(const Call& call) {
   if (log_state.is_detached) report_divergence(FixedMessage("another thread called {}", call.name));
   DescriptorStatus descriptor = inspect_descriptor(call);
   check_host_path(call);
-  if (call.effect == Effect::lock && is_recorded_thread) return execute_lock_call(call);
+  if (call.effect == Effect::lock) {
+    if (is_recorded_thread) return execute_lock_call(call);
+    const long result = call.execute_call();
+    if (result == 0) record_lock_call(call);
+    return result;
+  }
   if (!has_external_effect(call, descriptor) && descriptor.kind != DescriptorKind::stream) {
     return execute_with_translation(call);
   }
