@@ -32,3 +32,6 @@ The cause was found later: the handler had run on the second thread of OpenMP ([
 |---|---|
 | `open_file_that_changed_after_stop_is_unverified` | It expects the new message, with the file's present size in place of the rank |
 | `journal_that_may_be_outdated_is_unverified` | Its first job resumes from a copy, and appends to `held/4`. The second one required that a resume from the original is not unverified, although that file was wrong. The test now restores the file between the jobs. Its assertions are unchanged |
+
+A model that did not write these changes has compared the tests with their earlier versions, and accepts them. The handler's test has its first
+assertions again. The second row's test was wrong: it required a verified resume with a changed file. Its cases now each reach their own cause.
