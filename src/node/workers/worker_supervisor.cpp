@@ -549,13 +549,13 @@ MoveRequirements WorkerSupervisor::get_move_requirements(Rank rank) const {
     requirements.start_error = fmt::format("{} has changed since the rank's start", *path);
   }
   if (!worker.streams->can_move_output()) {
-    requirements.start_error = "it has printed, and the nodes share no --run-directory";
+    requirements.restart_error = "it has printed, and the nodes share no --run-directory";
   }
   if (worker.streams->has_unreplicated_input()) {
     requirements.start_error = "it could not read its standard input again";
   }
   if (std::string obstacle = worker.wrapper->get_move_obstacle(); !obstacle.empty())
-    requirements.start_error = std::move(obstacle);
+    requirements.restart_error = std::move(obstacle);
   return requirements;
 }
 

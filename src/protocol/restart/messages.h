@@ -46,7 +46,9 @@ enum class MoveReadiness : uint8_t { ready, preparing, immovable };
 
 struct MoveAnswer {
   MoveReadiness readiness = MoveReadiness::immovable;
-  TIDEMARK_FIELDS(readiness)
+  // The cause of `immovable`.
+  std::string obstacle;
+  TIDEMARK_FIELDS(readiness, obstacle)
 };
 
 struct MoveTrialSubject {

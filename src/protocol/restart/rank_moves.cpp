@@ -39,6 +39,8 @@ void RankMoves::handle_message(NodeId /*source*/, const MoveAnswer& answer) {
     if (--missing_answer_count_ != 0) return;
     if (readiness_ == MoveReadiness::preparing) return send_queries(false);
     if (!is_final_round_) return send_queries(true);
+  } else {
+    node_.host.report_move_obstacle(answer.obstacle);
   }
   node_.host.report_copies_complete(node_.configuration->epoch, readiness_ == MoveReadiness::ready);
 }
@@ -67,7 +69,7 @@ void RankMoves::handle_message(NodeId source, const MoveQuery& query) {
 
 void RankMoves::send_answer(MoveReadiness readiness) {
   if (const auto root = std::exchange(waiting_root_, std::nullopt))
-    node_.send_message(*root, MoveAnswer{readiness});
+    node_.send_message(*root, MoveAnswer{readiness, obstacle_});
 }
 
 void RankMoves::handle_rank_change() {
@@ -134,6 +136,7 @@ void RankMoves::handle_message(NodeId source, const MoveTrial& trial) {
   };
   const auto& [rank, checkpoint] = trial.subject;
   std::string error = node_.host.check_move_requirements(trial.requirements);
+  if (error.empty()) error = trial.requirements.restart_error;
   if (error.empty() && !checkpoint) error = trial.requirements.start_error;
   if (!error.empty() || !checkpoint) return send_result(std::move(error));
   const RestartState& restart = get_replica(rank).get_restart_state();
@@ -155,10 +158,10 @@ void RankMoves::handle_message(NodeId /*source*/, const MoveTrialResult& result)
 void RankMoves::cancel_moves(Rank rank, const std::string& reason) {
   phase_ = Phase::cancelled;
   release_holds();
-  node_.host.report_cancelled_move(
-      fmt::format("rank {} stays on node {} and does not move to "
-                  "node {}: {}",
-                  to_index(rank), to_index(node_.self), to_index(moves_.at(rank).target), reason));
+  obstacle_ =
+      fmt::format("rank {} stays on node {} and does not move to node {}: {}", to_index(rank),
+                  to_index(node_.self), to_index(moves_.at(rank).target), reason);
+  node_.host.report_cancelled_move(obstacle_);
 }
 
 void RankMoves::release_holds() {

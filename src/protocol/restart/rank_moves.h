@@ -67,6 +67,8 @@ class RankMoves {
   // These are the state of the node that runs moving ranks.
   std::map<Rank, Move> moves_;
   Phase phase_ = Phase::idle;
+  // The cause of Phase::cancelled.
+  std::string obstacle_;
   // The root, while it waits for this node's answer.
   std::optional<NodeId> waiting_root_;
   bool is_tick_scheduled_ = false;

@@ -41,6 +41,8 @@ class JobHost {
     return {};
   }
   virtual void report_cancelled_move(const std::string& /*description*/) {}
+  // At the root, that description precedes the report_copies_complete() that it causes.
+  virtual void report_move_obstacle(const std::string& /*description*/) {}
 
   // All joining replicas of `epoch` are complete, and may be in-sync in its successor.
   // `can_move_ranks` says that the ranks may be restarted on other replicas.

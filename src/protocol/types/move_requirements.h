@@ -22,10 +22,12 @@ struct MoveRequirements {
   // Why it must stay on its host, if that is so, and identify_parent_directory() of "/" there.
   std::string host_dependency;
   std::string root_directory_id;
+  // Why its restart on any other node would be unverified, if that is so.
+  std::string restart_error;
   // Why no node can start it again in main(), if that is so.
   std::string start_error;
   TIDEMARK_FIELDS(paths, shard_bytes, rank_bytes, missing_bytes, local_path, local_directory_id,
-                  host_dependency, root_directory_id, start_error)
+                  host_dependency, root_directory_id, restart_error, start_error)
 };
 
 }  // namespace tidemark
