@@ -12,6 +12,13 @@ struct sigaction get_signal_action(int signal_number) {
   return action;
 }
 
+sigset_t create_signal_set(int signal_number) {
+  sigset_t signals;
+  ::sigemptyset(&signals);
+  ::sigaddset(&signals, signal_number);
+  return signals;
+}
+
 }  // namespace
 
 struct SignalWatcher::State : std::enable_shared_from_this<State> {
@@ -40,12 +47,23 @@ SignalWatcher::SignalWatcher(asio::io_context& io_context, const std::vector<int
     struct sigaction action = get_signal_action(signal_number);
     action.sa_flags |= SA_RESTART;
     ::sigaction(signal_number, &action, nullptr);
-    sigset_t signals;
-    ::sigemptyset(&signals);
-    ::sigaddset(&signals, signal_number);
+    const sigset_t signals = create_signal_set(signal_number);
     ::pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
   }
   state_->await_signal();
+}
+
+void reserve_signal(int signal_number) {
+  const sigset_t signals = create_signal_set(signal_number);
+  ::sigprocmask(SIG_BLOCK, &signals, nullptr);
+  // Linux queues a blocked signal even if it is ignored.
+  std::signal(signal_number, SIG_IGN);
+}
+
+bool take_reserved_signal(int signal_number) {
+  const sigset_t signals = create_signal_set(signal_number);
+  const timespec timeout{};
+  return ::sigtimedwait(&signals, nullptr, &timeout) == signal_number;
 }
 
 bool is_signal_ignored(int signal_number) {

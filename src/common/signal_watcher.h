@@ -24,6 +24,12 @@ class SignalWatcher {
   std::shared_ptr<State> state_;
 };
 
+// Keeps the signal pending in this process, and makes child processes ignore it. Must precede the
+// creation of threads.
+void reserve_signal(int signal_number);
+// Returns whether the reserved signal was pending, which it then no longer is.
+bool take_reserved_signal(int signal_number);
+
 // Returns whether the action of the signal is SIG_IGN, as that of SIGHUP is under nohup.
 bool is_signal_ignored(int signal_number);
 

@@ -24,6 +24,10 @@ fs::path get_request_directory(const fs::path& job_directory) {
   return job_directory / fmt::format("requests-{}", ::geteuid());
 }
 
+const char* get_extension(RequestKind kind) {
+  return kind == RequestKind::drain ? ".drain" : ".request";
+}
+
 fs::path set_extension(fs::path path, const char* extension) {
   return path.replace_extension(extension);
 }
@@ -61,18 +65,19 @@ json read_message(const fs::path& path) {
 
 }  // namespace
 
-PendingRequest::PendingRequest(const fs::path& job_directory, const json& request) {
+PendingRequest::PendingRequest(const fs::path& job_directory, const json& request, RequestKind kind)
+    : extension_(get_extension(kind)) {
   const fs::path directory = get_request_directory(job_directory);
   if (::mkdir(directory.c_str(), 0700) != 0 && errno != EEXIST) {
     check_system_call(-1, "creating " + directory.string());
   }
   std::random_device device;
   path_ = directory / fmt::format("{:08x}{:08x}", device(), device());
-  write_message(set_extension(path_, "request"), request);
+  write_message(set_extension(path_, extension_), request);
 }
 
 PendingRequest::~PendingRequest() {
-  for (const char* extension : {"request", "reply"}) {
+  for (const char* extension : {extension_, "reply"}) {
     ::unlink(set_extension(path_, extension).c_str());
   }
 }
@@ -80,7 +85,7 @@ PendingRequest::~PendingRequest() {
 bool PendingRequest::is_accepted() const {
   // Opening the directory makes an NFS client revalidate its cached entries.
   const PrivateDirectory directory(path_.parent_path());
-  return !fs::exists(set_extension(path_, "request"));
+  return !fs::exists(set_extension(path_, extension_));
 }
 
 std::optional<json> PendingRequest::read_reply() const {
@@ -101,7 +106,7 @@ std::vector<RequestInbox::Message> RequestInbox::accept_requests(Clock::duration
     if (!directory.is_private()) continue;
     for (const fs::directory_entry& entry : fs::directory_iterator(directory.get_path())) {
       if (requests.size() >= kMaxRequestsPerSearch) return requests;
-      if (entry.path().extension() != ".request") continue;
+      if (entry.path().extension() != get_extension(kind_)) continue;
       const fs::path request_path = path / entry.path().stem();
       const auto discovery_time = previous_times.try_emplace(request_path, now).first->second;
       if (now - discovery_time < min_age) {

@@ -14,10 +14,14 @@
 
 namespace tidemark {
 
+// Each kind has its own extension instead of "request", and its own RequestInbox.
+enum class RequestKind : uint8_t { status, drain };
+
 // The client's side of one request. Throws std::exception. The destructor withdraws the request.
 class PendingRequest {
  public:
-  PendingRequest(const std::filesystem::path& job_directory, const nlohmann::json& request);
+  PendingRequest(const std::filesystem::path& job_directory, const nlohmann::json& request,
+                 RequestKind kind = RequestKind::status);
   PendingRequest(const PendingRequest&) = delete;
   ~PendingRequest();
 
@@ -27,6 +31,7 @@ class PendingRequest {
  private:
   // Without an extension.
   std::filesystem::path path_;
+  const char* extension_;
 };
 
 // A node's side. Its own thread accesses the files, so a slow file system never stalls the node.
@@ -41,8 +46,9 @@ class RequestInbox {
     nlohmann::json contents;
   };
 
-  explicit RequestInbox(std::vector<std::filesystem::path> job_directories)
-      : job_directories_(std::move(job_directories)) {}
+  explicit RequestInbox(std::vector<std::filesystem::path> job_directories,
+                        RequestKind kind = RequestKind::status)
+      : job_directories_(std::move(job_directories)), kind_(kind) {}
 
   // Returns the requests that have been accepted, and starts one search for more. That search
   // accepts only requests that earlier ones have seen for `min_age`.
@@ -54,6 +60,7 @@ class RequestInbox {
   std::vector<Message> accept_requests(Clock::duration min_age);
 
   const std::vector<std::filesystem::path> job_directories_;
+  const RequestKind kind_;
   std::mutex mutex_;
   std::condition_variable_any has_work_;
   bool is_search_requested_ = false;

@@ -25,16 +25,4 @@ struct SnapshotOptions {
   }
 };
 
-// If the job writes snapshots, keeps their signal pending for a signalfd in this process, and makes
-// child processes ignore it. Must precede the creation of threads.
-inline void reserve_snapshot_signal(const SnapshotOptions& options) {
-  if (options.directory.empty()) return;
-  sigset_t signals;
-  ::sigemptyset(&signals);
-  ::sigaddset(&signals, options.signal_number);
-  ::sigprocmask(SIG_BLOCK, &signals, nullptr);
-  // Linux queues a blocked signal even if it is ignored.
-  std::signal(options.signal_number, SIG_IGN);
-}
-
 }  // namespace tidemark

@@ -78,7 +78,7 @@ void add_limit_options(CLI::App& app, JobDescription& job) {
            });
 }
 
-int parse_snapshot_signal(const std::string& text) {
+int parse_signal(const std::string& text, const char* option_name) {
   const std::string name = CLI::detail::to_lower(text);
   const std::map<std::string, int> signal_numbers{
       {"usr1", SIGUSR1}, {"usr2", SIGUSR2}, {"hup", SIGHUP}, {"urg", SIGURG}, {"xcpu", SIGXCPU}};
@@ -88,7 +88,7 @@ int parse_snapshot_signal(const std::string& text) {
     }
   }
   throw std::invalid_argument(
-      fmt::format("--snapshot-signal '{}' is not USR1, USR2, HUP, URG or XCPU", text));
+      fmt::format("{} '{}' is not USR1, USR2, HUP, URG or XCPU", option_name, text));
 }
 
 void add_snapshot_directory(CLI::App& app, SnapshotOptions& snapshots) {
@@ -102,7 +102,7 @@ void add_snapshot_options(CLI::App& app, SnapshotOptions& snapshots) {
               "Time between snapshots (default: only on request)");
   add_text(app, "--snapshot-signal", "NAME", "Signal that requests a snapshot (default: USR1)",
            [&snapshots](const std::string& text) {
-             snapshots.signal_number = parse_snapshot_signal(text);
+             snapshots.signal_number = parse_signal(text, "--snapshot-signal");
            });
   for (const char* name : {"--snapshot-interval", "--snapshot-signal"}) {
     app.get_option(name)->needs("--snapshot-directory");
@@ -221,6 +221,11 @@ void add_program_options(CLI::App& app, LaunchOptions& launch) {
               {"always", StencilPolicy::always},
               {"never", StencilPolicy::never}});
   add_snapshot_options(app, launch.job.snapshots);
+  add_text(app, "--drain-signal", "NAME",
+           "Signal that makes the receiving node leave the job, such as USR2 (default: none)",
+           [&launch](const std::string& text) {
+             launch.job.drain_signal_number = parse_signal(text, "--drain-signal");
+           });
   add_diagnosis_options(app, launch);
   app.footer("The options are followed by: -- PROGRAM [ARGUMENTS]");
 }
@@ -280,6 +285,19 @@ void add_request_options(CLI::App& app, RequestOptions& request) {
 void add_snapshot_request_options(CLI::App& app, RequestOptions& request) {
   add_request_options(app, request);
   app.add_flag("--stop", request.is_stopping, "End the job at the snapshot, with status 75");
+}
+
+void add_drain_options(CLI::App& app, DrainOptions& drain) {
+  app.add_option("hosts", drain.hosts, "Hosts, as the job's host list names them")
+      ->type_name("HOST")
+      ->delimiter(',');
+  app.add_option("--node-index", drain.node_indices, "A single node; may be repeated")
+      ->type_name("N")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  add_request_options(app, drain.request);
+  app.get_option("--timeout")
+      ->description("Wait for the job to answer, or for the drain to begin (default: 20)");
 }
 
 void add_status_options(CLI::App& app, RequestOptions& request) {
@@ -344,6 +362,10 @@ void add_subcommands(CLI::App& app, CommandLine& result, RawOptions& raw) {
   add_snapshot_request_options(*add_subcommand(Subcommand::snapshot, "snapshot",
                                                "Have a job write a snapshot, and wait for it"),
                                result.request);
+  add_drain_options(
+      *add_subcommand(Subcommand::drain, "drain",
+                      "Move a job off machines, and wait until they can be switched off"),
+      result.drain);
   add_output_options(*add_subcommand(Subcommand::output, "output",
                                      "Print the exact output of a job of `tidemark node`"),
                      result.output);
@@ -419,6 +441,10 @@ std::variant<CommandLine, int> parse_command_line(int argument_count,
   if (result.subcommand == Subcommand::run || result.subcommand == Subcommand::node) {
     resolve_job(result, raw);
   }
+  const JobDescription& job = result.launch.job;
+  require_condition(
+      job.snapshots.directory.empty() || job.drain_signal_number != job.snapshots.signal_number,
+      "--drain-signal and --snapshot-signal are both signal {}", job.drain_signal_number);
   result.node = NodeId{raw.node_index};
   return result;
 }

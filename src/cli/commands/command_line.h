@@ -2,6 +2,7 @@
 
 #include <variant>
 
+#include "cli/commands/drain_command.h"
 #include "cli/commands/export_command.h"
 #include "cli/commands/job_requests.h"
 #include "cli/commands/output_command.h"
@@ -17,6 +18,7 @@ enum class Subcommand : uint8_t {
   restart,
   status,
   snapshot,
+  drain,
   output,
   export_region,
   agent,
@@ -38,6 +40,7 @@ struct CommandLine {
   std::string job_id_prefix;
   ExportOptions export_options;
   RequestOptions request;
+  DrainOptions drain;
   OutputOptions output;
 };
 

@@ -24,12 +24,6 @@ constexpr auto kReplyTimeout = 5s;
 // As many as the nodes that accept requests.
 constexpr unsigned kMaxAttemptCount = 3;
 
-std::vector<fs::path> find_job_directories(const RequestOptions& options) {
-  if (options.run_directory.empty()) return find_scratch_directories();
-  if (fs::is_directory(options.run_directory)) return {options.run_directory};
-  throw std::invalid_argument("--run-directory " + options.run_directory + " is not a directory");
-}
-
 // Returns the statuses of those directories that have a running job. A request is repeated if the
 // node that has accepted it does not reply, because that node may have failed. The wait also ends
 // once `has_job_stopped` holds.
@@ -76,14 +70,7 @@ std::map<fs::path, json> query_jobs(const std::vector<fs::path>& directories,
 std::map<fs::path, json> find_running_jobs(const RequestOptions& options) {
   std::map<fs::path, json> statuses = query_jobs(find_job_directories(options), options);
   if (!statuses.empty()) return statuses;
-  if (options.run_directory.empty()) {
-    throw std::runtime_error(
-        "no job of yours answers on this host; use the job's first host and its TMPDIR, or pass "
-        "its --run-directory");
-  }
-  throw std::runtime_error(
-      fmt::format("no job of yours with --run-directory {} answered within {} s (--timeout)",
-                  options.run_directory, static_cast<double>(options.timeout_ms) / 1000));
+  throw std::runtime_error(describe_missing_job(options));
 }
 
 void print_statuses(std::map<fs::path, json>& statuses, const RequestOptions& options) {
@@ -189,6 +176,28 @@ int stop_job(const std::vector<fs::path>& directories, const RequestOptions& opt
 
 }  // namespace
 
+std::vector<fs::path> find_job_directories(const RequestOptions& options) {
+  if (options.run_directory.empty()) return find_scratch_directories();
+  if (fs::is_directory(options.run_directory)) return {options.run_directory};
+  throw std::invalid_argument("--run-directory " + options.run_directory + " is not a directory");
+}
+
+std::string describe_missing_job(const RequestOptions& options) {
+  if (options.run_directory.empty()) {
+    return "no job of yours answers on this host; use the job's first host and its TMPDIR, or pass "
+           "its --run-directory";
+  }
+  return fmt::format("no job of yours with --run-directory {} answered within {} s (--timeout)",
+                     options.run_directory, static_cast<double>(options.timeout_ms) / 1000);
+}
+
+std::string describe_ambiguous_job(size_t job_count) {
+  return fmt::format(
+      "{} jobs run on this host; select one with the --run-directory that "
+      "`tidemark status` prints",
+      job_count);
+}
+
 int print_status(const RequestOptions& options) {
   auto statuses = find_running_jobs(options);
   while (!statuses.empty()) {
@@ -204,12 +213,7 @@ int print_status(const RequestOptions& options) {
 int request_snapshot(const RequestOptions& options) {
   const std::map<fs::path, json> first_statuses = find_running_jobs(options);
   const std::vector<fs::path> directories = list_directories(first_statuses);
-  if (directories.size() > 1) {
-    throw std::runtime_error(
-        fmt::format("{} jobs run on this host; select one with the --run-directory that "
-                    "`tidemark status` prints",
-                    directories.size()));
-  }
+  if (directories.size() > 1) throw std::runtime_error(describe_ambiguous_job(directories.size()));
   // The reply to the request may already count the barrier of its snapshot.
   json first_status = get_only_status(first_statuses);
   while (is_from_minority(first_status))

@@ -2,7 +2,9 @@
 #pragma once
 
 #include <cstdint>
+#include <filesystem>
 #include <string>
+#include <vector>
 
 namespace tidemark {
 
@@ -18,6 +20,11 @@ struct RequestOptions {
   // The job ends at the snapshot.
   bool is_stopping = false;
 };
+
+std::vector<std::filesystem::path> find_job_directories(const RequestOptions& options);
+// The errors of a command that finds no job, or several.
+std::string describe_missing_job(const RequestOptions& options);
+std::string describe_ambiguous_job(size_t job_count);
 
 int print_status(const RequestOptions& options);
 

@@ -7,6 +7,7 @@
 
 #include "cli/job/hosts.h"
 #include "cli/job/resources.h"
+#include "common/signal_watcher.h"
 #include "transport/network_interface.h"
 
 namespace tidemark {
@@ -25,7 +26,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobDescription, addresses, worker_count, rank
                                    secret, is_encrypted, network, membership_directory,
                                    etcd_endpoints, etcd_port, run_directory, has_launcher,
                                    is_verbose, is_interactive, stencil_policy, restart, snapshots,
-                                   diagnosis, is_doctor, doctor_grid_size_bytes)
+                                   diagnosis, is_doctor, doctor_grid_size_bytes,
+                                   drain_signal_number)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeResult, exit_status, reason, report, is_job_result)
 // NOLINTEND
 
@@ -79,6 +81,11 @@ size_t get_retained_input_size(const JobDescription& job) {
 }
 
 // Unlike JSON text, MessagePack accepts paths that are not UTF-8.
+void reserve_job_signals(const JobDescription& job) {
+  if (!job.snapshots.directory.empty()) reserve_signal(job.snapshots.signal_number);
+  if (job.drain_signal_number != 0) reserve_signal(job.drain_signal_number);
+}
+
 std::string encode_job(const JobDescription& job) {
   std::string bytes;
   nlohmann::json::to_msgpack(job, bytes);

@@ -45,6 +45,8 @@ struct JobDescription {
   StencilPolicy stencil_policy = NodeOptions{}.stencil_policy;
   RestartOptions restart;
   SnapshotOptions snapshots;
+  // 0 means none.
+  int drain_signal_number = 0;
   DiagnosisOptions diagnosis;
   // The nodes run `tidemark doctor` instead of a program.
   bool is_doctor = false;
@@ -74,6 +76,9 @@ std::string find_node_network_address(const JobDescription& job, NodeId node);
 // Returns how much of a piped standard input is kept for a replay of rank 0, which continues where
 // its input log ends. A standalone node also keeps it for a start in main.
 size_t get_retained_input_size(const JobDescription& job);
+
+// Calls reserve_signal() for the signals of snapshots and drains, if the job has them.
+void reserve_job_signals(const JobDescription& job);
 
 // The decoders throw std::exception.
 std::string encode_job(const JobDescription& job);

@@ -107,7 +107,7 @@ class Delegate {
 
   void start_nodes(JobDescription job) {
     if (!job.run_directory.empty()) std::filesystem::create_directories(job.run_directory);
-    reserve_snapshot_signal(job.snapshots);
+    reserve_job_signals(job);
     options_.job = std::move(job);
     nodes_ = start_node_group(loop_.get_io_context(), options_, node_ids_,
                               [this](const ControlMessage& event) { forward_event(event); });

@@ -38,7 +38,7 @@ int wait_for_supervisor(pid_t supervisor, const sigset_t& signals, const FileDes
 
 int launch_job(const LaunchOptions& options) {
   const SnapshotOptions& snapshots = options.job.snapshots;
-  reserve_snapshot_signal(snapshots);
+  reserve_job_signals(options.job);
   std::vector<int> signal_numbers = list_terminal_signals();
   signal_numbers.insert(signal_numbers.end(), {SIGTERM, SIGCHLD});
   if (!snapshots.directory.empty()) signal_numbers.push_back(snapshots.signal_number);

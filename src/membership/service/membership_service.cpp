@@ -258,8 +258,17 @@ void MembershipService::report_worker_failure(Rank rank, uint32_t incarnation, b
   implementation_->machine.report_worker_failure(rank, incarnation, must_relocate);
 }
 
-void MembershipService::report_copies_complete(Epoch epoch, bool can_move_ranks) {
-  implementation_->machine.report_copies_complete(epoch, can_move_ranks);
+void MembershipService::report_copies_complete(Epoch epoch, bool can_move_ranks,
+                                               std::string move_obstacle) {
+  implementation_->machine.report_copies_complete(epoch, can_move_ranks, std::move(move_obstacle));
+}
+
+void MembershipService::set_drain_requests(std::vector<membership::DrainRequest> requests) {
+  implementation_->machine.set_drain_requests(std::move(requests));
+}
+
+membership::DrainView MembershipService::get_drain_view() const {
+  return implementation_->machine.get_drain_view();
 }
 
 void MembershipService::end_job(int exit_status, const std::string& reason) {

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "common/boot_clock.h"
+#include "membership/machine/drain.h"
 #include "membership/planning/membership_options.h"
 #include "membership/store/membership_store.h"
 #include "transport/transport.h"
@@ -69,7 +70,10 @@ class MembershipService {
   // MembershipChange::relocated_ranks.
   void report_worker_failure(Rank rank, uint32_t incarnation, bool must_relocate = false);
   // Retries until the epoch has a successor.
-  void report_copies_complete(Epoch epoch, bool can_move_ranks);
+  void report_copies_complete(Epoch epoch, bool can_move_ranks, std::string move_obstacle = {});
+  // Replaces this node's requests. It asks for each whenever assess_drain() finds it ready.
+  void set_drain_requests(std::vector<membership::DrainRequest> requests);
+  membership::DrainView get_drain_view() const;
   // Ends the job, also during an outage of the store. Has no effect from an evicted incarnation.
   void end_job(int exit_status, const std::string& reason);
   // See Lease::report_stop_signal().

@@ -61,10 +61,12 @@ struct NodeOptions {
   uint64_t base_address = uint64_t{1} << 45;
   StencilPolicy stencil_policy = StencilPolicy::if_faster;
   RestartOptions restart;
-  // The caller of run_node() has called reserve_snapshot_signal().
+  // The caller of run_node() has called reserve_signal() for the signals of these two.
   SnapshotOptions snapshots;
+  // 0 if no signal drains the node.
+  int drain_signal_number = 0;
   DiagnosisOptions diagnosis;
-  // Where `tidemark status` and `tidemark snapshot` may leave requests; see request_files.h.
+  // Where commands such as `tidemark status` may leave requests; see request_files.h.
   std::vector<std::filesystem::path> request_directories;
 };
 

@@ -118,6 +118,7 @@ ProtocolStatus MembershipThread::poll_protocol() {
   shared_state_.outage_reason = service_.get_outage_reason();
   shared_state_.store_fault = service_.get_store_fault();
   shared_state_.is_job_stopping = service_.is_job_stopping();
+  shared_state_.drain_view = service_.get_drain_view();
   shared_state_.statistics = transport_.get_statistics();
   shared_state_.tick_interval = service_.get_tick_interval();
   return {state != EventLoopState::responsive, shared_state_.protocol_stalls};
@@ -172,8 +173,19 @@ void MembershipThread::report_worker_failure(Rank rank, uint32_t incarnation, bo
              [=, this] { service_.report_worker_failure(rank, incarnation, must_relocate); });
 }
 
-void MembershipThread::report_copies_complete(Epoch epoch, bool can_move_ranks) {
-  asio::post(io_context_, [=, this] { service_.report_copies_complete(epoch, can_move_ranks); });
+void MembershipThread::report_copies_complete(Epoch epoch, bool can_move_ranks,
+                                              const std::string& move_obstacle) {
+  asio::post(io_context_,
+             [=, this] { service_.report_copies_complete(epoch, can_move_ranks, move_obstacle); });
+}
+
+void MembershipThread::set_drain_requests(const std::vector<membership::DrainRequest>& requests) {
+  asio::post(io_context_, [=, this] { service_.set_drain_requests(requests); });
+}
+
+membership::DrainView MembershipThread::get_drain_view() const {
+  const std::scoped_lock lock(mutex_);
+  return shared_state_.drain_view;
 }
 
 void MembershipThread::end_job(int exit_status, const std::string& reason) {

@@ -44,7 +44,9 @@ class MembershipThread final : private ProtocolHost {
   void report_load_cost(const LoadCost& cost);
   std::optional<std::chrono::seconds> get_setup_time() const;
   void report_worker_failure(Rank rank, uint32_t incarnation, bool must_relocate = false);
-  void report_copies_complete(Epoch epoch, bool can_move_ranks);
+  void report_copies_complete(Epoch epoch, bool can_move_ranks, const std::string& move_obstacle);
+  void set_drain_requests(const std::vector<membership::DrainRequest>& requests);
+  membership::DrainView get_drain_view() const;
   void end_job(int exit_status, const std::string& reason);
   void report_stop_signal();
   bool is_job_stopping() const;
@@ -63,6 +65,7 @@ class MembershipThread final : private ProtocolHost {
     std::optional<std::string> outage_reason;
     std::optional<std::string> store_fault;
     bool is_job_stopping = false;
+    membership::DrainView drain_view;
     TransportStatistics statistics;
     Clock::duration tick_interval{};
   };

@@ -26,6 +26,7 @@ NodeResult run_incarnations(const NodeOptions& options, const FileDescriptor& li
   const AddressPrefetcher prefetcher(build_transport_options(options, /*incarnation=*/0));
   NodeMetrics metrics;
   Profiler profiler(options.diagnosis, options.addresses.size());
+  DrainService drains(options, *store);
   NetworkFault network_fault = NetworkFault::none;
   std::string move_refusal;
   std::optional<UnverifiedResult> mark;
@@ -36,7 +37,7 @@ NodeResult run_incarnations(const NodeOptions& options, const FileDescriptor& li
                               [&](int signal_number) { stop_signal = signal_number; });
   for (unsigned eviction_count = 0;; ++eviction_count) {
     NodeRuntime runtime(options, listener, store, eviction_count, network_fault, output, metrics,
-                        profiler, resume_point, move_refusal);
+                        profiler, resume_point, move_refusal, drains);
     if (eviction_count == 0 && options.on_initialized) options.on_initialized();
     if (mark) runtime.mark_result(*mark);
     signal_context.poll();
@@ -44,14 +45,15 @@ NodeResult run_incarnations(const NodeOptions& options, const FileDescriptor& li
     std::optional<NodeResult> result = runtime.run_event_loop();
     if (!result || result->exit_status == 0) mark_unfenced_ranks(runtime, mark);
     if (result) {
-      // The job has ended before a barrier could carry the mark to the other nodes.
-      if (mark && result->exit_status == 0) {
+      // The job or the drain has ended before a barrier could carry the mark to the other nodes.
+      if (mark && (result->exit_status == 0 || drains.is_exit_due())) {
         result->exit_status = 1;
         result->report["unverified"] = result->reason = describe_result(*mark);
       }
       result->is_job_result = runtime.has_job_result();
       return std::move(*result);
     }
+    drains.record_eviction();
     network_fault = runtime.get_network_fault();
   }
 }

@@ -79,10 +79,12 @@ void NodeRuntime::connect_service(Service service, Handler handle_message) {
 NodeRuntime::NodeRuntime(const NodeOptions& options, const FileDescriptor& listener,
                          const std::shared_ptr<MembershipStore>& store, unsigned eviction_count,
                          NetworkFault network_fault, OutputForwarder& output, NodeMetrics& metrics,
-                         Profiler& profiler, ResumePoint& resume_point, std::string& move_refusal)
+                         Profiler& profiler, ResumePoint& resume_point, std::string& move_refusal,
+                         DrainService& drains)
     : options_(options),
       output_(output),
       move_refusal_(move_refusal),
+      drains_(drains),
       metrics_(metrics),
       profiler_(profiler),
       share_(compute_host_share(options)),
@@ -398,9 +400,20 @@ void NodeRuntime::schedule_tick() {
     membership_.report_protection(!protocol_.has_unprotected_rank() &&
                                   !workers_.has_unrestartable_shell_command());
     membership_.report_load_cost(memory_.get_load_cost());
+    serve_drains();
     status_.handle_tick(Clock::now(), barrier_count_, membership_.get_outage_reason().has_value());
     schedule_tick();
   });
+}
+
+void NodeRuntime::serve_drains() {
+  const auto requests = drains_.handle_tick({membership_.get_drain_view(), memory_.get_load_cost(),
+                                             membership_.get_outage_reason().has_value()});
+  if (requests) membership_.set_drain_requests(*requests);
+  // Scripts and the launcher know this status as that of a machine that shuts down.
+  if (drains_.is_exit_due())
+    end_node(kSignalStatusOffset + SIGTERM,
+             fmt::format("node {} has been drained", to_index(self_.node)));
 }
 
 void NodeRuntime::sample_memory() {
@@ -576,7 +589,7 @@ void NodeRuntime::report_race(const std::string& description) {
 }
 
 void NodeRuntime::report_copies_complete(Epoch epoch, bool can_move_ranks) {
-  membership_.report_copies_complete(epoch, can_move_ranks);
+  membership_.report_copies_complete(epoch, can_move_ranks, std::exchange(move_obstacle_, {}));
 }
 
 void NodeRuntime::end_job(int exit_status, const std::string& reason) {

@@ -6,6 +6,7 @@
 #include "node/memory/memory_controller.h"
 #include "node/pages/shared_page_store.h"
 #include "node/replay/replay_service.h"
+#include "node/runtime/drain_service.h"
 #include "node/runtime/membership_thread.h"
 #include "node/runtime/node.h"
 #include "node/runtime/outage_monitor.h"
@@ -27,7 +28,8 @@ class NodeRuntime final : private NodeHost {
   NodeRuntime(const NodeOptions& options, const FileDescriptor& listener,
               const std::shared_ptr<MembershipStore>& store, unsigned eviction_count,
               NetworkFault network_fault, OutputForwarder& output, NodeMetrics& metrics,
-              Profiler& profiler, ResumePoint& resume_point, std::string& move_refusal);
+              Profiler& profiler, ResumePoint& resume_point, std::string& move_refusal,
+              DrainService& drains);
 
   // Returns the job's result, or nothing after an eviction.
   std::optional<NodeResult> run_event_loop();
@@ -63,6 +65,9 @@ class NodeRuntime final : private NodeHost {
   MoveRequirements get_move_requirements(Rank rank) override;
   std::string check_move_requirements(const MoveRequirements& requirements) override;
   void report_cancelled_move(const std::string& description) override;
+  void report_move_obstacle(const std::string& description) override {
+    move_obstacle_ = description;
+  }
   void report_copies_complete(Epoch epoch, bool can_move_ranks) override;
   void report_race(const std::string& description) override;
   void end_job(int exit_status, const std::string& reason) override;
@@ -88,6 +93,7 @@ class NodeRuntime final : private NodeHost {
   void flush_batch();
   void adapt_delta_effort();
   void schedule_tick();
+  void serve_drains();
   void watch_outage(Clock::time_point now);
   void report_outage_to_workers();
   void report_path_uses();
@@ -98,6 +104,9 @@ class NodeRuntime final : private NodeHost {
   OutputForwarder& output_;
   // Why no rank may move to this node, if that is so. It outlives the incarnation.
   std::string& move_refusal_;
+  DrainService& drains_;
+  // See JobHost::report_move_obstacle().
+  std::string move_obstacle_;
   NetworkFault network_fault_ = NetworkFault::none;
   NodeMetrics& metrics_;
   Profiler& profiler_;
