@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <climits>
 #include <deque>
 
 #include "snapshot/file.h"
@@ -41,7 +42,7 @@ class StateReader {
   StateReader(JournalView view, const FileStates& earlier, bool trusts_records)
       : view_(std::move(view)), earlier_(earlier), trusts_records_(trusts_records) {}
 
-  // It omits the paths that named no regular file.
+  // It omits the paths that named neither a regular file nor a symbolic link.
   std::map<std::string, FileState> read_states(std::deque<FileRequest> requests);
 
  private:
@@ -121,8 +122,17 @@ std::optional<uint64_t> StateReader::find_earlier_checksum(const std::string& pa
 
 void StateReader::add_state(const Source& source) {
   const bool is_copied = source.location.is_copied;
-  if (!is_copied && (source.handle.get() < 0 || !S_ISREG(source.status.stx_mode))) return;
   const FileRequest& request = source.request;
+  if (!is_copied && source.handle.get() >= 0 && S_ISLNK(source.status.stx_mode)) {
+    std::string target(PATH_MAX, '\0');
+    target.resize(check_system_call(
+        ::readlinkat(source.handle.get(), "", target.data(), target.size()), request.path));
+    states_[request.path] = {
+        .link_target = target,
+        .is_host_local = is_host_local_path(std::filesystem::path(request.path).parent_path())};
+    return;
+  }
+  if (!is_copied && (source.handle.get() < 0 || !S_ISREG(source.status.stx_mode))) return;
   FileState& state = states_[request.path];
   state.identity = is_copied ? source.location.identity.value_or(InodeIdentity{})
                              : get_inode_identity(source.status);
@@ -227,6 +237,10 @@ std::pair<uint64_t, FileStates> read_earlier_states(const UndoDirectory& journal
 bool has_checksums(const FileState& state) { return state.size == 0 || !state.checksums.empty(); }
 
 std::string describe_difference(const FileState& expected, const FileState& present) {
+  if (present.link_target != expected.link_target) {
+    return present.link_target.empty() ? "is no longer a symbolic link"
+                                       : "is a symbolic link to " + present.link_target;
+  }
   if (present.size != expected.size)
     return fmt::format("has {} bytes instead of {}", present.size, expected.size);
   if (has_checksums(expected))
@@ -272,7 +286,9 @@ FileStates describe_used_files(const UndoDirectory& journal, uint64_t barrier_co
     requests.push_back({tee.path, true, static_cast<int64_t>(tee.offset)});
   }
   if (scope == FileScope::host_local)
-    std::erase_if(requests, [](const auto& request) { return !is_host_local_path(request.path); });
+    std::erase_if(requests, [](const auto& request) {
+      return !is_host_local_path(std::filesystem::path(request.path).parent_path());
+    });
   if (requests.empty()) return {read_boot_id()};
   const auto [earlier_barrier_count, earlier] = read_earlier_states(journal, barrier_count, scope);
   StateReader reader({journal, barrier_count, earlier_barrier_count}, earlier,

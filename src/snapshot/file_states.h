@@ -16,6 +16,8 @@ struct FileState {
   int64_t size = 0;
   // One for each kFileChunkSize bytes, or none for a large input.
   std::vector<uint64_t> checksums;
+  // It is set for a symbolic link, whose size is 0.
+  std::string link_target;
   InodeIdentity identity;
   int64_t modification_time_ns = 0;
   // If it is not 0, every later change of the file has changed it.
@@ -24,8 +26,8 @@ struct FileState {
   bool is_host_local = false;
   // Another process appends to the file without undo records. Only `size` bytes count.
   bool is_prefix = false;
-  TIDEMARK_FIELDS(size, checksums, identity, modification_time_ns, change_time_ns, is_host_local,
-                  is_prefix)
+  TIDEMARK_FIELDS(size, checksums, link_target, identity, modification_time_ns, change_time_ns,
+                  is_host_local, is_prefix)
 };
 
 struct FileStates {

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <deque>
 #include <fstream>
 
 #include "common/file_systems.h"
@@ -15,6 +16,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr unsigned kMaxLinkCount = 40;
 // The system itself changes these.
 constexpr std::array kSystemPrefixes{"/proc/", "/sys/", "/dev/", "/etc/", "/run/", "/var/lib/sss/"};
 constexpr std::array kUserPrefixes{"/dev/shm/", "/run/media/", "/run/user/"};
@@ -23,6 +25,11 @@ bool is_system_path(const std::string& path) {
   const auto has_prefix = [&](const char* prefix) { return path.starts_with(prefix); };
   return std::ranges::any_of(kSystemPrefixes, has_prefix) &&
          std::ranges::none_of(kUserPrefixes, has_prefix);
+}
+
+// An update of the installation is no change of an input.
+bool is_installed_path(const fs::path& path) {
+  return path.native().starts_with("/usr/") && ::access(path.c_str(), W_OK) != 0;
 }
 
 void add_use(std::map<std::string, FileUse>& uses, const std::string& path, FileUse use) {
@@ -40,6 +47,28 @@ void read_used_paths(const fs::path& path, std::map<std::string, FileUse>& uses)
     throw std::runtime_error(
         fmt::format("{}, the list of a rank's files, could not be written or read", path.string()));
   }
+}
+
+// Returns `name` without symbolic links, and adds each of those to `uses`. It need not exist.
+fs::path resolve_links(const fs::path& name, std::map<std::string, FileUse>& uses) {
+  fs::path path;
+  std::deque<fs::path> components(name.begin(), name.end());
+  for (unsigned link_count = 0; !components.empty() && link_count <= kMaxLinkCount;) {
+    const fs::path component = std::move(components.front());
+    components.pop_front();
+    if (component.empty() || component == ".") continue;
+    path = component == ".." ? path.parent_path() : path / component;
+    // The links in /proc depend on the process.
+    if (path == "/proc") break;
+    std::error_code error;
+    const fs::path target = fs::read_symlink(path, error);
+    if (error) continue;
+    if (path.parent_path() != "/" && !is_installed_path(path)) add_use(uses, path, FileUse::input);
+    ++link_count;
+    path = path.parent_path();
+    components.insert(components.begin(), target.begin(), target.end());
+  }
+  return path;
 }
 
 }  // namespace
@@ -62,14 +91,11 @@ std::map<std::string, FileUse> list_used_files(const UndoDirectory& journal,
   }
   std::map<std::string, FileUse> uses;
   for (const auto& [name, use] : named_uses) {
+    const fs::path path = resolve_links(name, uses);
+    if (use != FileUse::input || !is_installed_path(path)) add_use(uses, path, use);
+    // A renamed link to a directory is not that directory.
     std::error_code error;
-    const fs::path path = fs::weakly_canonical(name, error);
-    if (error) continue;
-    // An update of the installation is no change of an input.
-    const bool is_installed = use == FileUse::input && ::access(path.c_str(), W_OK) != 0 &&
-                              path.native().starts_with("/usr/");
-    if (!is_installed) add_use(uses, path, use);
-    if (use != FileUse::tree) continue;
+    if (use != FileUse::tree || fs::is_symlink(name, error)) continue;
     for (fs::recursive_directory_iterator entry(path, fs::directory_options::skip_permission_denied,
                                                 error);
          !error && entry != fs::recursive_directory_iterator(); entry.increment(error)) {

@@ -7,8 +7,8 @@
 namespace tidemark {
 
 // The paths without symbolic links that the ranks of `images` have opened or named, apart from the
-// system's own files. A directory that they have renamed stands for its files. It blocks, and
-// throws std::exception.
+// system's own files, and the links on the way to them. A directory that they have renamed stands
+// for its files. It blocks, and throws std::exception.
 std::map<std::string, FileUse> list_used_files(const UndoDirectory& journal,
                                                const ImageSet& images);
 

@@ -71,6 +71,18 @@ class ChangedFilesTest(ResumeTestCase):
         self.expect_detected_edit("older")
 
     @run_in_sandbox
+    def test_link_to_input_has_another_target(self):
+        self.prepare_older_files()
+        path = SHARED_DIRECTORY / "work/input"
+        path.rename(SHARED_DIRECTORY / "first")
+        path.symlink_to("../first")
+        self.stop_new_job()
+        path.unlink()
+        path.symlink_to("older")
+        self.expect_exit(self.resume_job(2), 1,
+                         UNVERIFIED_PATTERN + "work/input .* is a symbolic link to older")
+
+    @run_in_sandbox
     def test_new_times_and_copies_are_exact(self):
         self.prepare_older_files()
         self.crash_job(4)

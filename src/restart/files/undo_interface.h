@@ -21,6 +21,8 @@ struct UndoJournalOptions {
 void configure_undo_journal(const UndoJournalOptions& options);
 // Precedes the commit of each arrival at a barrier, also in a replay.
 void record_barrier_arrival();
+// Precedes the end of an interruption, whose checkpoint may have files from inside a split barrier.
+void write_used_paths();
 bool has_changed_file_since_arrival();
 // An earlier job has read a part of the standard input, so a live read fails the replay.
 void mark_consumed_input();

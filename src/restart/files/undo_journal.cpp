@@ -43,7 +43,12 @@ class UndoJournal {
         writer_(options.directory, options.rank),
         arrival_count_(arrival_count) {}
 
-  void record_arrival();
+  void record_arrival() {
+    const JournalLock lock(mutex_);
+    has_changed_file_ = false;
+    ++arrival_count_;
+  }
+  void write_used_paths();
   uint64_t get_arrival_count() const { return arrival_count_; }
   bool has_changed_file() const { return has_changed_file_; }
 
@@ -80,10 +85,8 @@ class UndoJournal {
 // Never destroyed: exit handlers make system calls too.
 constinit UndoJournal* undo_journal = nullptr;
 
-void UndoJournal::record_arrival() {
+void UndoJournal::write_used_paths() {
   const JournalLock lock(mutex_);
-  has_changed_file_ = false;
-  ++arrival_count_;
   if (log_state.is_detached) return;
   const std::string entries = take_used_paths(/*includes_all=*/!has_written_paths_);
   if (has_written_paths_ && entries.empty()) return;
@@ -161,7 +164,12 @@ void configure_undo_journal(const UndoJournalOptions& options) {
 }
 
 void record_barrier_arrival() {
+  write_used_paths();
   if (undo_journal != nullptr) undo_journal->record_arrival();
+}
+
+void write_used_paths() {
+  if (undo_journal != nullptr) undo_journal->write_used_paths();
 }
 
 bool has_changed_file_since_arrival() {
