@@ -38,9 +38,13 @@ enum tdm_tiling_flag {
   /* An array stores only the ranges of tdm_get_stored_range, without gaps. By
    * default it has the addresses of the whole array. No dimension is periodic. */
   TDM_COMPACT = 2,
-  /* FE_INVALID does not end the job. A comparison with an undeclared cell can then
-   * go unnoticed, so first test the declaration without this flag. */
-  TDM_ALLOW_INVALID_OPERATIONS = 4
+  /* FE_INVALID does not end the job, so it reveals no comparison with an undeclared
+   * cell. The other checks remain. */
+  TDM_ALLOW_INVALID_OPERATIONS = 4,
+  /* On x86-64, every access is checked, and not only the rank's first ones. It is off
+   * by default, because each then takes tens of microseconds. Set it to test a
+   * declaration on a small grid; see journal/decisions/tile-checks.md. */
+  TDM_CHECK_ALL_ACCESSES = 8
 };
 
 /* The tiles and halos of all ranks. It lasts as long as the process. */
@@ -67,13 +71,16 @@ tdm_status tdm_get_stored_range(const tdm_tiling* tiling, size_t dimension, ptrd
 
 /* Maps the tiled array `name`, whose tiles are zero at first. Not collective. The
  * elements are TDM_REAL or TDM_COMPLEX, with parts of 4 or 8 bytes. `address` is
- * that of the first stored cell, and is valid only in this rank. tdm_free_region
- * frees the array.
+ * that of the first stored cell, is aligned to element_size, and is valid only in
+ * this rank. tdm_free_region frees the array.
  *
  * Locks and barriers order the accesses to tiles and halos as in any region. The
- * other cells, and halo cells that no rank owns, are inaccessible or hold a
- * signaling NaN. The job ends, even with TDM_RETURN_ERRORS, if a rank:
+ * rank must not access other cells, nor halo cells that no rank owns. They are
+ * inaccessible or hold a signaling NaN. The job ends, even with TDM_RETURN_ERRORS,
+ * if a rank:
  * - accesses an inaccessible cell, or changes a cell outside its tile;
+ * - passes such a cell to an output function;
+ * - reads one in its first accesses, which are single steps that raise SIGTRAP;
  * - stores such a NaN, or a result of it, in its tile;
  * - raises FE_INVALID in any thread after this call, which handles SIGFPE;
  * - accesses a tiled array in a thread or signal handler while it synchronizes. */

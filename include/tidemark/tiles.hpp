@@ -57,7 +57,7 @@ class TiledArray {
 template <size_t kDimensionCount>
 class Tiling {
  public:
-  // Collective. `flags` combines TDM_COMPACT and TDM_ALLOW_INVALID_OPERATIONS.
+  // Collective. `flags` combines values of tdm_tiling_flag.
   Tiling(const std::string& name, const std::array<tdm_tile_dimension, kDimensionCount>& dimensions,
          unsigned flags = 0) {
     if ((flags & TDM_FORTRAN_ORDER) != 0)

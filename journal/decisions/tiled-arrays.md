@@ -68,4 +68,3 @@ the range of two or three alternating runs. All had the same checksum.
 - The targets on real machines at 750 MB per machine, and a mesh in the benchmark.
 - Packing starts after the computation, so diffs do not travel during it. It also copies each written byte once more than rows do.
 - Resuming with another worker count, compact periodic dimensions, and charging windows to the memory ledger.
-- Audits with another poison, which would reveal undeclared cells that are read as integers.

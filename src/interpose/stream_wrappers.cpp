@@ -21,6 +21,7 @@ auto lock_stream(FILE* stream) {
 size_t transfer_items(Direction direction, const void* items, size_t item_size, size_t item_count,
                       FILE* stream) {
   const size_t size = item_size * item_count;
+  if (direction == Direction::output) report_output(items, size);
   const ScratchBuffer buffer(ScratchBuffer::kPooledSize);
   std::byte* local = buffer.get_data();
   if (local == nullptr) stream->_flags |= _IO_ERR_SEEN;

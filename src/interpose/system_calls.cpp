@@ -18,6 +18,8 @@ void interpose_system_calls(uint64_t base_address) {
   redirect_path_functions();
 }
 
+void set_output_observer(OutputObserver observer) { output_observer = observer; }
+
 void set_path_observer(PathObserver observer) {
   path_observer = observer;
   if (observer != nullptr) redirect_path_functions();

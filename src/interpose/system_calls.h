@@ -4,6 +4,7 @@
 
 #include <fcntl.h>
 
+#include <cstddef>
 #include <cstdint>
 
 namespace tidemark {
@@ -11,6 +12,11 @@ namespace tidemark {
 // Redirects the C library's I/O functions; see redirect_functions(). Call once, with the start of
 // the shared address range. Throws std::system_error.
 void interpose_system_calls(uint64_t base_address);
+
+// `observer` precedes each output of `size` bytes at `address`, if that address is shared. It must
+// preserve errno.
+using OutputObserver = void (*)(const void* address, size_t size);
+void set_output_observer(OutputObserver observer);
 
 enum class SetupPathUse {
   file,             // The call opens the file to which its path resolves, for writing.

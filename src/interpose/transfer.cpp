@@ -9,6 +9,7 @@
 #include <cstring>
 
 #include "common/check.h"
+#include "interpose/wrappers.h"
 
 namespace tidemark {
 namespace {
@@ -24,6 +25,7 @@ Transfer::Transfer(Direction direction, int descriptor, std::span<const iovec> s
                    int message_flags)
     : direction_(direction), segments_(segments), message_flags_(message_flags) {
   for (const iovec& segment : segments) {
+    if (direction == Direction::output) report_output(segment.iov_base, segment.iov_len);
     size_ += std::min(segment.iov_len, kMaxTransferSize - size_);
   }
   struct stat status {};

@@ -15,11 +15,17 @@ namespace tidemark {
 // No address of the process is shared before interpose_system_calls().
 inline std::atomic<uintptr_t> shared_base_address = uintptr_t{1} << 63;
 inline std::atomic<PathObserver> path_observer = nullptr;
+inline std::atomic<OutputObserver> output_observer = nullptr;
 
 inline bool is_shared(const void* address) {
   return reinterpret_cast<uintptr_t>(address) -
              shared_base_address.load(std::memory_order_relaxed) <
          kAddressSpaceSize;
+}
+
+inline void report_output(const void* address, size_t size) {
+  const OutputObserver observer = output_observer;
+  if (observer != nullptr && is_shared(address)) observer(address, size);
 }
 
 // For the _chk variants.

@@ -17,6 +17,13 @@ TEST(TiledArrays, WorkFromPython) {
       Job({.command = build_python_command("tests/bindings/workers/tiles.py")}).wait_for_exit());
 }
 
+TEST(TiledArrays, NumpySkipsNoUndeclaredCell) {
+  expect_failure(
+      Job({.command = build_python_command("tests/bindings/workers/tiles.py", {"nansum"})})
+          .wait_for_exit(),
+      "rank 0: the program reads cell [1, ");
+}
+
 #ifdef __x86_64__
 TEST(TiledArrays, NumpyHidesNoComparisonWithAnUndeclaredCell) {
   expect_failure(

@@ -11,6 +11,10 @@ JobOptions build_access(const char* operation, const char* column, unsigned flag
   return build_options(2, {scenario, operation, column, std::to_string(flags)});
 }
 
+JobOptions build_integer_read(const char* variant, unsigned flags = 0) {
+  return build_options(2, {"integer", variant, std::to_string(flags)});
+}
+
 TEST(WrongDeclaration, AccessToAPageWithoutDeclaredCellsFaults) {
   const std::string message =
       "rank 1: the program reads cell [7, 600] of tiled array \"depth\", which is outside";
@@ -39,7 +43,40 @@ TEST(WrongDeclaration, ComparisonOnAnotherThreadOrAfterFinalizationEndsTheJob) {
     expect_error(build_options(2, {"unnoticed", variant}),
                  "rank 1: the program has raised FE_INVALID");
 }
+
+TEST(WrongDeclaration, ComparisonOnAThreadThatBlocksSignalsEndsTheJob) {
+  expect_error(build_options(2, {"masked_thread"}), "rank 1: the program has raised FE_INVALID");
+}
+
+TEST(WrongDeclaration, FirstAccessesAreCheckedOneByOne) {
+  for (const char* variant : {"early", "finalized"})
+    expect_error(build_integer_read(variant), "rank 1: the program reads cell [7, 1498]");
+  expect_error(use_old_kernel(build_integer_read("early", TDM_ALLOW_INVALID_OPERATIONS)),
+               "rank 1: the program reads cell [7, 1498]");
+}
+
+TEST(WrongDeclaration, FlagExtendsTheCheckToAllAccesses) {
+  expect_error(build_integer_read("late", TDM_CHECK_ALL_ACCESSES),
+               "rank 1: the program reads cell [7, 1498]");
+  expect_error(build_options(2, {"vector", std::to_string(TDM_CHECK_ALL_ACCESSES)}),
+               "rank 0: the program reads cell [7, 1501]");
+}
+
+TEST(RightDeclaration, UnusedElementsOfAVectorAreAccepted) {
+  expect_success(run_job(build_options(2, {"vector", "0"})));
+  expect_success(run_job(build_options(2, {"masked_vector"})));
+}
 #endif
+
+TEST(WrongDeclaration, AnOperationOnTheWholeArrayFaults) {
+  expect_error(build_integer_read("first"), "rank 1: the program reads cell [0, 1498]");
+  expect_error(build_integer_read("last"), "rank 0: the program reads cell [1999, 1501]");
+}
+
+TEST(WrongDeclaration, OutputOfAnUndeclaredCellNamesThatCell) {
+  for (const char* variant : {"write", "fwrite"})
+    expect_error(build_integer_read(variant), "rank 1: the program reads cell [7, 1498]");
+}
 
 TEST(WrongDeclaration, WriteOutsideTheTileNamesTheCell) {
   expect_error(build_access("write", "1499"),

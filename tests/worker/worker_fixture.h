@@ -48,7 +48,8 @@ class WorkerFixture : public ::testing::Test {
   std::atomic<size_t> fault_count_ = 0;
 
  private:
-  static bool handle_fault(const void* address, bool is_known_write, bool is_bus_error) {
+  static bool handle_fault(const void* address, bool is_known_write, bool is_bus_error,
+                           ucontext_t&) {
     ++current_fixture_->fault_count_;
     return current_fixture_->worker_.handle_fault(address, is_known_write, is_bus_error);
   }

@@ -41,7 +41,8 @@ class SpanTracker : public Tracker {
     protect_pages({0, kPageCount}, PROT_READ);
   }
 
-  static bool handle_fault(const void* address, bool /*is_known_write*/, bool /*is_bus_error*/) {
+  static bool handle_fault(const void* address, bool /*is_known_write*/, bool /*is_bus_error*/,
+                           ucontext_t&) {
     const size_t page = (reinterpret_cast<uintptr_t>(address) - kBaseAddress) / kPageSize;
     if (page >= kPageCount) return false;
     instance_->spans_.push_back(get_aligned_range(page, instance_->span_page_count_));

@@ -15,7 +15,7 @@ from ._regions import Order, _call_for_address, _convert_shape, _encode_name, vi
 
 # The values of tdm_element_kind and of tdm_tiling_flag.
 _ELEMENT_KINDS = {"f": 2, "c": 3}
-_FORTRAN_ORDER, _COMPACT, _ALLOW_INVALID_OPERATIONS = 1, 2, 4
+_FORTRAN_ORDER, _COMPACT, _ALLOW_INVALID_OPERATIONS, _CHECK_ALL_ACCESSES = 1, 2, 4, 8
 
 
 class _Dimension(ctypes.Structure):
@@ -69,6 +69,7 @@ class Tiling:
         order: Order = "C",
         compact: bool = False,
         allow_invalid_operations: bool = False,
+        check_all_accesses: bool = False,
     ) -> None:
         if order not in ("C", "F"):
             raise InvalidArgumentError(f"Tiling: order is {order!r}; expected 'C' or 'F'")
@@ -101,6 +102,7 @@ class Tiling:
             dimension.is_periodic = bool(is_periodic)
         flags = _FORTRAN_ORDER * (order == "F") | _COMPACT * bool(compact)
         flags |= _ALLOW_INVALID_OPERATIONS * bool(allow_invalid_operations)
+        flags |= _CHECK_ALL_ACCESSES * bool(check_all_accesses)
         self._handle = _call_for_address(
             load_library().tdm_declare_tiling, _encode_name(name), count, dimensions, flags
         )

@@ -3,10 +3,12 @@
 
 #include <cfenv>
 
+#include "interpose/system_calls.h"
 #include "tidemark/tiles.h"
 #include "worker/api/process_state.h"
 #include "worker/api/region_name.h"
 #include "worker/tiles/invalid_operations.h"
+#include "worker/tiles/single_step.h"
 #include "worker/tiles/tiled_arrays.h"
 
 namespace tidemark {
@@ -14,6 +16,7 @@ namespace {
 
 // The first tdm_declare_tiling creates it. Like the worker, it is never destroyed.
 std::atomic<TiledArrays*> tiled_arrays = nullptr;
+std::atomic<bool> has_array = false;
 // The process has mapped an array without TDM_ALLOW_INVALID_OPERATIONS.
 std::atomic<bool> has_checked_array = false;
 std::atomic<bool> has_trapped_operation = false;
@@ -77,6 +80,18 @@ void allow_nested_faults() {
   call_kernel(SYS_rt_sigprocmask, SIG_UNBLOCK, &signals, nullptr, sizeof signals);
 }
 
+void finish_step() try {
+  tiled_arrays.load()->finish_step();
+} catch (const std::system_error& error) {
+  exit_immediately(error.what());
+}
+
+void check_output(const void* address, size_t size) {
+  if (!tiled_arrays.load()->is_in_window_area(address)) return;
+  const LibraryScope scope;
+  run_checked([&] { tiled_arrays.load()->check_read(address, size); });
+}
+
 }  // namespace
 
 bool has_invalid_tile_operation() {
@@ -90,13 +105,18 @@ ClosedWindowScope::ClosedWindowScope(const char* function, bool has_invalid_oper
 }
 
 ClosedWindowScope::~ClosedWindowScope() {
-  if (tiled_arrays != nullptr) run_checked([] { tiled_arrays.load()->end_synchronization(); });
+  if (tiled_arrays == nullptr) return;
+  run_checked([] {
+    tiled_arrays.load()->end_synchronization();
+    if (is_finalized()) tiled_arrays.load()->renew_step_budget();
+  });
 }
 
-bool handle_tile_fault(const void* address, bool is_known_write) {
+bool handle_tile_fault(const void* address, bool is_known_write, ucontext_t& context) {
   if (tiled_arrays == nullptr || !tiled_arrays.load()->is_in_window_area(address)) return false;
   allow_nested_faults();
-  return run_checked([&] { return tiled_arrays.load()->handle_fault(address, is_known_write); });
+  return run_checked(
+      [&] { return tiled_arrays.load()->handle_fault(address, is_known_write, context); });
 }
 
 }  // namespace tidemark
@@ -147,6 +167,10 @@ tdm_status tdm_map_tiled_array(const char* name, const tdm_tiling* tiling, int e
     is_checked = !arrays.get_tiling(tiling).declaration.allows_invalid_operations;
     return TDM_OK;
   });
+  if (status == TDM_OK && !has_array.exchange(true)) {
+    set_output_observer(check_output);
+    install_step_handler(finish_step);
+  }
   // From now on, the flag is evidence of a wrong declaration.
   if (is_checked && !has_checked_array.exchange(true)) {
     std::feclearexcept(FE_INVALID);

@@ -2,6 +2,8 @@
 // thread-safe, and end the job if the program has broken a declaration.
 #pragma once
 
+#include <ucontext.h>
+
 namespace tidemark {
 
 // Returns whether a thread has raised FE_INVALID since the first mapping of a checked array.
@@ -17,6 +19,6 @@ class ClosedWindowScope {
 };
 
 // For the fault handler. Returns false if `address` is in no window.
-bool handle_tile_fault(const void* address, bool is_known_write);
+bool handle_tile_fault(const void* address, bool is_known_write, ucontext_t& context);
 
 }  // namespace tidemark

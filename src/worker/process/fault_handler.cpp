@@ -47,6 +47,7 @@ struct Fault {
   const void* address;
   bool is_known_write;
   bool is_bus_error;
+  ucontext_t& context;
   bool is_handled = false;
 };
 
@@ -54,7 +55,8 @@ void run_callback(Fault& fault) {
   // The callback's system calls must not be cancellation points: the application made none.
   int cancel_state = 0;
   ::pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, &cancel_state);
-  fault.is_handled = fault_callback(fault.address, fault.is_known_write, fault.is_bus_error);
+  fault.is_handled =
+      fault_callback(fault.address, fault.is_known_write, fault.is_bus_error, fault.context);
   ::pthread_setcancelstate(cancel_state, nullptr);
 }
 
@@ -110,14 +112,14 @@ bool handle_fault(Fault fault, const stack_t& alternate_stack) {
 bool handle_signal(const siginfo_t& info, void* untyped_context) {
   if (handle_timestamp_fault(info, untyped_context)) return true;
   const LibraryScope scope;
-  const auto* context = static_cast<const ucontext_t*>(untyped_context);
+  auto* context = static_cast<ucontext_t*>(untyped_context);
   const Access access = get_access(*context);
   const bool is_bus_error = info.si_signo == SIGBUS;
   const bool is_page_fault = is_bus_error ? info.si_code == BUS_ADRERR : info.si_code > 0;
   if (!is_page_fault || access == Access::execute) return false;
   ++faulting_thread_count;
-  const bool is_handled =
-      handle_fault({info.si_addr, access == Access::write, is_bus_error}, context->uc_stack);
+  const bool is_handled = handle_fault(
+      {info.si_addr, access == Access::write, is_bus_error, *context}, context->uc_stack);
   --faulting_thread_count;
   return is_handled;
 }

@@ -5,6 +5,8 @@
 #include <ucontext.h>
 #include <xmmintrin.h>
 
+#include <atomic>
+
 #include "restart/log/library_scope.h"
 #include "restart/system/library_thread.h"
 #include "restart/system/proc_files.h"
@@ -17,7 +19,7 @@ namespace {
 // Distinguishes the requests to unmask the exception from the program's signals.
 constexpr int kSignalValue = 0x74696c65;
 
-void (*invalid_operation_handler)() = nullptr;
+std::atomic<void (*)()> invalid_operation_handler = nullptr;
 
 bool handle_signal(const siginfo_t& info, void* context) {
   uint32_t& control_word = static_cast<ucontext_t*>(context)->uc_mcontext.fpregs->mxcsr;
@@ -27,7 +29,7 @@ bool handle_signal(const siginfo_t& info, void* context) {
   }
   if (info.si_code != FPE_FLTINV || (control_word & _MM_MASK_INVALID) != 0) return false;
   control_word |= _MM_MASK_INVALID;
-  if (!is_library_thread()) invalid_operation_handler();
+  if (!is_library_thread()) invalid_operation_handler.load()();
   return true;
 }
 
@@ -48,8 +50,8 @@ void trap_invalid_operations(void (*handler)()) {
   if ((_mm_getcsr() & _MM_MASK_INVALID) == 0) return;
   const LibraryScope scope;
   const SignalBlocker signal_blocker;
-  invalid_operation_handler = handler;
   install_signal_handler(SIGFPE, handle_signal);
+  invalid_operation_handler = handler;
   siginfo_t request{};
   request.si_signo = SIGFPE;
   request.si_code = SI_QUEUE;
@@ -62,7 +64,14 @@ void trap_invalid_operations(void (*handler)()) {
   _mm_setcsr(_mm_getcsr() & ~_MM_MASK_INVALID);
 }
 
+void extend_invalid_operation_trap(ucontext_t& context) {
+  if (invalid_operation_handler == nullptr) return;
+  context.uc_mcontext.fpregs->mxcsr &= ~_MM_MASK_INVALID;
+  ::sigdelset(&context.uc_sigmask, SIGFPE);
+}
+
 }  // namespace tidemark
 #else
 void tidemark::trap_invalid_operations(void (*)()) {}
+void tidemark::extend_invalid_operation_trap(ucontext_t&) {}
 #endif

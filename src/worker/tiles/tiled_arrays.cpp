@@ -6,6 +6,8 @@
 
 #include "worker/memory/page_protection.h"
 #include "worker/memory/worker_error.h"
+#include "worker/tiles/invalid_operations.h"
+#include "worker/tiles/single_step.h"
 
 namespace tidemark {
 namespace {
@@ -74,7 +76,7 @@ void* TiledArrays::map_array(const std::string& name, const Tiling& tiling, Elem
   lock.lock();
   for (const Window& window : windows_) {
     if (window.get_array().region != region) continue;
-    if (&window.get_layout() == &layout) return window.get_array().address;
+    if (&window.get_layout() == &layout) return window.get_first_cell();
     throw std::invalid_argument(fmt::format(
         "this rank has mapped \"{}\" with other flags or another order of indices", name));
   }
@@ -87,7 +89,7 @@ void* TiledArrays::map_array(const std::string& name, const Tiling& tiling, Elem
   }
   const size_t location = window_area_offset_ -= size;
   const Window::Array array{name, element, region, get_base_address() + location, location};
-  return windows_.emplace_back(array, layout).get_array().address;
+  return windows_.emplace_back(array, layout).get_first_cell();
 }
 
 bool TiledArrays::is_in_window_area(const void* address) const {
@@ -106,7 +108,7 @@ Window* TiledArrays::find_window(const void* address) {
 
 const Window& TiledArrays::get_window(const void* array, const char* parameter) {
   const Window* window = find_window(array);
-  if (window != nullptr && window->get_array().address == array) return *window;
+  if (window != nullptr && window->get_first_cell() == array) return *window;
   throw std::invalid_argument(fmt::format(
       "{} {} was not returned by tdm_map_tiled_array, or has been freed", parameter, array));
 }
@@ -169,7 +171,16 @@ WindowFile& TiledArrays::get_file() {
   return *file_;
 }
 
-bool TiledArrays::handle_fault(const void* address, bool is_write) {
+bool TiledArrays::should_step(const Window& window, size_t offset, size_t mapping_count) {
+  const WindowLayout& layout = window.get_layout();
+  if (layout.get_tiling().declaration.checks_all_accesses) return true;
+  const Chunk& chunk = layout.get_chunks()[layout.find_chunk(offset / kPageSize).value()];
+  if (chunk.undeclared_bytes.empty() || step_budget_ <= reserved_step_budget_) return false;
+  step_budget_ -= std::min(step_budget_, mapping_count);
+  return true;
+}
+
+bool TiledArrays::handle_fault(const void* address, bool is_write, ucontext_t& context) {
   const std::scoped_lock lock(mutex_);
   Window* const window = find_window(address);
   if (window == nullptr) return false;
@@ -185,12 +196,42 @@ bool TiledArrays::handle_fault(const void* address, bool is_write) {
   const std::pair fault(get_real_thread_id(), address);
   is_write |= std::exchange(last_fault_, fault) == fault;
   window->create_memory(get_file());
+  const TileDeclaration& declaration = window->get_layout().get_tiling().declaration;
+  if (!declaration.allows_invalid_operations) extend_invalid_operation_trap(context);
+  // A correct program may load a vector and ignore some elements, as memcmp() does. At the start of
+  // a page, the vector may have begun in the previous one.
+  size_t size = measure_faulting_access(context);
+  if (!declaration.checks_all_accesses || offset % kPageSize == 0) size = std::min<size_t>(size, 1);
   try {
-    mapping_count_ += window->open_chunk(offset, is_write, worker_.get_checkpoint_count());
+    window->check_access({offset, offset + size}, is_write);
+    const size_t count = window->open_chunk(offset, is_write, worker_.get_checkpoint_count());
+    mapping_count_ += count;
+    if (can_request_step(context) && should_step(*window, offset, count)) request_step(context);
   } catch (const std::invalid_argument& error) {
     throw TileViolation(error.what());
   }
   return true;
+}
+
+void TiledArrays::finish_step() {
+  const std::scoped_lock lock(mutex_);
+  revoke_access();
+}
+
+void TiledArrays::renew_step_budget() {
+  const std::scoped_lock lock(mutex_);
+  step_budget_ = kInitialStepBudget / 2;
+  reserved_step_budget_ = 0;
+}
+
+void TiledArrays::check_read(const void* address, size_t size) try {
+  const std::scoped_lock lock(mutex_);
+  const Window* const window = find_window(address);
+  if (window == nullptr) return;
+  const size_t offset = static_cast<const std::byte*>(address) - window->get_array().address;
+  window->check_access({offset, offset + std::min(size, kAddressSpaceSize)}, false);
+} catch (const std::invalid_argument& error) {
+  throw TileViolation(error.what());
 }
 
 void TiledArrays::revoke_access() {
@@ -256,6 +297,7 @@ void TiledArrays::begin_synchronization(const char* function, bool has_invalid_o
 void TiledArrays::end_synchronization() {
   const std::scoped_lock lock(mutex_);
   synchronizing_function_ = nullptr;
+  reserved_step_budget_ = (step_budget_ + 1) / 2;
   abandon_restored_memory();
   if (std::exchange(barrier_count_, worker_.get_barrier_count()) == worker_.get_barrier_count())
     return;

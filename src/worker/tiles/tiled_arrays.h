@@ -2,6 +2,8 @@
 // their state: a closed window is a function of its region, so checkpoints and snapshots omit it.
 #pragma once
 
+#include <ucontext.h>
+
 #include <list>
 #include <mutex>
 
@@ -37,11 +39,22 @@ class TiledArrays {
 
   // Windows are at the end of the shared address range, and regions at its start. It takes no lock.
   bool is_in_window_area(const void* address) const;
-  // Returns false if `address` is in no window. Otherwise the caller repeats the access.
-  bool handle_fault(const void* address, bool is_write);
+  // Returns false if `address` is in no window. Otherwise the thread repeats the access, perhaps as
+  // a single step, after which it calls finish_step().
+  bool handle_fault(const void* address, bool is_write, ucontext_t& context);
+  void finish_step();
+  // For the accesses after tdm_finalize_worker.
+  void renew_step_budget();
+  // For a read by a system call. It ignores an `address` that is in no window.
+  void check_read(const void* address, size_t size);
 
  private:
+  // A rank's first accesses fault one by one, so that each is checked. A step costs the number of
+  // kernel mappings that it creates, which is usually 3.
+  static constexpr size_t kInitialStepBudget = size_t{3} << 15;
+
   // These require the mutex.
+  bool should_step(const Window& window, size_t offset, size_t mapping_count);
   Window* find_window(const void* address);
   const Window& get_window(const void* array, const char* parameter);
   const WindowLayout& get_layout(const Tiling& tiling, size_t element_size);
@@ -69,6 +82,9 @@ class TiledArrays {
   std::atomic<size_t> window_area_offset_ = kAddressSpaceSize;
   // An upper bound of the kernel mappings of open chunks.
   size_t mapping_count_ = 0;
+  // What steps may still cost. Each interval between two synchronization calls may spend half.
+  size_t step_budget_ = kInitialStepBudget;
+  size_t reserved_step_budget_ = kInitialStepBudget / 2;
   // The thread and the address of the last fault since revoke_access().
   std::pair<int, const void*> last_fault_;
   // The API function between begin_synchronization() and end_synchronization().

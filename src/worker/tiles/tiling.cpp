@@ -174,7 +174,9 @@ std::vector<Tile> exchange_tiles(Worker& worker, const std::string& name, const 
 
 TileDeclaration parse_tile_declaration(size_t dimension_count, const tdm_tile_dimension* dimensions,
                                        unsigned flags) {
-  if ((flags & ~unsigned{TDM_FORTRAN_ORDER | TDM_COMPACT | TDM_ALLOW_INVALID_OPERATIONS}) != 0)
+  constexpr unsigned kKnownFlags =
+      TDM_FORTRAN_ORDER | TDM_COMPACT | TDM_ALLOW_INVALID_OPERATIONS | TDM_CHECK_ALL_ACCESSES;
+  if ((flags & ~kKnownFlags) != 0)
     throw std::invalid_argument(fmt::format("flags {:#x} has bits of no tdm_tiling_flag", flags));
   if (dimension_count == 0 || dimension_count > kMaxTilingDimensionCount) {
     throw std::invalid_argument(fmt::format("dimension_count {} is not from 1 to {}",
@@ -184,6 +186,7 @@ TileDeclaration parse_tile_declaration(size_t dimension_count, const tdm_tile_di
   TileDeclaration declaration;
   declaration.tile.is_fortran_order = (flags & TDM_FORTRAN_ORDER) != 0;
   declaration.allows_invalid_operations = (flags & TDM_ALLOW_INVALID_OPERATIONS) != 0;
+  declaration.checks_all_accesses = (flags & TDM_CHECK_ALL_ACCESSES) != 0;
   for (size_t count = 0; count < dimension_count; ++count) {
     const size_t number = declaration.tile.is_fortran_order ? dimension_count - 1 - count : count;
     try {

@@ -19,6 +19,7 @@ struct TileDeclaration {
   // The results of tdm_get_stored_range.
   std::vector<IndexRange> stored_ranges;
   bool allows_invalid_operations = false;
+  bool checks_all_accesses = false;
 
   bool operator==(const TileDeclaration&) const = default;
 };

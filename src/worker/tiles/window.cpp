@@ -40,11 +40,22 @@ void copy_changed_bytes(std::byte* target, const std::byte* source, size_t size)
 }  // namespace
 
 std::string Window::describe_byte(size_t offset) const {
+  if (offset < layout_.get_array_offset())
+    return fmt::format("a byte before the stored cells of tiled array \"{}\"", array_.name);
+  offset -= layout_.get_array_offset();
   const auto indices = layout_.get_placement().find_cell(offset / array_.element.size_bytes);
   return fmt::format("{} of tiled array \"{}\"",
                      indices ? layout_.get_tiling().get_tile().describe_cell(*indices)
                              : fmt::format("byte {}, beyond the stored cells,", offset),
                      array_.name);
+}
+
+void Window::check_access(IndexRange bytes, bool is_write) const {
+  const std::optional<size_t> offset = layout_.find_undeclared_byte(bytes);
+  if (!offset) return;
+  throw std::invalid_argument(
+      fmt::format("the program {} {}, which is outside this rank's tile and halo",
+                  is_write ? "writes" : "reads", describe_byte(*offset)));
 }
 
 size_t Window::get_number_size() const {
@@ -139,12 +150,8 @@ void Window::save_halo(const Chunk& chunk) const {
 
 size_t Window::open_chunk(size_t offset, bool is_write, uint64_t checkpoint_count) {
   const std::optional<size_t> index = layout_.find_chunk(offset / kPageSize);
-  if (!index) {
-    throw std::invalid_argument(
-        fmt::format("the program {} {}, which is outside this rank's tile and halo",
-                    is_write ? "writes" : "reads", describe_byte(offset)));
-  }
-  const Chunk& chunk = layout_.get_chunks()[*index];
+  if (!index) check_access({offset, offset + 1}, is_write);
+  const Chunk& chunk = layout_.get_chunks()[index.value()];
   ChunkState& state = states_[*index];
   if (state.access == Access::none) {
     if (!state.is_filled) {

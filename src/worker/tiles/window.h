@@ -26,6 +26,7 @@ class Window {
     std::string name;
     ElementType element;
     std::byte* region = nullptr;
+    // The start of the window, to which all offsets refer.
     std::byte* address = nullptr;
     // The offset of `address` in the shared address range.
     size_t location = 0;
@@ -37,6 +38,10 @@ class Window {
 
   const Array& get_array() const { return array_; }
   const WindowLayout& get_layout() const { return layout_; }
+  // The address of the first stored cell, which the program gets.
+  std::byte* get_first_cell() const { return array_.address + layout_.get_array_offset(); }
+  // Throws unless `bytes` are in the tile or the halo.
+  void check_access(IndexRange bytes, bool is_write) const;
   // For example `cell [3, 5] of tiled array "depth"`.
   std::string describe_byte(size_t offset) const;
   // Copies `cells` from their owners' tiles to `buffer`. Other cells of `buffer` stay unchanged.

@@ -25,6 +25,15 @@ std::vector<IndexRange> list_undeclared_bytes(const Chunk& chunk, const IndexSet
   return result;
 }
 
+// Puts the start or the end of the declared bytes on a page boundary. An undeclared first or last
+// cell is then inaccessible, so every operation on the whole array faults.
+size_t select_array_offset(const IndexSet& declared_bytes) {
+  if (declared_bytes.empty()) return 0;
+  const IndexRange first = declared_bytes.front();
+  const size_t boundary = first.begin != 0 ? first.begin : declared_bytes.back().end;
+  return (kPageSize - boundary % kPageSize) % kPageSize;
+}
+
 }  // namespace
 
 WindowLayout::WindowLayout(const Tiling& tiling, size_t element_size)
@@ -47,7 +56,12 @@ WindowLayout::WindowLayout(const Tiling& tiling, size_t element_size)
     for (const ByteRun& run : *runs)
       declared_bytes.push_back({run.window_offset, run.window_offset + run.size});
   }
-  create_chunks(unite_ranges(std::move(declared_bytes)));
+  declared_bytes = unite_ranges(std::move(declared_bytes));
+  if (count_indices(declared_bytes) != placement_.get_cell_count() * element_size)
+    array_offset_ = select_array_offset(declared_bytes);
+  for (IndexRange& bytes : declared_bytes)
+    bytes = {bytes.begin + array_offset_, bytes.end + array_offset_};
+  create_chunks(declared_bytes);
   distribute_runs(std::move(tile_runs), &Chunk::tile_runs);
   distribute_runs(std::move(export_runs), &Chunk::export_runs);
   distribute_runs(std::move(import_runs), &Chunk::import_runs);
@@ -58,7 +72,8 @@ WindowLayout::WindowLayout(const Tiling& tiling, size_t element_size)
 }
 
 size_t WindowLayout::get_window_size() const {
-  return (placement_.get_cell_count() * element_size_ / kHugePageSize + 1) * kHugePageSize;
+  const size_t size = array_offset_ + placement_.get_cell_count() * element_size_;
+  return (size / kHugePageSize + 1) * kHugePageSize;
 }
 
 void WindowLayout::append_runs(const CellSet& cells, size_t region_offset,
@@ -96,6 +111,7 @@ void WindowLayout::create_chunks(const IndexSet& declared_bytes) {
 void WindowLayout::distribute_runs(std::vector<ByteRun> runs, std::vector<ByteRun> Chunk::*list) {
   std::ranges::stable_sort(runs, {}, &ByteRun::window_offset);
   for (ByteRun run : runs) {
+    run.window_offset += array_offset_;
     while (run.size != 0) {
       Chunk& chunk = chunks_[find_chunk(run.window_offset / kPageSize).value()];
       const size_t size = std::min(run.size, chunk.get_hull().end * kPageSize - run.window_offset);
@@ -112,6 +128,19 @@ std::optional<size_t> WindowLayout::find_chunk(size_t page) const {
   const auto range = std::ranges::upper_bound(chunk->pages, page, {}, &PageRange::end);
   if (range == chunk->pages.end() || !range->contains_page(page)) return std::nullopt;
   return chunk - chunks_.begin();
+}
+
+std::optional<size_t> WindowLayout::find_undeclared_byte(IndexRange bytes) const {
+  for (size_t offset = bytes.begin; offset < bytes.end;) {
+    const std::optional<size_t> index = find_chunk(offset / kPageSize);
+    if (!index) return offset;
+    const size_t end = std::min(bytes.end, (offset / kPageSize + 1) * kPageSize);
+    const std::vector<IndexRange>& ranges = chunks_[*index].undeclared_bytes;
+    const auto range = std::ranges::upper_bound(ranges, offset, {}, &IndexRange::end);
+    if (range != ranges.end() && range->begin < end) return std::max(offset, range->begin);
+    offset = end;
+  }
+  return std::nullopt;
 }
 
 }  // namespace tidemark

@@ -47,11 +47,15 @@ class WindowLayout {
   const Placement& get_placement() const { return placement_; }
   const TileStorage& get_storage() const { return storage_; }
   const std::vector<Chunk>& get_chunks() const { return chunks_; }
+  // The offset of the first stored cell in the window, which is below kPageSize.
+  size_t get_array_offset() const { return array_offset_; }
   // A positive multiple of kHugePageSize.
   size_t get_window_size() const;
   size_t get_halo_size() const { return halo_size_; }
   // Returns the index of the chunk that has `page` among its pages.
   std::optional<size_t> find_chunk(size_t page) const;
+  // Returns the offset of the first of `bytes` that is outside the tile and the halo.
+  std::optional<size_t> find_undeclared_byte(IndexRange bytes) const;
 
  private:
   void append_runs(const CellSet& cells, size_t region_offset, std::vector<ByteRun>& runs) const;
@@ -63,6 +67,7 @@ class WindowLayout {
   Placement placement_;
   TileStorage storage_;
   std::vector<Chunk> chunks_;
+  size_t array_offset_ = 0;
   size_t halo_size_ = 0;
 };
 

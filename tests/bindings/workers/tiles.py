@@ -1,4 +1,4 @@
-"""With 3 workers. With an argument, rank 0 compares an undeclared cell."""
+"""With 3 workers. With an argument, rank 0 compares an undeclared cell, or skips one as a NaN."""
 
 import sys
 
@@ -20,7 +20,12 @@ with tidemark.Worker() as worker:
     state[:2, 1] = [rank + 3, rank]
     tidemark.wait_barrier()
 
-    if len(sys.argv) > 1 and rank == 0:
+    if sys.argv[1:] == ["nansum"] and rank == 0:
+        print(np.nansum(copy))
+    if sys.argv[1:] == ["wrong"] and rank == 0:
+        # Only the first accesses are checked one by one.
+        for _ in range(17_000):
+            depth[0, 3] = 0
         depth[:, 3] = np.where(depth[:, 5] > 0, 1.0, 2.0)
     assert np.array_equal(depth[:, 4 * rank - 1], expected_depth[:, 4 * rank - 1])
     assert state[2, 1] == (rank + 1) % 3

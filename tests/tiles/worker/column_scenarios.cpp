@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cfenv>
 #include <cmath>
 #include <csignal>
 #include <fstream>
@@ -13,6 +14,10 @@
 
 #include "scenarios.h"
 
+#ifdef __x86_64__
+#include <immintrin.h>
+#endif
+
 namespace tidemark::test {
 namespace {
 
@@ -20,6 +25,8 @@ namespace {
 constexpr size_t kRowCount = 2000;
 constexpr size_t kColumnCount = 3001;
 constexpr size_t kMiddle = 1500;
+// More than the single steps of one interval.
+constexpr int kCheckedAccessCount = 17'000;
 
 std::array<tdm_tile_dimension, 2> create_dimensions(size_t halo_width = 1) {
   const bool is_left = tdm_get_rank() == 0;
@@ -56,6 +63,17 @@ struct Grid {
 
 void write_rows(const Grid<>& grid, size_t begin, size_t end, double value) {
   for (size_t row = begin; row < end; ++row) grid.get_cell(row, grid.own_column) = value;
+}
+
+// Afterwards, no access to the page of `own_cell` faults until the next synchronization call.
+template <class Number>
+void pass_checked_accesses(volatile Number& own_cell) {
+  for (int count = 0; count < kCheckedAccessCount; ++count) own_cell = 0;
+}
+
+// main() would finalize again.
+void finish_rank(bool is_finalized) {
+  if (is_finalized) std::_Exit(0);
 }
 
 void expect_halo(const Grid<>& grid, double value) {
@@ -159,9 +177,12 @@ void leave_dry_land(const Arguments&) {
   write_rows(grid, 0, 1, 1);
   tdm_wait_barrier();
   std::vector<unsigned char> residency(size / 4096 + 1);
-  // A closed chunk has no mapping, which mincore() needs.
+  void* const first_page =
+      reinterpret_cast<void*>(reinterpret_cast<uintptr_t>(grid.cells) & ~4095UL);
+  // A closed chunk has no mapping, which mincore() needs, and a single step closes it.
+  pass_checked_accesses(grid.get_cell(1, grid.own_column));
   expect_true(grid.get_cell(0, grid.own_column) == 1, "the written value");
-  expect_true(::mincore(grid.cells, size, residency.data()) == 0, "a result of mincore");
+  expect_true(::mincore(first_page, size, residency.data()) == 0, "a result of mincore");
   const size_t page_count = std::count(residency.begin(), residency.end(), 1);
   expect_true(page_count != 0 && page_count <= 512, "only the pages of one chunk");
 }
@@ -213,6 +234,7 @@ void access_cell(const Arguments& arguments) {
   if (tdm_get_rank() == 0) return;
   volatile Number& cell = grid.get_cell(7, std::stoul(arguments[1]));
   volatile Number& own_cell = grid.get_cell(7, kMiddle);
+  pass_checked_accesses(own_cell);
   if (arguments[0] == "write") cell = 1;
   if (arguments[0] == "copy") own_cell = cell;
   if (arguments[0] == "add") own_cell = 2 * cell + 1;
@@ -236,15 +258,83 @@ void compare_unnoticed(const Arguments& arguments) {
   const Grid grid;
   volatile double* const cell = &grid.get_cell(7, kMiddle - 2);
   // The other thread then causes no fault.
-  std::ignore = double{grid.get_cell(7, kMiddle)};
+  pass_checked_accesses(grid.get_cell(7, kMiddle));
   cell_promise.set_value(arguments[0] == "early_thread" ? cell : nullptr);
   early_thread.join();
   if (arguments[0] == "late_thread") std::thread(compare_cell, cell).join();
   if (arguments[0] != "finalized") return;
   tdm_finalize_worker();
+  for (int count = 0; count < kCheckedAccessCount; ++count)
+    std::ignore = double{grid.get_cell(7, kMiddle)};
   compare_cell(cell);
   std::_Exit(0);
 }
+
+// Rank 1 reads an undeclared cell of a compact array as an integer, which no poison reveals. The
+// flags are arguments[1].
+void read_integer(const Arguments& arguments) {
+  const std::string& variant = arguments[0];
+  const Grid grid(TDM_COMPACT | std::stoul(arguments[1]));
+  const bool is_early = variant == "early" || variant == "finalized";
+  if (variant == "finalized") {
+    pass_checked_accesses(grid.get_cell(7, grid.own_column));
+    tdm_finalize_worker();
+  }
+  if (tdm_get_rank() == 0 && variant != "last") return finish_rank(variant == "finalized");
+  if (tdm_get_rank() == 1 && variant == "last") return;
+  const size_t row = variant == "last" ? kRowCount - 1 : variant == "first" ? 0 : 7;
+  if (is_early) std::ignore = double{grid.get_cell(row, grid.own_column)};
+  if (!is_early) pass_checked_accesses(grid.get_cell(row, grid.own_column));
+  auto* const cell =
+      const_cast<double*>(&grid.get_cell(row, 2 * grid.halo_column - grid.own_column));
+  if (variant == "write") {
+    std::ignore = ::write(::open("output", O_WRONLY | O_CREAT, 0600), cell - 2, 40);
+  } else if (variant == "fwrite") {
+    std::fwrite(cell, sizeof(double), 3, stdout);
+  } else {
+    std::printf("%lx\n", *reinterpret_cast<volatile uint64_t*>(cell));
+  }
+  finish_rank(variant == "finalized");
+}
+
+#ifdef __x86_64__
+// Rank 0 loads its halo cell and the undeclared one after it with one instruction.
+void load_vector(const Arguments& arguments) {
+  const Grid grid(std::stoul(arguments[0]));
+  if (tdm_get_rank() == 0)
+    asm volatile("movupd %0, %%xmm0" ::"m"(grid.get_cell(7, kMiddle)) : "xmm0");
+}
+
+// Rank 1 loads its halo cell with a mask that excludes the undeclared cell before it.
+[[gnu::target("avx")]] void load_with_mask(const Arguments&) {
+  const Grid grid(TDM_CHECK_ALL_ACCESSES);
+  if (tdm_get_rank() == 0 || !__builtin_cpu_supports("avx")) return;
+  const auto* cells = const_cast<double*>(&grid.get_cell(7, kMiddle - 2));
+  expect_true(_mm_maskload_pd(cells, _mm_set_epi64x(-1, 0))[1] == 0, "the halo cell");
+}
+
+// The thread blocks SIGFPE and SIGURG from its start, and resets its floating-point environment.
+void compare_on_masked_thread(const Arguments&) {
+  std::promise<const Grid<>*> grid_promise;
+  std::promise<void> start_promise;
+  std::thread thread([&] {
+    sigset_t signals;
+    ::sigemptyset(&signals);
+    for (const int signal : {SIGFPE, SIGURG}) ::sigaddset(&signals, signal);
+    ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+    start_promise.set_value();
+    const Grid<>& grid = *grid_promise.get_future().get();
+    std::fesetenv(FE_DFL_ENV);
+    if (tdm_get_rank() == 0) return;
+    pass_checked_accesses(grid.get_cell(7, kMiddle));
+    std::puts(grid.get_cell(7, kMiddle - 2) > 0 ? "wet" : "dry");
+  });
+  start_promise.get_future().wait();
+  const Grid grid;
+  grid_promise.set_value(&grid);
+  thread.join();
+}
+#endif
 
 void access_while_synchronizing(const Arguments&) {
   const Grid grid;
@@ -298,6 +388,12 @@ Scenarios list_column_scenarios() {
           {"access_double", access_cell<double>},
           {"access_float", access_cell<float>},
           {"unnoticed", compare_unnoticed},
+          {"integer", read_integer},
+#ifdef __x86_64__
+          {"vector", load_vector},
+          {"masked_vector", load_with_mask},
+          {"masked_thread", compare_on_masked_thread},
+#endif
           {"concurrent_access", access_while_synchronizing},
           {"mistake", make_mistake}};
 }
