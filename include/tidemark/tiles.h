@@ -57,7 +57,8 @@ typedef struct tdm_tiling tdm_tiling; /* NOLINT(readability-identifier-naming) *
  * barrier count nor the results of reductions. The rank must not have written shared
  * memory, contributed or released a lock since its last barrier or tdm_init_worker,
  * and a restartable rank must not have mapped a position. Later calls, also after a
- * restart or --resume, repeat the declaration and wait for no rank. */
+ * restart or --resume, repeat the declaration and wait for no rank. After a resume with
+ * another worker count, the job's first call declares new tiles. */
 tdm_status tdm_declare_tiling(const char* name, size_t dimension_count,
                               const tdm_tile_dimension* dimensions, unsigned flags,
                               const tdm_tiling** tiling);
@@ -73,6 +74,9 @@ tdm_status tdm_get_stored_range(const tdm_tiling* tiling, size_t dimension, ptrd
  * elements are TDM_REAL or TDM_COMPLEX, with parts of 4 or 8 bytes. `address` is
  * that of the first stored cell, is aligned to element_size, and is valid only in
  * this rank. tdm_free_region frees the array.
+ *
+ * If the array is from a snapshot with another worker count, the call moves it to the
+ * new tiles. It is then collective, with the requirements of tdm_declare_tiling.
  *
  * Locks and barriers order the accesses to tiles and halos as in any region. The
  * rank must not access other cells, nor halo cells that no rank owns. They are

@@ -10,10 +10,13 @@ copying such a cell to a file, reading it as an integer, or skipping it with `nu
 | The array starts at an offset that puts the first or last declared byte on a page boundary | Every operation on a whole array, and every symmetric stencil that is too wide in the first row | None. The array is aligned only to its elements |
 | The output functions compare their range with the declaration | Every direct copy to a file | A search per page |
 | Each page fault compares its address with the declaration | The first access to each chunk in each interval | A search |
-| The first 32,768 accesses are single steps, after each of which the windows fault again | Any use of an undeclared cell in a small test, or early in a step | About 0.5 s per rank, once |
+| The first 16,384 accesses are single steps, after each of which the windows fault again | Any use of an undeclared cell in a small test, or early in a step | About 0.3 s per rank, once: a step takes 20 µs in a virtual machine |
 | Each page fault unmasks the invalid exception in its thread | Threads that blocked signals or reset their environment | None |
 
 An interval may spend half of the remaining steps, because the initialization would otherwise spend them all. `TDM_CHECK_ALL_ACCESSES` removes the budget.
+Twice that budget made the tests of tiled arrays too slow on a loaded machine. A replay makes no steps.
+
+With `--check-races`, each interval gets 1,024 steps, and a read of a halo cell is reported to the race detector as a read of its edge.
 
 ## Rejected, all by reasoning
 

@@ -26,6 +26,16 @@ and the program accesses a private *window* with its own indexing. The protocol 
 | The write check | Scanning 1/16 of the poison per commit, which lets a snapshot keep a wrong state | All poison of the written chunks. It takes 8% of the processor time of tiles that are not compact |
 | Comparisons with poison | Testing `FE_INVALID` when synchronizing. It missed OpenMP threads and code after finalization, and NumPy clears the flag | A trap in every thread, which records the event and continues, so that packing can still name the cell |
 
+## Another worker count
+
+A tiling gets a new version of its table, and each array moves when the ranks map it. Moving at the first read instead would need no barrier, but a reader could see a neighbour's flag
+before its edge. A new region name for each version would have changed `tdm_free_region` and exports, so the array moves to a temporary region and back, with three barriers in all.
+
+## Eviction
+
+Parts are balanced by wet cells, so at 48 GB the last column strip has 1,460 MB of bed, which it writes once and reads once. Evicting the least recently used chunks
+would thrash a rank whose steps use more than its share. Instead a chunk stays for good once it has been opened four times. The flood solver commits such a strip in bands of 64 MB.
+
 ## Opening and closing
 
 The first version called `mprotect` for each chunk. The guess was 20 ns per page; it was about 300 ns in a virtual machine, and 17% of a job's
@@ -65,6 +75,5 @@ the range of two or three alternating runs. All had the same checksum.
 
 ## Not done
 
-- The targets on real machines at 750 MB per machine, and a mesh in the benchmark.
 - Packing starts after the computation, so diffs do not travel during it. It also copies each written byte once more than rows do.
-- Resuming with another worker count, compact periodic dimensions, and charging windows to the memory ledger.
+- Compact periodic dimensions.

@@ -49,6 +49,21 @@ TEST(TiledArrays, UnusedCellsNeedNoMemory) {
   expect_success(run_job(build_options(2, {"dry_land"})));
 }
 
+TEST(TiledArrays, RarelyUsedChunksAreEvictedAndKeepTheirValues) {
+  JobOptions options = build_options(4, {"eviction"}, {"--memory-limit", "192M"});
+  options.node_count = 4;
+  expect_success(run_job(options));
+}
+
+#ifdef __x86_64__
+TEST(TiledArrays, RaceCheckFindsAMissingBarrier) {
+  const ProcessResult result = run_job(build_options(2, {"missing_barrier"}, {"--check-races"}));
+  expect_success(result);
+  EXPECT_THAT(result.error_output,
+              testing::HasSubstr("race: rank 1 read and rank 0 wrote region \"depth\""));
+}
+#endif
+
 TEST(TiledArrays, GatherGivesNanForACellWithoutOwner) {
   expect_success(run_job(build_options(2, {"unowned"})));
 }

@@ -95,22 +95,44 @@ TEST(TiledSnapshots, ExportHasTheOrderOfTheWholeArray) {
   }
 }
 
-TEST(TiledSnapshots, ResumeOnlyWithTheSameWorkerCount) {
+// Returns the options that resume from the snapshot.
+std::vector<std::string> take_snapshot(const std::string& path, unsigned worker_count,
+                                       const std::vector<std::string>& arguments,
+                                       std::vector<std::string> options, const char* output) {
+  options.insert(options.end(), {"--snapshot-directory", path});
+  Job job(build_options(worker_count, arguments, options));
+  job.wait_for_output(output);
+  run_command(job, {"snapshot", "--run-directory", "run"});
+  return {"--restart", "phases", "--resume", path};
+}
+
+class ResumedTiling : public testing::TestWithParam<const char*> {};
+
+TEST_P(ResumedTiling, KeepsTheSerialResultWithEachWorkerCount) {
   const TemporaryDirectory directory;
-  const std::string path = directory.get_path() / "snapshots";
-  {
-    Job job(build_options(4, {"until_stopped", "6", "1"},
-                          {"--restart", "phases", "--snapshot-directory", path}));
-    wait_for_step(job, 10);
-    run_command(job, {"snapshot", "--run-directory", "run"});
+  const std::vector<std::string> arguments{"until_stopped", GetParam(), "1"};
+  std::vector<std::string> options{"--restart", "phases"};
+  options = take_snapshot(directory.get_path() / "first", 4, arguments, options, "step 10\n");
+  options = take_snapshot(directory.get_path() / "second", 3, arguments, options, "step ");
+  for (const unsigned worker_count : {3, 4}) {
+    Job job(build_options(worker_count, arguments, options));
+    write_file(job.get_path() / "stop", "");
+    const ProcessResult result = job.wait_for_exit();
+    expect_success(result);
+    EXPECT_THAT(result.output, testing::Not(testing::HasSubstr("step 0\n")));
   }
-  const std::vector<std::string> options{"--restart", "phases", "--resume", path};
-  expect_error(build_options(3, {"until_stopped", "6", "1"}, options), "resume with --workers 4");
-  Job job(build_options(4, {"until_stopped", "6", "1"}, options));
-  write_file(job.get_path() / "stop", "");
-  const ProcessResult result = job.wait_for_exit();
-  expect_success(result);
-  EXPECT_THAT(result.output, testing::Not(testing::HasSubstr("step 0\n")));
+}
+
+INSTANTIATE_TEST_SUITE_P(Tiles, ResumedTiling, testing::Values("6", "9"));
+
+TEST(TiledSnapshots, ResumeWithAnotherWorkerCountRefusesALossOfCells) {
+  const TemporaryDirectory directory;
+  const std::vector<std::string> options = take_snapshot(
+      directory.get_path() / "snapshots", 2, {"strips", "gap"}, {"--restart", "phases"}, "mapped");
+  expect_error(build_options(3, {"strips", "barrier"}, options),
+               "rank 1 has arrived at a barrier or mapped another array than \"depth\"");
+  expect_error(build_options(3, {"strips", "all"}, options),
+               "1 cells of this rank's tile of \"depth\" have no owner in the snapshot");
 }
 
 }  // namespace

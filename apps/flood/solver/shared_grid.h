@@ -28,6 +28,7 @@ class SharedGrid {
 
   // It covers at least the rank's part and the adjacent cells.
   const GridView& get_view() const { return view_; }
+  bool is_tiled() const { return is_tiled_; }
 
   // The next three can read any rank's cells. This one calls `visit` for bands of rows that cover
   // `cells`, each with a view that has the band.

@@ -8,6 +8,7 @@
 #include "worker/api/process_state.h"
 #include "worker/api/region_name.h"
 #include "worker/tiles/invalid_operations.h"
+#include "worker/tiles/redistribution.h"
 #include "worker/tiles/single_step.h"
 #include "worker/tiles/tiled_arrays.h"
 
@@ -78,6 +79,27 @@ void allow_nested_faults() {
   call_kernel(SYS_sigaltstack, &no_stack, nullptr);
   const unsigned long signals = to_signal_bit(SIGSEGV) | to_signal_bit(SIGBUS);
   call_kernel(SYS_rt_sigprocmask, SIG_UNBLOCK, &signals, nullptr, sizeof signals);
+}
+
+// A mapping is a synchronization call only after a resume with another worker count.
+tdm_status prepare_array(const char* function, const char* name, const tdm_tiling* handle,
+                         int element_kind, size_t element_size) {
+  const Tiling* tiling = nullptr;
+  ElementType element;
+  bool is_needed = false;
+  const tdm_status status = call_checked(function, [&] {
+    const SignalBlocker signal_blocker;
+    Worker& worker = get_running_worker();
+    tiling = &get_tiled_arrays().get_tiling(handle);
+    element = parse_element_type(element_kind, element_size);
+    is_needed = needs_redistribution(worker, copy_region_name(name), *tiling, element);
+    return TDM_OK;
+  });
+  if (!is_needed) return status;
+  return call_exclusively(function, [&] {
+    redistribute_array(get_running_worker(), copy_region_name(name), *tiling, element);
+    return TDM_OK;
+  });
 }
 
 void finish_step() try {
@@ -156,10 +178,13 @@ tdm_status tdm_get_stored_range(const tdm_tiling* tiling, size_t dimension, ptrd
 
 tdm_status tdm_map_tiled_array(const char* name, const tdm_tiling* tiling, int element_kind,
                                size_t element_size, void** address) {
+  if (const tdm_status status = prepare_array(__func__, name, tiling, element_kind, element_size);
+      status != TDM_OK) {
+    return status;
+  }
   bool is_checked = false;
   const tdm_status status = call_checked(__func__, [&] {
     const SignalBlocker signal_blocker;
-    get_running_worker();
     if (address == nullptr) throw std::invalid_argument("address is NULL");
     TiledArrays& arrays = get_tiled_arrays();
     *address = arrays.map_array(copy_region_name(name), arrays.get_tiling(tiling),

@@ -132,7 +132,7 @@ void TiledArrays::gather_cells(const void* array, const tdm_slice* slices,
   }
   if (buffer.empty()) return;
   fill_unowned_cells(buffer.data(), buffer.size());
-  window.gather_cells(cells, Placement(cells), buffer.data());
+  window.get_stored_array().gather_cells(cells, Placement(cells), buffer.data());
 }
 
 void TiledArrays::copy_array(const void* source, void* destination) {
@@ -155,7 +155,7 @@ void TiledArrays::copy_array(const void* source, void* destination) {
     fill_unowned_cells(buffer + run.target_offset * element.size_bytes,
                        run.count * element.size_bytes);
   });
-  source_window.gather_cells(tile.owned_cells, placement, buffer);
+  source_window.get_stored_array().gather_cells(tile.owned_cells, placement, buffer);
 }
 
 void TiledArrays::abandon_restored_memory() {
@@ -171,13 +171,25 @@ WindowFile& TiledArrays::get_file() {
   return *file_;
 }
 
-bool TiledArrays::should_step(const Window& window, size_t offset, size_t mapping_count) {
-  const WindowLayout& layout = window.get_layout();
-  if (layout.get_tiling().declaration.checks_all_accesses) return true;
-  const Chunk& chunk = layout.get_chunks()[layout.find_chunk(offset / kPageSize).value()];
-  if (chunk.undeclared_bytes.empty() || step_budget_ <= reserved_step_budget_) return false;
+bool TiledArrays::should_step(const Window& window, const Chunk& chunk, size_t mapping_count) {
+  // The live process has checked the accesses of a replay.
+  if (worker_.is_replaying()) return false;
+  if (window.get_layout().get_tiling().declaration.checks_all_accesses) return true;
+  const bool samples_halo = worker_.get_settings().is_checking_races && !chunk.import_runs.empty();
+  if ((chunk.undeclared_bytes.empty() && !samples_halo) || step_budget_ <= reserved_step_budget_)
+    return false;
   step_budget_ -= std::min(step_budget_, mapping_count);
   return true;
+}
+
+// A replay evicts nothing, because it finds only the pages that its live process has read.
+void TiledArrays::evict_chunks() {
+  constexpr size_t kFillsPerEviction = 16;
+  if (++filled_chunk_count_ % kFillsPerEviction != 0 || worker_.is_replaying() ||
+      measure_file(get_file().descriptor.get()) <= worker_.get_settings().memory_limit_bytes / 2) {
+    return;
+  }
+  for (Window& window : windows_) window.evict_chunks();
 }
 
 bool TiledArrays::handle_fault(const void* address, bool is_write, ucontext_t& context) {
@@ -203,10 +215,18 @@ bool TiledArrays::handle_fault(const void* address, bool is_write, ucontext_t& c
   size_t size = measure_faulting_access(context);
   if (!declaration.checks_all_accesses || offset % kPageSize == 0) size = std::min<size_t>(size, 1);
   try {
-    window->check_access({offset, offset + size}, is_write);
-    const size_t count = window->open_chunk(offset, is_write, worker_.get_checkpoint_count());
+    const WindowLayout& layout = window->get_layout();
+    const std::optional<size_t> index = layout.find_chunk(offset / kPageSize);
+    window->check_access({offset, offset + (index ? size : 1)}, is_write);
+    if (!is_write && size != 0 && worker_.get_settings().is_checking_races) {
+      if (const std::optional<size_t> edge_offset = layout.find_edge_offset(offset))
+        worker_.record_read(window->get_array().region + *edge_offset);
+    }
+    if (!window->is_chunk_filled(index.value())) evict_chunks();
+    const size_t count = window->open_chunk(*index, is_write, worker_.get_checkpoint_count());
     mapping_count_ += count;
-    if (can_request_step(context) && should_step(*window, offset, count)) request_step(context);
+    if (can_request_step(context) && should_step(*window, layout.get_chunks()[*index], count))
+      request_step(context);
   } catch (const std::invalid_argument& error) {
     throw TileViolation(error.what());
   }
@@ -297,6 +317,8 @@ void TiledArrays::begin_synchronization(const char* function, bool has_invalid_o
 void TiledArrays::end_synchronization() {
   const std::scoped_lock lock(mutex_);
   synchronizing_function_ = nullptr;
+  if (worker_.get_settings().is_checking_races)
+    step_budget_ = std::max(step_budget_, 2 * kRaceCheckStepBudget);
   reserved_step_budget_ = (step_budget_ + 1) / 2;
   abandon_restored_memory();
   if (std::exchange(barrier_count_, worker_.get_barrier_count()) == worker_.get_barrier_count())

@@ -51,10 +51,13 @@ class TiledArrays {
  private:
   // A rank's first accesses fault one by one, so that each is checked. A step costs the number of
   // kernel mappings that it creates, which is usually 3.
-  static constexpr size_t kInitialStepBudget = size_t{3} << 15;
+  static constexpr size_t kInitialStepBudget = size_t{3} << 14;
+  // With --check-races, each interval gets at least this.
+  static constexpr size_t kRaceCheckStepBudget = size_t{3} << 10;
 
   // These require the mutex.
-  bool should_step(const Window& window, size_t offset, size_t mapping_count);
+  bool should_step(const Window& window, const Chunk& chunk, size_t mapping_count);
+  void evict_chunks();
   Window* find_window(const void* address);
   const Window& get_window(const void* array, const char* parameter);
   const WindowLayout& get_layout(const Tiling& tiling, size_t element_size);
@@ -80,6 +83,7 @@ class TiledArrays {
   std::list<Window> windows_;
   // The offset of the lowest window in the shared address range. Addresses are never reused.
   std::atomic<size_t> window_area_offset_ = kAddressSpaceSize;
+  size_t filled_chunk_count_ = 0;
   // An upper bound of the kernel mappings of open chunks.
   size_t mapping_count_ = 0;
   // What steps may still cost. Each interval between two synchronization calls may spend half.

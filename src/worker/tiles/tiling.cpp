@@ -109,17 +109,37 @@ void add_dimension(TileDeclaration& declaration, const tdm_tile_dimension& dimen
   declaration.stored_ranges.push_back(is_compact ? indices.compact_range : whole_range);
 }
 
-std::span<TileEntry> map_tile_table(Worker& worker, const std::string& name) {
-  const std::string region_name = std::string(kTileTablePrefix) + name;
-  const size_t worker_count = worker.get_settings().worker_count;
-  if (const size_t count = worker.find_region_size(region_name) / sizeof(TileEntry);
-      count != 0 && count != worker_count) {
-    throw std::invalid_argument(fmt::format(
-        "the snapshot has tiles for {0} workers, and this job has {1}; resume with --workers {0}",
-        count, worker_count));
-  }
-  void* const entries = worker.map_region(region_name, worker_count * sizeof(TileEntry));
-  return {static_cast<TileEntry*>(entries), worker_count};
+template <class Element>
+std::span<Element> map_elements(Worker& worker, const std::string& name, size_t size_bytes) {
+  return {static_cast<Element*>(worker.map_region(name, size_bytes)), size_bytes / sizeof(Element)};
+}
+
+// Each resume with another worker count adds a version of a tiling's regions.
+std::string get_version_name(const std::string& name, size_t version) {
+  return version == 0 ? name : fmt::format("{}.version.{}", name, version);
+}
+
+// Returns 0 if that version does not exist.
+size_t find_worker_count(Worker& worker, const std::string& name, size_t version) {
+  const std::string region_name = std::string(kTileTablePrefix) + get_version_name(name, version);
+  if (region_name.size() > kMaxRegionNameSize) return 0;
+  return worker.find_region_size(region_name) / sizeof(TileEntry);
+}
+
+std::span<TileEntry> map_tile_table(Worker& worker, const std::string& name, size_t worker_count) {
+  return map_elements<TileEntry>(worker, std::string(kTileTablePrefix) + name,
+                                 worker_count * sizeof(TileEntry));
+}
+
+// A snapshot between the two barriers of a declaration has no words, and no arrays.
+void add_previous_tiles(Worker& worker, const std::string& name, size_t worker_count,
+                        Tiling& tiling) {
+  const std::string words_name = std::string(kTileWordsPrefix) + name;
+  const size_t size = worker.find_region_size(words_name);
+  if (size == 0) return;
+  const std::span<TileEntry> entries = map_tile_table(worker, name, worker_count);
+  tiling.previous_tiles[entries[0].tiling_number] =
+      decode_tiling(entries, map_elements<uint64_t>(worker, words_name, size));
 }
 
 [[noreturn]] void reject_other_declaration() {
@@ -156,10 +176,8 @@ std::vector<Tile> exchange_tiles(Worker& worker, const std::string& name, const 
     if (other == rank) own_offset = word_count;
     word_count += entries[other].word_count;
   }
-  const std::span all_words(
-      static_cast<uint64_t*>(
-          worker.map_region(std::string(kTileWordsPrefix) + name, word_count * sizeof(uint64_t))),
-      word_count);
+  const std::span all_words = map_elements<uint64_t>(worker, std::string(kTileWordsPrefix) + name,
+                                                     word_count * sizeof(uint64_t));
   const std::span own_words = all_words.subspan(own_offset, words.size());
   if (own_words[0] == 0) {
     worker.check_internal_barrier();
@@ -199,10 +217,22 @@ TileDeclaration parse_tile_declaration(size_t dimension_count, const tdm_tile_di
 }
 
 Tiling exchange_declarations(Worker& worker, const std::string& name, TileDeclaration declaration) {
-  const size_t rank = to_index(worker.get_settings().rank);
-  const std::span<TileEntry> entries = map_tile_table(worker, name);
-  std::vector<Tile> tiles = exchange_tiles(worker, name, declaration.tile, entries);
-  return {name, entries[rank].tiling_number, rank, std::move(declaration), std::move(tiles)};
+  const WorkerSettings& settings = worker.get_settings();
+  Tiling tiling{name, 0, to_index(settings.rank), std::move(declaration)};
+  size_t version = 0;
+  for (size_t count = find_worker_count(worker, name, 0); count != 0; ++version) {
+    const size_t next_count = find_worker_count(worker, name, version + 1);
+    if (count == settings.worker_count && next_count == 0) break;
+    add_previous_tiles(worker, get_version_name(name, version), count, tiling);
+    count = next_count;
+  }
+  const std::string version_name = get_version_name(name, version);
+  if (kTileTablePrefix.size() + version_name.size() > kMaxRegionNameSize)
+    throw std::invalid_argument("name is too long for a resume with another worker count");
+  const std::span<TileEntry> entries = map_tile_table(worker, version_name, settings.worker_count);
+  tiling.tiles = exchange_tiles(worker, version_name, tiling.get_tile(), entries);
+  tiling.number = entries[tiling.rank].tiling_number;
+  return tiling;
 }
 
 CellSet parse_slices(const Tile& tile, const tdm_slice* slices) {

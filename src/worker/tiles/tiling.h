@@ -36,6 +36,8 @@ struct Tiling {
   TileDeclaration declaration;
   // By rank.
   std::vector<Tile> tiles;
+  // By tiling number, the tiles of this name in earlier jobs, which had other worker counts.
+  std::map<uint64_t, std::vector<Tile>> previous_tiles;
 
   const Tile& get_tile() const { return declaration.tile; }
 };

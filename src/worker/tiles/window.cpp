@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <climits>
 #include <cstring>
 
 #include "worker/memory/twin_store.h"
@@ -10,16 +9,6 @@
 
 namespace tidemark {
 namespace {
-
-// Calls visit(part) for the parts of `run` in each page of the region.
-template <class Visitor>
-void split_by_region_page(ByteRun run, Visitor&& visit) {
-  while (run.size != 0) {
-    const size_t size = std::min(run.size, kPageSize - run.region_offset % kPageSize);
-    visit(ByteRun{run.window_offset, run.region_offset, size});
-    run = {run.window_offset + size, run.region_offset + size, run.size - size};
-  }
-}
 
 // Calls visit(run), and prefetches the window's later runs: each row of a strip is in another page.
 template <class Visitor>
@@ -62,33 +51,13 @@ size_t Window::get_number_size() const {
   return array_.element.size_bytes / (array_.element.kind == ElementKind::complex ? 2 : 1);
 }
 
-bool Window::is_page_written(size_t rank, size_t region_offset) const {
-  const TileStorage& storage = layout_.get_storage();
-  const size_t page = (region_offset - storage.get_tile_offset(rank)) / kPageSize;
-  const std::byte bits = array_.region[storage.get_page_mask_offset(rank) + page / CHAR_BIT];
-  return (bits >> page % CHAR_BIT & std::byte{1}) != std::byte{0};
+StoredArray Window::get_stored_array() const {
+  return {layout_.get_tiling().tiles, layout_.get_storage(), array_.region,
+          array_.element.size_bytes};
 }
 
-void Window::mark_page_written(size_t region_offset) const {
-  const TileStorage& storage = layout_.get_storage();
-  const size_t rank = layout_.get_tiling().rank;
-  const size_t page = (region_offset - storage.get_tile_offset(rank)) / kPageSize;
-  array_.region[storage.get_page_mask_offset(rank) + page / CHAR_BIT] |= std::byte{1}
-                                                                         << page % CHAR_BIT;
-}
-
-void Window::gather_cells(const CellSet& cells, const Placement& placement,
-                          std::byte* buffer) const {
-  const size_t size = array_.element.size_bytes;
-  const auto copy_run = [&](size_t rank, const CellRun& run) {
-    const size_t offset = layout_.get_storage().get_tile_offset(rank) + run.source_offset * size;
-    split_by_region_page({run.target_offset * size, offset, run.count * size}, [&](ByteRun part) {
-      const bool is_written = is_page_written(rank, part.region_offset);
-      std::memcpy(buffer + part.window_offset,
-                  is_written ? array_.region + part.region_offset : kZeroPage.data(), part.size);
-    });
-  };
-  for_each_tile_run(layout_.get_tiling().tiles, cells, placement, copy_run);
+bool Window::is_page_written(size_t region_offset) const {
+  return get_stored_array().is_page_written(layout_.get_tiling().rank, region_offset);
 }
 
 void Window::create_memory(WindowFile& file) {
@@ -112,7 +81,7 @@ void Window::fill_chunk(const Chunk& chunk) const {
   }
   for (const ByteRun& run : chunk.tile_runs) {
     split_by_region_page(run, [&](ByteRun part) {
-      if (!is_page_written(layout_.get_tiling().rank, part.region_offset)) return;
+      if (!is_page_written(part.region_offset)) return;
       std::memcpy(window + part.window_offset, array_.region + part.region_offset, part.size);
     });
   }
@@ -124,8 +93,7 @@ void Window::read_tile_pages(const Chunk& chunk) const {
   const volatile std::byte* const region = array_.region;
   for (const ByteRun& run : chunk.tile_runs) {
     split_by_region_page(run, [&](ByteRun part) {
-      if (is_page_written(layout_.get_tiling().rank, part.region_offset))
-        std::ignore = std::byte{region[part.region_offset]};
+      if (is_page_written(part.region_offset)) std::ignore = std::byte{region[part.region_offset]};
     });
   }
 }
@@ -148,11 +116,9 @@ void Window::save_halo(const Chunk& chunk) const {
   }
 }
 
-size_t Window::open_chunk(size_t offset, bool is_write, uint64_t checkpoint_count) {
-  const std::optional<size_t> index = layout_.find_chunk(offset / kPageSize);
-  if (!index) check_access({offset, offset + 1}, is_write);
-  const Chunk& chunk = layout_.get_chunks()[index.value()];
-  ChunkState& state = states_[*index];
+size_t Window::open_chunk(size_t index, bool is_write, uint64_t checkpoint_count) {
+  const Chunk& chunk = layout_.get_chunks()[index];
+  ChunkState& state = states_[index];
   if (state.access == Access::none) {
     if (!state.is_filled) {
       fill_chunk(chunk);
@@ -162,15 +128,16 @@ size_t Window::open_chunk(size_t offset, bool is_write, uint64_t checkpoint_coun
       read_tile_pages(chunk);
     }
     state.checkpoint_count = checkpoint_count;
+    state.opening_count = std::min(state.opening_count + 1, kFrequentOpeningCount);
     unpack_halo(chunk);
     state.access = Access::read;
-    open_chunks_.push_back(*index);
+    open_chunks_.push_back(index);
   }
   if (is_write && state.access == Access::read) {
     save_halo(chunk);
     state.access = Access::write;
   }
-  return map_chunk(*index, state.access);
+  return map_chunk(index, state.access);
 }
 
 size_t Window::map_chunk(size_t index, Access access) {
@@ -187,6 +154,20 @@ size_t Window::map_chunk(size_t index, Access access) {
   }
   for (const PageRange& pages : chunk.pages) memory_->protect_pages(pages, access);
   return 2 * chunk.pages.size();
+}
+
+void Window::evict_chunks() {
+  for (size_t index = 0; index < states_.size(); ++index) {
+    ChunkState& state = states_[index];
+    if (!state.is_filled || state.access == Access::write ||
+        state.opening_count == kFrequentOpeningCount) {
+      continue;
+    }
+    map_chunk(index, Access::none);
+    memory_->free_pages(layout_.get_chunks()[index].get_hull());
+    state = {.opening_count = state.opening_count};
+  }
+  std::erase_if(open_chunks_, [&](size_t index) { return !states_[index].is_filled; });
 }
 
 void Window::revoke_access() {
@@ -226,13 +207,13 @@ void Window::check_foreign_cells(const Chunk& chunk) const {
 void Window::pack_tile_part(const ByteRun& part) const {
   const std::span<const std::byte> cells(memory_->get_alias() + part.window_offset, part.size);
   std::byte* const target = array_.region + part.region_offset;
-  if (is_page_written(layout_.get_tiling().rank, part.region_offset)) {
+  if (is_page_written(part.region_offset)) {
     if (std::memcmp(cells.data(), target, part.size) == 0) return;
   } else if (!memory_->has_data(part.window_offset, part.size) ||
              std::memcmp(cells.data(), kZeroPage.data(), part.size) == 0) {
     return;
   } else {
-    mark_page_written(part.region_offset);
+    get_stored_array().mark_page_written(layout_.get_tiling().rank, part.region_offset);
   }
   if (const auto offset = find_poison(cells, get_number_size())) {
     throw PoisonError(describe_byte(part.window_offset + *offset),

@@ -44,18 +44,20 @@ class Window {
   void check_access(IndexRange bytes, bool is_write) const;
   // For example `cell [3, 5] of tiled array "depth"`.
   std::string describe_byte(size_t offset) const;
-  // Copies `cells` from their owners' tiles to `buffer`. Other cells of `buffer` stay unchanged.
-  void gather_cells(const CellSet& cells, const Placement& placement, std::byte* buffer) const;
+  StoredArray get_stored_array() const;
 
   // Does nothing if the window has its memory. `file` must outlive that.
   void create_memory(WindowFile& file);
   // For a restored process. The window must be closed.
   void abandon_memory();
 
-  // Lets the program repeat its access at `offset`, and returns the number of new kernel mappings.
+  // Lets the program access the chunk `index`, and returns the number of new kernel mappings.
   // `checkpoint_count` is that of the worker. Requires create_memory() before.
-  size_t open_chunk(size_t offset, bool is_write, uint64_t checkpoint_count);
+  size_t open_chunk(size_t index, bool is_write, uint64_t checkpoint_count);
   bool is_open() const { return !open_chunks_.empty(); }
+  bool is_chunk_filled(size_t index) const { return states_[index].is_filled; }
+  // Frees the memory of the chunks that are neither open for writing nor frequently opened.
+  void evict_chunks();
   // Makes the open chunks fault again, which joins their kernel mappings.
   void revoke_access();
 
@@ -68,6 +70,9 @@ class Window {
  private:
   using Access = WindowAccess;
 
+  // A chunk that every step uses is evicted only in the first steps.
+  static constexpr unsigned kFrequentOpeningCount = 4;
+
   struct ChunkState {
     Access access = Access::none;
     // What the kernel allows, which is less after revoke_access().
@@ -77,12 +82,13 @@ class Window {
     bool is_movable = false;
     // The worker's count when the chunk was last opened.
     uint64_t checkpoint_count = 0;
+    // At most kFrequentOpeningCount.
+    unsigned opening_count = 0;
   };
 
   size_t get_number_size() const;
-  // The page mask of `rank`. `region_offset` is in its tile.
-  bool is_page_written(size_t rank, size_t region_offset) const;
-  void mark_page_written(size_t region_offset) const;
+  // `region_offset` is in the rank's tile.
+  bool is_page_written(size_t region_offset) const;
 
   // Returns the number of new kernel mappings, at most.
   size_t map_chunk(size_t index, Access access);

@@ -130,6 +130,14 @@ std::optional<size_t> WindowLayout::find_chunk(size_t page) const {
   return chunk - chunks_.begin();
 }
 
+std::optional<size_t> WindowLayout::find_edge_offset(size_t offset) const {
+  const std::vector<ByteRun>& runs = chunks_[find_chunk(offset / kPageSize).value()].import_runs;
+  const auto run = std::ranges::upper_bound(
+      runs, offset, {}, [](const ByteRun& other) { return other.window_offset + other.size; });
+  if (run == runs.end() || offset < run->window_offset) return std::nullopt;
+  return run->region_offset + offset - run->window_offset;
+}
+
 std::optional<size_t> WindowLayout::find_undeclared_byte(IndexRange bytes) const {
   for (size_t offset = bytes.begin; offset < bytes.end;) {
     const std::optional<size_t> index = find_chunk(offset / kPageSize);

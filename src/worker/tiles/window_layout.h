@@ -1,17 +1,10 @@
 // The run lists that connect a rank's window with the region of a tiled array.
 #pragma once
 
-#include "tiling/tile_storage.h"
+#include "worker/tiles/stored_array.h"
 #include "worker/tiles/tiling.h"
 
 namespace tidemark {
-
-// Bytes that are consecutive in the window and in the region.
-struct ByteRun {
-  size_t window_offset = 0;
-  size_t region_offset = 0;
-  size_t size = 0;
-};
 
 // A part of a window that is opened, filled and packed as a whole. All lists ascend in the window.
 // Chunks depend only on the declaration, so a replay on another kernel has the same ones.
@@ -54,6 +47,8 @@ class WindowLayout {
   size_t get_halo_size() const { return halo_size_; }
   // Returns the index of the chunk that has `page` among its pages.
   std::optional<size_t> find_chunk(size_t page) const;
+  // Returns the offset in the region of the byte at `offset`, if that is in the halo.
+  std::optional<size_t> find_edge_offset(size_t offset) const;
   // Returns the offset of the first of `bytes` that is outside the tile and the halo.
   std::optional<size_t> find_undeclared_byte(IndexRange bytes) const;
 

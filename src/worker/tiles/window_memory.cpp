@@ -108,6 +108,16 @@ void WindowMemory::add_data_page(size_t page) {
     collapse_memory(get_mapping(access) + extent.begin * kPageSize);
 }
 
+void WindowMemory::free_pages(PageRange pages) {
+  punch_hole(file_.descriptor.get(), file_offset_ + pages.begin * kPageSize,
+             pages.size() * kPageSize);
+  const std::span flags(scratch_.data() + pages.begin, pages.size());
+  const size_t count = std::ranges::count(flags, std::byte{1});
+  std::ranges::fill(flags, std::byte{0});
+  data_page_count_ -= count;
+  file_.data_page_count -= count;
+}
+
 void WindowMemory::find_data_pages(PageRange pages) {
   std::byte* const flags = scratch_.data();
   for (size_t page = pages.begin; page < pages.end;) {

@@ -53,6 +53,8 @@ class WindowMemory {
   // false if there are any, and the kernel has no guard markers (Linux 6.15).
   bool guard_gaps(PageRange extents, std::span<const PageRange> ranges) const;
 
+  // Makes `pages` zero. Requires that the program cannot access them.
+  void free_pages(PageRange pages);
   // Finds the pages that have been accessed. Requires that the program cannot access `pages`.
   void find_data_pages(PageRange pages);
   // Returns false only if the bytes were zero at the last find_data_pages().

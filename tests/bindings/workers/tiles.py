@@ -24,7 +24,7 @@ with tidemark.Worker() as worker:
         print(np.nansum(copy))
     if sys.argv[1:] == ["wrong"] and rank == 0:
         # Only the first accesses are checked one by one.
-        for _ in range(17_000):
+        for _ in range(9000):
             depth[0, 3] = 0
         depth[:, 3] = np.where(depth[:, 5] > 0, 1.0, 2.0)
     assert np.array_equal(depth[:, 4 * rank - 1], expected_depth[:, 4 * rank - 1])

@@ -26,7 +26,7 @@ constexpr size_t kRowCount = 2000;
 constexpr size_t kColumnCount = 3001;
 constexpr size_t kMiddle = 1500;
 // More than the single steps of one interval.
-constexpr int kCheckedAccessCount = 17'000;
+constexpr int kCheckedAccessCount = 9000;
 
 std::array<tdm_tile_dimension, 2> create_dimensions(size_t halo_width = 1) {
   const bool is_left = tdm_get_rank() == 0;

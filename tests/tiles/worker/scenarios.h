@@ -15,6 +15,7 @@ using Scenarios = std::map<std::string, void (*)(const Arguments&)>;
 
 Scenarios list_random_scenarios();
 Scenarios list_column_scenarios();
+Scenarios list_strip_scenarios();
 
 void expect_true(bool condition, const std::string& description);
 void wait_for_file(const std::string& path);
