@@ -102,13 +102,13 @@ TEST_P(SolverLayout, StagedSchemeMatchesSerialRun) {
 INSTANTIATE_TEST_SUITE_P(, SolverLayout, kLayouts);
 
 // Three nodes on a loopback address of this process's own, so that tests share no port.
-ProcessResult run_socket_baseline(const Arguments& arguments) {
+ProcessResult run_socket_baseline(const Arguments& arguments,
+                                  const std::string& program = "tidemark-baseline") {
   const pid_t id = ::getpid();
   const std::string address = fmt::format("127.{}.{}.{}", 64 + (id >> 16), id >> 8 & 255, id & 255);
   return run_program(build_command(
-      "tidemark-baseline",
-      join_arguments(arguments,
-                     {"--hosts", fmt::format("{0},{0},{0}", address), "--base-port", "9000"})));
+      program, join_arguments(arguments, {"--hosts", fmt::format("{0},{0},{0}", address),
+                                          "--base-port", "9000"})));
 }
 
 class Baseline : public testing::TestWithParam<std::tuple<std::string, std::string>> {};
@@ -129,6 +129,26 @@ TEST_P(Baseline, MatchesSerialRunOverSockets) {
 INSTANTIATE_TEST_SUITE_P(, Baseline,
                          testing::Combine(kLayouts, testing::Values("halo", "partner",
                                                                     "partner-lz4", "periodic")));
+
+TEST(Mesh, AllSystemsMatchTheSerialRun) {
+  // With the second size, some ranks have no element.
+  for (const char* size : {"3MiB", "1KiB"}) {
+    const auto select_system = [&](const char* system) {
+      return Arguments{"--size", size, "--steps", "4", "--system", system};
+    };
+    const std::string expected_checksum =
+        extract_checksum(run_program(build_command("tidemark-mesh", select_system("serial"))));
+    EXPECT_EQ(extract_checksum(run_socket_baseline(
+                  join_arguments(select_system("halo"), {"--workers", "12"}), "tidemark-mesh")),
+              expected_checksum);
+    for (const char* system : {"tidemark", "tiled", "compact"}) {
+      const Arguments command = build_command("tidemark-mesh", select_system(system));
+      EXPECT_EQ(extract_checksum(run_job({.node_count = 2, .worker_count = 5, .command = command})),
+                expected_checksum)
+          << system << " with " << size;
+    }
+  }
+}
 
 TEST(BaselineOptions, RefusesPartnerWithUnequalNodes) {
   const ProcessResult result = run_socket_baseline({"--system", "partner", "--workers", "4"});
