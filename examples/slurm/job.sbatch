@@ -253,8 +253,8 @@ wait_for_steps
 
 if $is_expiring; then
   # If this fails, the next run continues from the previous snapshot.
-  timeout $((margin_seconds * 4 / 5 + 1)) tidemark snapshot --stop --run-directory "$run_directory" &&
-    wait_for_stopped_steps
+  timeout $((margin_seconds * 4 / 5 + 1)) tidemark snapshot --stop \
+    --run-directory "$run_directory" >&2 && wait_for_stopped_steps
   has_program_succeeded && is_expiring=false && wait_for_steps
 fi
 

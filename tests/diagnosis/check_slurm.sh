@@ -3,8 +3,9 @@
 #
 #   sudo tests/diagnosis/check_slurm.sh BUILD_DIRECTORY
 #
-# Needs Debian's slurm-wlm, munge and etcd-server, and the target diagnosis_tests. The daemons run in
-# new network and PID namespaces, so they are unreachable from outside and end with this script.
+# Needs Debian's slurm-wlm, munge and etcd-server, and the targets diagnosis_tests and resume_tests.
+# The daemons run in new network and PID namespaces, so they are unreachable from outside and
+# end with this script.
 set -euo pipefail
 
 if [[ $$ != 1 ]]; then
@@ -93,10 +94,14 @@ finish_job() {
   cat "slurm-$1.out"
 }
 
-finish_requeued_job() {
+start_requeued_job() {
   wait_until has_job_state "$1" PENDING
   # Slurm delays a requeued job by two minutes, and refuses a start in the second of the requeue.
   scontrol update "JobId=$1" StartTime=now+2
+}
+
+finish_requeued_job() {
+  start_requeued_job "$1"
   wait_until grep -q "starting at barrier [1-9]" "slurm-$1.out"
   finish_job "$1"
 }
@@ -107,6 +112,23 @@ check_time_limit() {
   wait_until has_status "$job" "progress: [1-9]"
   scancel --batch --signal=USR1 "$job"
   finish_requeued_job "$job"
+}
+
+# A program without restart code waits after its fourth step, until its real time limit is near.
+check_unchanged_program() {
+  local job
+  mkdir reference work hold held
+  env -C reference tidemark run --nodes 2 --workers 3 -- resume_solver >reference.out
+  touch hold/4
+  job=$(env -C work STATE_DIRECTORY=../solver-state sbatch --parsable --nodes=3 --time=1 \
+    --output=../solver.out --error=../solver.log "$batch_script" resume_solver)
+  wait_until grep "the time limit is near: requeueing" solver.log
+  rm hold/4
+  start_requeued_job "$job"
+  wait_until has_job_state "$job" COMPLETED
+  grep "continuing 3 processes" solver.log
+  diff --recursive reference work
+  cmp reference.out solver.out
 }
 
 check_node_failure() {
@@ -154,7 +176,7 @@ check_scancel() {
 }
 
 for step in start_slurm check_plain_srun check_ordinary_user check_time_limit check_scancel \
-  check_short_job_with_input check_node_failure check_lost_run; do
+  check_unchanged_program check_short_job_with_input check_node_failure check_lost_run; do
   $step
   echo "$step passed after $SECONDS s"
 done
