@@ -24,3 +24,18 @@ that locks a file reads the descriptors of its host's processes once. The job wa
 
 **Tests.** `OpenFileTest` with `lock_file_ranges`, `ARestoreDoesNotContinueWithoutARecordLock`,
 `OnlyAnHdf5FileContinuesWithoutALockOfAnotherHost`, and the findings' scripts.
+
+## Another rank took the lock before the successor
+
+**Finding.** `file_lock_lost_during_failure`, by a tester (a model). Three ranks incremented a counter in a file under `flock`. The holder's node crashed,
+the others ran their sections, and the successor continued with its logged read: the counter was 1, with status 0.
+
+| Option | Verdict |
+|---|---|
+| Compare the locked file's size and change time | A lock file can guard other files |
+| Every restored lock is unverified | Loses a rank's own SQLite database and PID file, which are exact |
+| Take a Tidemark lock before each file lock | Ranges and `LOCK_NB` would block or deadlock |
+| A replicated table of holders, which an acquirer consults | Exact, but each lock call takes two replicated round trips, and it is a new part of the protocol. Not built |
+| A restored lock conflicts with any other rank's lock of that file, earlier or later | Chosen. It reuses the table and the conflict search of the common directories, and costs three system calls per lock call |
+
+The key is the inode number alone, because an NFS server and its clients can disagree on the birth time. A reused number can only make a result unverified.

@@ -82,5 +82,19 @@ TEST(PathConflicts, ManyAccessesBeforeASnapshotConflictWithEveryWrite) {
             Rank{5});
 }
 
+TEST(PathConflicts, RestoredLockConflictsOnlyWithAnotherRanksLockOfThatFile) {
+  const PathKey key = compute_lock_key(7, /*is_exclusive=*/false);
+  PathConflictFinder finder;
+  finder.add_use({key, PathUseKind::access, Rank{1}});
+  finder.add_use({key, PathUseKind::write, Rank{1}});
+  finder.add_use({compute_lock_key(8, /*is_exclusive=*/false), PathUseKind::access, Rank{2}});
+  EXPECT_FALSE(finder.get_conflict());
+
+  finder.add_use({key, PathUseKind::access, Rank{2}});
+  const UnverifiedResult conflict = finder.get_conflict().value_or(UnverifiedResult{});
+  EXPECT_EQ(conflict.rank, Rank{1});
+  EXPECT_THAT(conflict.reason, testing::HasSubstr("file lock (flock or fcntl) that rank 2"));
+}
+
 }  // namespace
 }  // namespace tidemark
