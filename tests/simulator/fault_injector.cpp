@@ -56,6 +56,9 @@ bool FaultInjector::inject_fault(FaultKind kind, NodeId target) {
     case FaultKind::spurious_epoch:
       cluster_.begin_spurious_epoch();
       return true;
+    case FaultKind::drain:
+      for (uint64_t count = random.draw_below(3); count > 0; --count) group.push_back(draw_node());
+      return cluster_.begin_drain({group.begin(), group.end()});
     case FaultKind::stale_suspicion: {
       const Ticks duration = random.draw_between(1, random.draw_one_of({300, 3000}));
       cluster_.delay_swaps_until(loop_.get_time() + duration);
