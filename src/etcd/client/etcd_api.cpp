@@ -66,6 +66,12 @@ std::optional<StoredValue> write_key_if_unchanged(EtcdClient& client, const std:
   return get_stored_value(require_field(require_field(response->result).range));
 }
 
+void compact_history(EtcdClient& client, uint64_t revision) {
+  Wire__CompactionRequest request = WIRE__COMPACTION_REQUEST__INIT;
+  request.revision = revision;
+  client.call_method("KV/Compact", encode_message(request.base));
+}
+
 MemberStatus read_member_status(EtcdClient& client) {
   const auto response =
       decode_message(wire__status_response__unpack, client.call_method("Maintenance/Status", ""));

@@ -14,6 +14,8 @@ uint64_t read_applied_version(EtcdClient& client, const std::string& key);
 std::optional<StoredValue> write_key_if_unchanged(EtcdClient& client, const std::string& key,
                                                   uint64_t expected_version,
                                                   const std::string& value);
+// Discards the history of all keys before `revision`.
+void compact_history(EtcdClient& client, uint64_t revision);
 
 struct MemberStatus {
   // In decimal.

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <atomic>
+#include <bit>
 #include <condition_variable>
 #include <csignal>
 #include <fstream>
@@ -37,6 +38,8 @@ constexpr milliseconds kResourceTimeout{2000};
 constexpr unsigned kReportedFailureCount = 5;
 // A member that cannot run fails sooner than this after its previous failure.
 constexpr milliseconds kFailureExpiry{5000};
+// The records of up to twice this size are compacted at once.
+constexpr size_t kMaxHistorySize = size_t{8} << 20;
 // Covers three elections.
 constexpr milliseconds kResignationPause{3000};
 
@@ -96,8 +99,10 @@ class ManagedStore final : public MembershipStore {
   bool compare_and_swap(uint64_t expected_version, const std::string& value) override {
     return call_store([&](EtcdStore& store) {
       const bool is_swapped = store.compare_and_swap(expected_version, value);
-      if (is_swapped) confirm_version(store, expected_version + 1);
-      return is_swapped;
+      if (!is_swapped) return false;
+      confirm_version(store, expected_version + 1);
+      compact_if_due(expected_version + 1, value.size());
+      return true;
     });
   }
   void verify_storage() override {
@@ -230,6 +235,18 @@ class ManagedStore final : public MembershipStore {
     if (version <= std::max(replicated_version_, state_.get_status().job_version)) return;
     store.verify_storage();
     replicated_version_ = version;
+  }
+
+  // etcd itself compacts only every five minutes, in which large records can fill its quota. The
+  // cluster has one key, so its revision exceeds that key's version.
+  void compact_if_due(uint64_t version, size_t record_size) const try {
+    if (version % std::bit_ceil(kMaxHistorySize / (record_size + 1) + 1) != 0) return;
+    EtcdClient client({.get_endpoints = [this] { return get_voter_endpoints(); },
+                       .credentials = get_credentials(),
+                       .cluster_id = state_.get_status().view.cluster_id});
+    compact_history(client, version);
+  } catch (const StoreUnavailable& error) {
+    spdlog::debug("{}", error.what());
   }
 
   EtcdCredentials get_credentials() const {

@@ -137,6 +137,8 @@ std::vector<NodeId> NodeView::get_sample(size_t max_count) const {
 }
 
 JobRecord NodeView::create_successor(Configuration configuration) const {
+  if (std::string& reason = configuration.reason; reason.size() > kMaxReasonSize)
+    reason = reason.substr(0, kMaxReasonSize - 3) + "...";
   return {.version = record->version + 1,
           .job_id = record->job_id,
           .proposer_incarnation = options.self.incarnation,

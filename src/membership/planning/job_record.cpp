@@ -20,11 +20,11 @@ std::string describe_shape(const JobShape& shape) {
 }
 
 size_t compute_max_record_size(const JobShape& shape) {
-  // The reason may have a clause for each node and rank, and a moving shard has twice its replicas.
-  constexpr size_t kFixedSize = 16384;
-  constexpr size_t kSizePerNode = 192;
-  constexpr size_t kSizePerShard = 96;
-  constexpr size_t kSizePerReplica = 16;
+  // A moving shard has twice its replicas.
+  constexpr size_t kFixedSize = 16384 + kMaxReasonSize;
+  constexpr size_t kSizePerNode = 64;
+  constexpr size_t kSizePerShard = 24;
+  constexpr size_t kSizePerReplica = 12;
   return kFixedSize + kSizePerNode * shape.node_count +
          (kSizePerShard + kSizePerReplica * shape.replica_count) * (shape.worker_count + 1);
 }

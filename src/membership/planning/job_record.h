@@ -42,6 +42,8 @@ struct WithdrawingNodes {
 };
 
 inline constexpr size_t kMaxMoveObstacleSize = 2048;
+// With a clause for each node and rank, Configuration::reason would exceed etcd's request limit.
+inline constexpr size_t kMaxReasonSize = 65536;
 
 // A drain whose ranks could not move.
 struct CancelledDrain {
