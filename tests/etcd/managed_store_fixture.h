@@ -37,6 +37,7 @@ class ManagedStoreTest : public testing::Test {
     std::vector<std::string> command = {
         STORE_NODE, std::to_string(node), std::to_string(options_.first_port),
         std::to_string(options_.failure_timeout.count()), options_.executable};
+    command.push_back(nlohmann::json(options_.domain_indices).dump());
     for (const NodeAddress& address : options_.addresses) command.push_back(address.host);
     processes_[node] = std::make_unique<Process>(directory_, command);
     running_nodes_.insert(node);

@@ -7,6 +7,7 @@
 #include <asio/ip/address.hpp>
 #include <charconv>
 #include <fstream>
+#include <functional>
 #include <map>
 #include <optional>
 #include <set>
@@ -68,6 +69,56 @@ NodeAddress parse_address(const std::string& entry, const std::string& source,
   return address;
 }
 
+// The failure domain of each host.
+using HostDomains = std::map<std::string, std::string>;
+
+bool is_domain_option(const std::string& word) {
+  return convert_to_lower_case(word).starts_with("domain=");
+}
+
+void record_domain(const std::string& option, const std::string& host, const std::string& source,
+                   HostDomains& domains) {
+  std::string name = convert_to_lower_case(option.substr(option.find('=') + 1));
+  if (name.size() >= 2 && name.front() == name.back() && (name[0] == '"' || name[0] == '\''))
+    name = name.substr(1, name.size() - 2);
+  // An invisible character or a separator would silently split a domain.
+  if (name.empty() ||
+      name.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789.-_:/") != std::string::npos) {
+    throw std::invalid_argument(fmt::format(
+        "{}: '{}' is not domain=NAME, with only ASCII letters, digits and . - _ : / in NAME",
+        source, option));
+  }
+  const std::string& first_name = domains.try_emplace(host, name).first->second;
+  if (first_name == name) return;
+  throw std::invalid_argument(
+      fmt::format("{}: {} has both domain={} and domain={}", source, host, first_name, name));
+}
+
+void assign_domains(const HostDomains& domains, const std::string& source, HostList& hosts) {
+  if (domains.empty()) return;
+  for (const NodeAddress& address : hosts.addresses) {
+    if (!domains.contains(address.host)) {
+      throw std::invalid_argument(
+          fmt::format("{} gives {} a domain, but not {}; put domain=NAME after every host", source,
+                      domains.begin()->first, address.host));
+    }
+    hosts.domain_names.push_back(domains.at(address.host));
+  }
+}
+
+// Equal names get equal indices, in the order of their first occurrences.
+std::vector<uint32_t> assign_indices(const auto& items, auto get_name) {
+  std::map<std::string, uint32_t> indices_by_name;
+  std::vector<uint32_t> indices;
+  indices.reserve(items.size());
+  for (const auto& item : items) {
+    indices.push_back(
+        indices_by_name.try_emplace(std::invoke(get_name, item), indices_by_name.size())
+            .first->second);
+  }
+  return indices;
+}
+
 void check_host_list(const HostList& hosts, const std::string& source) {
   if (hosts.addresses.empty()) throw std::invalid_argument(source + " names no host");
   if (hosts.addresses.size() > kMaxNodeCount) {
@@ -117,15 +168,19 @@ std::string remove_spaces_around_equals(const std::string& line) {
 }
 
 // Parses the words that follow the host on a line. Returns 0 if they have no slot count.
-uint32_t parse_slot_count(std::istream& words, const std::string& source) {
+uint32_t parse_host_options(std::istream& words, const std::string& host, const std::string& source,
+                            HostDomains& domains) {
   uint32_t slot_count = 0;
   for (std::string word; words >> word;) {
     word = convert_to_lower_case(word);
     if (word.starts_with("slots=")) {
       slot_count = parse_number(word.substr(word.find('=') + 1), "slots", source);
+    } else if (is_domain_option(word)) {
+      record_domain(word, host, source, domains);
     } else if (!word.starts_with("max_slots=") && !word.starts_with("max-slots=")) {
       throw std::invalid_argument(fmt::format(
-          "{}: unexpected '{}'; expected one host per line, then slots=N", source, word));
+          "{}: unexpected '{}'; expected one host per line, then slots=N or domain=NAME", source,
+          word));
     }
   }
   return slot_count;
@@ -143,13 +198,19 @@ std::string convert_to_lower_case(std::string text) {
 HostList parse_host_list(std::string_view text, const std::string& source) {
   std::string spaced_text(text);
   std::replace(spaced_text.begin(), spaced_text.end(), ',', ' ');
-  std::istringstream entries(spaced_text);
+  std::istringstream entries(remove_spaces_around_equals(spaced_text));
   HostList hosts;
   HostSpellings spellings;
+  HostDomains domains;
   for (std::string entry; entries >> entry;) {
+    if (is_domain_option(entry) && !hosts.addresses.empty()) {
+      record_domain(entry, hosts.addresses.back().host, source, domains);
+      continue;
+    }
     hosts.addresses.push_back(parse_address(entry, source, spellings));
     hosts.slot_counts.push_back(0);
   }
+  assign_domains(domains, source, hosts);
   check_host_list(hosts, source);
   return hosts;
 }
@@ -160,6 +221,7 @@ HostList read_host_file(const std::filesystem::path& path) {
   HostList hosts;
   HostSpellings spellings;
   std::map<std::pair<std::string, uint16_t>, size_t> node_indices;
+  HostDomains domains;
   unsigned line_number = 0;
   for (std::string line; std::getline(lines, line);) {
     const std::string line_source = fmt::format("{}, line {}", source, ++line_number);
@@ -167,7 +229,7 @@ HostList read_host_file(const std::filesystem::path& path) {
     std::string entry;
     if (!(words >> entry)) continue;
     NodeAddress address = parse_address(entry, line_source, spellings);
-    uint32_t slot_count = parse_slot_count(words, line_source);
+    uint32_t slot_count = parse_host_options(words, address.host, line_source, domains);
     if (address.port < kFirstUnprivilegedPort) slot_count += std::exchange(address.port, 0);
     const auto [position, is_new] =
         node_indices.try_emplace({address.host, address.port}, hosts.addresses.size());
@@ -179,6 +241,7 @@ HostList read_host_file(const std::filesystem::path& path) {
       total = std::max(total, 1U) + std::max(slot_count, 1U);
     }
   }
+  assign_domains(domains, source, hosts);
   check_host_list(hosts, source);
   return hosts;
 }
@@ -219,14 +282,11 @@ void assign_ports(std::vector<NodeAddress>& addresses, uint16_t first_port) {
 }
 
 std::vector<uint32_t> get_host_indices(const std::vector<NodeAddress>& addresses) {
-  std::map<std::string, uint32_t> indices_by_host;
-  std::vector<uint32_t> indices;
-  indices.reserve(addresses.size());
-  for (const NodeAddress& address : addresses) {
-    indices.push_back(
-        indices_by_host.try_emplace(address.host, indices_by_host.size()).first->second);
-  }
-  return indices;
+  return assign_indices(addresses, &NodeAddress::host);
+}
+
+std::vector<uint32_t> get_domain_indices(const std::vector<std::string>& domain_names) {
+  return assign_indices(domain_names, std::identity());
 }
 
 bool has_several_hosts(const std::vector<NodeAddress>& addresses) {

@@ -18,15 +18,19 @@ struct HostList {
   std::vector<NodeAddress> addresses;
   // The counts are indexed like `addresses`. A count is 0 if the input gives none.
   std::vector<uint32_t> slot_counts;
+  // The failure domain of each node, in lower case. It is empty if the input gives none.
+  std::vector<std::string> domain_names;
 };
 
 std::string convert_to_lower_case(std::string text);
 
-// Parses "A,B:PORT,[IPV6]:PORT". Each entry is one node, also if its host is repeated.
+// Parses "A,B:PORT,[IPV6]:PORT". Each entry is one node, also if its host is repeated. A host
+// may be followed by "domain=NAME".
 HostList parse_host_list(std::string_view text, const std::string& source = "--hosts");
 
 // Reads one host per line, as Open MPI ("HOST slots=N"), MPICH ("HOST:N", N < 1024) and batch
 // systems (a host repeated once per slot) write them. "HOST:N" with N >= 1024 names a port.
+// A line may have "domain=NAME". Either all hosts have a domain, or none.
 HostList read_host_file(const std::filesystem::path& path);
 
 // Returns JobLayout::rank_counts in proportion to `slot_counts`, which has a positive entry for
@@ -38,6 +42,9 @@ void assign_ports(std::vector<NodeAddress>& addresses, uint16_t first_port);
 
 // See JobLayout::host_indices.
 std::vector<uint32_t> get_host_indices(const std::vector<NodeAddress>& addresses);
+
+// See JobLayout::domain_indices.
+std::vector<uint32_t> get_domain_indices(const std::vector<std::string>& domain_names);
 
 bool has_several_hosts(const std::vector<NodeAddress>& addresses);
 

@@ -37,11 +37,12 @@ class ClusterLayout {
   // All nodes, in ascending order.
   const std::vector<NodeId>& get_nodes() const { return nodes_; }
   const std::string& get_host(NodeId node) const { return hosts_.at(to_index(node)); }
+  // See JobLayout::domain_indices.
+  const std::vector<uint32_t>& get_domain_indices() const { return domain_indices_; }
   bool is_first_on_host() const;
   uint16_t get_port(NodeId node, Port port) const;
 
-  // The nodes that may be initial members: the first node of each of the first 1, 2, 3 or 5
-  // hosts.
+  // The nodes that may be initial members: see select_initial_nodes().
   const std::vector<NodeId>& get_initial_nodes() const { return initial_nodes_; }
   size_t get_target_voter_count() const { return initial_nodes_.size(); }
   // The job has two hosts. See VoterPair.
@@ -69,6 +70,7 @@ class ClusterLayout {
   NodeId self_;
   std::vector<NodeId> nodes_;
   std::vector<std::string> hosts_;
+  std::vector<uint32_t> domain_indices_;
   std::vector<uint16_t> first_ports_;
   std::vector<NodeId> initial_nodes_;
   std::string network_address_;

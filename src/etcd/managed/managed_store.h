@@ -31,6 +31,8 @@ struct ManagedEtcdOptions {
   std::chrono::milliseconds failure_timeout = kRestartableFailureTimeout;
   // If not empty, the file that tells this node's next process which job has ended.
   std::filesystem::path ended_job_path;
+  // See JobLayout::domain_indices.
+  std::vector<uint32_t> domain_indices;
 };
 
 // Runs etcd members on the job's nodes and replaces lost ones. Every node calls this once per

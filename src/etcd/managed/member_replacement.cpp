@@ -4,6 +4,7 @@
 
 #include "etcd/client/etcd_api.h"
 #include "etcd/managed/member_process.h"
+#include "etcd/managed/voter_placement.h"
 
 namespace tidemark::etcd {
 namespace {
@@ -126,69 +127,98 @@ bool MemberReplacement::advance_replacement() {
       return true;
     }
   }
-  if (has_drained_voter) remove_drained_voter(*view);
-  return has_drained_voter;
+  if (!has_drained_voter) return spread_voters(*view);
+  remove_leaving_voter(*view, std::bind_front(&ClusterState::is_drained, &state_));
+  return true;
 }
 
-void MemberReplacement::remove_drained_voter(const ClusterView& view) {
-  // A quorum may need the drained voter until a silent one has been replaced.
+bool MemberReplacement::spread_voters(const ClusterView& view) {
+  const std::vector<uint32_t>& domains = layout_.get_domain_indices();
+  const std::vector<NodeId> voters = view.get_nodes();
+  if (domains.empty() || voters.size() < layout_.get_target_voter_count()) return false;
+  if (voters.size() > layout_.get_target_voter_count()) {
+    const NodeId surplus_voter = select_surplus_voter(domains, voters, layout_.get_self());
+    remove_leaving_voter(view, [&](NodeId node) { return node == surplus_voter; });
+    return true;
+  }
+  const std::optional<MemberIdentity> candidate = probe_candidates(
+      view.members, find_spreading_candidates(
+                        domains, voters, state_.get_job_members().value_or(std::vector<NodeId>())));
+  if (candidate) add_learner(client_, layout_.get_peer_url(*candidate));
+  return candidate.has_value();
+}
+
+void MemberReplacement::remove_leaving_voter(const ClusterView& view,
+                                             const std::function<bool(NodeId)>& is_leaving) {
+  // A quorum may need the leaving voter until a silent one has been replaced.
   const StatusMap statuses = discovery_.exchange_statuses(view.get_nodes());
-  std::vector<ClusterMember> drained_voters;
+  std::vector<ClusterMember> leaving_voters;
   std::vector<ClusterMember> other_voters;
   for (const ClusterMember& member : view.members) {
     const auto status = statuses.find(member.identity.node);
     const bool is_running = status != statuses.end() && !status->second.is_member_hung &&
                             status->second.identity == member.identity;
-    if (state_.is_drained(member.identity.node)) {
+    if (is_leaving(member.identity.node)) {
       // The removal of a silent one helps every quorum.
-      drained_voters.insert(is_running ? drained_voters.end() : drained_voters.begin(), member);
+      leaving_voters.insert(is_running ? leaving_voters.end() : leaving_voters.begin(), member);
     } else if (is_running) {
       other_voters.push_back(member);
     } else {
       return;
     }
   }
-  if (drained_voters.empty() || other_voters.empty()) return;
+  if (leaving_voters.empty() || other_voters.empty()) return;
   // A leader that removed itself would leave the cluster waiting for an election.
-  if (state_.is_drained(layout_.get_self()))
-    return transfer_leadership(client_, other_voters.front().id);
+  if (is_leaving(layout_.get_self())) return transfer_leadership(client_, other_voters.front().id);
   read_key(client_, "/");
-  if (state_.record_pending_removal(drained_voters.front().identity))
-    remove_member(drained_voters.front());
+  if (state_.record_pending_removal(leaving_voters.front().identity))
+    remove_member(leaving_voters.front());
 }
 
 std::optional<MemberIdentity> MemberReplacement::find_candidate(
     const std::vector<ClusterMember>& members) {
-  std::vector<NodeId> nodes = state_.get_job_members().value_or(layout_.get_nodes());
+  std::vector<NodeId> staying_nodes;
+  for (const ClusterMember& member : members) {
+    if (!state_.is_drained(member.identity.node)) staying_nodes.push_back(member.identity.node);
+  }
   // A restarted node need not wait until the job has admitted it.
-  std::vector<NodeId> other_nodes = layout_.get_nodes();
-  for (std::vector<NodeId>* candidates : {&nodes, &other_nodes}) {
-    std::erase_if(*candidates, [&](NodeId node) {
-      return state_.is_drained(node) ||
-             std::any_of(members.begin(), members.end(), [&](const ClusterMember& member) {
-               return layout_.get_host(member.identity.node) == layout_.get_host(node);
-             });
-    });
-    // Waiting for a silent node would delay the reaction to the next failure.
-    const auto first_silent =
-        std::partition(candidates->begin(), candidates->end(), [&](NodeId node) {
-          const std::optional<Probe> probe = state_.get_probe(node);
-          return !probe || probe->identity;
-        });
-    discovery_.poll_nodes(sample_nodes({first_silent, candidates->end()}, kCandidateSampleSize),
-                          kFollowerPollInterval);
-    candidates->erase(first_silent, candidates->end());
-    const StatusMap statuses =
-        discovery_.exchange_statuses(sample_nodes(*candidates, kCandidateSampleSize));
-    std::vector<NodeId> answering_nodes;
-    for (const auto& [node, status] : statuses) {
-      if (!status.is_member_hung && status.view.cluster_id == state_.get_status().view.cluster_id) {
-        answering_nodes.push_back(node);
-      }
+  for (const std::vector<NodeId>& nodes :
+       {state_.get_job_members().value_or(layout_.get_nodes()), layout_.get_nodes()}) {
+    for (std::vector<NodeId>& group :
+         group_candidates(layout_.get_domain_indices(), staying_nodes, nodes)) {
+      if (auto candidate = probe_candidates(members, std::move(group))) return candidate;
     }
-    if (!answering_nodes.empty()) return statuses.at(sample_nodes(answering_nodes, 1)[0]).identity;
   }
   return std::nullopt;
+}
+
+std::optional<MemberIdentity> MemberReplacement::probe_candidates(
+    const std::vector<ClusterMember>& members, std::vector<NodeId> candidates) {
+  std::erase_if(candidates, [&](NodeId node) {
+    return state_.is_drained(node) ||
+           std::any_of(members.begin(), members.end(), [&](const ClusterMember& member) {
+             return layout_.get_host(member.identity.node) == layout_.get_host(node);
+           });
+  });
+  if (candidates.empty()) return std::nullopt;
+  // Waiting for a silent node would delay the reaction to the next failure.
+  const auto first_silent = std::partition(candidates.begin(), candidates.end(), [&](NodeId node) {
+    const std::optional<Probe> probe = state_.get_probe(node);
+    return !probe || probe->identity;
+  });
+  discovery_.poll_nodes(sample_nodes({first_silent, candidates.end()}, kCandidateSampleSize),
+                        kFollowerPollInterval);
+  candidates.erase(first_silent, candidates.end());
+  const StatusMap statuses =
+      discovery_.exchange_statuses(sample_nodes(candidates, kCandidateSampleSize));
+  std::vector<NodeId> answering_nodes;
+  for (const auto& [node, status] : statuses) {
+    if (!status.is_member_hung && status.view.cluster_id == state_.get_status().view.cluster_id) {
+      answering_nodes.push_back(node);
+    }
+  }
+  if (answering_nodes.empty()) return std::nullopt;
+  return statuses.at(sample_nodes(answering_nodes, 1)[0]).identity;
 }
 
 bool MemberReplacement::announce_promotion(const ClusterView& view, const ClusterMember& learner) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <functional>
 #include <map>
 #include <optional>
 
@@ -16,7 +17,7 @@ namespace tidemark::etcd {
 // four voters that does not answer. It is also lost if its node is outside the job, and refuses
 // connections or has been silent for the failure timeout. A node that has withdrawn for shorter
 // pauses therefore keeps its vote. The member of a drained node is removed after the promotion of
-// its replacement, if there is one.
+// its replacement, if there is one. So is a member of a failure domain that has most voters.
 class MemberReplacement {
  public:
   // The references outlive this object.
@@ -35,13 +36,19 @@ class MemberReplacement {
   // is elected.
   void poll_members(std::chrono::milliseconds interval);
   std::vector<ClusterMember> find_live_members(const ClusterView& view) const;
-  // A node that answers and shares no host with `members`.
+  // A node that answers and shares no host with `members`. The first prefers the failure domains
+  // with the fewest members.
   std::optional<MemberIdentity> find_candidate(const std::vector<ClusterMember>& members);
+  std::optional<MemberIdentity> probe_candidates(const std::vector<ClusterMember>& members,
+                                                 std::vector<NodeId> candidates);
   // Returns whether the nodes of all members have confirmed the announcement. See VoterPair.
   bool announce_promotion(const ClusterView& view, const ClusterMember& learner);
   void advance_learner(const ClusterView& view, const ClusterMember& learner, bool is_lost);
-  // Takes one step towards a view without the voters of drained nodes, of which it has some.
-  void remove_drained_voter(const ClusterView& view);
+  // Takes one step towards a view without the voters of leaving nodes, of which it has some.
+  void remove_leaving_voter(const ClusterView& view, const std::function<bool(NodeId)>& is_leaving);
+  // Takes one step towards a view in which no failure domain has most voters. Returns false if
+  // there is none.
+  bool spread_voters(const ClusterView& view);
   void remove_member(const ClusterMember& member);
 
   const ClusterLayout& layout_;

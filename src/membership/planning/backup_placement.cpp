@@ -18,12 +18,21 @@ struct NodeLoad {
   bool had_ranks = false;
   // How many of this node's shards have a backup on each other node.
   std::map<NodeId, uint32_t> backup_peers;
+  // How many of this node's backups have their primary in each failure domain.
+  std::map<uint32_t, uint32_t> primary_domains;
 
   uint32_t count_backups_on(NodeId node) const {
     const auto peer = backup_peers.find(node);
     return peer == backup_peers.end() ? 0 : peer->second;
   }
 };
+
+using LinkCost = std::tuple<bool, uint32_t, uint32_t, uint32_t>;
+
+std::vector<NodeId> replace_node(std::vector<NodeId> nodes, size_t index, NodeId node) {
+  nodes[index] = node;
+  return nodes;
+}
 
 class BackupPlacer {
  public:
@@ -37,6 +46,7 @@ class BackupPlacer {
   ShardNodes place_backups(const std::vector<NodeId>& primaries) {
     const std::vector<size_t> shard_order = assign_primaries(primaries);
     select_active_nodes();
+    spans_domains_ = can_span_domains(topology_, active_nodes_);
     for (const size_t shard : shard_order) retain_backups(shard);
     for (uint32_t copy_count = 2; copy_count <= topology_.get_copy_count(); ++copy_count) {
       for (const size_t shard : shard_order) {
@@ -106,8 +116,21 @@ class BackupPlacer {
     }
   }
 
+  // Whether `nodes` are in one failure domain, although each shard is to span two.
+  bool lacks_second_domain(const std::vector<NodeId>& nodes) const {
+    return spans_domains_ && topology_.are_in_one_domain(nodes);
+  }
+
+  // Whether the shard still lacks a second domain with `node` as a further replica.
+  bool stays_in_one_domain(size_t shard, NodeId node) const {
+    return lacks_second_domain(target_[shard]) &&
+           topology_.get_domain(node) == topology_.get_domain(target_[shard].front());
+  }
+
   void retain_backups(size_t shard) {
     for (const NodeId node : current_[shard]) {
+      const bool is_last_copy = target_[shard].size() + 1 == topology_.get_copy_count();
+      if (is_last_copy && stays_in_one_domain(shard, node)) continue;
       if (target_[shard].size() < topology_.get_copy_count() &&
           !topology_.contains_machine_of(target_[shard], node)) {
         add_backup(shard, node);
@@ -119,6 +142,8 @@ class BackupPlacer {
     target_[shard].push_back(node);
     if (is_metadata(shard)) return;
     ++get_load(node).backup_count;
+    if (spans_domains_)
+      ++get_load(node).primary_domains[topology_.get_domain(target_[shard].front())];
     ++get_load(target_[shard].front()).backup_peers[node];
     if (needs_copy(shard, node)) ++get_load(node).incoming_copy_count;
   }
@@ -126,16 +151,22 @@ class BackupPlacer {
   void remove_backup(size_t shard, NodeId node) {
     std::erase(target_[shard], node);
     --get_load(node).backup_count;
+    if (spans_domains_)
+      --get_load(node).primary_domains[topology_.get_domain(target_[shard].front())];
     auto& peers = get_load(target_[shard].front()).backup_peers;
     if (--peers[node] == 0) peers.erase(node);
   }
 
-  // Lower is better: a new peer while there are few, then the least used, then the nearest.
-  std::tuple<bool, uint32_t, uint32_t> get_link_cost(NodeId primary, NodeId backup) {
+  // Lower is better: a new peer while there are few, then the one that would take over the fewest
+  // ranks of the primary's failure domain, then the least used, then the nearest.
+  LinkCost get_link_cost(NodeId primary, NodeId backup) {
+    const std::map<uint32_t, uint32_t>& domains = get_load(backup).primary_domains;
+    const auto domain = domains.find(topology_.get_domain(primary));
     const NodeLoad& load = get_load(primary);
     const uint32_t shared_count = load.count_backups_on(backup);
     const uint32_t node_count = topology_.get_node_count();
-    return {shared_count == 0 && load.backup_peers.size() >= kMaxBackupPeerCount, shared_count,
+    return {shared_count == 0 && load.backup_peers.size() >= kMaxBackupPeerCount,
+            domain == domains.end() ? 0 : domain->second, shared_count,
             (to_index(backup) + node_count - to_index(primary)) % node_count};
   }
 
@@ -151,13 +182,16 @@ class BackupPlacer {
     // On a link that is already used, the metadata adds no pair of nodes whose loss ends the job.
     if (is_metadata(shard)) {
       for (const auto& [node, count] : get_load(primary).backup_peers) {
-        if (!topology_.contains_machine_of(target_[shard], node)) return node;
+        if (!topology_.contains_machine_of(target_[shard], node) &&
+            !stays_in_one_domain(shard, node))
+          return node;
       }
     }
     std::optional<NodeId> best;
     for (const NodeId node : active_nodes_) {
       if (best && get_node_cost(node) > get_node_cost(*best)) continue;
-      if (topology_.contains_machine_of(target_[shard], node)) continue;
+      if (topology_.contains_machine_of(target_[shard], node) || stays_in_one_domain(shard, node))
+        continue;
       if (!best || get_node_cost(node) < get_node_cost(*best) ||
           get_link_cost(primary, node) < get_link_cost(primary, *best)) {
         best = node;
@@ -181,7 +215,7 @@ class BackupPlacer {
 
   // Takes one backup from the most loaded node that has a suitable one.
   bool move_backup_to(NodeId receiver) {
-    using Cost = std::pair<int64_t, std::tuple<bool, uint32_t, uint32_t>>;
+    using Cost = std::pair<int64_t, LinkCost>;
     std::optional<std::tuple<Cost, size_t, NodeId>> best;
     for (size_t shard = 0; !is_metadata(shard); ++shard) {
       const std::vector<NodeId>& nodes = target_[shard];
@@ -193,6 +227,7 @@ class BackupPlacer {
             topology_.contains_machine_of(nodes, receiver)) {
           continue;
         }
+        if (spans_domains_ && lacks_second_domain(replace_node(nodes, index, receiver))) continue;
         const Cost cost{-donor_count, get_link_cost(nodes.front(), receiver)};
         if (!best || cost < std::get<Cost>(*best)) best = {cost, shard, donor};
       }
@@ -207,6 +242,7 @@ class BackupPlacer {
   const Topology& topology_;
   const ShardNodes& current_;
   bool can_rebalance_;
+  bool spans_domains_ = false;
   ShardNodes target_;
   // Indexed by NodeId.
   std::vector<NodeLoad> loads_;
@@ -214,6 +250,13 @@ class BackupPlacer {
 };
 
 }  // namespace
+
+bool can_span_domains(const Topology& topology, const std::vector<NodeId>& nodes) {
+  std::map<uint32_t, size_t> node_counts;
+  for (const NodeId node : nodes) ++node_counts[topology.get_domain(node)];
+  return std::ranges::all_of(
+      node_counts, [&](const auto& entry) { return 3 * entry.second <= 2 * nodes.size(); });
+}
 
 ShardNodes place_backups(const Topology& topology, const ShardNodes& current,
                          const std::vector<NodeId>& primaries, bool can_rebalance) {

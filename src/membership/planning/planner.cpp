@@ -101,7 +101,8 @@ bool remove_lost_replicas(std::vector<ShardPlacement>& shards, const std::vector
   return true;
 }
 
-// The primary and as many other replicas as are needed, on distinct machines.
+// The primary and as many other replicas as are needed, on distinct machines, and in two
+// failure domains if possible.
 std::vector<NodeId> select_existing_replicas(const Topology& topology,
                                              const ShardPlacement& shard) {
   std::vector<NodeId> nodes;
@@ -109,6 +110,12 @@ std::vector<NodeId> select_existing_replicas(const Topology& topology,
     if (nodes.size() < topology.get_copy_count() &&
         !topology.contains_machine_of(nodes, replica.node)) {
       nodes.push_back(replica.node);
+    }
+  }
+  for (const Replica& replica : shard.replicas) {
+    if (nodes.size() > 1 && topology.are_in_one_domain(nodes) &&
+        topology.get_domain(replica.node) != topology.get_domain(nodes.front())) {
+      nodes.back() = replica.node;
     }
   }
   return nodes;

@@ -23,6 +23,9 @@ struct JobLayout {
   std::vector<uint32_t> rank_counts;
   // If true, ranks move only in the successor of an epoch that has them in `moving_ranks`.
   bool prepares_moves = false;
+  // Indexed by NodeId: nodes with equal values share a failure domain, as those of one host do. If
+  // empty, all share one.
+  std::vector<uint32_t> domain_indices;
 };
 
 struct MembershipChange {

@@ -9,7 +9,9 @@ namespace tidemark {
 
 Topology::Topology(const JobLayout& layout, const std::vector<Member>& members,
                    const std::set<NodeId>& excluded_nodes)
-    : machines_(layout.host_indices), rank_counts_(layout.rank_counts) {
+    : machines_(layout.host_indices),
+      domains_(layout.domain_indices),
+      rank_counts_(layout.rank_counts) {
   TIDEMARK_CHECK(!members.empty() && to_index(members.back().node) < machines_.size());
   TIDEMARK_CHECK(layout.spare_count < machines_.size() && layout.replica_count > 0);
   if (std::equal(machines_.begin() + 1, machines_.end(), machines_.begin())) {
@@ -29,6 +31,11 @@ Topology::Topology(const JobLayout& layout, const std::vector<Member>& members,
 bool Topology::contains_machine_of(const std::vector<NodeId>& nodes, NodeId node) const {
   return std::any_of(nodes.begin(), nodes.end(),
                      [&](NodeId other) { return get_machine(other) == get_machine(node); });
+}
+
+bool Topology::are_in_one_domain(const std::vector<NodeId>& nodes) const {
+  return std::ranges::all_of(
+      nodes, [&](NodeId node) { return get_domain(node) == get_domain(nodes.front()); });
 }
 
 }  // namespace tidemark

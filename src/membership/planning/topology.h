@@ -27,10 +27,13 @@ class Topology {
   bool is_under_replicated() const { return is_under_replicated_; }
   uint32_t get_machine(NodeId node) const { return machines_[to_index(node)]; }
   bool contains_machine_of(const std::vector<NodeId>& nodes, NodeId node) const;
+  uint32_t get_domain(NodeId node) const { return domains_.empty() ? 0 : domains_[to_index(node)]; }
+  bool are_in_one_domain(const std::vector<NodeId>& nodes) const;
 
  private:
   std::vector<NodeId> nodes_;
   std::vector<uint32_t> machines_;
+  std::vector<uint32_t> domains_;
   std::vector<uint32_t> rank_counts_;
   uint32_t active_node_count_ = 0;
   uint32_t copy_count_ = 0;

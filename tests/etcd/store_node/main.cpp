@@ -1,5 +1,5 @@
 // A node that consists of a managed store only, for tests that kill and pause nodes.
-// Usage: etcd_store_node INDEX FIRST_PORT FAILURE_TIMEOUT_MS ETCD HOST...
+// Usage: etcd_store_node INDEX FIRST_PORT FAILURE_TIMEOUT_MS ETCD DOMAINS_JSON HOST...
 // Answers each JSON file "request-<index>" in the working directory with "response-<index>".
 #include <spdlog/spdlog.h>
 
@@ -28,6 +28,10 @@ json execute_request(tidemark::MembershipStore& store, const json& request) try 
       members.push_back({node.get<tidemark::NodeId>()});
     return {{"is_restoring", store.is_restoring_redundancy(members)}};
   }
+  if (request.contains("filler_size")) {
+    const std::string value(request["filler_size"].get<size_t>(), 'x');
+    return {{"is_swapped", store.compare_and_swap(request["version"], value)}};
+  }
   if (request.contains("value")) {
     return {{"is_swapped", store.compare_and_swap(request["version"], request["value"])}};
   }
@@ -47,7 +51,8 @@ int main(int argc, char** argv) {
                                        .first_port = static_cast<uint16_t>(std::stoul(argv[2]))};
   options.failure_timeout = std::chrono::milliseconds(std::stoul(argv[3]));
   options.executable = argv[4];
-  for (int host = 5; host < argc; ++host) options.addresses.push_back({argv[host]});
+  options.domain_indices = json::parse(argv[5]).get<std::vector<uint32_t>>();
+  for (int host = 6; host < argc; ++host) options.addresses.push_back({argv[host]});
   const auto store = tidemark::start_managed_etcd(options);
 
   while (true) {
