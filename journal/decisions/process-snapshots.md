@@ -12,7 +12,7 @@ worse, with status 0 and wrong files.
 | Records per write | The prototype wrote one file with one `fsync` for each call | Each process remembers the sizes, ranges and names that have a record, until its node's generation counter changes |
 | A removed file | A copy costs its size, and changes the inode by which an image finds an open file. A link makes the call log believe that an open file has another name, which ends the rank's protection | A link, but a copy if the rank has the file open or the link fails |
 | Operations without records | A list of dangerous calls would be open-ended | Every `disable_replay` marks the journal. The exceptions, which change no file, call `stop_log` |
-| Is the old job dead | A heartbeat costs seconds at every resume, and misses a suspended job | Each node holds a shared OFD lock, and the rollback needs it alone |
+| Is the old job dead | A heartbeat costs seconds at every resume, and misses a suspended job | Each node holds a shared OFD lock, and the rollback needs it alone. [Ownership records](directory-ownership.md) were added later |
 | An outdated journal | After a rollback to an older generation, a repaired newer image would meet older files. A copied directory lacks the records of a job that went on | One `.generation` file per snapshot, removed before a rollback below it. The manifest has its inode |
 | Trial restores | A trial before the rollback cannot find an open file that the job has renamed later | It opens the files only if no record restores a path and the image has no log. A later failure ends the job, and the rollback has kept everything |
 | Upgrades | Freezing the channel, the shared-memory layout and the image format would block their development | The manifest has a checksum of the installation, which is stored beside it (17 MB). Images start through the trial program, because the job's executable may load a newer library |

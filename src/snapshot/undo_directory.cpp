@@ -9,6 +9,7 @@
 
 #include "common/files.h"
 #include "snapshot/directory.h"
+#include "snapshot/directory_lock.h"
 #include "snapshot/undo_heads.h"
 
 namespace tidemark {
@@ -21,15 +22,6 @@ uint64_t read_inode(const fs::path& path) {
   struct stat status {};
   if (::lstat(path.c_str(), &status) != 0 && errno != ENOENT) check_system_call(-1, path);
   return status.st_ino;
-}
-
-bool try_lock_file(const FileDescriptor& file, short type, const std::string& path) {
-  struct flock lock {
-    .l_type = type, .l_whence = SEEK_SET
-  };
-  const int result = ::fcntl(file.get(), F_OFD_SETLK, &lock);
-  if (result != 0 && (errno == EAGAIN || errno == EACCES)) return false;
-  return check_system_call(result, "locking " + path) == 0;
 }
 
 }  // namespace
@@ -132,10 +124,10 @@ void UndoDirectory::remove_unused_entries(uint64_t barrier_count) const {
   }
 }
 
-bool UndoDirectory::try_remove_all_entries() const {
+bool UndoDirectory::try_remove_all_entries(bool can_supersede) const {
   if (!fs::exists(path_) || !list_manifests(path_.parent_path()).empty()) return true;
-  const UndoLock lock(*this);
-  if (!lock.try_lock_exclusive()) return false;
+  DirectoryLock lock(path_, /*job_id=*/0);
+  if ((!can_supersede && lock.has_records()) || !lock.try_revoke_holders()) return false;
   fs::remove(path_ / kUndoHeadsName);
   for (const Entry& entry : list_entries("", 0)) fs::remove(entry.path);
   sync_directory(path_);
@@ -165,14 +157,5 @@ std::string UndoDirectory::find_incomplete_mark(uint64_t first_barrier_count) co
   return fs::is_symlink(entries.front().path) ? fs::read_symlink(entries.front().path)
                                               : "an undo record could not be written";
 }
-
-UndoLock::UndoLock(const UndoDirectory& directory) : path_(directory.get_path() / "lock") {
-  create_private_directory(directory.get_path());
-  file_ = FileDescriptor(
-      check_system_call(::open(path_.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600), path_));
-}
-
-bool UndoLock::try_lock_shared() const { return try_lock_file(file_, F_RDLCK, path_); }
-bool UndoLock::try_lock_exclusive() const { return try_lock_file(file_, F_WRLCK, path_); }
 
 }  // namespace tidemark

@@ -56,8 +56,8 @@ class UndoDirectory {
   // Follows the removal of the manifests that the snapshot of `barrier_count` supersedes.
   void remove_unused_entries(uint64_t barrier_count) const;
   // Removes what an earlier job without a remaining snapshot has left. Returns false if a job still
-  // uses the journal.
-  bool try_remove_all_entries() const;
+  // uses the journal. With `can_supersede`, one whose file locks do not reach this host is ended.
+  bool try_remove_all_entries(bool can_supersede) const;
 
   // The records of a removed file also apply to the copy that a rollback has made of it.
   void add_recreated_file(uint64_t barrier_count, uint64_t inode) const;
@@ -74,21 +74,6 @@ class UndoDirectory {
   std::filesystem::path generate_path(uint64_t barrier_count, std::string_view extension) const;
 
   const std::filesystem::path path_;
-};
-
-// Each node whose workers may change files holds this lock shared, and a rollback holds it alone.
-// It ends with this object or with the process. Thread-safe.
-class UndoLock {
- public:
-  explicit UndoLock(const UndoDirectory& directory);
-
-  // These two return false if another node's lock conflicts. They convert this node's atomically.
-  bool try_lock_shared() const;
-  bool try_lock_exclusive() const;
-
- private:
-  const std::string path_;
-  FileDescriptor file_;
 };
 
 }  // namespace tidemark

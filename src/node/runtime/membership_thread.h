@@ -16,8 +16,8 @@ struct MembershipThreadOptions {
   MembershipOptions membership;
   // The process kills itself when the protocol thread has been hung for this long.
   std::chrono::milliseconds hung_exit_timeout{};
-  // The membership thread writes it, and the workers read it.
-  std::atomic<BootClock::time_point>& lease_deadline;
+  // The membership thread calls it.
+  std::function<void(BootClock::time_point)> set_lease_deadline;
 };
 
 // Runs a MembershipService on its own thread and connections, so that no handler of the protocol
@@ -77,7 +77,7 @@ class MembershipThread final : private ProtocolHost {
   ProtocolStatus poll_protocol() override;
   void retire_peer(Peer peer) override;
   void set_lease_deadline(BootClock::time_point deadline) override {
-    options_.lease_deadline = deadline;
+    options_.set_lease_deadline(deadline);
     is_end_final_ = service_.is_end_final();
   }
   EventLoopState sample_protocol_thread();

@@ -111,7 +111,8 @@ NodeRuntime::NodeRuntime(const NodeOptions& options, const FileDescriptor& liste
                                   /*has_finished_job=*/false,
                                   /*is_resuming=*/options.can_replace_lost_job},
                    .hung_exit_timeout = options.unavailable_timeout,
-                   .lease_deadline = store_.get_node_state().lease_deadline},
+                   .set_lease_deadline = std::bind_front(&JournalOwnership::set_membership_deadline,
+                                                         journal_ownership_)},
                   build_membership_handlers()),
       protocol_(options.node, build_protocol_options(options), *this, snapshots_.get_store(),
                 &snapshots_, &replays_),
@@ -376,6 +377,7 @@ void NodeRuntime::schedule_tick() {
   tick_timer_.expires_after(kTickInterval);
   tick_timer_.async_wait([this](std::error_code) {
     workers_.update_fence();
+    if (const auto reason = journal_ownership_->check_leases()) end_job(1, *reason);
     watch_outage(Clock::now());
     report_path_uses();
     if (const std::optional<Rank> rank = workers_.find_uninitialized_worker()) {
@@ -501,7 +503,9 @@ void NodeRuntime::start_worker(Rank rank, const WorkerStart& start) {
   };
   if (processes_.try_open_image(rank, start, start_replay)) return;
   if (!start.replay) return start_command(rank, is_restart, start);
-  replays_.prepare_replay(*start.replay, std::bind_front(start_replay, start));
+  processes_.prepare_restart(rank, [=, this] {
+    replays_.prepare_replay(*start.replay, std::bind_front(start_replay, start));
+  });
 }
 
 void NodeRuntime::start_command(Rank rank, bool is_restart, WorkerStart start) {

@@ -114,6 +114,11 @@ class NodeRuntime final : private NodeHost {
   const Member self_;
   asio::io_context io_context_{1};
   SharedPageStore store_;
+  const std::shared_ptr<JournalOwnership> journal_ownership_ =
+      std::make_shared<JournalOwnership>(options_, store_.get_node_state().lease_deadline);
+  // It releases the locks after the end of `workers_`, even if a hung disk thread has a reference.
+  const std::unique_ptr<JournalOwnership, void (*)(JournalOwnership*)> journal_release_{
+      journal_ownership_.get(), [](JournalOwnership* ownership) { ownership->release_locks(); }};
   ResumePoint& resume_point_;
   SnapshotService snapshots_;
   MembershipThread membership_;
@@ -139,7 +144,7 @@ class NodeRuntime final : private NodeHost {
   WorkerSupervisor workers_;
   ProcessSnapshots processes_{
       {io_context_, options_, launcher_, store_.get_descriptor()},
-      {protocol_, replays_, workers_, resume_point_, store_.get_node_state()}};
+      {protocol_, replays_, workers_, resume_point_, store_.get_node_state(), journal_ownership_}};
   SetupGate setup_gate_{
       io_context_, [this](Rank rank) { protocol_.handle_request(rank, SetupEffectRequest{}); }};
   std::optional<CommonDirectoryWatcher> directory_watcher_;

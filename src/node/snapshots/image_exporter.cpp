@@ -17,10 +17,9 @@ std::string describe_image_options(const NodeOptions& options) {
                      options.restart.common_directories);
 }
 
-bool ImageExporter::begin_snapshot(uint64_t barrier_count) {
+void ImageExporter::begin_snapshot(uint64_t barrier_count) {
   snapshot_ = std::make_shared<Snapshot>(Snapshot{barrier_count});
   for (const RankStatus& status : protocol_.get_rank_statuses()) add_rank(status);
-  return !snapshot_->exports.empty();
 }
 
 void ImageExporter::add_rank(const RankStatus& status) {
@@ -134,13 +133,16 @@ void ImageExporter::write_local_states() {
 void ImageExporter::write_image(Rank rank, const Source& source) {
   disk_thread_.post_task_with_continuation(
       [this, rank, image = source.image, files = source.files, runtime = runtime_,
-       directory = options_.snapshots.directory, barrier_count = snapshot_->barrier_count,
+       ownership = ownership_, directory = options_.snapshots.directory,
+       barrier_count = snapshot_->barrier_count,
        weak_snapshot = std::weak_ptr(snapshot_)]() mutable -> DiskThread::Continuation {
         if (weak_snapshot.expired()) return {};
         ImageSet images;
         std::string error;
         try {
           if (files->error.empty()) {
+            // No manifest with this image can precede the lock.
+            ownership->lock_journal(directory);
             images.build_id = runtime->store_files(directory);
             image.checkpoint = write_image_file(directory, barrier_count, files->checkpoint,
                                                 files->checkpoint_size);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "node/replay/replay_service.h"
+#include "node/snapshots/journal_ownership.h"
 #include "node/snapshots/stored_runtime.h"
 #include "snapshot/process_images.h"
 
@@ -15,16 +16,18 @@ class ImageExporter {
  public:
   ImageExporter(asio::io_context& io_context, const NodeOptions& options, NodeProtocol& protocol,
                 ReplayService& replays, WorkerSupervisor& workers,
-                std::shared_ptr<const StoredRuntime> runtime)
+                std::shared_ptr<const StoredRuntime> runtime,
+                std::shared_ptr<JournalOwnership> ownership)
       : options_(options),
         protocol_(protocol),
         replays_(replays),
         workers_(workers),
         runtime_(std::move(runtime)),
+        ownership_(std::move(ownership)),
         disk_thread_(io_context, "--snapshot-directory " + options.snapshots.directory) {}
 
-  // See SnapshotHost::begin_images(). Returns whether a local rank needs an image.
-  bool begin_snapshot(uint64_t barrier_count);
+  // See SnapshotHost::begin_images().
+  void begin_snapshot(uint64_t barrier_count);
   // Passes the description to the protocol, with the images once they are durable.
   void handle_part_written(std::string description);
   void abandon_snapshot() { snapshot_.reset(); }
@@ -73,6 +76,7 @@ class ImageExporter {
   ReplayService& replays_;
   WorkerSupervisor& workers_;
   const std::shared_ptr<const StoredRuntime> runtime_;
+  const std::shared_ptr<JournalOwnership> ownership_;
   // Callbacks have weak references to it.
   std::shared_ptr<Snapshot> snapshot_;
   DiskThread disk_thread_;

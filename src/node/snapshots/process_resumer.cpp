@@ -45,20 +45,21 @@ struct ProcessResumer::Context {
   void verify_images(Preparation& preparation) const;
   // Waits while this node has no lease. Throws if the preparation is cancelled.
   void await_lease(Preparation& preparation) const;
+  // The same for the lease of `rollback_lock` too.
+  void await_rollback_lease(Preparation& preparation) const;
   void lock_exclusively(Preparation& preparation);
   void roll_back_files(Preparation& preparation);
   void check_files(const Preparation& preparation) const;
-  void lock_shared();
+  void lock_shared(bool has_images) const;
   // Precedes the start of a worker whose changes the resumed directory's journal will not have.
   void leave_journal(uint64_t barrier_count);
 
   const NodeOptions options;
   const fs::path directory;
   const std::shared_ptr<const StoredRuntime> runtime;
+  const std::shared_ptr<JournalOwnership> ownership;
   const std::function<bool()> has_lease;
-  // The first is that of a rollback, and the second that of the workers.
-  std::optional<UndoLock> rollback_lock;
-  std::optional<UndoLock> worker_lock;
+  std::unique_ptr<DirectoryLock> rollback_lock;
   bool has_left_journal = false;
   // The result of check_local_files().
   std::optional<std::string> local_change;
@@ -107,19 +108,31 @@ void ProcessResumer::Context::await_lease(Preparation& preparation) const {
   }
 }
 
+void ProcessResumer::Context::await_rollback_lease(Preparation& preparation) const {
+  const std::shared_ptr<const RecordLease> lease = rollback_lock->get_lease();
+  for (;; std::this_thread::sleep_for(kLockPollInterval)) {
+    await_lease(preparation);
+    if (lease->is_superseded)
+      throw SupersededJob("another job has taken over " + directory.string());
+    if (BootClock::now() < lease->deadline.load()) return;
+  }
+}
+
 void ProcessResumer::Context::lock_exclusively(Preparation& preparation) {
   const UndoDirectory journal(directory);
-  rollback_lock.emplace(journal);
+  rollback_lock = ownership->open_lock(directory);
   const auto deadline = std::chrono::steady_clock::now() + options.start_timeout;
-  for (unsigned attempt_count = 0; !rollback_lock->try_lock_exclusive(); ++attempt_count) {
+  for (unsigned attempt_count = 0;; std::this_thread::sleep_for(kLockPollInterval)) {
     await_lease(preparation);
+    const DirectoryLock::Result result = rollback_lock->try_lock_exclusive();
+    if (result == DirectoryLock::Result::locked) break;
+    if (result == DirectoryLock::Result::awaiting_expiry) continue;
     const std::string reason =
         fmt::format("a node of another job still uses {}", journal.get_path().string());
     if (std::chrono::steady_clock::now() > deadline)
       throw std::runtime_error(reason + " after --start-timeout; end that job first");
-    if (attempt_count * kLockPollInterval == std::chrono::seconds(1))
+    if (attempt_count++ * kLockPollInterval == std::chrono::seconds(1))
       spdlog::warn("{}; waiting until the start timeout", reason);
-    std::this_thread::sleep_for(kLockPollInterval);
   }
   // That job may have written a snapshot meanwhile, or rolled back to an earlier one.
   if (!journal.has_generation(preparation.get_processes()) ||
@@ -157,9 +170,10 @@ void ProcessResumer::Context::roll_back_files(Preparation& preparation) {
       const std::optional<WrapperState>& wrapper = image.checkpoint_streams.wrapper;
       if (wrapper && wrapper->tee) rollback.add_tee_file(*wrapper->tee);
     }
-    rollback.apply_records(preparation.get_processes(), [&] { await_lease(preparation); });
+    rollback.apply_records(preparation.get_processes(), [&] { await_rollback_lease(preparation); });
     check_files(preparation);
-    rollback_lock->try_lock_shared();
+    while (rollback_lock->try_lock_shared() != DirectoryLock::Result::locked)
+      await_rollback_lease(preparation);
     spdlog::warn("continuing {} processes from barrier {}{}", preparation.images.images.size(),
                  barrier_count,
                  !fs::exists(rollback.get_backup_directory())
@@ -173,14 +187,10 @@ void ProcessResumer::Context::roll_back_files(Preparation& preparation) {
         "the snapshot directory was copied, and its job may have continued";
 }
 
-void ProcessResumer::Context::lock_shared() {
-  if (worker_lock) return;
-  const std::string& journal_directory = options.snapshots.get_journal_directory();
-  if (!worker_lock.emplace(UndoDirectory(journal_directory)).try_lock_shared()) {
-    worker_lock.reset();
-    throw std::runtime_error(
-        fmt::format("another job is rolling back the files of {}", journal_directory));
-  }
+// A rollback in the resumed directory would change this job's files too.
+void ProcessResumer::Context::lock_shared(bool has_images) const {
+  if (has_images) ownership->lock_journal(directory);
+  ownership->lock_journal(options.snapshots.get_journal_directory());
 }
 
 void ProcessResumer::Context::leave_journal(uint64_t barrier_count) {
@@ -197,11 +207,12 @@ void ProcessResumer::Context::leave_journal(uint64_t barrier_count) {
 ProcessResumer::ProcessResumer(const DetachedReplay::Context& context,
                                const ResumePoint& resume_point,
                                std::shared_ptr<const StoredRuntime> runtime,
+                               std::shared_ptr<JournalOwnership> ownership,
                                std::function<bool()> has_lease)
     : replay_context_(context),
       resume_point_(resume_point),
       context_(new Context{context.options, resume_point.get_directory(), std::move(runtime),
-                           std::move(has_lease)}),
+                           std::move(ownership), std::move(has_lease)}),
       disk_thread_(context.io_context, "--resume " + resume_point.get_directory().string()) {}
 
 void ProcessResumer::cancel_preparation() {
@@ -305,8 +316,23 @@ void ProcessResumer::advance_time(ReplayWatchdog::Duration tick) {
   }
 }
 
-void ProcessResumer::lock_journal() {
-  disk_thread_.post_task([context = context_] { context->lock_shared(); });
+void ProcessResumer::lock_journal(Rank rank, std::function<void()> on_locked) {
+  starts_[rank] = std::make_shared<bool>();
+  disk_thread_.post_task_with_continuation(
+      [context = context_, has_images = has_images(), on_locked = std::move(on_locked),
+       token = std::weak_ptr(starts_[rank])]() -> DiskThread::Continuation {
+        try {
+          context->lock_shared(has_images);
+        } catch (const SupersededJob&) {
+          return {};
+        } catch (const std::exception& error) {
+          // The rank's first undo record fails likewise, which makes every resume unverified.
+          spdlog::warn("locking the undo journal: {}", error.what());
+        }
+        return [=] {
+          if (!token.expired()) on_locked();
+        };
+      });
 }
 
 void ProcessResumer::record_start_in_main() {
@@ -345,7 +371,7 @@ void ProcessResumer::open_image(
         const auto files = std::make_shared<ReplayFiles>();
         ImageSet images;
         try {
-          context->lock_shared();
+          context->lock_shared(/*has_images=*/true);
           context->leave_journal(name.barrier_count);
           const Manifest manifest = decode_manifest(read_manifest_text(context->directory, name));
           images = decode_image_set(manifest.processes.value().image_set);

@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "node/replay/detached_replay.h"
+#include "node/snapshots/journal_ownership.h"
 #include "node/snapshots/stored_runtime.h"
 #include "snapshot/file_rollback.h"
 #include "snapshot/resume_planner.h"
@@ -19,7 +20,8 @@ class ProcessResumer {
  public:
   // `has_lease` is called on another thread, only while this object exists.
   ProcessResumer(const DetachedReplay::Context& context, const ResumePoint& resume_point,
-                 std::shared_ptr<const StoredRuntime> runtime, std::function<bool()> has_lease);
+                 std::shared_ptr<const StoredRuntime> runtime,
+                 std::shared_ptr<JournalOwnership> ownership, std::function<bool()> has_lease);
   ~ProcessResumer() { cancel_preparation(); }
 
   // See ResumePlanner::Settings.
@@ -28,8 +30,9 @@ class ProcessResumer {
   void cancel_preparation();
   void advance_time(ReplayWatchdog::Duration tick);
 
-  // Keeps another job from rolling back the files, until this object is destroyed.
-  void lock_journal();
+  // Keeps another job from rolling back the files, and then calls `on_locked`, unless
+  // cancel_start() precedes that or another job has superseded this one.
+  void lock_journal(Rank rank, std::function<void()> on_locked);
   bool has_images() const { return resume_point_.get_id().has_images != 0; }
   // Precedes each start of a rank unless has_images().
   void record_start_in_main();
@@ -62,7 +65,7 @@ class ProcessResumer {
   // A null entry waits for its files.
   std::map<Rank, std::unique_ptr<DetachedReplay>> trials_;
   size_t started_trial_count_ = 0;
-  // The continuations of open_image() have weak references to these.
+  // The continuations of lock_journal() and open_image() have weak references to these.
   std::map<Rank, std::shared_ptr<bool>> starts_;
   DiskThread disk_thread_;
 };

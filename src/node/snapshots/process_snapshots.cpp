@@ -17,13 +17,14 @@ ProcessSnapshots::ProcessSnapshots(const DetachedReplay::Context& context,
     : options_(context.options),
       components_(components),
       exporter_(context.io_context, options_, components.protocol, components.replays,
-                components.workers, get_runtime(options_.snapshots)),
+                components.workers, get_runtime(options_.snapshots), components.journal_ownership),
       resumer_(context, components.resume_point, get_runtime(options_.snapshots),
-               [&state = components.node_state] {
+               components.journal_ownership, [&state = components.node_state] {
                  return BootClock::now() < state.lease_deadline.load();
                }) {}
 
 void ProcessSnapshots::handle_configuration(const Configuration& configuration) {
+  components_.journal_ownership->set_job_id(configuration.job_id);
   exporter_.abandon_snapshot();
   resumer_.cancel_preparation();
   // The job may have a snapshot from before this node's first epoch.
@@ -35,7 +36,7 @@ void ProcessSnapshots::handle_configuration(const Configuration& configuration) 
 
 void ProcessSnapshots::begin_snapshot(uint64_t barrier_count, bool) {
   ++components_.node_state.snapshot_generation;
-  if (exporter_.begin_snapshot(barrier_count)) resumer_.lock_journal();
+  exporter_.begin_snapshot(barrier_count);
 }
 
 void ProcessSnapshots::remove_worker(Rank rank) {
@@ -52,13 +53,7 @@ bool ProcessSnapshots::starts_from_image(Rank rank) const {
 bool ProcessSnapshots::try_open_image(
     Rank rank, const WorkerStart& start,
     std::function<void(const WorkerStart&, const ReplayFiles&)> on_opened) {
-  if (start.replay) {
-    const RestartState& restart =
-        components_.protocol.get_replica(to_shard(rank)).get_restart_state();
-    if (restart.needs_snapshot_image && !options_.snapshots.get_journal_directory().empty())
-      resumer_.lock_journal();
-    return false;
-  }
+  if (start.replay) return false;
   if (!resumer_.has_images()) {
     resumer_.record_start_in_main();
     return false;
@@ -69,6 +64,17 @@ bool ProcessSnapshots::try_open_image(
                       std::bind_front(&NodeProtocol::report_path_uses, &components_.protocol),
                       std::move(on_opened));
   return true;
+}
+
+// A node that runs another worker has the lock already if the job has a snapshot with images.
+void ProcessSnapshots::prepare_restart(Rank rank, std::function<void()> on_ready) {
+  const RestartState& restart =
+      components_.protocol.get_replica(to_shard(rank)).get_restart_state();
+  if (!restart.needs_snapshot_image || options_.snapshots.get_journal_directory().empty() ||
+      !components_.workers.get_process_ids().empty()) {
+    return on_ready();
+  }
+  resumer_.lock_journal(rank, std::move(on_ready));
 }
 
 }  // namespace tidemark

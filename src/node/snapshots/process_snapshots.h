@@ -16,6 +16,7 @@ class ProcessSnapshots {
     WorkerSupervisor& workers;
     const ResumePoint& resume_point;
     SharedNodeState& node_state;
+    std::shared_ptr<JournalOwnership> journal_ownership;
   };
 
   ProcessSnapshots(const DetachedReplay::Context& context, const Components& components);
@@ -33,6 +34,8 @@ class ProcessSnapshots {
   // Precedes each start of a worker. Returns whether an image replaces its start in main.
   bool try_open_image(Rank rank, const WorkerStart& start,
                       std::function<void(const WorkerStart&, const ReplayFiles&)> on_opened);
+  // Precedes the start of a worker from a checkpoint of this job, which `on_ready` makes.
+  void prepare_restart(Rank rank, std::function<void()> on_ready);
 
  private:
   const NodeOptions& options_;

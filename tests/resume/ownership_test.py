@@ -1,0 +1,53 @@
+"""Two jobs never use one snapshot directory, even without locks between hosts."""
+
+import signal
+
+from sandbox import SNAPSHOT_DIRECTORY, ResumeTestCase, run_in_sandbox
+
+
+def isolate_file_locks():
+    """The locks of later jobs do not conflict with earlier ones, as on another host of such NFS."""
+    (SNAPSHOT_DIRECTORY / "undo/lock").unlink()
+
+
+class OwnershipTest(ResumeTestCase):
+    def start_predecessor(self):
+        self.set_holds(4)
+        attempt = self.start_job(2)
+        self.write_snapshot(attempt, 4)
+        self.run_to_step(attempt, 8)
+        isolate_file_locks()
+        return attempt
+
+    @run_in_sandbox
+    def test_running_predecessor_prevents_rollback(self):
+        # The lease is as long as this timeout, so no load lets it expire.
+        self.options = ["--failure-timeout", "20"]
+        predecessor = self.start_predecessor()
+        successor = self.resume_job(2)
+        successor.wait_until(lambda: "another job still uses" in successor.read_log()
+                             or "continuing" in successor.read_log(), "its wait")
+        self.assertNotIn("continuing", successor.read_log())
+        successor.kill_hosts()
+        self.set_holds()
+        self.expect_exit(predecessor, 0)
+        self.expect_exact_files()
+
+    @run_in_sandbox
+    def test_paused_predecessor_is_superseded(self):
+        predecessor = self.start_predecessor()
+        for host in predecessor.hosts:
+            host.signal_process(-1, signal.SIGSTOP)
+        self.set_holds()
+        self.expect_exit(self.resume_job(2), 0, "the files are rolled back")
+        for host in predecessor.hosts:
+            host.resume_processes()
+        self.expect_exit(predecessor, 1, "another job has taken over")
+        self.expect_exact_files()
+
+    @run_in_sandbox
+    def test_stopped_job_leaves_no_record_to_wait_for(self):
+        self.set_holds(4)
+        self.stop_job(self.start_job(2), 4)
+        self.assertEqual([path for path in (SNAPSHOT_DIRECTORY / "undo/owners").iterdir()
+                          if path.is_dir()], [])
