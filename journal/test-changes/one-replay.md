@@ -22,3 +22,5 @@ is sent. None of 2,000 seeds with `--automatic-replication` abandoned a page, so
 
 `--replication auto` now sends all pages in the final commit, so it abandons none. `AbandonedPages.FollowAFailedRebuildOfAnExitedRank` injects the failure under
 `replay` instead, with the same program, crashes and assertion. Under `auto`, any rebuild of an exited rank is a violation of P1, where it used to be injected to fail.
+
+A model that did not write the change accepts it. The old test required the defect that is now closed. Abandonment keeps its test, and the rule for `auto` is stricter.

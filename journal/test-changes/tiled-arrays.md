@@ -15,3 +15,5 @@ A rank's first accesses are now [checked one by one](../decisions/tile-checks.md
 | `tiles.WrongDeclaration.*` with the scenarios `access_double`, `access_float` and `unnoticed`, and `bindings.TiledArrays.NumpyHidesNoComparisonWithAnUndeclaredCell` | The rank first accesses its own cell 9,000 times | They still test the poison and the trap, and not the new check |
 | `tiles.TiledArrays.UnusedCellsNeedNoMemory` | The same, and `mincore` gets the start of the array's first page | A single step unmaps the chunk, and an array no longer starts at a page boundary |
 | `tiles.TiledSnapshots.ResumeOnlyWithTheSameWorkerCount` | Replaced by `ResumedTiling.KeepsTheSerialResultWithEachWorkerCount` and `ResumeWithAnotherWorkerCountRefusesALossOfCells` | The refusal that it expected has become a feature. The first still resumes with the same count |
+
+A model that did not write these changes accepts them from reading. The added accesses only lead past the new check, and the replacement keeps the resume with an equal count.
