@@ -185,9 +185,31 @@ wait_for_stopped_steps() {
   while ((SECONDS < deadline)) && is_any_step_running; do sleep 0.2; done
 }
 
+# Prints the value of --hosts. If Slurm has a topology, each host's leaf switch is its failure domain.
+format_host_list() {
+  local host domain entries=()
+  local -A domains=()
+  if [[ ${USE_TOPOLOGY:-1} != 0 && ${SLURM_TOPOLOGY_ADDR_PATTERN:-} == *.* ]]; then
+    # shellcheck disable=SC2016
+    while read -r host domain; do
+      [[ -z $domain ]] || domains[$host]=${domain//[^A-Za-z0-9_-]/_}
+    done < <(timeout --kill-after=2 60 srun --nodes="${#hosts[@]}" --ntasks="${#hosts[@]}" \
+      --ntasks-per-node=1 --input=none --output=all --job-name=topology bash -c '
+        dots=${SLURM_TOPOLOGY_ADDR_PATTERN//[^.]}
+        [[ -z $dots ]] || echo "$SLURMD_NODENAME $(cut -d. -f${#dots} <<<"$SLURM_TOPOLOGY_ADDR")"' </dev/null)
+  fi
+  for host in "${hosts[@]}"; do
+    [[ -z ${domains[$host]:-} ]] || entries+=("$host domain=${domains[$host]}")
+  done
+  if ((${#entries[@]} < ${#hosts[@]})) || (($(printf '%s\n' "${domains[@]}" | sort -u | wc -l) < 2)); then
+    entries=("${hosts[@]}")
+  fi
+  (IFS=, && echo "${entries[*]}")
+}
+
 mapfile -t hosts < <(scontrol show hostnames "$SLURM_JOB_NODELIST")
 # A node needs four ports. Jobs that share a machine rarely get the same ones.
-options=(--hosts "$(IFS=, && echo "${hosts[*]}")" --port $((10000 + SLURM_JOB_ID * 37 % 1500 * 4))
+options=(--hosts "$(format_host_list)" --port $((10000 + SLURM_JOB_ID * 37 % 1500 * 4))
   --job-id "slurm-$SLURM_JOB_ID.${SLURM_RESTART_COUNT:-0}"
   --workers $((SLURM_JOB_NUM_NODES * workers_per_node))
   --run-directory "$run_directory" --no-output-copy --report "$run_directory/report-%n.json"

@@ -185,7 +185,8 @@ uint64_t MemoryBudget::find_max_writers_per_page(JobShape job) const {
   return job.writers_per_page;
 }
 
-RecoveryForecast MemoryBudget::forecast_recovery(const JobShape& job) const {
+RecoveryForecast MemoryBudget::forecast_recovery(const JobShape& job,
+                                                 const std::string& failed_unit) const {
   if (get_max_required_bytes(job) <= get_usable_bytes()) return {};
   const bool is_exceeded = get_min_required_bytes(job) > get_usable_bytes();
   const bool can_recover = job.replica_count > 1 && job.node_count > job.nodes_per_machine;
@@ -196,7 +197,7 @@ RecoveryForecast MemoryBudget::forecast_recovery(const JobShape& job) const {
               "twins and diffs{}, but its limit is {} MiB (--memory-limit, or the cgroup or "
               "physical memory)",
               divide_rounding_up(job.mapped_bytes, kMebibyte), job.node_count,
-              is_exceeded ? "do" : "may", can_recover ? " after the failure of one machine" : "",
+              is_exceeded ? "do" : "may", can_recover ? " after the failure of " + failed_unit : "",
               find_sufficient_limit_mib(job, &MemoryBudget::get_min_required_bytes),
               find_sufficient_limit_mib(job, &MemoryBudget::get_max_required_bytes),
               job.has_detached_replays ? " and the audits" : "", limit_bytes_ / kMebibyte)};

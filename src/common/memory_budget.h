@@ -117,7 +117,9 @@ class MemoryBudget {
   // Whether the job fits after the failure of one machine if each rank needs
   // JobShape::get_rewrite_bytes().
   bool fits_expected_use(const JobShape& job) const;
-  RecoveryForecast forecast_recovery(const JobShape& job) const;
+  // `failed_unit` is what the description calls the machine.
+  RecoveryForecast forecast_recovery(const JobShape& job,
+                                     const std::string& failed_unit = "one machine") const;
   // The highest JobShape::writers_per_page, up to the number of workers, for which the forecast has
   // no description. It is 0 if there is none.
   uint64_t find_max_writers_per_page(JobShape job) const;

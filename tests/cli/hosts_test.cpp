@@ -71,6 +71,32 @@ TEST(HostFile, AcceptsSpacesAroundTheEqualsSign) {
               ElementsAre(4, 2));
 }
 
+TEST(HostFile, AcceptsDomains) {
+  const HostList hosts = parse_host_file(
+      "a slots=4 domain=rack1\r\nb\tDomain = Rack1 slots=2 # first row\n"
+      "c domain=\"eu-west-1a\"\nc\nd:9000 domain='rack1'\nd:9001");
+  EXPECT_THAT(hosts.domain_names, ElementsAre("rack1", "rack1", "eu-west-1a", "rack1", "rack1"));
+  EXPECT_THAT(hosts.slot_counts, ElementsAre(4, 2, 2, 0, 0));
+  EXPECT_THAT(get_domain_indices(hosts.domain_names), ElementsAre(0, 0, 1, 0, 0));
+  EXPECT_THAT(parse_host_list("a domain=x, b:80 domain = y,c,domain=x").domain_names,
+              ElementsAre("x", "y", "x"));
+}
+
+TEST(HostFile, RefusesAmbiguousDomains) {
+  const std::vector<std::pair<std::string, std::string>> cases = {
+      {"a domain=x\nb", "gives a a domain, but not b"},
+      {"a domain=x\na domain=y", "line 2: a has both domain=x and domain=y"},
+      {"a domain=", "line 1: 'domain=' is not domain=NAME"},
+      {"a domain=x,\nb domain=x", "line 1: 'domain=x,' is not"},
+      {"a domain=x\xC2\xA0", "only ASCII letters"},
+      {"a domain=rack 1", "unexpected '1'"},
+      {"a rack=x", "slots=N or domain=NAME"}};
+  for (const auto& entry : cases) {
+    EXPECT_THAT([&] { parse_host_file(entry.first); },
+                ThrowsMessage<std::invalid_argument>(HasSubstr(entry.second)));
+  }
+}
+
 TEST(HostFile, RanksAreDividedInProportionToTheSlots) {
   EXPECT_THAT(divide_ranks({8, 1, 3}, 12), ElementsAre(8, 1, 3));
   EXPECT_THAT(divide_ranks({8, 1, 3}, 24), ElementsAre(16, 2, 6));

@@ -38,6 +38,17 @@ TEST(Slurm, GivesEachTaskOneNode) {
   EXPECT_EQ(step.node_index, 3);
 }
 
+TEST(Slurm, LeafSwitchIsTheFailureDomain) {
+  const auto read_domain = [](const char* address, const char* pattern) {
+    return read_step({{"SLURM_TOPOLOGY_ADDR", address}, {"SLURM_TOPOLOGY_ADDR_PATTERN", pattern}})
+        ->domain_name;
+  };
+  EXPECT_EQ(read_domain("s[0-1].leaf3.n09.cluster", "switch.switch.node"), "leaf3");
+  EXPECT_EQ(read_domain("b1.n09", "block.node"), "b1");
+  EXPECT_EQ(read_domain("n09.cluster", "node"), "");
+  EXPECT_EQ(read_step({})->domain_name, "");
+}
+
 TEST(Slurm, SeparatesJobsStepsAndRequeuedRuns) {
   const SlurmStep step = read_step({}).value();
   for (const auto& [name, value] : {std::pair{"SLURM_JOB_ID", "43"}, {"SLURM_STEP_ID", "1"}}) {

@@ -10,6 +10,7 @@
 #include "cli/job/files.h"
 #include "cli/job/hosts.h"
 #include "cli/job/stores.h"
+#include "cli/job/survival.h"
 #include "cli/launch/local_nodes.h"
 #include "common/pages.h"
 #include "diagnosis/link_survey.h"
@@ -78,19 +79,43 @@ void check_resource_limits(const JobShape& shape, json& errors, json& warnings) 
   }
 }
 
+JobLayout get_memory_layout(const JobDescription& job) {
+  JobLayout layout = get_job_layout(job);
+  layout.worker_count = std::max<uint32_t>(job.worker_count, count_active_nodes(job));
+  return layout;
+}
+
 JobShape get_memory_shape(const JobDescription& job, NodeId node = {}) {
-  const JobLayout layout{std::max<uint32_t>(job.worker_count, count_active_nodes(job)),
-                         job.replica_count, job.spare_count, get_host_indices(job.addresses),
-                         job.rank_counts};
+  const JobLayout layout = get_memory_layout(job);
   JobShape shape = get_initial_shape(layout, !job.snapshots.directory.empty());
   shape.mapped_bytes = job.doctor_grid_size_bytes;
   shape.has_detached_replays = job.restart.replication == ReplicationMode::replay;
   if (job.rank_counts.empty()) return shape;
-  std::vector<Member> members(job.addresses.size());
-  for (uint32_t index = 0; index < members.size(); ++index) members[index] = {NodeId{index}, 1};
-  shape.placed_load =
-      forecast_placed_load(layout, plan_initial_configuration(layout, std::move(members)), node);
+  shape.placed_load = forecast_placed_load(layout, plan_full_configuration(layout), node);
   return shape;
+}
+
+// Returns the forecast for the lost domain that leaves `node` the most shards, if they do not fit.
+std::string forecast_domain_loss(const JobDescription& job, const MemoryBudget& budget,
+                                 NodeId node) {
+  if (job.domain_names.empty()) return {};
+  const JobLayout layout = get_memory_layout(job);
+  const Configuration configuration = plan_full_configuration(layout);
+  JobShape shape = get_memory_shape(job, node);
+  std::string description;
+  uint64_t max_load = 0;
+  for (const auto& [name, nodes] : list_domain_nodes(job)) {
+    const auto next = plan_change(layout, configuration, {.evicted_nodes = nodes});
+    if (!next) continue;
+    const ShardLoad load = count_loads(layout, *next)[to_index(node)];
+    if (load.rank_count == 0 || load.shard_count + load.rank_count <= max_load) continue;
+    shape.placed_load = {load, load};
+    RecoveryForecast forecast = budget.forecast_recovery(shape, "domain " + name);
+    if (forecast.description.empty()) continue;
+    max_load = load.shard_count + load.rank_count;
+    description = std::move(forecast.description);
+  }
+  return description;
 }
 
 // The options do not tell the program's layout, so the answer names the layouts that it covers.
@@ -163,6 +188,8 @@ json examine_host(const JobDescription& job, uint64_t memory_limit_bytes,
       !forecast.description.empty()) {
     (forecast.is_exceeded_without_diffs ? errors : warnings).push_back(forecast.description);
   }
+  if (std::string forecast = forecast_domain_loss(job, budget, node); !forecast.empty())
+    warnings.push_back(std::move(forecast));
   return {{"description",
            fmt::format("memory {:.1f} GiB, open files {}, vm.max_map_count {}, huge pages {}",
                        static_cast<double>(memory_limit_bytes) / kGibibyte, open_file_count,
@@ -206,7 +233,8 @@ std::string format_findings(const JobDescription& job, const json& nodes) {
     }
   }
   return nodes.empty() ? text
-                       : text + describe_fitting_layouts(job, nodes) + predict_rate(job, nodes);
+                       : text + describe_survival(job) + describe_fitting_layouts(job, nodes) +
+                             predict_rate(job, nodes);
 }
 
 NodeResult run_doctor_node(const JobDescription& job, const NodeOptions& options,

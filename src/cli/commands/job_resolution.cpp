@@ -28,6 +28,7 @@ std::vector<uint32_t> resolve_addresses(CommandLine& command_line, const RawOpti
   const bool is_run = command_line.subcommand == Subcommand::run;
   if (raw.hosts) {
     job.addresses = raw.hosts->addresses;
+    job.domain_names = raw.hosts->domain_names;
     if (!is_run) {
       // Nodes with separate command lines must agree on the names, and do not pass them to ssh.
       for (NodeAddress& address : job.addresses) address.host = convert_to_lower_case(address.host);
@@ -53,7 +54,11 @@ void apply_slurm_step(CommandLine& command_line, RawOptions& raw) {
   if (raw.hosts && raw.has_node_index) return;
   const std::optional<SlurmStep> step = read_slurm_step(std::getenv);
   if (!step) return;
-  if (!raw.hosts) raw.hosts = step->hosts;
+  if (!raw.hosts) {
+    raw.hosts = step->hosts;
+    if (has_several_hosts(step->hosts.addresses))
+      command_line.launch.job.own_domain_name = step->domain_name;
+  }
   if (!std::exchange(raw.has_node_index, true)) raw.node_index = step->node_index;
   if (raw.port == 0) raw.port = step->first_port;
   command_line.job_id_prefix = step->job_id + ".";

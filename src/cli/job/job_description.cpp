@@ -20,13 +20,13 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SnapshotOptions, directory, interval_ms, sign
                                    resume_directory, ignores_images)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DiagnosisOptions, is_checking_races, is_profiling,
                                    is_measuring_memory, is_tracing, long_wait_ms)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobDescription, addresses, worker_count, rank_counts,
-                                   spare_count, replica_count, failure_timeout_ms, start_timeout_ms,
-                                   unavailable_timeout_ms, memory_limit_bytes, base_address, job_id,
-                                   secret, is_encrypted, network, membership_directory,
-                                   etcd_endpoints, etcd_port, run_directory, has_launcher,
-                                   is_verbose, is_interactive, stencil_policy, restart, snapshots,
-                                   diagnosis, is_doctor, doctor_grid_size_bytes,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobDescription, addresses, domain_names, worker_count,
+                                   rank_counts, spare_count, replica_count, failure_timeout_ms,
+                                   start_timeout_ms, unavailable_timeout_ms, memory_limit_bytes,
+                                   base_address, job_id, secret, is_encrypted, network,
+                                   membership_directory, etcd_endpoints, etcd_port, run_directory,
+                                   has_launcher, is_verbose, is_interactive, stencil_policy,
+                                   restart, snapshots, diagnosis, is_doctor, doctor_grid_size_bytes,
                                    drain_signal_number)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeResult, exit_status, reason, report, is_job_result)
 // NOLINTEND
@@ -34,12 +34,13 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeResult, exit_status, reason, report, is_j
 namespace {
 
 std::string describe_layout(const JobDescription& job) {
-  return nlohmann::json::array(
-             {job.addresses, job.worker_count, job.rank_counts, job.spare_count, job.replica_count,
-              job.base_address, job.diagnosis.is_checking_races, job.is_doctor,
-              job.snapshots.directory.empty(), job.snapshots.resume_directory.empty(),
-              job.restart.mode, job.restart.replication})
-      .dump();
+  auto layout = nlohmann::json::array(
+      {job.addresses, job.worker_count, job.rank_counts, job.spare_count, job.replica_count,
+       job.base_address, job.diagnosis.is_checking_races, job.is_doctor,
+       job.snapshots.directory.empty(), job.snapshots.resume_directory.empty(), job.restart.mode,
+       job.restart.replication});
+  if (!job.domain_names.empty()) layout.push_back(get_domain_indices(job.domain_names));
+  return layout.dump();
 }
 
 std::string format_digest(const JobKey& digest) {
@@ -47,6 +48,16 @@ std::string format_digest(const JobKey& digest) {
 }
 
 }  // namespace
+
+JobLayout get_job_layout(const JobDescription& job) {
+  return {.worker_count = job.worker_count,
+          .replica_count = job.replica_count,
+          .spare_count = job.spare_count,
+          .host_indices = get_host_indices(job.addresses),
+          .rank_counts = job.rank_counts,
+          .prepares_moves = true,
+          .domain_indices = get_domain_indices(job.domain_names)};
+}
 
 JobKey get_job_key(const JobDescription& job) {
   return derive_job_key(job.secret, job.job_id + describe_layout(job));

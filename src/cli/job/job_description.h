@@ -12,6 +12,10 @@ namespace tidemark {
 // descriptors. It omits the program: a node executes only the one on its own command line.
 struct JobDescription {
   std::vector<NodeAddress> addresses;
+  // The failure domain of each node, or empty.
+  std::vector<std::string> domain_names;
+  // Under srun, the domain of this node alone. It is not encoded; see exchange_domain_names().
+  std::string own_domain_name;
   uint32_t worker_count = 0;
   // See JobLayout::rank_counts.
   std::vector<uint32_t> rank_counts;
@@ -52,6 +56,8 @@ struct JobDescription {
   bool is_doctor = false;
   uint64_t doctor_grid_size_bytes = 0;
 };
+
+JobLayout get_job_layout(const JobDescription& job);
 
 // The key depends on the layout too, so that nodes whose options disagree never form a job.
 JobKey get_job_key(const JobDescription& job);

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <sstream>
 
 namespace tidemark {
 namespace {
@@ -87,6 +88,19 @@ std::vector<uint32_t> expand_task_counts(const std::string& text) {
   return counts;
 }
 
+// The address has a component for each one of its pattern, such as "switch.switch.node". The last
+// is the machine's name, which may have dots itself.
+std::string read_domain_name(const VariableReader& read_variable) {
+  const char* address = read_variable("SLURM_TOPOLOGY_ADDR");
+  const char* pattern = read_variable("SLURM_TOPOLOGY_ADDR_PATTERN");
+  if (address == nullptr || pattern == nullptr) return {};
+  std::istringstream components(address);
+  std::string name;
+  for (auto count = std::ranges::count(std::string_view(pattern), '.'); count > 0; --count)
+    std::getline(components, name, '.');
+  return name;
+}
+
 }  // namespace
 
 std::vector<std::string> expand_slurm_hosts(const std::string& text) {
@@ -132,6 +146,8 @@ std::optional<SlurmStep> read_slurm_step(const VariableReader& read_variable) {
     entries.insert(entries.end(), task_counts[index], hosts[index]);
   }
   step.hosts = parse_host_list(fmt::format("{}", fmt::join(entries, ",")), kHostsVariable);
+
+  step.domain_name = read_domain_name(read_variable);
 
   const uint64_t job = read_number("SLURM_JOB_ID");
   const uint32_t step_index = read_number("SLURM_STEP_ID");

@@ -16,6 +16,8 @@ struct SlurmStep {
   std::string job_id;
   // The port differs between jobs with similar IDs, so that they can share hosts.
   uint16_t first_port = 0;
+  // The leaf switch or the block of this task's machine, or empty without a topology.
+  std::string domain_name;
 };
 
 // Returns null for a variable that is not set.

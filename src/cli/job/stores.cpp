@@ -10,6 +10,7 @@
 #include "cli/job/secret.h"
 #include "etcd/managed/managed_store.h"
 #include "etcd/managed/port_check.h"
+#include "etcd/managed/voter_placement.h"
 #include "membership/planning/job_record.h"
 #include "membership/store/directory_store.h"
 #include "membership/store/local_store.h"
@@ -43,7 +44,8 @@ ManagedEtcdOptions get_etcd_options(const JobDescription& job, NodeId node) {
           .addresses = job.addresses,
           .key = get_job_key(job),
           .first_port = get_first_etcd_port(job),
-          .network_address = find_node_network_address(job, node)};
+          .network_address = find_node_network_address(job, node),
+          .domain_indices = get_domain_indices(job.domain_names)};
 }
 
 std::shared_ptr<MembershipStore> open_default_store(
@@ -135,6 +137,11 @@ std::string probe_membership_store(const JobDescription& job, NodeId node) {
                                         .state_directory = directory.get_path()}),
                    job);
   return {};
+}
+
+std::vector<NodeId> list_store_voters(const JobDescription& job) {
+  if (has_external_store(job) || !has_several_hosts(job.addresses)) return {};
+  return etcd::select_initial_nodes(job.addresses, get_domain_indices(job.domain_names));
 }
 
 PeerCheck open_store_ports(const JobDescription& job, NodeId node) {

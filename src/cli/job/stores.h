@@ -18,6 +18,9 @@ std::shared_ptr<MembershipStore> open_membership_store(
 // for half of the job's start timeout, and then throws std::exception.
 std::string probe_membership_store(const JobDescription& job, NodeId node);
 
+// Returns the nodes of the initial etcd members. It is empty unless the job runs its own etcd.
+std::vector<NodeId> list_store_voters(const JobDescription& job);
+
 // Returns a check of other nodes' etcd ports, which listens on those of `node` while it exists. It
 // is empty unless the job runs its own etcd. Throws std::exception.
 PeerCheck open_store_ports(const JobDescription& job, NodeId node);

@@ -32,15 +32,18 @@ std::optional<uint64_t> find_exact_generation(const JobDescription& job) {
 void remove_lost_nodes(JobDescription& job, const std::set<NodeId>& lost_nodes) {
   if (lost_nodes.empty() || job.addresses.size() - lost_nodes.size() < job.replica_count) return;
   std::vector<NodeAddress> addresses;
+  std::vector<std::string> domain_names;
   std::vector<uint32_t> slot_counts;
   for (uint32_t index = 0; index < job.addresses.size(); ++index) {
     if (lost_nodes.contains(NodeId{index})) continue;
     addresses.push_back(job.addresses[index]);
+    if (!job.domain_names.empty()) domain_names.push_back(job.domain_names[index]);
     // A spare that replaces a lost node has the slots of the last other node.
     const std::vector<uint32_t>& counts = job.rank_counts;
     slot_counts.push_back(counts.empty() ? 1 : counts[std::min<size_t>(index, counts.size() - 1)]);
   }
   job.addresses = std::move(addresses);
+  job.domain_names = std::move(domain_names);
   job.spare_count -= std::min<uint32_t>(job.spare_count, lost_nodes.size());
   slot_counts.resize(job.addresses.size() - job.spare_count);
   job.rank_counts = divide_ranks(slot_counts, job.worker_count);
