@@ -120,6 +120,22 @@ void track_setup_path(int directory, const char* path, SetupPathUse use) {
       /*follows_link=*/use == SetupPathUse::attributes);
 }
 
+// A rank that has read a path in no class is likely to read it again after a move.
+[[gnu::noinline]] void track_read(const PathArgument& argument) {
+  if (!log_state.options.has_other_hosts || dependency.is_set()) return;
+  if (const std::optional<FixedMessage> violation = predict_violation(argument))
+    dependency.set_reason(FixedMessage("it {}", violation->get_text()));
+}
+
+// A check walks the whole path, so a program that polls some files pays for it only once each.
+void track_new_read(const PathArgument& argument) {
+  static constinit std::array<std::atomic<size_t>, 64> checked_hashes{};
+  if (argument.address == 0) return;
+  const std::string_view path = reinterpret_cast<const char*>(argument.address);
+  const size_t hash = std::hash<std::string_view>()(path) + argument.directory;
+  if (checked_hashes[hash % checked_hashes.size()].exchange(hash) != hash) track_read(argument);
+}
+
 void track_write(int descriptor) {
   if (!is_application_descriptor(descriptor)) return;
   DescriptorState& state = get_descriptor_state(descriptor);
@@ -165,12 +181,21 @@ void track_host_dependency(const Call& call) {
   bool is_irregular = call.number == SYS_symlink || call.number == SYS_symlinkat;
   for (const PathArgument& argument : arguments.get_paths()) {
     // The source of a link can change through its new name.
-    if (!may_change_path(argument.access) && call.effect != Effect::create_path) continue;
+    if (!may_change_path(argument.access) && call.effect != Effect::create_path) {
+      track_new_read(argument);
+      continue;
+    }
     const char* const path =
         argument.address == 0 ? "" : reinterpret_cast<const char*>(argument.address);
     is_irregular = track_change(argument.directory, path, argument.access, argument.follows_link,
                                 is_irregular);
   }
+}
+
+void track_saved_mapping(const char* path) {
+  track_read({.directory = AT_FDCWD,
+              .address = reinterpret_cast<uintptr_t>(path),
+              .access = PathAccess::read});
 }
 
 void add_subprocess_dependency() {
@@ -186,6 +211,15 @@ void add_initial_dependency() {
 
 std::optional<std::string> find_directory_warning() { return directory_warning.get_reason(); }
 
-std::optional<std::string> find_host_dependency() { return dependency.get_reason(); }
+std::optional<std::string> find_host_dependency() {
+  if (!log_state.options.has_other_hosts || dependency.is_set()) return dependency.get_reason();
+  for (const int descriptor : list_application_descriptors()) {
+    if (descriptor < 3) continue;
+    const struct stat status = get_descriptor_status(descriptor).status;
+    if (S_ISREG(status.st_mode) && status.st_nlink != 0)
+      track_read({.directory = descriptor, .access = PathAccess::read});
+  }
+  return dependency.get_reason();
+}
 
 }  // namespace tidemark

@@ -8,6 +8,8 @@ namespace tidemark {
 
 // Follows each successful call of the application, live or replayed.
 void track_host_dependency(const Call& call);
+// A checkpoint has a mapping of the file at `path`.
+void track_saved_mapping(const char* path);
 // No log shows what a subprocess changes.
 void add_subprocess_dependency();
 // Follows record_first_host().

@@ -7,8 +7,8 @@
 #include <filesystem>
 
 #include "restart/descriptors/descriptor_table.h"
-#include "restart/descriptors/lock_uses.h"
 #include "restart/descriptors/file_location.h"
+#include "restart/descriptors/lock_uses.h"
 #include "restart/descriptors/long_paths.h"
 #include "restart/descriptors/scratch_root.h"
 #include "restart/files/interface.h"
@@ -70,6 +70,7 @@ class HostPaths final : public ProcessResource {
   }
   CommonPathRecorder& get_recorder() { return recorder_; }
   const PathClassifier& get_classifier() const { return *classifier_; }
+  const PathClassifier& get_predictor() const { return *predictor_; }
   SubprocessTracer& get_tracer() { return tracer_; }
 
   std::optional<FixedMessage> check_path(int directory, std::string_view path, PathAccess access,
@@ -85,6 +86,8 @@ class HostPaths final : public ProcessResource {
   HostIdentity first_identity_;
   // Never destroyed: exit handlers make system calls too.
   PathClassifier* classifier_ = nullptr;
+  // A classifier without a recorder.
+  PathClassifier* predictor_ = nullptr;
   CommonPathRecorder recorder_;
   SubprocessTracer tracer_;
   bool has_common_directories_ = false;
@@ -101,6 +104,7 @@ constinit SetupPaths setup_paths;
 void HostPaths::record_first_host(FirstHost first_host) {
   first_identity_ = read_host_identity();
   const bool has_common_directories = !first_host.common_directories.empty();
+  predictor_ = new PathClassifier(first_host, changed_paths);
   classifier_ = new PathClassifier(std::move(first_host), changed_paths, &recorder_);
   has_common_directories_ = has_common_directories;
   if (is_on_other_host_) report_violation("it", setup_paths.check_paths(*classifier_));
@@ -135,12 +139,14 @@ void HostPaths::report_violation(const char* subject,
   has_reported_ = true;
 }
 
+std::string_view get_argument_path(const PathArgument& argument, PathBuffer& buffer) {
+  if (argument.address == 0) return "";
+  return translate_proc_path(reinterpret_cast<const char*>(argument.address), buffer);
+}
+
 [[gnu::noinline]] void check_argument(const PathArgument& argument) {
   PathBuffer buffer;
-  const std::string_view path =
-      argument.address == 0
-          ? ""
-          : translate_proc_path(reinterpret_cast<const char*>(argument.address), buffer);
+  const std::string_view path = get_argument_path(argument, buffer);
   if (path.empty() && argument.access == PathAccess::status) return;
   host_paths.use_path(argument.directory, path, argument.access, argument.follows_link);
 }
@@ -211,6 +217,14 @@ std::optional<FixedMessage> check_working_directory() {
   auto violation = host_paths.check_path(AT_FDCWD, ".", PathAccess::list);
   host_paths.get_recorder() = recorder;
   return violation;
+}
+
+std::optional<FixedMessage> predict_violation(const PathArgument& argument) {
+  PathBuffer buffer;
+  const std::string_view path = get_argument_path(argument, buffer);
+  if (path.empty() && argument.access == PathAccess::status) return std::nullopt;
+  return host_paths.get_predictor().check_path(get_real_thread_id(), argument.directory, path,
+                                               argument.access, argument.follows_link);
 }
 
 void check_host_path(const Call& call) {

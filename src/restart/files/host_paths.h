@@ -21,6 +21,9 @@ void record_first_host(const std::vector<std::string>& common_directories);
 // Returns why the working directory is in no class.
 std::optional<FixedMessage> check_working_directory();
 
+// Returns what check_host_path() would report for `argument` on another host. It records nothing.
+std::optional<FixedMessage> predict_violation(const PathArgument& argument);
+
 // These precede a live call. The first also checks the call's descriptor.
 void check_host_path(const Call& call);
 void check_host_paths(long number, const SystemCallArguments& arguments);

@@ -11,6 +11,7 @@
 #include "restart/descriptors/file_repair.h"
 #include "restart/descriptors/scratch_root.h"
 #include "restart/files/exclusive_mappings.h"
+#include "restart/files/host_dependency.h"
 #include "restart/files/host_paths.h"
 #include "restart/files/interface.h"
 #include "restart/files/mapped_files.h"
@@ -234,6 +235,7 @@ std::optional<std::string> FileMappings::save_state() {
   });
   for (SavedMapping& mapping : *data_mappings_) {
     mapping.location = locate_mapped_file(mapping);
+    if (mapping.location) track_saved_mapping(mapping.name.c_str());
     if (!mapping.location && mapping.is_shared && has_writable_descriptor(mapping)) {
       return fmt::format("the program has mapped {}, and can write to it", mapping.name);
     }
