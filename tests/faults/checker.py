@@ -6,7 +6,9 @@ say which commits survived. Every other record must agree with them.
 
 import argparse
 import collections
+import fnmatch
 import json
+import os
 import sys
 from pathlib import Path
 
@@ -17,7 +19,10 @@ COMMITS_PER_STEP = 4
 def read_histories(directory):
     """Returns a list of events per process. A history ends at its first incomplete line."""
     histories = []
-    for path in sorted(Path(directory).rglob("history-*.jsonl"), key=lambda path: path.name):
+    # Unlike rglob(), this skips the directory of an etcd member that is being removed.
+    paths = [Path(parent, name) for parent, _, names in os.walk(directory)
+             for name in fnmatch.filter(names, "history-*.jsonl")]
+    for path in sorted(paths, key=lambda path: path.name):
         histories.append([])
         for line in path.read_bytes().splitlines():
             try:
