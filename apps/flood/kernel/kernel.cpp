@@ -104,7 +104,6 @@ FLOOD_CPU_DISPATCH BoundaryInflows dispatch_run(const Step& step, const Run& run
 void advance_boundary_cell(const Step& step, const Rectangle& interior, int64_t row, int64_t column,
                            bool is_random) {
   const int64_t index = step.grid.get_index(row, column);
-  if (step.grid.bed[index] >= kWallElevationM) return;
   const double depth = std::max(0.0, step.surge_level_m - step.grid.bed[index]);
   step.next.depth[index] = depth;
   step.grid.max_depth[index] = std::max(step.grid.max_depth[index], depth);
@@ -123,6 +122,12 @@ void advance_boundary_cell(const Step& step, const Rectangle& interior, int64_t 
 Kernel::Kernel(const Model& model, const GridView& grid, const Rectangle& part)
     : setup_{model, model.terrain->get_extent().expand(-1), grid, part} {
   active_runs_ = find_active_runs(grid, part.intersect(setup_.interior));
+  for (int64_t row = part.rows.begin; row < part.rows.end; ++row) {
+    visit_boundary_columns(setup_.interior, row, part.columns, [&](int64_t column) {
+      if (grid.bed[grid.get_index(row, column)] >= kWallElevationM) return;
+      boundary_cells_.emplace_back(row, column);
+    });
+  }
   setup_.model.terrain = nullptr;
 }
 
@@ -148,6 +153,7 @@ BoundaryInflows Kernel::advance_band(int64_t step_index, Range rows,
   const Range interior_rows = rows.intersect(interior.rows);
   auto active = std::partition_point(active_runs_.begin(), active_runs_.end(),
                                      [&](const ActiveRun& run) { return run.row < rows.begin; });
+  auto cell = std::ranges::lower_bound(boundary_cells_, std::pair(rows.begin, int64_t{0}));
   BoundaryInflows total{};
   for (int64_t row = rows.begin; row < rows.end; ++row) {
     for (; active != active_runs_.end() && active->row == row; ++active) {
@@ -160,9 +166,8 @@ BoundaryInflows Kernel::advance_band(int64_t step_index, Range rows,
       }
       total = {total[0] + inflows[0], total[1] + inflows[1]};
     }
-    visit_boundary_columns(interior, row, part.columns, [&](int64_t column) {
-      advance_boundary_cell(step, setup_.interior, row, column, setup_.model.is_random);
-    });
+    for (; cell != boundary_cells_.end() && cell->first == row; ++cell)
+      advance_boundary_cell(step, interior, row, cell->second, model.is_random);
   }
   return total;
 }

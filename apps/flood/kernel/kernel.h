@@ -41,6 +41,9 @@ class Kernel {
   Setup setup_;
   // In row order. They contain all interior cells of the part except walls.
   std::vector<ActiveRun> active_runs_;
+  // The rows and columns of the part's other cells, except walls, in row order. A step therefore
+  // reads no bed of a row that has only walls.
+  std::vector<std::pair<int64_t, int64_t>> boundary_cells_;
 };
 
 }  // namespace tidemark::flood
