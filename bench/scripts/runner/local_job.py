@@ -17,14 +17,14 @@ STEP_COUNT = 1_000_000
 
 class LocalJob:
     def __init__(self, binary_directory: Path, port: int, node_count: int, options: str,
-                 arguments: str) -> None:
+                 arguments: str, step_count: int = STEP_COUNT) -> None:
         """`options` are those of `tidemark node`, and `arguments` those of tidemark-bench."""
         hosts = ",".join(["127.0.0.1"] * node_count)
         self._node_command = [str(binary_directory / "tidemark"), "node", *options.split()]
         self._node_command += f"--hosts {hosts} --port {port} --membership-directory store".split()
         self._node_command += ["--job-id", "benchmark", "--run-directory", "run"]
         self._program = [str(binary_directory / "tidemark-bench"), *arguments.split()]
-        self._program += ["--steps", str(STEP_COUNT), "--progress", "1"]
+        self._program += ["--steps", str(step_count), "--progress", "1"]
         self._environment = {**os.environ, "TIDEMARK_SECRET": secrets.token_hex(16)}
         self._directory = tempfile.TemporaryDirectory()
         read_end, self._write_end = os.pipe()
@@ -55,6 +55,13 @@ class LocalJob:
             start_new_session=True,
         )
 
+    def has_succeeded(self) -> bool:
+        """Raises BenchmarkError if a node has exited with an error."""
+        statuses = [node.poll() or 0 for node in self._nodes.values()]
+        if max(statuses) > 0:
+            raise BenchmarkError(f"exit statuses {statuses}:\n{''.join(self.messages[-20:])}")
+        return any(node.returncode == 0 for node in self._nodes.values())
+
     def get_process_id(self, index: int) -> int:
         return self._nodes[index].pid
 
@@ -65,8 +72,8 @@ class LocalJob:
     def signal_node(self, index: int, signal_number: int) -> None:
         os.killpg(self.get_process_id(index), signal_number)
 
-    def wait_for_message(self, text: str) -> None:
-        """Searches the messages after the one that the previous call found."""
+    def wait_for_message(self, text: str) -> str:
+        """Returns the first such message after the one that the previous call found."""
 
         def consume_messages() -> bool:
             while self._next_message_index < len(self.messages):
@@ -78,6 +85,7 @@ class LocalJob:
         with self._condition:
             if not self._condition.wait_for(consume_messages, EVENT_TIMEOUT_SECONDS):
                 raise BenchmarkError(f"no message has '{text}':\n{''.join(self.messages[-20:])}")
+            return self.messages[self._next_message_index - 1]
 
     def wait_for_steps(self, count: int) -> None:
         with self._condition:

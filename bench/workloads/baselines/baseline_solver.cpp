@@ -11,6 +11,7 @@
 #include "flood/kernel/staged_kernel.h"
 #include "flood/kernel/staged_output.h"
 #include "workloads/baselines/collectives.h"
+#include "workloads/baselines/file_checkpoint.h"
 #include "workloads/baselines/halo_exchange.h"
 #include "workloads/baselines/partner_checkpoint.h"
 
@@ -20,6 +21,7 @@ namespace {
 struct System {
   int64_t checkpoint_interval;  // In steps; 0 for none.
   Encoding encoding = Encoding::kRaw;
+  bool has_file_checkpoints = false;
 };
 
 const std::map<std::string, System>& get_systems() {
@@ -27,7 +29,8 @@ const std::map<std::string, System>& get_systems() {
       {"halo", {0}},
       {"partner", {1}},
       {"partner-lz4", {1, Encoding::kChangedBlocksLz4}},
-      {"periodic", {100}}};
+      {"periodic", {100}},
+      {"tuned", {0, Encoding::kRaw, true}}};
   return systems;
 }
 
@@ -57,13 +60,21 @@ class BaselineRank {
       for (const Link link : checkpoint_->list_links()) links.push_back(link);
     }
     communicator.open_links(links);
+    if (system_.has_file_checkpoints) {
+      files_.emplace(communicator, options.checkpoint_directory,
+                     options.mean_seconds_between_failures);
+    }
   }
 
   RankRecord run_steps(std::vector<int64_t>& timestamps_ns) {
     const flood::Schedule& schedule = workload_.get_schedule();
     Traffic warmup_traffic;
     wait_barrier(communicator_);
-    for (int64_t step = 0; step < schedule.step_count; ++step) {
+    const int64_t first_step = files_ ? restore_checkpoint() : 0;
+    timestamps_ns.assign(first_step, flood::read_wall_clock_ns());
+    for (int64_t step = first_step; step < schedule.step_count; ++step) {
+      if (files_ && files_->is_checkpoint_due(step))
+        files_->write_checkpoint(step, list_state_segments(step));
       timestamps_ns.push_back(flood::read_wall_clock_ns());
       if (step == schedule.warmup_step_count) {
         warmup_traffic = communicator_.get_traffic();
@@ -100,6 +111,38 @@ class BaselineRank {
       return flood::StagedKernel(model_, grid_, part_);
     }
     return flood::Kernel(model_, grid_, part_);
+  }
+
+  const flood::TimeLevel& get_state_level(int64_t step_count) const {
+    return grid_.get_level(model_.time_scheme == flood::TimeScheme::kStaged ? 0 : step_count);
+  }
+
+  // The prognostic fields and the accumulated values after `step_count` steps.
+  FileCheckpoint::Segments list_state_segments(int64_t step_count) {
+    const auto to_bytes = [](auto* values, size_t count) {
+      return std::as_writable_bytes(std::span(values, count));
+    };
+    const size_t cell_count = grid_.extent.count_cells();
+    FileCheckpoint::Segments segments{to_bytes(&counter_, 1), to_bytes(&time_, 1),
+                                      to_bytes(&output_hash_, 1),
+                                      to_bytes(grid_.max_depth, cell_count)};
+    for (double* array : get_state_level(step_count).get_arrays())
+      segments.push_back(to_bytes(array, cell_count));
+    return segments;
+  }
+
+  // Returns the number of steps that earlier launches have saved.
+  int64_t restore_checkpoint() {
+    const int64_t step_count = files_->select_checkpoint();
+    if (step_count == 0) return 0;
+    if (step_count >= workload_.get_schedule().step_count) {
+      throw std::invalid_argument(fmt::format(
+          "--checkpoint-directory has a checkpoint of step {}, which --steps must exceed",
+          step_count));
+    }
+    files_->read_checkpoint(list_state_segments(step_count));
+    start_both_exchanges(get_state_level(step_count));
+    return step_count;
   }
 
   void run_timed(const auto& compute) { compute_seconds_ += flood::measure_seconds(compute); }
@@ -212,6 +255,7 @@ class BaselineRank {
   HaloExchange halo_;
   flood::Counter counter_;
   std::optional<PartnerCheckpoint> checkpoint_;
+  std::optional<FileCheckpoint> files_;
   double compute_seconds_ = 0;
   // Only the `staged` scheme uses these two.
   flood::StepTime time_;
@@ -247,6 +291,12 @@ void add_baseline_options(CLI::App& parser, BaselineOptions& options) {
   add_workload_options(parser, options.workload);
   parser.add_option("--system", options.system, "The baseline")
       ->check(CLI::IsMember(get_systems()));
+  parser.add_option("--checkpoint-directory", options.checkpoint_directory,
+                    "For tuned: it continues from the checkpoint there, if there is one");
+  parser
+      .add_option("--mtbf", options.mean_seconds_between_failures,
+                  "For tuned: the mean seconds between failures")
+      ->check(CLI::PositiveNumber);
 }
 
 void check_placement(const BaselineOptions& options, int rank_count, int node_count) {
@@ -254,6 +304,8 @@ void check_placement(const BaselineOptions& options, int rank_count, int node_co
     throw std::invalid_argument(
         fmt::format("worker count {} is less than node count {}", rank_count, node_count));
   }
+  if (get_systems().at(options.system).has_file_checkpoints && options.checkpoint_directory.empty())
+    throw std::invalid_argument("--system tuned needs --checkpoint-directory");
   if (get_systems().at(options.system).checkpoint_interval > 0 &&
       (node_count < 2 || rank_count % node_count != 0)) {
     throw std::invalid_argument(

@@ -11,6 +11,9 @@ namespace tidemark::bench {
 struct BaselineOptions {
   std::string system = "halo";
   WorkloadOptions workload;
+  // Only the system `tuned` uses these two.
+  std::string checkpoint_directory;
+  double mean_seconds_between_failures = 3600;
 };
 
 void add_baseline_options(CLI::App& parser, BaselineOptions& options);

@@ -150,6 +150,25 @@ TEST(Mesh, AllSystemsMatchTheSerialRun) {
   }
 }
 
+// The first launch leaves its checkpoint of step 10, from which the second continues.
+TEST_P(SolverLayout, TunedBaselineMatchesSerialRunAfterARelaunch) {
+  const Arguments workload{"--layout", GetParam(), "--size", "1MiB", "--steps", "15"};
+  for (const Arguments& arguments : {workload, select_staged_scheme(workload)}) {
+    const TemporaryDirectory directory;
+    const Arguments options{
+        "--system",          "tuned", "--workers", "6", "--mtbf", "1e12", "--checkpoint-directory",
+        directory.get_path()};
+    for (int launch_index = 0; launch_index < 2; ++launch_index) {
+      EXPECT_EQ(extract_checksum(run_socket_baseline(join_arguments(arguments, options))),
+                compute_serial_checksum(arguments));
+    }
+    const ProcessResult result =
+        run_socket_baseline(join_arguments({"--size", "2MiB", "--steps", "15"}, options));
+    EXPECT_EQ(result.exit_status, 1);
+    EXPECT_THAT(result.error_output, HasSubstr(".checkpoint is missing, or is that of another"));
+  }
+}
+
 TEST(BaselineOptions, RefusesPartnerWithUnequalNodes) {
   const ProcessResult result = run_socket_baseline({"--system", "partner", "--workers", "4"});
   EXPECT_EQ(result.exit_status, 1);
