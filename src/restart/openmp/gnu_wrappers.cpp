@@ -38,7 +38,7 @@ long wrap_loop_region(RuntimeArguments arguments) {
 // The Loop follows `kLoopIndex` other arguments.
 template <FunctionName kName, FunctionName kStaticName, Schedule kSchedule, size_t kLoopIndex>
 long wrap_loop_start(RuntimeArguments arguments) {
-  if (!is_in_outermost_region()) return call_original<kName>(arguments);
+  if (!begin_fixed_work_share()) return call_original<kName>(arguments);
   insert_chunk_size<kSchedule>(arguments, kLoopIndex + 3, query_runtime<"omp_get_num_threads">());
   return call_original<kStaticName>(arguments);
 }

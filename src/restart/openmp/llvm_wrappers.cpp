@@ -45,7 +45,7 @@ void wrap_fork_call(void* location, int capture_count, OutlinedFunction function
 }
 
 long wrap_single_end(RuntimeArguments arguments) {
-  return is_in_outermost_region() ? 0 : call_original<"__kmpc_end_single">(arguments);
+  return end_single_block(call_original<"__kmpc_end_single">, arguments);
 }
 
 // The result 1 makes the thread combine its values without atomic instructions, and end the
@@ -77,6 +77,7 @@ long wrap_dispatch_start(RuntimeArguments arguments) {
     if (schedule > kAutomatic) abandon_order("a loop is ordered, or has an unknown schedule");
     return call_original<kName>(arguments);
   }
+  if (!begin_fixed_work_share()) return call_original<kName>(arguments);
   const Loop loop{static_cast<Index>(arguments[3]), static_cast<Index>(arguments[4]),
                   static_cast<Index>(arguments[5]),
                   schedule == kAutomatic ? 0 : static_cast<Index>(arguments[6])};

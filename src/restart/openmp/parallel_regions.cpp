@@ -57,6 +57,9 @@ struct ThreadRole {
   int team_size = 0;
   // The number of RegionScope objects other than the outermost one.
   int nesting_depth = 0;
+  // Of the outermost region. The flag describes the last one.
+  uint64_t work_share_count = 0;
+  bool is_work_share_fixed = false;
   // These are 0 unless the thread belongs to the pool.
   int original_id = 0;
   int process_id = 0;
@@ -102,6 +105,7 @@ void run_member(void* /*data*/) {
     return pool.body.function(pool.body.data);
   }
   role.index = query_runtime<"omp_get_thread_num">();
+  role.work_share_count = 0;
   if (role.index == 0) finish_team_start();
   begin_member_phase(pool.first_phase);
   pool.body.function(pool.body.data);
@@ -190,6 +194,7 @@ RegionScope::RegionScope(RegionBody body, const void* code_address) : body_(body
     release_parked_threads();
     pool.body = std::exchange(body_, {run_member, nullptr});
     pool.first_phase = get_phase() + 1;
+    reset_work_shares();
     pool.traps_timestamps = is_timestamp_trapped();
     pool.is_starting_team = true;
     return;
@@ -206,7 +211,18 @@ bool is_in_outermost_region() {
   return role.index >= 0 && role.nesting_depth == 0 && query_runtime<"omp_get_level">() == 1;
 }
 
-int get_member_index() { return role.index; }
+bool begin_fixed_work_share() {
+  if (!is_in_outermost_region()) return false;
+  return role.is_work_share_fixed = begin_work_share(++role.work_share_count);
+}
+
+long begin_single_block(RuntimeHandler original, const RuntimeArguments& arguments) {
+  return begin_fixed_work_share() ? role.index == 0 : original(arguments);
+}
+
+long end_single_block(RuntimeHandler original, const RuntimeArguments& arguments) {
+  return is_in_outermost_region() && role.is_work_share_fixed ? 0 : original(arguments);
+}
 
 long run_barrier(RuntimeHandler barrier, const RuntimeArguments& arguments) {
   if (role.index == 0) {

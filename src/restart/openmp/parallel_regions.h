@@ -43,9 +43,15 @@ class RegionScope {
 
 // Whether the calling thread's innermost region is the initial thread's outermost one.
 bool is_in_outermost_region();
-// These two require that.
-int get_member_index();
+// Requires that.
 long run_barrier(RuntimeHandler barrier, const RuntimeArguments& arguments);
+
+// Precedes a `single` block, or a loop with a dynamic schedule. Returns false if the runtime must
+// select the threads, as outside that region.
+bool begin_fixed_work_share();
+// The initial thread runs each `single` block, so that the block's system calls are logged.
+long begin_single_block(RuntimeHandler original, const RuntimeArguments& arguments);
+long end_single_block(RuntimeHandler original, const RuntimeArguments& arguments);
 
 template <FunctionName kName>
 long wrap_barrier(RuntimeArguments arguments) {
@@ -66,10 +72,9 @@ long wrap_release(RuntimeArguments arguments) {
   return result;
 }
 
-// The initial thread runs each `single` block, so that the block's system calls are logged.
 template <FunctionName kName>
 long wrap_single(RuntimeArguments arguments) {
-  return is_in_outermost_region() ? get_member_index() == 0 : call_original<kName>(arguments);
+  return begin_single_block(call_original<kName>, arguments);
 }
 
 template <FunctionName kAcquire, FunctionName kRelease>

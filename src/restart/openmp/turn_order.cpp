@@ -13,10 +13,16 @@ namespace tidemark {
 namespace {
 
 // A logical time has the phase above these bits, and the thread's count of operations in them.
-constexpr int kCountBitCount = 16;
+// Each work share rounds that count up to a multiple of kWorkShareCountStep.
+constexpr int kCountBitCount = 22;
+constexpr uint32_t kWorkShareCountStep = 4096;
 constexpr uint32_t kFinishedCount = (1 << kCountBitCount) - 1;
 // Turns would serialize a loop with an atomic operation in each iteration.
 constexpr uint32_t kMaxOperationCount = 2048;
+constexpr uint32_t kMaxWorkShareCount = 1000;
+static_assert((kMaxWorkShareCount + 1) * kWorkShareCountStep < kFinishedCount);
+// In the time of `work_share_clock`, which then no longer advances.
+constexpr uint64_t kTimeoutBit = uint64_t{1} << 63;
 constexpr unsigned kSpinCount = 1000;
 constexpr unsigned kSleepTimeMs = 50;
 // Another thread may poll for a store that follows the waiting thread's operation.
@@ -46,6 +52,8 @@ struct Member {
 };
 
 constinit std::array<MemberClock, kMaxTeamSize> clocks{};
+// Its time is the number of the last work share with fixed threads in this region.
+constinit MemberClock work_share_clock{};
 constinit Disorder disorder{};
 [[gnu::tls_model("initial-exec")]] constinit thread_local Member member;
 
@@ -65,7 +73,10 @@ void publish_operation_count(uint32_t count) {
 
 // Returns false after a timeout. A wait for a page does not count, because it may span a recovery.
 bool wait_for_logical_time(MemberClock& clock, uint64_t time, unsigned timeout_ms) {
-  const auto must_wait = [&] { return clock.logical_time < time && is_phase_ordered(); };
+  // Thread 0 runs the `single` blocks of an unordered phase too, so that their calls are logged.
+  const auto must_wait = [&] {
+    return clock.logical_time < time && (&clock == &work_share_clock || is_phase_ordered());
+  };
   for (unsigned count = 0; count < kSpinCount && must_wait(); ++count) __builtin_ia32_pause();
   for (unsigned elapsed_ms = 0; must_wait();) {
     if (elapsed_ms >= timeout_ms) return false;
@@ -79,6 +90,16 @@ bool wait_for_logical_time(MemberClock& clock, uint64_t time, unsigned timeout_m
     if (has_slept && faulting_thread_count == 0) elapsed_ms += kSleepTimeMs;
   }
   return true;
+}
+
+// The operations after a work share follow all those before it. So a thread that waits there does
+// not delay the turns of thread 0.
+void skip_remaining_turns() {
+  if (!needs_turn) return;
+  const uint32_t work_share_count = member.operation_count / kWorkShareCountStep + 1;
+  if (work_share_count > kMaxWorkShareCount)
+    return abandon_order("over 1000 single blocks or dynamic loops have no barrier between them");
+  publish_operation_count(work_share_count * kWorkShareCountStep);
 }
 
 [[gnu::used]] void wait_for_turn() asm("tidemark_wait_for_turn");
@@ -99,7 +120,7 @@ void wait_for_turn() {
 
 void pass_turn() {
   if (!needs_turn || member.lock_depth != 0) return;
-  if (member.operation_count == kMaxOperationCount) {
+  if (member.operation_count % kWorkShareCountStep == kMaxOperationCount) {
     abandon_order("a thread made over 2048 atomic or critical operations between two barriers");
   }
   needs_turn = is_phase_ordered();
@@ -171,6 +192,28 @@ void begin_critical_section() {
 
 void end_critical_section() {
   if (member.lock_depth != 0 && --member.lock_depth == 0) pass_turn();
+}
+
+void reset_work_shares() { work_share_clock.logical_time &= kTimeoutBit; }
+
+bool begin_work_share(uint64_t work_share_number) {
+  if (member.team_size == 1) return true;
+  skip_remaining_turns();
+  std::atomic<uint64_t>& time = work_share_clock.logical_time;
+  if (member.index == 0) {
+    uint64_t previous_number = work_share_number - 1;
+    time.compare_exchange_strong(previous_number, work_share_number);
+    wake_waiters(work_share_clock);
+  } else if (!wait_for_logical_time(work_share_clock, work_share_number,
+                                    kTurnTimeoutMs * turn_timeout_factor)) {
+    time |= kTimeoutBit;
+    wake_waiters(work_share_clock);
+  }
+  const uint64_t last_time = time;
+  if ((last_time & kTimeoutBit) == 0) return true;
+  disorder.has_timed_out = true;
+  abandon_order("a thread waited 5 s for thread 0 at a single block or a dynamic loop");
+  return work_share_number <= (last_time & ~kTimeoutBit);
 }
 
 void abandon_order(const char* cause) {

@@ -35,6 +35,14 @@ bool wait_for_team(unsigned timeout_ms);
 void begin_critical_section();
 void end_critical_section();
 
+// A *work share* is a `single` block or a loop whose threads the runtime would select at run time.
+// The first precedes each outermost region. The second precedes each of its work shares, and
+// returns whether that has fixed threads, with the same result for the whole team. It waits for
+// thread 0, which may in turn be waiting for a part of that work share. After a timeout the runtime
+// therefore selects the threads of this and all later ones.
+void reset_work_shares();
+bool begin_work_share(uint64_t work_share_number);
+
 // Makes this phase and the later ones unordered, until resume_order(). `cause` must be constant.
 void abandon_order(const char* cause);
 // Orders the phases from `first_phase` again, unless a turn has timed out.

@@ -8,7 +8,7 @@ from jobs import get_program
 from restart_jobs import RestartJob
 
 OPTIONS = "--restart auto --report report.json --summary"
-SUPPORTED_CONSTRUCTS = ["reductions", "schedules", "critical_sections"]
+SUPPORTED_CONSTRUCTS = ["reductions", "schedules", "critical_sections", "uneven_work_shares"]
 FAILED_AUDIT_MESSAGE = "takes a checkpoint at each commit after a parallel region"
 
 
@@ -122,6 +122,24 @@ class RegionTest(unittest.TestCase):
 
     def test_polling_thread_gets_checkpoints(self):
         self.check_fallback("constructs_gnu", ["polling"], "for its turn")
+
+    def test_single_block_may_wait_for_a_later_one(self):
+        self.check_fallback("constructs_gnu", ["dependent_singles", "schedules"], "for thread 0")
+
+    def test_llvm_single_block_may_wait_for_a_later_one(self):
+        self.check_fallback("constructs_llvm", ["dependent_singles", "schedules"], "for thread 0")
+
+    def test_single_block_may_wait_for_a_dynamic_loop(self):
+        self.check_fallback("constructs_gnu", ["monitored_loop"], "for thread 0")
+
+    def test_llvm_single_block_may_wait_for_a_dynamic_loop(self):
+        self.check_fallback("constructs_llvm", ["monitored_loop"], "for thread 0")
+
+    def test_section_may_wait_for_a_later_one(self):
+        self.check_fallback("constructs_gnu", ["dependent_sections"], "sections")
+
+    def test_thread_may_need_a_turn_inside_a_spin_lock(self):
+        self.check_fallback("constructs_gnu", ["exchange_lock"], "for its turn")
 
     def test_native_mode_protects_a_race(self):
         self.check_fallback("constructs_gnu", ["race"], "a second thread", "--openmp native")

@@ -2,6 +2,8 @@
  * depend on the order of the threads. It adds them to a private and to a shared digest, which must
  * stay equal. Rank 0 prints "step N DIGEST", until the file "stop" exists. */
 #include <pthread.h>
+#include <sched.h>
+#include <stdatomic.h>
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -183,6 +185,80 @@ static void run_polling(void) {
   }
 }
 
+/* The first block waits for the second one, which another thread must therefore run. */
+static void run_dependent_singles(void) {
+  atomic_int flag = 0;
+#pragma omp parallel num_threads(kThreadCount)
+  {
+#pragma omp single nowait
+    while (!atomic_load(&flag)) sched_yield();
+#pragma omp single
+    atomic_store(&flag, 1);
+  }
+}
+
+/* A block waits for all iterations of a later loop, so its thread must get none. */
+static void run_monitored_loop(void) {
+  atomic_int finished_count = 0;
+#pragma omp parallel num_threads(kThreadCount)
+  {
+#pragma omp single nowait
+    while (atomic_load(&finished_count) < kItemCount) sched_yield();
+#pragma omp for schedule(dynamic)
+    for (int index = 0; index < kItemCount; ++index) {
+      visit_item(index);
+      atomic_fetch_add(&finished_count, 1);
+    }
+  }
+  check_visits(1);
+}
+
+static void run_dependent_sections(void) {
+  atomic_int flag = 0;
+#pragma omp parallel num_threads(kThreadCount)
+#pragma omp sections
+  {
+#pragma omp section
+    while (!atomic_load(&flag)) sched_yield();
+#pragma omp section
+    {
+#pragma omp critical
+      atomic_store(&flag, 1);
+    }
+  }
+}
+
+/* Thread 1 needs a turn while it holds a spin lock of XCHG instructions, for which thread 0 waits. */
+static void run_exchange_lock(void) {
+  atomic_int lock = 1;
+  int count = 0;
+#pragma omp parallel num_threads(2)
+  {
+    if (omp_get_thread_num() == 0) {
+      while (atomic_exchange(&lock, 1) != 0) sched_yield();
+    }
+#pragma omp critical
+    ++count;
+    atomic_exchange(&lock, 0);
+  }
+  require_condition(count == 2, "each thread has held the lock");
+}
+
+/* The threads reach each work share after different numbers of ordered operations. */
+static void run_uneven_work_shares(void) {
+#pragma omp parallel num_threads(kThreadCount)
+  for (int round = 0; round < 3; ++round) {
+    const int thread_index = omp_get_thread_num();
+    for (int count = 0; count < (thread_index + round) % kThreadCount * 3; ++count) {
+#pragma omp critical
+      digest = mix_value(digest, thread_index);
+    }
+#pragma omp single nowait
+#pragma omp critical
+    digest = mix_value(digest, round);
+  }
+}
+
 /* Thread 1 samples a counter that thread 0 increments. */
 static void run_race(void) {
   volatile uint64_t counter = 0;
@@ -243,6 +319,11 @@ static const struct {
                    {"nested_regions", run_nested_regions},
                    {"many_atomics", run_many_atomics},
                    {"polling", run_polling},
+                   {"dependent_singles", run_dependent_singles},
+                   {"monitored_loop", run_monitored_loop},
+                   {"dependent_sections", run_dependent_sections},
+                   {"exchange_lock", run_exchange_lock},
+                   {"uneven_work_shares", run_uneven_work_shares},
                    {"race", run_race},
                    {"late_race", run_late_race},
                    {"outer_region", run_outer_region}};
