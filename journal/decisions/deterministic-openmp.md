@@ -29,9 +29,21 @@ therefore costs a job, but no wrong result. [The guide](../../docs/guide/openmp.
 - **The allow list.** Each imported function of the runtime without a wrapper gets a stub that ends the order. A check at load time would also punish code that never runs.
 - **The pool's start.** An early pool can hang a forked child. Treating the start as an event cost one checkpoint of all private memory: a loop with 256 MiB
   took 3,599 ms with two threads and 1,559 with one. A replay now creates the pool itself (1,177 against 1,647 ms, single runs on a loaded machine).
-- **Audits.** They need a log without commit checkpoints, so the commits before the first result have neither protection. Auditing before the commit would
-  close that window, but stalls the job for a restore and a whole interval; it was not built. A tester (a model) lost programs with a race, with `rand()` and with
+- **Work shares.** With thread 0 as the only one for `single`, a `nowait` block that polled for a later block, or for a dynamic loop, hung: the other threads had
+  already skipped their chance. They now wait until thread 0 has arrived, and after 5 s one atomic word hands this and all later work shares to the runtime.
+  A waiting thread would block the turns of thread 0, so each work share also separates the ordered operations before it from those after it.
+  `sections` never had fixed threads, and a spin lock of `XCHG` ends in the timeout of a turn; both have tests.
+- **Audits.** At first no commit waited for one, so the commits before the first result had neither protection. A tester (a model) lost programs with a race, with `rand()` and with
   an atomic exchange by crashing them in that window, and two of three jobs with a race in every ninth step. `--openmp native` saved them. No result was wrong in 115 jobs.
+  Two designs close it:
+
+  | Design | Cost |
+  |---|---|
+  | Commit checkpoints until an audit of an older interval has passed (not built) | Each copies the changed private memory: 3.7 s with 256 MiB of scratch. It also removes the view from the log, so the audited interval logs all pages that it touches, and the log would need two commit records with different hashes |
+  | The commit waits for an audit of its own interval, and takes a checkpoint only if that fails (chosen) | A restore and a replay on the rank's own node, whose cores are idle meanwhile. It sends nothing |
+
+  The first commit often only initializes arrays, so four are audited. Each audit starts at the checkpoint, which would repeat a long initialization four times; hence the bound of 2 s.
+  Auditing the first run of every region would cover more, but a checksum's region at the end of a job would replay up to 45 s.
 
 ## Measurements
 

@@ -68,6 +68,7 @@ void Profiler::record_request(Rank rank, const WorkerRequest& request, Clock::ti
   } else if (const auto* checkpoint = std::get_if<CheckpointRequest>(&request)) {
     record_checkpoint(rank, timeline, *checkpoint, now);
   } else if (std::holds_alternative<OutputRequest>(request) ||
+             std::holds_alternative<CommitAuditRequest>(request) ||
              std::holds_alternative<FileLockRequest>(request)) {
     enter_phase(rank, timeline, Phase::replication, now);
   } else if (const auto* acquire = std::get_if<AcquireRequest>(&request)) {

@@ -38,6 +38,12 @@ TEST_F(MemoryPolicy, CleanPagesLeaveRoomForAudits) {
   EXPECT_THAT(get_hard_and_soft_mib(), testing::Pair(784, 624 - 208));
 }
 
+TEST_F(MemoryPolicy, AuditsOfRegionsCopyThePrivateMemory) {
+  state_.shape.has_detached_replays = state_.has_region_audits = true;
+  state_.untracked_child_bytes = 50 * kMebibyte;
+  EXPECT_THAT(get_hard_and_soft_mib(), testing::Pair(784, 624 - 208 - 2 * 50));
+}
+
 TEST_F(MemoryPolicy, RecoveryUsesTheMemoryThatCleanPagesLeft) {
   state_.is_transitional = true;
   state_.load = {3, 6};

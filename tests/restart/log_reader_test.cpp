@@ -72,6 +72,20 @@ TEST_F(LogReaderTest, FindsOnlyTheGrantThatCompletesTheLastCommit) {
   EXPECT_EQ(LogReader(log_, 1).find_tail_grant().value_or(Granted{}).status, TDM_TIMED_OUT);
 }
 
+TEST_F(LogReaderTest, OnlyAnAuditEndsAtTheLastTrialCommit) {
+  append_record(InputKind::trial_commit, LoggedCommit{.lock = LockId{1}});
+  append_commit(1);
+  append_record(InputKind::trial_commit, LoggedCommit{.lock = LockId{2}});
+  EXPECT_THROW(LogReader(log_, 2), std::runtime_error);
+  LogReader reader(log_, 2, /*accepts_trial_commit=*/true);
+  EXPECT_EQ(reader.peek_record().kind, InputKind::trial_commit);
+  reader.skip_record();
+  reader.skip_record();
+  EXPECT_EQ(reader.find_next_commit().decode_payload<LoggedCommit>().lock, LockId{2});
+  append_commit(2);
+  EXPECT_THROW(LogReader(log_, 3, /*accepts_trial_commit=*/true), std::runtime_error);
+}
+
 TEST_F(LogReaderTest, RejectsALogThatEndsEarly) {
   append_commit(1);
   EXPECT_THROW(LogReader(log_, 2), std::runtime_error);

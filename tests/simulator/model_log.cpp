@@ -9,6 +9,7 @@ enum RecordKind : uint8_t {
   kInput,
   kCommit,
   kUnloggedCommit,
+  kTrialCommit,
   kRestart,
   kCheckpoint,
   kCommitCheckpoint
@@ -56,6 +57,8 @@ InputLogRequest ModelLogWriter::create_record(uint64_t kind) {
 
 InputLogRequest ModelLogWriter::record_restart() { return create_record(kRestart); }
 
+InputLogRequest ModelLogWriter::record_trial_commit() { return create_record(kTrialCommit); }
+
 InputLogRequest ModelLogWriter::record_input() { return create_record(kInput); }
 
 InputLogRequest ModelLogWriter::record_commit(uint64_t state_index, bool is_unlogged) {
@@ -77,9 +80,11 @@ ReplayPoint replay_model_log(std::span<const std::byte> checkpoint, std::span<co
   std::set<uint64_t> unlogged_states;
   std::vector<uint64_t> state_indices{image.previous.state_index};
   uint64_t last_record = image.previous.last_record;
+  bool has_trial_commit = false;
   while (!log.empty()) {
     const Record record = take_record(log);
     TIDEMARK_CHECK(record.previous.last_record == std::exchange(last_record, record.id));
+    if (record.kind != kInput) has_trial_commit = record.kind == kTrialCommit;
     if (record.kind == kUnloggedCommit) unlogged_states.insert(record.previous.state_index);
     if (record.kind == kCommit || record.kind == kUnloggedCommit)
       state_indices.push_back(record.previous.state_index);
@@ -88,6 +93,7 @@ ReplayPoint replay_model_log(std::span<const std::byte> checkpoint, std::span<co
     TIDEMARK_CHECK(resumed != state_indices.end());
     state_indices.erase(std::next(resumed), state_indices.end());
   }
+  if (has_trial_commit && is_audit) state_indices.push_back(image.previous.state_index);
   // Only the last commit record can lack its CommitEntry.
   TIDEMARK_CHECK(commit_count < state_indices.size() &&
                  (is_audit || state_indices.size() <= commit_count + 2));

@@ -43,6 +43,8 @@ class ModelLogWriter {
   InputLogRequest record_restart();
   // A replay reaches the commit of an unlogged interval only from its commit checkpoint.
   InputLogRequest record_commit(uint64_t state_index, bool is_unlogged = false);
+  // An audit may end there, until a commit or a restart follows.
+  InputLogRequest record_trial_commit();
   InputLogRequest record_input();
   Bytes create_checkpoint(bool is_part_of_commit = false);
 

@@ -62,15 +62,28 @@ bool ModelWorker::take_commit_checkpoint() {
   return true;
 }
 
+// Some processes run a parallel region in each interval. A real worker follows an event with a
+// commit checkpoint, which the model does not.
+bool ModelWorker::needs_audit() const {
+  return process_ % 4 == 1 && !has_commit_checkpoint_ &&
+         checkpoints_->unreproducible_events_per_mille == 0;
+}
+
+// The other processes with regions leave their first audit to the backup.
+bool ModelWorker::request_commit_audit() {
+  if (!log_ || !needs_audit() || process_ % 8 != 5 || std::exchange(has_requested_audit_, true))
+    return false;
+  send_request(log_->record_trial_commit());
+  send_request(CommitAuditRequest{});
+  return true;
+}
+
 void ModelWorker::log_commit(CommitRequest& request) {
   if (request.kind == CommitKind::release) held_locks_.erase(request.lock);
   has_acquired_since_commit_ = false;
   if (!log_) return;
   CommitState state{{process_, ++commit_count_}, position_ + 1, held_locks_};
-  // Some processes run a parallel region in each interval. A real worker follows an event with a
-  // commit checkpoint, which the model does not.
-  request.needs_audit = process_ % 4 == 1 && !has_commit_checkpoint_ &&
-                        checkpoints_->unreproducible_events_per_mille == 0;
+  request.needs_audit = needs_audit();
   if (keeps_replayed_pages_) {
     if (!has_commit_checkpoint_) state.pages = memory_.copy_usable_pages();
     if (loop_.get_random().draw_below(1000) < checkpoints_->unreproducible_events_per_mille) {

@@ -21,6 +21,16 @@ uint64_t get_private_bytes(const MemoryBudget& budget, const MemoryState& state)
   return subtract_saturating(state.untracked_child_bytes, budget.get_etcd_bytes(state.shape));
 }
 
+uint64_t estimate_audit_bytes(const MemoryBudget& budget, const MemoryState& state) {
+  const uint64_t rank_count = state.load.rank_count;
+  const uint64_t backup_count = state.load.shard_count - rank_count;
+  if (!state.has_region_audits) return budget.get_detached_replay_bytes(state.shape, backup_count);
+  // Programs with OpenMP often have large private arrays, which each audit copies.
+  const uint64_t audit_count = std::max(rank_count, backup_count);
+  return budget.get_detached_replay_bytes(state.shape, audit_count) +
+         audit_count * (get_private_bytes(budget, state) / std::max<uint64_t>(rank_count, 1));
+}
+
 // The replicas may take the smallest pool too, unless the node and its workers already occupy it.
 std::optional<std::string> check_replica_size(const MemoryBudget& budget,
                                               const MemoryState& state) {
@@ -72,7 +82,7 @@ MemoryDecision decide_memory_limits(const MemoryBudget& budget, const MemoryStat
       state.is_transitional ? 0 : budget.get_recovery_bytes(shape, pool_bytes);
   // An audit or a rebuild grows faster than the node samples it and the workers evict.
   const uint64_t replay_bytes = std::min(
-      budget.get_detached_replay_bytes(shape, state.load.shard_count - rank_count),
+      estimate_audit_bytes(budget, state),
       subtract_saturating(pool_bytes, recovery_bytes + rank_count * shape.get_rewrite_bytes()));
   const uint64_t untracked_heap_bytes =
       subtract_saturating(state.resident_heap_bytes, state.usage.mirrored_bytes);

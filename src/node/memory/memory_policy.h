@@ -27,6 +27,9 @@ struct MemoryState {
   uint64_t allocated_heap_bytes = 0;
   // The memory of the node's descendant processes that no account covers.
   uint64_t untracked_child_bytes = 0;
+  // Whether the node audits OpenMP regions: those of its own ranks, and then those that it backs
+  // up.
+  bool has_region_audits = false;
   // The pool that would use up the machine's available memory.
   uint64_t available_pool_bytes = UINT64_MAX;
 };

@@ -10,6 +10,34 @@ constexpr uint64_t kAuditedCommitDivisor = 32;
 
 }  // namespace
 
+void IntervalAudits::audit_open_interval(Rank rank, std::function<void(Audited)> on_finished) {
+  const ShardId shard = to_shard(rank);
+  // A pending checkpoint is complete on this node.
+  const std::optional<Checkpoint>& checkpoint =
+      log_.get_replicas().get_replica(shard).get_restart_state().get_newest();
+  if (!checkpoint || checkpoint->id < get_record_(rank).first_checkpoint) return on_finished({});
+  const uint64_t commit_count =
+      to_index(log_.get_replicas().get_record(rank).interval) - to_index(checkpoint->interval) + 1;
+  open_interval_replays_[rank] = node_.replay_host->start_detached_replay(
+      {shard, checkpoint->id, commit_count}, {},
+      [this, rank, on_finished = std::move(on_finished)](const ReplayOutcome& outcome) {
+        if (outcome.error.empty()) {
+          // The backup's audit of several commits follows.
+          get_record_(rank).passed_count = std::max<uint64_t>(get_record_(rank).passed_count, 1);
+          ++node_.statistics.passed_audit_count;
+        } else {
+          begin_commit(rank);
+          report_failure(rank, node_.self, outcome.error);
+        }
+        on_finished({.has_run = true, .has_passed = outcome.error.empty()});
+        open_interval_replays_.erase(Rank{rank});
+      });
+}
+
+void IntervalAudits::report_failure(Rank rank, NodeId auditor, const std::string& error) const {
+  on_failure_(rank, fmt::format("its audit on node {} failed: {}", to_index(auditor), error));
+}
+
 void IntervalAudits::begin_commit(Rank rank) {
   get_record_(rank).last_interval =
       IntervalId{to_index(log_.get_replicas().get_record(rank).interval) + 1};
@@ -83,10 +111,7 @@ void IntervalAudits::handle_message(NodeId source, const IntervalAuditResult& re
   const Rank rank = to_rank(result.shard);
   const auto request = requests_.extract(rank);
   if (!request || !result.has_run) return;
-  if (!result.error.empty()) {
-    return on_failure_(
-        rank, fmt::format("its audit on node {} failed: {}", to_index(source), result.error));
-  }
+  if (!result.error.empty()) return report_failure(rank, source, result.error);
   IntervalAuditRecord& record = get_record_(rank);
   ++record.passed_count;
   record.audited_checkpoint = request.mapped();

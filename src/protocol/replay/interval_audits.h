@@ -27,8 +27,8 @@ struct IntervalAuditRecord {
 // epoch.
 //
 // A backup replays the first such commit, then the first few after one checkpoint, and then those
-// after later checkpoints. A shard without a backup audits itself. Commits do not wait for an
-// audit.
+// after later checkpoints. A shard without a backup audits itself. Commits do not wait for these
+// audits, but a worker has its first intervals audited on its own node before it commits them.
 class IntervalAudits {
  public:
   // `on_failure` gets the rank and a description.
@@ -40,6 +40,8 @@ class IntervalAudits {
         get_record_(std::move(get_record)),
         on_failure_(std::move(on_failure)) {}
 
+  // Answers a CommitAuditRequest.
+  void audit_open_interval(Rank rank, std::function<void(Audited)> on_finished);
   // Precedes a commit that needs an audit.
   void begin_commit(Rank rank);
   // Follows each commit of a rank that has failed no audit.
@@ -53,6 +55,7 @@ class IntervalAudits {
  private:
   bool is_audit_due(const IntervalAuditRecord& record) const;
   NodeId select_auditor(ShardId shard) const;
+  void report_failure(Rank rank, NodeId auditor, const std::string& error) const;
 
   const Endpoint<ReplayMessage>& node_;
   ReplicatedLog& log_;
@@ -62,6 +65,7 @@ class IntervalAudits {
   std::map<Rank, CheckpointId> requests_;
   // The replays that this node runs.
   std::map<ShardId, std::shared_ptr<void>> replays_;
+  std::map<Rank, std::shared_ptr<void>> open_interval_replays_;
 };
 
 }  // namespace tidemark

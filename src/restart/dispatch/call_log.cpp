@@ -265,7 +265,8 @@ void restore_call_state(std::span<const std::byte> committed_records,
   set_removed_inputs(list_removed_inputs());
   load_directory_listings();
   load_directory_statuses();
-  // The memory budget has no room for an audit outside strict mode.
+  // Outside strict mode, the memory budget has room for an audit only as far as the ranks leave
+  // any.
   if (mode == ReplayMode::detached && !log_state.options.is_strict) maximize_oom_score();
   if (log_state.is_detached) {
     // The default action of an alarm would end a replay that is slower than the original.

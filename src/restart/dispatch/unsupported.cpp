@@ -51,6 +51,10 @@ std::optional<std::string> find_unreproducible_event() { return kReason; }
 void check_other_threads(ThreadRule) {}
 void prepare_threads(bool, unsigned) {}
 bool take_region_activity() { return false; }
+bool has_region_activity() { return false; }
+unsigned get_passed_audit_count() { return 0; }
+void record_passed_audit() {}
+void require_region_checkpoint() {}
 void record_failed_audit() {}
 bool handle_parking_signal(const siginfo_t&) { return false; }
 bool is_commit_checkpoint_required() { return false; }

@@ -12,6 +12,13 @@ void prepare_openmp_runtime(bool is_ordered, unsigned core_count);
 // Returns whether several threads have run a deterministic region since the last call. Only an
 // audit can show that they have no data race.
 bool take_region_activity();
+// Returns the same without resetting it.
+bool has_region_activity();
+// The number of intervals with such a region that a replay has repeated, also that of a restart.
+unsigned get_passed_audit_count();
+void record_passed_audit();
+// No audit has covered the regions of this interval, which therefore needs a commit checkpoint.
+void require_region_checkpoint();
 // From now on each interval with such a region needs a commit checkpoint.
 void record_failed_audit();
 // Part of the handler of kSuspendSignal. Returns false if the signal has another purpose.

@@ -40,6 +40,7 @@ struct Pool {
   std::atomic<bool> has_foreign_region = false;
   std::atomic<bool> has_activity = false;
   std::atomic<bool> has_failed_audit = false;
+  std::atomic<unsigned> passed_audit_count = 0;
   // The size of the last team whose threads may be spinning, or 0.
   int spinning_team_size = 0;
   unsigned remaining_skip_count = 0;
@@ -153,9 +154,7 @@ void report_pool_events() {
     require_commit_checkpoint(FixedMessage("its OpenMP threads have no fixed order: {}", cause));
   }
   if (!pool.has_activity) return;
-  if (pool.has_failed_audit) {
-    require_commit_checkpoint(FixedMessage("its OpenMP threads have failed an audit"));
-  }
+  if (pool.has_failed_audit) require_region_checkpoint();
   // No audit could pass this event, so the regions after it have a new checkpoint.
   if (log_state.unreproducible_reason.is_set()) {
     require_commit_checkpoint(FixedMessage("{}", log_state.unreproducible_reason.get_text()));
@@ -246,7 +245,9 @@ void check_pool(bool is_replay) {
     }
   }
   if (!is_replay || log_state.is_detached) report_pool_events();
-  if (!is_replay) park_pool();
+  if (!is_replay) return park_pool();
+  // If this replay differs at its next commit, the count is never used.
+  if (take_region_activity()) record_passed_audit();
 }
 
 bool is_pool_quiescent() {
@@ -281,6 +282,8 @@ bool record_possible_pool_thread() {
 bool is_initial_thread_in_barrier() { return pool.is_in_barrier; }
 
 void resume_ordered_regions() {
+  // No replay from this checkpoint repeats the earlier regions.
+  pool.has_activity = false;
   if (log_state.is_restored) turn_timeout_factor = kRestoredTimeoutFactor;
   // If a second thread has asked for the checkpoint, that thread may be in the next phase.
   resume_order(get_phase() + (role.index < 0 || needs_turn ? 1 : 2));
@@ -289,6 +292,17 @@ void resume_ordered_regions() {
 bool is_on_pool_thread() { return role.original_id != 0; }
 
 bool take_region_activity() { return pool.has_activity.exchange(false); }
+
+bool has_region_activity() { return pool.has_activity; }
+
+unsigned get_passed_audit_count() { return pool.passed_audit_count; }
+
+void record_passed_audit() { ++pool.passed_audit_count; }
+
+void require_region_checkpoint() {
+  require_commit_checkpoint(FixedMessage("its OpenMP threads have {} an audit",
+                                         pool.has_failed_audit ? "failed" : "not yet passed"));
+}
 
 void record_failed_audit() { pool.has_failed_audit = true; }
 

@@ -32,6 +32,8 @@ enum class InputKind : uint32_t {
   system_calls,
   // A LoggedRestart.
   restart,
+  // A LoggedCommit that only an audit of the open interval takes for a commit.
+  trial_commit,
   // A LoggedGrant.
   grant,
   // A LoggedCommit. It precedes the request, so the log can end with one that never took effect.

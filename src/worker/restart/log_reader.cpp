@@ -2,9 +2,13 @@
 
 #include <fmt/format.h>
 
+#include "restart/log/record.h"
+
 namespace tidemark {
 
-LogReader::LogReader(std::span<const std::byte> log, uint64_t commit_count) : log_(log) {
+LogReader::LogReader(std::span<const std::byte> log, uint64_t commit_count,
+                     bool accepts_trial_commit)
+    : log_(log) {
   for (size_t offset = 0; offset < log_.size();) {
     const InputRecord record = read_record(offset);
     if (record.kind == InputKind::restart) {
@@ -16,7 +20,9 @@ LogReader::LogReader(std::span<const std::byte> log, uint64_t commit_count) : lo
       discarded_ranges_[offset - restart.discarded_size_bytes] = offset;
       last_restart_count_ = restart.restart_count;
     }
+    if (record.kind == InputKind::commit) trial_end_offset_.reset();
     offset = record.end_offset;
+    if (record.kind == InputKind::trial_commit && accepts_trial_commit) trial_end_offset_ = offset;
   }
   for (uint64_t index = 0; index < commit_count; ++index) {
     committed_size_ = find_commit(committed_size_).end_offset;
@@ -32,7 +38,7 @@ InputRecord LogReader::read_record(size_t offset) const {
     throw std::runtime_error(fmt::format(
         "the input log of {} bytes has no complete record at offset {}", log_.size(), offset));
   }
-  return {header.kind,
+  return {end_offset == trial_end_offset_ ? InputKind::commit : header.kind,
           {header.block, header.pages},
           log_.subspan(payload_offset, header.payload_size),
           end_offset};
@@ -90,6 +96,12 @@ LogReader::SystemCalls LogReader::collect_system_calls() const {
       records.insert(records.end(), part.data(), part.data() + part.size());
     }
     calls.input_offset = std::max(calls.input_offset, logged.input_offset);
+  }
+  // The process had not called mark_commit() yet.
+  if (committed_size_ == trial_end_offset_) {
+    const CallRecord mark{.kind = CallRecordKind::commit};
+    std::ranges::copy(std::as_bytes(std::span(&mark, 1)),
+                      std::back_inserter(calls.committed_records));
   }
   return calls;
 }

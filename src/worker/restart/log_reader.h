@@ -33,8 +33,10 @@ class LogReader {
     uint64_t input_offset = 0;
   };
 
-  // `log` must outlive the reader.
-  LogReader(std::span<const std::byte> log, uint64_t commit_count);
+  // `log` must outlive the reader. If `accepts_trial_commit`, a `trial_commit` record that no
+  // commit follows counts as one.
+  LogReader(std::span<const std::byte> log, uint64_t commit_count,
+            bool accepts_trial_commit = false);
 
   // The next record. It requires that the last commit has not been skipped.
   InputRecord peek_record() const { return read_kept_record(offset_); }
@@ -60,6 +62,8 @@ class LogReader {
   std::span<const std::byte> log_;
   // Maps the first offset of each discarded range to its end.
   std::map<size_t, size_t> discarded_ranges_;
+  // The end of that record.
+  std::optional<size_t> trial_end_offset_;
   size_t committed_size_ = 0;
   uint32_t last_restart_count_ = 0;
   size_t offset_ = 0;

@@ -29,7 +29,7 @@ Replayer::Replayer(const Inputs& inputs, const ReplayOrigin& origin, const Regio
                    FailureHandler failure_handler)
     : regions_(regions),
       failure_handler_(failure_handler),
-      log_(inputs.log, inputs.commit_count),
+      log_(inputs.log, inputs.commit_count, /*accepts_trial_commit=*/inputs.channel == nullptr),
       view_(inputs.base_address, inputs.memory_limit_bytes, inputs.channel),
       next_commit_number_(origin.commit_count + 1),
       remaining_commit_count_(inputs.commit_count),
@@ -73,7 +73,7 @@ void Replayer::begin_segment() {
       restart_count_ = record.decode_payload<LoggedRestart>().restart_count;
       // The process that recorded the following records started with an empty view.
       view_.remove_all_pages();
-    } else if (record.kind != InputKind::system_calls) {
+    } else if (record.kind != InputKind::system_calls && record.kind != InputKind::trial_commit) {
       view_.apply_record(record);
     }
   }

@@ -147,6 +147,17 @@ class RegionTest(unittest.TestCase):
     def test_race_fails_its_audit(self):
         self.check_failed_audit(self.start_job("constructs_gnu", ["race"]))
 
+    def test_first_commit_with_a_race_has_a_checkpoint(self):
+        """No later commit exists, after which a backup's audit could report the race."""
+        for options in ("--replication diffs", "--replication replay"):
+            with self.subTest(options):
+                job = self.start_job("constructs_gnu", ["race", "second_step_wait"], options)
+                job.wait_until(job.read_steps, "the first step")
+                job.kill_nodes(job.wait_until(job.read_ranks, "a healthy job")[1]["node"])
+                (job.path / "begin").touch()
+                job.finish_steps()
+                self.assertIn(f"rank 1 {FAILED_AUDIT_MESSAGE}", job.read_messages())
+
     def test_race_is_never_replicated_by_replay(self):
         job = self.start_job("constructs_gnu", ["race"], "--replication replay")
         self.check_failed_audit(job)

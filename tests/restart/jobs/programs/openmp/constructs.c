@@ -228,7 +228,8 @@ static void run_dependent_sections(void) {
   }
 }
 
-/* Thread 1 needs a turn while it holds a spin lock of XCHG instructions, for which thread 0 waits. */
+/* Thread 1 needs a turn while it holds a spin lock of XCHG instructions, for which thread 0 waits.
+ */
 static void run_exchange_lock(void) {
   atomic_int lock = 1;
   int count = 0;
@@ -275,6 +276,10 @@ static void run_race(void) {
 
 static void run_late_race(void) {
   if (access("begin", F_OK) == 0) run_race();
+}
+
+static void wait_in_second_step(void) {
+  while (step == 1 && access("begin", F_OK) != 0) usleep(10000);
 }
 
 static void finish_step(void) {
@@ -326,6 +331,7 @@ static const struct {
                    {"uneven_work_shares", run_uneven_work_shares},
                    {"race", run_race},
                    {"late_race", run_late_race},
+                   {"second_step_wait", wait_in_second_step},
                    {"outer_region", run_outer_region}};
 
 static void run_construct(const char* name) {
