@@ -30,8 +30,8 @@ inline constexpr PathKey kAnyPathKey{1};
 inline constexpr PathKey kLinkedFileKey{2};
 // `path` is absolute, and has no symbolic links.
 PathKey compute_path_key(std::string_view path, PathAspect aspect);
-// The key of the locks of a file, or with `is_exclusive` that of its exclusive locks. To take a lock
-// is an `access`, and to take it again in a restore is a `write`.
+// The key of the locks of a file, or with `is_exclusive` that of its exclusive locks. To take a
+// lock is an `access`, and to take it again in a restore is a `write`.
 PathKey compute_lock_key(uint64_t inode, bool is_exclusive);
 bool is_lock_key(PathKey key);
 
