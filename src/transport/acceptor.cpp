@@ -42,8 +42,11 @@ class Acceptor::Handshake : public std::enable_shared_from_this<Handshake> {
   void end_handshake() { acceptor_.handshakes_.remove(shared_from_this()); }
 
   void handle_timeout(const std::error_code& /*error*/) {
-    if (has_valid_hello()) return end_handshake();
-    reject_connection("handshake timeout");
+    if (!has_valid_hello()) return reject_connection("handshake timeout");
+    const TimePoint deadline = start_time_ + context_.get_queued_handshake_timeout();
+    if (Clock::now() >= deadline) return end_handshake();
+    timer_.expires_at(deadline);
+    timer_.async_wait(bind_weakly(this, &Handshake::handle_timeout));
   }
 
   void read_first_byte(const std::error_code& /*error*/) {
@@ -131,6 +134,7 @@ class Acceptor::Handshake : public std::enable_shared_from_this<Handshake> {
   Acceptor& acceptor_;
   Context& context_;
   Endpoint remote_endpoint_;
+  const TimePoint start_time_ = Clock::now();
   Hello hello_;
   std::unique_ptr<ConnectionSlot> slot_;
   std::shared_ptr<TlsSocket> socket_;

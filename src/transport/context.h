@@ -13,6 +13,8 @@
 
 namespace tidemark::transport {
 
+inline constexpr std::chrono::seconds kHandshakeTimeout{5};
+
 // Updated from any thread.
 struct Counters {
   std::atomic<uint64_t> sent_bytes = 0;
@@ -33,9 +35,17 @@ struct Context {
         budget(options.max_connection_count),
         address_book(io_context, options.addresses) {}
 
-  // Scales the time after which a silent connection or handshake gets a competitor. In a large job,
-  // silence is usually load, to which the new connections of all nodes would add.
-  int get_redial_factor() const { return options.addresses.size() > 32 ? 4 : 1; }
+  // In a large job, silence is usually load, to which the new connections of all nodes would add.
+  bool is_large_job() const { return options.addresses.size() > 32; }
+  // Scales the time after which a silent connection or handshake gets a competitor.
+  int get_redial_factor() const { return is_large_job() ? 4 : 1; }
+  // The timeout of a handshake that the peer is known to have received. Abandoning it would waste
+  // the peer's work, and the next one would wait in the same queue.
+  Clock::duration get_queued_handshake_timeout() const {
+    if (!is_large_job()) return kHandshakeTimeout;
+    return std::max<Clock::duration>(kHandshakeTimeout * get_redial_factor(),
+                                     options.failure_timeout);
+  }
 
   asio::io_context& io_context;
   const TransportOptions options;
@@ -66,7 +76,6 @@ struct Session {
   std::unique_ptr<ConnectionSlot> slot;
 };
 
-inline constexpr std::chrono::seconds kHandshakeTimeout{5};
 // A secondary transport sends this byte before its handshake. No handshake begins with it.
 inline constexpr uint8_t kSecondaryMarker = 0xD5;
 

@@ -51,6 +51,8 @@ class Dialer::Attempt : public std::enable_shared_from_this<Attempt> {
 
   const Endpoint& get_endpoint() const { return endpoint_; }
   bool is_connected() const { return is_connected_; }
+  // Whether the Hello waits at the peer, for its process and not for the network.
+  bool is_queued() const { return is_connected_ && is_send_queue_empty(tls_socket_->get_socket()); }
 
  private:
   void fail_attempt(DialFailure failure) { dialer_.handle_failure(*this, failure); }
@@ -65,7 +67,13 @@ class Dialer::Attempt : public std::enable_shared_from_this<Attempt> {
   }
 
   void handle_timeout(const std::error_code& /*error*/) {
-    report_and_fail(fmt::format("did not answer within {} s", kHandshakeTimeout.count()));
+    const Clock::duration timeout =
+        is_queued() ? context_.get_queued_handshake_timeout() : kHandshakeTimeout;
+    if (Clock::now() < start_time_ + timeout) {
+      timer_.expires_at(start_time_ + timeout);
+      return timer_.async_wait(bind_weakly(this, &Attempt::handle_timeout));
+    }
+    report_and_fail(fmt::format("did not answer within {} s", timeout / std::chrono::seconds(1)));
   }
 
   void handle_connect(const std::error_code& error) {
@@ -154,6 +162,7 @@ class Dialer::Attempt : public std::enable_shared_from_this<Attempt> {
   Dialer& dialer_;
   Context& context_;
   Endpoint endpoint_;
+  const TimePoint start_time_ = Clock::now();
   bool is_connected_ = false;
   std::unique_ptr<ConnectionSlot> slot_;
   // `socket_` moves into `tls_socket_` once it is connected.
@@ -198,6 +207,9 @@ void Dialer::schedule_retry() { schedule_attempt(get_retry_delay(retry_count_++)
 
 void Dialer::start_attempt() {
   if (!callbacks_.needs_connection()) return stop_attempts();
+  if (context_.is_large_job() && std::ranges::any_of(attempts_, &Attempt::is_queued)) {
+    return schedule_attempt(kHandshakeOverlapDelay * context_.get_redial_factor());
+  }
   last_attempt_time_ = Clock::now();
   const Route& route = context_.address_book.get_route(target_.node, failure_count_ > 0);
   if (route.endpoints.empty()) {

@@ -1,6 +1,8 @@
 #include "transport/socket.h"
 
 #include <fmt/format.h>
+#include <linux/sockios.h>
+#include <sys/ioctl.h>
 #include <netinet/tcp.h>
 
 #include "transport/transport.h"
@@ -50,6 +52,11 @@ Socket adopt_socket(asio::io_context& io_context, FileDescriptor descriptor) {
   set_option(descriptor, IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMaxUnsentSize);
   // Asio uses the protocol argument only to open sockets, so it need not match.
   return {io_context, asio::ip::tcp::v4(), descriptor.release()};
+}
+
+bool is_send_queue_empty(Socket& socket) {
+  int queued_bytes = 0;
+  return ::ioctl(socket.native_handle(), SIOCOUTQ, &queued_bytes) == 0 && queued_bytes == 0;
 }
 
 asio::ip::address get_local_address(const Socket& socket) {

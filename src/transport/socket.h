@@ -17,6 +17,9 @@ FileDescriptor accept_socket(int listener, Endpoint& remote_endpoint);
 // Sets the options of a connection and registers it with `io_context`.
 Socket adopt_socket(asio::io_context& io_context, FileDescriptor descriptor);
 
+// Whether the peer's kernel has acknowledged every byte that was written to `socket`.
+bool is_send_queue_empty(Socket& socket);
+
 // Returns an IPv4 address also if the socket has mapped it to IPv6.
 asio::ip::address get_local_address(const Socket& socket);
 

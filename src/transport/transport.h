@@ -64,6 +64,8 @@ struct TransportOptions {
   // If not empty, the IP address of this node that carries its messages. A peer that connects to
   // another address is redirected to this one, so only the node itself needs to know it.
   std::string network_address;
+  // A job of over 32 nodes waits at least this long for a peer that has received a handshake.
+  std::chrono::milliseconds failure_timeout{};
 };
 
 // A peer that has not acknowledged a message, on some lane.

@@ -1,4 +1,6 @@
 #include <gmock/gmock.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
@@ -181,6 +183,30 @@ TEST_P(FaultTest, PausedProcessStallsUntilItResumes) {
   run_until([&] { return sender.is_quiescent(); });
   ::kill(child, SIGKILL);
   ::waitpid(child, nullptr, 0);
+}
+
+TEST_F(FaultTest, LargeJobRepeatsNoHandshakeThatWaitsAtThePeer) {
+  create_addresses(31);
+  options_.failure_timeout = 600s;
+  const FileDescriptor listener = open_listener({"127.0.0.1", 0});
+  options_.addresses[1].port = get_listener_port(listener);
+  TestNode& sender = start_node(0);
+  const Peer peer{NodeId{1}, 1};
+  sender.transport.send_message(peer, Service::protocol, Lane::control, {create_payload(0, 8)});
+  // It exceeds both the delay of an overlapping attempt and the timeout of a small job.
+  wait_for_stall(sender, peer, 6s);
+
+  tcp_info information{};
+  socklen_t size = sizeof information;
+  ASSERT_EQ(::getsockopt(listener.get(), IPPROTO_TCP, TCP_INFO, &information, &size), 0);
+  // For a listener, this is the number of connections that wait for accept().
+  EXPECT_EQ(information.tcpi_unacked, 1);
+  options_.self = peer;
+  TestNode receiver(listener, options_);
+  run_until([&] {
+    receiver.io_context.poll();
+    return receiver.received_count == 1;
+  });
 }
 
 TEST_F(FaultTest, RefusalBesideAnOpenControlConnectionIsNoExit) {

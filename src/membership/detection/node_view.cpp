@@ -93,7 +93,9 @@ Duration NodeView::get_restartable_failure_timeout() const {
 }
 
 Duration NodeView::get_suspicion_timeout() const {
-  return std::min(get_failure_timeout() / 4, kMaxSuspicionTimeout);
+  // In a large job, the probes that follow a suspicion add to the load that may have caused it.
+  const Duration timeout = get_failure_timeout() / 4;
+  return is_large_job() ? timeout : std::min(timeout, kMaxSuspicionTimeout);
 }
 
 bool NodeView::is_behind_firewall() const { return now - firewall_time < kFirewallHealingTimeout; }

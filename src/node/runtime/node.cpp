@@ -66,7 +66,8 @@ TransportOptions build_transport_options(const NodeOptions& options, uint64_t in
           .key = options.key,
           .bulk_thread_count = count_background_threads(compute_host_share(options)),
           .is_encrypted = options.is_encrypted,
-          .network_address = options.network_address};
+          .network_address = options.network_address,
+          .failure_timeout = options.failure_timeout.value_or(std::chrono::milliseconds(0))};
 }
 
 NodeResult run_node(const NodeOptions& options, const FileDescriptor& listener,
