@@ -165,6 +165,8 @@ const std::vector<FileLock>& read_file_locks(int descriptor) {
       lock.descriptor = other;
       lock.inode = inode;
       locks.push_back(lock);
+      // The lock may precede the call filter.
+      if (descriptor < 0) record_held_lock(other, lock.is_exclusive);
     });
   }
   if (!locks.empty()) mark_lock_holder();

@@ -49,12 +49,14 @@ void set_lock_use_table(PathUseTable* table, Rank rank) {
 
 void record_lock_call(const Call& call) {
   const int type = get_lock_type(call);
-  if (type == F_UNLCK) return;
-  const std::optional<uint64_t> inode = find_shared_inode(call.get_descriptor());
+  if (type != F_UNLCK) record_held_lock(call.get_descriptor(), type == F_WRLCK);
+}
+
+void record_held_lock(int descriptor, bool is_exclusive) {
+  const std::optional<uint64_t> inode = find_shared_inode(descriptor);
   if (!inode) return;
   insert_key(compute_lock_key(*inode, /*is_exclusive=*/false), PathUseKind::access);
-  if (type == F_WRLCK)
-    insert_key(compute_lock_key(*inode, /*is_exclusive=*/true), PathUseKind::access);
+  if (is_exclusive) insert_key(compute_lock_key(*inode, is_exclusive), PathUseKind::access);
 }
 
 void record_restored_lock(int descriptor, bool is_exclusive) {

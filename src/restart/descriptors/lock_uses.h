@@ -12,6 +12,7 @@ namespace tidemark {
 void set_lock_use_table(PathUseTable* table, Rank rank);
 // Follows a successful call with Effect::lock.
 void record_lock_call(const Call& call);
+void record_held_lock(int descriptor, bool is_exclusive);
 void record_restored_lock(int descriptor, bool is_exclusive);
 
 }  // namespace tidemark
