@@ -93,9 +93,10 @@ Duration NodeView::get_restartable_failure_timeout() const {
 }
 
 Duration NodeView::get_suspicion_timeout() const {
-  // In a large job, the probes that follow a suspicion add to the load that may have caused it.
-  const Duration timeout = get_failure_timeout() / 4;
-  return is_large_job() ? timeout : std::min(timeout, kMaxSuspicionTimeout);
+  const Duration timeout = std::min(get_failure_timeout() / 4, kMaxSuspicionTimeout);
+  // In a large job, the probes that follow a suspicion add to the load that may have caused it. The
+  // shorter failure timeout counts, because it can begin to apply at any time.
+  return is_large_job() ? std::max(timeout, get_restartable_failure_timeout() / 4) : timeout;
 }
 
 bool NodeView::is_behind_firewall() const { return now - firewall_time < kFirewallHealingTimeout; }
