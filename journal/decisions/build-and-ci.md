@@ -73,6 +73,23 @@ All suites are estimated at 19,000 processor-seconds, or 10 minutes of 32 cores.
 - A suite that cannot be listed fails as one test. At first it stopped the whole queue.
 - `Aquifer.FilesEqualAnUndisturbedRunAfterNodeKill` runs alone, and took 215 s on 1.7 cores. The other seven exclusive tests take 9 s together.
 
+## What does not shorten the queue
+
+Each figure is one measurement of processor seconds, at a load average above 100.
+
+| Option for `asan_simulator` | `TokenPrefetch.*` | `Simulator.NoRankLeavesTheBarrierOfAStop` | The build of `protocol_tests` | Kept |
+|---|---|---|---|---|
+| No sanitizer | 7 | | | |
+| `-Og` | 55 | 44 | 1,772 | Yes |
+| `-O1` | 45 | 36 | 2,250 | No |
+| `-Og` with `malloc_context_size=0` | 49 | | | No |
+
+`-O1` would save a fifth of the suite's 4,400 s, and this one target's compilation takes back more than half of that. A sample of four files had
+predicted 9% instead of 27%. The sanitizer's own library takes 28% of the time, and without stack traces its reports would name no allocation.
+
+`kill_after_release_that_reached_homes_but_no_backup` takes over 200 s in each mode. It kills six nodes whose packets are dropped, under `--failure-timeout 60`, and spends
+most of its time waiting for the next steps, which fits a lease of 30 s for each. A shorter timeout could evict a node before its kill, so it stays.
+
 ## Four flaky findings
 
 `saved_output_descriptor_unprotects_rank`, `unrelated_filter_log_fails_job`, `signal_during_replay_of_outputs` and `filter_killed_with_last_output`
