@@ -1,12 +1,19 @@
 #include "worker/tiles/poison.h"
 
+#include <algorithm>
 #include <cstring>
 
 #include "common/pages.h"
+#include "diff/instruction_set.h"
+
+#ifdef __x86_64__
+#include <emmintrin.h>
+#endif
 
 namespace tidemark {
 namespace {
 
+constexpr size_t kCacheLineSize = 64;
 constexpr uint32_t kMarker = 0x1bad;
 constexpr unsigned kMarkerBitCount = 13;
 
@@ -45,9 +52,22 @@ Bits load_bits(const std::byte* address) {
   return bits;
 }
 
+#ifdef __x86_64__
+template <class Operation>
+[[gnu::target("avx2"), gnu::flatten]] auto run_with_avx2(Operation&& operation) {
+  return operation();
+}
+#endif
+
 template <class Operation>
 auto dispatch_format(size_t number_size, Operation&& operation) {
-  return number_size == sizeof(float) ? operation(SingleFormat{}) : operation(DoubleFormat{});
+  const auto select_format = [&] {
+    return number_size == sizeof(float) ? operation(SingleFormat{}) : operation(DoubleFormat{});
+  };
+#ifdef __x86_64__
+  if (get_instruction_set() >= InstructionSet::avx2) return run_with_avx2(select_format);
+#endif
+  return select_format();
 }
 
 // Returns the first offset at which test(bits, index) is not 0. The first loop has no exit, so
@@ -66,6 +86,44 @@ std::optional<size_t> find_number(std::span<const std::byte> numbers, Test&& tes
   return index * sizeof(Bits);
 }
 
+#ifdef __x86_64__
+template <class Number>
+bool stream_numbers(std::span<const std::byte> numbers, std::byte* target,
+                    const std::byte* next_numbers) {
+  using Bits = typename Number::Bits;
+  constexpr size_t kVectorSize = sizeof(__m128i);
+  const auto fill_vector = [](Bits bits) {
+    return sizeof(Bits) == 4 ? _mm_set1_epi32(static_cast<int>(bits))
+                             : _mm_set1_epi64x(static_cast<int64_t>(bits));
+  };
+  size_t offset = 0;
+  bool has_poison = false;
+  const auto stream_number = [&] {
+    has_poison |= Number::is_poison(load_bits<Bits>(numbers.data() + offset)) != 0;
+    for (const size_t end = offset + sizeof(Bits); offset < end; offset += sizeof(int))
+      _mm_stream_si32(reinterpret_cast<int*>(target + offset), load_bits<int>(&numbers[offset]));
+  };
+  while (offset < numbers.size() && reinterpret_cast<uintptr_t>(target + offset) % kVectorSize != 0)
+    stream_number();
+  // The lower half of a double always matches, so only the upper one counts.
+  static_assert(sizeof(Bits) == 4 || static_cast<uint32_t>(Number::kMask) == 0);
+  __m128i matches = _mm_setzero_si128();
+  const auto stream_vector = [&] {
+    const __m128i bits = _mm_loadu_si128(reinterpret_cast<const __m128i*>(&numbers[offset]));
+    matches |= _mm_cmpeq_epi32(bits & fill_vector(Number::kMask), fill_vector(Number::kPattern));
+    _mm_stream_si128(reinterpret_cast<__m128i*>(target + offset), bits);
+    offset += kVectorSize;
+  };
+  while (offset + kCacheLineSize <= numbers.size()) {
+    __builtin_prefetch(next_numbers + offset, 0, 2);
+    for (size_t count = 0; count < kCacheLineSize / kVectorSize; ++count) stream_vector();
+  }
+  while (offset + kVectorSize <= numbers.size()) stream_vector();
+  while (offset < numbers.size()) stream_number();
+  return has_poison || (_mm_movemask_epi8(matches) & (sizeof(Bits) == 4 ? 0xffff : 0xf0f0)) != 0;
+}
+#endif
+
 }  // namespace
 
 void fill_poison(std::span<std::byte> numbers, size_t number_size, size_t location) {
@@ -77,13 +135,24 @@ void fill_poison(std::span<std::byte> numbers, size_t number_size, size_t locati
   });
 }
 
-std::optional<size_t> find_overwritten_poison(std::span<const std::byte> numbers,
+std::optional<size_t> find_overwritten_poison(const std::byte* window,
+                                              std::span<const IndexRange> ranges,
                                               size_t number_size, size_t location) {
-  return dispatch_format(number_size, [&]<class Number>(Number) {
-    const auto first = Number::create_poison(location);
-    return find_number<typename Number::Bits>(numbers, [&](auto bits, size_t index) {
-      return bits ^ static_cast<decltype(bits)>(first + index * Number::kIncrement);
-    });
+  return dispatch_format(number_size, [&]<class Number>(Number) -> std::optional<size_t> {
+    for (size_t number = 0; number < ranges.size(); ++number) {
+      // Each range is in another page, and too short for the processor's own prefetching.
+      const IndexRange next = ranges[std::min(number + 1, ranges.size() - 1)];
+      for (size_t offset = next.begin; offset < next.end; offset += kCacheLineSize)
+        __builtin_prefetch(window + offset, 0, 2);
+      const IndexRange range = ranges[number];
+      const auto first = Number::create_poison(location + range.begin);
+      const auto offset = find_number<typename Number::Bits>(
+          {window + range.begin, range.size()}, [&](auto bits, size_t index) {
+            return bits ^ static_cast<decltype(bits)>(first + index * Number::kIncrement);
+          });
+      if (offset) return range.begin + *offset;
+    }
+    return std::nullopt;
   });
 }
 
@@ -92,6 +161,26 @@ std::optional<size_t> find_poison(std::span<const std::byte> numbers, size_t num
     return find_number<typename Number::Bits>(
         numbers, [](auto bits, size_t) { return Number::is_poison(bits); });
   });
+}
+
+std::optional<size_t> copy_numbers(std::span<const std::byte> numbers, size_t number_size,
+                                   std::byte* target,
+                                   [[maybe_unused]] const std::byte* next_numbers) {
+#ifdef __x86_64__
+  if (next_numbers != nullptr && !dispatch_format(number_size, [&]<class Number>(Number) {
+        return stream_numbers<Number>(numbers, target, next_numbers);
+      })) {
+    return std::nullopt;
+  }
+#endif
+  std::memcpy(target, numbers.data(), numbers.size());
+  return find_poison(numbers, number_size);
+}
+
+void finish_copies() {
+#ifdef __x86_64__
+  _mm_sfence();
+#endif
 }
 
 std::optional<size_t> find_poison_location(std::span<const std::byte> number) {

@@ -9,15 +9,24 @@
 #include <optional>
 #include <span>
 
+#include "tiling/index_set.h"
+
 namespace tidemark {
 
 // `number_size` is 4 or 8, and aligns all spans. `location` is that of the first byte.
 void fill_poison(std::span<std::byte> numbers, size_t number_size, size_t location);
-// Returns the offset of the first number that differs from the result of fill_poison().
-std::optional<size_t> find_overwritten_poison(std::span<const std::byte> numbers,
+// Returns the offset of the first number in `ranges` of `window` that differs from the result of
+// fill_poison().
+std::optional<size_t> find_overwritten_poison(const std::byte* window,
+                                              std::span<const IndexRange> ranges,
                                               size_t number_size, size_t location);
 // Returns the offset of the first number that is poison, or a result of it.
 std::optional<size_t> find_poison(std::span<const std::byte> numbers, size_t number_size);
+// The same, and copies `numbers` to `target`. Unless `next_numbers` is null, it prefetches as many
+// bytes there, and its stores bypass the cache. Call finish_copies() before publishing those.
+std::optional<size_t> copy_numbers(std::span<const std::byte> numbers, size_t number_size,
+                                   std::byte* target, const std::byte* next_numbers);
+void finish_copies();
 // Returns the location of the poison from which `number` stems, if its payload still has that.
 std::optional<size_t> find_poison_location(std::span<const std::byte> number);
 

@@ -21,9 +21,18 @@ void visit_runs(std::span<const ByteRun> runs, const std::byte* window, Visitor&
   }
 }
 
-// Leaves equal bytes unwritten, so that a page without changes needs neither a fault nor a diff.
-void copy_changed_bytes(std::byte* target, const std::byte* source, size_t size) {
-  if (std::memcmp(target, source, size) != 0) std::memcpy(target, source, size);
+// Most runs of a halo are one number, for which a call would cost more than the access.
+bool are_bytes_equal(const std::byte* first, const std::byte* second, size_t size) {
+  if (size == sizeof(double)) return std::memcmp(first, second, sizeof(double)) == 0;
+  return std::memcmp(first, second, size) == 0;
+}
+
+void copy_bytes(std::byte* target, const std::byte* source, size_t size) {
+  if (size == sizeof(double)) {
+    std::memcpy(target, source, sizeof(double));
+  } else {
+    std::memcpy(target, source, size);
+  }
 }
 
 }  // namespace
@@ -103,7 +112,7 @@ void Window::read_tile_pages(const Chunk& chunk) const {
 void Window::unpack_halo(const Chunk& chunk) const {
   std::byte* const window = memory_->get_alias();
   visit_runs(chunk.import_runs, window, [&](const ByteRun& run) {
-    std::memcpy(window + run.window_offset, array_.region + run.region_offset, run.size);
+    copy_bytes(window + run.window_offset, array_.region + run.region_offset, run.size);
   });
 }
 
@@ -111,7 +120,7 @@ void Window::unpack_halo(const Chunk& chunk) const {
 void Window::save_halo(const Chunk& chunk) const {
   std::byte* twin = memory_->get_twin() + chunk.halo_offset;
   for (const ByteRun& run : chunk.import_runs) {
-    std::memcpy(twin, memory_->get_alias() + run.window_offset, run.size);
+    copy_bytes(twin, memory_->get_alias() + run.window_offset, run.size);
     twin += run.size;
   }
 }
@@ -190,48 +199,75 @@ void Window::check_foreign_cells(const Chunk& chunk) const {
   const std::byte* twin = memory_->get_twin() + chunk.halo_offset;
   visit_runs(chunk.import_runs, window, [&](const ByteRun& run) {
     const std::byte* const cells = window + run.window_offset;
-    if (std::memcmp(cells, twin, run.size) != 0) {
+    if (!are_bytes_equal(cells, twin, run.size)) {
       reject_write(std::mismatch(cells, cells + run.size, twin).first - window,
                    "in this rank's halo and not in its tile");
     }
     twin += run.size;
   });
-  for (const IndexRange& bytes : chunk.undeclared_bytes) {
-    if (const auto offset = find_overwritten_poison(
-            {window + bytes.begin, bytes.size()}, get_number_size(), array_.location + bytes.begin))
-      reject_write(bytes.begin + *offset, "outside this rank's tile and halo");
+  if (const std::optional<size_t> offset = find_overwritten_poison(
+          window, chunk.undeclared_bytes, get_number_size(), array_.location)) {
+    reject_write(*offset, "outside this rank's tile and halo");
   }
 }
 
-// Whether it accesses the region depends only on the cells' values, as a replay requires.
-void Window::pack_tile_part(const ByteRun& part) const {
-  const std::span<const std::byte> cells(memory_->get_alias() + part.window_offset, part.size);
-  std::byte* const target = array_.region + part.region_offset;
-  if (is_page_written(part.region_offset)) {
-    if (std::memcmp(cells.data(), target, part.size) == 0) return;
-  } else if (!memory_->has_data(part.window_offset, part.size) ||
-             std::memcmp(cells.data(), kZeroPage.data(), part.size) == 0) {
-    return;
-  } else {
-    get_stored_array().mark_page_written(layout_.get_tiling().rank, part.region_offset);
+// This depends only on the cells' values, as a replay requires.
+bool Window::has_changed(const ByteRun& part) const {
+  const std::byte* const cells = memory_->get_alias() + part.window_offset;
+  if (is_page_written(part.region_offset))
+    return !are_bytes_equal(cells, array_.region + part.region_offset, part.size);
+  if (!memory_->has_data(part.window_offset, part.size) ||
+      are_bytes_equal(cells, kZeroPage.data(), part.size)) {
+    return false;
   }
-  if (const auto offset = find_poison(cells, get_number_size())) {
-    throw PoisonError(describe_byte(part.window_offset + *offset),
-                      find_poison_location(cells.subspan(*offset, get_number_size())));
+  get_stored_array().mark_page_written(layout_.get_tiling().rank, part.region_offset);
+  return true;
+}
+
+void Window::pack_tile_runs(std::span<const ByteRun> runs) const {
+  // The commit would not find a larger array in the cache anyway.
+  constexpr size_t kMaxCachedChunkCount = 2;
+  const bool bypasses_cache = states_.size() > kMaxCachedChunkCount;
+  const std::byte* const window = memory_->get_alias();
+  size_t changed_page = SIZE_MAX;
+  for (size_t index = 0; index < runs.size(); ++index) {
+    const ByteRun& run = runs[index];
+    split_by_region_page(run, [&](ByteRun part) {
+      // About one page ahead, if the runs have equal sizes.
+      const size_t distance = part.window_offset - run.window_offset + kPageSize;
+      const std::byte* const next_cells =
+          window + runs[std::min(index + distance / run.size, runs.size() - 1)].window_offset +
+          distance % run.size;
+      const size_t page = part.region_offset / kPageSize;
+      if (page != changed_page) {
+        __builtin_prefetch(array_.region + (page + 1) * kPageSize);
+        if (!has_changed(part)) return;
+        changed_page = page;
+      }
+      const std::span cells(window + part.window_offset, part.size);
+      if (const auto offset =
+              copy_numbers(cells, get_number_size(), array_.region + part.region_offset,
+                           bypasses_cache ? next_cells : nullptr)) {
+        throw PoisonError(describe_byte(part.window_offset + *offset),
+                          find_poison_location(cells.subspan(*offset, get_number_size())));
+      }
+    });
   }
-  std::memcpy(target, cells.data(), part.size);
+  finish_copies();
 }
 
 void Window::pack_chunk(size_t index) {
   if (index >= states_.size() || states_[index].access != Access::write) return;
   const Chunk& chunk = layout_.get_chunks()[index];
   const std::byte* const window = memory_->get_alias();
+  pack_tile_runs(chunk.tile_runs);
   check_foreign_cells(chunk);
-  visit_runs(chunk.tile_runs, window, [&](const ByteRun& run) {
-    split_by_region_page(run, [&](ByteRun part) { pack_tile_part(part); });
-  });
-  for (const ByteRun& run : chunk.export_runs)
-    copy_changed_bytes(array_.region + run.region_offset, window + run.window_offset, run.size);
+  // Equal bytes stay unwritten, so that a page without changes needs neither a fault nor a diff.
+  for (const ByteRun& run : chunk.export_runs) {
+    std::byte* const target = array_.region + run.region_offset;
+    if (!are_bytes_equal(target, window + run.window_offset, run.size))
+      copy_bytes(target, window + run.window_offset, run.size);
+  }
 }
 
 void Window::close_chunks() {

@@ -97,7 +97,9 @@ class Window {
   void unpack_halo(const Chunk& chunk) const;
   void save_halo(const Chunk& chunk) const;
   void check_foreign_cells(const Chunk& chunk) const;
-  void pack_tile_part(const ByteRun& part) const;
+  // `part` is in one page of the tile. If that becomes written, it marks it.
+  bool has_changed(const ByteRun& part) const;
+  void pack_tile_runs(std::span<const ByteRun> runs) const;
 
   const Array array_;
   const WindowLayout& layout_;
