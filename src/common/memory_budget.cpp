@@ -102,7 +102,7 @@ uint64_t MemoryBudget::get_pool_bytes(const JobShape& job, uint64_t rank_count,
 uint64_t MemoryBudget::get_replay_bytes(const JobShape& job) const {
   const uint64_t copy_bytes =
       get_worker_share_bytes(job.get_load().rank_count) / kReplayCopyDivisor;
-  return std::min(job.get_written_bytes() + copy_bytes, job.mapped_bytes);
+  return std::min(job.get_written_bytes() + copy_bytes, job.mapped_bytes) + job.get_window_bytes();
 }
 
 uint64_t MemoryBudget::get_restart_bytes(const JobShape& job) const {
@@ -128,7 +128,8 @@ uint64_t MemoryBudget::get_worker_share_bytes(uint64_t rank_count) const {
 
 uint64_t MemoryBudget::get_required_bytes(const JobShape& job, uint64_t bytes_per_rank) const {
   const ShardLoad load = job.get_load_after_failure();
-  return load.shard_count * job.get_shard_bytes() + load.rank_count * bytes_per_rank +
+  return load.shard_count * job.get_shard_bytes() +
+         load.rank_count * (bytes_per_rank + job.get_window_bytes()) +
          get_snapshot_bytes(job, load.rank_count) + get_etcd_bytes(job);
 }
 

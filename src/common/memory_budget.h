@@ -63,8 +63,11 @@ struct JobShape {
   uint64_t writers_per_page = 1;
   // It replaces the estimates for nodes with equal numbers of ranks.
   std::optional<PlacedLoad> placed_load;
+  // Whether ranks and replays have a private copy of their part, in the windows of tiled arrays.
+  bool has_windows = false;
 
   uint64_t get_shard_bytes() const { return (mapped_bytes + worker_count - 1) / worker_count; }
+  uint64_t get_window_bytes() const { return has_windows ? get_shard_bytes() : 0; }
   // The pages that a rank writes to between two commits.
   uint64_t get_written_bytes() const { return get_shard_bytes() * writers_per_page; }
   // The pool that a rank needs to rewrite its shard in one interval with diffs that do not

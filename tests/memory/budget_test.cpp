@@ -55,6 +55,15 @@ TEST(MemoryBudget, LargeJobKeepsMostOfEachMachineForWorkersAndTheCache) {
   EXPECT_GT(pool_bytes, 14'500'000'000);
 }
 
+TEST(MemoryBudget, WindowsAddOneCopyOfEachRanksPart) {
+  JobShape job{384 * kMebibyte, 3, 2, 3};
+  const MemoryBudget budget(1818 * kMebibyte);
+  EXPECT_EQ(budget.forecast_recovery(job).description, "");
+  job.has_windows = true;
+  // The 256 MiB of two ranks, and the reserve for them.
+  EXPECT_THAT(budget.forecast_recovery(job).description, HasSubstr("up to 2091 MiB"));
+}
+
 TEST(MemoryBudget, RegionsStayChargedAfterARecovery) {
   HomeMap map(2);
   map.add_region({"grid", 5 * kPageSize});
@@ -243,9 +252,12 @@ TEST(MemoryLimit, DoctorReportsWhetherTheJobFitsAfterAFailure) {
                         "the failure of one machine: a node needs 734 MiB"));
   EXPECT_THAT(result.output, HasSubstr("up to 1818 MiB with the twins and diffs"));
   EXPECT_THAT(run_doctor("1818M").output,
-              testing::AllOf(Not(HasSubstr("not fit")), HasSubstr("at most 1 of the 3 ranks")));
+              testing::AllOf(Not(HasSubstr("not fit")), HasSubstr("at most 1 of the 3 ranks"),
+                             HasSubstr("tiled arrays may need more")));
   EXPECT_THAT(run_doctor("1818M", "replay").output, HasSubstr("diffs and the audits"));
-  EXPECT_THAT(run_doctor("4G").output, HasSubstr("fits into memory in any layout"));
+  EXPECT_THAT(run_doctor("4G").output,
+              testing::AllOf(HasSubstr("fits into memory in any layout"),
+                             HasSubstr("fits into memory as tiled arrays")));
 }
 
 }  // namespace

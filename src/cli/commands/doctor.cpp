@@ -122,17 +122,24 @@ std::string forecast_domain_loss(const JobDescription& job, const MemoryBudget& 
 std::string describe_fitting_layouts(const JobDescription& job, const json& nodes) {
   const uint64_t worker_count = get_memory_shape(job).worker_count;
   uint64_t writer_count = job.doctor_grid_size_bytes == 0 ? 0 : worker_count;
+  bool fits_with_windows = true;
   for (const json& node : nodes) {
+    fits_with_windows &= !node.is_null() && node.at("host").value("fits_with_windows", false);
     writer_count = std::min<uint64_t>(
         writer_count, node.is_null() ? 0 : node.at("host").value("max_writers_per_page", 0));
   }
   if (writer_count == 0) return {};
-  if (writer_count == worker_count) return "the grid fits into memory in any layout\n";
-  return fmt::format(
-      "the grid fits into memory if the writers of a page, on average, are at most {} of the {} "
-      "ranks;\n  row strips have 1, and tiles or column strips of B bytes per row have 1 + {} / "
-      "B\n",
-      writer_count, worker_count, kPageSize);
+  const std::string tiled_text = fits_with_windows
+                                     ? "the grid fits into memory as tiled arrays\n"
+                                     : "tiled arrays may need more memory than the limit\n";
+  if (writer_count == worker_count) return tiled_text + "the grid fits into memory in any layout\n";
+  return tiled_text + fmt::format(
+                          "the grid fits into memory if the writers of a page, on average, are at "
+                          "most {} of the {} "
+                          "ranks;\n  row strips have 1, and tiles or column strips of B bytes per "
+                          "row have 1 + {} / "
+                          "B\n",
+                          writer_count, worker_count, kPageSize);
 }
 
 std::string predict_rate(const JobDescription& job, const json& nodes) {
@@ -190,11 +197,14 @@ json examine_host(const JobDescription& job, uint64_t memory_limit_bytes,
   }
   if (std::string forecast = forecast_domain_loss(job, budget, node); !forecast.empty())
     warnings.push_back(std::move(forecast));
+  JobShape tiled_shape = shape;
+  tiled_shape.has_windows = true;
   return {{"description",
            fmt::format("memory {:.1f} GiB, open files {}, vm.max_map_count {}, huge pages {}",
                        static_cast<double>(memory_limit_bytes) / kGibibyte, open_file_count,
                        max_map_count, huge_pages)},
           {"max_writers_per_page", budget.find_max_writers_per_page(shape)},
+          {"fits_with_windows", budget.forecast_recovery(tiled_shape).description.empty()},
           {"warnings", warnings},
           {"errors", errors}};
 }

@@ -5,6 +5,7 @@
 #include "membership/planning/placed_load.h"
 #include "node/memory/memory_usage.h"
 #include "node/memory/process_heap.h"
+#include "tiling/tile.h"
 
 namespace tidemark {
 namespace {
@@ -94,6 +95,13 @@ std::optional<std::string> MemoryController::update_limits() {
   const Clock::time_point now = Clock::now();
   if (std::exchange(state_.shape.mapped_bytes, mapped_bytes) != mapped_bytes) {
     forecast_time_ = now + kForecastDelay;
+    // A tiling precedes its arrays. A search after each new region would take quadratic time.
+    if (mapped_bytes > searched_bytes_ + searched_bytes_ / 4) {
+      searched_bytes_ = mapped_bytes;
+      state_.shape.has_windows = std::ranges::any_of(map.get_regions(), [](const Region& region) {
+        return region.name.starts_with(kTileTablePrefix);
+      });
+    }
   } else if (now < next_update_time_) {
     return std::nullopt;
   }

@@ -75,6 +75,8 @@ class MemoryController {
   std::array<uint64_t, 3> peak_rank_bytes_{};
   // The mapped size at the last warning about a recovery.
   uint64_t warned_bytes_ = 0;
+  // The mapped size at the last search for a tiling.
+  uint64_t searched_bytes_ = 0;
   unsigned evicting_barrier_count_ = 0;
   unsigned exceeding_sample_count_ = 0;
 
