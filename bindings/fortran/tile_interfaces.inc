@@ -4,7 +4,7 @@ public :: tdm_declare_tiling, tdm_tile_range, tdm_tile_indices
 public :: map_tiled_elements, gather_elements, copy_elements
 
 integer, parameter, public :: TDM_COMPACT = 2, TDM_ALLOW_INVALID_OPERATIONS = 4
-integer, parameter, public :: TDM_CHECK_ALL_ACCESSES = 8
+integer, parameter, public :: TDM_CHECK_ALL_ACCESSES = 8, TDM_RESERVE_HALO = 16
 integer, parameter :: fortran_order_flag = 1
 
 type, bind(c) :: c_tile_dimension

@@ -36,7 +36,7 @@ type(tdm_tile_dimension) function list_int32_indices(extent, owned, ghosts) resu
   part = list_int64_indices(extent, int(owned, int64), int(ghosts, int64))
 end function
 
-! `flags` is a sum of TDM_COMPACT, TDM_ALLOW_INVALID_OPERATIONS and TDM_CHECK_ALL_ACCESSES.
+! `flags` is a sum of TDM_COMPACT and the other flags of tidemark/tiles.h, by default 0.
 subroutine tdm_declare_tiling(name, dimensions, tiling, flags, status)
   character(*), intent(in) :: name
   type(tdm_tile_dimension), intent(in), target :: dimensions(:)

@@ -44,7 +44,11 @@ enum tdm_tiling_flag {
   /* On x86-64, every access is checked, and not only the rank's first ones. It is off
    * by default, because each then takes tens of microseconds. Set it to test a
    * declaration on a small grid; see journal/decisions/tile-checks.md. */
-  TDM_CHECK_ALL_ACCESSES = 8
+  TDM_CHECK_ALL_ACCESSES = 8,
+  /* With TDM_COMPACT, a halo_width of 0 stores the indices that 1 would. Arrays that
+   * need no halo in some dimension can then have their own tiling, which sends fewer
+   * cells, and still share their strides with the others. */
+  TDM_RESERVE_HALO = 16
 };
 
 /* The tiles and halos of all ranks. It lasts as long as the process. */

@@ -5,7 +5,7 @@
 
 #include <optional>
 
-#include "flood/kernel/grid.h"
+#include "flood/kernel/model.h"
 
 namespace tidemark::flood {
 
@@ -17,14 +17,21 @@ enum class ArrayStorage {
   kCompact
 };
 
-// Returns null for ArrayStorage::kRegions. Otherwise it is collective, and precedes all writes.
-const tdm_tiling* declare_part(const Rectangle& extent, const Rectangle& part,
-                               ArrayStorage storage);
+// They differ only in their halos, and are null for ArrayStorage::kRegions.
+struct GridTilings {
+  // For the bed and the depth.
+  const tdm_tiling* cells = nullptr;
+  const tdm_tiling* east_discharge = nullptr;
+  const tdm_tiling* south_discharge = nullptr;
+  const tdm_tiling* max_depth = nullptr;
+};
+
+// Unless `storage` is ArrayStorage::kRegions, it is collective, and precedes all writes.
+GridTilings declare_part(const Model& model, const Rectangle& part, ArrayStorage storage);
 
 class SharedGrid {
  public:
-  // `tiling` is the result of declare_part().
-  SharedGrid(const Rectangle& extent, const tdm_tiling* tiling);
+  SharedGrid(const Rectangle& extent, const GridTilings& tilings);
 
   // It covers at least the rank's part and the adjacent cells.
   const GridView& get_view() const { return view_; }

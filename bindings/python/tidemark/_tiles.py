@@ -16,6 +16,7 @@ from ._regions import Order, _call_for_address, _convert_shape, _encode_name, vi
 # The values of tdm_element_kind and of tdm_tiling_flag.
 _ELEMENT_KINDS = {"f": 2, "c": 3}
 _FORTRAN_ORDER, _COMPACT, _ALLOW_INVALID_OPERATIONS, _CHECK_ALL_ACCESSES = 1, 2, 4, 8
+_RESERVE_HALO = 16
 
 
 class _Dimension(ctypes.Structure):
@@ -68,6 +69,7 @@ class Tiling:
         periodic: Union[bool, Sequence[bool]] = False,
         order: Order = "C",
         compact: bool = False,
+        reserve_halo: bool = False,
         allow_invalid_operations: bool = False,
         check_all_accesses: bool = False,
     ) -> None:
@@ -103,6 +105,7 @@ class Tiling:
         flags = _FORTRAN_ORDER * (order == "F") | _COMPACT * bool(compact)
         flags |= _ALLOW_INVALID_OPERATIONS * bool(allow_invalid_operations)
         flags |= _CHECK_ALL_ACCESSES * bool(check_all_accesses)
+        flags |= _RESERVE_HALO * bool(reserve_halo)
         self._handle = _call_for_address(
             load_library().tdm_declare_tiling, _encode_name(name), count, dimensions, flags
         )

@@ -24,7 +24,7 @@ IndexRange widen_range(IndexRange range, size_t margin, size_t extent) {
           range.end + std::min(extent - range.end, margin)};
 }
 
-DimensionIndices parse_range(const tdm_tile_dimension& dimension) {
+DimensionIndices parse_range(const tdm_tile_dimension& dimension, bool reserves_halo) {
   const size_t extent = dimension.extent;
   if (dimension.begin > dimension.end || dimension.end > extent) {
     throw std::invalid_argument(fmt::format("begin {} and end {} are no range within the extent {}",
@@ -35,7 +35,7 @@ DimensionIndices parse_range(const tdm_tile_dimension& dimension) {
   const size_t width = std::min(dimension.halo_width, extent);
   std::vector<IndexRange> readable{widen_range(owned, width, extent)};
   // A stencil that is wider than the halo then reads poison, and not the next row.
-  const IndexRange stored = widen_range(readable[0], 1, extent);
+  const IndexRange stored = widen_range(readable[0], reserves_halo && width == 0 ? 2 : 1, extent);
   if (dimension.is_periodic != 0) {
     readable.push_back({std::min(extent + owned.begin - width, extent), extent});
     readable.push_back({0, std::max(owned.end + width, extent) - extent});
@@ -87,7 +87,8 @@ DimensionIndices parse_index_list(const tdm_tile_dimension& dimension) {
 }
 
 void add_dimension(TileDeclaration& declaration, const tdm_tile_dimension& dimension,
-                   bool is_compact) {
+                   unsigned flags) {
+  const bool is_compact = (flags & TDM_COMPACT) != 0;
   Tile& tile = declaration.tile;
   size_t max_extent = kMaxTiledCellCount;
   for (const size_t extent : tile.extents) max_extent /= extent;
@@ -99,7 +100,9 @@ void add_dimension(TileDeclaration& declaration, const tdm_tile_dimension& dimen
   if (is_compact && dimension.is_periodic != 0)
     throw std::invalid_argument("is_periodic is set, which TDM_COMPACT does not support");
   const bool has_list = dimension.owned_count != 0 || dimension.ghost_count != 0;
-  const DimensionIndices indices = has_list ? parse_index_list(dimension) : parse_range(dimension);
+  const DimensionIndices indices = has_list
+                                       ? parse_index_list(dimension)
+                                       : parse_range(dimension, (flags & TDM_RESERVE_HALO) != 0);
   const IndexRange whole_range{0, dimension.extent};
   tile.extents.push_back(dimension.extent);
   tile.owned_cells.push_back(indices.owned);
@@ -192,8 +195,8 @@ std::vector<Tile> exchange_tiles(Worker& worker, const std::string& name, const 
 
 TileDeclaration parse_tile_declaration(size_t dimension_count, const tdm_tile_dimension* dimensions,
                                        unsigned flags) {
-  constexpr unsigned kKnownFlags =
-      TDM_FORTRAN_ORDER | TDM_COMPACT | TDM_ALLOW_INVALID_OPERATIONS | TDM_CHECK_ALL_ACCESSES;
+  constexpr unsigned kKnownFlags = TDM_FORTRAN_ORDER | TDM_COMPACT | TDM_ALLOW_INVALID_OPERATIONS |
+                                   TDM_CHECK_ALL_ACCESSES | TDM_RESERVE_HALO;
   if ((flags & ~kKnownFlags) != 0)
     throw std::invalid_argument(fmt::format("flags {:#x} has bits of no tdm_tiling_flag", flags));
   if (dimension_count == 0 || dimension_count > kMaxTilingDimensionCount) {
@@ -208,7 +211,7 @@ TileDeclaration parse_tile_declaration(size_t dimension_count, const tdm_tile_di
   for (size_t count = 0; count < dimension_count; ++count) {
     const size_t number = declaration.tile.is_fortran_order ? dimension_count - 1 - count : count;
     try {
-      add_dimension(declaration, dimensions[number], (flags & TDM_COMPACT) != 0);
+      add_dimension(declaration, dimensions[number], flags);
     } catch (const std::invalid_argument& error) {
       throw std::invalid_argument(fmt::format("dimensions[{}]: {}", number, error.what()));
     }

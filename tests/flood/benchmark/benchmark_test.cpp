@@ -57,6 +57,7 @@ class SolverLayout : public testing::TestWithParam<std::string> {};
 TEST_P(SolverLayout, MatchesSerialRunWithTiledArrays) {
   const Arguments workload = get_workload({"--layout", GetParam()});
   expect_job_matches_serial(3, 7, join_arguments(workload, {"--tiled"}));
+  expect_job_matches_serial(3, 7, join_arguments(workload, {"--compact"}));
   expect_job_matches_serial(3, 7, select_staged_scheme(join_arguments(workload, {"--compact"})));
 }
 
