@@ -73,7 +73,27 @@ the range of two or three alternating runs. All had the same checksum.
 | Columns, tiled | 2,835-2,836 | 644-645 | 55-67 | 48-59 |
 | Columns, compact | 2,808-2,824 | 637-642 | 30-43 | 23-37 |
 
+## Packing and edges
+
+On 8 real machines with 6 GB, rows took 78 ms per step, tiles 180 and compact columns 217 (one run each, before these changes). The profile below is of 4 workers with tiles and 750 MB,
+on a loaded machine, in units of the flood kernel's processor time. Each row is one run, and includes the rows above it.
+
+| Packing | Copy and search for poison | Comparison | Write check |
+|---|---|---|---|
+| Compare, search, copy | 0.59, and the copy | 0.41 | 0.36 |
+| Copy before the search, AVX2, and prefetches | 0.70 | 0.22 | 0.16 |
+| One pass with non-temporal stores; the write check without AVX2 | 0.54 | 0.18 | 0.26 |
+
+The last row has been kept, with AVX2. Alone, packing 200 MB took 46 to 50 ms in the first way, 39 to 41 in the second, 38 to 39 in one pass, 33 to 35 with prefetches,
+and 24 to 26 with non-temporal stores. The guess that the search was bound by SSE2 was wrong: it waited for memory.
+
+A strip sent and logged both edges of four arrays, although the kernel reads three of those eight. With a tiling for each shape of halo, it sends four. With 100 MB, 8 workers and 112 steps,
+the pages in diffs fell from 39,931 to 23,507 for compact columns, and from 52,803 to 35,924 for tiles. Both counts include the first steps, which send everything.
+
+The kernel read the bed of each row's last cell in every step. That kept the whole strip of land in its window, and each checkpoint made the rank log it again.
+With a strip of 1.4 GB and `--memory-limit 4G`, a list of the open boundary cells cut the step from 5.6 to 1.0 s on a loaded machine, and the node's peak from 2.9 to 2.6 GB.
+
 ## Not done
 
 - Packing starts after the computation, so diffs do not travel during it. It also copies each written byte once more than rows do.
-- Compact periodic dimensions.
+- Compact periodic dimensions, and halos on one side.
