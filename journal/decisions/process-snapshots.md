@@ -34,5 +34,5 @@ worse, with status 0 and wrong files.
 With images of 69 MB for 6 ranks and `--snapshot-interval 0.3`, a job of 10 ms steps fell to about 10 steps per second on a busy disk: the `fsync` of
 a record waits behind the images. That is one run, and no other cost of the journal was measured.
 
-**Not done.** Images on node-local disks would need the journal there too, with a rollback on each host. A host's own disk is identified by its boot
+**Not done.** [Images on node-local disks](images-on-local-disks.md) came later. A host's own disk is identified by its boot
 ID, so a workstation that has rebooted is refused. `tidemark node` leaves the fallback to its script. The cost of the records on NFS or Lustre is unmeasured.

@@ -10,6 +10,8 @@
 
 #include "snapshot/file.h"
 #include "snapshot/journal_view.h"
+#include "snapshot/local_journal.h"
+#include "snapshot/undo_heads.h"
 #include "snapshot/used_files.h"
 
 namespace tidemark {
@@ -37,10 +39,10 @@ struct FileRequest {
 // Computes states at the view's barrier.
 class StateReader {
  public:
-  // `earlier` has the states at the view's first barrier. If `trusts_records`, the records since
-  // then have all of the job's changes.
-  StateReader(JournalView view, const FileStates& earlier, bool trusts_records)
-      : view_(std::move(view)), earlier_(earlier), trusts_records_(trusts_records) {}
+  // `earlier` has the states at the view's first barrier. The records since then have all of the
+  // job's changes of the files in `recorded_scope`.
+  StateReader(JournalView view, const FileStates& earlier, std::optional<FileScope> recorded_scope)
+      : view_(std::move(view)), earlier_(earlier), recorded_scope_(recorded_scope) {}
 
   // It omits the paths that named neither a regular file nor a symbolic link.
   std::map<std::string, FileState> read_states(std::deque<FileRequest> requests);
@@ -70,7 +72,7 @@ class StateReader {
 
   JournalView view_;
   const FileStates& earlier_;
-  const bool trusts_records_;
+  const std::optional<FileScope> recorded_scope_;
   std::map<std::string, FileState> states_;
   // They have been read since the last load of records.
   std::vector<Chunk> chunks_;
@@ -93,7 +95,7 @@ StateReader::Source StateReader::open_source(FileRequest request) const {
 
 bool StateReader::is_source_valid(const Source& source) const {
   const JournalView::Location location = view_.locate_file(source.request.path);
-  return location == source.location || (source.handle.get() >= 0 && !location.is_copied &&
+  return location == source.location || (source.handle.get() >= 0 && !location.paths.empty() &&
                                          location.identity == get_inode_identity(source.status));
 }
 
@@ -112,8 +114,10 @@ std::optional<uint64_t> StateReader::find_earlier_checksum(const std::string& pa
   const bool is_unchanged = state.change_time_ns != 0 && earlier.size == state.size &&
                             state.change_time_ns == earlier.change_time_ns;
   const JournalView::SavedRanges& ranges = view_.get_saved_ranges(state.identity);
+  const bool has_all_records =
+      recorded_scope_ == FileScope::all || (recorded_scope_ && state.is_host_local);
   const bool is_changed_elsewhere =
-      trusts_records_ && !ranges.empty() && std::ranges::none_of(ranges, [&](const auto& entry) {
+      has_all_records && !ranges.empty() && std::ranges::none_of(ranges, [&](const auto& entry) {
         return std::max(entry.second.begin, begin) < std::min(entry.second.end, end);
       });
   return is_unchanged || is_changed_elsewhere ? std::optional(earlier.checksums[index])
@@ -123,10 +127,13 @@ std::optional<uint64_t> StateReader::find_earlier_checksum(const std::string& pa
 void StateReader::add_state(const Source& source) {
   const bool is_copied = source.location.is_copied;
   const FileRequest& request = source.request;
+  std::string target = source.location.link_target;
   if (!is_copied && source.handle.get() >= 0 && S_ISLNK(source.status.stx_mode)) {
-    std::string target(PATH_MAX, '\0');
+    target.resize(PATH_MAX);
     target.resize(check_system_call(
         ::readlinkat(source.handle.get(), "", target.data(), target.size()), request.path));
+  }
+  if (!target.empty()) {
     states_[request.path] = {
         .link_target = target,
         .is_host_local = is_host_local_path(std::filesystem::path(request.path).parent_path())};
@@ -208,8 +215,7 @@ std::map<std::string, FileState> StateReader::read_states(std::deque<FileRequest
 }
 
 // Omits what this host cannot see, and what `scope` excludes.
-FileStates read_visible_states(const std::filesystem::path& path, FileScope scope) {
-  auto states = UndoDirectory::read_value<FileStates>(path);
+FileStates select_visible_states(FileStates states, FileScope scope) {
   const bool is_same_host = states.boot_id == read_boot_id();
   std::erase_if(states.files, [&](const auto& file) {
     return file.second.is_host_local ? !is_same_host : scope == FileScope::host_local;
@@ -217,15 +223,19 @@ FileStates read_visible_states(const std::filesystem::path& path, FileScope scop
   return states;
 }
 
+FileStates read_visible_states(const std::filesystem::path& path, FileScope scope) {
+  return select_visible_states(UndoDirectory::read_value<FileStates>(path), scope);
+}
+
 // Returns the last visible states before a barrier, and their own barrier.
 std::pair<uint64_t, FileStates> read_earlier_states(const UndoDirectory& journal,
-                                                    uint64_t barrier_count, FileScope scope) {
-  const std::vector<UndoDirectory::Entry> entries =
-      journal.list_entries(scope == FileScope::all ? kGenerationExtension : kStatesExtension, 0);
+                                                    uint64_t barrier_count,
+                                                    std::string_view extension) {
+  const std::vector<UndoDirectory::Entry> entries = journal.list_entries(extension, 0);
   for (auto entry = entries.rbegin(); entry != entries.rend(); ++entry) {
     if (entry->barrier_count >= barrier_count) continue;
     try {
-      FileStates states = read_visible_states(entry->path, scope);
+      FileStates states = read_visible_states(entry->path, FileScope::all);
       if (!states.files.empty()) return {entry->barrier_count, std::move(states)};
     } catch (const DamagedSnapshot&) {
       continue;
@@ -258,7 +268,7 @@ std::string compare_states(const UndoDirectory& journal, uint64_t barrier_count,
         {path, has_checksums(state), state.is_prefix ? std::optional(state.size) : std::nullopt});
   }
   const std::map<std::string, FileState> present_states =
-      StateReader({journal, barrier_count, barrier_count}, states, /*trusts_records=*/false)
+      StateReader({journal, barrier_count, barrier_count}, states, std::nullopt)
           .read_states(std::move(requests));
   for (const auto& [path, state] : states.files) {
     const auto present = present_states.find(path);
@@ -271,10 +281,9 @@ std::string compare_states(const UndoDirectory& journal, uint64_t barrier_count,
   return {};
 }
 
-}  // namespace
-
-FileStates describe_used_files(const UndoDirectory& journal, uint64_t barrier_count,
-                               const ImageSet& images, FileScope scope) {
+// `extension` is that of the earlier states.
+FileStates describe_files(const UndoDirectory& journal, uint64_t barrier_count,
+                          const ImageSet& images, FileScope scope, std::string_view extension) {
   std::deque<FileRequest> requests;
   for (const auto& [path, use] : list_used_files(journal, images))
     requests.push_back({path, use != FileUse::input});
@@ -290,10 +299,48 @@ FileStates describe_used_files(const UndoDirectory& journal, uint64_t barrier_co
       return !is_host_local_path(std::filesystem::path(request.path).parent_path());
     });
   if (requests.empty()) return {read_boot_id()};
-  const auto [earlier_barrier_count, earlier] = read_earlier_states(journal, barrier_count, scope);
-  StateReader reader({journal, barrier_count, earlier_barrier_count}, earlier,
-                     journal.find_incomplete_mark(earlier_barrier_count).empty());
+  const auto [earlier_barrier_count, earlier] =
+      read_earlier_states(journal, barrier_count, extension);
+  std::optional<FileScope> recorded_scope;
+  if (journal.find_incomplete_mark(earlier_barrier_count).empty())
+    recorded_scope = extension == kGenerationExtension ? FileScope::all : FileScope::host_local;
+  StateReader reader({journal, barrier_count, earlier_barrier_count}, earlier, recorded_scope);
   return {read_boot_id(), reader.read_states(std::move(requests))};
+}
+
+}  // namespace
+
+FileStates describe_used_files(const UndoDirectory& journal, uint64_t barrier_count,
+                               const ImageSet& images) {
+  return describe_files(journal, barrier_count, images, FileScope::all, kGenerationExtension);
+}
+
+void store_node_states(const std::filesystem::path& snapshot_directory, uint64_t barrier_count,
+                       ImageSet& images) {
+  const UndoDirectory journal(snapshot_directory);
+  const bool is_local_journal = is_host_local_path(journal.get_path());
+  const FileStates states =
+      describe_files(journal, barrier_count, images,
+                     is_local_journal ? FileScope::all : FileScope::host_local, kStatesExtension);
+  if (states.files.empty() && !is_local_journal) return;
+  const std::string name = journal.add_entry(barrier_count, kStatesExtension, encode_value(states));
+  if (!is_local_journal) return;
+  UndoHeads(journal).create_file();
+  const uint64_t disk_id = read_disk_id(snapshot_directory);
+  for (RankImage& image : images.images) {
+    image.disk_id = disk_id;
+    image.states_name = name;
+  }
+  if (!states.files.empty()) images.file_states = {encode_value(states)};
+}
+
+std::string find_changed_file(const UndoDirectory& journal, uint64_t barrier_count,
+                              const ImageSet& images, FileScope scope) {
+  FileStates states;
+  for (const Bytes& encoding : images.file_states)
+    states.files.merge(
+        select_visible_states(decode_value<FileStates>(encoding).value(), scope).files);
+  return compare_states(journal, barrier_count, states);
 }
 
 std::string find_changed_file(const UndoDirectory& journal, uint64_t barrier_count,

@@ -40,12 +40,19 @@ struct FileStates {
 enum class FileScope : uint8_t { all, host_local };
 
 // Describes the regular files that the ranks of `images` have used. It takes the unchanged
-// checksums from the journal's last states of that scope.
+// checksums from the last generation.
 FileStates describe_used_files(const UndoDirectory& journal, uint64_t barrier_count,
-                               const ImageSet& images, FileScope scope);
-// Says how one file differs from its state in the journal, or returns an empty string. It ignores
-// the own disks of other hosts.
+                               const ImageSet& images);
+// For the images of one node in a job on several hosts. Stores the states of the files that the
+// coordinator may not see or know. For a journal on this host's own disk, it completes `images`.
+void store_node_states(const std::filesystem::path& snapshot_directory, uint64_t barrier_count,
+                       ImageSet& images);
+
+// These two say how one file differs from its state in the journal or in `images`, or return an
+// empty string. They ignore the own disks of other hosts.
 std::string find_changed_file(const UndoDirectory& journal, uint64_t barrier_count,
                               const SnapshotProcesses& processes, FileScope scope);
+std::string find_changed_file(const UndoDirectory& journal, uint64_t barrier_count,
+                              const ImageSet& images, FileScope scope);
 
 }  // namespace tidemark

@@ -6,8 +6,9 @@ namespace tidemark {
 namespace {
 
 bool changes_name(UndoAction action) {
-  return action == UndoAction::remove_path || action == UndoAction::restore_link ||
-         action == UndoAction::restore_file || action == UndoAction::reverse_rename;
+  return action == UndoAction::remove_path || action == UndoAction::restore_symbolic_link ||
+         action == UndoAction::restore_link || action == UndoAction::restore_file ||
+         action == UndoAction::reverse_rename;
 }
 
 }  // namespace
@@ -65,6 +66,8 @@ JournalView::Location JournalView::locate_file(const std::string& path) const {
       }
     } else if (is_file && record.action == UndoAction::restore_link) {
       return {{journal_.get_path() / record.other_path}, location.identity};
+    } else if (record.action == UndoAction::restore_symbolic_link) {
+      return {.link_target = is_file ? record.other_path : ""};
     } else if (is_file) {
       return {{}, location.identity, /*is_copied=*/true};
     }

@@ -23,6 +23,8 @@ class JournalView {
     std::optional<InodeIdentity> identity;
     // The file was removed, and the records have all its bytes.
     bool is_copied = false;
+    // It is set if the file was a symbolic link, and a record has its target.
+    std::string link_target;
     bool operator==(const Location&) const = default;
   };
   // What a record of the action restore_bytes has saved.

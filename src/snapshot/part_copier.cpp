@@ -29,7 +29,8 @@ class PartCopy : public std::enable_shared_from_this<PartCopy> {
     calls_.call_node<ChunkReply>(
         request_.source,
         ChunkRequest{request_.part.file_name, offset_,
-                     std::min(kChunkSizeBytes, request_.part.size_bytes - offset_)},
+                     std::min(kChunkSizeBytes, request_.part.size_bytes - offset_),
+                     request_.is_for_resume},
         [self = shared_from_this()](const ChunkReply& reply) { self->handle_chunk(reply); });
   }
 
@@ -56,7 +57,11 @@ class PartCopy : public std::enable_shared_from_this<PartCopy> {
     file.sync_to_disk();
     PartDescription copy = request_.part;
     copy.file_name = temporary_name_;
-    Part(directory_, copy).verify_pages();
+    if (parse_file_name(request_.part.file_name).value().kind == SnapshotFileKind::image) {
+      open_image_file(directory_, {copy.file_name, copy.size_bytes, copy.index_checksum});
+    } else {
+      Part(directory_, copy).verify_pages();
+    }
     std::filesystem::rename(directory_ / temporary_name_, directory_ / request_.part.file_name);
     sync_directory(directory_);
     return {};
@@ -76,6 +81,11 @@ class PartCopy : public std::enable_shared_from_this<PartCopy> {
 };
 
 }  // namespace
+
+PartDescription describe_image_copy(const ImageFileDescription& file) {
+  return {
+      .file_name = file.file_name, .size_bytes = file.size_bytes, .index_checksum = file.checksum};
+}
 
 ChunkReply read_part_chunk(const std::filesystem::path& directory,
                            const ChunkRequest& request) try {

@@ -5,6 +5,8 @@
 
 namespace tidemark {
 
+// A file of an image is copied like a part.
+PartDescription describe_image_copy(const ImageFileDescription& file);
 // Answers a ChunkRequest from `directory`. It blocks, and returns errors in the reply.
 ChunkReply read_part_chunk(const std::filesystem::path& directory, const ChunkRequest& request);
 

@@ -100,7 +100,9 @@ struct Inventory {
 struct CopyRequest {
   PartDescription part;
   NodeId source{};
-  TIDEMARK_FIELDS(part, source)
+  // As in ChunkRequest.
+  bool is_for_resume = false;
+  TIDEMARK_FIELDS(part, source, is_for_resume)
 };
 
 struct CopyReply {
@@ -114,7 +116,9 @@ struct ChunkRequest {
   std::string file_name;
   uint64_t offset = 0;
   uint64_t size_bytes = 0;
-  TIDEMARK_FIELDS(file_name, offset, size_bytes)
+  // The file is in the --resume directory instead.
+  bool is_for_resume = false;
+  TIDEMARK_FIELDS(file_name, offset, size_bytes, is_for_resume)
 };
 
 struct ChunkReply {
@@ -139,6 +143,61 @@ struct StopCancellation {
   TIDEMARK_FIELDS()
 };
 
+// The next six are for images on the hosts' own disks; see local_journal.h.
+// Reply: DiskSurvey, of the --resume directory. The node verifies the images that it has.
+struct DiskQuery {
+  std::string manifest_name;
+  uint64_t barrier_count = 0;
+  // As in SnapshotProcesses.
+  std::string image_set;
+  TIDEMARK_FIELDS(manifest_name, barrier_count, image_set)
+};
+
+struct DiskSurvey {
+  uint64_t disk_id = 0;
+  // Both by file name.
+  std::set<std::string> intact_images;
+  std::map<std::string, std::string> damage;
+  // Why this disk's journal does not lead to the generation, or empty.
+  std::string journal_damage;
+  // The reason of one MarkRequest since the barrier, by its disk.
+  std::map<uint64_t, std::string> shared_marks;
+  std::map<uint64_t, std::string> own_marks;
+  TIDEMARK_FIELDS(disk_id, intact_images, damage, journal_damage, shared_marks, own_marks)
+};
+
+// To one node of each disk. Reply: RollbackReply.
+struct RollbackRequest {
+  std::string manifest_name;
+  std::string manifest_text;
+  // As in ProcessRequest.
+  bool needs_rollback = false;
+  TIDEMARK_FIELDS(manifest_name, manifest_text, needs_rollback)
+};
+
+// As in ProcessOutcome.
+struct RollbackReply {
+  std::string error;
+  std::string unverified_reason;
+  TIDEMARK_FIELDS(error, unverified_reason)
+};
+
+// Only the journal of `disk_id` can undo a change after this barrier. Reply: CopyReply.
+struct MarkRequest {
+  uint64_t barrier_count = 0;
+  uint64_t disk_id = 0;
+  std::string reason;
+  // Otherwise it concerns only files on that host's own disks.
+  bool is_shared = true;
+  TIDEMARK_FIELDS(barrier_count, disk_id, reason, is_shared)
+};
+
+// All changes after this barrier are undone. Reply: Acknowledgement.
+struct MarkRemoval {
+  uint64_t barrier_count = 0;
+  TIDEMARK_FIELDS(barrier_count)
+};
+
 struct Acknowledgement {
   TIDEMARK_FIELDS()
 };
@@ -151,8 +210,10 @@ struct PeerError {
 
 using PeerRequest =
     std::variant<ManifestQuery, PartQuery, PlanRequest, ImageRequest, PublishRequest,
-                 SnapshotResult, StopCancellation, CopyRequest, ChunkRequest>;
-using PeerReply = std::variant<ManifestList, PartList, ResumePlan, ImageReply, Inventory,
-                               Acknowledgement, PeerError, CopyReply, ChunkReply>;
+                 SnapshotResult, StopCancellation, CopyRequest, ChunkRequest, DiskQuery,
+                 RollbackRequest, MarkRequest, MarkRemoval>;
+using PeerReply =
+    std::variant<ManifestList, PartList, ResumePlan, ImageReply, Inventory, Acknowledgement,
+                 PeerError, CopyReply, ChunkReply, DiskSurvey, RollbackReply>;
 
 }  // namespace tidemark

@@ -4,6 +4,8 @@
 #include <fmt/ranges.h>
 #include <sys/stat.h>
 
+#include <algorithm>
+
 #include "common/checksum.h"
 #include "common/files.h"
 #include "common/serialization.h"
@@ -37,6 +39,7 @@ void ImageSet::merge_images(const ImageSet& other) {
     return;
   }
   images.insert(images.end(), other.images.begin(), other.images.end());
+  std::ranges::copy(other.file_states, std::back_inserter(file_states));
   path_uses.insert(other.path_uses.begin(), other.path_uses.end());
   if (missing_reason.empty()) missing_reason = other.missing_reason;
   if (missing_reason.empty() && build_id != other.build_id)

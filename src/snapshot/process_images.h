@@ -30,7 +30,12 @@ struct RankImage {
   StreamOffsets checkpoint_streams;
   // The job has read and printed this much.
   StreamOffsets final_streams;
-  TIDEMARK_FIELDS(rank, commit_count, checkpoint, log, checkpoint_streams, final_streams)
+  // These two are set if the journal is on the host's own disk: see read_disk_id(). It leads back
+  // to this image while it has this file of FileStates.
+  uint64_t disk_id = 0;
+  std::string states_name;
+  TIDEMARK_FIELDS(rank, commit_count, checkpoint, log, checkpoint_streams, final_streams, disk_id,
+                  states_name)
 };
 
 // The images of one node, or of all.
@@ -44,7 +49,9 @@ struct ImageSet {
   uint64_t build_id = 0;
   // The result of summarize_path_uses() for each rank.
   std::set<PathUse> path_uses;
-  TIDEMARK_FIELDS(images, missing_reason, command, options, build_id, path_uses)
+  // For journals on the hosts' own disks: each node's encoded FileStates, which outlast its disk.
+  std::vector<Bytes> file_states;
+  TIDEMARK_FIELDS(images, missing_reason, command, options, build_id, path_uses, file_states)
 
   bool is_empty() const { return images.empty() && missing_reason.empty(); }
   void merge_images(const ImageSet& other);

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "snapshot/part_copier.h"
+
 namespace tidemark {
 
 Publication::Publication(std::filesystem::path directory, const Manifest& manifest,
@@ -20,6 +22,11 @@ Publication::Publication(std::filesystem::path directory, const Manifest& manife
   if (!manifest.processes) return;
   std::ranges::copy(manifest.processes->file_names, std::back_inserter(part_names));
   missing_image_reason_ = manifest.processes->missing_reason;
+  if (!manifest.processes->has_images() || manifest.is_directory_shared) return;
+  for (const RankImage& image : decode_image_set(manifest.processes->image_set).images) {
+    parts_.push_back(describe_image_copy(image.checkpoint));
+    parts_.push_back(describe_image_copy(image.log));
+  }
 }
 
 PublishRequest Publication::build_request() const {

@@ -52,6 +52,7 @@ class Publication {
   // See SnapshotProcesses::missing_reason.
   std::string missing_image_reason_;
   Inventory total_;
+  // With the files of the images, unless the directory is shared.
   std::vector<PartDescription> parts_;
   // The intact parts in each node's directory.
   std::map<NodeId, std::set<std::string>> node_parts_;

@@ -129,19 +129,23 @@ void ResumePlanner::check_processes() {
         "with --ignore-images",
         reason, errors_));
   }
-  settings_.prepare_processes({plan_.manifest_name, manifest_, newest_checksum_, needs_rollback_},
-                              [this](const ProcessOutcome& outcome) {
-                                if (!outcome.error.empty()) return on_error_(outcome.error);
-                                plan_.has_images = true;
-                                plan_.unverified_reason = outcome.unverified_reason;
-                                if (outcome.damage.empty()) return finish_plan();
-                                errors_ += "; " + outcome.damage;
-                                try {
-                                  try_newest_generation();
-                                } catch (const std::exception& error) {
-                                  on_error_(error.what());
-                                }
-                              });
+  const ProcessRequest request{plan_.manifest_name, manifest_, newest_checksum_, needs_rollback_};
+  const ProcessHandler on_prepared = std::bind_front(&ResumePlanner::handle_outcome, this);
+  if (manifest_.is_directory_shared) return settings_.prepare_processes(request, on_prepared);
+  local_rollbacks_.emplace_back(calls_, settings_.prepare_processes, request, on_prepared);
+}
+
+void ResumePlanner::handle_outcome(const ProcessOutcome& outcome) try {
+  if (!outcome.error.empty()) return on_error_(outcome.error);
+  plan_.has_images = true;
+  plan_.unverified_reason = outcome.unverified_reason;
+  if (outcome.damage.empty()) return finish_plan();
+  if (!outcome.absent_file_name.empty() && !settings_.absent_nodes.empty())
+    return await_absent_nodes(outcome.absent_file_name);
+  errors_ += "; " + outcome.damage;
+  try_newest_generation();
+} catch (const std::exception& error) {
+  on_error_(error.what());
 }
 
 bool ResumePlanner::has_candidate_with_images() const {

@@ -1,32 +1,11 @@
 #pragma once
 
 #include <asio/steady_timer.hpp>
+#include <list>
 
-#include "snapshot/peer_calls.h"
+#include "snapshot/local_rollback.h"
 
 namespace tidemark {
-
-// A generation with images whose parts are intact.
-struct ProcessRequest {
-  std::string manifest_name;
-  Manifest manifest;
-  // As in ResumePlan.
-  uint64_t newest_checksum = 0;
-  // No worker of this job has started.
-  bool needs_rollback = false;
-};
-
-// At most one member is not empty.
-struct ProcessOutcome {
-  // The previous generation may be intact.
-  std::string damage;
-  // The job must end.
-  std::string error;
-  // As in ResumePlan.
-  std::string unverified_reason;
-};
-
-using ProcessHandler = std::function<void(ProcessOutcome)>;
 
 // At the coordinator, for one epoch: finds the newest generation of which every part is intact on
 // some member. Errors reach PeerCalls::Handlers::on_error.
@@ -40,9 +19,8 @@ class ResumePlanner {
     std::vector<NodeId> absent_nodes;
     // Until then, a plan that lacks a part waits for an epoch with those nodes.
     asio::steady_timer::time_point join_deadline;
-    // Verifies the images, and rolls the files back. It never calls back synchronously, nor after
-    // the end of the epoch. If it is empty, the ranks start in main.
-    std::function<void(const ProcessRequest&, ProcessHandler)> prepare_processes;
+    // Verifies the images, and rolls the files back. If it is empty, the ranks start in main.
+    ProcessPreparer prepare_processes;
   };
 
   // `on_error` reports that `join_deadline` has passed, or that the processes cannot continue.
@@ -70,6 +48,7 @@ class ResumePlanner {
   PartQuery list_missing_parts() const;
   void finish_generation();
   void check_processes();
+  void handle_outcome(const ProcessOutcome& outcome);
   bool has_candidate_with_images() const;
   void finish_plan();
   void await_absent_nodes(const std::string& part_name);
@@ -90,6 +69,8 @@ class ResumePlanner {
   std::string errors_;
   Manifest manifest_;
   ResumePlan plan_;
+  // One for each generation that was tried.
+  std::list<LocalRollback> local_rollbacks_;
   size_t open_query_count_ = 0;
   bool is_complete_ = false;
   bool needs_rollback_ = false;

@@ -110,8 +110,11 @@ void UndoDirectory::remove_unused_entries(uint64_t barrier_count) const {
   if (!fs::exists(path_)) return;
   const std::vector<SnapshotFileName> manifests = list_manifests(path_.parent_path());
   uint64_t first_barrier_count = barrier_count;
-  for (const Entry& entry : list_entries(kGenerationExtension, 0)) {
-    if (entry.barrier_count >= barrier_count) break;
+  // Only the coordinator's journal has the first kind.
+  std::vector<Entry> entries = list_entries(kGenerationExtension, 0);
+  std::ranges::copy(list_entries(kStatesExtension, 0), std::back_inserter(entries));
+  for (const Entry& entry : entries) {
+    if (entry.barrier_count >= barrier_count) continue;
     if (std::ranges::count(manifests, entry.barrier_count, &SnapshotFileName::barrier_count) == 0) {
       fs::remove(entry.path);
     } else {
@@ -134,13 +137,19 @@ bool UndoDirectory::try_remove_all_entries(bool can_supersede) const {
   return true;
 }
 
-void UndoDirectory::add_recreated_file(uint64_t barrier_count, uint64_t inode) const {
-  const File file(path_ / fmt::format("{}-{}.recreated", barrier_count, inode), O_WRONLY | O_CREAT);
+void UndoDirectory::add_recreated_file(uint64_t barrier_count, const RecreatedFile& file) const {
+  create_private_directory(path_);
+  const File entry(path_ / format_recreated_file(barrier_count, file), O_WRONLY | O_CREAT);
   sync_directory(path_);
 }
 
-bool UndoDirectory::is_recreated_file(uint64_t inode) const {
-  return std::ranges::count(list_entries(".recreated", 0), inode, &Entry::number) != 0;
+std::vector<RecreatedFile> UndoDirectory::list_recreated_files() const {
+  std::vector<RecreatedFile> files;
+  for (const Entry& entry : list_entries(".recreated", 0)) {
+    if (const auto file = parse_recreated_file(entry.path.filename().c_str()))
+      files.push_back(*file);
+  }
+  return files;
 }
 
 void UndoDirectory::mark_incomplete(uint64_t barrier_count, const std::string& reason) const {

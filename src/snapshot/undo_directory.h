@@ -59,9 +59,10 @@ class UndoDirectory {
   // uses the journal. With `can_supersede`, one whose file locks do not reach this host is ended.
   bool try_remove_all_entries(bool can_supersede) const;
 
-  // The records of a removed file also apply to the copy that a rollback has made of it.
-  void add_recreated_file(uint64_t barrier_count, uint64_t inode) const;
-  bool is_recreated_file(uint64_t inode) const;
+  // The records and the images of a removed file also apply to the copy that a rollback has made of
+  // it.
+  void add_recreated_file(uint64_t barrier_count, const RecreatedFile& file) const;
+  std::vector<RecreatedFile> list_recreated_files() const;
 
   // After this, every resume from `barrier_count` or an earlier one is unverified.
   void mark_incomplete(uint64_t barrier_count, const std::string& reason) const;

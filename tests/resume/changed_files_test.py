@@ -5,10 +5,9 @@ import shutil
 from itertools import dropwhile
 from pathlib import Path
 
-from languages_test import PYTHON_EXECUTABLE
 from refusal_test import UNVERIFIED_PATTERN
-from sandbox import (SHARED_DIRECTORY, SNAPSHOT_DIRECTORY, TESTS_DIRECTORY, Attempt,
-                     ResumeTestCase, hosts, run_in_sandbox)
+from sandbox import (SHARED_DIRECTORY, SNAPSHOT_DIRECTORY, Attempt, ResumeTestCase, hosts,
+                     run_in_sandbox)
 
 
 def edit_in_place(path):
@@ -27,10 +26,6 @@ def list_records():
 
 
 class ChangedFilesTest(ResumeTestCase):
-    def select_program(self, function_name):
-        shutil.copy(TESTS_DIRECTORY / "resume/programs/file_user.py", SHARED_DIRECTORY)
-        self.command = [PYTHON_EXECUTABLE, "../file_user.py", function_name]
-
     def prepare_older_files(self):
         self.select_program("use_older_files")
         for path in (SHARED_DIRECTORY / directory / name for directory in ("work", "reference")

@@ -2,11 +2,10 @@
 
 import os
 import shutil
-import subprocess
 from pathlib import Path
 
 from sandbox import (SHARED_DIRECTORY, SNAPSHOT_DIRECTORY, STOPPED_STATUS, ResumeTestCase,
-                     hosts, run_as_user, run_in_sandbox)
+                     run_as_user, run_in_sandbox)
 
 
 def list_manifests():
@@ -89,9 +88,7 @@ class ContinuationTest(ResumeTestCase):
 
     @run_in_sandbox
     def test_crash_with_snapshots_on_another_file_system(self):
-        SNAPSHOT_DIRECTORY.mkdir()
-        subprocess.run(["mount", "-t", "tmpfs", "-o", f"uid={hosts.NOBODY_ID},mode=700", "tmpfs",
-                        SNAPSHOT_DIRECTORY], check=True)
+        self.mount_snapshot_directory()
         # The second rollback meets the copies that the first has made of removed files.
         self.crash_job(3, 5)
         self.set_holds(5)
@@ -102,6 +99,36 @@ class ContinuationTest(ResumeTestCase):
         self.set_holds()
         self.expect_exit(self.resume_job(2), 0, "using the previous generation")
         self.expect_exact_files()
+
+    @run_in_sandbox
+    def test_open_files_and_directory_are_removed_after_snapshot(self):
+        self.select_program("remove_open_files")
+        self.crash_job(4)
+        # The second rollback replaces the copies that the first has made.
+        self.set_holds(8)
+        attempt = self.resume_job(2)
+        attempt.wait_for_hold(8)
+        attempt.kill_hosts()
+        self.set_holds()
+        self.expect_exit(self.resume_job(2), 0)
+        self.expect_exact_files()
+
+    def check_crash_of_program(self, function_name):
+        self.select_program(function_name)
+        self.crash_job(4)
+        self.expect_exit(self.resume_job(2), 0, "the files are rolled back")
+        self.expect_exact_files()
+
+    @run_in_sandbox
+    def test_longest_names_and_paths_are_rolled_back(self):
+        self.check_crash_of_program("use_long_names")
+        paths = SNAPSHOT_DIRECTORY.glob("rolled-back/*/long-path-*/path")
+        self.assertIn("/srv/shared/work/" + "n" * 255, [path.read_text() for path in paths])
+
+    @run_in_sandbox
+    def test_symbolic_link_on_another_file_system_is_rolled_back(self):
+        self.mount_snapshot_directory()
+        self.check_crash_of_program("replace_symbolic_link")
 
     @run_in_sandbox
     def test_crash_of_a_wrapper_with_tee(self):

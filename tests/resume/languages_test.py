@@ -2,11 +2,10 @@
 
 import os
 
-from sandbox import ResumeTestCase, run_in_sandbox
+from sandbox import PYTHON_EXECUTABLE, ResumeTestCase, run_in_sandbox
 
 # Other seeds give a longer campaign.
 SEED = os.environ.get("TIDEMARK_FAULT_SEED", "1")
-PYTHON_EXECUTABLE = os.environ.get("TIDEMARK_TEST_PYTHON") or "/usr/bin/python3"
 PYTHON_COMMAND = [PYTHON_EXECUTABLE, "../solver.py", SEED]
 
 

@@ -25,6 +25,7 @@ STOPPED_STATUS = 75
 SKIPPED_INODE_COUNT = 30_000
 SHARED_DIRECTORY = Path("/srv/shared")
 SNAPSHOT_DIRECTORY = SHARED_DIRECTORY / "snapshots"
+PYTHON_EXECUTABLE = os.environ.get("TIDEMARK_TEST_PYTHON") or "/usr/bin/python3"
 ENVIRONMENT = {"PATH": "/srv/prefix/bin:/usr/bin:/bin:/usr/sbin:/sbin", "HOME": "/srv/shared/home",
                "PYTHONPATH": "/srv/shared/python", "PYTHONDONTWRITEBYTECODE": "1",
                "OMP_WAIT_POLICY": "passive", "TIDEMARK_SECRET": "0123456789abcdef" * 2}
@@ -69,6 +70,7 @@ class Attempt:
         input_path = self.log_path.with_suffix(".input")
         input_path.write_bytes(standard_input)
         self.has_launcher = has_launcher
+        self.request_prefix = hosts.get_user_command(False)
         arguments = ["--hosts", ",".join(host.address for host in self.hosts),
                      "--workers", str(WORKER_COUNT), "--run-directory", str(self.run_directory),
                      "--membership-directory", "/srv/shared/membership", *options, "--", *command]
@@ -135,7 +137,7 @@ class Attempt:
 
     def start_request(self, *options):
         return subprocess.Popen(
-            [*hosts.get_user_command(False), "tidemark", "snapshot", "--timeout",
+            [*self.request_prefix, "tidemark", "snapshot", "--timeout",
              str(TIMEOUT_SECONDS), "--run-directory", self.run_directory, *options],
             env=ENVIRONMENT, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True)
 
@@ -173,6 +175,16 @@ class ResumeTestCase(unittest.TestCase):
             shutil.chown(path, hosts.NOBODY_ID, hosts.NOBODY_ID)
         Path("/srv/control/login_environment").write_text(
             " ".join(f"{name}={value}" for name, value in ENVIRONMENT.items()))
+
+    def select_program(self, function_name):
+        shutil.copy(TESTS_DIRECTORY / "resume/programs/file_user.py", SHARED_DIRECTORY)
+        self.command = [PYTHON_EXECUTABLE, "../file_user.py", function_name]
+
+    def mount_snapshot_directory(self):
+        """Puts it on another file system than the outputs."""
+        SNAPSHOT_DIRECTORY.mkdir()
+        subprocess.run(["mount", "-t", "tmpfs", "-o", f"uid={hosts.NOBODY_ID},mode=700", "tmpfs",
+                        SNAPSHOT_DIRECTORY], check=True)
 
     def set_holds(self, *steps):
         for step in steps:

@@ -99,9 +99,7 @@ NodeRuntime::NodeRuntime(const NodeOptions& options, const FileDescriptor& liste
                   [this](std::string part) {
                     processes_.get_exporter().handle_part_written(std::move(part));
                   },
-                  [this](uint64_t barrier_count, bool stops_job) {
-                    processes_.begin_snapshot(barrier_count, stops_job);
-                  },
+                  [this](uint64_t barrier_count) { processes_.begin_snapshot(barrier_count); },
                   [this](const std::string& reason) { end_job(kStoppedJobStatus, reason); }}),
       membership_(io_context_, listener, store,
                   {.transport = build_transport_options(options, self_.incarnation),
@@ -145,7 +143,8 @@ NodeRuntime::NodeRuntime(const NodeOptions& options, const FileDescriptor& liste
   snapshots_.connect_peers(
       transport_, {[this](const auto& continuation) { protocol_.run_continuation(continuation); },
                    [this](const std::string& reason) { end_job(1, reason); },
-                   std::bind_front(&ProcessResumer::prepare_processes, &processes_.get_resumer())});
+                   std::bind_front(&ProcessResumer::prepare_processes, &processes_.get_resumer()),
+                   [&state = store_.get_node_state()] { return find_termination(state); }});
   schedule_tick();
 }
 

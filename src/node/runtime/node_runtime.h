@@ -142,9 +142,9 @@ class NodeRuntime final : private NodeHost {
                                 std::bind_front(&NodeRuntime::send_pieces, this)};
   StencilService& stencils_ = stencil_runner_.get_service();
   WorkerSupervisor workers_;
-  ProcessSnapshots processes_{
-      {io_context_, options_, launcher_, store_.get_descriptor()},
-      {protocol_, replays_, workers_, resume_point_, store_.get_node_state(), journal_ownership_}};
+  ProcessSnapshots processes_{{io_context_, options_, launcher_, store_.get_descriptor()},
+                              {protocol_, replays_, workers_, resume_point_,
+                               store_.get_node_state(), journal_ownership_, snapshots_}};
   SetupGate setup_gate_{
       io_context_, [this](Rank rank) { protocol_.handle_request(rank, SetupEffectRequest{}); }};
   std::optional<CommonDirectoryWatcher> directory_watcher_;

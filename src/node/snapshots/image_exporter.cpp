@@ -110,24 +110,21 @@ void ImageExporter::advance_exports() {
 }
 
 void ImageExporter::write_local_states() {
-  disk_thread_.post_task_with_continuation(
-      [this, journal = UndoDirectory(options_.snapshots.directory), images = snapshot_->images,
-       barrier_count = snapshot_->barrier_count, weak_snapshot = std::weak_ptr(snapshot_)] {
-        std::string error;
-        try {
-          const FileStates states =
-              describe_used_files(journal, barrier_count, images, FileScope::host_local);
-          if (!states.files.empty())
-            journal.add_entry(barrier_count, kStatesExtension, encode_value(states));
-        } catch (const std::exception& exception) {
-          error = exception.what();
-        }
-        return [this, error, weak_snapshot] {
-          if (weak_snapshot.expired()) return;
-          if (snapshot_->images.missing_reason.empty()) snapshot_->images.missing_reason = error;
-          report_part();
-        };
-      });
+  disk_thread_.post_task_with_continuation([this, directory = options_.snapshots.directory,
+                                            images = snapshot_->images,
+                                            barrier_count = snapshot_->barrier_count,
+                                            weak_snapshot = std::weak_ptr(snapshot_)]() mutable {
+    try {
+      store_node_states(directory, barrier_count, images);
+    } catch (const std::exception& exception) {
+      if (images.missing_reason.empty()) images.missing_reason = exception.what();
+    }
+    return [this, images, weak_snapshot] {
+      if (weak_snapshot.expired()) return;
+      snapshot_->images = images;
+      report_part();
+    };
+  });
 }
 
 void ImageExporter::write_image(Rank rank, const Source& source) {

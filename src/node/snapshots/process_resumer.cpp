@@ -5,8 +5,10 @@
 
 #include <thread>
 
+#include "common/files.h"
 #include "node/snapshots/image_exporter.h"
 #include "snapshot/directory.h"
+#include "snapshot/local_journal.h"
 
 namespace tidemark {
 namespace {
@@ -48,7 +50,12 @@ struct ProcessResumer::Context {
   // The same for the lease of `rollback_lock` too.
   void await_rollback_lease(Preparation& preparation) const;
   void lock_exclusively(Preparation& preparation);
+  // Follows lock_exclusively() in a shared directory.
+  void check_generation(const Preparation& preparation) const;
+  // Applies the records, and the truncations of the tee files of `images`.
+  void apply_rollback(Preparation& preparation, const std::vector<RankImage>& images) const;
   void roll_back_files(Preparation& preparation);
+  void roll_back_own_disk(Preparation& preparation);
   void check_files(const Preparation& preparation) const;
   void lock_shared(bool has_images) const;
   // Precedes the start of a worker whose changes the resumed directory's journal will not have.
@@ -134,14 +141,18 @@ void ProcessResumer::Context::lock_exclusively(Preparation& preparation) {
     if (attempt_count++ * kLockPollInterval == std::chrono::seconds(1))
       spdlog::warn("{}; waiting until the start timeout", reason);
   }
-  // That job may have written a snapshot meanwhile, or rolled back to an earlier one.
+  preparation.rollback.emplace(directory, preparation.get_barrier_count());
+}
+
+void ProcessResumer::Context::check_generation(const Preparation& preparation) const {
+  const UndoDirectory journal(directory);
+  // Another job may have written a snapshot meanwhile, or rolled back to an earlier one.
   if (!journal.has_generation(preparation.get_processes()) ||
       list_manifests(directory).front().id != preparation.request.newest_checksum) {
     throw std::runtime_error(
         fmt::format("another job has changed {} since this job started; repeat the command",
                     directory.string()));
   }
-  preparation.rollback.emplace(directory, preparation.get_barrier_count());
   if (preparation.rollback->get_record_count() != 0 &&
       !journal.is_original(preparation.get_processes())) {
     throw std::runtime_error(fmt::format(
@@ -161,19 +172,44 @@ void ProcessResumer::Context::check_files(const Preparation& preparation) const 
   if (!reason.empty()) journal.mark_incomplete(barrier_count, reason);
 }
 
+void ProcessResumer::Context::apply_rollback(Preparation& preparation,
+                                             const std::vector<RankImage>& images) const {
+  FileRollback& rollback = preparation.rollback.value();
+  for (const RankImage& image : images) {
+    const std::optional<WrapperState>& wrapper = image.checkpoint_streams.wrapper;
+    if (wrapper && wrapper->tee) rollback.add_tee_file(*wrapper->tee);
+  }
+  rollback.apply_records(preparation.get_processes(), [&] { await_rollback_lease(preparation); });
+  // The other disks may still be rolled back, so a later stage checks the shared files.
+  if (preparation.request.stage == ProcessStage::all) check_files(preparation);
+  while (rollback_lock->try_lock_shared() != DirectoryLock::Result::locked)
+    await_rollback_lease(preparation);
+}
+
+void ProcessResumer::Context::roll_back_own_disk(Preparation& preparation) {
+  if (preparation.request.needs_rollback) {
+    lock_exclusively(preparation);
+    std::vector<RankImage> images = preparation.images.images;
+    std::erase_if(images, [disk_id = read_disk_id(directory)](const RankImage& image) {
+      return image.disk_id != disk_id;
+    });
+    apply_rollback(preparation, images);
+    if (const fs::path path = preparation.rollback.value().get_backup_directory();
+        fs::exists(path)) {
+      spdlog::warn("the files of {} are rolled back, and their later contents are in {}",
+                   get_host_name(), path.string());
+    }
+  }
+  preparation.unverified_reason =
+      UndoDirectory(directory).find_incomplete_mark(preparation.get_barrier_count());
+}
+
 void ProcessResumer::Context::roll_back_files(Preparation& preparation) {
   const UndoDirectory journal(directory);
   const uint64_t barrier_count = preparation.get_barrier_count();
   if (preparation.rollback) {
-    FileRollback& rollback = *preparation.rollback;
-    for (const RankImage& image : preparation.images.images) {
-      const std::optional<WrapperState>& wrapper = image.checkpoint_streams.wrapper;
-      if (wrapper && wrapper->tee) rollback.add_tee_file(*wrapper->tee);
-    }
-    rollback.apply_records(preparation.get_processes(), [&] { await_rollback_lease(preparation); });
-    check_files(preparation);
-    while (rollback_lock->try_lock_shared() != DirectoryLock::Result::locked)
-      await_rollback_lease(preparation);
+    const FileRollback& rollback = *preparation.rollback;
+    apply_rollback(preparation, preparation.images.images);
     spdlog::warn("continuing {} processes from barrier {}{}", preparation.images.images.size(),
                  barrier_count,
                  !fs::exists(rollback.get_backup_directory())
@@ -199,6 +235,8 @@ void ProcessResumer::Context::leave_journal(uint64_t barrier_count) {
   if (options.snapshots.ignores_images) {
     journal.mark_incomplete(barrier_count, "a job has resumed from it with --ignore-images");
   } else if (!fs::equivalent(directory, options.snapshots.get_journal_directory())) {
+    for (const RecreatedFile& file : journal.list_recreated_files())
+      UndoDirectory(options.snapshots.directory).add_recreated_file(barrier_count, file);
     journal.mark_incomplete(barrier_count,
                             "a job has resumed from it with another --snapshot-directory");
   }
@@ -251,15 +289,36 @@ void ProcessResumer::prepare_processes(const ProcessRequest& request, ProcessHan
   preparation_ = std::make_shared<Preparation>();
   preparation_->request = request;
   on_prepared_ = std::move(on_prepared);
+  if (request.stage != ProcessStage::all) return prepare_on_local_disks();
   run_step(
       [](Context& context, Preparation& preparation) {
         context.verify_images(preparation);
-        if (preparation.request.needs_rollback) context.lock_exclusively(preparation);
+        if (!preparation.request.needs_rollback) return;
+        context.lock_exclusively(preparation);
+        context.check_generation(preparation);
       },
       [this] {
         started_trial_count_ = preparation_->rollback ? 0 : preparation_->images.images.size();
         start_trials();
       });
+}
+
+void ProcessResumer::prepare_on_local_disks() {
+  run_step(
+      [](Context& context, Preparation& preparation) {
+        context.check_job(preparation);
+        const ProcessStage stage = preparation.request.stage;
+        if (stage == ProcessStage::own_disk) context.roll_back_own_disk(preparation);
+        std::string& reason = preparation.unverified_reason;
+        if (stage == ProcessStage::job || !reason.empty()) return;
+        const UndoDirectory journal(context.directory);
+        const uint64_t barrier_count = preparation.get_barrier_count();
+        reason = find_changed_file(
+            journal, barrier_count, preparation.images,
+            stage == ProcessStage::own_disk ? FileScope::host_local : FileScope::all);
+        if (!reason.empty()) journal.mark_incomplete(barrier_count, reason);
+      },
+      [this] { finish_preparation({.unverified_reason = preparation_->unverified_reason}); });
 }
 
 void ProcessResumer::start_trials() {
@@ -349,8 +408,8 @@ void ProcessResumer::check_local_files(std::function<void(std::string reason)> o
         std::optional<std::string>& reason = context->local_change;
         try {
           if (!reason) {
-            reason = find_changed_file(UndoDirectory(context->directory), id.barrier_count, {},
-                                       FileScope::host_local);
+            reason = find_changed_file(UndoDirectory(context->directory), id.barrier_count,
+                                       SnapshotProcesses{}, FileScope::host_local);
           }
         } catch (const std::exception& error) {
           reason = error.what();

@@ -53,6 +53,7 @@ class ProcessResumer {
   // Runs `task` on the disk thread, and then `continuation` unless there was an error.
   void run_step(std::function<void(Context&, Preparation&)> task,
                 std::function<void()> continuation);
+  void prepare_on_local_disks();
   void start_trials();
   void start_trial(const RankImage& image);
   void finish_preparation(ProcessOutcome outcome);

@@ -12,6 +12,11 @@ std::shared_ptr<const StoredRuntime> get_runtime(const SnapshotOptions& options)
 
 }  // namespace
 
+std::optional<uint64_t> find_termination(const SharedNodeState& state) {
+  if (state.stop_scope != StopScope::job || state.snapshot_generation == 0) return std::nullopt;
+  return state.barrier_count + 1;
+}
+
 ProcessSnapshots::ProcessSnapshots(const DetachedReplay::Context& context,
                                    const Components& components)
     : options_(context.options),
@@ -34,7 +39,7 @@ void ProcessSnapshots::handle_configuration(const Configuration& configuration) 
     generation = 1;
 }
 
-void ProcessSnapshots::begin_snapshot(uint64_t barrier_count, bool) {
+void ProcessSnapshots::begin_snapshot(uint64_t barrier_count) {
   ++components_.node_state.snapshot_generation;
   exporter_.begin_snapshot(barrier_count);
 }
@@ -42,6 +47,7 @@ void ProcessSnapshots::begin_snapshot(uint64_t barrier_count, bool) {
 void ProcessSnapshots::remove_worker(Rank rank) {
   exporter_.remove_worker(rank);
   resumer_.cancel_start(rank);
+  fetches_.erase(rank);
 }
 
 bool ProcessSnapshots::starts_from_image(Rank rank) const {
@@ -58,11 +64,18 @@ bool ProcessSnapshots::try_open_image(
     resumer_.record_start_in_main();
     return false;
   }
-  resumer_.check_local_files(
-      std::bind_front(&NodeProtocol::report_unverified_result, &components_.protocol, rank));
-  resumer_.open_image(rank, start,
-                      std::bind_front(&NodeProtocol::report_path_uses, &components_.protocol),
-                      std::move(on_opened));
+  const auto open_image = [=, this,
+                           token = std::weak_ptr(fetches_[rank] = std::make_shared<bool>())] {
+    if (token.expired()) return;
+    NodeProtocol* const protocol = &components_.protocol;
+    resumer_.check_local_files(
+        std::bind_front(&NodeProtocol::report_unverified_result, protocol, rank));
+    resumer_.open_image(rank, start, std::bind_front(&NodeProtocol::report_path_uses, protocol),
+                        on_opened);
+  };
+  const ResumePoint::GenerationId& id = components_.resume_point.get_id();
+  components_.snapshots.get_image_fetcher().fetch_image(
+      {id.barrier_count, SnapshotFileKind::manifest, id.checksum}, rank, open_image);
   return true;
 }
 

@@ -3,8 +3,12 @@
 #include "channel/node_memory.h"
 #include "node/snapshots/image_exporter.h"
 #include "node/snapshots/process_resumer.h"
+#include "snapshot/snapshot_service.h"
 
 namespace tidemark {
+
+// See MarkReplicator.
+std::optional<uint64_t> find_termination(const SharedNodeState& state);
 
 // Connects the images and the undo journal of snapshots to one incarnation of a node. See
 // docs/design/process-snapshots.md.
@@ -17,6 +21,7 @@ class ProcessSnapshots {
     const ResumePoint& resume_point;
     SharedNodeState& node_state;
     std::shared_ptr<JournalOwnership> journal_ownership;
+    SnapshotService& snapshots;
   };
 
   ProcessSnapshots(const DetachedReplay::Context& context, const Components& components);
@@ -26,7 +31,7 @@ class ProcessSnapshots {
 
   void handle_configuration(const Configuration& configuration);
   // See SnapshotHost::begin_snapshot().
-  void begin_snapshot(uint64_t barrier_count, bool stops_job);
+  void begin_snapshot(uint64_t barrier_count);
   void remove_worker(Rank rank);
 
   // Whether the rank has only its image, because it has had no effect in this job.
@@ -42,6 +47,8 @@ class ProcessSnapshots {
   const Components components_;
   ImageExporter exporter_;
   ProcessResumer resumer_;
+  // The continuations of the fetches of images have weak references to these.
+  std::map<Rank, std::shared_ptr<bool>> fetches_;
 };
 
 }  // namespace tidemark

@@ -11,6 +11,7 @@
 #include "restart/descriptors/descriptor_table.h"
 #include "restart/descriptors/file_identities.h"
 #include "restart/descriptors/long_paths.h"
+#include "restart/descriptors/recreated_files.h"
 #include "restart/descriptors/scratch_root.h"
 #include "restart/paths/mount_table.h"
 #include "restart/process/translated_calls.h"
@@ -144,6 +145,11 @@ void add_device_translation(int descriptor, const FileLocation& expected) {
   }
   device_translations[device_count] = {status.st_dev, expected.device};
   ++device_count;
+}
+
+InodeIdentity get_inode_identity(const FileLocation& location) {
+  if (location.inode != 0) return {location.inode, location.birth_time_ns};
+  return {location.directory.inode, location.directory.birth_time_ns};
 }
 
 long open_scratch_file(const std::string& path, int flags, std::string& failure) {
@@ -336,7 +342,10 @@ long open_located_file(const FileLocation& location, const char* program_path, i
       if (result == -ENOENT) result = handle;
       continue;
     }
-    const bool is_found = is_same_file(location, locate_file(static_cast<int>(handle)));
+    const FileLocation present = locate_file(static_cast<int>(handle));
+    const bool is_found =
+        is_same_file(location, present) ||
+        is_recreated_file(get_inode_identity(location), get_inode_identity(present));
     if (is_found) add_device_translation(static_cast<int>(handle), location);
     if (is_found && (flags & O_PATH) != 0) return handle;
     if (is_found) result = open_new_description(handle, flags);

@@ -15,6 +15,8 @@ struct UndoJournalOptions {
   const std::atomic<uint64_t>* generation = nullptr;
   // A signal ends the node, so no barrier may be released any more.
   bool (*is_node_stopping)() = nullptr;
+  // That holds for all nodes; see kAnyDiskId.
+  bool (*is_job_ending)() = nullptr;
 };
 
 // Starts the journal. A restored process calls it again, before its threads run.

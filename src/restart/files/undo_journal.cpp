@@ -3,6 +3,7 @@
 #include <cstring>
 #include <mutex>
 
+#include "restart/descriptors/recreated_files.h"
 #include "restart/files/undo_recorder.h"
 #include "restart/files/used_paths.h"
 #include "restart/log/library_scope.h"
@@ -63,6 +64,9 @@ class UndoJournal {
   bool is_barrier_released() const { return *options_.barrier_count >= arrival_count_; }
   bool await_release();
   void write_mark(uint64_t barrier_count, const char* extension, const FixedMessage& reason) const;
+  // It has no effect unless the journal is on the own disk of one of several hosts.
+  void replicate_mark(const char* extension, const FixedMessage& reason) const;
+  void check_result(long result) const;
 
   const UndoJournalOptions options_;
   // It orders the records of several threads, and an arrival follows a record in progress.
@@ -126,6 +130,11 @@ bool UndoJournal::begin_call(const Call& call) {
   if (std::exchange(recorder_generation_, generation) != generation) recorder_.emplace(writer_);
   const UndoPosition position{arrival_count_ - (is_in_barrier ? 1 : 0), is_in_barrier};
   if (const auto failure = recorder_->record_call(position, call)) mark_incomplete(*failure);
+  if (const auto record = recorder_->take_first_record()) {
+    const auto& [path, is_shared] = *record;
+    replicate_mark(is_shared ? kRemoteExtension : kOwnExtension,
+                   FixedMessage("the program changed {}", path));
+  }
   return recorder_->is_creating_file();
 }
 
@@ -143,10 +152,20 @@ void UndoJournal::mark_incomplete(const FixedMessage& reason) {
 
 void UndoJournal::write_mark(uint64_t barrier_count, const char* extension,
                              const FixedMessage& reason) const {
-  if (const long result = writer_.write_mark(barrier_count, extension, reason.get_text())) {
-    fail_replay(FixedMessage("{} is unwritable ({}), so --resume could not undo its next output",
-                             options_.directory, std::strerror(static_cast<int>(-result))));
-  }
+  check_result(writer_.write_mark(barrier_count, extension, reason.get_text()));
+  replicate_mark(kRemoteExtension, reason);
+}
+
+void UndoJournal::replicate_mark(const char* extension, const FixedMessage& reason) const {
+  if (log_state.options.has_other_hosts && writer_.is_on_own_disk())
+    check_result(writer_.replicate_mark(arrival_count_, extension, reason.get_text(),
+                                        options_.is_job_ending));
+}
+
+void UndoJournal::check_result(long result) const {
+  if (result == 0) return;
+  fail_replay(FixedMessage("{} is unwritable ({}), so --resume could not undo its next output",
+                           options_.directory, std::strerror(static_cast<int>(-result))));
 }
 
 bool has_undo_journal() {
@@ -158,6 +177,7 @@ bool has_undo_journal() {
 
 void configure_undo_journal(const UndoJournalOptions& options) {
   const uint64_t arrival_count = undo_journal != nullptr ? undo_journal->get_arrival_count() : 0;
+  set_undo_directory(options.directory);
   if (undo_journal == nullptr) add_open_files();
   // A suspended thread may still refer to the previous object.
   undo_journal = new UndoJournal(options, arrival_count);

@@ -42,16 +42,23 @@ std::optional<struct stat> find_status(const std::string& path) {
   return call_kernel(SYS_lstat, path.c_str(), &status) == 0 ? std::optional(status) : std::nullopt;
 }
 
+// It is empty unless `path` is a symbolic link.
+std::string read_link_target(const std::string& path) {
+  std::string target(PATH_MAX, '\0');
+  target.resize(
+      std::max(call_kernel(SYS_readlink, path.c_str(), target.data(), target.size()), 0L));
+  return target;
+}
+
 // The file that the call's path leads to, which need not exist.
 std::string follow_call_path(const Call& call) {
   std::string path = resolve_directory(call.get_directory(), call.get_path());
   if (!path.empty()) return path;
   path = resolve_call_path(call);
-  std::string target(PATH_MAX, '\0');
   for (int depth = 0; depth < kMaxLinkDepth; ++depth) {
-    const long size = call_kernel(SYS_readlink, path.c_str(), target.data(), target.size());
-    if (size <= 0) break;
-    const std::string next = (target[0] == '/' ? "" : get_parent(path)) + target.substr(0, size);
+    const std::string target = read_link_target(path);
+    if (target.empty()) break;
+    const std::string next = (target[0] == '/' ? "" : get_parent(path)) + target;
     path = resolve_directory(AT_FDCWD, get_parent(next).c_str()) + next.substr(next.rfind('/'));
   }
   return path;
@@ -255,6 +262,8 @@ void UndoRecorder::save_removed_file(const std::string& path, const struct stat&
   const long result =
       is_open_file(status) ? -EBUSY : writer_.link_file(position_.barrier_count, path, link_name);
   if (result == 0) return append_record({UndoAction::restore_link, path, link_name});
+  if (S_ISLNK(status.st_mode) && status.st_nlink == 1)
+    return append_record({UndoAction::restore_symbolic_link, path, read_link_target(path)});
   if (!S_ISREG(status.st_mode) || status.st_nlink != 1) return check_result(result, path);
   const Handle file(path, O_PATH);
   save_bytes(file.get(), 0, status.st_size, status.st_size);
@@ -275,6 +284,10 @@ void UndoRecorder::append_record(UndoRecord record) {
   record.mode = status.stx_mode & ALLPERMS;
   if (is_on_host_local_file_system(Handle(get_parent(record.path), O_PATH).get()))
     record.boot_id = boot_id_;
+  const bool is_shared = record.boot_id.empty();
+  if (!has_record_ || (is_shared && !has_shared_record_)) first_record_ = {record.path, is_shared};
+  has_record_ = true;
+  has_shared_record_ |= is_shared;
   check_result(writer_.append_record(position_, record), record.path);
 }
 

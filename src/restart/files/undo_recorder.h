@@ -22,6 +22,11 @@ class UndoRecorder {
   // Whether that call is an open() of a file that does not exist.
   bool is_creating_file() const { return is_creating_file_; }
   void record_created_file(int descriptor);
+  // If that call has the first record, or the first of a file that other hosts can see, this
+  // returns its path, and whether the second holds.
+  std::optional<std::pair<std::string, bool>> take_first_record() {
+    return std::exchange(first_record_, std::nullopt);
+  }
 
  private:
   using InodeKey = std::pair<dev_t, ino_t>;
@@ -54,6 +59,9 @@ class UndoRecorder {
 
   UndoWriter& writer_;
   std::string boot_id_;
+  bool has_record_ = false;
+  bool has_shared_record_ = false;
+  std::optional<std::pair<std::string, bool>> first_record_;
   std::map<InodeKey, SavedFile> files_;
   // Their modification times have a record.
   std::set<InodeKey> timed_files_;

@@ -3,16 +3,20 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 
 #include <array>
 #include <climits>
 #include <cstddef>
 
+#include "common/file_systems.h"
 #include "restart/descriptors/file_repair.h"
 #include "restart/system/raw_system_call.h"
 
 namespace tidemark {
 namespace {
+
+constexpr timespec kRequestPollInterval{0, 2'000'000};
 
 uint64_t generate_id() {
   uint64_t id = 0;
@@ -168,6 +172,26 @@ long UndoWriter::write_mark(uint64_t barrier_count, const char* extension,
                barrier_count + 1);
   }
   return result;
+}
+
+long UndoWriter::replicate_mark(uint64_t barrier_count, const char* extension, const char* reason,
+                                bool (*is_cancelled)()) const {
+  std::array<char, PATH_MAX> path{};
+  char* const end =
+      fmt::format_to_n(path.data(), path.size() / 2, "{}/{}", directory_, kMarkRequestsName).out;
+  create_entry([&] { return call_kernel(SYS_mkdir, path.data(), S_IRWXU); });
+  fmt::format_to(end, "/{}-{}{}", barrier_count, generate_id(), extension);
+  const long result = call_kernel(SYS_symlink, reason, path.data());
+  if (result != 0) return result == -ENOENT ? 0 : result;
+  for (struct stat status{}; call_kernel(SYS_lstat, path.data(), &status) == 0 && !is_cancelled();)
+    call_kernel(SYS_nanosleep, &kRequestPollInterval, nullptr);
+  return 0;
+}
+
+bool UndoWriter::is_on_own_disk() const {
+  struct statfs status {};
+  return create_entry([&] { return call_kernel(SYS_statfs, directory_.c_str(), &status); }) == 0 &&
+         is_host_local_file_system(status.f_type);
 }
 
 }  // namespace tidemark

@@ -34,6 +34,11 @@ class UndoWriter {
   long append_used_paths(const std::string& entries, bool replaces_file) const;
   // Async-signal-safe. It also succeeds if the snapshot directory has been removed.
   long write_mark(uint64_t barrier_count, const char* extension, const char* reason) const;
+  // Returns once the node has stored the mark on all members, or `is_cancelled()`.
+  // Async-signal-safe.
+  long replicate_mark(uint64_t barrier_count, const char* extension, const char* reason,
+                      bool (*is_cancelled)()) const;
+  bool is_on_own_disk() const;
 
  private:
   std::string get_record_path(uint64_t number) const;

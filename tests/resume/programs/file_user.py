@@ -25,6 +25,49 @@ def use_older_files(step):
         append_text("older", "appended\n")
 
 
+def remove_open_files(step, descriptors={}):
+    """It keeps two files and a directory open across the snapshots."""
+    if step == 1:
+        os.mkdir("directory")
+        descriptors["directory"] = os.open("directory", os.O_RDONLY)
+        for name in ("removed", "replaced"):
+            descriptors[name] = os.open(name, os.O_RDWR | os.O_CREAT | os.O_APPEND)
+    if step <= LATE_STEP:
+        for name in ("removed", "replaced"):
+            os.write(descriptors[name], f"{name} {step}\n".encode())
+            append_text("output", os.pread(descriptors[name], 1000, 0).decode())
+    if step == LATE_STEP:
+        append_text("output", str(os.listdir(descriptors["directory"])))
+        os.rmdir("directory")
+        os.unlink("removed")
+        append_text("replacement", "other contents\n")
+        os.replace("replacement", "replaced")
+        for descriptor in descriptors.values():
+            os.close(descriptor)
+
+
+def use_long_names(step):
+    """The backup of each would exceed NAME_MAX or PATH_MAX."""
+    path = Path(os.getcwd()).parent / "deep" / Path.cwd().name
+    while len(str(path)) < 3850:
+        path /= "d" * 200
+    path.mkdir(parents=True, exist_ok=True)
+    path /= "f" * (4080 - len(str(path)))
+    append_text(path, f"step {step}\n")
+    append_text("n" * 255, path.read_text())
+
+
+def replace_symbolic_link(step):
+    if step > 1:
+        append_text("output", os.readlink("latest"))
+    os.symlink(f"frame-{step}", "latest.new")
+    os.replace("latest.new", "latest")
+
+
+def write_on_first_rank(step):
+    append_text("output", f"step {step}\n")
+
+
 def use_local_file(step):
     """Every rank does this."""
     append_text(f"/srv/local/output-{os.environ['TIDEMARK_RANK']}", f"step {step}\n")

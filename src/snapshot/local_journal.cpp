@@ -1,0 +1,124 @@
+#include "snapshot/local_journal.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "common/files.h"
+#include "snapshot/directory.h"
+#include "snapshot/undo_heads.h"
+
+namespace tidemark {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::map<uint64_t, std::string> read_marks(const UndoDirectory& journal, const char* extension,
+                                           uint64_t barrier_count) {
+  std::map<uint64_t, std::string> marks;
+  for (const auto& entry : journal.list_entries(extension, barrier_count))
+    marks.emplace(entry.number, fs::read_symlink(entry.path));
+  return marks;
+}
+
+}  // namespace
+
+uint64_t read_disk_id(const fs::path& snapshot_directory) {
+  const fs::path path = UndoDirectory(snapshot_directory).get_path() / "id";
+  if (!fs::exists(path)) {
+    create_durable_directories(snapshot_directory);
+    create_private_directory(path.parent_path());
+    publish_file(path, fmt::format("{:016x}", generate_file_name(0, {}).id),
+                 {.can_replace = false, .is_durable = true});
+  }
+  const FileDescriptor file = open_trusted_file(path);
+  std::array<std::byte, 16> text{};
+  File(file, path).read_bytes(0, text);
+  struct stat status {};
+  check_system_call(::fstat(file.get(), &status), path);
+  return compute_checksum(text.data(), text.size(), status.st_ino) | 1;
+}
+
+DiskSurvey survey_disk(const fs::path& snapshot_directory, const DiskQuery& query) {
+  const UndoDirectory journal(snapshot_directory);
+  DiskSurvey survey{.disk_id = read_disk_id(snapshot_directory)};
+  const fs::path manifest_path = snapshot_directory / query.manifest_name;
+  if (fs::exists(manifest_path)) open_trusted_file(manifest_path);
+  const std::vector<RankImage> images = decode_image_set(query.image_set).images;
+  // The journal of a host that the snapshot's job has not used needs no earlier contents.
+  if (std::ranges::count(images, survey.disk_id, &RankImage::disk_id) == 0)
+    UndoHeads(journal).create_file();
+  for (const RankImage& image : images) {
+    if (image.disk_id == survey.disk_id && !fs::exists(journal.get_path() / image.states_name)) {
+      survey.journal_damage =
+          fmt::format("the undo journal {} of rank {} does not lead to barrier {}",
+                      journal.get_path().string(), to_index(image.rank), query.barrier_count);
+    }
+    for (const ImageFileDescription& file : {image.checkpoint, image.log}) {
+      if (file.size_bytes == 0 || !fs::exists(snapshot_directory / file.file_name)) continue;
+      try {
+        open_image_file(snapshot_directory, file);
+        survey.intact_images.insert(file.file_name);
+      } catch (const DamagedSnapshot& error) {
+        survey.damage[file.file_name] = error.what();
+      }
+    }
+  }
+  survey.shared_marks = read_marks(journal, kRemoteExtension, query.barrier_count);
+  survey.own_marks = read_marks(journal, kOwnExtension, query.barrier_count);
+  return survey;
+}
+
+void store_mark(const fs::path& snapshot_directory, const MarkRequest& mark) {
+  const fs::path directory = UndoDirectory(snapshot_directory).get_path();
+  create_private_directory(directory);
+  const fs::path path = directory / fmt::format("{}-{}{}", mark.barrier_count, mark.disk_id,
+                                                mark.is_shared ? kRemoteExtension : kOwnExtension);
+  if (::symlink(mark.reason.c_str(), path.c_str()) != 0 && errno != EEXIST)
+    check_system_call(-1, path);
+  sync_directory(directory);
+}
+
+void remove_marks(const fs::path& snapshot_directory, const MarkRemoval& removal) {
+  const UndoDirectory journal(snapshot_directory);
+  for (const char* extension : {kRemoteExtension, kOwnExtension}) {
+    for (const auto& entry : journal.list_entries(extension, removal.barrier_count))
+      fs::remove(entry.path);
+  }
+}
+
+std::string find_missing_journal(const ImageSet& images, const std::vector<DiskSurvey>& surveys) {
+  std::set<uint64_t> present_disks;
+  std::map<uint64_t, std::string> marks;
+  std::map<uint64_t, std::string> all_marks;
+  for (const DiskSurvey& survey : surveys) {
+    present_disks.insert(survey.disk_id);
+    marks.insert(survey.shared_marks.begin(), survey.shared_marks.end());
+    all_marks.insert(survey.own_marks.begin(), survey.own_marks.end());
+  }
+  std::set<uint64_t> disks;
+  for (const RankImage& image : images.images) disks.insert(image.disk_id);
+  const auto absent_count =
+      std::ranges::count_if(disks, [&](uint64_t id) { return !present_disks.contains(id); });
+  // Each mark is on two disks at least.
+  if (absent_count > 1) {
+    return fmt::format("{} of its {} disks are absent, with their undo journals", absent_count,
+                       disks.size());
+  }
+  const auto termination = marks.extract(kAnyDiskId);
+  if (absent_count != 0 && !termination.empty())
+    return fmt::format("{}, and the undo journal of one disk is absent", termination.mapped());
+  all_marks.insert(marks.begin(), marks.end());
+  for (const auto& [disk_id, reason] : all_marks) {
+    if (!present_disks.contains(disk_id))
+      return fmt::format("{}, and the disk with its undo journal is absent", reason);
+  }
+  if (marks.size() <= 1) return {};
+  return fmt::format(
+      "{}, and the undo journals of {} hosts have no common order without a shared "
+      "--snapshot-directory",
+      marks.begin()->second, marks.size());
+}
+
+}  // namespace tidemark

@@ -1,0 +1,108 @@
+#include "snapshot/local_rollback.h"
+
+#include <spdlog/spdlog.h>
+
+#include "snapshot/local_journal.h"
+
+namespace tidemark {
+
+LocalRollback::LocalRollback(PeerCalls& calls, ProcessPreparer prepare_processes,
+                             ProcessRequest request, ProcessHandler on_finished)
+    : calls_(calls),
+      prepare_processes_(std::move(prepare_processes)),
+      request_(std::move(request)),
+      on_finished_(std::move(on_finished)) {
+  // Only the build that has written the images can decode their description.
+  run_stage(ProcessStage::job, [this] { survey_disks(); });
+}
+
+void LocalRollback::run_stage(ProcessStage stage, std::function<void()> continuation) {
+  request_.stage = stage;
+  prepare_processes_(request_, [this, continuation](const ProcessOutcome& outcome) {
+    add_outcome(outcome);
+    outcome_.is_failure() ? report_outcome() : continuation();
+  });
+}
+
+void LocalRollback::add_outcome(const ProcessOutcome& outcome) {
+  for (const auto member :
+       {&ProcessOutcome::damage, &ProcessOutcome::error, &ProcessOutcome::unverified_reason}) {
+    if ((outcome_.*member).empty()) outcome_.*member = outcome.*member;
+  }
+}
+
+void LocalRollback::survey_disks() {
+  const DiskQuery query{request_.manifest_name, request_.manifest.header.barrier_count,
+                        request_.manifest.processes.value().image_set};
+  for (const Member& member : calls_.get_members()) {
+    calls_.call_node<DiskSurvey>(member.node, query, [this, node = member.node](DiskSurvey survey) {
+      surveys_[node] = std::move(survey);
+      if (surveys_.size() == calls_.get_members().size()) check_surveys();
+    });
+  }
+}
+
+void LocalRollback::check_surveys() {
+  DiskSurvey total;
+  std::vector<DiskSurvey> surveys;
+  for (const auto& [node, survey] : surveys_) {
+    add_outcome({.damage = survey.journal_damage});
+    total.intact_images.insert(survey.intact_images.begin(), survey.intact_images.end());
+    total.damage.insert(survey.damage.begin(), survey.damage.end());
+    surveys.push_back(survey);
+  }
+  const SnapshotProcesses& processes = request_.manifest.processes.value();
+  for (const std::string& name : processes.file_names) {
+    if (total.intact_images.contains(name) || outcome_.is_failure()) continue;
+    outcome_.damage =
+        total.damage.contains(name) ? total.damage.at(name) : name + " is missing on all hosts";
+    if (!total.damage.contains(name)) outcome_.absent_file_name = name;
+  }
+  if (outcome_.is_failure()) return report_outcome();
+  outcome_.unverified_reason = find_missing_journal(decode_image_set(processes.image_set), surveys);
+  roll_back_disks();
+}
+
+template <class Reply>
+void LocalRollback::call_disks(const PeerRequest& request,
+                               std::function<void(const Reply&)> on_reply,
+                               std::function<void()> on_last_reply) {
+  std::map<uint64_t, NodeId> disk_nodes;
+  for (const auto& [node, survey] : surveys_) disk_nodes.emplace(survey.disk_id, node);
+  const auto open_count = std::make_shared<size_t>(disk_nodes.size());
+  for (const auto& [disk_id, node] : disk_nodes) {
+    calls_.call_node<Reply>(node, request, [=](const Reply& reply) {
+      on_reply(reply);
+      if (--*open_count == 0) on_last_reply();
+    });
+  }
+}
+
+void LocalRollback::roll_back_disks() {
+  call_disks<RollbackReply>(
+      RollbackRequest{request_.manifest_name, encode_manifest(request_.manifest),
+                      request_.needs_rollback},
+      [this](const RollbackReply& reply) {
+        add_outcome({.error = reply.error, .unverified_reason = reply.unverified_reason});
+      },
+      [this] {
+        if (outcome_.is_failure()) return report_outcome();
+        const SnapshotHeader& header = request_.manifest.header;
+        if (request_.needs_rollback) {
+          spdlog::warn("continuing {} processes from barrier {}", header.worker_count,
+                       header.barrier_count);
+        }
+        if (!outcome_.unverified_reason.empty()) return report_outcome();
+        run_stage(ProcessStage::shared_files, [this] { finish_rollback(); });
+      });
+}
+
+// A mark must outlast the records that it announces.
+void LocalRollback::finish_rollback() {
+  if (!request_.needs_rollback || !outcome_.unverified_reason.empty()) return report_outcome();
+  call_disks<Acknowledgement>(
+      MarkRemoval{request_.manifest.header.barrier_count}, [](const Acknowledgement&) {},
+      [this] { report_outcome(); });
+}
+
+}  // namespace tidemark

@@ -1,0 +1,73 @@
+#include "snapshot/manifest_builder.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "snapshot/file_states.h"
+
+namespace tidemark {
+namespace {
+
+SnapshotProcesses describe_processes(const OwnedDirectory& directory, const Manifest& manifest,
+                                     const ImageSet& images) {
+  SnapshotProcesses processes{images.missing_reason};
+  if (processes.has_images() && !manifest.is_directory_shared &&
+      std::ranges::count(images.images, 0, &RankImage::disk_id) != 0) {
+    processes.missing_reason =
+        "the --snapshot-directory is neither shared nor on each host's own disk";
+  } else if (processes.has_images() && images.images.size() != manifest.header.worker_count) {
+    processes.missing_reason = "only some ranks pass TDM_RESTARTABLE or TDM_RESUMABLE";
+  }
+  if (!processes.has_images()) {
+    for (const std::string& name : images.list_file_names())
+      ::unlink((directory.path / name).c_str());
+    return processes;
+  }
+  processes.build_id = images.build_id;
+  processes.file_names = images.list_file_names();
+  processes.image_set = encode_image_set(images);
+  const UndoDirectory journal(directory.path);
+  const uint64_t barrier_count = manifest.header.barrier_count;
+  const FileStates states = manifest.is_directory_shared
+                                ? describe_used_files(journal, barrier_count, images)
+                                : FileStates{};
+  journal.add_generation(barrier_count, encode_value(states), processes);
+  return processes;
+}
+
+}  // namespace
+
+Publication begin_publication(NodeId self, const OwnedDirectory& directory, Manifest manifest,
+                              const std::vector<std::string>& descriptions) {
+  std::string error;
+  ImageSet images;
+  for (const std::string& description : descriptions) {
+    const auto json = nlohmann::json::parse(description);
+    if (json.is_string()) {
+      error = json;
+    } else {
+      manifest.parts.push_back(json);
+      if (!json.contains("image_set")) continue;
+      images.merge_images(decode_image_set(json.at("image_set")));
+      if (error.empty()) error = json.at("image_error");
+    }
+  }
+  manifest.predecessor_checksum = directory.predecessor_checksum;
+  manifest.is_directory_shared = count_remote_parts(directory.path, manifest) == 0;
+  if (!error.empty()) images.missing_reason = error;
+  try {
+    if (!images.is_empty()) manifest.processes = describe_processes(directory, manifest, images);
+  } catch (const std::exception& exception) {
+    error = exception.what();
+  }
+  if (error.empty() && manifest.header.stops_job && manifest.processes &&
+      !manifest.processes->has_images()) {
+    error = "its processes could not continue: " + manifest.processes->missing_reason;
+  }
+  Publication publication(directory.path, manifest, error);
+  if (error.empty())
+    publication.add_inventory(self, directory.publish_manifest(publication.build_request()));
+  return publication;
+}
+
+}  // namespace tidemark
