@@ -74,6 +74,7 @@ The first complete version, tagged `baseline`, is commit `b86ede7aaed59bdeee3793
 | | [snapshot-local-disks](decisions/snapshot-local-disks.md) | Local disks, power loss and other worker counts |
 | | [process-snapshots](decisions/process-snapshots.md) | Process images, the undo journal, the stop and the fallback |
 | | [file-states](decisions/file-states.md) | Checking the files and the undo journal at a resume |
+| | [images-on-local-disks](decisions/images-on-local-disks.md) | Process images and undo journals without a shared file system |
 | Launching | [launching](decisions/launching.md) | What survives the launcher |
 | | [sigterm-is-a-kill](decisions/sigterm-is-a-kill.md) | Why handlers of `SIGTERM` run only when the job stops |
 | | [process-state-allow-list](decisions/process-state-allow-list.md) | Refusing the calls whose effect no checkpoint restores |
