@@ -87,6 +87,11 @@ void MemoryController::add_worker(Rank rank) {
                         {budget_.get_restart_bytes(state_.shape)});
 }
 
+void MemoryController::reserve_audit_memory() {
+  state_.shape.has_detached_replays = true;
+  if (!std::exchange(state_.has_region_audits, true)) publish_limits();
+}
+
 std::optional<std::string> MemoryController::update_limits() {
   const HomeMap& map = protocol_.get_home_map();
   const uint64_t mapped_bytes =

@@ -23,6 +23,8 @@ class MemoryController {
   // Call before the worker starts, and after it has ended.
   void add_worker(Rank rank);
   void remove_worker(Rank rank) { ledger_.close_account(rank); }
+  // Precedes each CommitAuditRequest.
+  void reserve_audit_memory();
 
   // Call after each batch of events. Returns the reason to end the job if the replicas or the
   // uncommitted data exceed the budget.

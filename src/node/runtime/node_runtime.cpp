@@ -329,6 +329,7 @@ void NodeRuntime::handle_request(Rank rank, WorkerRequest request) {
       !std::holds_alternative<StageRequest>(request)) {
     report_path_uses();
   }
+  if (std::holds_alternative<CommitAuditRequest>(request)) memory_.reserve_audit_memory();
   protocol_.handle_request(rank, std::move(request));
 }
 
