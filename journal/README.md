@@ -65,6 +65,7 @@ The first complete version, tagged `baseline`, is commit `b86ede7aaed59bdeee3793
 | | [deterministic-openmp](decisions/deterministic-openmp.md) | Parallel regions that a replay may pass, and their audits |
 | | [commit-checkpoints](decisions/commit-checkpoints.md) | A checkpoint in place of the input log of column strips |
 | | [checkpoint-costs](decisions/checkpoint-costs.md) | Finding the changed pages of a commit checkpoint, and the semaphore of Numba |
+| | [shared-chunks](decisions/shared-chunks.md) | Storing and sending the libraries of all checkpoints once per node |
 | | [automatic-replication](decisions/automatic-replication.md) | When replay adds no risk, one replay for a rank and its pages, and the differences from diffs |
 | | [replication-by-replay](decisions/replication-by-replay.md) | Unsent pages, and where a step's time goes without their diffs |
 | | [exclusive-pages](decisions/exclusive-pages.md) | Pages without a copy, hashes or protection per step; only in the history |

@@ -70,6 +70,10 @@ parked. That rule was not timed again; it selects the parking columns for the st
 The aquifer meets its target of 1.2 (1.17, and 1.11 with passive threads), with identical gauges. The stencil's target of 1.1 is met with static schedules under diffs (1.08), and
 missed elsewhere: 1.11 under replay replication, 1.26 and 1.18 with dynamic schedules, and 1.15 and 1.19 with scratch arrays. Slow links were not measured.
 
+A profile of the flood benchmark (256 MiB, two nodes, `perf record -e cpu-clock`, a load of 150) found no additional work: 22.0 s of processor time with 1 x 4, and 22.4 s with 4 x 1.
+The work is spread less evenly. The initial thread had about 600 samples, each other member of its team 180, and a single-threaded rank 380, because that thread alone protects and helps to encode
+four times the pages at each commit, while its team waits. The job also took a third more page faults. That suggests a serial commit as the cause of the ratio; no change was tried.
+
 SFINCS, with one rank of four threads, 360,000 private cells and a barrier in each step, took no commit checkpoint. It survived a node's crash in both modes with the native
 build's sum of levels. Its target of 1.3 is not assessed, because the machine had a load of 75: native steps took 37, 42 and 10 ms, and the alternating protected ones 40, 18 and 26 ms.
 On such a machine each turn needs a wake-up, so 1,000 ordered operations per thread cost about 0.25 s.

@@ -80,11 +80,19 @@ void MemoryReplayHost::read_checkpoint_part(const PartAddress& address, size_t s
 }
 
 void MemoryReplayHost::store_checkpoint_part(const PartAddress& address, Bytes bytes,
-                                             std::function<void()> on_stored) {
+                                             std::function<void()> on_stored,
+                                             std::function<void()> on_missing_chunk) {
   if (!shards_[address.shard].contains(address.checkpoint) || !begin_write(address.shard)) return;
+  if (address.encoding == PartEncoding::chunk_references &&
+      (to_index(address.checkpoint) + address.offset) % 16 == 15) {
+    loop_.count_branch("checkpoint: missing chunk");
+    return handlers_.schedule_continuation(draw_disk_delay(), std::move(on_missing_chunk));
+  }
   TIDEMARK_CHECK(!address.base || shards_.at(address.shard).contains(*address.base));
-  std::vector<std::byte>& stored =
-      shards_.at(address.shard).at(address.checkpoint).get_file(address.file);
+  StoredCheckpoint& checkpoint = shards_.at(address.shard).at(address.checkpoint);
+  std::vector<std::byte>& stored = checkpoint.get_file(address.file);
+  // The base's file replaces the parts of an earlier epoch's transfer, as in CheckpointStore.
+  if (address.base && !std::exchange(checkpoint.has_part_with_base, true)) stored.clear();
   if (address.base && stored.size() < address.offset) {
     // Parts that arrive later overwrite what is not shared.
     const std::vector<std::byte>& base = shards_.at(address.shard).at(*address.base).bytes;

@@ -35,7 +35,8 @@ class MemoryReplayHost final : public ReplayHost {
   void read_checkpoint_part(const PartAddress& address, size_t size,
                             std::function<void(Bytes)> on_read) override;
   void store_checkpoint_part(const PartAddress& address, Bytes bytes,
-                             std::function<void()> on_stored) override;
+                             std::function<void()> on_stored,
+                             std::function<void()> on_missing_chunk) override;
   void store_inputs(ShardId shard, Bytes bytes) override;
   bool has_input_backlog() const override { return backlog_count_ != 0; }
   void retain_checkpoints(ShardId shard, std::vector<CheckpointId> checkpoints) override;
@@ -55,6 +56,7 @@ class MemoryReplayHost final : public ReplayHost {
 
     std::vector<std::byte> bytes;
     std::vector<std::byte> log;
+    bool has_part_with_base = false;
   };
 
   Ticks draw_disk_delay() { return loop_.draw_delay(scenario_.timing.channel_delay); }

@@ -9,6 +9,7 @@
 #include "channel/unnamed_file.h"
 #include "common/files.h"
 #include "common/serialization.h"
+#include "node/checkpoints/chunked_file.h"
 #include "node/checkpoints/file_delta.h"
 #include "restart/image/process_image.h"
 
@@ -17,66 +18,24 @@ namespace {
 
 // Smaller inputs are collected, so that a commit does not wake the disk thread.
 constexpr size_t kInputBufferSize = size_t{64} << 10;
-// Only a failure reads these files, so they should not displace the program's in the page cache.
-constexpr uint64_t kMaxCachedBytes = uint64_t{32} << 20;
-
-struct StoredFile {
-  void write_at(uint64_t offset, const Bytes& bytes, const std::string& directory) {
-    check_file_size_limit(offset + bytes.size());
-    check_system_call(::lseek(descriptor.get(), static_cast<off_t>(offset), SEEK_SET), "lseek");
-    write_bytes(descriptor.get(), bytes.get_view(), "a file in " + directory);
-    limit_cache(bytes.size());
-  }
-
-  Bytes read_at(uint64_t offset, size_t size) {
-    limit_cache(size);
-    return read_cached(offset, size);
-  }
-
-  // Dropping the base of a delta from the cache would first write it to the disk.
-  Bytes read_cached(uint64_t offset, size_t size) const {
-    return Bytes::create(size, [&](std::span<std::byte> target) {
-      const ssize_t read_size = check_system_call(
-          ::pread(descriptor.get(), target.data(), size, static_cast<off_t>(offset)),
-          "reading the checkpoint");
-      if (static_cast<size_t>(read_size) != size)
-        throw std::runtime_error("the checkpoint is truncated");
-    });
-  }
-
-  // The advice starts the writeback of dirty pages, and drops those that have become clean.
-  void limit_cache(size_t accessed_size) {
-    cached_bytes += accessed_size;
-    if (cached_bytes < kMaxCachedBytes) return;
-    cached_bytes = 0;
-    ::posix_fadvise(descriptor.get(), 0, 0, POSIX_FADV_DONTNEED);
-  }
-
-  FileDescriptor open_again(int access_mode = O_RDONLY) const {
-    const std::string path = fmt::format("/proc/self/fd/{}", descriptor.get());
-    return FileDescriptor(
-        check_system_call(::open(path.c_str(), access_mode | O_CLOEXEC), "opening the checkpoint"));
-  }
-
-  FileDescriptor descriptor;
-  uint64_t cached_bytes = 0;
-};
 
 }  // namespace
 
 // Only the disk thread accesses these.
 struct CheckpointStore::Files {
   StoredFile& get_file(CheckpointFile file) {
-    return file == CheckpointFile::image ? checkpoint : log;
+    return file == CheckpointFile::image ? checkpoint.get_file() : log;
   }
 
   BaseReader get_base_reader() const {
-    return std::bind_front(&StoredFile::read_cached, &checkpoint);
+    return std::bind_front(&ChunkedFile::read_bytes, &checkpoint);
   }
 
+  // Both checkpoints were adopted as extensible, so neither has chunks on any node.
   void share_file(const Files& base) {
     if (!base.error.empty()) throw std::runtime_error(base.error);
-    if (!std::exchange(has_file_of_base, true)) checkpoint = {base.checkpoint.open_again(O_RDWR)};
+    if (!std::exchange(has_file_of_base, true))
+      checkpoint.get_file() = {base.checkpoint.get_file().open_again(O_RDWR)};
   }
 
   // Keeps `bytes` in memory if this or an earlier call fails to write them. Returns the first
@@ -106,7 +65,7 @@ struct CheckpointStore::Files {
     return copy.open_again();
   }
 
-  StoredFile checkpoint;
+  ChunkedFile checkpoint;
   bool has_file_of_base = false;
   // It exists once a newer checkpoint has used this one as its base.
   std::optional<FileDeltaEncoder> encoder;
@@ -122,6 +81,7 @@ CheckpointStore::CheckpointStore(asio::io_context& io_context, Options options,
       options_(std::move(options)),
       on_error_(std::move(on_error)),
       is_in_memory_(is_memory_file_system(options_.directory)),
+      chunk_pool_(std::make_shared<ChunkPool>(options_.directory)),
       disk_thread_(io_context, options_.directory) {}
 
 void CheckpointStore::post_task(std::function<DiskThread::Continuation()> task) {
@@ -219,7 +179,7 @@ void CheckpointStore::open_checkpoint(ShardId shard, CheckpointId checkpoint,
     return;
   }
   run_task(shard, checkpoint, [directory = options_.directory](Files& files) {
-    files.checkpoint = {create_unnamed_file(directory)};
+    files.checkpoint.get_file() = {create_unnamed_file(directory)};
     files.log = {create_unnamed_file(directory)};
   });
 }
@@ -234,22 +194,25 @@ InputLogSummary CheckpointStore::summarize_input_log(ShardId shard, CheckpointId
 }
 
 void CheckpointStore::adopt_checkpoint(ShardId shard, CheckpointId checkpoint, FileDescriptor file,
-                                       uint64_t size) {
+                                       uint64_t size, bool is_extensible) {
   auto& checkpoints = shards_.at(shard).checkpoints;
   StoredCheckpoint& stored = checkpoints.at(checkpoint);
   stored.size = size;
   stored.is_incomplete |= !check_size(shard);
   if (stored.is_incomplete) return release_file(std::move(file));
-  if (struct stat status{}; ::fstat(file.get(), &status) == 0) {
+  // The store may close any other file, whose inode number a later one then gets.
+  if (struct stat status{}; is_extensible && ::fstat(file.get(), &status) == 0) {
     for (const auto& [id, other] : checkpoints) {
       if (other.inode == status.st_ino) stored.file_id = other.file_id;
     }
     stored.inode = status.st_ino;
   }
   run_task(shard, checkpoint,
-           [file = std::make_shared<FileDescriptor>(std::move(file))](Files& files) {
+           [file = std::make_shared<FileDescriptor>(std::move(file)), pool = chunk_pool_, size,
+            is_extensible](Files& files) {
              if (file->get() < 0) throw std::runtime_error("it has no free descriptor (ulimit -n)");
-             files.checkpoint = {std::move(*file)};
+             files.checkpoint.get_file() = {std::move(*file)};
+             if (!is_extensible) files.checkpoint.share_chunks(*pool, size);
            });
 }
 
@@ -273,6 +236,11 @@ void CheckpointStore::read_part(const PartAddress& address, size_t size,
   run_task(
       address.shard, address.checkpoint,
       [=](Files& files) {
+        if (address.encoding != PartEncoding::plain) {
+          *part = encode_value(files.checkpoint.encode_part(
+              address.offset, size, address.encoding == PartEncoding::chunk_contents));
+          return;
+        }
         const auto shared_size = static_cast<uint32_t>(
             extends_base
                 ? std::clamp(base.size, address.offset, address.offset + size) - address.offset
@@ -288,9 +256,36 @@ void CheckpointStore::read_part(const PartAddress& address, size_t size,
       [part, on_read = std::move(on_read)] { on_read(*part); });
 }
 
+void CheckpointStore::store_chunked_part(const PartAddress& address, const Bytes& bytes,
+                                         std::function<void(bool)> on_finished) {
+  StoredCheckpoint& stored = shards_.at(address.shard).checkpoints.at(address.checkpoint);
+  std::optional<ChunkedPart> part = decode_value<ChunkedPart>(bytes);
+  if (!part) {
+    stored.is_incomplete = true;
+    return fail_shard(address.shard, "a part of the checkpoint is malformed");
+  }
+  stored.size = std::max(stored.size, part->get_end_offset());
+  stored.is_incomplete |= !check_size(address.shard);
+  if (stored.is_incomplete) return;
+  const auto is_stored = std::make_shared<bool>();
+  run_task(
+      address.shard, address.checkpoint,
+      [is_stored, pool = chunk_pool_, part = std::move(*part)](Files& files) {
+        if (!part.pieces.empty() && part.pieces.front().offset == 0)
+          check_image_processor(part.pieces.front().contents.get_view());
+        *is_stored = files.checkpoint.store_part(*pool, part);
+      },
+      [is_stored, on_finished = std::move(on_finished)] { on_finished(*is_stored); });
+}
+
 void CheckpointStore::store_part(const PartAddress& address, Bytes bytes,
-                                 std::function<void()> on_stored) {
+                                 std::function<void()> on_stored,
+                                 std::function<void()> on_missing_chunk) {
   if (!is_open(address.shard, address.checkpoint)) return;
+  if (address.encoding != PartEncoding::plain) {
+    return store_chunked_part(
+        address, bytes, [=](bool is_stored) { is_stored ? on_stored() : on_missing_chunk(); });
+  }
   const bool is_image = address.file == CheckpointFile::image;
   auto& checkpoints = shards_.at(address.shard).checkpoints;
   StoredCheckpoint& stored = checkpoints.at(address.checkpoint);
@@ -401,12 +396,12 @@ void CheckpointStore::open_replay_files(ShardId shard, CheckpointId checkpoint,
   write_inputs(shard, {});
   const StoredCheckpoint stored = shards_.at(shard).checkpoints.at(checkpoint);
   opening_callbacks_.push_back(std::move(on_opened));
-  post_task([this, stored, shard_error = get_error(shard)] {
+  post_task([this, stored, directory = options_.directory, shard_error = get_error(shard)] {
     ReplayFiles files{.error = stored.is_incomplete ? shard_error : stored.files->error};
     try {
       if (files.error.empty()) {
-        files = {stored.files->checkpoint.open_again(), stored.files->open_log(), stored.size,
-                 stored.log_size, stored.longest_input_gap};
+        files = {stored.files->checkpoint.open_complete_file(stored.size, directory),
+                 stored.files->open_log(), stored.size, stored.log_size, stored.longest_input_gap};
       }
     } catch (const std::exception& error) {
       files.error = error.what();
@@ -424,11 +419,12 @@ void CheckpointStore::release_file(FileDescriptor file) {
 }
 
 uint64_t CheckpointStore::count_bytes() const {
-  uint64_t size = 0;
+  uint64_t size = chunk_pool_->count_bytes();
   for (const auto& [shard, entry] : shards_) {
     std::map<CheckpointId, uint64_t> file_sizes;
     for (const auto& [checkpoint, stored] : entry.checkpoints) {
-      file_sizes[stored.file_id] = std::max(file_sizes[stored.file_id], stored.size);
+      file_sizes[stored.file_id] = std::max(
+          file_sizes[stored.file_id], stored.size - stored.files->checkpoint.count_hole_bytes());
       size += stored.log_size;
     }
     for (const auto& [file_id, file_size] : file_sizes) size += file_size;

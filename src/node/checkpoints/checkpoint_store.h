@@ -10,6 +10,8 @@
 
 namespace tidemark {
 
+class ChunkPool;
+
 // What a replay reads. Each descriptor is read-only and has its own offset.
 struct ReplayFiles {
   FileDescriptor checkpoint;
@@ -54,13 +56,16 @@ class CheckpointStore {
   void open_checkpoint(ShardId shard, CheckpointId checkpoint,
                        const InputLogSummary& earlier_inputs = {});
   InputLogSummary summarize_input_log(ShardId shard, CheckpointId checkpoint) const;
-  // The first `size` bytes of `file` replace the contents of an open checkpoint. If an older one
-  // has the same file, the destinations of its parts extend their files too.
-  void adopt_checkpoint(ShardId shard, CheckpointId checkpoint, FileDescriptor file, uint64_t size);
+  // The first `size` bytes of `file` replace the contents of an open checkpoint. If it
+  // `is_extensible` and an older one has the same file, the destinations of its parts extend their
+  // files too. Any other file shares its chunks with all checkpoints; see ChunkPool.
+  void adopt_checkpoint(ShardId shard, CheckpointId checkpoint, FileDescriptor file, uint64_t size,
+                        bool is_extensible = true);
   // See ReplayHost.
   uint64_t count_shared_bytes(const PartAddress& address) const;
   void read_part(const PartAddress& address, size_t size, std::function<void(Bytes)> on_read);
-  void store_part(const PartAddress& address, Bytes bytes, std::function<void()> on_stored);
+  void store_part(const PartAddress& address, Bytes bytes, std::function<void()> on_stored,
+                  std::function<void()> on_missing_chunk = {});
   void store_inputs(ShardId shard, const Bytes& bytes);
   void record_commit(ShardId shard);
   // An event of `io_context` follows when the disk has reduced the backlog.
@@ -112,6 +117,9 @@ class CheckpointStore {
   // Runs `task` on the disk thread, and then `on_done`, unless the checkpoint has had an error.
   void run_task(ShardId shard, CheckpointId checkpoint, std::function<void(Files&)> task,
                 std::function<void()> on_done = {});
+  // The argument of `on_finished` is false if a chunk is missing.
+  void store_chunked_part(const PartAddress& address, const Bytes& bytes,
+                          std::function<void(bool)> on_finished);
   bool is_open(ShardId shard, CheckpointId checkpoint) const;
   void fail_checkpoint(ShardId shard, CheckpointId checkpoint, const std::string& error);
   // Reports an error that the caller has found, after the current event.
@@ -137,6 +145,7 @@ class CheckpointStore {
   Clock::duration stall_time_{};
   // The callbacks of the queued open_replay_files() calls. Those that have timed out are empty.
   std::deque<std::function<void(ReplayFiles)>> opening_callbacks_;
+  const std::shared_ptr<ChunkPool> chunk_pool_;
   DiskThread disk_thread_;
 };
 

@@ -149,7 +149,8 @@ void ReplayService::adopt_checkpoint(ShardId shard, CheckpointId checkpoint) {
   Offer& offer = offers_.at(rank);
   timer_.record_checkpoint(rank, profiler_.get_compute_duration(rank, Clock::now()),
                            std::chrono::nanoseconds(offer.request.pause_ns));
-  store_.adopt_checkpoint(shard, checkpoint, std::move(offer.file), offer.request.size_bytes);
+  store_.adopt_checkpoint(shard, checkpoint, std::move(offer.file), offer.request.size_bytes,
+                          /*is_extensible=*/offer.request.is_part_of_commit);
 }
 
 void ReplayService::read_checkpoint_part(const PartAddress& address, size_t size,
@@ -160,9 +161,11 @@ void ReplayService::read_checkpoint_part(const PartAddress& address, size_t size
 }
 
 void ReplayService::store_checkpoint_part(const PartAddress& address, Bytes bytes,
-                                          std::function<void()> on_stored) {
-  store_.store_part(address, std::move(bytes),
-                    [this, on_stored] { protocol_.run_continuation(on_stored); });
+                                          std::function<void()> on_stored,
+                                          std::function<void()> on_missing_chunk) {
+  store_.store_part(
+      address, std::move(bytes), [this, on_stored] { protocol_.run_continuation(on_stored); },
+      [this, on_missing_chunk] { protocol_.run_continuation(on_missing_chunk); });
 }
 
 void ReplayService::store_inputs(ShardId shard, Bytes bytes) {

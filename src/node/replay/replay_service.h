@@ -48,7 +48,8 @@ class ReplayService final : public ReplayHost {
   void read_checkpoint_part(const PartAddress& address, size_t size,
                             std::function<void(Bytes)> on_read) override;
   void store_checkpoint_part(const PartAddress& address, Bytes bytes,
-                             std::function<void()> on_stored) override;
+                             std::function<void()> on_stored,
+                             std::function<void()> on_missing_chunk) override;
   void store_inputs(ShardId shard, Bytes bytes) override;
   void record_commit(ShardId shard) override { store_.record_commit(shard); }
   bool has_input_backlog() const override { return store_.has_input_backlog(); }

@@ -56,6 +56,7 @@ class CheckpointTransfers {
   struct Transfer {
     ShardId shard{};
     CheckpointId checkpoint{};
+    // By CheckpointFile.
     std::vector<FileTransfer> files;
     // For each part in flight: the backups that have not stored it.
     std::map<PartAddress, size_t> missing_ack_counts;
@@ -80,6 +81,8 @@ class CheckpointTransfers {
   // a transfer of the shard is incomplete.
   void finish_copy(ShardId shard);
   void send_next_part(Transfer& transfer, FileTransfer& file);
+  void send_part(Transfer& transfer, const PartAddress& address, std::vector<NodeId> destinations);
+  size_t get_part_size(const Transfer& transfer, const PartAddress& address) const;
 
   const Endpoint<RestartMessage>& node_;
   ReplicatedLog& log_;

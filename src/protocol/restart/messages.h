@@ -23,10 +23,11 @@ struct CheckpointPart {
   TIDEMARK_FIELDS(address, bytes)
 };
 
-// The backup has stored the part.
+// The backup has stored the part, or needs it again with PartEncoding::chunk_contents.
 struct CheckpointPartAck {
   PartAddress address;
-  TIDEMARK_FIELDS(address)
+  bool is_chunk_missing = false;
+  TIDEMARK_FIELDS(address, is_chunk_missing)
 };
 
 // To a shard's primary: the sender cannot store the shard's checkpoint or inputs.
