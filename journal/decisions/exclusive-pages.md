@@ -1,7 +1,7 @@
 # Exclusive pages
 
-**State: built, and only in the history.** Commit `ab7a1aef` adds `--exclusive-pages`, with its tests and `docs/design/exclusive-pages.md`, and
-`6be2fe0d` reverts it. It changes about 100 files, and had had neither the linters, nor the whole test suite, nor an independent check.
+**State: behind `--exclusive-pages`, off by default.** Commit `ab7a1aef` first added it. `6be2fe0d` reverted that, because it had had neither the linters
+nor the whole test suite.
 
 ## Problem
 
@@ -52,15 +52,27 @@ The step takes 1.29 times `halo`'s, against a goal of 1.25. The gain of each par
 - Faults at a strip's edges then opened those dry pages in every step: 4.7 million listed pages. A grant now clears the write predictions of its extents.
 - A snapshot's image may be a checkpoint with a log, whose replay no stored hash binds to the snapshot's pages. With the switch, only a checkpoint at the barrier is accepted.
 
-## Tests in that commit
+## Under `--replication auto`
 
-`tidemark-simulate --exclusive-pages` aims half of its faults at a recall or a return. An early version passed 13,100 seeds, and that commit 1,000. `restart_jobs.exclusive` has 11 tests with real processes: kills,
+- That mode does not report events, but the worker records second threads and signal handlers in every mode. A commit after one returns the pages, which stay unsent. Otherwise
+  the owner could not tell at a barrier whether a handler has written them, and a reader would wait for the timeout of 120 s.
+- The policy counts exclusive pages as unsent. It would otherwise select diffs as soon as the commits list few pages.
+- The final commit sends them as images.
+
+## Why it cannot be the default
+
+The default must end no job that diffs would save. Take a program whose replay fails, and a rank that first reads another's page while that owner is blocked inside an interval. The owner may
+have overwritten the committed bytes, and no copy exists, because that copy is the cost that the switch removes. Waiting deadlocks, and a replay fails. Only the owner's present bytes
+remain, and serving them breaks I1 for a racing reader. So a default needs either a weaker I1 or a copy in every step.
+
+## Tests
+
+`tidemark-simulate --exclusive-pages` selects `replay` or `auto` for each seed, and aims half of its faults at a recall or a return. `restart_jobs.exclusive` has real processes: kills,
 a move, a snapshot, racing readers, a cycle through a lock, a signal, `fork`, and a replay that differs in a page that a reader has seen. None was checked by mutation.
 
 ## To continue
 
-1. Revert `6be2fe0d`, run the linters and all tests, and add the switch to the recorded workloads.
+1. Add the switch to the recorded workloads.
 2. Simulate full disks: the replay after a timeout needs the owner's disk.
-3. Until the owner's next commit, a new backup holds such pages without an audit. State that in `guarantees.md`, or wait for it.
-4. `tdm_finalize_worker` returns all pages, which allocates the primary's copy once more.
-5. A default needs the detection of events, which `--replication replay` has, and a cheaper answer to ranks that read each other's pages for the first time in one step.
+3. `tdm_finalize_worker` returns all pages, which allocates the primary's copy once more.
+4. Ranks that read each other's pages for the first time in one step are all restarted.

@@ -188,6 +188,7 @@ json encode_rank_status(const RankStatus& status, double seconds) {
   entry["checkpoint_bytes"] = status.checkpoint_bytes;
   entry["input_log_bytes"] = status.input_log_bytes;
   entry["is_replicated_by_replay"] = status.is_replicated_by_replay;
+  entry["exclusive_page_count"] = status.exclusive_page_count;
   if (status.awaited_lock) entry["awaited_lock"] = to_index(*status.awaited_lock);
   return entry;
 }

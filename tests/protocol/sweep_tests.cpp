@@ -136,6 +136,20 @@ TEST(Simulator, ReachesEveryMessageTypeAndRareBranch) {
   }
 }
 
+TEST(Simulator, KeepsItsPromisesWithExclusivePages) {
+  SweepResult result = run_sweep({.seed_count = 400,
+                                  .job_count = 8,
+                                  .has_exclusive_pages = true,
+                                  .extensions = {.has_worker_stalls = true}});
+  EXPECT_THAT(result.violations, IsEmpty());
+  for (const char* name :
+       {"exclusive: untracked write", "exclusive: returned in a commit",
+        "exclusive: returned in a barrier", "exclusive: recall ignored", "exclusive: timeouts",
+        "exclusive: read-ahead refused", "exclusive: hash verified"}) {
+    EXPECT_GT(result.coverage[name], 0) << name;
+  }
+}
+
 TEST(Simulator, KeepsItsPromisesWithPredictedDiffs) {
   SweepResult result = run_sweep({.seed_count = 2 * kSeedsPerTest, .has_prediction = true});
   EXPECT_THAT(result.violations, IsEmpty());

@@ -26,6 +26,13 @@ std::optional<ReplayPoint> MemoryReplayHost::replay_rank(const ReplayPlan& plan,
                                                          bool is_audit) const {
   const StoredCheckpoint& stored = shards_.at(plan.shard).at(plan.checkpoint);
   if (failed_shards_.contains(plan.shard)) return std::nullopt;
+  for (const auto& [commit_count, pages, hash] : plan.page_hashes) {
+    const ReplayPoint point = replay_model_log(stored.bytes, stored.log, commit_count, true);
+    const ReplayOutcome outcome = read_pages(states_.at(point.state_index), {pages});
+    loop_.count_branch("exclusive: hash verified");
+    if (!outcome.error.empty() || hash_image(outcome.pages.front()) != hash)
+      loop_.report_violation("P1", "a replay differs from the hash of a returned page");
+  }
   return replay_model_log(stored.bytes, stored.log, plan.commit_count, is_audit);
 }
 

@@ -32,6 +32,11 @@ const std::byte* WorkerMemory::read_page(PageAddress address) const {
 std::byte* WorkerMemory::write_page(PageAddress address) {
   TIDEMARK_CHECK(is_valid(address));
   Page& page = pages_.at(address);
+  has_exclusive_writes_ |= page.is_exclusive;
+  if (page.is_exclusive) {
+    loop_.count_branch("exclusive: untracked write");
+    return page.contents.data();
+  }
   if (std::exchange(page.was_omitted, false)) store_.finish_background_diffs(address.block);
   page.is_omitted = false;
   if (!page.is_dirty) {
@@ -55,6 +60,8 @@ FetchRequest WorkerMemory::create_fetch_request(const std::vector<PageAddress>& 
     item.pages |= get_page_bit(address.index);
     item.hot_pages |= get_page_bit(address.index) & (page.was_invalidated ? kAllPages : hot_pages);
     if (allows_pins && !page.is_dirty) item.pinnable_pages |= get_page_bit(address.index);
+    if (has_optional_pages_ && address != addresses.front())
+      item.optional_pages |= get_page_bit(address.index);
   }
   FetchRequest request;
   for (const auto& [block, item] : items) {
@@ -75,7 +82,10 @@ void WorkerMemory::apply_fetched(const FetchRequest& request, const Fetched& rep
     item.pages &= ~pages;
     copy_pages(source);
   }
-  for (const auto& entry : missing) TIDEMARK_CHECK(entry.second.pages == 0);
+  for (const auto& [block, item] : missing) {
+    TIDEMARK_CHECK((item.pages & ~item.optional_pages) == 0);
+    if (item.pages != 0) loop_.count_branch("exclusive: read-ahead refused");
+  }
 }
 
 void WorkerMemory::apply_granted(const Granted& reply) {
@@ -113,6 +123,7 @@ DropRequest WorkerMemory::drop_pages() {
 DropRequest WorkerMemory::drop_blocks(BlockId first, BlockId end) {
   for (auto entry = pages_.lower_bound({first, 0});
        entry != pages_.end() && entry->first.block < end; ++entry) {
+    TIDEMARK_CHECK(!entry->second.is_exclusive);
     if (entry->second.was_omitted) store_.finish_background_diffs(entry->first.block);
   }
   // The node must not rely on a drop of the pages that it has invalidated.
@@ -126,7 +137,8 @@ DropRequest WorkerMemory::drop_blocks(BlockId first, BlockId end) {
 DropRequest WorkerMemory::drop_selected_pages(const std::function<bool(PageAddress)>& is_selected) {
   DropRequest request;
   std::erase_if(pages_, [&](const auto& entry) {
-    if (entry.second.is_dirty || !is_selected(entry.first)) return false;
+    if (entry.second.is_dirty || entry.second.is_exclusive || !is_selected(entry.first))
+      return false;
     if (entry.second.was_omitted) store_.finish_background_diffs(entry.first.block);
     if (request.pages.empty() || request.pages.back().block != entry.first.block) {
       request.pages.push_back({entry.first.block, 0});
@@ -165,11 +177,37 @@ const std::byte* WorkerMemory::find_page(BlockId block, unsigned index) const {
 
 void WorkerMemory::finish_commit(bool may_omit_diffs) {
   may_omit_diffs_ = may_omit_diffs;
+  has_exclusive_writes_ = false;
   for (auto& [address, page] : pages_) {
     page.is_staged = false;
     page.was_omitted |= std::exchange(page.is_omitted, false);
     if (std::exchange(page.is_dirty, false)) check_pin(address, page);
   }
+}
+
+void WorkerMemory::add_exclusive_pages(const std::vector<PageSet>& page_sets) {
+  for (const PageSet& pages : page_sets) {
+    for_each_page(pages.pages, [&](unsigned index) {
+      Page& page = pages_.at({pages.block, index});
+      TIDEMARK_CHECK(page.is_valid && page.is_pinned && !page.is_exclusive);
+      page.is_exclusive = true;
+    });
+  }
+}
+
+std::vector<PageSet> WorkerMemory::return_pages(std::vector<PageSet> page_sets) {
+  for (PageSet& pages : page_sets) {
+    for_each_page(pages.pages, [&](unsigned index) {
+      const auto page = pages_.find({pages.block, index});
+      if (page != pages_.end() && std::exchange(page->second.is_exclusive, false)) {
+        page->second.was_omitted = true;
+      } else {
+        pages.pages &= ~get_page_bit(index);
+      }
+    });
+  }
+  std::erase_if(page_sets, [](PageSet pages) { return pages.pages == 0; });
+  return page_sets;
 }
 
 bool WorkerMemory::has_pin(PageAddress address) const {
@@ -197,6 +235,7 @@ void WorkerMemory::invalidate_pages(PageSet pages) {
   for (auto entry = pages_.lower_bound({pages.block, 0});
        entry != pages_.end() && entry->first.block == pages.block; ++entry) {
     if ((pages.pages & get_page_bit(entry->first.index)) == 0) continue;
+    TIDEMARK_CHECK(!entry->second.is_exclusive);
     end_pin(entry->first, entry->second);
     entry->second.is_valid = false;
     entry->second.was_invalidated = true;

@@ -25,7 +25,9 @@ PageAddress locate_cell(BlockId first_block, const Cell& cell);
 // Where that contract leaves a choice, it draws one at random.
 class WorkerMemory {
  public:
-  WorkerMemory(EventLoop& loop, MemoryPageStore& node_store) : loop_(loop), store_(node_store) {}
+  // With `has_optional_pages`, a fetch requires only its first address.
+  WorkerMemory(EventLoop& loop, MemoryPageStore& node_store, bool has_optional_pages = false)
+      : loop_(loop), store_(node_store), has_optional_pages_(has_optional_pages) {}
 
   bool is_valid(PageAddress address) const;
   // Both require a valid page.
@@ -46,6 +48,11 @@ class WorkerMemory {
   // The omitted pages of the commit that follows stage_pages(100).
   std::vector<PageSet> list_omitted_pages() const;
   void finish_commit(bool may_omit_diffs = false);
+  void add_exclusive_pages(const std::vector<PageSet>& page_sets);
+  // Returns those of `page_sets` that were exclusive.
+  std::vector<PageSet> return_pages(std::vector<PageSet> page_sets);
+  // Whether an exclusive page was written since the last commit.
+  bool has_exclusive_writes() const { return has_exclusive_writes_; }
   // Returns null for a page that the worker does not have.
   const std::byte* find_page(BlockId block, unsigned index) const;
   // The valid and the dirty pages, by block and index.
@@ -60,6 +67,7 @@ class WorkerMemory {
     bool needs_staging = false;
     bool is_staged = false;
     bool is_omitted = false;
+    bool is_exclusive = false;
     // The node may still be copying the page.
     bool was_omitted = false;
     bool was_invalidated = false;
@@ -81,8 +89,10 @@ class WorkerMemory {
 
   EventLoop& loop_;
   MemoryPageStore& store_;
+  bool has_optional_pages_;
   std::map<PageAddress, Page> pages_;
   bool may_omit_diffs_ = false;
+  bool has_exclusive_writes_ = false;
 };
 
 }  // namespace tidemark::simulator

@@ -168,6 +168,9 @@ void add_restart_options(CLI::App& app, RestartOptions& restart) {
                  "A command that executes its further arguments in the program's container")
       ->type_name("WORDS");
   add_replication_option(app, restart);
+  app.add_flag(
+      "--exclusive-pages", restart.has_exclusive_pages,
+      "With --replication auto or replay: stop tracking the pages that only one rank uses");
 }
 
 void add_diagnosis_options(CLI::App& app, LaunchOptions& launch) {

@@ -111,6 +111,11 @@ void resolve_job(CommandLine& command_line, RawOptions& raw) {
   require_condition(job.restart.replication != ReplicationMode::replay ||
                         job.restart.mode == RestartMode::automatic,
                     "--replication replay needs --restart auto, whose checkpoints it replays");
+  // Without checkpoints, ReplicationMode::automatic would never omit a diff.
+  if (job.restart.mode == RestartMode::phases) job.restart.replication = ReplicationMode::diffs;
+  require_condition(
+      !job.restart.has_exclusive_pages || job.restart.replication != ReplicationMode::diffs,
+      "--exclusive-pages needs --restart auto, and --replication auto or replay");
   job.rank_counts = divide_ranks(slot_counts, job.worker_count);
   if (command_line.subcommand == Subcommand::run) {
     job.has_launcher = true;

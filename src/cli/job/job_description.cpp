@@ -14,7 +14,7 @@ namespace tidemark {
 
 // NOLINTBEGIN
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RestartOptions, mode, replication, max_replay_time_ms, directory,
-                                   common_directories, restore_prefix, openmp)
+                                   common_directories, restore_prefix, openmp, has_exclusive_pages)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeAddress, host, port)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SnapshotOptions, directory, interval_ms, signal_number,
                                    resume_directory, ignores_images)
@@ -38,7 +38,7 @@ std::string describe_layout(const JobDescription& job) {
       {job.addresses, job.worker_count, job.rank_counts, job.spare_count, job.replica_count,
        job.base_address, job.diagnosis.is_checking_races, job.is_doctor,
        job.snapshots.directory.empty(), job.snapshots.resume_directory.empty(), job.restart.mode,
-       job.restart.replication});
+       job.restart.replication, job.restart.has_exclusive_pages});
   if (!job.domain_names.empty()) layout.push_back(get_domain_indices(job.domain_names));
   return layout.dump();
 }

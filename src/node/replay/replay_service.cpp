@@ -192,6 +192,7 @@ std::shared_ptr<void> ReplayService::start_trial_restore(
 
 std::shared_ptr<void> ReplayService::start_process(const ReplayPlan& plan, ReplaySettings settings,
                                                    std::function<void(ReplayOutcome)> on_finished) {
+  settings.page_hashes = plan.page_hashes;
   const auto replay = std::make_shared<DetachedReplay>(
       context_, to_rank(plan.shard), std::move(settings),
       [this, on_finished = std::move(on_finished)](ReplayOutcome outcome) {

@@ -42,6 +42,8 @@ ProtocolOptions build_protocol_options(const NodeOptions& options) {
                            .max_diff_log_bytes = budget.get_max_diff_log_bytes(),
                            .max_notice_count = budget.get_max_notice_count(),
                            .replication = options.restart.replication};
+  constexpr unsigned kExclusivePagePeriod = 4;
+  if (options.restart.has_exclusive_pages) protocol.exclusive_page_period = kExclusivePagePeriod;
   // Both ends of a transfer hold its window, which the memory budget does not include.
   constexpr uint64_t kCheckpointWindowDivisor = 256;
   protocol.urgent_checkpoint_window_part_count = static_cast<unsigned>(std::clamp<uint64_t>(
@@ -558,6 +560,13 @@ void NodeRuntime::report_diff_fallback(Rank rank, const std::string& reason) {
 void NodeRuntime::report_failed_audit(Rank rank, const std::string& reason) {
   spdlog::warn("rank {} takes a checkpoint at each commit after a parallel region: {}",
                to_index(rank), reason);
+}
+
+void NodeRuntime::report_recall_timeout(Rank rank) {
+  spdlog::warn(
+      "rank {} continues from its checkpoint, because it has not committed while its exclusive "
+      "pages were needed",
+      to_index(rank));
 }
 
 void NodeRuntime::report_missed_replay(Rank /*rank*/, const std::string& description) {

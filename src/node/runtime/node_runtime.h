@@ -60,6 +60,7 @@ class NodeRuntime final : private NodeHost {
   void report_unprotected_rank(Rank rank, const std::string& reason) override;
   void report_diff_fallback(Rank rank, const std::string& reason) override;
   void report_failed_audit(Rank rank, const std::string& reason) override;
+  void report_recall_timeout(Rank rank) override;
   void report_missed_replay(Rank rank, const std::string& description) override;
   void report_unverified_result(const UnverifiedResult& result) override;
   MoveRequirements get_move_requirements(Rank rank) override;

@@ -39,6 +39,12 @@ void ImageExporter::add_rank(const RankStatus& status) {
                                                        : "the job has --restart phases"});
     return;
   }
+  // A snapshot stores no PageHash, which would bind the replay of a log to the snapshot's pages.
+  if (options_.restart.has_exclusive_pages) {
+    entry.source.files = std::make_shared<ReplayFiles>(ReplayFiles{
+        .error = "it has taken no checkpoint at the barrier, which --exclusive-pages requires"});
+    return;
+  }
   const ReplayPlan plan = restart.plan_replay(to_shard(rank), replica.get_record().interval);
   entry.source.image.commit_count = plan.commit_count;
   entry.source.image.checkpoint_streams = restart.selected->streams;

@@ -47,7 +47,7 @@ void WorkerSupervisor::start_worker(Rank rank, bool is_restart, const WorkerStar
   WorkerSettings settings = build_worker_settings(options_, rank);
   if (start.replay) {
     settings.replay = {start.replay->commit_count, /*is_detached=*/false, start.missing_pages,
-                       files.log_size};
+                       files.log_size, start.replay->page_hashes};
   }
   if (start.snapshot_streams) {
     settings.replay->is_from_snapshot = true;

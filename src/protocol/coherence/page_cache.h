@@ -29,7 +29,8 @@ class PageCache {
       : node_(node), copies_(copies), local_diffs_(node.options) {}
 
   // Fetches those of `pages` that are neither valid nor already requested.
-  void request_pages(Rank reader, ShardId home, PageSet pages, PageMask pushed_pages);
+  void request_pages(Rank reader, ShardId home, PageSet pages, PageMask pushed_pages,
+                     PageMask optional_pages = 0);
   // Sends what request_pages() and unsubscribe_unused_pages() have collected for each node.
   void send_requests();
   // Adds the valid pages among `pages` to `source`, and returns them.

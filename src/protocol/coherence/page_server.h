@@ -14,11 +14,12 @@ class PageServer {
  public:
   using FetchHandler = std::function<void(Fetched)>;
 
-  PageServer(const NodeEnvironment& node, const ReplicaSet& replicas, Sequencer& sequencer,
+  PageServer(const NodeEnvironment& node, ReplicatedLog& log, Sequencer& sequencer,
              WorkerCopies& copies, PageCache& cache, const CombinedPages& combined,
              PageUseObserver& uses)
       : node_(node),
-        replicas_(replicas),
+        replicas_(log.get_replicas()),
+        exclusive_(log.get_exclusive_pages()),
         sequencer_(sequencer),
         copies_(copies),
         cache_(cache),
@@ -41,6 +42,7 @@ class PageServer {
   struct MissingPages {
     PageMask pages = 0;
     PageMask pinnable_pages = 0;
+    PageMask optional_pages = 0;
     unsigned outdated_reply_count = 0;
   };
   struct PendingFetch {
@@ -60,6 +62,9 @@ class PageServer {
   // No write happens before the accesses of a rank that has never synchronized (P2), so it
   // initializes its part without a round trip.
   bool can_assume_zero(Rank rank) const;
+  // Returns whether the fetch needs a local exclusive page. It then starts again after the return.
+  bool await_exclusive_pages(Rank rank, const FetchRequest& request,
+                             const FetchHandler& on_fetched);
   void serve_pages(Rank rank, BlockId block, MissingPages missing);
   void serve_local_pages(Rank rank, ShardId home, PageSet pages, PageMask pinnable_pages);
   void locate_local_pages(ShardId home, PageSet pages, PageSource& source) const;
@@ -68,6 +73,7 @@ class PageServer {
 
   const NodeEnvironment& node_;
   const ReplicaSet& replicas_;
+  ExclusivePages& exclusive_;
   Sequencer& sequencer_;
   WorkerCopies& copies_;
   PageCache& cache_;

@@ -37,6 +37,9 @@ class Sequencer {
   void await_seals(Continuation continuation);
   // Calls `continuation` after the reads that are waiting now.
   void await_reads(Continuation continuation);
+  bool has_waiting_read() const;
+  // Nothing that is queued from now on proceeds until the result is called.
+  Continuation suspend_queue();
   // The pages of `block` that have seals which are not yet applied.
   PageMask get_unapplied_pages(BlockId block) const;
 
@@ -79,8 +82,8 @@ class Sequencer {
   RaceDetector& races_;
   SealObserver* observer_ = nullptr;
   std::map<IntervalKey, PendingInterval> intervals_;
-  // Sealed intervals and the reads between them.
-  std::deque<std::variant<IntervalKey, Continuation>> queue_;
+  // Sealed intervals and the reads between them. A flag suspends the queue while it is set.
+  std::deque<std::variant<IntervalKey, Continuation, std::shared_ptr<bool>>> queue_;
 };
 
 }  // namespace tidemark

@@ -44,6 +44,8 @@ struct WorkerSession {
   std::map<BlockId, std::vector<StageRequest>> deferred_stages;
   // The request that awaits an immediate reply, unless it is a commit that is in the log.
   std::optional<WorkerRequest> open_request;
+  // The commit that awaits a ReturnRequest.
+  std::optional<CommitRequest> suspended_commit;
   std::optional<LockId> awaited_lock;
   // The ranks that died with `awaited_lock`, which is already in `held_locks`. The grant waits
   // until their shards have forgotten that, so that no later epoch reports it again.
@@ -79,6 +81,8 @@ class WorkerSessions {
   std::vector<std::pair<LockId, Rank>> list_reported_orphans() const;
   void request_checkpoint(Rank rank);
   void send_reply(Rank rank, WorkerReply reply);
+  // Interrupts the worker's wait at a barrier.
+  void send_recall(Rank rank, std::vector<PageSet> pages);
   std::vector<RankStatus> get_rank_statuses() const;
 
  private:

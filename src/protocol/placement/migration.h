@@ -62,6 +62,9 @@ class Migration final : public BarrierParticipant {
   // The root calls this.
   void start_migration(const FirstWritersReply& first_writes, const BarrierArrive& total,
                        SwitchHandler on_switched);
+  // A superset of the exclusive pages that the plan moves, combines or frees.
+  std::vector<PageSet> list_recalled_pages();
+  void replicate_old_homes();
   void send_pages();
   void add_transfer(NodeId destination, Batch batch);
   void free_region(const Region& region);

@@ -7,7 +7,11 @@ namespace tidemark {
 void PageRebuilder::enter_epoch() {
   log_ = nullptr;
   on_rebuilt_ = nullptr;
-  std::erase_if(rebuilds_, [this](const auto& entry) { return !node_.is_primary(entry.first); });
+  // The pages and the rank's private memory must come from one replay, so they share a worker.
+  std::erase_if(rebuilds_, [this](const auto& entry) {
+    return !node_.is_primary(entry.first) ||
+           node_.configuration->get_placement(entry.first).incarnation != entry.second.incarnation;
+  });
 }
 
 bool PageRebuilder::has_missing_pages() const {
@@ -36,6 +40,7 @@ PageRebuilder::Rebuild& PageRebuilder::get_rebuild(ShardId shard) {
   Rebuild& rebuild = rebuilds_[shard];
   // This node may have missed epochs in which another primary rebuilt the pages.
   if (rebuild.interval != interval) rebuild = {interval};
+  rebuild.incarnation = node_.configuration->get_placement(shard).incarnation;
   return rebuild;
 }
 
@@ -98,6 +103,12 @@ std::string PageRebuilder::install_pages(ShardId shard, ReplayOutcome outcome) {
   for (PageImage& image : outcome.pages) {
     image.pages &= replica.get_unsent_pages(image.contents.block);
     if (image.pages == 0) continue;
+    // A later replay of this commit must reproduce the pages that no commit has hashed.
+    if (node_.options.exclusive_page_period != 0) {
+      const PageHash hash{to_index(replica.get_record().interval), image.get_page_set(),
+                          hash_image(image)};
+      log_->append_entry(shard, PageHashEntry{{hash}});
+    }
     node_.statistics.rebuilt_page_count += count_pages(image.pages);
     log_->append_entry(shard, InstallEntry{std::move(image)});
   }

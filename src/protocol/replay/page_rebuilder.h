@@ -29,6 +29,7 @@ class PageRebuilder {
  private:
   struct Rebuild {
     IntervalId interval{};
+    uint32_t incarnation = 0;
     // It is null while the worker's replay is expected to return the pages.
     std::shared_ptr<void> detached_replay;
     std::optional<ReplayOutcome> outcome;

@@ -42,7 +42,15 @@ void ShardReplica::execute(const SelectCheckpointEntry& /*entry*/) {
   header_.restart.transfer_base.reset();
   ++header_.restart.selected_count;
   header_.restart.unprotected_reason.clear();
+  std::erase_if(header_.restart.page_hashes, [this](const PageHash& hash) {
+    return hash.commit_count <= to_index(header_.restart.selected->interval);
+  });
   retain_checkpoints();
+}
+
+void ShardReplica::add_page_hashes(const std::vector<PageHash>& hashes) {
+  std::vector<PageHash>& all_hashes = header_.restart.page_hashes;
+  all_hashes.insert(all_hashes.end(), hashes.begin(), hashes.end());
 }
 
 void ShardReplica::execute(const UnprotectEntry& entry) {
@@ -51,6 +59,7 @@ void ShardReplica::execute(const UnprotectEntry& entry) {
   restart.has_effects = true;
   restart.unprotected_reason = entry.reason;
   restart.transfer_base = restart.selected ? std::optional(restart.selected->id) : std::nullopt;
+  restart.page_hashes.clear();
   restart.selected.reset();
   restart.pending.reset();
   retain_checkpoints();
@@ -60,6 +69,7 @@ void ShardReplica::execute(const FailureEntry& entry) {
   CommitRecord& record = header_.record;
   RestartState& restart = header_.restart;
   staged_ = {};
+  staged_images_.clear();
   record.incarnation = entry.incarnation;
   if (!entry.is_move) ++record.restarts_since_commit;
   // A replay may leave the path on which the dead worker took this checkpoint.

@@ -47,6 +47,8 @@ struct RestartState {
   StreamUsage stream_usage;
   // Why the last checkpoint was discarded. It is empty while one is selected.
   std::string unprotected_reason;
+  // Those of the commits after `selected`, in their order.
+  std::vector<PageHash> page_hashes;
 
   // The locks that the rank held after its last commit, where a replay ends.
   std::set<LockId> committed_locks;
@@ -73,8 +75,8 @@ struct RestartState {
 
   TIDEMARK_FIELDS(takes_checkpoints, first_incarnation, setup_incarnation, has_effects, selected,
                   pending, transfer_base, selected_count, input_log_size, streams, stream_usage,
-                  unprotected_reason, committed_locks, reserved_locks, inherited_locks, file_lock,
-                  needs_snapshot_image)
+                  unprotected_reason, page_hashes, committed_locks, reserved_locks, inherited_locks,
+                  file_lock, needs_snapshot_image)
 };
 
 }  // namespace tidemark

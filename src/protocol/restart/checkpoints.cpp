@@ -81,12 +81,22 @@ void Checkpoints::append_unprotect_entry(ShardId shard, const std::string& reaso
 void Checkpoints::remove_protection(Rank rank, const std::string& reason, Continuation on_removed) {
   removals_.insert(rank);
   node_.host.report_unprotected_rank(rank, reason);
-  log_.await_copied_writes(to_shard(rank), [this, rank, reason, on_removed] {
+  await_stored_pages(rank, [this, rank, reason, on_removed] {
     removals_.erase(removals_.find(rank));
     append_unprotect_entry(to_shard(rank), reason);
     node_.defer_continuation([this, rank] { on_change_(rank); });
     log_.await_replication({to_shard(rank)}, on_removed);
     transfers_.advance_transfers();
+  });
+}
+
+void Checkpoints::await_stored_pages(Rank rank, Continuation continuation) {
+  log_.await_copied_writes(to_shard(rank), [this, rank, continuation] {
+    std::vector<PageSet> exclusive = log_.get_exclusive_pages().list_pages(rank);
+    if (exclusive.empty()) return continuation();
+    log_.get_exclusive_pages().await_pages(std::move(exclusive), [this, rank, continuation] {
+      await_stored_pages(rank, continuation);
+    });
   });
 }
 

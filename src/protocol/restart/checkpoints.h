@@ -76,6 +76,8 @@ class Checkpoints {
   void handle_message(NodeId source, const StorageFailed& failure);
 
  private:
+  // Continues, at once if possible, while the store has all committed pages of the rank.
+  void await_stored_pages(Rank rank, Continuation continuation);
   const RestartState& get_state(ShardId shard) const {
     return replicas_.get_replica(shard).get_restart_state();
   }

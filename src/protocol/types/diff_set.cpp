@@ -1,6 +1,7 @@
 #include "protocol/types/diff_set.h"
 
 #include <algorithm>
+#include <map>
 
 namespace tidemark {
 namespace {
@@ -93,6 +94,14 @@ void supersede_pages(BlockDiff& diff, PageMask pages) {
 PageMask find_pages(const std::vector<PageSet>& page_sets, BlockId block) {
   const auto pages = std::ranges::lower_bound(page_sets, block, {}, &PageSet::block);
   return pages != page_sets.end() && pages->block == block ? pages->pages : 0;
+}
+
+void merge_page_sets(std::vector<PageSet>& page_sets, const std::vector<PageSet>& added) {
+  std::map<BlockId, PageMask> blocks;
+  for (const auto& [block, pages] : page_sets) blocks[block] |= pages;
+  for (const auto& [block, pages] : added) blocks[block] |= pages;
+  page_sets.clear();
+  for (const auto& [block, pages] : blocks) page_sets.push_back({block, pages});
 }
 
 PageMask get_diff_pages(const DiffSet& diffs, BlockId block) {

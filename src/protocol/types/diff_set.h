@@ -87,6 +87,8 @@ class DiffSet {
 
 // `page_sets` names each block once, in ascending order.
 PageMask find_pages(const std::vector<PageSet>& page_sets, BlockId block);
+// Adds `added` to such a list.
+void merge_page_sets(std::vector<PageSet>& page_sets, const std::vector<PageSet>& added);
 PageMask get_diff_pages(const DiffSet& diffs, BlockId block);
 void supersede_pages(DiffSet& diffs, PageSet pages);
 // Removes the pages of `later` from the waiting stages of its block, whose memory would otherwise

@@ -23,6 +23,8 @@ class JobHost {
 
   // Asks for a configuration in which the rank's incarnation exceeds `incarnation`.
   virtual void report_worker_failure(Rank /*rank*/, uint32_t /*incarnation*/) {}
+  // Precedes such a report for a live worker that has not returned its exclusive pages in time.
+  virtual void report_recall_timeout(Rank /*rank*/) {}
   // The rank has no checkpoint until it takes another one. The same `reason` may be repeated.
   virtual void report_unprotected_rank(Rank /*rank*/, const std::string& /*reason*/) {}
   // With ReplicationMode::replay: the rank sends all its diffs, for `reason`.

@@ -71,6 +71,11 @@ struct ProtocolOptions {
   unsigned min_trial_barrier_count = 16;
   // NodeProtocol::set_resend_capacity() changes this one while the job runs.
   bool has_resend_capacity = true;
+  // The barriers for which a page must be unshared before it becomes exclusive, or 0 for never. Any
+  // other value must be at least 2; see RestartOptions::has_exclusive_pages.
+  unsigned exclusive_page_period = 0;
+  // Ticks of the ReplayHost, after which a worker that has not returned recalled pages is replaced.
+  unsigned recall_timeout_tick_count = 1200;
   // Bytes of a checkpoint in one message, and the messages that a node has in flight.
   size_t checkpoint_part_size = size_t{256} << 10;
   unsigned checkpoint_window_part_count = 2;

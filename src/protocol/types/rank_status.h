@@ -37,11 +37,12 @@ struct RankStatus {
   uint64_t input_log_bytes = 0;
   // Whether the rank's next commit may omit the diffs of the pages that only it uses.
   bool is_replicated_by_replay = false;
+  uint64_t exclusive_page_count = 0;
   // See UnverifiedResult.
   std::optional<std::string> unverified_reason;
   TIDEMARK_FIELDS(rank, activity, restart_count, arrival_count, held_locks, awaited_lock,
                   is_protected, unprotected_reason, checkpoint_count, checkpoint_bytes,
-                  input_log_bytes, is_replicated_by_replay, unverified_reason)
+                  input_log_bytes, is_replicated_by_replay, exclusive_page_count, unverified_reason)
 };
 
 }  // namespace tidemark

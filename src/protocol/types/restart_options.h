@@ -50,8 +50,12 @@ struct RestartOptions {
   // The text of --restore-prefix; see resolve_restore_prefix().
   std::string restore_prefix;
   OpenMpMode openmp = OpenMpMode::ordered;
+  // See ExclusivePages. It removes the copy, the hashes and the write protection from each step. It
+  // is off by default because a rank restarts if it blocks while another needs such a page. Turn it
+  // on for barrier programs with a stable partition; see journal/decisions/exclusive-pages.md.
+  bool has_exclusive_pages = false;
   TIDEMARK_FIELDS(mode, replication, max_replay_time_ms, directory, common_directories,
-                  scratch_root, restore_prefix, openmp)
+                  scratch_root, restore_prefix, openmp, has_exclusive_pages)
 
   // Returns an empty path if the rank with `rank_index` has no private TMPDIR.
   std::string get_scratch_path(uint32_t rank_index) const {

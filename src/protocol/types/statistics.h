@@ -56,6 +56,10 @@ struct ProtocolStatistics {
   // The commits after which a worker could omit diffs, and the others by DiffReason.
   uint64_t omitting_commit_count = 0;
   std::array<uint64_t, kDiffReasonTexts.size()> diff_commit_counts{};
+  // Pages that became exclusive, those that their workers returned, and the workers that did not.
+  uint64_t exclusive_page_count = 0;
+  uint64_t returned_page_count = 0;
+  uint64_t recall_timeout_count = 0;
 
   // Current sizes. Outbox entries and log entries are collected in batches, so a few remain while
   // a rank is idle.

@@ -178,7 +178,6 @@ std::optional<std::string> get_unreplayable_reason() {
 }
 
 std::optional<std::string> find_unreproducible_event() {
-  if (!log_state.options.is_strict) return "the call log is not strict";
   if (!log_state.has_started) return "the rank has no checkpoint";
   if (log_state.is_detached) return std::nullopt;
   if (!is_checkpoint_in_progress) detect_thread_activity();

@@ -69,8 +69,9 @@ uint64_t get_binding_record_count();
 // Names an operation since the last checkpoint that replay cannot repeat. Recording has then
 // stopped, and the next checkpoint restores protection. Thread-safe.
 std::optional<std::string> get_unreplayable_reason();
-// Strict mode: names an event since the last checkpoint after which a detached replay may compute
-// other values. A restored process does not know the events of its predecessor, whose checkpoint
+// Names an event since the last checkpoint after which a detached replay may compute other values.
+// Only strict mode detects all; second threads and signal handlers always count.
+// A restored process does not know the events of its predecessor, whose checkpoint
 // therefore must not count as reproducible.
 std::optional<std::string> find_unreproducible_event();
 

@@ -26,6 +26,9 @@ enum class InputKind : uint32_t {
   invalid_pages,
   // The program may have accessed these pages earlier in the segment, so they leave at its end.
   dropped_pages,
+  // From this segment on, the program may write these pages in any interval, and no longer.
+  exclusive_pages,
+  returned_pages,
   // A LoggedValue.
   value,
   // LoggedCalls.

@@ -37,6 +37,7 @@ class PageEvictor {
   void finish_interval();
   // Call after each barrier.
   void free_idle_memory();
+  bool has_exceeded_allowance() const { return has_exceeded_allowance_; }
 
  private:
   // Twins and staged diffs, and MemoryUsage::mirrored_bytes.
@@ -68,6 +69,7 @@ class PageEvictor {
   // A lower bound, from the last eviction of all clean pages in this interval.
   size_t dirty_page_count_ = 0;
   bool has_evicted_in_interval_ = false;
+  bool has_exceeded_allowance_ = false;
   // Buffers keep their memory until the second trim_buffers() after its last use.
   BufferSizes peak_sizes_;
   BufferSizes previous_peak_sizes_;

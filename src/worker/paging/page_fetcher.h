@@ -20,7 +20,7 @@ class PageFetcher {
   void apply_grant(const Granted& grant);
 
  private:
-  void fetch_pages(const FetchPlan& plan);
+  void fetch_pages(const FetchPlan& plan, size_t faulting_page);
   void probe_updated_pages(BlockId block, PageMask pages, UpdateKind kind);
   // Returns the resident pages of `set` that are worth keeping, and adds the others to `unused`.
   PageMask select_kept_pages(PageSet set, bool ends_probes, std::vector<PageSet>& unused);

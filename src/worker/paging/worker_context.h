@@ -26,12 +26,15 @@ struct WorkerContext {
   explicit WorkerContext(WorkerChannel& channel) : channel(channel) {}
 
   // Sends the queued requests and `request`, and waits for its immediate reply.
-  template <class Reply>
-  Reply call_node(WorkerRequest request) {
+  WorkerReply exchange_request(WorkerRequest request) {
     throw_if_failed();
     channel.queue_request(std::move(request));
     channel.send_requests();
-    return unwrap_reply<Reply>(channel.receive_reply());
+    return channel.receive_reply();
+  }
+  template <class Reply>
+  Reply call_node(WorkerRequest request) {
+    return unwrap_reply<Reply>(exchange_request(std::move(request)));
   }
 
   // Waits until no superseded diff is in transit.

@@ -21,6 +21,8 @@ class WriteTracker {
   void protect_opened_pages();
   // Call after Committed, before the mutex is released.
   void close_interval();
+  // Keeps later faults from opening the unwritten gaps between pages that have become exclusive.
+  void clear_predictions(const std::vector<PageSet>& page_sets);
   const std::vector<BlockId>& get_opened_blocks() const { return opened_blocks_; }
 
  private:

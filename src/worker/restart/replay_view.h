@@ -13,7 +13,8 @@ namespace tidemark {
 
 // The program may read the pages that were valid in the segment, and write those of them that were
 // opened in the interval. Either the commit's hashes cover such a page, or UnchangedPages verifies
-// it, so any function may throw UnrecordedStore. Not thread-safe.
+// it, so any function may throw UnrecordedStore. It may also write exclusive pages, which have a
+// PageHash once they leave the rank. Not thread-safe.
 class ReplayView {
  public:
   // The checkpoint's file and the records must outlive the view. So must `channel`, which is null
@@ -33,6 +34,8 @@ class ReplayView {
   // These enclose an interval.
   void open_pages(const LoggedCommit& commit, std::span<const PageSet> dropped_pages);
   void close_pages(const LoggedCommit& commit);
+  // Precedes the last close_pages().
+  void close_exclusive_pages();
   // Follows close_pages(), once no thread can write.
   void verify_unhashed_pages(const LoggedCommit& commit);
 
@@ -47,8 +50,11 @@ class ReplayView {
   struct Rights {
     PageMask valid = 0;
     PageMask opened = 0;
+    PageMask exclusive = 0;
     // These leave the view at the end of the segment.
     PageMask dropped = 0;
+
+    PageMask get_writable_pages() const { return valid & (opened | exclusive); }
   };
 
   void invalidate_pages(PageSet pages);

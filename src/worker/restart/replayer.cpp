@@ -33,6 +33,8 @@ Replayer::Replayer(const Inputs& inputs, const ReplayOrigin& origin, const Regio
       view_(inputs.base_address, inputs.memory_limit_bytes, inputs.channel),
       next_commit_number_(origin.commit_count + 1),
       remaining_commit_count_(inputs.commit_count),
+      origin_commit_count_(origin.commit_count),
+      page_hashes_(inputs.page_hashes),
       awaited_grant_(origin.awaited_grant),
       restart_count_(origin.restart_count) {
   if (!regions_.empty()) view_.reserve_pages(regions_.rbegin()->first);
@@ -137,6 +139,7 @@ Granted Replayer::replay_grant(std::optional<LockId> lock_id) {
 void Replayer::commit_interval(CommitRequest request) {
   run_locked([&] {
     // A later store must fault, because the view ends with the last commit.
+    if (remaining_commit_count_ == 1) view_.close_exclusive_pages();
     view_.close_pages(next_commit_);
     view_.begin_segment();
     verify_commit(request);
@@ -163,8 +166,23 @@ void Replayer::verify_commit(const CommitRequest& request) {
                                      to_page(opened.block, std::bit_width(pages))}));
   }
   view_.verify_unhashed_pages(next_commit_);
+  verify_returned_pages();
   if (hash_contributions(request.contributions) != next_commit_.contribution_hash) {
     throw_divergence("the program has contributed other values to a reduction");
+  }
+}
+
+void Replayer::verify_returned_pages() {
+  for (; !page_hashes_.empty() &&
+         origin_commit_count_ + page_hashes_.front().commit_count == next_commit_number_;
+       page_hashes_ = page_hashes_.subspan(1)) {
+    const auto [block, pages] = page_hashes_.front().pages;
+    if ((pages & ~view_.get_valid_pages(block)) == 0 &&
+        compute_page_hash(view_.load_block({block, pages}), pages) == page_hashes_.front().hash) {
+      continue;
+    }
+    throw_divergence(describe_store(
+        {to_page(block, std::countr_zero(pages)), to_page(block, std::bit_width(pages))}));
   }
 }
 

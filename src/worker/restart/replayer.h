@@ -5,6 +5,7 @@
 #include <list>
 #include <mutex>
 
+#include "protocol/types/page_hash.h"
 #include "worker/restart/replay_view.h"
 
 namespace tidemark {
@@ -27,6 +28,8 @@ class Replayer final : public Engine {
     uint64_t memory_limit_bytes = 0;
     // Null for a detached replay, which has no account in the MemoryLedger.
     WorkerChannel* channel = nullptr;
+    // See ReplayPlan.
+    std::span<const PageHash> page_hashes;
   };
 
   // `regions` and the bytes of `inputs` must outlive the replayer. Throws std::runtime_error.
@@ -69,6 +72,7 @@ class Replayer final : public Engine {
   void begin_interval();
   void begin_segment();
   void verify_commit(const CommitRequest& request);
+  void verify_returned_pages();
   // Describes the grant or commit that ends the segment.
   std::string describe_next_operation() const;
   std::string describe_store(PageRange pages) const;
@@ -84,6 +88,9 @@ class Replayer final : public Engine {
   LoggedCommit next_commit_;
   uint64_t next_commit_number_;
   uint64_t remaining_commit_count_;
+  // The commits before the checkpoint, and the hashes of this and the later commits.
+  uint64_t origin_commit_count_;
+  std::span<const PageHash> page_hashes_;
   AwaitedGrant awaited_grant_;
   uint32_t restart_count_;
   // The values that the program has not asked for yet.

@@ -48,7 +48,7 @@ SavedView::SavedView(const PageTable& table, const RegionMap& regions) {
       const BlockState& state = table[block];
       const PageMask pages = state.resident & ~state.unlogged;
       if (pages == 0) return;
-      blocks_.push_back({block, pages & ~state.zero, pages & state.valid});
+      blocks_.push_back({block, pages & ~state.zero, pages & state.valid, state.exclusive});
       page_count_ += count_pages(blocks_.back().stored_pages);
     });
   }

@@ -17,6 +17,7 @@ class SavedView {
     // The resident pages that are not zero. Later records may change the invalid ones.
     PageMask stored_pages = 0;
     PageMask valid_pages = 0;
+    PageMask exclusive_pages = 0;
   };
 
   SavedView() = default;

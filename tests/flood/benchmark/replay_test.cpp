@@ -52,6 +52,13 @@ INSTANTIATE_TEST_SUITE_P(, ReplicationByReplay,
                          testing::Values(std::tuple{"buffered", "rows"},
                                          std::tuple{"staged", "rows"}));
 
+TEST(ReplicationByReplayOptions, ExclusivePagesRequireReplay) {
+  const ProcessResult result = run_job({.options = {"--exclusive-pages", "--replication=diffs"},
+                                        .command = build_command("tidemark-bench", {})});
+  EXPECT_EQ(result.exit_status, 2);
+  EXPECT_THAT(result.error_output, HasSubstr("--exclusive-pages needs --restart auto, and"));
+}
+
 TEST(ReplicationByReplayOptions, RequireAutomaticRestart) {
   const ProcessResult result = run_job({.options = {"--replication=replay", "--restart=phases"},
                                         .command = build_command("tidemark-bench", {})});
