@@ -57,7 +57,8 @@ class DomainStoreTest : public ManagedStoreTest {
 TEST_F(DomainStoreTest, VotersSurviveLostRackAndReturnToIt) {
   options_.domain_indices = {0, 0, 1, 1, 1, 2, 2};
   start_cluster(7, 5);
-  EXPECT_THAT(count_rack_voters(5), ElementsAre(2, 2, 1));
+  // A node that starts late is no initial voter.
+  wait_until([&] { return std::ranges::max(count_rack_voters(5)) == 2; }, "the voters are spread");
   for (const unsigned node : {0, 1}) signal_node(node, SIGKILL);
   increment_version(2);
   announce_members();
@@ -65,9 +66,23 @@ TEST_F(DomainStoreTest, VotersSurviveLostRackAndReturnToIt) {
 
   for (const unsigned node : {0, 1}) start_node(node);
   announce_members();
-  wait_until([&] { return count_rack_voters(5)[0] != 0; }, "the first rack has a voter");
-  EXPECT_THAT(count_rack_voters(5), ElementsAre(1, 2, 2));
+  wait_until(
+      [&] {
+        return count_rack_voters(5) == std::vector<unsigned>{1, 2, 2};
+      },
+      "the first rack has a voter");
   increment_version(0);
+}
+
+TEST_F(DomainStoreTest, RackMayFailOnceLostVoterCountsAsReplaced) {
+  options_.domain_indices = {0, 0, 1, 1, 2, 2};
+  start_cluster(6, 5);
+  const auto voters = wait_for_voters(5).voters;
+  signal_node(to_index(voters.rbegin()->node), SIGKILL);
+  announce_members();
+  wait_for_redundancy(2);
+  for (const unsigned node : {0, 1}) signal_node(node, SIGKILL);
+  increment_version(2);
 }
 
 // 320 MiB of history, in a store with a quota of 256 MiB.

@@ -45,6 +45,23 @@ TEST(RedundancyTest, DoesNotWaitWhileOneMoreFailureIsSurvived) {
   EXPECT_FALSE(must_wait(create_view({0, 1, 2, 3, 4}), {1, 2, 3, 4, 5}));
 }
 
+TEST(RedundancyTest, WaitsUntilAnyDomainMayFailIfHostsAllowIt) {
+  ManagedEtcdOptions options{.first_port = 7000, .domain_indices = {0, 0, 1, 1, 1, 2, 2}};
+  for (int host = 1; host <= 7; ++host)
+    options.addresses.push_back({"127.0.0." + std::to_string(host)});
+  const auto must_spread = [&](const std::vector<uint32_t>& voters,
+                               const std::vector<uint32_t>& job_members) {
+    const std::vector<NodeId> nodes = create_nodes(job_members);
+    return can_spread_voters(ClusterLayout(options), create_view(voters),
+                             {nodes.begin(), nodes.end()}, nodes);
+  };
+  EXPECT_TRUE(must_spread({0, 1, 2, 3, 5}, {0, 1, 2, 3, 4, 6}));
+  EXPECT_TRUE(must_spread({0, 1, 2, 3}, {0, 1, 2, 3, 4, 6}));
+  EXPECT_FALSE(must_spread({0, 1, 2, 3, 6}, {0, 1, 2, 3, 4, 6}));
+  EXPECT_FALSE(must_spread({0, 1, 2, 3, 5}, {0, 1, 2, 3, 4}));
+  EXPECT_FALSE(must_spread({0, 2, 3, 4, 5}, {0, 2, 3, 4, 5}));
+}
+
 TEST(RedundancyTest, FailedLearnerMayHaveBeenPromoted) {
   ClusterView view = create_view({0, 1, 2, 3});
   view.members.back().is_learner = true;

@@ -185,11 +185,14 @@ class ManagedStore final : public MembershipStore {
     const std::set<NodeId> live_nodes = state_.find_live_nodes(view, nodes);
     // Such a node cannot start a member until its disk answers.
     std::erase_if(nodes, [&](NodeId node) { return state_.has_hung_member(node); });
+    std::vector<NodeId> staying_nodes = nodes;
+    std::erase_if(staying_nodes, std::bind_front(&ClusterState::is_drained, &state_));
     const std::vector<NodeId> complete_logs = state_.find_complete_logs();
     const bool is_restoring =
         layout_.has_voter_pair()
             ? count_hosts(layout_, complete_logs) < layout_.get_target_voter_count()
             : can_restore_redundancy(layout_, view, live_nodes, nodes) ||
+                  can_spread_voters(layout_, view, live_nodes, staying_nodes) ||
                   is_forming_voter_pair(view, live_nodes, complete_logs);
     if (!is_restoring) return false;
     discovery_.poll_nodes(view.get_nodes(), kUrgentInterval);

@@ -16,6 +16,11 @@ bool can_restore_redundancy(const ClusterLayout& layout, const ClusterView& view
                             const std::set<NodeId>& live_nodes,
                             const std::vector<NodeId>& job_members);
 
+// Whether `view` loses its quorum with one failure domain, although `job_members` have the hosts
+// for voters that would not.
+bool can_spread_voters(const ClusterLayout& layout, const ClusterView& view,
+                       const std::set<NodeId>& live_nodes, const std::vector<NodeId>& job_members);
+
 // Returns whether the nodes of at most two voters of `view` are in `live_nodes`, and VoterPair
 // cannot restore either yet. `complete_logs` are the nodes that report `has_complete_log`.
 bool is_forming_voter_pair(const ClusterView& view, const std::set<NodeId>& live_nodes,
