@@ -1,8 +1,9 @@
 """Two jobs never use one snapshot directory, even without locks between hosts."""
 
+import json
 import signal
 
-from sandbox import SNAPSHOT_DIRECTORY, ResumeTestCase, run_in_sandbox
+from sandbox import SHARED_DIRECTORY, SNAPSHOT_DIRECTORY, ResumeTestCase, run_in_sandbox
 
 
 def isolate_file_locks():
@@ -13,7 +14,7 @@ def isolate_file_locks():
 class OwnershipTest(ResumeTestCase):
     def start_predecessor(self):
         self.set_holds(4)
-        attempt = self.start_job(2)
+        attempt = self.start_job(2, "--report", str(SHARED_DIRECTORY / "report-%n.json"))
         self.write_snapshot(attempt, 4)
         self.run_to_step(attempt, 8)
         isolate_file_locks()
@@ -42,7 +43,11 @@ class OwnershipTest(ResumeTestCase):
         self.expect_exit(self.resume_job(2), 0, "the files are rolled back")
         for host in predecessor.hosts:
             host.resume_processes()
-        self.expect_exit(predecessor, 1, "another job has taken over")
+        # The status of nsenter is SIGHUP if its node has exited before it was continued.
+        predecessor.wait_for_exit()
+        reports = [json.loads(path.read_text()) for path in SHARED_DIRECTORY.glob("report-*.json")]
+        self.assertEqual([report["exit_status"] for report in reports], [1, 1])
+        self.assertIn("another job has taken over", predecessor.read_log())
         self.expect_exact_files()
 
     @run_in_sandbox

@@ -1,0 +1,5 @@
+# Directory ownership
+
+| Test | Why it was wrong | Replacement |
+|---|---|---|
+| `resume.ownership.paused_predecessor_is_superseded` | It read the nodes' exit statuses from their `nsenter` processes. `nsenter` stops with its child. In 1 of 18 runs, a woken node exited before its `nsenter` was continued, which then ended with `SIGHUP` | It reads both statuses from the nodes' `--report` files. The message and the files are checked as before |
