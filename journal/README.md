@@ -84,6 +84,7 @@ The first complete version, tagged `baseline`, is commit `b86ede7aaed59bdeee3793
 | | [signals-and-streams](decisions/signals-and-streams.md) | Shutdowns, wrappers, standard input and incomplete lines |
 | | [diagnosis](decisions/diagnosis.md) | Diagnosis and Slurm |
 | Verification | [simulator](decisions/simulator.md) | The seeded simulator, and the bugs that it found and missed |
+| | [fixed-cost-of-a-step](measurements/fixed-cost-of-a-step.md) | System calls and processor time of a step with a tiny grid |
 | | [fault-check](measurements/fault-check.md) | The independent check of the promises |
 | | [contract-check](measurements/contract-check.md) | The independent check of the restart contract |
 | | [second-contract-check](measurements/second-contract-check.md) | A second such check, of `SIGTERM`, second starts, the mark and common directories |
