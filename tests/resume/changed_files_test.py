@@ -66,6 +66,13 @@ class ChangedFilesTest(ResumeTestCase):
         self.expect_detected_edit("older")
 
     @run_in_sandbox
+    def test_large_output_that_changes_in_parts_is_exact(self):
+        self.select_program("extend_large_file")
+        self.crash_job(6, 7, 8, 9, last_step=11)
+        self.expect_exit(self.resume_job(2), 0)
+        self.expect_exact_files()
+
+    @run_in_sandbox
     def test_link_to_input_has_another_target(self):
         self.prepare_older_files()
         path = SHARED_DIRECTORY / "work/input"

@@ -64,6 +64,14 @@ def replace_symbolic_link(step):
     os.replace("latest.new", "latest")
 
 
+def extend_large_file(step):
+    """Between two snapshots, some ranges of 4 MiB change, and others keep their checksums."""
+    append_text("large", chr(ord("a") + step) * (3 << 19))
+    with open("large", "r+b") as file:
+        file.seek(0 if step % 2 else file.seek(0, os.SEEK_END) // 2)
+        file.write(b"step %d" % step)
+
+
 def write_on_first_rank(step):
     append_text("output", f"step {step}\n")
 
