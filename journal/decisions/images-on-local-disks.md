@@ -17,6 +17,7 @@ Copying the images like the parts is simple. The undo journal is not: the disk t
 - **`SIGTERM`.** The other nodes may exit before a handler writes. Ending that handler would break programs that save their state in it. Each node instead notes
   the termination on its own disk, which makes a resume without one of the disks unverified.
 - **Two absent disks** are unverified even if all parts remain, because both copies of a mark could be on them.
+- **Open.** A host that had left the job lacks the later marks, and cannot tell that from a power loss. Only a change that waits for such a host would close this.
 - **No trial restore.** The coordinator would need every image, 70 MB for each rank with NetCDF. The checksums of all images still precede any rollback.
 - **A node fetches an image when it starts that rank,** so no plan has to know where the ranks will run after a failure.
 
