@@ -49,6 +49,10 @@ TEST(TiledArrays, UnusedCellsNeedNoMemory) {
   expect_success(run_job(build_options(2, {"dry_land"})));
 }
 
+TEST(TiledArrays, PackingAllocatesNoPagesForUnusedCells) {
+  expect_success(run_job(build_options(2, {"one_cell"})));
+}
+
 TEST(TiledArrays, RarelyUsedChunksAreEvictedAndKeepTheirValues) {
   JobOptions options = build_options(4, {"eviction"}, {"--memory-limit", "192M"});
   options.node_count = 4;

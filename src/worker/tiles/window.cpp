@@ -4,7 +4,6 @@
 
 #include <cstring>
 
-#include "worker/memory/twin_store.h"
 #include "worker/tiles/poison.h"
 
 namespace tidemark {
@@ -216,10 +215,7 @@ bool Window::has_changed(const ByteRun& part) const {
   const std::byte* const cells = memory_->get_alias() + part.window_offset;
   if (is_page_written(part.region_offset))
     return !are_bytes_equal(cells, array_.region + part.region_offset, part.size);
-  if (!memory_->has_data(part.window_offset, part.size) ||
-      are_bytes_equal(cells, kZeroPage.data(), part.size)) {
-    return false;
-  }
+  if (memory_->is_zero(part.window_offset, part.size)) return false;
   get_stored_array().mark_page_written(layout_.get_tiling().rank, part.region_offset);
   return true;
 }

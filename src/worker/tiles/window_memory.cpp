@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "restart/system/raw_system_call.h"
+#include "worker/memory/twin_store.h"
 
 namespace tidemark {
 namespace {
@@ -131,10 +132,13 @@ void WindowMemory::find_data_pages(PageRange pages) {
   }
 }
 
-bool WindowMemory::has_data(size_t offset, size_t size) const {
-  return std::any_of(scratch_.data() + offset / kPageSize,
-                     scratch_.data() + (offset + size - 1) / kPageSize + 1,
-                     [](std::byte flag) { return flag != std::byte{0}; });
+bool WindowMemory::is_zero(size_t offset, size_t size) const {
+  for (const size_t end = offset + size; offset < end; offset += size) {
+    size = std::min(end - offset, kPageSize - offset % kPageSize);
+    const bool has_data = scratch_.data()[offset / kPageSize] != std::byte{0};
+    if (has_data && std::memcmp(get_alias() + offset, kZeroPage.data(), size) != 0) return false;
+  }
+  return true;
 }
 
 }  // namespace tidemark

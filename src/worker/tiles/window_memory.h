@@ -13,8 +13,8 @@ namespace tidemark {
 struct WindowFile {
   FileDescriptor descriptor = create_memory_file("tidemark-tiles", 0);
   size_t size_bytes = 0;
-  // The pages for which a WindowMemory::has_data() holds. The kernel cannot free them, so the file
-  // has no others as long as it has this many.
+  // The pages that a WindowMemory::find_data_pages() found. The kernel cannot free them, so the
+  // file has no others as long as it has this many.
   size_t data_page_count = 0;
 
   bool has_unknown_data() const {
@@ -57,8 +57,8 @@ class WindowMemory {
   void free_pages(PageRange pages);
   // Finds the pages that have been accessed. Requires that the program cannot access `pages`.
   void find_data_pages(PageRange pages);
-  // Returns false only if the bytes were zero at the last find_data_pages().
-  bool has_data(size_t offset, size_t size) const;
+  // Requires a find_data_pages() after the last write. It reads no hole, which would fill it.
+  bool is_zero(size_t offset, size_t size) const;
 
  private:
   // With WindowAccess::none, that of the program.
@@ -72,7 +72,7 @@ class WindowMemory {
   size_t size_;
   size_t data_page_count_ = 0;
   std::array<Mapping, 3> mappings_;
-  // A flag per page for has_data(), and then the twin.
+  // A flag per page that has data, and then the twin.
   Mapping scratch_;
 };
 

@@ -60,6 +60,21 @@ void evict_chunks(const Arguments&) {
   check_size();
 }
 
+// The tile starts after a halo cell, so each page of the region overlaps two pages of the window.
+void rewrite_one_cell(const Arguments&) {
+  constexpr size_t kTileCellCount = size_t{1} << 17;
+  const size_t begin = tdm_get_rank() * kTileCellCount;
+  auto* const cells = map_tiled_array<double>(
+      "depth", declare_strip({2 * kTileCellCount, begin, begin + kTileCellCount, 1}));
+  size_t early_size = 0;
+  for (int step = 1; step <= 40; ++step) {
+    cells[begin + kTileCellCount / 2] = step;
+    tdm_wait_barrier();
+    if (step == 4) early_size = measure_windows();
+  }
+  expect_true(early_size != SIZE_MAX && measure_windows() == early_size, "windows of equal size");
+}
+
 // The race follows the single steps of a job without --check-races. No cell is undeclared.
 void omit_barrier(const Arguments&) {
   const size_t rank = tdm_get_rank();
@@ -77,7 +92,10 @@ void omit_barrier(const Arguments&) {
 }  // namespace
 
 Scenarios list_strip_scenarios() {
-  return {{"strips", map_strips}, {"eviction", evict_chunks}, {"missing_barrier", omit_barrier}};
+  return {{"strips", map_strips},
+          {"eviction", evict_chunks},
+          {"one_cell", rewrite_one_cell},
+          {"missing_barrier", omit_barrier}};
 }
 
 }  // namespace tidemark::test
