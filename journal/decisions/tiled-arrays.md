@@ -94,7 +94,7 @@ The kernel read the bed of each row's last cell in every step. That kept the who
 With a strip of 1.4 GB and `--memory-limit 4G`, a list of the open boundary cells cut the step from 5.6 to 1.0 s on a loaded machine, and the node's peak from 2.9 to 2.6 GB.
 
 The rank with that strip also spent 6.5 times the kernel's time in `memcmp`. A page of the region overlaps two of the window. Comparing both with zero filled the one that was a hole,
-so the data grew by a page on each side in every step, until all land of a written chunk was resident and compared. The comparison now skips holes.
+so the data grew by a page on each side in every step, until all land of a written chunk was resident and compared. The comparison now skips holes, and takes 1.5 times (one profile each, 1.5 GB, 5% wet).
 
 ## Not done
 
