@@ -35,6 +35,7 @@ The first complete version, tagged `baseline`, is commit `b86ede7aaed59bdeee3793
 | | [bindings](decisions/bindings.md) | Fortran and Python |
 | | [phases](decisions/phases.md) | Commits that a position does not describe, and resumes that do not fit |
 | Transport | [transport-connections](decisions/transport-connections.md) | Connections, resets and stalls |
+| | [overload](decisions/overload.md) | Handshakes and suspicions in a large job that is slow |
 | | [transport-performance](decisions/transport-performance.md) | Latency, rate and memory |
 | | [encryption](decisions/encryption.md) | Encryption between nodes, and its cost |
 | | [address-selection](decisions/address-selection.md) | `--network`, and hosts with several addresses |
@@ -108,6 +109,7 @@ The first complete version, tagged `baseline`, is commit `b86ede7aaed59bdeee3793
 | | [baselines](measurements/baselines.md) | The message-passing baselines |
 | | [staged-scheme](measurements/staged-scheme.md) | A benchmark in the structure of production solvers |
 | | [breadth](measurements/breadth.md) | Workloads beyond the flood solver |
+| | [real-machines](measurements/real-machines.md) | Replay, tiled arrays, a rack, a drain and a power loss on real machines |
 | | [thousand-machines](measurements/thousand-machines.md) | Weak scaling and two faults on 1,000 machines |
 | | [earlier-performance](measurements/earlier-performance.md) | The flood benchmark with diffs and shadows, its targets and misses |
 | | [earlier-benchmarks](measurements/earlier-benchmarks.md) | Latencies, other workloads, locks and memory growth |
