@@ -48,6 +48,7 @@ The first complete version, tagged `baseline`, is commit `b86ede7aaed59bdeee3793
 | | [slow-machines](decisions/slow-machines.md) | Machines that pause, return or start late |
 | | [delayed-swaps](decisions/delayed-swaps.md) | Evictions that the store executes late |
 | | [membership-directory-store](decisions/membership-directory-store.md) | Compare-and-swap in a directory |
+| | [drain](decisions/drain.md) | Taking machines out of a running job, and the pauses of a move |
 | | [failure-domains](decisions/failure-domains.md) | Backups and etcd members across racks, and the size of a record |
 | | [directory-ownership](decisions/directory-ownership.md) | Keeping a resumed job apart from its predecessor, without file locks |
 | | [etcd](decisions/etcd.md) | The store on etcd members that the nodes run |

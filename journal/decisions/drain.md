@@ -26,3 +26,37 @@ A rank that only reads its host's disk had no check at all, because paths are cl
 first host now classifies the paths that a rank reads after `tdm_init_worker`, and its open and mapped files at a checkpoint. The last 64 paths are
 remembered, and the checks end with the first dependency. That refuses a rank which has read such a path once and never would again; `--common-directory` is
 the remedy. A rank that first uses such a path after its move is still unverified, which no check can foresee.
+
+## Pauses
+
+None of the changes below is in the product: the rows "Before" describe it. They passed the simulator and the tests of moves, but conflicted with
+exclusive pages and with the shared copy of libraries, and the combination was not tested.
+
+The model is the production job at 1:10: 10 nodes with 4 ranks and 75 MB each, a spare, and links of 8 MB/s between network
+namespaces. A step with diffs takes 1.2 s and fills 80% of each link. The 11 MB process images and the windows of the copies are not
+scaled, which overstates both. Each row is one run on a machine with a load of 150 to 200, and includes the rows above it. All checksums were equal.
+
+| Drain of one node to the spare | Longest step of the copy, s | Steps of the move, s | Node has left after, s | 59 steps, s | Checkpoints sent by the other nodes, MB |
+|---|---|---|---|---|---|
+| Before | 23 | 55 | 75 | 154 | 1,624 |
+| Only the moving ranks take a checkpoint | 24 | 37, 16 | 67 | 155 | 594 |
+| Pages by reference, and that checkpoint as a delta without the view | 23 | 15 | 45 | 116 | 513 |
+| Windows of 0.1 s of the link's rate | 8.2 | 14 | 94 | 146 | 490 |
+
+| Silent failure of one node, without a spare | Stall, s | Copies complete after, s | Replication, MB |
+|---|---|---|---|
+| Before | 10.0 | 9.4 | 2,886 |
+| Only the moving ranks take a checkpoint | 9.8 | 9.6 | 2,895 |
+| Pages by reference | 8.7 | 6.8 | 2,826 |
+
+- **The targets are missed:** 2 s for a drain, and 8 s for this stall. The spare receives the diffs of 8 shards during the copy, which
+  alone take 1.9 s per step. On 9 real machines with 900 MB, without these changes, the longest step of a drain of two took 4.6 s.
+- **Pacing** limited the windows of a move's copies to 0.1 s of the estimated rate of the link. Its steps settled at 3.5 s, but it doubled the time
+  that a spot machine needs, and lost more time in total.
+- **The remaining 15 s** of the move are unexplained. In a small job the move's checkpoint took about 1 MB for each destination.
+- **A wrong guess:** that one rank's restart makes every rank take a checkpoint. The counts were equal with and without a change for
+  that, because a new process has passed no barrier when it is asked. Only a move raised the flag.
+- **References** are decided on the primary, by comparing the logged bytes with its replica. A barrier's release moves and frees pages
+  outside the log, so a rank that has arrived gets none. A joining replica lacks the blocks that are not copied yet, so a degraded job copies
+  those first. Unsent pages have no reference, so replication by replay gains little.
+- **Not tried:** commits that do not wait for joining replicas, entries that survive an epoch, and a node that surrenders its lease (up to 1 s).
