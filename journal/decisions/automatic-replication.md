@@ -15,7 +15,9 @@ So the replay that restarts a rank now returns its pages, and `auto` leaves the 
 or returns errors ends when that replay fails. Its pages are therefore needed only when the replay has produced and verified them.
 
 The policy counts pages instead of timing steps, because steps on shared machines vary more than the modes differ. Its two constants,
-64 pages per barrier and 4 diffs for a page that the node encodes, are estimates. **No step time, recovery time or peak memory of this mode has been measured.**
+64 pages per barrier and 4 diffs for a page that the node encodes, are estimates. [features-cost.md](../measurements/features-cost.md) has its step time, from before the final commit sent the pages. That transfer has not been timed.
+
+It became the default once an independent test had found no job that ends under it and that diffs would save.
 
 ## Differences from diffs
 

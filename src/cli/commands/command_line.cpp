@@ -133,9 +133,10 @@ void add_choice(CLI::App& app, const std::string& name, const std::string& type_
 }
 
 void add_replication_option(CLI::App& app, RestartOptions& restart) {
+  restart.replication = ReplicationMode::automatic;
   add_choice(app, "--replication", "MODE",
-             "Backups receive all diffs (diffs, default), rebuild unshared pages (replay), or "
-             "either (auto)",
+             "Backups receive all diffs (diffs), rebuild unshared pages (replay), or either (auto, "
+             "default)",
              restart.replication,
              {{"diffs", ReplicationMode::diffs},
               {"replay", ReplicationMode::replay},

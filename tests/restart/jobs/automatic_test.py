@@ -41,6 +41,10 @@ class AutomaticTest(unittest.TestCase):
     def test_plain_program_uses_replay_and_survives_a_crash(self) -> None:
         self.expect_rebuild_after_crash()
 
+    def test_is_the_default(self) -> None:
+        job = self.enterContext(OwnPagesJob("--summary"))
+        self.assertRegex(self.finish_job(job), "^replay for")
+
     def test_raised_signals_and_timestamps_keep_replay(self) -> None:
         self.expect_rebuild_after_crash("raise", "timestamp")
 
