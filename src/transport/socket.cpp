@@ -2,8 +2,8 @@
 
 #include <fmt/format.h>
 #include <linux/sockios.h>
-#include <sys/ioctl.h>
 #include <netinet/tcp.h>
+#include <sys/ioctl.h>
 
 #include "transport/transport.h"
 
