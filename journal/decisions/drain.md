@@ -30,7 +30,7 @@ the remedy. A rank that first uses such a path after its move is still unverifie
 ## Pauses
 
 None of the changes below is in the product: the rows "Before" describe it. They passed the simulator and the tests of moves, but conflicted with
-exclusive pages and with the shared copy of libraries, and the combination was not tested.
+exclusive pages and with the shared copy of libraries, and the combination was not tested. Commit `18f889b4` has them as `journal/decisions/drain-pauses.patch`, written against `691881b7`.
 
 The model is the production job at 1:10: 10 nodes with 4 ranks and 75 MB each, a spare, and links of 8 MB/s between network
 namespaces. A step with diffs takes 1.2 s and fills 80% of each link. The 11 MB process images and the windows of the copies are not
