@@ -24,3 +24,6 @@ is sent. None of 2,000 seeds with `--automatic-replication` abandoned a page, so
 `replay` instead, with the same program, crashes and assertion. Under `auto`, any rebuild of an exited rank is a violation of P1, where it used to be injected to fail.
 
 A model that did not write the change accepts it. The old test required the defect that is now closed. Abandonment keeps its test, and the rule for `auto` is stricter.
+
+A second model confirms that from reading, with two remarks. `DoNotOccurInTheAutomaticMode` keeps the old test's mode and injected failure, and requires unsent
+pages and no abandonment. `SimulatedNode::check_backup` has lost its report of abandoned pages, but `ReplicationChecker` makes it in every scenario without that failure.
