@@ -282,6 +282,8 @@ fi
 
 # The status of a lost node's srun is not 0, so ask the nodes that saw the end.
 if has_program_succeeded; then
+  # A node that has left the job can be the only one that knows of an unverified result.
+  has_report_line '^  "unverified": ' && exit 1
   has_report_line '^ *"output_error": true' || exit 0
   echo "the program has finished, but a node has reported lost or repeated output" >&2
   exit 1
