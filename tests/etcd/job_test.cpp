@@ -26,8 +26,9 @@ class EtcdJobTest : public testing::Test {
     hosts_ = get_loopback_hosts(host_count);
     port_ = find_free_ports(hosts_[0], 1 + kManagedEtcdPortsPerNode);
     JobDescription job{.worker_count = host_count, .job_id = "test", .secret = kSecret};
-    // Without process images, `auto` marks each restart as unverified. The mode is part of the key.
-    if (!TIDEMARK_HAS_RESTART) job.restart.mode = RestartMode::phases;
+    // Without process images, `auto` marks each restart as unverified. The modes are in the key.
+    job.restart.mode = TIDEMARK_HAS_RESTART ? RestartMode::automatic : RestartMode::phases;
+    if (TIDEMARK_HAS_RESTART) job.restart.replication = ReplicationMode::automatic;
     for (const std::string& host : hosts_) job.addresses.push_back({host, port_});
     observer_.emplace(
         ManagedEtcdOptions{{}, job.addresses, get_job_key(job), static_cast<uint16_t>(port_ + 1)});
