@@ -33,6 +33,7 @@ ASAN_EXCLUSIONS = [
 SANITIZED_PHASES_PATTERN = re.compile("|".join([
     "api.Api.HeapQueueLoses", "memory.HeapMemory.OneRankAllocates",
     "node.Hangs/LivenessJobTest", "snapshot.SnapshotNodeFailure",
+    "snapshot.SnapshotJob.PublicationThatAnEpochInterrupts",
     "system.LocalLaunch.RestartedNodeRejoins", "system.MachineShutdown", "system.NodeRestart",
     "system.RunningJob.(KilledNode|PausedNode)", "system.Signals.WorkerThat",
     "system.RunningSshJob.(KilledNode|PausedNode|Shutdown)", "system.SshLaunch.Slots",
