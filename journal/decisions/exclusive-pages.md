@@ -45,6 +45,8 @@ alternating runs of commit `ab7a1aef` and its revert. All checksums were equal, 
 
 The step takes 1.29 times `halo`'s, against a goal of 1.25. The gain of each part alone, the steady memory and real machines were not measured.
 
+On [sixteen real machines](../measurements/real-machines.md#sixteen-machines) the switch gained nothing measurable.
+
 ## What went wrong
 
 - All four ranks timed out in the final read. A worker omits pages that it has only opened, so dry pages had probably become exclusive for a rank
