@@ -44,6 +44,23 @@ TEST(HomeTable, EqualsAMapOfPagesAfterRandomChanges) {
   }
 }
 
+TEST(HomeTable, MergesRangesOverAnyEarlierHomes) {
+  std::mt19937_64 random(2);
+  HomeTable table;
+  Model expected;
+  for (int step = 0; step < 500; ++step) {
+    HomeTable added;
+    const PageMask pages = random() % 3 == 0 ? random() : kAllPages;
+    const auto home = static_cast<ShardId>(random() % 3);
+    const uint32_t first_index = random() % 16;
+    for (uint32_t index = first_index + random() % 6; index > first_index; --index)
+      added.assign_pages({BlockId{index}, pages}, home);
+    table.merge_table(added);
+    for (const auto& [page, added_home] : list_pages(added)) expected[page] = added_home;
+    ASSERT_EQ(list_pages(table), expected) << step;
+  }
+}
+
 TEST(HomeTable, StoresAStripInConstantSpace) {
   HomeTable table;
   table.assign_pages({BlockId{500}, kAllPages}, {});

@@ -155,16 +155,32 @@ PageMask HomeMap::get_unmoved_pages(PageSet pages) const {
 
 std::vector<MovedPageCounts> HomeMap::count_moved_pages() const {
   std::vector<MovedPageCounts> counts(worker_count_);
-  moved_pages_.for_each_block([&](BlockId block, const HomeTable::BlockHomes& moved) {
-    const Region& region = *find_region(block);
-    Run initial;
-    for_each_page(moved.pages, [&](unsigned index) {
-      const uint64_t page = get_first_page(block) + index;
-      if (page >= initial.end_page) initial = find_initial_run(region, page);
-      if (moved.get_home(index) == initial.home) return;
-      ++counts[to_index(moved.get_home(index))].incoming_count;
-      ++counts[to_index(initial.home)].outgoing_count;
-    });
+  Run initial;
+  // The calls ascend.
+  const auto count_moves = [&](uint64_t page, uint64_t end_page, ShardId home) {
+    while (page < end_page) {
+      if (page >= initial.end_page) {
+        initial = find_initial_run(*find_region(static_cast<BlockId>(page / kPagesPerBlock)), page);
+      }
+      const uint64_t page_count = std::min(end_page, initial.end_page) - page;
+      page += page_count;
+      if (home == initial.home) continue;
+      counts[to_index(home)].incoming_count += page_count;
+      counts[to_index(initial.home)].outgoing_count += page_count;
+    }
+  };
+  moved_pages_.for_each_range([&](BlockRange blocks, const HomeTable::BlockHomes& moved) {
+    // All ranks wait for this count, so a strip must not cost time for each of its pages.
+    if (moved.pages == kAllPages && moved.homes.size() == 1) {
+      return count_moves(get_first_page(blocks.begin), get_first_page(blocks.end),
+                         moved.get_home(0));
+    }
+    for (BlockId block = blocks.begin; block < blocks.end; block = get_next(block)) {
+      for_each_page(moved.pages, [&](unsigned index) {
+        const uint64_t page = get_first_page(block) + index;
+        count_moves(page, page + 1, moved.get_home(index));
+      });
+    }
   });
   return counts;
 }

@@ -74,14 +74,15 @@ void HomeTable::assign_pages(PageSet pages, ShardId home) {
   replace_block(pages.block, std::move(merged));
 }
 
-void HomeTable::replace_block(BlockId block, BlockHomes homes) {
-  Run run{get_next(block), std::move(homes)};
+void HomeTable::replace_blocks(BlockRange blocks, BlockHomes homes) {
+  const BlockId block = blocks.begin;
+  Run run{blocks.end, std::move(homes)};
   auto next = runs_.lower_bound(block);
   if (next != runs_.end() && next->first == block && next->second.end_block == run.end_block) {
     next = runs_.erase(next);
-  } else if ((next != runs_.end() && next->first == block) ||
+  } else if ((next != runs_.end() && next->first < blocks.end) ||
              (next != runs_.begin() && std::prev(next)->second.end_block > block)) {
-    remove_blocks({block, run.end_block});
+    remove_blocks(blocks);
     next = runs_.lower_bound(block);
   }
   if (next != runs_.end() && next->first == run.end_block && next->second.homes == run.homes) {
@@ -111,7 +112,12 @@ void HomeTable::assign_block(BlockId block, const BlockHomes& block_homes,
 }
 
 void HomeTable::merge_table(const HomeTable& other) {
-  other.for_each_block([&](BlockId block, const BlockHomes& homes) { assign_block(block, homes); });
+  other.for_each_range([&](BlockRange blocks, const BlockHomes& homes) {
+    if (homes.pages == kAllPages) return replace_blocks(blocks, homes);
+    for (BlockId block = blocks.begin; block < blocks.end; block = get_next(block)) {
+      assign_block(block, homes);
+    }
+  });
 }
 
 void HomeTable::remove_blocks(BlockRange blocks) {

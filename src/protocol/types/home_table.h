@@ -47,6 +47,12 @@ class HomeTable {
 
   // Returns null if the table has no page of `block`.
   const BlockHomes* find_block(BlockId block) const;
+  // Calls visit(BlockRange, const BlockHomes&) in ascending order, for blocks with equal homes.
+  template <class Visitor>
+  void for_each_range(Visitor&& visit) const {
+    for (const auto& [first_block, run] : runs_)
+      visit(BlockRange{first_block, run.end_block}, run.homes);
+  }
   // Calls visit(BlockId, const BlockHomes&) in ascending order.
   template <class Visitor>
   void for_each_block(Visitor&& visit) const {
@@ -88,7 +94,10 @@ class HomeTable {
   };
 
   void split_run(BlockId block);
-  void replace_block(BlockId block, BlockHomes homes);
+  void replace_blocks(BlockRange blocks, BlockHomes homes);
+  void replace_block(BlockId block, BlockHomes homes) {
+    replace_blocks({block, get_next(block)}, std::move(homes));
+  }
 
   // The key is a run's first block. Runs do not overlap.
   std::map<BlockId, Run> runs_;
