@@ -12,6 +12,8 @@ struct DiagnosisOptions {
   // Samples the memory of the node and its workers for the report.
   bool is_measuring_memory = false;
   bool is_tracing = false;
+  // Each node writes its own trace, which the bound on a merged trace does not limit.
+  bool has_trace_per_node = false;
   // A wait for a lock or a barrier that exceeds this logs the job's status.
   int64_t long_wait_ms = 60'000;
 };

@@ -85,6 +85,7 @@ void resolve_job(CommandLine& command_line, RawOptions& raw) {
   job.diagnosis.is_profiling = reports.is_printing_summary || !reports.report_path.empty();
   job.diagnosis.is_tracing = !reports.trace_path.empty();
   if (command_line.subcommand == Subcommand::node) {
+    job.diagnosis.has_trace_per_node = true;
     apply_slurm_step(command_line, raw);
     require_condition(raw.has_node_index, "--node-index is required outside a task of srun");
   }
