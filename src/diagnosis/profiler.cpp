@@ -22,7 +22,8 @@ double to_seconds(Profiler::Clock::duration duration) {
 
 Profiler::Profiler(const DiagnosisOptions& options, size_t node_count)
     : options_(options),
-      max_span_count_(std::min(kMaxJobSpanCount / (options.has_trace_per_node ? 1 : node_count), kMaxNodeSpanCount)),
+      max_span_count_(std::min(kMaxJobSpanCount / (options.has_trace_per_node ? 1 : node_count),
+                               kMaxNodeSpanCount)),
       max_race_count_(std::max<size_t>(kMaxJobRaceCount / node_count, 1)) {}
 
 void Profiler::enter_phase(Rank rank, Timeline& timeline, Phase phase, Clock::time_point now) {

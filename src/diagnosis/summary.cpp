@@ -273,7 +273,8 @@ std::string extract_trace(std::vector<json>& node_reports) {
     }
     report.erase("trace");
   }
-  return fmt::format("{{\"originUnixNs\":{},\"traceEvents\":[\n{}\n]}}\n", events.empty() ? 0 : origin_ns, fmt::join(events, ",\n"));
+  return fmt::format("{{\"originUnixNs\":{},\"traceEvents\":[\n{}\n]}}\n",
+                     events.empty() ? 0 : origin_ns, fmt::join(events, ",\n"));
 }
 
 }  // namespace tidemark

@@ -127,7 +127,8 @@ TEST(Summary, NamesTheHottestPageAndLock) {
   EXPECT_EQ(event_counts["thread_name"], 3);
   EXPECT_EQ(event_counts["lock 7"], 150);
   EXPECT_EQ(event_counts["barrier"], 153);
-  EXPECT_NEAR(trace.at("originUnixNs").get<double>() / 1e9, static_cast<double>(std::time(nullptr)), 3600);
+  EXPECT_NEAR(trace.at("originUnixNs").get<double>() / 1e9, static_cast<double>(std::time(nullptr)),
+              3600);
 }
 
 #if TIDEMARK_HAS_RESTART

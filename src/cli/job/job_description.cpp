@@ -19,7 +19,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeAddress, host, port)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SnapshotOptions, directory, interval_ms, signal_number,
                                    resume_directory, ignores_images)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DiagnosisOptions, is_checking_races, is_profiling,
-                                   is_measuring_memory, is_tracing, has_trace_per_node, long_wait_ms)
+                                   is_measuring_memory, is_tracing, has_trace_per_node,
+                                   long_wait_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobDescription, addresses, domain_names, worker_count,
                                    rank_counts, spare_count, replica_count, failure_timeout_ms,
                                    start_timeout_ms, unavailable_timeout_ms, memory_limit_bytes,
