@@ -39,7 +39,7 @@ def send_signal(pids, signal_number):
 
 
 def get_address(host):
-    return f"10.88.0.{host + 1}"
+    return f"10.66.0.{host + 1}"
 
 
 class Cluster:
