@@ -26,9 +26,10 @@ module tidemark_core
   integer, parameter, public :: TDM_ERROR_INVALID_ARGUMENT = -1, TDM_ERROR_OUT_OF_MEMORY = -2
   integer, parameter, public :: TDM_ERROR_UNAVAILABLE = -3, TDM_ERROR_WORKER_LOST = -4
   integer, parameter, public :: TDM_RESTARTABLE = 1, TDM_RESUMABLE = 4, TDM_ANY_WORKER_COUNT = 8
+  integer, parameter, public :: TDM_RETURN_ERRORS = 2, TDM_ALLOW_REPLAY = 16
   integer, parameter, public :: TDM_NO_TIMEOUT = -1
   integer, parameter, public :: TDM_MINIMUM = 0, TDM_MAXIMUM = 1, TDM_SUM = 2
-  integer, parameter :: return_errors_flag = 2, max_rank = 7, max_message_length = 128
+  integer, parameter :: max_rank = 7, max_message_length = 128
   ! These are values of tdm_element_kind.
   integer(c_int), parameter :: integer_kind = 0, real_kind = 2, complex_kind = 3, logical_kind = 4
   integer(c_int), parameter :: quadruple_kind = 6
@@ -63,15 +64,19 @@ module tidemark_core
 
 contains
 
-  ! `flags` is a sum of TDM_RESTARTABLE, TDM_RESUMABLE and TDM_ANY_WORKER_COUNT, by default 0.
+  ! `flags` is a sum of values of tdm_init_flag, by default 0. Errors always reach `status`. A
+  ! program that must continue after TDM_ERROR_WORKER_LOST passes TDM_RETURN_ERRORS.
   subroutine tdm_init_worker(flags, status)
     class(*), intent(in), optional :: flags
     class(*), intent(inout), optional :: status
     integer(c_int) :: all_flags
 
-    all_flags = return_errors_flag
-    if (present(flags)) all_flags = ior(all_flags, convert_to_c_int(flags, 'flags'))
-    call report_status(c_init_worker(all_flags), status)
+    all_flags = 0
+    if (present(flags)) all_flags = convert_to_c_int(flags, 'flags')
+    if (iand(all_flags, int(TDM_RESTARTABLE + TDM_RETURN_ERRORS, c_int)) == 0) then
+      all_flags = ior(all_flags, int(TDM_ALLOW_REPLAY, c_int))
+    end if
+    call report_status(c_init_worker(ior(all_flags, int(TDM_RETURN_ERRORS, c_int))), status)
   end subroutine
 
   subroutine tdm_finalize_worker(status)

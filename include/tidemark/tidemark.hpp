@@ -143,8 +143,10 @@ void run_kernel(const Kernel& kernel) {
 // Membership of this process in the job. One per process; it outlives all use of shared memory.
 class Worker {
  public:
-  // `flags` combines values of tdm_init_flag. TDM_RETURN_ERRORS is implied.
+  // `flags` combines values of tdm_init_flag. Errors always become exceptions. A program that must
+  // continue after TDM_ERROR_WORKER_LOST passes TDM_RETURN_ERRORS; see TDM_ALLOW_REPLAY.
   explicit Worker(unsigned flags = 0) {
+    if ((flags & (TDM_RESTARTABLE | TDM_RETURN_ERRORS)) == 0) flags |= TDM_ALLOW_REPLAY;
     detail::check_status(tdm_init_worker(flags | TDM_RETURN_ERRORS));
   }
   Worker(const Worker&) = delete;

@@ -16,8 +16,8 @@ if(TARGET tidemark-flood)
   add_dependencies(bindings_tests tidemark-flood)
 endif()
 
-foreach(source collectives.cpp reductions.cpp phases.c phases.cpp split_barrier.cpp tiles.cpp
-               typed_array.cpp)
+foreach(source collectives.cpp reductions.cpp phases.c phases.cpp replication.cpp
+               split_barrier.cpp tiles.cpp typed_array.cpp)
   string(MAKE_C_IDENTIFIER bindings_${source} target)
   add_executable(${target} workers/${source})
   target_link_libraries(${target} PRIVATE tidemark)
@@ -31,7 +31,7 @@ if(TARGET tidemark_fortran)
   target_link_libraries(bindings_fortran_worker PRIVATE Tidemark::fortran OpenMP::OpenMP_Fortran)
   add_dependencies(bindings_tests bindings_fortran_worker tidemark-example-groundwater
                    tidemark-example-aquifer)
-  foreach(name collectives reductions messages kernel phases tiles typed_array)
+  foreach(name collectives reductions messages kernel phases replication tiles typed_array)
     add_executable(bindings_${name}_fortran workers/${name}.f90)
     target_link_libraries(bindings_${name}_fortran PRIVATE Tidemark::fortran)
     add_dependencies(bindings_tests bindings_${name}_fortran)

@@ -14,6 +14,7 @@ _RESTARTABLE = 1
 _RETURN_ERRORS = 2
 _RESUMABLE = 4
 _ANY_WORKER_COUNT = 8
+_ALLOW_REPLAY = 16
 _STDERR_DESCRIPTOR = 2
 
 
@@ -37,10 +38,13 @@ class Worker:
 
     If an exception leaves the block, it does not finalize: the process must then exit, which ends
     the job and discards the uncommitted writes.
+
+    `allow_replay` is TDM_ALLOW_REPLAY, by default `not restartable`. A program that must continue
+    after WorkerLostError passes False.
     """
 
     def __init__(self, *, restartable: bool = False, resumable: bool = False,
-                 any_worker_count: bool = False) -> None:
+                 any_worker_count: bool = False, allow_replay: Optional[bool] = None) -> None:
         library = load_library()
         # An access outside any region then prints a Python traceback.
         if not faulthandler.is_enabled():
@@ -48,6 +52,9 @@ class Worker:
         flags = _RETURN_ERRORS | (_RESTARTABLE if restartable else 0)
         flags |= _RESUMABLE if resumable else 0
         flags |= _ANY_WORKER_COUNT if any_worker_count else 0
+        if allow_replay is None:
+            allow_replay = not restartable
+        flags |= _ALLOW_REPLAY if allow_replay else 0
         # A rank that starts again in main is refused if one of these files has changed.
         with export_variable("TIDEMARK_MODULES", "\n".join(_list_modules()) if restartable else ""):
             check_status(library.tdm_init_worker(flags))

@@ -12,7 +12,7 @@ void LossToleranceSurvey::report_subtree() {
   for (const Rank rank : replicas_.get_local_ranks()) {
     const CommitRecord& record = replicas_.get_record(rank);
     if (record.mode == RankMode::uninitialized) return;
-    tolerates_loss |= record.mode == RankMode::restartable || record.returns_errors;
+    tolerates_loss |= record.tolerates_loss;
   }
   // A rank that starts again before its first commit may pass other flags.
   if (std::exchange(sent_report_, tolerates_loss) == tolerates_loss) return;

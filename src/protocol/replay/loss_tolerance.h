@@ -9,10 +9,10 @@
 
 namespace tidemark {
 
-// Tells every node whether the job *tolerates a loss*: whether some rank starts again in main, or
-// receives an error, when a replay fails. Any other job ends then, so it needs the pages of a
-// failed rank only if that rank's replay succeeds. For one epoch, and only with
-// ReplicationMode::automatic.
+// Tells every node whether the job *tolerates a loss*: whether some rank has TDM_RESTARTABLE or
+// TDM_RETURN_ERRORS without TDM_ALLOW_REPLAY. Any other job may end when a replay fails, so it
+// needs the pages of a failed rank only if that rank's replay succeeds. For one epoch, and only
+// with ReplicationMode::automatic.
 class LossToleranceSurvey {
  public:
   // `result` outlives epochs. It is empty until every rank has initialized.

@@ -24,7 +24,7 @@ inline constexpr auto kDiffReasonTexts = std::to_array<std::string_view>({
     "--replication is diffs",
     "the rank or a backup has no checkpoint",
     "no audit covers the rank's recent commits",
-    "a rank has TDM_RESTARTABLE or TDM_RETURN_ERRORS, so the pages must outlast a failed replay",
+    "a rank has TDM_RESTARTABLE or TDM_RETURN_ERRORS without TDM_ALLOW_REPLAY",
     "the ranks have not passed a barrier",
     "the memory limit leaves no room for sending all pages at once",
     "the rank takes commit checkpoints too often",

@@ -52,6 +52,14 @@ INSTANTIATE_TEST_SUITE_P(, ReplicationByReplay,
                          testing::Values(std::tuple{"buffered", "rows"},
                                          std::tuple{"staged", "rows"}));
 
+TEST(ReplicationByReplayOptions, IsTheDefaultOfTheRestartableSolver) {
+  const ProcessResult result =
+      run_job({.options = {"--summary"},
+               .command = build_command("tidemark-bench", {"--size", "8MiB", "--steps", "20"})});
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_THAT(result.error_output, HasSubstr("replication: replay for"));
+}
+
 TEST(ReplicationByReplayOptions, ExclusivePagesRequireReplay) {
   const ProcessResult result = run_job({.options = {"--exclusive-pages", "--replication=diffs"},
                                         .command = build_command("tidemark-bench", {})});

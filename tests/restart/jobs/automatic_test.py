@@ -76,6 +76,25 @@ class AutomaticTest(unittest.TestCase):
         self.assertRegex(self.finish_job(job), "^diffs for .* because a rank has .*RETURN_ERRORS")
         self.assertEqual(job.get_counter("unsent_page_count"), 0)
 
+    def test_handler_sees_the_rebuilt_pages_of_a_lost_rank(self) -> None:
+        job = self.start_job("allow_replay", "output_file")
+        job.wait_for_steps(STEP_COUNT_AFTER_DECISION)
+        node = job.wait_for_unsent_pages()[1]["node"]
+        (job.path / "gauge").unlink()
+        job.kill_nodes(node)
+        self.assertEqual(job.wait_for_exit(), {1}, job.read_messages())
+        self.assertEqual(job.read_messages().count("verified the commits of the lost rank"), 3,
+                         job.read_messages())
+
+    def test_allowed_replay_that_diverges_ends_the_job(self) -> None:
+        job = self.start_job("allow_replay", "process_id")
+        node = job.wait_for_unsent_pages()[1]["node"]
+        (job.path / "begin").touch()
+        job.wait_for_steps(3)
+        job.kill_nodes(node)
+        self.assertEqual(job.wait_for_exit(), {1}, job.read_messages())
+        self.assertRegex(job.read_messages(), "pages of rank 1 cannot be rebuilt.*diverged")
+
     def test_few_pages_select_diffs(self) -> None:
         self.assertRegex(self.finish_job(self.start_job("small")), "^diffs for .* few pages")
 

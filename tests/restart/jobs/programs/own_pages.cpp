@@ -26,6 +26,7 @@ using tidemark::call_kernel;
 constexpr size_t kWordsPerPage = 512;
 constexpr size_t kUnverifiedIndex = 64 * kWordsPerPage;
 constexpr uint64_t kEventStep = 30;
+constexpr int kLostRank = 1;
 // The tests have --max-replay-time 600.
 constexpr unsigned kAlarmSeconds = 10'000;
 constexpr unsigned kShortAlarmSeconds = 2000;
@@ -102,6 +103,24 @@ void make_calls(uint64_t step) {
     ::prctl(PR_SET_NAME, "own_pages");
 }
 
+// The lost rank has missed the barrier of `step`.
+[[noreturn]] void exit_after_loss(std::span<const uint64_t> words, uint64_t step) {
+  const size_t part_size = get_part_size();
+  for (size_t index = 0; index < words.size(); ++index) {
+    const bool is_lost_part = index / part_size == kLostRank;
+    TIDEMARK_CHECK(words[index] == compute_word(step - is_lost_part, index));
+  }
+  fmt::print("verified the commits of the lost rank\n");
+  tdm_finalize_worker();
+  std::exit(EXIT_SUCCESS);
+}
+
+unsigned select_flags() {
+  if (features.contains("allow_replay")) return TDM_RETURN_ERRORS | TDM_ALLOW_REPLAY;
+  // Only the first process to create the directory has the flag.
+  return features.contains("return_errors") && ::mkdir("flag", 0700) == 0 ? TDM_RETURN_ERRORS : 0;
+}
+
 // Returns the number of steps.
 uint64_t run_steps(std::span<uint64_t> words) {
   const size_t part_size = get_part_size();
@@ -119,7 +138,7 @@ uint64_t run_steps(std::span<uint64_t> words) {
       words[first_index + kUnverifiedIndex] = call_kernel(SYS_getpid);
     if (tdm_get_rank() == 0) tdm_contribute_value(0, TDM_SUM, ::access("stop", F_OK) == 0);
     call_kernel(SYS_nanosleep, &kPollInterval, nullptr);
-    tdm_wait_barrier();
+    if (tdm_wait_barrier() == TDM_ERROR_WORKER_LOST) exit_after_loss(words, step);
     tdm_get_reduction(0, TDM_SUM, &stop_count);
     if (tdm_get_rank() == 0) fmt::print("step {}\n", step);
     std::fflush(stdout);
@@ -132,9 +151,10 @@ uint64_t run_steps(std::span<uint64_t> words) {
 int main(int argument_count, char** arguments) {
   features.insert(arguments + 1, arguments + argument_count);
   std::signal(SIGUSR1, [](int) {});
-  // Only the first process to create the directory has the flag.
-  tdm_init_worker(
-      features.contains("return_errors") && ::mkdir("flag", 0700) == 0 ? TDM_RETURN_ERRORS : 0);
+  tdm_init_worker(select_flags());
+  // No successor can continue without this file.
+  if (features.contains("output_file") && tdm_get_rank() == kLostRank)
+    TIDEMARK_CHECK(::write(::creat("gauge", 0600), "text", 4) == 4);
   const size_t word_count = get_part_size() * tdm_get_worker_count();
   void* address = nullptr;
   tdm_map_region("words", word_count * sizeof(uint64_t), &address);

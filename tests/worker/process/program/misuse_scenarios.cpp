@@ -21,7 +21,7 @@ void check_misuse(tdm_status status, const char* expected_message) {
 }
 
 void misuse_before_initialization(const Arguments& /*arguments*/) {
-  check_misuse(tdm_init_worker(TDM_RETURN_ERRORS | 16), "flags 0x12");
+  check_misuse(tdm_init_worker(TDM_RETURN_ERRORS | 32), "flags 0x22");
   check_misuse(tdm_wait_barrier(), "tdm_wait_barrier: called before tdm_init_worker");
   check_equal(tdm_get_rank() == -1, 1, "has_no_rank");
 }
