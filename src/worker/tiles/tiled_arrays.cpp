@@ -16,7 +16,7 @@ namespace {
 size_t get_mapping_budget() {
   constexpr size_t kMinChunkCount = 8;
   return std::max(PageProtection::get_default_budget() / 2,
-                  kMinChunkCount * 2 * WindowLayout::kMaxRangeCount);
+                  kMinChunkCount * 2 * ChunkTable::kMaxRangeCount);
 }
 
 }  // namespace
@@ -87,8 +87,10 @@ void* TiledArrays::map_array(const std::string& name, const Tiling& tiling, Elem
                                   "of the shared address space; use TDM_COMPACT",
                                   size, name));
   }
-  const size_t location = window_area_offset_ -= size;
-  const Window::Array array{name, element, region, get_base_address() + location, location};
+  const size_t shift_page_count = windows_.size() % (kMaxShiftPageCount + 1);
+  const size_t location = (window_area_offset_ -= size) + shift_page_count * kPageSize;
+  const Window::Array array{name,     element,         region, get_base_address() + location,
+                            location, shift_page_count};
   return windows_.emplace_back(array, layout).get_first_cell();
 }
 
@@ -216,7 +218,7 @@ bool TiledArrays::handle_fault(const void* address, bool is_write, ucontext_t& c
   if (!declaration.checks_all_accesses || offset % kPageSize == 0) size = std::min<size_t>(size, 1);
   try {
     const WindowLayout& layout = window->get_layout();
-    const std::optional<size_t> index = layout.find_chunk(offset / kPageSize);
+    const std::optional<size_t> index = window->get_chunks().find_chunk(offset);
     window->check_access({offset, offset + (index ? size : 1)}, is_write);
     if (!is_write && size != 0 && worker_.get_settings().is_checking_races) {
       if (const std::optional<size_t> edge_offset = layout.find_edge_offset(offset))
@@ -225,7 +227,7 @@ bool TiledArrays::handle_fault(const void* address, bool is_write, ucontext_t& c
     if (!window->is_chunk_filled(index.value())) evict_chunks();
     const size_t count = window->open_chunk(*index, is_write, worker_.get_checkpoint_count());
     mapping_count_ += count;
-    if (can_request_step(context) && should_step(*window, layout.get_chunks()[*index], count))
+    if (can_request_step(context) && should_step(*window, window->get_chunks()[*index], count))
       request_step(context);
   } catch (const std::invalid_argument& error) {
     throw TileViolation(error.what());
@@ -275,7 +277,7 @@ std::string TiledArrays::describe_poison(const PoisonError& error) {
 void TiledArrays::pack_windows() {
   size_t chunk_count = 0;
   for (const Window& window : windows_)
-    chunk_count = std::max(chunk_count, window.get_layout().get_chunks().size());
+    chunk_count = std::max(chunk_count, window.get_chunks().size());
   try {
     for (size_t index = 0; index < chunk_count; ++index) {
       for (Window& window : windows_) window.pack_chunk(index);

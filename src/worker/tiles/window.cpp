@@ -70,8 +70,8 @@ bool Window::is_page_written(size_t region_offset) const {
 
 void Window::create_memory(WindowFile& file) {
   if (memory_ != nullptr) return;
-  memory_ = std::make_unique<WindowMemory>(file, array_.address, layout_.get_window_size(),
-                                           layout_.get_halo_size());
+  memory_ = std::make_unique<WindowMemory>(file, array_.address - get_shift_size(),
+                                           layout_.get_window_size(), layout_.get_halo_size());
 }
 
 void Window::abandon_memory() {
@@ -82,7 +82,7 @@ void Window::abandon_memory() {
 
 // Pages without poison, halo cells or written cells stay holes, so dry land needs no memory.
 void Window::fill_chunk(const Chunk& chunk) const {
-  std::byte* const window = memory_->get_alias();
+  std::byte* const window = get_alias();
   for (const IndexRange& bytes : chunk.undeclared_bytes) {
     fill_poison({window + bytes.begin, bytes.size()}, get_number_size(),
                 array_.location + bytes.begin);
@@ -109,7 +109,7 @@ void Window::read_tile_pages(const Chunk& chunk) const {
 // An edge may already have a neighbour's later commit, in any of its pages, if the program does not
 // read the halo in this interval. So each opening copies it all, and no version is compared.
 void Window::unpack_halo(const Chunk& chunk) const {
-  std::byte* const window = memory_->get_alias();
+  std::byte* const window = get_alias();
   visit_runs(chunk.import_runs, window, [&](const ByteRun& run) {
     copy_bytes(window + run.window_offset, array_.region + run.region_offset, run.size);
   });
@@ -119,13 +119,13 @@ void Window::unpack_halo(const Chunk& chunk) const {
 void Window::save_halo(const Chunk& chunk) const {
   std::byte* twin = memory_->get_twin() + chunk.halo_offset;
   for (const ByteRun& run : chunk.import_runs) {
-    copy_bytes(twin, memory_->get_alias() + run.window_offset, run.size);
+    copy_bytes(twin, get_alias() + run.window_offset, run.size);
     twin += run.size;
   }
 }
 
 size_t Window::open_chunk(size_t index, bool is_write, uint64_t checkpoint_count) {
-  const Chunk& chunk = layout_.get_chunks()[index];
+  const Chunk& chunk = chunks_[index];
   ChunkState& state = states_[index];
   if (state.access == Access::none) {
     if (!state.is_filled) {
@@ -149,7 +149,7 @@ size_t Window::open_chunk(size_t index, bool is_write, uint64_t checkpoint_count
 }
 
 size_t Window::map_chunk(size_t index, Access access) {
-  const Chunk& chunk = layout_.get_chunks()[index];
+  const Chunk& chunk = chunks_[index];
   const Access old_access = std::exchange(states_[index].mapped_access, access);
   if (access == old_access) return 0;
   if (states_[index].is_movable) {
@@ -172,7 +172,7 @@ void Window::evict_chunks() {
       continue;
     }
     map_chunk(index, Access::none);
-    memory_->free_pages(layout_.get_chunks()[index].get_hull());
+    memory_->free_pages(chunks_[index].get_hull());
     state = {.opening_count = state.opening_count};
   }
   std::erase_if(open_chunks_, [&](size_t index) { return !states_[index].is_filled; });
@@ -184,8 +184,7 @@ void Window::revoke_access() {
 
 void Window::find_data_pages() {
   for (const size_t index : open_chunks_) {
-    for (const PageRange& pages : layout_.get_chunks()[index].pages)
-      memory_->find_data_pages(pages);
+    for (const PageRange& pages : chunks_[index].pages) memory_->find_data_pages(pages);
   }
 }
 
@@ -194,7 +193,7 @@ void Window::check_foreign_cells(const Chunk& chunk) const {
     throw std::invalid_argument(
         fmt::format("the program has written {}, which is {}", describe_byte(offset), area));
   };
-  const std::byte* const window = memory_->get_alias();
+  const std::byte* const window = get_alias();
   const std::byte* twin = memory_->get_twin() + chunk.halo_offset;
   visit_runs(chunk.import_runs, window, [&](const ByteRun& run) {
     const std::byte* const cells = window + run.window_offset;
@@ -212,10 +211,10 @@ void Window::check_foreign_cells(const Chunk& chunk) const {
 
 // This depends only on the cells' values, as a replay requires.
 bool Window::has_changed(const ByteRun& part) const {
-  const std::byte* const cells = memory_->get_alias() + part.window_offset;
+  const std::byte* const cells = get_alias() + part.window_offset;
   if (is_page_written(part.region_offset))
     return !are_bytes_equal(cells, array_.region + part.region_offset, part.size);
-  if (memory_->is_zero(part.window_offset, part.size)) return false;
+  if (memory_->is_zero(get_shift_size() + part.window_offset, part.size)) return false;
   get_stored_array().mark_page_written(layout_.get_tiling().rank, part.region_offset);
   return true;
 }
@@ -224,7 +223,7 @@ void Window::pack_tile_runs(std::span<const ByteRun> runs) const {
   // The commit would not find a larger array in the cache anyway.
   constexpr size_t kMaxCachedChunkCount = 2;
   const bool bypasses_cache = states_.size() > kMaxCachedChunkCount;
-  const std::byte* const window = memory_->get_alias();
+  const std::byte* const window = get_alias();
   size_t changed_page = SIZE_MAX;
   for (size_t index = 0; index < runs.size(); ++index) {
     const ByteRun& run = runs[index];
@@ -254,8 +253,8 @@ void Window::pack_tile_runs(std::span<const ByteRun> runs) const {
 
 void Window::pack_chunk(size_t index) {
   if (index >= states_.size() || states_[index].access != Access::write) return;
-  const Chunk& chunk = layout_.get_chunks()[index];
-  const std::byte* const window = memory_->get_alias();
+  const Chunk& chunk = chunks_[index];
+  const std::byte* const window = get_alias();
   pack_tile_runs(chunk.tile_runs);
   check_foreign_cells(chunk);
   // Equal bytes stay unwritten, so that a page without changes needs neither a fault nor a diff.

@@ -5,7 +5,7 @@
 
 #include <memory>
 
-#include "worker/tiles/window_layout.h"
+#include "worker/tiles/chunk_table.h"
 #include "worker/tiles/window_memory.h"
 
 namespace tidemark {
@@ -30,14 +30,20 @@ class Window {
     std::byte* address = nullptr;
     // The offset of `address` in the shared address range.
     size_t location = 0;
+    // The window's memory starts this many pages before `address`; see kMaxShiftPageCount.
+    size_t shift_page_count = 0;
   };
 
   // `layout` must outlive the window.
   Window(Array array, const WindowLayout& layout)
-      : array_(std::move(array)), layout_(layout), states_(layout.get_chunks().size()) {}
+      : array_(std::move(array)),
+        layout_(layout),
+        chunks_(layout, array_.shift_page_count),
+        states_(chunks_.size()) {}
 
   const Array& get_array() const { return array_; }
   const WindowLayout& get_layout() const { return layout_; }
+  const ChunkTable& get_chunks() const { return chunks_; }
   // The address of the first stored cell, which the program gets.
   std::byte* get_first_cell() const { return array_.address + layout_.get_array_offset(); }
   // Throws unless `bytes` are in the tile or the halo.
@@ -87,6 +93,9 @@ class Window {
   };
 
   size_t get_number_size() const;
+  size_t get_shift_size() const { return array_.shift_page_count * kPageSize; }
+  // The start of the window in the writable alias.
+  std::byte* get_alias() const { return memory_->get_alias() + get_shift_size(); }
   // `region_offset` is in the rank's tile.
   bool is_page_written(size_t region_offset) const;
 
@@ -103,6 +112,7 @@ class Window {
 
   const Array array_;
   const WindowLayout& layout_;
+  const ChunkTable chunks_;
   std::unique_ptr<WindowMemory> memory_;
   std::vector<ChunkState> states_;
   std::vector<size_t> open_chunks_;

@@ -5,24 +5,17 @@
 namespace tidemark {
 namespace {
 
-// A chunk ends with the extent in which it reaches one of these counts.
-constexpr size_t kTargetPageCount = kPagesPerExtent / 2;
-constexpr size_t kTargetRangeCount = WindowLayout::kMaxRangeCount - kPagesPerExtent / 2;
-
-// Returns the bytes of `chunk` that are not in `declared_bytes`.
-std::vector<IndexRange> list_undeclared_bytes(const Chunk& chunk, const IndexSet& declared_bytes) {
-  std::vector<IndexRange> result;
-  for (const PageRange& pages : chunk.pages) {
-    size_t offset = pages.begin * kPageSize;
-    const size_t end = pages.end * kPageSize;
-    for (auto range = std::ranges::upper_bound(declared_bytes, offset, {}, &IndexRange::end);
-         range != declared_bytes.end() && range->begin < end; ++range) {
-      if (offset < range->begin) result.push_back({offset, range->begin});
-      offset = range->end;
-    }
-    if (offset < end) result.push_back({offset, end});
+// Calls visit(part) for the parts of `bytes` between the offsets at which an extent can end.
+template <class Visitor>
+void split_by_extent(IndexRange bytes, Visitor&& visit) {
+  while (bytes.size() != 0) {
+    const size_t page = bytes.begin / kPageSize;
+    const size_t end_page =
+        std::max(page + 1, get_aligned_range(page, kPagesPerExtent).end - kMaxShiftPageCount);
+    const IndexRange part{bytes.begin, std::min(bytes.end, end_page * kPageSize)};
+    visit(part);
+    bytes.begin = part.end;
   }
-  return result;
 }
 
 // Puts the start or the end of the declared bytes on a page boundary. An undeclared first or last
@@ -61,18 +54,16 @@ WindowLayout::WindowLayout(const Tiling& tiling, size_t element_size)
     array_offset_ = select_array_offset(declared_bytes);
   for (IndexRange& bytes : declared_bytes)
     bytes = {bytes.begin + array_offset_, bytes.end + array_offset_};
-  create_chunks(declared_bytes);
-  distribute_runs(std::move(tile_runs), &Chunk::tile_runs);
-  distribute_runs(std::move(export_runs), &Chunk::export_runs);
-  distribute_runs(std::move(import_runs), &Chunk::import_runs);
-  for (Chunk& chunk : chunks_) {
-    chunk.halo_offset = halo_size_;
-    for (const ByteRun& run : chunk.import_runs) halo_size_ += run.size;
-  }
+  list_pages(declared_bytes);
+  tile_runs_ = align_runs(std::move(tile_runs));
+  export_runs_ = align_runs(std::move(export_runs));
+  import_runs_ = align_runs(std::move(import_runs));
+  for (const ByteRun& run : import_runs_) halo_size_ += run.size;
 }
 
 size_t WindowLayout::get_window_size() const {
-  const size_t size = array_offset_ + placement_.get_cell_count() * element_size_;
+  const size_t size =
+      kMaxShiftPageCount * kPageSize + array_offset_ + placement_.get_cell_count() * element_size_;
   return (size / kHugePageSize + 1) * kHugePageSize;
 }
 
@@ -84,71 +75,55 @@ void WindowLayout::append_runs(const CellSet& cells, size_t region_offset,
   });
 }
 
-void WindowLayout::create_chunks(const IndexSet& declared_bytes) {
-  std::vector<IndexRange> declared_pages;
-  for (const IndexRange& bytes : declared_bytes)
-    declared_pages.push_back({bytes.begin / kPageSize, (bytes.end - 1) / kPageSize + 1});
-  size_t page_count = 0;
-  for (IndexRange pages : unite_ranges(std::move(declared_pages))) {
-    while (pages.size() != 0) {
-      if (chunks_.empty() ||
-          (pages.begin >= chunks_.back().get_hull().end &&
-           (page_count >= kTargetPageCount || chunks_.back().pages.size() >= kTargetRangeCount))) {
-        chunks_.emplace_back();
-        page_count = 0;
-      }
-      std::vector<PageRange>& ranges = chunks_.back().pages;
-      if (ranges.empty() || ranges.back().end != pages.begin) ranges.push_back({pages.begin});
-      ranges.back().end = std::min(pages.end, get_aligned_range(pages.begin, kPagesPerExtent).end);
-      page_count += ranges.back().end - pages.begin;
-      pages.begin = ranges.back().end;
-    }
-  }
-  for (Chunk& chunk : chunks_)
-    chunk.undeclared_bytes = list_undeclared_bytes(chunk, declared_bytes);
-}
-
-void WindowLayout::distribute_runs(std::vector<ByteRun> runs, std::vector<ByteRun> Chunk::*list) {
+std::vector<ByteRun> WindowLayout::align_runs(std::vector<ByteRun> runs) const {
   std::ranges::stable_sort(runs, {}, &ByteRun::window_offset);
-  for (ByteRun run : runs) {
-    run.window_offset += array_offset_;
-    while (run.size != 0) {
-      Chunk& chunk = chunks_[find_chunk(run.window_offset / kPageSize).value()];
-      const size_t size = std::min(run.size, chunk.get_hull().end * kPageSize - run.window_offset);
-      (chunk.*list).push_back({run.window_offset, run.region_offset, size});
-      run = {run.window_offset + size, run.region_offset + size, run.size - size};
-    }
+  std::vector<ByteRun> parts;
+  for (const ByteRun& run : runs) {
+    const size_t begin = run.window_offset + array_offset_;
+    split_by_extent({begin, begin + run.size}, [&](IndexRange part) {
+      parts.push_back({part.begin, run.region_offset + part.begin - begin, part.size()});
+    });
   }
+  // Export runs overlap, so their parts need not ascend.
+  if (!std::ranges::is_sorted(parts, {}, &ByteRun::window_offset))
+    std::ranges::stable_sort(parts, {}, &ByteRun::window_offset);
+  parts.shrink_to_fit();
+  return parts;
 }
 
-std::optional<size_t> WindowLayout::find_chunk(size_t page) const {
-  const auto chunk = std::ranges::upper_bound(
-      chunks_, page, {}, [](const Chunk& candidate) { return candidate.get_hull().end; });
-  if (chunk == chunks_.end()) return std::nullopt;
-  const auto range = std::ranges::upper_bound(chunk->pages, page, {}, &PageRange::end);
-  if (range == chunk->pages.end() || !range->contains_page(page)) return std::nullopt;
-  return chunk - chunks_.begin();
+void WindowLayout::list_pages(const IndexSet& declared_bytes) {
+  for (const IndexRange& bytes : declared_bytes)
+    pages_.push_back({bytes.begin / kPageSize, (bytes.end - 1) / kPageSize + 1});
+  pages_ = unite_ranges(std::move(pages_));
+  pages_.shrink_to_fit();
+  const auto add_part = [&](IndexRange part) { undeclared_bytes_.push_back(part); };
+  auto declared = declared_bytes.begin();
+  for (const IndexRange& pages : pages_) {
+    size_t offset = pages.begin * kPageSize;
+    const size_t end = pages.end * kPageSize;
+    for (; declared != declared_bytes.end() && declared->begin < end; ++declared)
+      split_by_extent({std::exchange(offset, declared->end), declared->begin}, add_part);
+    split_by_extent({offset, end}, add_part);
+  }
 }
 
 std::optional<size_t> WindowLayout::find_edge_offset(size_t offset) const {
-  const std::vector<ByteRun>& runs = chunks_[find_chunk(offset / kPageSize).value()].import_runs;
-  const auto run = std::ranges::upper_bound(
-      runs, offset, {}, [](const ByteRun& other) { return other.window_offset + other.size; });
-  if (run == runs.end() || offset < run->window_offset) return std::nullopt;
+  const auto run = std::ranges::upper_bound(import_runs_, offset, {}, [](const ByteRun& other) {
+    return other.window_offset + other.size;
+  });
+  if (run == import_runs_.end() || offset < run->window_offset) return std::nullopt;
   return run->region_offset + offset - run->window_offset;
 }
 
 std::optional<size_t> WindowLayout::find_undeclared_byte(IndexRange bytes) const {
-  for (size_t offset = bytes.begin; offset < bytes.end;) {
-    const std::optional<size_t> index = find_chunk(offset / kPageSize);
-    if (!index) return offset;
-    const size_t end = std::min(bytes.end, (offset / kPageSize + 1) * kPageSize);
-    const std::vector<IndexRange>& ranges = chunks_[*index].undeclared_bytes;
-    const auto range = std::ranges::upper_bound(ranges, offset, {}, &IndexRange::end);
-    if (range != ranges.end() && range->begin < end) return std::max(offset, range->begin);
-    offset = end;
-  }
-  return std::nullopt;
+  if (bytes.size() == 0) return std::nullopt;
+  const size_t page = bytes.begin / kPageSize;
+  const auto pages = std::ranges::upper_bound(pages_, page, {}, &IndexRange::end);
+  if (pages == pages_.end() || page < pages->begin) return bytes.begin;
+  size_t offset = pages->end * kPageSize;
+  const auto range = std::ranges::upper_bound(undeclared_bytes_, bytes.begin, {}, &IndexRange::end);
+  if (range != undeclared_bytes_.end()) offset = std::clamp(range->begin, bytes.begin, offset);
+  return offset < bytes.end ? std::optional(offset) : std::nullopt;
 }
 
 }  // namespace tidemark
