@@ -9,17 +9,6 @@
 namespace tidemark {
 namespace {
 
-// Calls visit(run), and prefetches the window's later runs: each row of a strip is in another page.
-template <class Visitor>
-void visit_runs(std::span<const ByteRun> runs, const std::byte* window, Visitor&& visit) {
-  constexpr size_t kPrefetchDistance = 8;
-  for (size_t index = 0; index < runs.size(); ++index) {
-    if (index + kPrefetchDistance < runs.size())
-      __builtin_prefetch(window + runs[index + kPrefetchDistance].window_offset);
-    visit(runs[index]);
-  }
-}
-
 // Most runs of a halo are one number, for which a call would cost more than the access.
 bool are_bytes_equal(const std::byte* first, const std::byte* second, size_t size) {
   if (size == sizeof(double)) return std::memcmp(first, second, sizeof(double)) == 0;
@@ -107,19 +96,18 @@ void Window::read_tile_pages(const Chunk& chunk) const {
 }
 
 // An edge may already have a neighbour's later commit, in any of its pages, if the program does not
-// read the halo in this interval. So each opening copies it all, and no version is compared.
-void Window::unpack_halo(const Chunk& chunk) const {
+// read the halo in this interval. So each opening compares it all, and no version. For the same
+// reason, the edges are no twin of the halo.
+void Window::unpack_halo(const Chunk& chunk, bool is_twin_valid) const {
   std::byte* const window = get_alias();
-  visit_runs(chunk.import_runs, window, [&](const ByteRun& run) {
-    copy_bytes(window + run.window_offset, array_.region + run.region_offset, run.size);
-  });
-}
-
-// For the same reason, the edges are no twin of the halo.
-void Window::save_halo(const Chunk& chunk) const {
   std::byte* twin = memory_->get_twin() + chunk.halo_offset;
   for (const ByteRun& run : chunk.import_runs) {
-    copy_bytes(twin, get_alias() + run.window_offset, run.size);
+    const std::byte* const edge = array_.region + run.region_offset;
+    // The twin is dense, whereas each row of a strip is a cache miss in the window.
+    if (!is_twin_valid || !are_bytes_equal(twin, edge, run.size)) {
+      copy_bytes(twin, edge, run.size);
+      copy_bytes(window + run.window_offset, twin, run.size);
+    }
     twin += run.size;
   }
 }
@@ -128,23 +116,20 @@ size_t Window::open_chunk(size_t index, bool is_write, uint64_t checkpoint_count
   const Chunk& chunk = chunks_[index];
   ChunkState& state = states_[index];
   if (state.access == Access::none) {
-    if (!state.is_filled) {
+    const bool was_filled = std::exchange(state.is_filled, true);
+    if (!was_filled) {
       fill_chunk(chunk);
-      state.is_filled = true;
       state.is_movable = memory_->guard_gaps(chunk.get_hull(), chunk.pages);
     } else if (state.checkpoint_count != checkpoint_count) {
       read_tile_pages(chunk);
     }
     state.checkpoint_count = checkpoint_count;
     state.opening_count = std::min(state.opening_count + 1, kFrequentOpeningCount);
-    unpack_halo(chunk);
+    unpack_halo(chunk, was_filled);
     state.access = Access::read;
     open_chunks_.push_back(index);
   }
-  if (is_write && state.access == Access::read) {
-    save_halo(chunk);
-    state.access = Access::write;
-  }
+  if (is_write) state.access = Access::write;
   return map_chunk(index, state.access);
 }
 
@@ -195,14 +180,14 @@ void Window::check_foreign_cells(const Chunk& chunk) const {
   };
   const std::byte* const window = get_alias();
   const std::byte* twin = memory_->get_twin() + chunk.halo_offset;
-  visit_runs(chunk.import_runs, window, [&](const ByteRun& run) {
+  for (const ByteRun& run : chunk.import_runs) {
     const std::byte* const cells = window + run.window_offset;
     if (!are_bytes_equal(cells, twin, run.size)) {
       reject_write(std::mismatch(cells, cells + run.size, twin).first - window,
                    "in this rank's halo and not in its tile");
     }
     twin += run.size;
-  });
+  }
   if (const std::optional<size_t> offset = find_overwritten_poison(
           window, chunk.undeclared_bytes, get_number_size(), array_.location)) {
     reject_write(*offset, "outside this rank's tile and halo");

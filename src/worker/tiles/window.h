@@ -103,8 +103,8 @@ class Window {
   size_t map_chunk(size_t index, Access access);
   void fill_chunk(const Chunk& chunk) const;
   void read_tile_pages(const Chunk& chunk) const;
-  void unpack_halo(const Chunk& chunk) const;
-  void save_halo(const Chunk& chunk) const;
+  // Makes both the halo and its twin equal to the edges.
+  void unpack_halo(const Chunk& chunk, bool is_twin_valid) const;
   void check_foreign_cells(const Chunk& chunk) const;
   // `part` is in one page of the tile. If that becomes written, it marks it.
   bool has_changed(const ByteRun& part) const;
