@@ -12,8 +12,9 @@ constexpr size_t kTargetRangeCount = ChunkTable::kMaxRangeCount - kPagesPerExten
 template <class Element>
 std::span<const Element> take_prefix(std::span<const Element>& elements, size_t end_offset,
                                      size_t Element::*offset) {
-  const size_t count =
-      std::ranges::lower_bound(elements, end_offset, {}, offset) - elements.begin();
+  // The caller reads the prefix anyway, whereas a binary search would miss the cache.
+  size_t count = 0;
+  while (count < elements.size() && elements[count].*offset < end_offset) ++count;
   return std::exchange(elements, elements.subspan(count)).first(count);
 }
 

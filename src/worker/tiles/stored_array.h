@@ -1,6 +1,8 @@
 // The contents of a tiled array's region, in the layout of TileStorage.
 #pragma once
 
+#include <cstring>
+
 #include "common/pages.h"
 #include "tiling/tile_storage.h"
 
@@ -20,6 +22,20 @@ void split_by_region_page(ByteRun run, Visitor&& visit) {
     const size_t size = std::min(run.size, kPageSize - run.region_offset % kPageSize);
     visit(ByteRun{run.window_offset, run.region_offset, size});
     run = {run.window_offset + size, run.region_offset + size, run.size - size};
+  }
+}
+
+// Most runs of a halo are one number, for which a call would cost more than the access.
+inline bool are_bytes_equal(const std::byte* first, const std::byte* second, size_t size) {
+  if (size == sizeof(double)) return std::memcmp(first, second, sizeof(double)) == 0;
+  return std::memcmp(first, second, size) == 0;
+}
+
+inline void copy_bytes(std::byte* target, const std::byte* source, size_t size) {
+  if (size == sizeof(double)) {
+    std::memcpy(target, source, sizeof(double));
+  } else {
+    std::memcpy(target, source, size);
   }
 }
 

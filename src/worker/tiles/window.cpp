@@ -5,25 +5,9 @@
 #include <cstring>
 
 #include "worker/tiles/poison.h"
+#include "worker/tiles/tile_packer.h"
 
 namespace tidemark {
-namespace {
-
-// Most runs of a halo are one number, for which a call would cost more than the access.
-bool are_bytes_equal(const std::byte* first, const std::byte* second, size_t size) {
-  if (size == sizeof(double)) return std::memcmp(first, second, sizeof(double)) == 0;
-  return std::memcmp(first, second, size) == 0;
-}
-
-void copy_bytes(std::byte* target, const std::byte* source, size_t size) {
-  if (size == sizeof(double)) {
-    std::memcpy(target, source, sizeof(double));
-  } else {
-    std::memcpy(target, source, size);
-  }
-}
-
-}  // namespace
 
 std::string Window::describe_byte(size_t offset) const {
   if (offset < layout_.get_array_offset())
@@ -173,14 +157,14 @@ void Window::find_data_pages() {
   }
 }
 
-void Window::check_foreign_cells(const Chunk& chunk) const {
+void Window::check_foreign_cells(const WindowSlice& slice) const {
   const auto reject_write = [&](size_t offset, const char* area) {
     throw std::invalid_argument(
         fmt::format("the program has written {}, which is {}", describe_byte(offset), area));
   };
   const std::byte* const window = get_alias();
-  const std::byte* twin = memory_->get_twin() + chunk.halo_offset;
-  for (const ByteRun& run : chunk.import_runs) {
+  const std::byte* twin = memory_->get_twin() + slice.halo_offset;
+  for (const ByteRun& run : slice.import_runs) {
     const std::byte* const cells = window + run.window_offset;
     if (!are_bytes_equal(cells, twin, run.size)) {
       reject_write(std::mismatch(cells, cells + run.size, twin).first - window,
@@ -189,65 +173,40 @@ void Window::check_foreign_cells(const Chunk& chunk) const {
     twin += run.size;
   }
   if (const std::optional<size_t> offset = find_overwritten_poison(
-          window, chunk.undeclared_bytes, get_number_size(), array_.location)) {
+          window, slice.undeclared_bytes, get_number_size(), array_.location)) {
     reject_write(*offset, "outside this rank's tile and halo");
   }
 }
 
-// This depends only on the cells' values, as a replay requires.
-bool Window::has_changed(const ByteRun& part) const {
-  const std::byte* const cells = get_alias() + part.window_offset;
-  if (is_page_written(part.region_offset))
-    return !are_bytes_equal(cells, array_.region + part.region_offset, part.size);
-  if (memory_->is_zero(get_shift_size() + part.window_offset, part.size)) return false;
-  get_stored_array().mark_page_written(layout_.get_tiling().rank, part.region_offset);
-  return true;
-}
-
-void Window::pack_tile_runs(std::span<const ByteRun> runs) const {
-  // The commit would not find a larger array in the cache anyway.
-  constexpr size_t kMaxCachedChunkCount = 2;
-  const bool bypasses_cache = states_.size() > kMaxCachedChunkCount;
+// Equal bytes stay unwritten, as those of the tile do.
+void Window::pack_edges(const WindowSlice& slice) const {
   const std::byte* const window = get_alias();
-  size_t changed_page = SIZE_MAX;
-  for (size_t index = 0; index < runs.size(); ++index) {
-    const ByteRun& run = runs[index];
-    split_by_region_page(run, [&](ByteRun part) {
-      // About one page ahead, if the runs have equal sizes.
-      const size_t distance = part.window_offset - run.window_offset + kPageSize;
-      const std::byte* const next_cells =
-          window + runs[std::min(index + distance / run.size, runs.size() - 1)].window_offset +
-          distance % run.size;
-      const size_t page = part.region_offset / kPageSize;
-      if (page != changed_page) {
-        __builtin_prefetch(array_.region + (page + 1) * kPageSize);
-        if (!has_changed(part)) return;
-        changed_page = page;
-      }
-      const std::span cells(window + part.window_offset, part.size);
-      if (const auto offset =
-              copy_numbers(cells, get_number_size(), array_.region + part.region_offset,
-                           bypasses_cache ? next_cells : nullptr)) {
-        throw PoisonError(describe_byte(part.window_offset + *offset),
-                          find_poison_location(cells.subspan(*offset, get_number_size())));
-      }
-    });
-  }
-  finish_copies();
-}
-
-void Window::pack_chunk(size_t index) {
-  if (index >= states_.size() || states_[index].access != Access::write) return;
-  const Chunk& chunk = chunks_[index];
-  const std::byte* const window = get_alias();
-  pack_tile_runs(chunk.tile_runs);
-  check_foreign_cells(chunk);
-  // Equal bytes stay unwritten, so that a page without changes needs neither a fault nor a diff.
-  for (const ByteRun& run : chunk.export_runs) {
+  for (const ByteRun& run : slice.export_runs) {
     std::byte* const target = array_.region + run.region_offset;
     if (!are_bytes_equal(target, window + run.window_offset, run.size))
       copy_bytes(target, window + run.window_offset, run.size);
   }
+}
+
+void Window::pack_chunk(size_t index, std::vector<KnownHash>* hashes) {
+  if (index >= states_.size() || states_[index].access != Access::write) return;
+  // The commit would not find a larger array in the cache anyway.
+  constexpr size_t kMaxCachedChunkCount = 2;
+  const StoredArray stored_array = get_stored_array();
+  TilePacker packer({stored_array, layout_.get_tiling().rank, *memory_, get_shift_size(),
+                     get_number_size(), states_.size() > kMaxCachedChunkCount},
+                    hashes);
+  WindowSlice rest = chunks_[index];
+  const auto finish_slice = [&](size_t end_offset) {
+    const WindowSlice slice = rest.take_before(end_offset);
+    check_foreign_cells(slice);
+    pack_edges(slice);
+  };
+  if (const std::optional<size_t> offset = packer.pack_runs(rest.tile_runs, finish_slice)) {
+    throw PoisonError(describe_byte(*offset),
+                      find_poison_location({get_alias() + *offset, get_number_size()}));
+  }
+  finish_slice(SIZE_MAX);
 }
 
 void Window::close_chunks() {

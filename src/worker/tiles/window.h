@@ -5,6 +5,7 @@
 
 #include <memory>
 
+#include "worker/memory/known_hashes.h"
 #include "worker/tiles/chunk_table.h"
 #include "worker/tiles/window_memory.h"
 
@@ -70,7 +71,8 @@ class Window {
   // These three close the window, in this order, after revoke_access(). The first is needed only if
   // the file has unknown data. The second does nothing for an unwritten or absent chunk.
   void find_data_pages();
-  void pack_chunk(size_t index);
+  // See TilePacker for `hashes`.
+  void pack_chunk(size_t index, std::vector<KnownHash>* hashes);
   void close_chunks();
 
  private:
@@ -105,10 +107,8 @@ class Window {
   void read_tile_pages(const Chunk& chunk) const;
   // Makes both the halo and its twin equal to the edges.
   void unpack_halo(const Chunk& chunk, bool is_twin_valid) const;
-  void check_foreign_cells(const Chunk& chunk) const;
-  // `part` is in one page of the tile. If that becomes written, it marks it.
-  bool has_changed(const ByteRun& part) const;
-  void pack_tile_runs(std::span<const ByteRun> runs) const;
+  void check_foreign_cells(const WindowSlice& slice) const;
+  void pack_edges(const WindowSlice& slice) const;
 
   const Array array_;
   const WindowLayout& layout_;
