@@ -22,7 +22,10 @@ loaded virtual machine:
 | The count of time slices in `/proc/PID/task/TID/schedstat` | 0 of 787,593 |
 
 Such a thread's work was missing from the input log, and its commit got no checkpoint, so a replay could have differed unnoticed. No job was seen to do so.
-The check now compares both, which costs five more system calls per idle thread and commit. A kernel without `CONFIG_SCHED_INFO` has only the clock.
+The check now compares both, which costs five more system calls per idle thread and commit.
 
-The counts of context switches in `status` exist on every kernel, but change only after a thread has set its state to sleeping. An exact check would need
-a third file.
+## Kernels without `CONFIG_SCHED_INFO`
+
+They have no count of time slices. The counts of context switches in `status` exist on every kernel, but change only after a thread has set its state to sleeping.
+Reading `/proc/PID/task/TID/syscall` first closes that interval: the kernel answers `running`, or waits until the thread has left its processor. These two files are the
+fallback, since they cost twice the system calls. A thread without any count is never idle. The fallback is tested with a constant run time, but not on such a kernel.

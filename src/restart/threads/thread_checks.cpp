@@ -85,7 +85,7 @@ bool is_sleeping(const IdleThread& thread) {
 bool are_threads_unchanged() {
   return std::ranges::all_of(*idle_threads, is_sleeping) &&
          std::ranges::all_of(*idle_threads, [](const IdleThread& thread) {
-           return read_thread_progress(thread.id) == thread.progress;
+           return read_thread_progress(thread.id).has_not_run_since(thread.progress);
          });
 }
 
