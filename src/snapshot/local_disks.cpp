@@ -11,13 +11,15 @@ LocalDisks::LocalDisks(asio::io_context& io_context, PeerCalls& calls, DiskThrea
       settings_(std::move(settings)),
       replicator_(io_context, calls, settings_.self, settings_.options.get_journal_directory(),
                   settings_.find_termination),
-      fetcher_(calls, disk_thread, settings_.self, settings_.options.resume_directory) {}
+      fetcher_(calls, disk_thread, settings_.self, settings_.options.resume_directory),
+      epoch_recorder_(io_context, {settings_.self, settings_.options.get_journal_directory(),
+                                   settings_.write_timeout, settings_.on_write_timeout}) {}
 
 void LocalDisks::handle_configuration() {
   // The requests in the directory of a trial job are those of the real job.
   if (!settings_.options.accepts_used_directory) replicator_.handle_configuration();
   fetcher_.handle_configuration();
-  if (early_rollback_) std::exchange(early_rollback_, {})();
+  for (const auto& handle_request : std::exchange(early_requests_, {})) handle_request();
 }
 
 bool LocalDisks::try_handle_request(Epoch epoch, const PeerRequest& request,
@@ -25,11 +27,9 @@ bool LocalDisks::try_handle_request(Epoch epoch, const PeerRequest& request,
   if (const auto* mark = std::get_if<MarkRequest>(&request)) {
     replicator_.handle_request(*mark, send_reply);
   } else if (const auto* rollback = std::get_if<RollbackRequest>(&request)) {
-    roll_back_disk(epoch, *rollback, send_reply);
+    run_in_epoch(epoch, std::bind_front(&LocalDisks::roll_back_disk, this, *rollback, send_reply));
   } else if (const auto* query = std::get_if<DiskQuery>(&request)) {
-    answer_on_disk_thread(
-        [query = *query](const auto& directory) { return survey_disk(directory, query); },
-        send_reply);
+    run_in_epoch(epoch, std::bind_front(&LocalDisks::answer_query, this, *query, send_reply));
   } else if (const auto* removal = std::get_if<MarkRemoval>(&request)) {
     // The ranks of a later epoch may have made new marks.
     if (epoch != calls_.get_epoch()) return true;
@@ -45,20 +45,46 @@ bool LocalDisks::try_handle_request(Epoch epoch, const PeerRequest& request,
   return true;
 }
 
-void LocalDisks::roll_back_disk(Epoch epoch, const RollbackRequest& request,
-                                const PeerCalls::ReplyHandler& send_reply) {
+void LocalDisks::run_in_epoch(Epoch epoch, std::function<void()> task) {
+  if (epoch == calls_.get_epoch()) return task();
   if (epoch > calls_.get_epoch())
-    early_rollback_ = [=, this] { roll_back_disk(epoch, request, send_reply); };
-  if (epoch != calls_.get_epoch()) return;
-  settings_.prepare_processes(
-      {.manifest_name = request.manifest_name,
-       .manifest = decode_manifest(request.manifest_text),
-       .needs_rollback = request.needs_rollback,
-       .stage = ProcessStage::own_disk},
-      [send_reply](const ProcessOutcome& outcome) {
-        // Other disks may have been rolled back by now.
-        send_reply(RollbackReply{outcome.error + outcome.damage, outcome.unverified_reason});
-      });
+    early_requests_.emplace_back([=, this] { run_in_epoch(epoch, task); });
+}
+
+void LocalDisks::prepare_publication(const PublishRequest& request,
+                                     std::function<void()> on_prepared) {
+  const Manifest manifest = decode_manifest(request.manifest_text);
+  if (!manifest.processes || !manifest.processes->has_images()) return on_prepared();
+  const uint64_t barrier_count = manifest.header.barrier_count;
+  epoch_recorder_.add_barriers(barrier_count, barrier_count, std::move(on_prepared));
+}
+
+// A later resume considers this job only once all members have their records; see roll_back_disk().
+void LocalDisks::answer_query(const DiskQuery& query, const PeerCalls::ReplyHandler& send_reply) {
+  const auto send_survey = [=, this] {
+    answer_on_disk_thread([query](const auto& directory) { return survey_disk(directory, query); },
+                          send_reply);
+  };
+  query.needs_rollback ? epoch_recorder_.add_barriers(0, 0, send_survey) : send_survey();
+}
+
+void LocalDisks::roll_back_disk(const RollbackRequest& request,
+                                const PeerCalls::ReplyHandler& send_reply) {
+  const Manifest manifest = decode_manifest(request.manifest_text);
+  const auto start_rollback = [=, this, epoch = calls_.get_epoch()] {
+    if (epoch != calls_.get_epoch()) return;
+    settings_.prepare_processes(
+        {.manifest_name = request.manifest_name,
+         .manifest = manifest,
+         .needs_rollback = request.needs_rollback,
+         .stage = ProcessStage::own_disk},
+        [send_reply](const ProcessOutcome& outcome) {
+          // Other disks may have been rolled back by now.
+          send_reply(RollbackReply{outcome.error + outcome.damage, outcome.unverified_reason});
+        });
+  };
+  if (!request.needs_rollback) return start_rollback();
+  epoch_recorder_.add_barriers(0, manifest.header.barrier_count, start_rollback);
 }
 
 void LocalDisks::answer_on_disk_thread(std::function<PeerReply(const std::filesystem::path&)> task,

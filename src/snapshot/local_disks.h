@@ -1,5 +1,6 @@
 #pragma once
 
+#include "snapshot/epoch_recorder.h"
 #include "snapshot/image_fetcher.h"
 #include "snapshot/mark_replicator.h"
 #include "snapshot/process_request.h"
@@ -17,12 +18,18 @@ class LocalDisks {
     ProcessPreparer prepare_processes;
     // See MarkReplicator.
     std::function<std::optional<uint64_t>()> find_termination;
+    // See EpochRecorder.
+    std::chrono::milliseconds write_timeout{};
+    std::function<void(const std::string& reason)> on_write_timeout;
   };
 
   LocalDisks(asio::io_context& io_context, PeerCalls& calls, DiskThread& disk_thread,
              Settings settings);
 
   ImageFetcher& get_fetcher() { return fetcher_; }
+  EpochRecorder& get_epoch_recorder() { return epoch_recorder_; }
+  // Precedes the publication of a manifest whose parts are on several disks.
+  void prepare_publication(const PublishRequest& request, std::function<void()> on_prepared);
   // Follows PeerCalls::handle_configuration().
   void handle_configuration();
   // Returns false for a request of another part of the service.
@@ -30,8 +37,10 @@ class LocalDisks {
                           const PeerCalls::ReplyHandler& send_reply);
 
  private:
-  void roll_back_disk(Epoch epoch, const RollbackRequest& request,
-                      const PeerCalls::ReplyHandler& send_reply);
+  void answer_query(const DiskQuery& query, const PeerCalls::ReplyHandler& send_reply);
+  void roll_back_disk(const RollbackRequest& request, const PeerCalls::ReplyHandler& send_reply);
+  // Runs `task` once this node is in `epoch`, or never if it is in a later one.
+  void run_in_epoch(Epoch epoch, std::function<void()> task);
   // An exception of `task` ends the job.
   void answer_on_disk_thread(std::function<PeerReply(const std::filesystem::path&)> task,
                              const PeerCalls::ReplyHandler& send_reply);
@@ -41,8 +50,9 @@ class LocalDisks {
   const Settings settings_;
   MarkReplicator replicator_;
   ImageFetcher fetcher_;
-  // A request of an epoch that this node has not entered yet.
-  std::function<void()> early_rollback_;
+  EpochRecorder epoch_recorder_;
+  // The requests of an epoch that this node has not entered yet.
+  std::vector<std::function<void()>> early_requests_;
 };
 
 }  // namespace tidemark

@@ -22,6 +22,19 @@ std::map<uint64_t, std::string> read_marks(const UndoDirectory& journal, const c
   return marks;
 }
 
+// Omits a record that a crash has truncated, because its node has not entered that epoch.
+std::vector<EpochRecord> read_epoch_records(const UndoDirectory& journal) {
+  std::vector<EpochRecord> records;
+  for (const auto& entry : journal.list_entries(kEpochExtension, 0)) {
+    try {
+      records.push_back(UndoDirectory::read_value<EpochRecord>(entry.path));
+    } catch (const DamagedSnapshot&) {
+      continue;
+    }
+  }
+  return records;
+}
+
 }  // namespace
 
 uint64_t read_disk_id(const fs::path& snapshot_directory) {
@@ -67,6 +80,7 @@ DiskSurvey survey_disk(const fs::path& snapshot_directory, const DiskQuery& quer
   }
   survey.shared_marks = read_marks(journal, kRemoteExtension, query.barrier_count);
   survey.own_marks = read_marks(journal, kOwnExtension, query.barrier_count);
+  survey.epoch_records = read_epoch_records(journal);
   return survey;
 }
 
@@ -119,6 +133,17 @@ std::string find_missing_journal(const ImageSet& images, const std::vector<DiskS
       "{}, and the undo journals of {} hosts have no common order without a shared "
       "--snapshot-directory",
       marks.begin()->second, marks.size());
+}
+
+std::string find_missing_marks(const std::vector<DiskSurvey>& surveys, uint64_t barrier_count,
+                               uint64_t own_job_id) {
+  std::vector<EpochRecord> records;
+  for (const DiskSurvey& survey : surveys) {
+    std::ranges::copy_if(survey.epoch_records, std::back_inserter(records),
+                         [&](const EpochRecord& record) { return record.job_id != own_job_id; });
+  }
+  if (have_all_marks(records, barrier_count)) return {};
+  return "the job may have continued on other hosts, whose undo journals are absent";
 }
 
 }  // namespace tidemark

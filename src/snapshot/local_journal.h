@@ -18,5 +18,8 @@ void remove_marks(const std::filesystem::path& snapshot_directory, const MarkRem
 // Says why the rollbacks of the surveyed disks may not undo all changes, or returns an empty
 // string.
 std::string find_missing_journal(const ImageSet& images, const std::vector<DiskSurvey>& surveys);
+// Likewise why an earlier job than `own_job_id` may have made marks that the surveyed disks lack.
+std::string find_missing_marks(const std::vector<DiskSurvey>& surveys, uint64_t barrier_count,
+                               uint64_t own_job_id);
 
 }  // namespace tidemark

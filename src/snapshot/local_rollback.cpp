@@ -33,7 +33,7 @@ void LocalRollback::add_outcome(const ProcessOutcome& outcome) {
 
 void LocalRollback::survey_disks() {
   const DiskQuery query{request_.manifest_name, request_.manifest.header.barrier_count,
-                        request_.manifest.processes.value().image_set};
+                        request_.manifest.processes.value().image_set, request_.needs_rollback};
   for (const Member& member : calls_.get_members()) {
     calls_.call_node<DiskSurvey>(member.node, query, [this, node = member.node](DiskSurvey survey) {
       surveys_[node] = std::move(survey);
@@ -60,6 +60,10 @@ void LocalRollback::check_surveys() {
   }
   if (outcome_.is_failure()) return report_outcome();
   outcome_.unverified_reason = find_missing_journal(decode_image_set(processes.image_set), surveys);
+  if (request_.needs_rollback) {
+    add_outcome({.unverified_reason = find_missing_marks(
+                     surveys, request_.manifest.header.barrier_count, calls_.get_job_id())});
+  }
   roll_back_disks();
 }
 

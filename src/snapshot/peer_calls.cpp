@@ -26,6 +26,7 @@ PeerCalls::PeerCalls(Transport& transport, Handlers handlers)
 
 void PeerCalls::handle_configuration(const Configuration& configuration) {
   epoch_ = configuration.epoch;
+  job_id_ = configuration.job_id;
   members_ = configuration.members;
   open_calls_.clear();
 }

@@ -26,6 +26,7 @@ class PeerCalls {
   void handle_configuration(const Configuration& configuration);
   const std::vector<Member>& get_members() const { return members_; }
   Epoch get_epoch() const { return epoch_; }
+  uint64_t get_job_id() const { return job_id_; }
 
   template <class Reply>
   void call_node(NodeId node, PeerRequest request, std::function<void(Reply)> on_reply) {
@@ -59,6 +60,7 @@ class PeerCalls {
   Transport& transport_;
   const Handlers handlers_;
   Epoch epoch_{};
+  uint64_t job_id_ = 0;
   std::vector<Member> members_;
   uint64_t call_count_ = 0;
   std::map<uint64_t, ReplyHandler> open_calls_;

@@ -4,6 +4,7 @@
 #include <set>
 #include <variant>
 
+#include "snapshot/epoch_record.h"
 #include "snapshot/part.h"
 
 namespace tidemark {
@@ -150,7 +151,9 @@ struct DiskQuery {
   uint64_t barrier_count = 0;
   // As in SnapshotProcesses.
   std::string image_set;
-  TIDEMARK_FIELDS(manifest_name, barrier_count, image_set)
+  // As in ProcessRequest.
+  bool needs_rollback = false;
+  TIDEMARK_FIELDS(manifest_name, barrier_count, image_set, needs_rollback)
 };
 
 struct DiskSurvey {
@@ -163,7 +166,9 @@ struct DiskSurvey {
   // The reason of one MarkRequest since the barrier, by its disk.
   std::map<uint64_t, std::string> shared_marks;
   std::map<uint64_t, std::string> own_marks;
-  TIDEMARK_FIELDS(disk_id, intact_images, damage, journal_damage, shared_marks, own_marks)
+  std::vector<EpochRecord> epoch_records;
+  TIDEMARK_FIELDS(disk_id, intact_images, damage, journal_damage, shared_marks, own_marks,
+                  epoch_records)
 };
 
 // To one node of each disk. Reply: RollbackReply.

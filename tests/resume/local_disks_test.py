@@ -1,5 +1,6 @@
 """A program without restart code continues from snapshots on the hosts' own disks."""
 
+import re
 import shutil
 import subprocess
 from pathlib import Path
@@ -39,10 +40,10 @@ class LocalDisksTest(ResumeTestCase):
         self.crash_job(*snapshot_steps, existing_hosts=hosts)
         return [replace_host(host) for host in hosts]
 
-    def stop_on_hosts(self):
-        hosts = Attempt.create_hosts(3)
+    def stop_on_hosts(self, host_count=3):
+        hosts = Attempt.create_hosts(host_count)
         self.set_holds(4)
-        self.stop_job(self.start_job(3, existing_hosts=hosts), 4)
+        self.stop_job(self.start_job(host_count, existing_hosts=hosts), 4)
         self.set_holds()
         return hosts
 
@@ -54,6 +55,12 @@ class LocalDisksTest(ResumeTestCase):
         self.stop_job(self.resume_on_hosts(hosts), 7)
         self.set_holds()
         self.expect_exit(self.resume_on_hosts(hosts[:2]), 0, "continuing 4 processes")
+        self.expect_exact_files()
+
+    @run_in_sandbox
+    def test_stop_on_two_hosts_survives_the_loss_of_one_disk(self):
+        hosts = self.stop_on_hosts(2)
+        self.expect_exit(self.resume_on_hosts([hosts[1], *Attempt.create_hosts(1)]), 0)
         self.expect_exact_files()
 
     @run_in_sandbox
@@ -100,6 +107,24 @@ class LocalDisksTest(ResumeTestCase):
         hosts = self.crash_with_one_writer()
         self.expect_exit(self.resume_on_hosts(hosts[1:]), 1,
                          UNVERIFIED_PATTERN + "the disk with its undo journal is absent")
+
+    @run_in_sandbox
+    def test_resume_on_hosts_that_had_left_the_job_is_unverified(self):
+        self.select_program("create_file_after_snapshot")
+        hosts = Attempt.create_hosts(5)
+        self.set_holds(4)
+        attempt = self.start_job(5, "--spares", "2", existing_hosts=hosts)
+        self.write_snapshot(attempt, 4)
+        # Rank 0 moves last, because it changes a shared file at each barrier of the hold.
+        for index in (2, 1, 0):
+            attempt.kill_hosts([index])
+            pattern = re.compile(f"evicted node {index}.*all shard copies are complete", re.DOTALL)
+            attempt.wait_until(lambda: pattern.search(attempt.read_log()), "the recovery")
+        self.run_to_step(attempt, 10)
+        attempt.kill_hosts([3, 4])
+        self.set_holds()
+        self.expect_exit(self.resume_on_hosts([replace_host(host) for host in hosts[:3]]), 1,
+                         UNVERIFIED_PATTERN + "may have continued on other hosts")
 
     def crash_with_local_outputs(self):
         self.select_program("use_local_file")

@@ -96,7 +96,7 @@ NodeRuntime::NodeRuntime(const NodeOptions& options, const FileDescriptor& liste
       snapshots_(io_context_, store_, resume_point,
                  {options.snapshots, options.node, options.base_address,
                   MemoryBudget(options.memory_limit_bytes).get_max_snapshot_bytes(), options.key,
-                  options.addresses.size(), options.start_timeout},
+                  options.addresses.size(), options.start_timeout, options.unavailable_timeout},
                  {[this] { request_snapshot(); },
                   [this](std::string part) {
                     processes_.get_exporter().handle_part_written(std::move(part));
@@ -151,8 +151,9 @@ NodeRuntime::NodeRuntime(const NodeOptions& options, const FileDescriptor& liste
 }
 
 MembershipHandlers NodeRuntime::build_membership_handlers() {
-  return {[this](std::shared_ptr<const Configuration> configuration) {
-            handle_configuration(std::move(configuration));
+  return {[this](const std::shared_ptr<const Configuration>& configuration) {
+            snapshots_.prepare_epoch(*configuration,
+                                     [=, this] { handle_configuration(configuration); });
           },
           [this](NetworkFault network_fault) {
             network_fault_ = network_fault;
@@ -173,6 +174,7 @@ void NodeRuntime::end_node(int exit_status, const std::string& reason) {
   if (reason.starts_with(kOutageReasonPrefix)) fencing_reason_ = reason;
   is_unverified_ = exit_status == kUnverifiedJobStatus;
   is_stopped_ = exit_status == kStoppedJobStatus;
+  if (is_stopped_) snapshots_.record_stop(reason);
   result_ = {is_unverified_ ? 1 : is_stopped_ ? EX_TEMPFAIL : exit_status, reason};
   io_context_.stop();
 }

@@ -76,6 +76,11 @@ def write_on_first_rank(step):
     append_text("output", f"step {step}\n")
 
 
+def create_file_after_snapshot(step):
+    if step >= LATE_STEP:
+        write_on_first_rank(step)
+
+
 def use_local_file(step):
     """Every rank does this."""
     append_text(f"/srv/local/output-{os.environ['TIDEMARK_RANK']}", f"step {step}\n")
