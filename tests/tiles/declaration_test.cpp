@@ -39,9 +39,11 @@ TEST(WrongDeclaration, ComparisonWithAnUndeclaredCellRaisesTheInvalidFlag) {
 
 #ifdef __x86_64__
 TEST(WrongDeclaration, ComparisonOnAnotherThreadOrAfterFinalizationEndsTheJob) {
-  for (const char* variant : {"early_thread", "late_thread", "finalized"})
-    expect_error(build_options(2, {"unnoticed", variant}),
-                 "rank 1: the program has raised FE_INVALID");
+  for (const char* variant : {"early_thread", "late_thread", "finalized"}) {
+    for (const char* type : {"double", "long_double"})
+      expect_error(build_options(2, {"unnoticed", variant, type}),
+                   "rank 1: the program has raised FE_INVALID");
+  }
 }
 
 TEST(WrongDeclaration, ComparisonOnAThreadThatBlocksSignalsEndsTheJob) {

@@ -6,6 +6,7 @@
 #include <xmmintrin.h>
 
 #include <atomic>
+#include <cfenv>
 
 #include "restart/log/library_scope.h"
 #include "restart/system/library_thread.h"
@@ -21,14 +22,30 @@ constexpr int kSignalValue = 0x74696c65;
 
 std::atomic<void (*)()> invalid_operation_handler = nullptr;
 
+// The x87 unit computes with `long double`. Its mask and its flag are this bit of their words.
+constexpr uint16_t kX87Invalid = FE_INVALID;
+// These bits of its status word make the next x87 instruction trap.
+constexpr uint16_t kX87PendingException = 0x8080;
+
+void unmask_exception(_libc_fpstate& state) {
+  state.mxcsr &= ~_MM_MASK_INVALID;
+  // With an earlier flag, the next x87 instruction would trap.
+  if ((state.cwd & kX87Invalid) != 0) state.swd &= ~kX87Invalid;
+  state.cwd &= ~kX87Invalid;
+}
+
 bool handle_signal(const siginfo_t& info, void* context) {
-  uint32_t& control_word = static_cast<ucontext_t*>(context)->uc_mcontext.fpregs->mxcsr;
+  _libc_fpstate& state = *static_cast<ucontext_t*>(context)->uc_mcontext.fpregs;
   if (info.si_code == SI_QUEUE && info.si_value.sival_int == kSignalValue) {
-    control_word &= ~(_MM_MASK_INVALID | _MM_EXCEPT_INVALID);
+    state.mxcsr &= ~_MM_EXCEPT_INVALID;
+    unmask_exception(state);
     return true;
   }
-  if (info.si_code != FPE_FLTINV || (control_word & _MM_MASK_INVALID) != 0) return false;
-  control_word |= _MM_MASK_INVALID;
+  const bool is_masked = (state.mxcsr & _MM_MASK_INVALID) != 0 && (state.cwd & kX87Invalid) != 0;
+  if (info.si_code != FPE_FLTINV || is_masked) return false;
+  state.mxcsr |= _MM_MASK_INVALID;
+  state.cwd |= kX87Invalid;
+  state.swd &= ~kX87PendingException;
   if (!is_library_thread()) invalid_operation_handler.load()();
   return true;
 }
@@ -61,12 +78,12 @@ void trap_invalid_operations(void (*handler)()) {
       call_kernel(SYS_rt_tgsigqueueinfo, get_real_process_id(), thread_id, SIGFPE, &request);
   });
   // New threads inherit this.
-  _mm_setcsr(_mm_getcsr() & ~_MM_MASK_INVALID);
+  ::feenableexcept(FE_INVALID);
 }
 
 void extend_invalid_operation_trap(ucontext_t& context) {
   if (invalid_operation_handler == nullptr) return;
-  context.uc_mcontext.fpregs->mxcsr &= ~_MM_MASK_INVALID;
+  unmask_exception(*context.uc_mcontext.fpregs);
   ::sigdelset(&context.uc_sigmask, SIGFPE);
 }
 

@@ -244,8 +244,10 @@ void access_cell(const Arguments& arguments) {
 // Rank 1 compares an undeclared cell where no flag of the synchronizing thread shows it.
 void compare_unnoticed(const Arguments& arguments) {
   std::promise<volatile double*> cell_promise;
-  const auto compare_cell = [](volatile double* cell) {
-    if (tdm_get_rank() == 1) std::puts(*cell > 0 ? "wet" : "dry");
+  const auto compare_cell = [&](volatile double* cell) {
+    if (tdm_get_rank() != 1) return;
+    const volatile long double offset = 1;
+    std::puts((arguments[1] == "long_double" ? *cell + offset > 0 : *cell > 0) ? "wet" : "dry");
   };
   std::future<volatile double*> cell_future = cell_promise.get_future();
   std::promise<void> start_promise;
