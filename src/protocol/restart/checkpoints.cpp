@@ -39,7 +39,8 @@ void Checkpoints::add_inputs(Rank rank, InputEntry entry) {
 
 bool Checkpoints::has_input_backlog(Rank rank) const {
   const auto size = unacknowledged_input_sizes_.find(rank);
-  return node_.replay_host->has_input_backlog() || is_held(rank) ||
+  // A hold expires only while it delays a request, so the node must read one.
+  return node_.replay_host->has_input_backlog() || (is_held(rank) && is_delayed_by_hold(rank)) ||
          (size != unacknowledged_input_sizes_.end() &&
           size->second > node_.options.max_unacknowledged_input_bytes);
 }
