@@ -122,6 +122,35 @@ TEST(Backups, GetNoEchoAndCopyPagesFromTheirReplicasDespiteACrash) {
   EXPECT_GT(coverage["backup: copied pages"], 0);
 }
 
+// In each step, rank 1 writes two pages that rank 0 reads after the barrier. Rank 0 acquires the
+// lock of those writes before that barrier, and reads the pages there too if `reads_under_lock`.
+uint64_t count_deferred_pages(bool reads_under_lock) {
+  const Instructions reads{read_cell(kCellAtRank0), read_cell(kCellAtRank1)};
+  std::array<Instructions, kRankCount> programs;
+  for (uint64_t step = 1; step <= 8 * kStepCount; ++step) {
+    programs[0].push_back(acquire_lock(0));
+    if (reads_under_lock) programs[0].insert(programs[0].end(), reads.begin(), reads.end());
+    programs[0].insert(programs[0].end(),
+                       {release_lock(0), kBarrier, verify_cell(kCellAtRank0, step),
+                        verify_cell(kCellAtRank1, step), kBarrier});
+    programs[1].insert(programs[1].end(),
+                       {acquire_lock(0), write_cell(kCellAtRank0, step),
+                        write_cell(kCellAtRank1, step), release_lock(0), kBarrier, kBarrier});
+    programs[2].insert(programs[2].end(), {kBarrier, kBarrier});
+  }
+  Scenario scenario = create_scenario(programs);
+  for (uint32_t rank = 0; rank < kRankCount; ++rank)
+    scenario.program.cells[kRankCount + rank].offset = 2 * kPageSize + size_t{8} * (rank + 1);
+  scenario.behavior = {.drop_percent = 0, .prefetch_percent = 0, .hot_pages = 0b11};
+  scenario.options.max_combined_page_count = 0;
+  scenario.options.max_refreshed_block_count = 1;
+  return run_with_many_schedules(scenario, 10)["node: deferred refreshes"];
+}
+
+TEST(Acquires, LeaveTheRefreshOfPagesToTheBarrierUnlessTheCriticalSectionReadsThem) {
+  EXPECT_GT(count_deferred_pages(false), 4 * count_deferred_pages(true));
+}
+
 TEST(Patches, DelayTheBarrierThatOvertakesThem) {
   Scenario scenario = create_shared_page_scenario(1);
   scenario.options.max_control_payload_size = 1;
