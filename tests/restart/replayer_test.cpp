@@ -108,5 +108,21 @@ INSTANTIATE_TEST_SUITE_P(, ReplayedStore,
                                          PageFate::evicted, PageFate::replaced, PageFate::zeroed,
                                          PageFate::merged_and_invalidated));
 
+TEST(ReplayedCheckedRecord, ChangesOnlyAPageThatHasItsBase) {
+  const Page base{};
+  Page changed = base;
+  std::fill_n(&changed[800], 1600, std::byte{7});
+  std::array<std::byte, kRecordCapacity> buffer{};
+  const size_t size = encode_checked_record(changed.data(), base.data(), {800, 2400},
+                                            DeltaEffort::fastest, buffer.data());
+  const InputRecord record{InputKind::checked_page, kPage, std::span(buffer).first(size)};
+  ReplayView view(kBaseAddress, uint64_t{1} << 30, nullptr);
+  view.apply_record({InputKind::whole_pages, kPage, base});
+  view.apply_record(record);
+  EXPECT_EQ(view.hash_pages(kPage), hash_page(changed.data()));
+  EXPECT_THAT([&] { view.apply_record(record); },
+              testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr("other contents")));
+}
+
 }  // namespace
 }  // namespace tidemark

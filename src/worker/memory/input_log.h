@@ -22,6 +22,8 @@ enum class InputKind : uint32_t {
   zero_pages,
   // The payload is a masked record that changes one resident page.
   masked_page,
+  // Likewise a checked record, for a page that the program cannot have written in the segment.
+  checked_page,
   valid_pages,
   invalid_pages,
   // The program may have accessed these pages earlier in the segment, so they leave at its end.

@@ -3,10 +3,15 @@
 #include <cstring>
 
 #include "common/check.h"
-#include "diff/page_codec.h"
 #include "worker/memory/twin_store.h"
 
 namespace tidemark {
+namespace {
+
+// A smaller masked record does not repay the encoding of a checked one.
+constexpr size_t kMinReencodedSize = kPageSize / 4;
+
+}  // namespace
 
 const std::byte* ViewRecorder::get_contents(BlockId block, unsigned index) const {
   const BlockState& state = table_[block];
@@ -34,14 +39,7 @@ void ViewRecorder::begin_installation(PageSet pages) {
 void ViewRecorder::end_installation(PageSet pages, PageMask valid_pages) {
   if (!is_logging_pages()) return;
   const BlockId block = pages.block;
-  for_each_page(replaced_pages_, [&](unsigned index) {
-    std::array<std::byte, kRecordCapacity> record;
-    const size_t size = encode_masked_record(get_contents(block, index),
-                                             &replaced_contents_[index * kPageSize], record.data());
-    if (size == 0) return;
-    log_.append_pages(InputKind::masked_page, {block, get_page_bit(index)}, {record.data(), size});
-    policy_.record_logged_change(size);
-  });
+  for_each_page(replaced_pages_, [&](unsigned index) { append_change(block, index); });
   PageMask new_pages = pages.pages & ~replaced_pages_ & ~table_[block].unlogged;
   // A replay would apply a failed copy before the segment's earlier accesses to an evicted page.
   states_[block].unlogged |= new_pages & ~valid_pages;
@@ -49,6 +47,30 @@ void ViewRecorder::end_installation(PageSet pages, PageMask valid_pages) {
   append_whole_pages({block, new_pages & ~find_unchanged_pages({block, new_pages})});
   append_logged_pages(InputKind::valid_pages, {block, valid_pages});
   apply_policy();
+}
+
+void ViewRecorder::append_change(BlockId block, unsigned index) {
+  const std::byte* page = get_contents(block, index);
+  const std::byte* base = &replaced_contents_[index * kPageSize];
+  const PageSet pages{block, get_page_bit(index)};
+  const std::span<std::byte> masked_buffer = std::span(records_).first(kRecordCapacity);
+  const std::span<std::byte> checked_buffer = std::span(records_).last(kRecordCapacity);
+  std::span<const std::byte> record =
+      masked_buffer.first(encode_masked_record(page, base, masked_buffer.data()));
+  if (record.empty()) return;
+  // The masked size also stands for the encoding time, which a smaller record does not reduce.
+  policy_.record_logged_change(record.size());
+  InputKind kind = InputKind::masked_page;
+  // A replay applies the record before the segment's writes, so an opened page may lack the base.
+  if (record.size() >= kMinReencodedSize && (table_[block].opened & pages.pages) == 0) {
+    const size_t size = encode_checked_record(page, base, get_masked_range(record),
+                                              DeltaEffort::fastest, checked_buffer.data());
+    if (size != 0 && size < record.size()) {
+      record = checked_buffer.first(size);
+      kind = InputKind::checked_page;
+    }
+  }
+  log_.append_pages(kind, pages, record);
 }
 
 void ViewRecorder::append_logged_pages(InputKind kind, PageSet pages) {

@@ -5,6 +5,7 @@
 #include <functional>
 #include <unordered_map>
 
+#include "diff/page_codec.h"
 #include "worker/memory/address_space.h"
 #include "worker/memory/input_log.h"
 #include "worker/memory/page_log_policy.h"
@@ -100,6 +101,8 @@ class ViewRecorder {
   void end_segment();
   // Appends a record without a payload for those of `pages` that a replay has.
   void append_logged_pages(InputKind kind, PageSet pages);
+  // Logs the difference of one page from `replaced_contents_`.
+  void append_change(BlockId block, unsigned index);
   void append_whole_pages(PageSet pages);
   void apply_policy();
   void clear_hashes();
@@ -115,6 +118,8 @@ class ViewRecorder {
   // The pages of the current installation that were resident, and their earlier contents.
   PageMask replaced_pages_ = 0;
   std::vector<std::byte> replaced_contents_;
+  // The two forms of one page's change. The stack of a fault handler may be small.
+  std::array<std::byte, 2 * kRecordCapacity> records_{};
   // An increment invalidates all stored hashes.
   uint64_t hash_generation_ = 0;
   // The valid pages that were evicted in this segment.

@@ -98,10 +98,17 @@ std::vector<std::string> create_input_logs() {
   std::vector<std::byte> diff(kRecordCapacity);
   diff.resize(encode_masked_record(page.data(), twin.data(), diff.data()));
 
+  std::vector<std::byte> checked(kRecordCapacity);
+  checked.resize(encode_checked_record(page.data(), twin.data(), get_masked_range(diff),
+                                       DeltaEffort::fastest, checked.data()));
+
   const std::string valid_pages = encode_page_record(InputKind::valid_pages, 0b11);
   const std::string patched_pages = encode_page_record(InputKind::zero_pages, 0b11) +
                                     encode_page_record(InputKind::masked_page, 1, to_text(diff)) +
                                     valid_pages;
+  const std::string checked_pages =
+      encode_page_record(InputKind::zero_pages, 0b11) +
+      encode_page_record(InputKind::checked_page, 1, to_text(checked)) + valid_pages;
   const std::string whole_pages =
       encode_page_record(InputKind::whole_pages, 1, to_text(page)) + valid_pages;
   const std::string commit = encode_value_record(
@@ -117,7 +124,7 @@ std::vector<std::string> create_input_logs() {
   const std::string restart = encode_value_record(InputKind::restart, LoggedRestart{grants.size()});
   return {patched_pages + other_inputs + commit + grants + commit + grants,
           patched_pages + commit + grants + restart + patched_pages + commit + other_inputs,
-          whole_pages + commit + commit};
+          whole_pages + commit + commit, checked_pages + commit + commit};
 }
 
 // The first byte is the size of the committed records, in units of 8 bytes. The tail follows them.
