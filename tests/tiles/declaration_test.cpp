@@ -46,6 +46,10 @@ TEST(WrongDeclaration, ComparisonOnAnotherThreadOrAfterFinalizationEndsTheJob) {
   }
 }
 
+TEST(WrongDeclaration, TrappedLongDoubleOperationEndsTheJobAfterTheArrayIsFreed) {
+  expect_error(build_options(2, {"freed_quotient"}), "FE_INVALID in long double arithmetic");
+}
+
 TEST(WrongDeclaration, ComparisonOnAThreadThatBlocksSignalsEndsTheJob) {
   expect_error(build_options(2, {"masked_thread"}), "rank 1: the program has raised FE_INVALID");
 }

@@ -23,7 +23,13 @@ std::atomic<bool> has_checked_array = false;
 std::atomic<bool> has_trapped_operation = false;
 
 // The next synchronization reports it, because that may also find the cell.
-void record_invalid_operation() {
+void record_invalid_operation(bool has_result) {
+  if (!has_result) {
+    exit_immediately(
+        "the program has raised FE_INVALID in long double arithmetic, as that does with a cell "
+        "outside this rank's tile and halo. If the operation is intended, declare every tiling "
+        "with TDM_ALLOW_INVALID_OPERATIONS");
+  }
   has_trapped_operation = true;
   if (!is_finalized()) return;
   exit_immediately(

@@ -20,7 +20,7 @@ namespace {
 // Distinguishes the requests to unmask the exception from the program's signals.
 constexpr int kSignalValue = 0x74696c65;
 
-std::atomic<void (*)()> invalid_operation_handler = nullptr;
+std::atomic<void (*)(bool)> invalid_operation_handler = nullptr;
 
 // The x87 unit computes with `long double`. Its mask and its flag are this bit of their words.
 constexpr uint16_t kX87Invalid = FE_INVALID;
@@ -43,10 +43,11 @@ bool handle_signal(const siginfo_t& info, void* context) {
   }
   const bool is_masked = (state.mxcsr & _MM_MASK_INVALID) != 0 && (state.cwd & kX87Invalid) != 0;
   if (info.si_code != FPE_FLTINV || is_masked) return false;
+  const bool has_result = (state.swd & kX87PendingException) == 0;
   state.mxcsr |= _MM_MASK_INVALID;
   state.cwd |= kX87Invalid;
   state.swd &= ~kX87PendingException;
-  if (!is_library_thread()) invalid_operation_handler.load()();
+  if (!is_library_thread()) invalid_operation_handler.load()(has_result);
   return true;
 }
 
@@ -63,7 +64,7 @@ bool accepts_request(int thread_id) {
 
 }  // namespace
 
-void trap_invalid_operations(void (*handler)()) {
+void trap_invalid_operations(void (*handler)(bool)) {
   if ((_mm_getcsr() & _MM_MASK_INVALID) == 0) return;
   const LibraryScope scope;
   const SignalBlocker signal_blocker;
@@ -89,6 +90,6 @@ void extend_invalid_operation_trap(ucontext_t& context) {
 
 }  // namespace tidemark
 #else
-void tidemark::trap_invalid_operations(void (*)()) {}
+void tidemark::trap_invalid_operations(void (*)(bool)) {}
 void tidemark::extend_invalid_operation_trap(ucontext_t&) {}
 #endif

@@ -272,6 +272,14 @@ void compare_unnoticed(const Arguments& arguments) {
   std::_Exit(0);
 }
 
+// The trap leaves the quotient without its value.
+void divide_after_free(const Arguments&) {
+  const Grid grid;
+  tdm_free_region("depth");
+  const volatile long double zero = 0;
+  if (tdm_get_rank() == 1) std::printf("%Lf\n", zero / zero);
+}
+
 // Rank 1 reads an undeclared cell of a compact array as an integer, which no poison reveals. The
 // flags are arguments[1].
 void read_integer(const Arguments& arguments) {
@@ -390,6 +398,7 @@ Scenarios list_column_scenarios() {
           {"access_double", access_cell<double>},
           {"access_float", access_cell<float>},
           {"unnoticed", compare_unnoticed},
+          {"freed_quotient", divide_after_free},
           {"integer", read_integer},
 #ifdef __x86_64__
           {"vector", load_vector},
