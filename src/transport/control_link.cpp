@@ -106,7 +106,7 @@ void ControlLink::fill_encoder(FrameEncoder& encoder) {
     encoder.append_frame({}, resume_sequence_);
   }
   while (written_count_ < outbox_.size() && !encoder.is_full()) {
-    encoder.append_frame(outbox_[written_count_++], resume_sequence_);
+    written_count_ += encoder.append_bundle(outbox_, written_count_, resume_sequence_);
   }
   is_acknowledgement_due_ = false;
   unacknowledged_time_.reset();

@@ -10,6 +10,8 @@ namespace tidemark::transport {
 namespace {
 
 constexpr size_t kBatchSize = size_t{192} << 10;
+// The reader of a larger payload would change its socket's low-water mark twice.
+constexpr size_t kMaxBundleSize = size_t{24} << 10;
 constexpr size_t kHeaderTextSize = offsetof(FrameHeader, payload_checksum);
 static_assert(kHeaderTextSize + FrameCipher::kTagSize == sizeof(FrameHeader));
 
@@ -33,7 +35,7 @@ Bytes encrypt_frame(FrameCipher& cipher, const FrameHeader& header, std::span<co
 }
 
 const char* find_header_error(const FrameHeader& header) {
-  if (header.kind > FrameKind::datagram) return "unknown frame kind";
+  if (header.kind > FrameKind::bundle) return "unknown frame kind";
   if (header.service > Service::diagnosis) return "unknown service";
   const size_t max_size = header.kind == FrameKind::acknowledgement ? 0 : kMaxMessageSize;
   return header.payload_size > max_size ? "payload_size exceeds the limit" : nullptr;
@@ -63,6 +65,35 @@ void FrameEncoder::append_frame(const OutgoingMessage& message, uint64_t acknowl
   header.header_checksum = compute_header_checksum(header, seed);
   append_segment(Bytes::copy_from(std::as_bytes(std::span(&header, 1))));
   for (const Bytes& piece : message.pieces) append_segment(piece);
+}
+
+size_t FrameEncoder::append_bundle(const std::deque<OutgoingMessage>& messages, size_t first_index,
+                                   uint64_t acknowledgement) {
+  size_t end_index = first_index;
+  size_t size = 0;
+  for (; end_index < messages.size(); ++end_index) {
+    const size_t next_size = size + sizeof(BundledHeader) + messages[end_index].get_size();
+    if (next_size > kMaxBundleSize) break;
+    size = next_size;
+  }
+  if (end_index <= first_index + 1) {
+    append_frame(messages[first_index], acknowledgement);
+    return 1;
+  }
+  const auto write_messages = [&](std::span<std::byte> output) {
+    std::byte* position = output.data();
+    for (size_t index = first_index; index < end_index; ++index) {
+      const OutgoingMessage& message = messages[index];
+      const BundledHeader header{message.sequence, static_cast<uint32_t>(message.get_size()),
+                                 message.kind, message.service};
+      position = std::ranges::copy(std::as_bytes(std::span(&header, 1)), position).out;
+      for (const Bytes& piece : message.pieces)
+        position = std::copy_n(piece.data(), piece.size(), position);
+    }
+  };
+  append_frame({.kind = FrameKind::bundle, .pieces = {Bytes::create(size, write_messages)}},
+               acknowledgement);
+  return end_index - first_index;
 }
 
 void FrameEncoder::append_segment(Bytes segment) {
@@ -110,11 +141,30 @@ void FrameDecoder::commit_bytes(size_t size) {
 }
 
 std::optional<Frame> FrameDecoder::take_frame() {
+  if (!bundle_.payload.empty()) return take_bundled_frame();
   if (error_ == nullptr && !frame_ && end_ - begin_ >= sizeof(FrameHeader)) begin_frame();
   if (error_ != nullptr || !frame_ || !missing_payload_.empty()) return std::nullopt;
   error_ = verify_payload();
   if (error_ != nullptr) return std::nullopt;
-  return std::exchange(frame_, std::nullopt);
+  if (frame_->header.kind != FrameKind::bundle) return std::exchange(frame_, std::nullopt);
+  bundle_ = *std::exchange(frame_, std::nullopt);
+  return take_bundled_frame();
+}
+
+// The payload is a copy, so that a retained message does not keep the others allocated (I6).
+std::optional<Frame> FrameDecoder::take_bundled_frame() {
+  const Bytes rest = std::exchange(bundle_.payload, {});
+  BundledHeader bundled;
+  if (rest.size() >= sizeof bundled) std::memcpy(&bundled, rest.data(), sizeof bundled);
+  const size_t size = sizeof bundled + bundled.payload_size;
+  const FrameHeader header{bundled.sequence, bundle_.header.acknowledgement, bundled.payload_size,
+                           bundled.kind, bundled.service};
+  const bool is_message = header.kind == FrameKind::message || header.kind == FrameKind::datagram;
+  error_ = size > rest.size() || !is_message ? "malformed bundle" : find_header_error(header);
+  if (error_ != nullptr) return std::nullopt;
+  if (size < rest.size()) bundle_.payload = rest.get_slice(size, rest.size() - size);
+  return Frame{header,
+               Bytes::copy_from(rest.get_view().subspan(sizeof bundled, bundled.payload_size))};
 }
 
 const char* FrameDecoder::verify_header(FrameHeader& header) {

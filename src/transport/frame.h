@@ -16,7 +16,8 @@
 
 namespace tidemark::transport {
 
-enum class FrameKind : uint8_t { acknowledgement, message, datagram };
+// A bundle carries several messages and datagrams. Only the encoder and the decoder see it.
+enum class FrameKind : uint8_t { acknowledgement, message, datagram, bundle };
 
 struct OutgoingMessage {
   FrameKind kind = FrameKind::acknowledgement;
@@ -44,6 +45,16 @@ struct FrameHeader {
 };
 static_assert(sizeof(FrameHeader) == 40);
 
+// Precedes each payload in that of a bundle.
+struct BundledHeader {
+  uint64_t sequence = 0;
+  uint32_t payload_size = 0;
+  FrameKind kind{};
+  Service service{};
+  uint16_t reserved = 0;
+};
+static_assert(sizeof(BundledHeader) == 16);
+
 struct Frame {
   FrameHeader header;
   Bytes payload;
@@ -59,6 +70,10 @@ class FrameEncoder {
 
   // Encrypts the pieces of `message` into a buffer, or else shares them.
   void append_frame(const OutgoingMessage& message, uint64_t acknowledgement);
+  // Appends one frame with as many `messages` from `first_index` on as fit, and at least one.
+  // Returns their number. A frame costs more to encrypt than a small message.
+  size_t append_bundle(const std::deque<OutgoingMessage>& messages, size_t first_index,
+                       uint64_t acknowledgement);
   // The first unwritten bytes, for one sendmsg(). Valid until the next call of any function.
   std::span<iovec> get_buffers();
   void consume_bytes(size_t size);
@@ -94,6 +109,7 @@ class FrameDecoder {
 
  private:
   void begin_frame();
+  std::optional<Frame> take_bundled_frame();
   // These two decrypt if necessary, and return an error or null.
   const char* verify_header(FrameHeader& header);
   const char* verify_payload();
@@ -108,6 +124,8 @@ class FrameDecoder {
   // yet.
   std::span<std::byte> payload_buffer_;
   std::span<std::byte> missing_payload_;
+  // Its payload has the messages that take_frame() has yet to return.
+  Frame bundle_;
   const char* error_ = nullptr;
 };
 

@@ -21,16 +21,21 @@ FrameProtection create_protection(bool is_encrypted) {
   return kSeed;
 }
 
-// Frame n has sequence number n and the payload create_payload(n, sizes[n]).
-Stream encode_frames(const std::vector<size_t>& sizes, bool is_encrypted, std::mt19937& generator) {
-  FrameEncoder encoder(create_protection(is_encrypted));
+// Message n has sequence number n and the payload create_payload(n, sizes[n]).
+std::deque<OutgoingMessage> create_messages(const std::vector<size_t>& sizes,
+                                            std::mt19937& generator) {
+  std::deque<OutgoingMessage> messages;
   for (uint64_t id = 0; id < sizes.size(); ++id) {
     const Bytes payload = create_payload(id, sizes[id]);
     const size_t split_offset = generator() % (sizes[id] + 1);
     const std::vector pieces{payload.get_slice(0, split_offset), Bytes(),
                              payload.get_slice(split_offset, sizes[id] - split_offset)};
-    encoder.append_frame({FrameKind::message, {}, id, pieces}, 0);
+    messages.push_back({FrameKind::message, {}, id, pieces});
   }
+  return messages;
+}
+
+Stream take_stream(FrameEncoder& encoder, std::mt19937& generator) {
   Stream stream;
   while (!encoder.is_empty()) {
     const iovec buffer = encoder.get_buffers()[0];
@@ -40,6 +45,13 @@ Stream encode_frames(const std::vector<size_t>& sizes, bool is_encrypted, std::m
     encoder.consume_bytes(size);
   }
   return stream;
+}
+
+Stream encode_frames(const std::vector<size_t>& sizes, bool is_encrypted, std::mt19937& generator) {
+  FrameEncoder encoder(create_protection(is_encrypted));
+  for (const OutgoingMessage& message : create_messages(sizes, generator))
+    encoder.append_frame(message, 0);
+  return take_stream(encoder, generator);
 }
 
 // Feeds `stream` in reads of random sizes. Checks and counts the frames.
@@ -133,8 +145,52 @@ TEST(FrameTest, InvalidHeadersFailBeforeAnyPayloadArrives) {
   header.payload_size = kMaxMessageSize + 1;
   EXPECT_STREQ(find_error(header, kSeed), "header checksum mismatch");
   EXPECT_STREQ(find_error(sign_header(header), kSeed), "payload_size exceeds the limit");
-  EXPECT_STREQ(find_error(sign_header({.kind = FrameKind{3}}), kSeed), "unknown frame kind");
+  EXPECT_STREQ(find_error(sign_header({.kind = FrameKind{4}}), kSeed), "unknown frame kind");
   EXPECT_STREQ(find_error(sign_header({.service = Service{0xff}}), kSeed), "unknown service");
+}
+
+TEST(FrameTest, BundlesYieldTheirMessagesInOrder) {
+  size_t max_bundled_count = 0;
+  for (unsigned seed = 0; seed < 500 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 generator(seed);
+    std::vector<size_t> sizes(1 + generator() % 40);
+    for (size_t& size : sizes) size = generator() % (1 << generator() % 17);
+    const std::deque<OutgoingMessage> messages = create_messages(sizes, generator);
+    FrameEncoder encoder(create_protection(seed % 2 == 0));
+    for (size_t index = 0; index < messages.size();) {
+      const size_t count = encoder.append_bundle(messages, index, 0);
+      max_bundled_count = std::max(max_bundled_count, count);
+      index += count;
+    }
+    FrameDecoder decoder(create_protection(seed % 2 == 0), sizeof(FrameHeader) + seed % 3 * 500);
+    EXPECT_EQ(decode_frames(decoder, take_stream(encoder, generator), sizes, generator),
+              sizes.size());
+    EXPECT_EQ(decoder.get_error(), nullptr);
+  }
+  EXPECT_GT(max_bundled_count, 10);
+}
+
+// Decodes a bundle that consists of the first `size` bytes of `header`.
+const char* find_bundle_error(const BundledHeader& header, size_t size = sizeof(BundledHeader)) {
+  std::mt19937 generator(1);
+  FrameEncoder encoder(kSeed);
+  const Bytes payload = Bytes::copy_from(std::as_bytes(std::span(&header, 1)).first(size));
+  encoder.append_frame({.kind = FrameKind::bundle, .pieces = {payload}}, 0);
+  FrameDecoder decoder(kSeed, sizeof(FrameHeader));
+  decode_frames(decoder, take_stream(encoder, generator), {0}, generator);
+  return decoder.get_error();
+}
+
+TEST(FrameTest, MalformedBundlesEndTheStream) {
+  EXPECT_STREQ(find_bundle_error({.kind = FrameKind::message}), nullptr);
+  for (const size_t size : {size_t{0}, sizeof(BundledHeader) - 1})
+    EXPECT_STREQ(find_bundle_error({.kind = FrameKind::message}, size), "malformed bundle");
+  EXPECT_STREQ(find_bundle_error({.payload_size = 1, .kind = FrameKind::message}),
+               "malformed bundle");
+  EXPECT_STREQ(find_bundle_error({.kind = FrameKind::bundle}), "malformed bundle");
+  EXPECT_STREQ(find_bundle_error({.kind = FrameKind::message, .service = Service{0xff}}),
+               "unknown service");
 }
 
 Stream encrypt_text(FrameCipher& cipher, const Bytes& text) {
