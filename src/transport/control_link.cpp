@@ -128,7 +128,7 @@ bool ControlLink::handle_frame(Frame frame) {
 }
 
 void ControlLink::finish_read(size_t /*size*/) {
-  host_.flush_messages();
+  host_.finish_deliveries();
   // Any bytes are progress: the peer's acknowledgement may be queued behind its own large message,
   // and TCP stops delivering when the opposite direction fails.
   progress_time_ = activity_time_ = Clock::now();

@@ -15,8 +15,8 @@ class LinkHost {
   // `peer` has closed a control connection, or a bulk connection of this node, with a FIN.
   virtual void record_orderly_close(Peer peer) = 0;
   virtual void deliver_frame(Peer source, Frame frame) = 0;
-  // Writes the control messages that handlers have queued.
-  virtual void flush_messages() = 0;
+  // Follows the deliver_frame() calls of one read.
+  virtual void finish_deliveries() = 0;
   // Runs the timers of the links to `peer` until they have no work.
   virtual void activate_peer(Peer peer) = 0;
 

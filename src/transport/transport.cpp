@@ -123,7 +123,7 @@ struct Transport::Implementation final : LinkHost {
     state.control.queue_message(std::move(message));
     activate_state(state);
     if (!std::exchange(state.is_unflushed, true)) unflushed_peers.push_back(&state);
-    if (is_delivering || std::exchange(is_flush_posted, true)) return;
+    if (is_delivering || is_flushed_by_caller || std::exchange(is_flush_posted, true)) return;
     asio::post(context.io_context, [this] {
       is_flush_posted = false;
       flush_messages();
@@ -151,7 +151,11 @@ struct Transport::Implementation final : LinkHost {
     route.dialer->update_state();
   }
 
-  void flush_messages() override {
+  void finish_deliveries() override {
+    if (!is_flushed_by_caller) flush_messages();
+  }
+
+  void flush_messages() {
     for (PeerState* state : unflushed_peers) {
       state->is_unflushed = false;
       state->control.flush_frames();
@@ -213,7 +217,7 @@ struct Transport::Implementation final : LinkHost {
         deliver_frame(source, std::move(frame));
       }
     }
-    flush_messages();
+    finish_deliveries();
   }
 
   void update_bulk_streams(Peer peer) {
@@ -264,6 +268,7 @@ struct Transport::Implementation final : LinkHost {
   std::vector<PeerState*> unflushed_peers;
   bool is_delivering = false;
   bool is_flush_posted = false;
+  bool is_flushed_by_caller = false;
   asio::steady_timer timer;
   Acceptor acceptor;
 };
@@ -312,6 +317,8 @@ void Transport::redial_node(NodeId node) {
 }
 
 void Transport::flush_messages() { implementation_->flush_messages(); }
+
+void Transport::disable_automatic_flushes() { implementation_->is_flushed_by_caller = true; }
 
 void Transport::retire_peer(Peer peer) {
   PeerState& state = implementation_->get_state(peer);

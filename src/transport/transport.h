@@ -148,6 +148,9 @@ class Transport {
   // Writes the queued control messages and datagrams now. Without this call they leave when a
   // handler of this class returns, or else after one more poll of the event loop.
   void flush_messages();
+  // For an event loop that calls flush_messages() itself before it sleeps. The messages of several
+  // handlers can then share a frame and a system call.
+  void disable_automatic_flushes();
   // Drops all state and queued messages of an incarnation that has left the job for good. Its
   // datagrams still arrive. Later messages to it and from it are dropped.
   void retire_peer(Peer peer);

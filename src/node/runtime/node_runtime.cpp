@@ -20,6 +20,9 @@ using namespace std::chrono_literals;
 constexpr auto kTickInterval = 100ms;
 // With a core to spare, polling this long avoids the cost of sleeping between messages.
 constexpr auto kPollTime = 200us;
+// A node with a backlog of requests and messages handles them for this long before it sends the
+// results. See journal/measurements/fixed-cost-of-a-step.md.
+constexpr auto kMaxBatchDuration = 100us;
 // For refused workers to handle their error.
 constexpr auto kFencedExitTimeout = 10'000ms;
 constexpr std::string_view kOutageReasonPrefix = "unavailable for";
@@ -67,6 +70,7 @@ void NodeRuntime::connect_service(Service service, Handler handle_message) {
   transport_.set_handler(service, [this, handle_message](Peer source, Bytes bytes) {
     // Replicas and diffs could exceed the memory limit until the store has recorded the job's end.
     if (has_job_failed_) return;
+    has_received_event_ = true;
     try {
       auto message = decode_value<Message>(resume_point_.check_id(std::move(bytes)));
       if (message) return handle_message(source.node, std::move(*message));
@@ -138,6 +142,7 @@ NodeRuntime::NodeRuntime(const NodeOptions& options, const FileDescriptor& liste
     directory_watcher_.emplace(options.restart.common_directories, store_.map_path_use_table(),
                                self_.incarnation);
   }
+  transport_.disable_automatic_flushes();
   connect_service<Envelope>(Service::protocol,
                             std::bind_front(&StencilService::receive_envelope, &stencils_));
   connect_service<StencilMessage>(Service::stencil,
@@ -241,10 +246,10 @@ void NodeRuntime::remove_worker(Rank rank) {
 std::optional<NodeResult> NodeRuntime::run_event_loop() {
   const bool can_poll = share_.cores_per_node > share_.workers_per_node;
   while (io_context_.run_one() != 0) {
-    flush_batch();
+    finish_batch();
     for (auto deadline = Clock::now() + kPollTime; can_poll && Clock::now() < deadline;) {
       if (io_context_.poll_one() == 0) continue;
-      flush_batch();
+      finish_batch();
       deadline = Clock::now() + kPollTime;
     }
   }
@@ -311,6 +316,7 @@ void NodeRuntime::handle_configuration(std::shared_ptr<const Configuration> conf
 }
 
 void NodeRuntime::handle_request(Rank rank, WorkerRequest request) {
+  has_received_event_ = true;
   profiler_.record_request(rank, request, Clock::now());
   if (const auto* initialize = std::get_if<InitializeRequest>(&request)) {
     membership_.report_worker_mode(initialize->is_restartable || initialize->takes_checkpoints,
@@ -357,6 +363,15 @@ void NodeRuntime::adapt_delta_effort() {
   } else if (is_predicting || backlog_seconds < encoding_seconds) {
     store_.get_node_state().delta_effort = DeltaEffort::fastest;
   }
+}
+
+// Any other handler ends the batch, because one that polls is always ready.
+void NodeRuntime::finish_batch() {
+  const Clock::time_point deadline = Clock::now() + kMaxBatchDuration;
+  while (std::exchange(has_received_event_, false) && Clock::now() < deadline) {
+    io_context_.poll_one();
+  }
+  flush_batch();
 }
 
 void NodeRuntime::flush_batch() {

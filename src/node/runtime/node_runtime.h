@@ -90,7 +90,9 @@ class NodeRuntime final : private NodeHost {
   bool undo_move(Rank rank, const std::string& reason);
   void remove_worker(Rank rank);
 
-  // Sends what the last event has produced.
+  // Follows a handler: runs those of the waiting requests and messages, and then flush_batch().
+  void finish_batch();
+  // Sends what the handlers since the previous call have produced.
   void flush_batch();
   void adapt_delta_effort();
   void schedule_tick();
@@ -157,6 +159,8 @@ class NodeRuntime final : private NodeHost {
   std::optional<NodeResult> result_;
   // The ranks whose first start was on this node.
   std::set<Rank> first_ranks_;
+  // The latest handler has received a worker's request or a peer's message.
+  bool has_received_event_ = false;
   bool is_recovering_ = false;
   bool is_ending_ = false;
   bool has_job_failed_ = false;
