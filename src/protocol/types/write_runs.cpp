@@ -15,15 +15,19 @@ WriteRuns WriteRuns::from_diff(const BlockDiff& diff, uint64_t lamport_time, Nod
     // The written bytes are those that come out the same over two different backgrounds.
     const BlockDiff record{diff.block, get_page_bit(index), diff.bytes};
     std::byte* page = block + index * kPageSize;
+    const DiffFootprint::Range changes = get_footprint(record).ranges.front();
+    const size_t begin_offset = changes.begin - index * kPageSize;
+    const size_t end_offset = changes.end - index * kPageSize;
+    const size_t size = end_offset - begin_offset;
     std::array<std::byte, kPageSize> over_zeros;
-    std::memset(page, 0, kPageSize);
+    std::memset(page + begin_offset, 0, size);
     TIDEMARK_CHECK(apply_diff(record, block));
-    std::memcpy(over_zeros.data(), page, kPageSize);
-    std::memset(page, 0xff, kPageSize);
+    std::memcpy(over_zeros.data() + begin_offset, page + begin_offset, size);
+    std::memset(page + begin_offset, 0xff, size);
     TIDEMARK_CHECK(apply_diff(record, block));
 
     const uint64_t page_address = to_index(diff.block) * kBlockSize + index * kPageSize;
-    for (size_t first = 0; first < kPageSize; ++first) {
+    for (size_t first = begin_offset; first < end_offset; ++first) {
       uint64_t word_over_zeros = 0;
       uint64_t word_over_ones = 0;
       if (first % 8 == 0) {
@@ -35,7 +39,7 @@ WriteRuns WriteRuns::from_diff(const BlockDiff& diff, uint64_t lamport_time, Nod
         continue;
       }
       size_t end = first;
-      while (end < kPageSize && page[end] == over_zeros[end]) ++end;
+      while (end < end_offset && page[end] == over_zeros[end]) ++end;
       if (end == first) continue;
       result.runs_.emplace_hint(
           result.runs_.end(), page_address + first,
