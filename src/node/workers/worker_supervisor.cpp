@@ -209,12 +209,16 @@ void WorkerSupervisor::handle_request(Rank rank, WorkerRequest request) {
       metrics_.record_restart(rank, std::chrono::steady_clock::now() - worker.start_time);
     }
   }
-  if (const auto* commit = std::get_if<CommitRequest>(&request)) {
+  if (auto* commit = std::get_if<CommitRequest>(&request)) {
     Worker& worker = workers_.at(rank);
     if (commit_refusal_ && (!refuses_only_finalization_ || commit->kind == CommitKind::finalize)) {
       return worker.refuse_requests(*commit_refusal_);
     }
     worker.is_finalized |= commit->kind == CommitKind::finalize;
+    // A wrapper may run for any time after its program, and a restart would run it again.
+    commit->can_wait_at_exit =
+        commit->can_wait_at_exit &&
+        worker.channel->get_connected_process().process_id == worker.process->get_process_id();
   }
   if (std::holds_alternative<OutputRequest>(request) ||
       std::holds_alternative<FileLockRequest>(request) ||

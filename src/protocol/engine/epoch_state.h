@@ -74,6 +74,8 @@ class EpochState {
   LossToleranceSurvey loss_tolerance_{replay_endpoint_, node_.replicas, node_.tolerates_loss};
   ReplayReplication replay_{replay_endpoint_, replicator_,          sequencer_,     coherence_,
                             committer_,       node_.replay_records, loss_tolerance_};
+  ExitGate exits_{replay_endpoint_, replicator_,
+                  [this](Rank rank) { requests_.handle_exit_change(rank); }};
   PageOwnership ownership_{node_.environment, replicator_,  sequencer_,
                            coherence_,        node_.copies, replay_};
 
@@ -84,7 +86,7 @@ class EpochState {
   // It only stores the references to the three components that follow it.
   RequestHandler requests_{sync_endpoint_, replicator_, node_.sessions, coherence_, committer_,
                            locks_,         conditions_, barrier_,       regions_,   checkpoints_,
-                           replay_,        ownership_,  results_};
+                           replay_,        ownership_,  exits_,         results_};
   LockTokens locks_{sync_endpoint_, coherence_, races_, requests_};
   Conditions conditions_{sync_endpoint_, requests_};
   Barrier barrier_{sync_endpoint_, node_.replicas, node_.barriers, requests_};

@@ -51,7 +51,18 @@ struct LossToleranceResult {
   TIDEMARK_FIELDS(tolerates_loss)
 };
 
-using ReplayMessage = std::variant<AuditRequest, AuditResult, IntervalAuditRequest,
-                                   IntervalAuditResult, LossToleranceReport, LossToleranceResult>;
+// Up the tree, once; see ExitGate.
+struct SubtreeFinished {
+  TIDEMARK_FIELDS()
+};
+
+// Down the tree.
+struct JobFinished {
+  TIDEMARK_FIELDS()
+};
+
+using ReplayMessage =
+    std::variant<AuditRequest, AuditResult, IntervalAuditRequest, IntervalAuditResult,
+                 LossToleranceReport, LossToleranceResult, SubtreeFinished, JobFinished>;
 
 }  // namespace tidemark

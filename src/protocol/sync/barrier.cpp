@@ -9,6 +9,11 @@ void Barrier::add_arrival(Rank rank) {
   arrive_if_complete();
 }
 
+void Barrier::add_exit(Rank rank) {
+  exited_ranks_.insert(rank);
+  add_arrival(rank);
+}
+
 Continuation Barrier::delay_departure() {
   ++departure_delay_count_;
   return [this] {
@@ -63,7 +68,7 @@ void Barrier::add_local_ranks(BarrierArrive& total) {
     if (contributions != record.contributions.end()) {
       total.contributions.merge_values(contributions->second);
     }
-    const RankState state = record.state;
+    const RankState state = exited_ranks_.contains(rank) ? RankState::exited : record.state;
     if (state == RankState::exited) total.exited_rank = get_lower_rank(total.exited_rank, rank);
     if (state != RankState::alive) continue;
     total.has_waiting_rank = true;

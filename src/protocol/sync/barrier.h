@@ -37,6 +37,8 @@ class Barrier final : private BarrierGate {
   void open_barrier() { finish_arrival_delay(); }
   // The rank's arrival at the next barrier is committed, or it is no longer alive.
   void add_arrival(Rank rank);
+  // The rank's worker has exited, although its shard may lack the ExitEntry; see ExitGate.
+  void add_exit(Rank rank);
   // Whether the workers may pass the barrier that completed last.
   bool can_depart() const { return departure_delay_count_ == 0; }
 
@@ -63,6 +65,7 @@ class Barrier final : private BarrierGate {
   size_t arrival_delay_count_ = 1;
   size_t departure_delay_count_ = 0;
   std::set<Rank> arrived_ranks_;
+  std::set<Rank> exited_ranks_;
   size_t arrived_child_count_ = 0;
   // The merged arrivals of this subtree, and the root's release while it is being prepared.
   BarrierArrive total_;

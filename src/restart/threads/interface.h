@@ -22,4 +22,7 @@ void prepare_threads(bool is_openmp_ordered, unsigned core_count);
 // thread.
 void check_other_threads(ThreadRule rule);
 
+// Follows check_other_threads(). It ignores the library's threads and an idle OpenMP pool.
+bool has_other_threads();
+
 }  // namespace tidemark

@@ -220,6 +220,8 @@ bool detect_thread_activity() {
   return true;
 }
 
+bool has_other_threads() { return !list_other_threads().empty(); }
+
 void check_other_threads(ThreadRule rule) {
   if (!is_log_active()) return;
   check_pool(/*is_replay=*/rule == ThreadRule::replay);

@@ -136,3 +136,16 @@ class AutomaticTest(unittest.TestCase):
         (job.path / "exit").touch()
         self.assertEqual(job.wait_for_exit(), {0}, job.read_messages())
         self.assertIn("verified", job.read_messages())
+
+    def test_finalized_rank_keeps_its_unsent_pages_and_survives_a_crash(self) -> None:
+        job = self.start_job("late_exit", "late_read", "large")
+        node = job.wait_for_unsent_pages()[0]["node"]
+        job.request_stop()
+        job.wait_for_exited_ranks()
+        backup_process_id = job.get_node_process_id(node + 1)
+        self.assertLess(measure_node_pages(backup_process_id), 1.5 * LARGE_PART_SIZE)
+        job.kill_nodes(node)
+        job.wait_for_successor(0, node)
+        (job.path / "exit").touch()
+        self.assertEqual(job.wait_for_exit(), {0}, job.read_messages())
+        self.assertIn("verified", job.read_messages())
