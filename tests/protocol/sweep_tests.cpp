@@ -127,7 +127,8 @@ TEST(Simulator, ReachesEveryMessageTypeAndRareBranch) {
   SweepResult automatic = run_sweep(
       {.seed_count = 4 * kSeedsPerTest, .job_count = kJobCount, .has_automatic_replication = true});
   EXPECT_THAT(automatic.violations, IsEmpty());
-  for (const char* name : {"unsent: rebuilt pages", "LossToleranceReport", "LossToleranceResult"}) {
+  for (const char* name : {"unsent: rebuilt pages", "LossToleranceReport", "LossToleranceResult",
+                           "SubtreeFinished", "JobFinished"}) {
     EXPECT_GT(automatic.coverage[name], 0) << name;
     std::erase(names, name);
   }
