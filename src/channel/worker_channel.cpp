@@ -92,7 +92,7 @@ WorkerChannel::Descriptors WorkerChannel::claim_descriptors(const std::string& d
 
 void WorkerChannel::queue_request(WorkerRequest request, ArenaRange diff_range,
                                   ArenaRange checked_range) {
-  if (std::holds_alternative<AcquireRequest>(request)) {
+  if (has_spare_core_ && std::holds_alternative<AcquireRequest>(request)) {
     lock_polling_deadline_ = std::chrono::steady_clock::now() + kLockPollingDuration;
   }
   const auto* stage = std::get_if<StageRequest>(&request);
@@ -128,7 +128,7 @@ void WorkerChannel::send_requests() {
 }
 
 Bytes WorkerChannel::receive_frame(Connection& connection) const {
-  const auto polling_deadline = std::chrono::steady_clock::now() + kPollingDuration;
+  const Deadline polling_deadline = compute_polling_deadline();
   for (;;) {
     if (auto frame = connection.input.take_frame()) return std::move(*frame);
     const int flags = is_polling(polling_deadline) ? MSG_DONTWAIT : 0;
@@ -147,10 +147,12 @@ Bytes WorkerChannel::receive_frame(Connection& connection) const {
 
 bool WorkerChannel::wait_for_grant(const sigset_t& blocked_signals, Deadline deadline) const {
   if (!grants_.input.is_empty()) return true;
-  const auto polling_deadline = std::chrono::steady_clock::now() + kPollingDuration;
+  const Deadline polling_deadline = compute_polling_deadline();
   pollfd request{.fd = grants_.socket.get(), .events = POLLIN};
   for (;;) {
-    const std::chrono::nanoseconds remaining = deadline - std::chrono::steady_clock::now();
+    const std::chrono::nanoseconds remaining = deadline == kNoDeadline
+                                                   ? Deadline::duration::max()
+                                                   : deadline - std::chrono::steady_clock::now();
     const int64_t timeout_ns = is_polling(polling_deadline) ? 0 : std::max(remaining.count(), 0L);
     timespec timeout{timeout_ns / std::nano::den, timeout_ns % std::nano::den};
     // An armed timer would slow every sleep down.
@@ -162,6 +164,11 @@ bool WorkerChannel::wait_for_grant(const sigset_t& blocked_signals, Deadline dea
     if (remaining.count() <= 0) return false;
     ::sched_yield();
   }
+}
+
+// A protected worker's clock readings are system calls.
+Deadline WorkerChannel::compute_polling_deadline() const {
+  return has_spare_core_ ? std::chrono::steady_clock::now() + kPollingDuration : Deadline{};
 }
 
 bool WorkerChannel::is_polling(std::chrono::steady_clock::time_point deadline) const {

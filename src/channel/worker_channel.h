@@ -87,6 +87,7 @@ class WorkerChannel {
   void send_notice(Notice notice, int descriptor = -1) const;
   void encode_batch();
   Bytes receive_frame(Connection& connection) const;
+  Deadline compute_polling_deadline() const;
   bool is_polling(std::chrono::steady_clock::time_point deadline) const;
 
   template <class Value>
