@@ -127,8 +127,11 @@ void WorkerSupervisor::receive_request(Rank rank, WorkerRequest request) {
 }
 
 bool WorkerSupervisor::prepare_request(Worker& worker, const WorkerRequest& request) {
-  return worker.wrapper->prepare_request(request, worker.process->get_process_id(),
-                                         worker.channel->get_connected_process().process_id) &&
+  // The query is a system call.
+  const pid_t program_id = std::holds_alternative<InitializeRequest>(request)
+                               ? worker.channel->get_connected_process().process_id
+                               : 0;
+  return worker.wrapper->prepare_request(request, worker.process->get_process_id(), program_id) &&
          (!requires_delivery(request) || check_delivery(worker, &request));
 }
 
