@@ -21,8 +21,8 @@ struct Shape {
   size_t shift_page_count;
 };
 
-void PrintTo(const Shape& shape, std::ostream* stream) {
-  *stream << shape.column_count << "_columns_shift_" << shape.shift_page_count;
+std::ostream& operator<<(std::ostream& stream, const Shape& shape) {
+  return stream << shape.column_count << "_columns_shift_" << shape.shift_page_count;
 }
 
 // The middle one of three column strips.
@@ -52,14 +52,20 @@ class PrivateWindow : public testing::TestWithParam<Shape> {
     for (size_t index = 0; index < window_.get_chunks().size(); ++index)
       window_.open_chunk(index, true, 0);
   }
-  std::vector<KnownHash> close_window() {
-    std::vector<KnownHash> hashes;
+  // Returns the writes to the tile.
+  std::vector<DirectWrite> close_window() {
+    std::vector<DirectWrite> all_writes;
+    const auto write_pages = [&](std::span<DirectWrite> writes, const StoreFunction& store) {
+      for (DirectWrite& write : writes) write.needs_hash = write.size == kPageSize;
+      store(writes);
+      all_writes.insert(all_writes.end(), writes.begin(), writes.end());
+    };
     window_.revoke_access();
     window_.find_data_pages();
     for (size_t index = 0; index < window_.get_chunks().size(); ++index)
-      window_.pack_chunk(index, &hashes);
+      window_.pack_chunk(index, write_pages);
     window_.close_chunks();
-    return hashes;
+    return all_writes;
   }
   void randomize_runs(std::span<const ByteRun> runs, std::byte* base, size_t ByteRun::*offset) {
     for (const ByteRun& run : runs) {
@@ -106,14 +112,21 @@ TEST_P(PrivateWindow, PacksTileAndEdgesWithTheHashesOfTheRegion) {
     open_window();
     randomize_runs(runs.first(runs.size() / (step == 1 ? 2 : 1)), address_,
                    &ByteRun::window_offset);
-    const std::vector<KnownHash> hashes = close_window();
-    EXPECT_GE(hashes.size(), kTileCellCount * sizeof(double) / kPageSize * 9 / 10);
-    for (const auto& [address, hash] : hashes) ASSERT_EQ(hash, hash_page(address));
+    const std::vector<DirectWrite> writes = close_window();
+    const double page_count =
+        1.0 * kTileCellCount * sizeof(double) / kPageSize / (step == 1 ? 2 : 1);
+    EXPECT_NEAR(std::ranges::count_if(writes, &DirectWrite::needs_hash), page_count,
+                page_count / 8);
+    for (const DirectWrite& write : writes) {
+      if (write.needs_hash) {
+        ASSERT_EQ(write.hash, hash_page(write.address));
+      }
+    }
     open_window();
     EXPECT_TRUE(are_runs_equal(runs));
     EXPECT_TRUE(are_runs_equal(layout_.get_export_runs()));
     EXPECT_TRUE(are_runs_equal(layout_.get_import_runs()));
-    close_window();
+    EXPECT_TRUE(close_window().empty());
   }
 }
 

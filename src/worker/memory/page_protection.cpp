@@ -126,17 +126,17 @@ void PageProtection::install_guards(BlockId block) {
   set_access(block, state.readable, state.writable, guarded);
 }
 
-void PageProtection::collapse_extent(PageRange extent) {
+bool PageProtection::collapse_extent(PageRange extent, PageMask BlockState::*access) {
   ProtectionState& first = states_[to_block(extent.begin)];
-  if (first.is_huge_page ||
-      table_.find_run(extent.begin, extent, &BlockState::writable).end != extent.end) {
-    return;
+  if (first.is_huge_page || table_.find_run(extent.begin, extent, access).end != extent.end) {
+    return false;
   }
   // Backs off from an extent that is split again in every step, and from a kernel that refuses.
   first.is_huge_page =
       std::has_single_bit(++first.collapse_request_count) && space_.collapse_extent(extent);
-  if (!first.is_huge_page) return;
+  if (!first.is_huge_page) return false;
   extent.for_each_block([&](BlockId block, PageMask) { states_[block].populated = kAllPages; });
+  return true;
 }
 
 void PageProtection::populate_pages(PageRange range) {

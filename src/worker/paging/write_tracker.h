@@ -17,6 +17,8 @@ class WriteTracker {
 
   // Requires a readable `page` of `region`. The access may have to fault again.
   void handle_write_fault(size_t page, PageRange region);
+  // Adds valid `pages` to the interval, before they are written. It changes no protection.
+  void track_pages(BlockId block, PageMask pages);
   // Makes the next write to any page fault, and leaves the interval open.
   void protect_opened_pages();
   // Call after Committed, before the mutex is released.

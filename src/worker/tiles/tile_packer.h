@@ -1,18 +1,20 @@
-// Copies the changed cells of a tile from its window to its region, one page of that at a time.
+// Copies the changed cells of a tile from its window to its region, in batches of that region's
+// pages.
 #pragma once
 
-#include <functional>
-
-#include "worker/memory/known_hashes.h"
+#include "worker/paging/direct_writer.h"
 #include "worker/tiles/stored_array.h"
 #include "worker/tiles/window_memory.h"
 
 namespace tidemark {
 
+// See Worker::write_pages().
+using PageWriter = std::function<void(std::span<DirectWrite>, const StoreFunction&)>;
+
 // Its writes to the region depend only on the cells' values, as a replay requires.
 class TilePacker {
  public:
-  struct Tile {
+  struct Source {
     const StoredArray& stored_array;
     size_t rank;
     // It knows the holes among the pages of the runs.
@@ -22,29 +24,45 @@ class TilePacker {
     size_t number_size;
     bool bypasses_cache;
   };
-  // Gets the window offset up to which the runs are packed.
-  using ProgressHandler = std::function<void(size_t)>;
 
-  // Unless `hashes` is null, it gets those of the written pages that consecutive runs fill.
-  TilePacker(const Tile& tile, std::vector<KnownHash>* hashes) : tile_(tile), hashes_(hashes) {}
+  // The arguments must outlive the packer.
+  TilePacker(const Source& source, std::span<const ByteRun> runs, const PageWriter& write_pages)
+      : source_(source), runs_(runs), write_pages_(write_pages) {}
 
-  // Stops at the first number that is poison, and returns its window offset. Calls
-  // `handle_progress` while the packed part of the window is still in the cache.
-  std::optional<size_t> pack_runs(std::span<const ByteRun> runs,
-                                  const ProgressHandler& handle_progress);
+  bool is_finished() const { return runs_.empty(); }
+  // The window offset of the first byte that is not packed yet. Requires !is_finished().
+  size_t get_next_offset() const { return runs_.front().window_offset + run_offset_; }
+  // Packs as much as stays in the cache. Returns the window offset of a number that is poison.
+  std::optional<size_t> pack_batch();
 
  private:
-  const std::byte* get_window() const { return tile_.memory.get_alias() + tile_.shift_size; }
-  // These work on `parts_`.
-  bool are_parts_zero() const;
-  std::span<const std::byte> gather_parts();
-  std::optional<size_t> pack_parts(const std::byte* next_cells);
+  // Parts of runs that are consecutive in one page of the region.
+  struct Piece {
+    // In `parts_`.
+    IndexRange parts;
+    size_t region_offset = 0;
+    size_t size = 0;
+  };
 
-  const Tile tile_;
-  std::vector<KnownHash>* hashes_;
-  // They are consecutive in one page of the region.
+  const std::byte* get_window() const { return source_.memory.get_alias() + source_.shift_size; }
+  std::span<const ByteRun> get_parts(const Piece& piece) const {
+    return std::span(parts_).subspan(piece.parts.begin, piece.parts.size());
+  }
+  Piece take_piece();
+  bool has_changed(const Piece& piece) const;
+  std::span<const std::byte> gather_cells(const Piece& piece);
+  std::optional<size_t> store_pieces(std::span<DirectWrite> writes);
+
+  const Source source_;
+  // The remaining runs, and the bytes of the first one that have been taken.
+  std::span<const ByteRun> runs_;
+  size_t run_offset_ = 0;
+  const PageWriter& write_pages_;
+  // These three describe the current batch.
   std::vector<ByteRun> parts_;
-  alignas(64) std::array<std::byte, kPageSize> buffer_;
+  std::vector<Piece> pieces_;
+  std::vector<DirectWrite> writes_;
+  alignas(64) std::array<std::byte, kPageSize> buffer_{};
 };
 
 }  // namespace tidemark

@@ -278,13 +278,10 @@ void TiledArrays::pack_windows() {
   size_t chunk_count = 0;
   for (const Window& window : windows_)
     chunk_count = std::max(chunk_count, window.get_chunks().size());
-  const bool is_hashed = worker_.begin_hashed_writes();
-  std::vector<KnownHash> hashes;
+  const PageWriter write_pages = std::bind_front(&Worker::write_pages, &worker_);
   try {
     for (size_t index = 0; index < chunk_count; ++index) {
-      for (Window& window : windows_) window.pack_chunk(index, is_hashed ? &hashes : nullptr);
-      if (!hashes.empty()) worker_.add_known_hashes(hashes);
-      hashes.clear();
+      for (Window& window : windows_) window.pack_chunk(index, write_pages);
     }
   } catch (const PoisonError& error) {
     throw TileViolation(describe_poison(error));

@@ -5,7 +5,6 @@
 #include <cstring>
 
 #include "worker/tiles/poison.h"
-#include "worker/tiles/tile_packer.h"
 
 namespace tidemark {
 
@@ -188,25 +187,26 @@ void Window::pack_edges(const WindowSlice& slice) const {
   }
 }
 
-void Window::pack_chunk(size_t index, std::vector<KnownHash>* hashes) {
+void Window::pack_chunk(size_t index, const PageWriter& write_pages) {
   if (index >= states_.size() || states_[index].access != Access::write) return;
   // The commit would not find a larger array in the cache anyway.
   constexpr size_t kMaxCachedChunkCount = 2;
   const StoredArray stored_array = get_stored_array();
+  WindowSlice rest = chunks_[index];
   TilePacker packer({stored_array, layout_.get_tiling().rank, *memory_, get_shift_size(),
                      get_number_size(), states_.size() > kMaxCachedChunkCount},
-                    hashes);
-  WindowSlice rest = chunks_[index];
-  const auto finish_slice = [&](size_t end_offset) {
-    const WindowSlice slice = rest.take_before(end_offset);
+                    rest.tile_runs, write_pages);
+  do {
+    if (const std::optional<size_t> offset = packer.pack_batch()) {
+      throw PoisonError(describe_byte(*offset),
+                        find_poison_location({get_alias() + *offset, get_number_size()}));
+    }
+    // The batch has brought most of this slice into the cache.
+    const WindowSlice slice =
+        rest.take_before(packer.is_finished() ? SIZE_MAX : packer.get_next_offset());
     check_foreign_cells(slice);
     pack_edges(slice);
-  };
-  if (const std::optional<size_t> offset = packer.pack_runs(rest.tile_runs, finish_slice)) {
-    throw PoisonError(describe_byte(*offset),
-                      find_poison_location({get_alias() + *offset, get_number_size()}));
-  }
-  finish_slice(SIZE_MAX);
+  } while (!packer.is_finished());
 }
 
 void Window::close_chunks() {

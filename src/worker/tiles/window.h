@@ -5,9 +5,8 @@
 
 #include <memory>
 
-#include "worker/memory/known_hashes.h"
 #include "worker/tiles/chunk_table.h"
-#include "worker/tiles/window_memory.h"
+#include "worker/tiles/tile_packer.h"
 
 namespace tidemark {
 
@@ -71,8 +70,7 @@ class Window {
   // These three close the window, in this order, after revoke_access(). The first is needed only if
   // the file has unknown data. The second does nothing for an unwritten or absent chunk.
   void find_data_pages();
-  // See TilePacker for `hashes`.
-  void pack_chunk(size_t index, std::vector<KnownHash>* hashes);
+  void pack_chunk(size_t index, const PageWriter& write_pages);
   void close_chunks();
 
  private:
