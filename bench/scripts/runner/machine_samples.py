@@ -14,6 +14,7 @@ class Sample:
     interrupt_ticks: int
     disk_wait_ticks: int
     steal_ticks: int
+    # With the time at a positive nice value, which is the node's idle polling.
     idle_ticks: int
     # TCP and UDP through a tunnel would count twice, so this is the busiest interface.
     sent_kilobytes: int
@@ -34,12 +35,12 @@ def read_sample() -> Sample:
     sent_bytes = max((int(row[8]) for name, row in interfaces if name != "lo"), default=0)
     return Sample(
         unix_seconds=round(time.time(), 3),
-        user_ticks=user + nice,
+        user_ticks=user,
         system_ticks=system,
         interrupt_ticks=hard + soft,
         disk_wait_ticks=disk_wait,
         steal_ticks=steal,
-        idle_ticks=idle,
+        idle_ticks=idle + nice,
         sent_kilobytes=sent_bytes // 1000,
         written_kilobytes=int(read_fields("/proc/vmstat")["pgpgout"][0]) * 1024 // 1000,
         available_megabytes=int(read_fields("/proc/meminfo")["MemAvailable"][0]) * 1024 // 10**6,

@@ -218,6 +218,12 @@ void add_program_options(CLI::App& app, LaunchOptions& launch) {
   add_directory(app, "--run-directory", launch.job.run_directory,
                 "Write node-I.pid to this directory, and accept requests there");
   add_restart_options(app, launch.job.restart);
+  add_choice(app, "--idle-polling", "WHEN",
+             "Keep idle cores from halting: always, never, or if workers fill them (auto, default)",
+             launch.job.polling_policy,
+             {{"auto", PollingPolicy::automatic},
+              {"always", PollingPolicy::always},
+              {"never", PollingPolicy::never}});
   add_choice(app, "--predict-diffs", "WHEN",
              "Compress diffs by stencil prediction: if-faster (default), always or never",
              launch.job.stencil_policy,

@@ -27,8 +27,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobDescription, addresses, domain_names, work
                                    base_address, job_id, secret, is_encrypted, network,
                                    membership_directory, etcd_endpoints, etcd_port, run_directory,
                                    has_launcher, is_verbose, is_interactive, stencil_policy,
-                                   restart, snapshots, diagnosis, is_doctor, doctor_grid_size_bytes,
-                                   drain_signal_number)
+                                   polling_policy, restart, snapshots, diagnosis, is_doctor,
+                                   doctor_grid_size_bytes, drain_signal_number)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeResult, exit_status, reason, report, is_job_result)
 // NOLINTEND
 

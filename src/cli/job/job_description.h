@@ -47,6 +47,7 @@ struct JobDescription {
   // If true, the job's output goes to a terminal.
   bool is_interactive = false;
   StencilPolicy stencil_policy = NodeOptions{}.stencil_policy;
+  PollingPolicy polling_policy = NodeOptions{}.polling_policy;
   RestartOptions restart;
   SnapshotOptions snapshots;
   // 0 means none.

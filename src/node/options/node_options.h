@@ -20,6 +20,9 @@ class DeliveryTracker;
 class InputCache;
 struct StreamText;
 
+// See IdlePoller.
+enum class PollingPolicy : uint8_t { automatic, always, never };
+
 struct NodeOptions {
   NodeId node{};
   // Indexed by NodeId.
@@ -57,6 +60,7 @@ struct NodeOptions {
   uint64_t memory_limit_bytes = 0;
   // The cores that a scheduler has allocated to this node, or 0.
   uint32_t allocated_core_count = 0;
+  PollingPolicy polling_policy = PollingPolicy::automatic;
   // Start of the shared address space in every worker; a multiple of kHugePageSize.
   uint64_t base_address = uint64_t{1} << 45;
   StencilPolicy stencil_policy = StencilPolicy::if_faster;

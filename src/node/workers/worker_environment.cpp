@@ -114,6 +114,17 @@ unsigned count_background_threads(const HostShare& share) {
   return std::clamp(share.cores_per_node / 2, 1U, 8U);
 }
 
+std::vector<int> list_polled_cores(const NodeOptions& options) {
+  const HostShare share = compute_host_share(options);
+  // Polling would otherwise use cores, or a container's quota, that the job has not asked for.
+  const bool fills_own_cores =
+      share.node_count == 1 && share.workers_per_node >= share.cores_per_node;
+  const bool is_polling = options.polling_policy == PollingPolicy::automatic
+                              ? fills_own_cores && options.addresses.size() > 1
+                              : options.polling_policy == PollingPolicy::always;
+  return is_polling ? list_usable_cores() : std::vector<int>{};
+}
+
 bool has_other_hosts(const NodeOptions& options) {
   return std::ranges::any_of(options.addresses, [&](const NodeAddress& address) {
     return address.host != options.addresses.front().host;

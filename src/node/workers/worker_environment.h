@@ -24,6 +24,9 @@ HostShare compute_host_share(const NodeOptions& options);
 
 unsigned count_background_threads(const HostShare& share);
 
+// Returns the cores that NodeOptions::polling_policy keeps from halting.
+std::vector<int> list_polled_cores(const NodeOptions& options);
+
 bool has_other_hosts(const NodeOptions& options);
 
 WorkerSettings build_worker_settings(const NodeOptions& options, Rank rank);
