@@ -27,6 +27,18 @@ first host now classifies the paths that a rank reads after `tdm_init_worker`, a
 remembered, and the checks end with the first dependency. That refuses a rank which has read such a path once and never would again; `--common-directory` is
 the remedy. A rank that first uses such a path after its move is still unverified, which no check can foresee.
 
+## Snapshots on node-local disks
+
+Two drained hosts could hold both copies of a part, although the command had exited with 0.
+
+| Option | Verdict |
+|---|---|
+| Copy the parts before the nodes leave | Not built. A resume without two of its snapshot's disks is unverified anyway, because they have undo records. A snapshot during the drain would need the same again |
+| Refuse the drain | Not built. A spot machine leaves regardless |
+| **A new snapshot in an epoch without the drained nodes** | Chosen. It needs a barrier, which a job with a snapshot has had before |
+
+A drained node is no member, so it asks the coordinator by datagram. A field of the job's record would have cost an epoch. A resume that finds a file on only one disk takes a snapshot for the same reason.
+
 ## Pauses
 
 None of the changes below is in the product: the rows "Before" describe it. They passed the simulator and the tests of moves, but conflicted with

@@ -2,6 +2,7 @@
 
 #include "protocol/types/page_image.h"
 #include "snapshot/directory.h"
+#include "snapshot/undo_directory.h"
 
 namespace tidemark {
 
@@ -31,6 +32,16 @@ PartList DirectoryReader::answer_request(const PartQuery& query) const {
       list.damage[part.file_name] = error.what();
     }
   }
+  return list;
+}
+
+FileList DirectoryReader::answer_request(const FileQuery& /*query*/) const {
+  struct stat status {};
+  if (::stat(directory_.c_str(), &status) != 0 && errno != ENOENT)
+    check_system_call(-1, directory_);
+  FileList list{fmt::format("{} {} {}", read_boot_id(), status.st_dev, status.st_ino)};
+  for (const SnapshotFileName& name : list_files(directory_))
+    list.file_names.insert(format_file_name(name));
   return list;
 }
 

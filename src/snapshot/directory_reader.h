@@ -12,6 +12,7 @@ class DirectoryReader {
 
   ManifestList answer_request(const ManifestQuery& query) const;
   PartList answer_request(const PartQuery& query) const;
+  FileList answer_request(const FileQuery& query) const;
   ImageReply answer_request(const ImageRequest& request);
 
  private:

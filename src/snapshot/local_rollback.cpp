@@ -34,12 +34,10 @@ void LocalRollback::add_outcome(const ProcessOutcome& outcome) {
 void LocalRollback::survey_disks() {
   const DiskQuery query{request_.manifest_name, request_.manifest.header.barrier_count,
                         request_.manifest.processes.value().image_set, request_.needs_rollback};
-  for (const Member& member : calls_.get_members()) {
-    calls_.call_node<DiskSurvey>(member.node, query, [this, node = member.node](DiskSurvey survey) {
-      surveys_[node] = std::move(survey);
-      if (surveys_.size() == calls_.get_members().size()) check_surveys();
-    });
-  }
+  calls_.call_all<DiskSurvey>(query, [this](std::map<NodeId, DiskSurvey> surveys) {
+    surveys_ = std::move(surveys);
+    check_surveys();
+  });
 }
 
 void LocalRollback::check_surveys() {

@@ -5,6 +5,11 @@
 #include "common/serialization.h"
 
 namespace tidemark {
+namespace {
+
+constexpr uint64_t kDatagramCallId = 0;
+
+}  // namespace
 
 struct PeerCalls::Frame {
   Epoch epoch{};
@@ -37,7 +42,14 @@ void PeerCalls::send_request(NodeId node, PeerRequest request, ReplyHandler on_r
   send_frame({node, member.incarnation}, {epoch_, call_count_, std::move(request)});
 }
 
+void PeerCalls::send_datagram(NodeId node, PeerRequest request, ReplyHandler on_reply) {
+  datagram_handler_ = std::move(on_reply);
+  send_frame({node}, {epoch_, kDatagramCallId, std::move(request)});
+}
+
 void PeerCalls::send_frame(Peer destination, const Frame& frame) {
+  if (frame.call_id == kDatagramCallId)
+    return transport_.send_datagram(destination.node, Service::snapshot, encode_value(frame));
   const auto* reply = std::get_if<PeerReply>(&frame.contents);
   const bool is_bulk = reply != nullptr && (std::holds_alternative<ImageReply>(*reply) ||
                                             std::holds_alternative<ChunkReply>(*reply));
@@ -57,6 +69,8 @@ void PeerCalls::handle_frame(Peer source, Bytes message) {
                                   send_frame(source, {epoch_, call_id, std::move(reply)});
                                 });
   }
+  if (frame->call_id == kDatagramCallId && datagram_handler_)
+    return datagram_handler_(std::get<PeerReply>(std::move(frame->contents)));
   const auto call = open_calls_.extract(frame->call_id);
   if (call.empty()) return;
   auto& reply = std::get<PeerReply>(frame->contents);

@@ -37,18 +37,29 @@ class PeerCalls {
 
   // Calls every member but `excluded_node`, and passes all replies to `on_replies`.
   template <class Reply>
-  void call_others(NodeId excluded_node, const PeerRequest& request,
+  void call_others(std::optional<NodeId> excluded_node, const PeerRequest& request,
                    const std::function<void(std::map<NodeId, Reply>)>& on_replies) {
-    if (members_.size() == 1) return on_replies({});
+    const size_t call_count = members_.size() - (excluded_node ? 1 : 0);
+    if (call_count == 0) return on_replies({});
     const auto replies = std::make_shared<std::map<NodeId, Reply>>();
     for (const Member& member : members_) {
       if (member.node == excluded_node) continue;
-      call_node<Reply>(member.node, request, [=, this, node = member.node](Reply reply) {
+      call_node<Reply>(member.node, request, [=, node = member.node](Reply reply) {
         replies->emplace(node, std::move(reply));
-        if (replies->size() + 1 == members_.size()) on_replies(std::move(*replies));
+        if (replies->size() == call_count) on_replies(std::move(*replies));
       });
     }
   }
+
+  template <class Reply>
+  void call_all(const PeerRequest& request,
+                const std::function<void(std::map<NodeId, Reply>)>& on_replies) {
+    call_others<Reply>(std::nullopt, request, on_replies);
+  }
+
+  // This node need not be a member. The request and its reply may be lost, and `on_reply` replaces
+  // that of the previous call.
+  void send_datagram(NodeId node, PeerRequest request, ReplyHandler on_reply);
 
  private:
   struct Frame;
@@ -64,6 +75,7 @@ class PeerCalls {
   std::vector<Member> members_;
   uint64_t call_count_ = 0;
   std::map<uint64_t, ReplyHandler> open_calls_;
+  ReplyHandler datagram_handler_;
 };
 
 }  // namespace tidemark

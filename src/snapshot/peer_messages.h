@@ -144,6 +144,31 @@ struct StopCancellation {
   TIDEMARK_FIELDS()
 };
 
+// Reply: FileList, of the --resume directory.
+struct FileQuery {
+  TIDEMARK_FIELDS()
+};
+
+struct FileList {
+  // It is equal for the nodes of one host that share the directory.
+  std::string directory_id;
+  std::set<std::string> file_names;
+  TIDEMARK_FIELDS(directory_id, file_names)
+};
+
+// A datagram to the coordinator of `epoch`; see DrainSnapshot. Reply: DrainReply, once it is known.
+struct DrainQuery {
+  Epoch epoch{};
+  TIDEMARK_FIELDS(epoch)
+};
+
+struct DrainReply {
+  Epoch epoch{};
+  // If it is empty, a resume needs no other disks than those of the members of `epoch`.
+  std::string error;
+  TIDEMARK_FIELDS(epoch, error)
+};
+
 // The next six are for images on the hosts' own disks; see local_journal.h.
 // Reply: DiskSurvey, of the --resume directory. The node verifies the images that it has.
 struct DiskQuery {
@@ -216,9 +241,9 @@ struct PeerError {
 using PeerRequest =
     std::variant<ManifestQuery, PartQuery, PlanRequest, ImageRequest, PublishRequest,
                  SnapshotResult, StopCancellation, CopyRequest, ChunkRequest, DiskQuery,
-                 RollbackRequest, MarkRequest, MarkRemoval>;
+                 RollbackRequest, MarkRequest, MarkRemoval, FileQuery, DrainQuery>;
 using PeerReply =
     std::variant<ManifestList, PartList, ResumePlan, ImageReply, Inventory, Acknowledgement,
-                 PeerError, CopyReply, ChunkReply, DiskSurvey, RollbackReply>;
+                 PeerError, CopyReply, ChunkReply, DiskSurvey, RollbackReply, FileList, DrainReply>;
 
 }  // namespace tidemark

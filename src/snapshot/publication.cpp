@@ -106,6 +106,14 @@ SnapshotResult Publication::build_result() const {
   return {barrier_count_, {}, names};
 }
 
+std::string Publication::find_resume_obstacle() const {
+  if (const std::string error = get_outcome().error; !error.empty())
+    return fmt::format("the snapshot of barrier {} has failed: {}", barrier_count_, error);
+  if (missing_image_reason_.empty()) return {};
+  return fmt::format("the snapshot of barrier {} lacks its processes: {}", barrier_count_,
+                     missing_image_reason_);
+}
+
 void Publication::log_outcome() const {
   const SnapshotOutcome outcome = get_outcome();
   if (outcome.error.empty() && !missing_image_reason_.empty()) {

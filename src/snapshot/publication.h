@@ -31,10 +31,12 @@ class Publication {
   // Requires the inventories of all members. Gives each part a copy on the next node that lacks it.
   std::multimap<NodeId, CopyRequest> plan_copies() const;
 
-  // These three require the inventories of all members, unless no part is lacking.
+  // These four require the inventories of all members, unless no part is lacking.
   SnapshotOutcome get_outcome() const;
   SnapshotResult build_result() const;
   void log_outcome() const;
+  // Why the job could not resume from this snapshot, or an empty string.
+  std::string find_resume_obstacle() const;
 
  private:
   std::vector<std::string> list_missing_parts(const std::string& manifest_name) const;

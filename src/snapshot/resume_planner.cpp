@@ -162,6 +162,23 @@ void ResumePlanner::finish_plan() {
   spdlog::info("resuming from {}", (settings_.directory / plan_.manifest_name).string());
   is_complete_ = true;
   for (const PeerCalls::ReplyHandler& on_plan : std::exchange(waiters_, {})) on_plan(plan_);
+  if (needs_rollback_ && !manifest_.is_directory_shared) count_copies();
+}
+
+void ResumePlanner::count_copies() {
+  calls_.call_all<FileList>(FileQuery{}, [this](const std::map<NodeId, FileList>& lists) {
+    std::map<std::string, std::set<std::string>> directories;
+    for (const auto& [node, list] : lists) directories.emplace(list.directory_id, list.file_names);
+    const auto has_one_copy = [&](const std::string& name) {
+      return std::ranges::count_if(
+                 directories, [&](const auto& entry) { return entry.second.contains(name); }) < 2;
+    };
+    std::vector<std::string> names;
+    if (plan_.has_images) names = manifest_.processes.value().file_names;
+    for (const auto& [name, source] : plan_.sources) names.push_back(name);
+    if (directories.size() > 1 && std::ranges::any_of(names, has_one_copy))
+      settings_.on_missing_copy();
+  });
 }
 
 // The previous generation would silently discard the work of a snapshot that may be intact.

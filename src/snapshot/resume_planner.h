@@ -21,6 +21,8 @@ class ResumePlanner {
     asio::steady_timer::time_point join_deadline;
     // Verifies the images, and rolls the files back. If it is empty, the ranks start in main.
     ProcessPreparer prepare_processes;
+    // Follows a plan that has a file on only one of several disks.
+    std::function<void()> on_missing_copy;
   };
 
   // `on_error` reports that `join_deadline` has passed, or that the processes cannot continue.
@@ -51,6 +53,7 @@ class ResumePlanner {
   void handle_outcome(const ProcessOutcome& outcome);
   bool has_candidate_with_images() const;
   void finish_plan();
+  void count_copies();
   void await_absent_nodes(const std::string& part_name);
 
   PeerCalls& calls_;

@@ -6,7 +6,8 @@ import subprocess
 from pathlib import Path
 
 from refusal_test import UNVERIFIED_PATTERN
-from sandbox import SHARED_DIRECTORY, Attempt, ResumeTestCase, run_in_sandbox
+from sandbox import (ENVIRONMENT, SHARED_DIRECTORY, TIMEOUT_SECONDS, Attempt, ResumeTestCase,
+                     run_in_sandbox)
 
 LOCAL_DIRECTORY = "/var/tmp/snapshots"
 STEP_COUNT = 12
@@ -125,6 +126,51 @@ class LocalDisksTest(ResumeTestCase):
         self.set_holds()
         self.expect_exit(self.resume_on_hosts([replace_host(host) for host in hosts[:3]]), 1,
                          UNVERIFIED_PATTERN + "may have continued on other hosts")
+
+    def drain_first_hosts(self, attempt, *options):
+        """The command runs on the first of the two, which is the coordinator."""
+        return subprocess.run(
+            [*attempt.request_prefix, "tidemark", "drain", "--run-directory", attempt.run_directory,
+             *options, *(host.address for host in attempt.hosts[:2])],
+            env=ENVIRONMENT, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
+
+    def write_snapshot_on_four_hosts(self):
+        self.select_program("write_on_first_rank")
+        self.set_holds(4)
+        attempt = self.start_job(4)
+        self.write_snapshot(attempt, 4)
+        return attempt
+
+    @run_in_sandbox
+    def test_job_resumes_without_its_drained_hosts(self):
+        attempt = self.write_snapshot_on_four_hosts()
+        result = self.drain_first_hosts(attempt, "--timeout", str(TIMEOUT_SECONDS))
+        self.assertEqual(result.returncode, 0, result.stderr + attempt.read_log())
+        attempt.kill_hosts()
+        self.set_holds()
+        hosts = [replace_host(host) for host in attempt.hosts[2:]]
+        self.expect_exit(self.resume_on_hosts(hosts), 0)
+        self.expect_exact_files()
+
+    @run_in_sandbox
+    def test_drained_hosts_stay_while_snapshots_fail(self):
+        attempt = self.write_snapshot_on_four_hosts()
+        get_disk_path(attempt.hosts[3]).chmod(0o500)
+        attempt.wait_until(lambda: "a resume still needs the disks of those nodes"
+                           in self.drain_first_hosts(attempt, "--timeout", "1").stderr, "a refusal")
+        self.assertEqual([process.poll() for process in attempt.processes], [None] * 4)
+
+    @run_in_sandbox
+    def test_resume_replaces_the_copies_of_a_lost_disk(self):
+        self.select_program("write_on_first_rank")
+        hosts = [*self.stop_on_hosts()[:2], *Attempt.create_hosts(1)]
+        self.set_holds(7)
+        attempt = self.resume_on_hosts(hosts)
+        attempt.wait_until(lambda: "wrote the snapshot" in attempt.read_log(), "a snapshot")
+        attempt.kill_hosts()
+        self.set_holds()
+        self.expect_exit(self.resume_on_hosts([replace_host(hosts[0]), replace_host(hosts[2])]), 0)
+        self.expect_exact_files()
 
     def crash_with_local_outputs(self):
         self.select_program("use_local_file")

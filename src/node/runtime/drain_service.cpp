@@ -11,7 +11,6 @@ namespace {
 
 using namespace std::chrono_literals;
 using membership::DrainAssessment;
-using membership::DrainRequest;
 using membership::DrainState;
 using nlohmann::json;
 
@@ -36,7 +35,7 @@ bool is_final(DrainState state) {
 DrainService::DrainService(const NodeOptions& options, MembershipStore& store)
     : options_(options), store_(store), inbox_(options.request_directories, RequestKind::drain) {}
 
-std::optional<std::vector<DrainRequest>> DrainService::handle_tick(NodeState state) {
+std::optional<std::vector<membership::DrainRequest>> DrainService::handle_tick(NodeState state) {
   state_ = std::move(state);
   const std::shared_ptr<const membership::JobRecord>& record = state_.view.record;
   if (record && record->version > record_version_) {
@@ -49,7 +48,7 @@ std::optional<std::vector<DrainRequest>> DrainService::handle_tick(NodeState sta
     return Clock::now() > entry.second + kCommandTimeout ||
            is_final(assess_request(entry.first).state);
   });
-  std::vector<DrainRequest> requests;
+  std::vector<membership::DrainRequest> requests;
   requests.reserve(requests_.size() + 1);
   for (const auto& [request, time] : requests_) requests.push_back(request);
   if (signal_request_) requests.push_back(*signal_request_);
@@ -62,13 +61,14 @@ bool DrainService::is_exit_due() {
          assess_request({{options_.node}}).state == DrainState::complete;
 }
 
-DrainAssessment DrainService::assess_request(const DrainRequest& request) {
+DrainAssessment DrainService::assess_request(const membership::DrainRequest& request) {
   DrainAssessment assessment = membership::assess_drain(options_.layout, state_.view, request);
   if (!state_.view.record) return assessment;
   const Configuration& configuration = state_.view.record->configuration;
   if (assessment.state == DrainState::complete) {
     const bool is_store_ready = !store_.has_replica_on_drained_node() &&
                                 !store_.is_restoring_redundancy(configuration.members);
+    assessment = assess_snapshot();
     return is_store_ready ? assessment : DrainAssessment{};
   }
   if (assessment.state != DrainState::ready && assessment.state != DrainState::blocked)
@@ -89,6 +89,21 @@ DrainAssessment DrainService::assess_request(const DrainRequest& request) {
     return {DrainState::refused, "the other nodes lack the memory (--memory-limit)"};
   }
   return assessment;
+}
+
+DrainAssessment DrainService::assess_snapshot() {
+  const auto& [epoch, error] = state_.snapshot_reply;
+  const bool is_current = epoch >= state_.view.record->configuration.epoch;
+  if (options_.snapshots.directory.empty() || (is_current && error.empty()))
+    return {DrainState::complete};
+  is_awaiting_snapshot_ = true;
+  if (!is_current) return {};
+  return {DrainState::blocked, "a resume still needs the disks of those nodes, because " + error};
+}
+
+void DrainService::query_snapshot(DrainSnapshot& snapshot) {
+  if (std::exchange(is_awaiting_snapshot_, false) && state_.view.record)
+    snapshot.send_query(state_.view.record->configuration);
 }
 
 // The signal stays pending until the node has a record.
@@ -139,7 +154,7 @@ void DrainService::poll_commands() {
 }
 
 json DrainService::answer_command(const json& command) {
-  DrainRequest request{resolve_nodes(command)};
+  membership::DrainRequest request{resolve_nodes(command)};
   json reply{{"state", "pending"}, {"reason", ""}};
   if (!state_.view.record) return reply;
   reply["epoch"] = to_index(state_.view.record->configuration.epoch);

@@ -4,6 +4,7 @@
 #include "membership/machine/drain.h"
 #include "membership/store/membership_store.h"
 #include "node/options/node_options.h"
+#include "snapshot/drain_snapshot.h"
 
 namespace tidemark {
 
@@ -21,6 +22,7 @@ class DrainService {
     membership::DrainView view;
     LoadCost load_cost;
     bool has_outage = false;
+    DrainReply snapshot_reply;
   };
 
   // The arguments outlive this object.
@@ -29,13 +31,17 @@ class DrainService {
   // Called about ten times per second. Returns the argument of
   // MembershipService::set_drain_requests(), unless that was empty and still is.
   std::optional<std::vector<membership::DrainRequest>> handle_tick(NodeState state);
+  // Follows handle_tick(). Repeats the query while a drain waits for its snapshot.
+  void query_snapshot(DrainSnapshot& snapshot);
   void record_eviction() { has_been_evicted_ = true; }
   // Whether the job no longer needs this node, and no command waits for its reply.
   bool is_exit_due();
 
  private:
-  // Adds the conditions of the memory and the store to membership::assess_drain().
+  // Adds the conditions of the memory, the store and the snapshots to membership::assess_drain().
   membership::DrainAssessment assess_request(const membership::DrainRequest& request);
+  // For a drain whose nodes have left.
+  membership::DrainAssessment assess_snapshot();
   void poll_signal();
   void poll_commands();
   bool is_first_member_of_host() const;
@@ -54,6 +60,7 @@ class DrainService {
   std::string signal_delay_reason_;
   uint64_t record_version_ = 0;
   bool had_requests_ = false;
+  bool is_awaiting_snapshot_ = false;
   bool has_been_evicted_ = false;
   Clock::time_point next_poll_time_;
   // Until then, a command is presumed to be running.

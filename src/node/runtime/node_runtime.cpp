@@ -428,8 +428,11 @@ void NodeRuntime::schedule_tick() {
 }
 
 void NodeRuntime::serve_drains() {
-  const auto requests = drains_.handle_tick({membership_.get_drain_view(), memory_.get_load_cost(),
-                                             membership_.get_outage_reason().has_value()});
+  DrainSnapshot& snapshot = snapshots_.get_drain_snapshot();
+  const auto requests =
+      drains_.handle_tick({membership_.get_drain_view(), memory_.get_load_cost(),
+                           membership_.get_outage_reason().has_value(), snapshot.get_last_reply()});
+  drains_.query_snapshot(snapshot);
   if (requests) membership_.set_drain_requests(*requests);
   // Scripts and the launcher know this status as that of a machine that shuts down.
   if (drains_.is_exit_due())
