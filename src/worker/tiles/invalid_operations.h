@@ -7,8 +7,8 @@
 namespace tidemark {
 
 // Makes the first invalid operation of each existing or later thread trap, on x86-64, and then call
-// `handler` in a signal handler. With `has_result`, the thread continues as without the trap. An x87
-// instruction has none, so `handler` must not return. Does nothing if the program traps these
+// `handler` in a signal handler. With `has_result`, the thread continues as without the trap. An
+// x87 instruction has none, so `handler` must not return. Does nothing if the program traps these
 // operations itself. Call it once, outside any DefaultFloatEnvironment, after clearing FE_INVALID.
 void trap_invalid_operations(void (*handler)(bool has_result));
 // Extends that to the thread that a signal has interrupted in `context`. It may have blocked

@@ -52,6 +52,18 @@ void Window::abandon_memory() {
   std::ranges::fill(states_, ChunkState{});
 }
 
+// A fault for each page and a later collapse cost several times as much. A chunk is probably used
+// entirely if its predecessor is.
+void Window::preallocate_chunk(size_t index) {
+  if (index == 0 || !states_[index - 1].is_filled) return;
+  const PageRange hull = chunks_[index].get_hull();
+  const PageRange previous_pages = chunks_[index - 1].pages.back();
+  if (chunks_[index].pages.front().size() == hull.size() && previous_pages.end == hull.begin &&
+      !memory_->has_zero_page(previous_pages, states_[index - 1].mapped_access)) {
+    memory_->allocate_extents(hull);
+  }
+}
+
 // Pages without poison, halo cells or written cells stay holes, so dry land needs no memory.
 void Window::fill_chunk(const Chunk& chunk) const {
   std::byte* const window = get_alias();
@@ -101,6 +113,7 @@ size_t Window::open_chunk(size_t index, bool is_write, uint64_t checkpoint_count
   if (state.access == Access::none) {
     const bool was_filled = std::exchange(state.is_filled, true);
     if (!was_filled) {
+      preallocate_chunk(index);
       fill_chunk(chunk);
       state.is_movable = memory_->guard_gaps(chunk.get_hull(), chunk.pages);
     } else if (state.checkpoint_count != checkpoint_count) {

@@ -101,6 +101,7 @@ class Window {
 
   // Returns the number of new kernel mappings, at most.
   size_t map_chunk(size_t index, Access access);
+  void preallocate_chunk(size_t index);
   void fill_chunk(const Chunk& chunk) const;
   void read_tile_pages(const Chunk& chunk) const;
   // Makes both the halo and its twin equal to the edges.

@@ -109,6 +109,22 @@ void WindowMemory::add_data_page(size_t page) {
     collapse_memory(get_mapping(access) + extent.begin * kPageSize);
 }
 
+void WindowMemory::allocate_extents(PageRange extents) {
+  extents.for_each_extent([&](PageRange extent) {
+    if (!collapse_memory(get_alias() + extent.begin * kPageSize)) return;
+    for (size_t page = extent.begin; page < extent.end; ++page) add_data_page(page);
+  });
+}
+
+bool WindowMemory::has_zero_page(PageRange pages, WindowAccess access) const {
+  const std::byte* const alias =
+      get_mapping(access == WindowAccess::write ? WindowAccess::read : WindowAccess::write);
+  for (size_t page = pages.begin; page < pages.end; ++page) {
+    if (std::memcmp(alias + page * kPageSize, kZeroPage.data(), kPageSize) == 0) return true;
+  }
+  return false;
+}
+
 void WindowMemory::free_pages(PageRange pages) {
   punch_hole(file_.descriptor.get(), file_offset_ + pages.begin * kPageSize,
              pages.size() * kPageSize);

@@ -53,6 +53,10 @@ class WindowMemory {
   // false if there are any, and the kernel has no guard markers (Linux 6.15).
   bool guard_gaps(PageRange extents, std::span<const PageRange> ranges) const;
 
+  // Allocates `extents`, which are holes that the program cannot access, as huge pages if it can.
+  void allocate_extents(PageRange extents);
+  // `access` is the program's to `pages`. It fills at most one hole.
+  bool has_zero_page(PageRange pages, WindowAccess access) const;
   // Makes `pages` zero. Requires that the program cannot access them.
   void free_pages(PageRange pages);
   // Finds the pages that have been accessed. Requires that the program cannot access `pages`.
