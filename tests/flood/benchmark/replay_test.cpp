@@ -15,11 +15,21 @@ std::string extract_checksum(const ProcessResult& result) {
   return nlohmann::json::parse(result.output).at("checksum");
 }
 
-// Returns whether every rank's last commit was allowed to omit diffs.
-bool is_replicated_by_replay(const Job& job) {
+nlohmann::json read_status(const Job& job) {
   const ProcessResult status = run_program(
       {get_tidemark_executable(), "status", "--json", "--run-directory", job.get_path() / "run"});
-  const auto json = nlohmann::json::parse(status.output, nullptr, false);
+  return nlohmann::json::parse(status.output, nullptr, false);
+}
+
+// The declarations of the tilings commit too, before any page of a tile is written.
+bool has_passed_first_steps(const Job& job) {
+  const nlohmann::json json = read_status(job);
+  return json.contains("barrier_count") && json["barrier_count"] > 30;
+}
+
+// Returns whether every rank's last commit was allowed to omit diffs.
+bool is_replicated_by_replay(const Job& job) {
+  const nlohmann::json json = read_status(job);
   return json.contains("ranks") && json["ranks"].size() == 6 &&
          std::ranges::all_of(json["ranks"], [](const nlohmann::json& rank) {
            return rank.value("is_replicated_by_replay", false);
@@ -32,10 +42,14 @@ TEST_P(ReplicationByReplay, RebuildsThePagesOfAKilledNode) {
   const auto& [scheme, layout] = GetParam();
   const Arguments workload{"--size",   "8MiB", "--steps",  "1500",
                            "--scheme", scheme, "--layout", layout};
+  // Other layouts share most pages, unless their arrays are tiled.
+  const Arguments flags = layout == "rows" ? Arguments{"--plain"} : Arguments{"--plain", "--tiled"};
   Job job({.node_count = 3,
            .worker_count = 6,
            .options = {"--replication", "replay", "--summary"},
-           .command = build_command("tidemark-bench", join_arguments(workload, {"--plain"}))});
+           .command = build_command("tidemark-bench", join_arguments(workload, flags))});
+  if (layout != "rows")
+    job.wait_for_condition([&] { return has_passed_first_steps(job); }, "the first steps");
   job.wait_for_condition([&] { return is_replicated_by_replay(job); }, "the audits");
   // The ranks commit again before this call returns.
   ASSERT_TRUE(is_replicated_by_replay(job));
@@ -50,7 +64,8 @@ TEST_P(ReplicationByReplay, RebuildsThePagesOfAKilledNode) {
 
 INSTANTIATE_TEST_SUITE_P(, ReplicationByReplay,
                          testing::Values(std::tuple{"buffered", "rows"},
-                                         std::tuple{"staged", "rows"}));
+                                         std::tuple{"staged", "rows"},
+                                         std::tuple{"buffered", "tiles"}));
 
 TEST(ReplicationByReplayOptions, IsTheDefaultOfTheRestartableSolver) {
   const ProcessResult result =
