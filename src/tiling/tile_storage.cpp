@@ -52,9 +52,9 @@ TileStorage::TileStorage(std::span<const Tile> tiles, size_t element_size) {
     add_part(0, std::min(select_alignment(tile_sizes[writer]), kBlockSize));
     for (size_t reader = 0; reader < tiles.size(); ++reader) {
       if (reader == writer) continue;
-      const size_t count =
-          count_cells(intersect_cells(tiles[writer].owned_cells, tiles[reader].readable_cells));
-      if (count != 0) edges_.push_back({writer, reader, add_part(count * element_size, kPageSize)});
+      const size_t size = element_size * count_cells(intersect_cells(tiles[writer].owned_cells,
+                                                                     tiles[reader].readable_cells));
+      if (size != 0) edges_.push_back({writer, reader, add_part(size, kPageSize), size});
     }
   }
   add_part(0, kBlockSize);

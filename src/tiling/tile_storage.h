@@ -35,6 +35,7 @@ class TileStorage {
     size_t writer = 0;
     size_t reader = 0;
     size_t offset_bytes = 0;
+    size_t size_bytes = 0;
   };
 
   TileStorage(std::span<const Tile> tiles, size_t element_size);

@@ -9,14 +9,16 @@ size_t DirectWriter::get_page(const DirectWrite& write) const {
 }
 
 // A readable page is valid, and a replay has its contents.
-bool DirectWriter::make_readable(std::span<const PageSet> page_sets, PageRange region) {
+bool DirectWriter::make_readable(std::span<const PageSet> page_sets, PageRange bounds) {
   const auto is_readable = [&](PageSet set) {
     return (set.pages & ~context_.table[set.block].readable) == 0;
   };
   for (const auto& [block, pages] : page_sets) {
     for_each_page(pages, [&, block = block](unsigned index) {
-      if (!is_readable({block, get_page_bit(index)}))
-        fetcher_.handle_read_fault(to_page(block, index), region);
+      if (is_readable({block, get_page_bit(index)})) return;
+      // Later writes probably follow, and a page that nobody has written costs no transfer.
+      const PageRange rest{to_page(block, index), bounds.end};
+      fetcher_.handle_read_fault(rest.begin, bounds, {&rest, 1});
     });
   }
   return std::ranges::all_of(page_sets, is_readable);
@@ -43,16 +45,16 @@ bool DirectWriter::is_omittable(size_t page) const {
   return stager_.may_omit_diffs() && (state.pinned & to_page_bit(page)) != 0;
 }
 
-void DirectWriter::stream_earlier_extents(std::span<const DirectWrite> writes, PageRange region) {
+void DirectWriter::stream_earlier_extents(std::span<const DirectWrite> writes, PageRange bounds) {
   constexpr size_t kStreamedPageCount = 3 * kPagesPerExtent;
   const size_t page = get_page(writes.front());
   // Writes in another order would return to those extents.
   if (is_omittable(page) || !std::ranges::is_sorted(writes, {}, &DirectWrite::address)) return;
-  const size_t end = std::max(get_aligned_range(page, kPagesPerExtent).begin, region.begin);
-  stager_.stream_blocks({end - std::min(end - region.begin, kStreamedPageCount), end}, false, {});
+  const size_t end = std::max(get_aligned_range(page, kPagesPerExtent).begin, bounds.begin);
+  stager_.stream_blocks({end - std::min(end - bounds.begin, kStreamedPageCount), end}, false, {});
 }
 
-bool DirectWriter::write_pages(std::span<DirectWrite> writes, PageRange region,
+bool DirectWriter::write_pages(std::span<DirectWrite> writes, PageRange bounds,
                                const StoreFunction& store) {
   std::vector<PageSet> page_sets;
   for (const DirectWrite& write : writes) {
@@ -65,7 +67,7 @@ bool DirectWriter::write_pages(std::span<DirectWrite> writes, PageRange region,
     if (const auto entry = hashes_.find(block); entry != hashes_.end())
       entry->second.pages &= ~pages;
   }
-  if (!make_readable(page_sets, region)) return false;
+  if (!make_readable(page_sets, bounds)) return false;
   for (const PageSet pages : page_sets) open_pages(pages);
   for (DirectWrite& write : writes) {
     const size_t page = get_page(write);
@@ -84,7 +86,7 @@ bool DirectWriter::write_pages(std::span<DirectWrite> writes, PageRange region,
     hashed.pages |= to_page_bit(page);
     hashed.hashes[page % kPagesPerBlock] = write.hash;
   }
-  stream_earlier_extents(writes, region);
+  stream_earlier_extents(writes, bounds);
   return true;
 }
 

@@ -33,9 +33,10 @@ class DirectWriter {
                WriteTracker& tracker)
       : context_(context), fetcher_(fetcher), stager_(stager), tracker_(tracker) {}
 
-  // `writes` are in `region`. Returns false, without a call of `store`, if their pages do not stay
-  // readable together. The caller then writes to the view.
-  bool write_pages(std::span<DirectWrite> writes, PageRange region, const StoreFunction& store);
+  // `writes` are in `bounds`, a part of one region that only this rank writes. Returns false,
+  // without a call of `store`, if their pages do not stay readable together. The caller then writes
+  // to the view.
+  bool write_pages(std::span<DirectWrite> writes, PageRange bounds, const StoreFunction& store);
   // Saves the recorder from hashing the omitted pages of `block` that `store` has hashed. A wrong
   // hash could fail a replay, but not pass wrong contents.
   void submit_hashes(BlockId block) const;
@@ -51,11 +52,11 @@ class DirectWriter {
   };
 
   size_t get_page(const DirectWrite& write) const;
-  bool make_readable(std::span<const PageSet> page_sets, PageRange region);
+  bool make_readable(std::span<const PageSet> page_sets, PageRange bounds);
   void open_pages(PageSet pages);
   // Returns whether a commit will probably leave out the diff of `page`.
   bool is_omittable(size_t page) const;
-  void stream_earlier_extents(std::span<const DirectWrite> writes, PageRange region);
+  void stream_earlier_extents(std::span<const DirectWrite> writes, PageRange bounds);
 
   WorkerContext& context_;
   PageFetcher& fetcher_;

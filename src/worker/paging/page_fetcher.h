@@ -13,7 +13,9 @@ class PageFetcher {
       : context_(context), evictor_(evictor) {}
 
   // Makes `page` and its read-ahead within `region` readable. The access may have to fault again.
-  void handle_read_fault(size_t page, PageRange region);
+  // A fetch also reads `expected_pages` ahead, which are in `region`.
+  void handle_read_fault(size_t page, PageRange region,
+                         std::span<const PageRange> expected_pages = {});
 
   // Call before sending a request that Granted answers.
   void expect_grant() { has_fetched_during_wait_ = false; }

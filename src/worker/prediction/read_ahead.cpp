@@ -134,6 +134,18 @@ FetchPlan ReadAhead::plan_fetch(size_t page, PageRange region) {
   return plan;
 }
 
+void ReadAhead::add_expected_pages(FetchPlan& plan, std::span<const PageRange> ranges) const {
+  if (plan.pages.empty() || ranges.empty()) return;
+  plan.prefetched_pages.clear();
+  size_t remaining_count = max_page_count_;
+  for (PageRange range : ranges) {
+    range.end = std::min(range.end, range.begin + remaining_count);
+    if (plan.pages.size() + range.size() / kPagesPerBlock + 2 > kMaxFetchBlockCount) return;
+    add_invalid_pages(plan.pages, table_, range, select_all_pages);
+    remaining_count -= range.size();
+  }
+}
+
 void ReadAhead::finish_fault(const FetchPlan& plan, PageRange region) {
   // The stream's next fault comes after the pages that happen to be readable already.
   AccessStream& stream = *current_stream_;

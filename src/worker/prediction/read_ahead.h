@@ -28,6 +28,8 @@ class ReadAhead {
 
   // Call for each fault on a `page` of `region` that is not readable, and then finish_fault().
   FetchPlan plan_fetch(size_t page, PageRange region);
+  // Adds the start of `ranges`, which the access is known to need, unless `plan` fetches nothing.
+  void add_expected_pages(FetchPlan& plan, std::span<const PageRange> ranges) const;
   // Call when the pages of `plan` are readable.
   void finish_fault(const FetchPlan& plan, PageRange region);
   void record_grant(bool is_barrier);

@@ -7,6 +7,20 @@
 
 namespace tidemark {
 
+std::span<const std::byte> StoredArray::get_tile(size_t rank) const {
+  return {region + storage.get_tile_offset(rank),
+          count_cells(tiles[rank].owned_cells) * element_size};
+}
+
+std::vector<std::span<const std::byte>> StoredArray::list_small_parts(size_t rank) const {
+  std::vector<std::span<const std::byte>> parts{{region + storage.get_page_mask_offset(rank), 1}};
+  for (const TileStorage::Edge& edge : storage.get_edges()) {
+    if (edge.writer == rank || edge.reader == rank)
+      parts.emplace_back(region + edge.offset_bytes, edge.size_bytes);
+  }
+  return parts;
+}
+
 bool StoredArray::is_page_written(size_t rank, size_t region_offset) const {
   const size_t page = (region_offset - storage.get_tile_offset(rank)) / kPageSize;
   const std::byte bits = region[storage.get_page_mask_offset(rank) + page / CHAR_BIT];

@@ -46,6 +46,9 @@ struct StoredArray {
   std::byte* region;
   size_t element_size;
 
+  std::span<const std::byte> get_tile(size_t rank) const;
+  // The start of the page mask of `rank`, and then the edges that it writes or reads.
+  std::vector<std::span<const std::byte>> list_small_parts(size_t rank) const;
   // The page mask of `rank`. `region_offset` is in its tile.
   bool is_page_written(size_t rank, size_t region_offset) const;
   void mark_page_written(size_t rank, size_t region_offset) const;

@@ -209,7 +209,12 @@ bool TiledArrays::handle_fault(const void* address, bool is_write, ucontext_t& c
   // If the processor does not report writes, only a thread's second fault at an address shows one.
   const std::pair fault(get_real_thread_id(), address);
   is_write |= std::exchange(last_fault_, fault) == fault;
-  window->create_memory(get_file());
+  if (!window->has_memory()) {
+    window->create_memory(get_file());
+    // Each of these would otherwise cost several round trips, behind the job's first diffs.
+    worker_.prefetch_pages(
+        window->get_stored_array().list_small_parts(window->get_layout().get_tiling().rank));
+  }
   const TileDeclaration& declaration = window->get_layout().get_tiling().declaration;
   if (!declaration.allows_invalid_operations) extend_invalid_operation_trap(context);
   // A correct program may load a vector and ignore some elements, as memcmp() does. At the start of
@@ -278,10 +283,14 @@ void TiledArrays::pack_windows() {
   size_t chunk_count = 0;
   for (const Window& window : windows_)
     chunk_count = std::max(chunk_count, window.get_chunks().size());
-  const PageWriter write_pages = std::bind_front(&Worker::write_pages, &worker_);
   try {
     for (size_t index = 0; index < chunk_count; ++index) {
-      for (Window& window : windows_) window.pack_chunk(index, write_pages);
+      for (Window& window : windows_) {
+        window.pack_chunk(index, [&](std::span<DirectWrite> writes, const StoreFunction& store) {
+          const size_t rank = window.get_layout().get_tiling().rank;
+          worker_.write_pages(window.get_stored_array().get_tile(rank), writes, store);
+        });
+      }
     }
   } catch (const PoisonError& error) {
     throw TileViolation(describe_poison(error));

@@ -41,7 +41,6 @@ bool Window::is_page_written(size_t region_offset) const {
 }
 
 void Window::create_memory(WindowFile& file) {
-  if (memory_ != nullptr) return;
   memory_ = std::make_unique<WindowMemory>(file, array_.address - get_shift_size(),
                                            layout_.get_window_size(), layout_.get_halo_size());
 }

@@ -52,7 +52,8 @@ class Window {
   std::string describe_byte(size_t offset) const;
   StoredArray get_stored_array() const;
 
-  // Does nothing if the window has its memory. `file` must outlive that.
+  bool has_memory() const { return memory_ != nullptr; }
+  // Requires !has_memory(). `file` must outlive that memory.
   void create_memory(WindowFile& file);
   // For a restored process. The window must be closed.
   void abandon_memory();
