@@ -95,10 +95,13 @@ void Window::read_tile_pages(const Chunk& chunk) const {
 void Window::unpack_halo(const Chunk& chunk, bool is_twin_valid) const {
   std::byte* const window = get_alias();
   std::byte* twin = memory_->get_twin() + chunk.halo_offset;
+  constexpr ptrdiff_t kPrefetchDistance = 24;
   for (const ByteRun& run : chunk.import_runs) {
     const std::byte* const edge = array_.region + run.region_offset;
     // The twin is dense, whereas each row of a strip is a cache miss in the window.
     if (!is_twin_valid || !are_bytes_equal(twin, edge, run.size)) {
+      if (&chunk.import_runs.back() - &run >= kPrefetchDistance)
+        __builtin_prefetch(window + (&run)[kPrefetchDistance].window_offset, 1);
       copy_bytes(twin, edge, run.size);
       copy_bytes(window + run.window_offset, twin, run.size);
     }
