@@ -46,6 +46,12 @@ void StoredArray::visit_cells(const CellSet& cells, const Placement& placement,
   });
 }
 
+bool StoredArray::are_all_owned(const CellSet& cells) const {
+  size_t count = 0;
+  for (const Tile& tile : tiles) count += count_cells(intersect_cells(tile.owned_cells, cells));
+  return count == count_cells(cells);
+}
+
 void StoredArray::gather_cells(const CellSet& cells, const Placement& placement,
                                std::byte* buffer) const {
   visit_cells(cells, placement, [&](size_t offset, std::span<const std::byte> bytes) {

@@ -52,6 +52,7 @@ struct StoredArray {
   // The page mask of `rank`. `region_offset` is in its tile.
   bool is_page_written(size_t rank, size_t region_offset) const;
   void mark_page_written(size_t rank, size_t region_offset) const;
+  bool are_all_owned(const CellSet& cells) const;
   // Copies `cells` from their owners' tiles to `buffer`. Other cells of `buffer` stay unchanged.
   void gather_cells(const CellSet& cells, const Placement& placement, std::byte* buffer) const;
   // Fills the tile and the edges of `rank`, which are zero, from an array with other tiles.

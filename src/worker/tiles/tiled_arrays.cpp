@@ -133,8 +133,9 @@ void TiledArrays::gather_cells(const void* array, const tdm_slice* slices,
                     count_cells(cells), element_size));
   }
   if (buffer.empty()) return;
-  fill_unowned_cells(buffer.data(), buffer.size());
-  window.get_stored_array().gather_cells(cells, Placement(cells), buffer.data());
+  const StoredArray stored_array = window.get_stored_array();
+  if (!stored_array.are_all_owned(cells)) fill_unowned_cells(buffer.data(), buffer.size());
+  stored_array.gather_cells(cells, Placement(cells), buffer.data());
 }
 
 void TiledArrays::copy_array(const void* source, void* destination) {
