@@ -132,6 +132,15 @@ TEST(Simulator, ReachesEveryMessageTypeAndRareBranch) {
     EXPECT_GT(automatic.coverage[name], 0) << name;
     std::erase(names, name);
   }
+  SweepResult surveyed =
+      run_sweep({.seed_count = kSeedsPerTest,
+                 .job_count = kJobCount,
+                 .extensions = {.has_link_stalls = true, .has_first_touch_surveys = true}});
+  EXPECT_THAT(surveyed.violations, IsEmpty());
+  for (const char* name : {"FirstTouch", "RegionPlacement", "placement: unequal parts"}) {
+    EXPECT_GT(surveyed.coverage[name], 0) << name;
+    std::erase(names, name);
+  }
   for (const std::string_view name : names) {
     EXPECT_GT(basic.coverage[name] + extended.coverage[name] + replayed.coverage[name], 0) << name;
   }

@@ -9,6 +9,9 @@ uint32_t get_machine_index(const JobLayout& layout, NodeId node) {
 }
 
 void ReplicationChecker::record_sent_message(const Member& source, const Message& message) {
+  if (const auto* placement = std::get_if<RegionPlacement>(&message))
+    loop_.count_branch(placement->part_pages.empty() ? "placement: equal parts"
+                                                     : "placement: unequal parts");
   add_entries(source, message);
   if (const auto* append = std::get_if<LogAppend>(&message)) {
     for (size_t offset = 0; offset < append->entries.size(); ++offset) {

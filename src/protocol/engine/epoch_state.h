@@ -66,7 +66,8 @@ class EpochState {
   Committer committer_{commit_endpoint_, replicator_, coherence_, races_, node_.prepared_diffs};
 
   const Endpoint<PlacementMessage> placement_endpoint_;
-  RegionDirectory regions_{placement_endpoint_, node_.home_map, replicator_};
+  FirstTouchSurvey first_touches_{placement_endpoint_, node_.home_map, replicator_, policy_};
+  RegionDirectory regions_{placement_endpoint_, node_.home_map, replicator_, first_touches_};
   Migration migration_{placement_endpoint_, node_.home_map, node_.replicas, replicator_,
                        transfers_,          sequencer_,     coherence_,     policy_};
 

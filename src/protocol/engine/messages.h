@@ -30,9 +30,9 @@ struct Envelope {
   // Barriers that had completed at the sender.
   uint64_t barrier_count = 0;
   Message message;
-  // HomeMap::get_end_block() at the sender, which is the version of its table of regions.
-  BlockId end_block{};
-  TIDEMARK_FIELDS(epoch, lamport_time, barrier_count, end_block, message)
+  // HomeMap::get_region_version() at the sender.
+  uint64_t region_version = 0;
+  TIDEMARK_FIELDS(epoch, lamport_time, barrier_count, region_version, message)
 };
 
 enum class TrafficClass : uint8_t { replication, coherence, migration, recovery, checkpoint };

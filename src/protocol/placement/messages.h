@@ -64,7 +64,17 @@ struct RegionReply {
   TIDEMARK_FIELDS(request, region, error_message)
 };
 
-using PlacementMessage = std::variant<FirstWritersQuery, FirstWritersReply, MigrationPrepare,
-                                      MigrationPages, MigrationReady, RegionRequest, RegionReply>;
+// Up the tree: the rank's fetch waits for the RegionPlacement of `region`.
+struct FirstTouch {
+  Rank rank{};
+  BlockId region{};
+  // Counted from the start of the region.
+  uint64_t page = 0;
+  TIDEMARK_FIELDS(rank, region, page)
+};
+
+using PlacementMessage =
+    std::variant<FirstWritersQuery, FirstWritersReply, MigrationPrepare, MigrationPages,
+                 MigrationReady, RegionRequest, RegionReply, FirstTouch, RegionPlacement>;
 
 }  // namespace tidemark

@@ -179,15 +179,30 @@ void MigrationPolicy::propose_block_moves(BlockId block, BlockUsage& usage, Home
   }
 }
 
-HomeTable MigrationPolicy::admit_moves(
-    const FirstMoves& moves, const std::function<PageMask(BlockId)>& get_fixed_pages) const {
-  if (moves.written_pages.is_empty()) return {};
+MigrationPolicy::IncomingLimit MigrationPolicy::compute_incoming_limit() const {
   const JobShape job = node_.get_job_shape(node_.home_map.get_charged_page_count() * kPageSize);
   const uint64_t growth_limit =
       MemoryBudget(node_.options.memory_limit_bytes).get_max_shard_growth_bytes(job) / kPageSize;
   const uint64_t imbalance_limit = kMaxImbalance * node_.home_map.get_total_page_count() /
                                        node_.configuration->get_worker_count() +
                                    kFreeMovePageCount;
+  return {imbalance_limit, growth_limit};
+}
+
+bool MigrationPolicy::admits_placement(const RegionPlacement& placement) const {
+  const IncomingLimit limit = compute_incoming_limit();
+  std::vector<MovedPageCounts> counts = node_.home_map.count_moved_pages();
+  for (size_t index = 0; index < placement.regions.size(); ++index)
+    count_placed_pages(placement.part_pages, counts);
+  return std::ranges::all_of(counts, [&](const MovedPageCounts& shard) {
+    return shard.incoming_count <= limit.get_page_count(shard);
+  });
+}
+
+HomeTable MigrationPolicy::admit_moves(
+    const FirstMoves& moves, const std::function<PageMask(BlockId)>& get_fixed_pages) const {
+  if (moves.written_pages.is_empty()) return {};
+  const IncomingLimit limit = compute_incoming_limit();
   std::vector<MovedPageCounts> counts = node_.home_map.count_moved_pages();
   // Admits pages while their home stays within `eighth_count` eighths of its limit.
   const auto admit_pages = [&](const HomeTable& table, uint64_t eighth_count) {
@@ -200,7 +215,7 @@ HomeTable MigrationPolicy::admit_moves(
         MovedPageCounts& target = counts[to_index(home)];
         pages &= movable & ~admitted;
         if (8 * (target.incoming_count + count_pages(pages)) >
-            eighth_count * std::min(imbalance_limit, target.outgoing_count + growth_limit)) {
+            eighth_count * limit.get_page_count(target)) {
           return;
         }
         target.incoming_count += count_pages(pages);

@@ -34,8 +34,19 @@ class MigrationPolicy final : public PageUseObserver {
   // pages of get_fixed_pages().
   HomeTable admit_moves(const FirstMoves& moves,
                         const std::function<PageMask(BlockId)>& get_fixed_pages) const;
+  // Whether every shard has room for its parts.
+  bool admits_placement(const RegionPlacement& placement) const;
 
  private:
+  // Bounds MovedPageCounts::incoming_count.
+  struct IncomingLimit {
+    uint64_t max_page_count = 0;
+    uint64_t max_growth_page_count = 0;
+
+    uint64_t get_page_count(const MovedPageCounts& shard) const {
+      return std::min(max_page_count, shard.outgoing_count + max_growth_page_count);
+    }
+  };
   struct PageUsage {
     Rank writer{};
     Rank last_user{};
@@ -58,6 +69,7 @@ class MigrationPolicy final : public PageUseObserver {
   PageUsage& record_use(BlockUsage& block, unsigned index, Rank rank) const;
   void propose_block_moves(BlockId block, BlockUsage& usage, HomeSelector& selector,
                            HomeTable& moves);
+  IncomingLimit compute_incoming_limit() const;
   PageMask get_own_writes(BlockId block) const;
 
   const NodeEnvironment& node_;

@@ -112,6 +112,7 @@ std::string RegionDirectory::check_capacity(const HomeMap& map,
 void RegionDirectory::handle_message(NodeId /*source*/, const RegionReply& reply) {
   if (reply.region && !home_map_.find_region(reply.region->name)) {
     home_map_.add_region(*reply.region);
+    first_touches_.add_region(*reply.region);
     // This announcement answers no request. One that is still on its way would outlive its call,
     // and could create the region again after a barrier has freed it.
     node_.send_to_children(RegionReply{.region = reply.region});

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "protocol/placement/first_touch_survey.h"
 #include "protocol/placement/messages.h"
 #include "protocol/replication/replicated_log.h"
 #include "protocol/types/endpoint.h"
@@ -14,10 +15,16 @@ class RegionDirectory {
  public:
   using MapHandler = std::function<void(RegionMapped)>;
 
-  RegionDirectory(const Endpoint<PlacementMessage>& node, HomeMap& home_map, ReplicatedLog& log)
-      : node_(node), home_map_(home_map), log_(log), replicas_(log.get_replicas()) {}
+  RegionDirectory(const Endpoint<PlacementMessage>& node, HomeMap& home_map, ReplicatedLog& log,
+                  FirstTouchSurvey& first_touches)
+      : node_(node),
+        home_map_(home_map),
+        log_(log),
+        replicas_(log.get_replicas()),
+        first_touches_(first_touches) {}
 
   void map_region(const MapRegionRequest& request, MapHandler on_mapped);
+  FirstTouchSurvey& get_first_touches() { return first_touches_; }
   void handle_message(NodeId source, const RegionRequest& request);
   void handle_message(NodeId source, const RegionReply& reply);
 
@@ -33,6 +40,7 @@ class RegionDirectory {
   HomeMap& home_map_;
   ReplicatedLog& log_;
   const ReplicaSet& replicas_;
+  FirstTouchSurvey& first_touches_;
   std::map<RegionRequest, std::vector<ReplyHandler>> waiters_;
 };
 

@@ -23,6 +23,17 @@ PageMask clip_to_block(BlockId block, uint64_t first_page, uint64_t end_page) {
 
 }  // namespace
 
+void count_placed_pages(const std::vector<uint64_t>& part_pages,
+                        std::vector<MovedPageCounts>& counts) {
+  for (size_t index = 0; index + 1 < part_pages.size(); ++index) {
+    const uint64_t page_count = part_pages[index + 1] - part_pages[index];
+    const uint64_t equal_count = part_pages.back() / counts.size();
+    const uint64_t common_count = std::min(page_count, equal_count);
+    counts[index].incoming_count += page_count - common_count;
+    counts[index].outgoing_count += equal_count - common_count;
+  }
+}
+
 BlockId Region::get_end_block() const {
   const uint64_t huge_page_count = (size + kHugePageSize - 1) / kHugePageSize;
   return BlockId{
@@ -56,6 +67,14 @@ void HomeMap::add_region(const Region& region) {
   }
   region_blocks_[region.name] = region.first_block;
   end_block_ = std::max(end_block_, region.get_end_block());
+}
+
+void HomeMap::place_regions(const RegionPlacement& placement) {
+  ++placement_count_;
+  for (const BlockId first_block : placement.regions) {
+    const auto region = regions_.find(first_block);
+    if (region != regions_.end()) region->second.part_pages = placement.part_pages;
+  }
 }
 
 void HomeMap::remove_region(BlockId first_block) {
@@ -101,6 +120,10 @@ std::vector<HomePages> HomeMap::split_by_home(PageSet pages) const {
 
 HomeMap::Run HomeMap::find_initial_run(const Region& region, uint64_t page) const {
   const uint64_t region_start = get_first_page(region.first_block);
+  if (const std::vector<uint64_t>& parts = region.part_pages; !parts.empty()) {
+    const auto end = std::upper_bound(parts.begin(), parts.end() - 1, page - region_start);
+    return {region_start + *end, ShardId{static_cast<uint32_t>(end - parts.begin() - 1)}};
+  }
   const uint64_t page_count = region.get_page_count();
   // Regions with fewer pages than ranks would otherwise all start at shard 0.
   const uint64_t rotation =
@@ -155,6 +178,7 @@ PageMask HomeMap::get_unmoved_pages(PageSet pages) const {
 
 std::vector<MovedPageCounts> HomeMap::count_moved_pages() const {
   std::vector<MovedPageCounts> counts(worker_count_);
+  for (const auto& [block, region] : regions_) count_placed_pages(region.part_pages, counts);
   Run initial;
   // The calls ascend.
   const auto count_moves = [&](uint64_t page, uint64_t end_page, ShardId home) {
@@ -189,6 +213,7 @@ HomeMap HomeMap::create_update(uint64_t move_count) const {
   if (move_count != move_count_) return *this;
   HomeMap update(worker_count_);
   update.end_block_ = end_block_;
+  update.placement_count_ = placement_count_;
   update.move_count_ = move_count_;
   update.total_page_count_ = total_page_count_;
   update.charged_page_count_ = charged_page_count_;

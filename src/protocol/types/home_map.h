@@ -17,9 +17,22 @@ struct Region {
   BlockId first_block{};
   // The request that created the region supplied this type. Workers check it.
   std::optional<ArrayType> array_type;
+  // The page of the region at which each rank's initial part begins, and then the page count. It
+  // is empty for equal parts. Snapshots do not store it.
+  std::vector<uint64_t> part_pages;
   uint64_t get_page_count() const { return (size + kPageSize - 1) / kPageSize; }
   BlockId get_end_block() const;
-  TIDEMARK_FIELDS(name, size, first_block, array_type)
+  TIDEMARK_FIELDS(name, size, first_block, array_type, part_pages)
+};
+
+// Sets the initial homes of regions of one size that nobody has accessed; see FirstTouchSurvey. It
+// is an entry of the metadata shard, and then travels down the tree.
+struct RegionPlacement {
+  // Their first blocks. Some may have been freed.
+  std::vector<BlockId> regions;
+  // See Region.
+  std::vector<uint64_t> part_pages;
+  TIDEMARK_FIELDS(regions, part_pages)
 };
 
 struct HomeDiff {
@@ -34,7 +47,11 @@ struct MovedPageCounts {
   uint64_t outgoing_count = 0;
 };
 
-// The region table, and the home of every page. A region starts out divided into equal contiguous
+// Adds the differences between `part_pages` of a Region and equal parts.
+void count_placed_pages(const std::vector<uint64_t>& part_pages,
+                        std::vector<MovedPageCounts>& counts);
+
+// The region table, and the home of every page. A region starts out divided into contiguous
 // parts, one per rank. A part of the heap begins at its rank, and continues in stripes over all
 // ranks. The metadata shard holds the authoritative map, and each node has a copy.
 class HomeMap {
@@ -49,6 +66,8 @@ class HomeMap {
   // Where the next region starts. Addresses are not reused, so a late diff cannot reach another
   // one.
   BlockId get_end_block() const { return end_block_; }
+  // It grows with each creation and placement of regions.
+  uint64_t get_region_version() const { return to_index(end_block_) + placement_count_; }
   // The longest range of freed addresses that contains `block`, which is in a freed region.
   BlockRange find_freed_range(BlockId block) const;
   uint64_t get_total_page_count() const { return total_page_count_; }
@@ -67,10 +86,12 @@ class HomeMap {
   PageMask get_pages_at_homes(BlockId block, const HomeTable::BlockHomes& homes) const;
   // The subset of `pages` that has never moved.
   PageMask get_unmoved_pages(PageSet pages) const;
-  // The result has an element for each rank's shard. Pages at their initial homes do not count.
+  // The result has an element for each rank's shard. Pages at their initial homes count only
+  // as far as a placement has changed the size of a part.
   std::vector<MovedPageCounts> count_moved_pages() const;
 
   void add_region(const Region& region);
+  void place_regions(const RegionPlacement& placement);
   void remove_region(BlockId first_block);
   void move_homes(const HomeTable& moves);
 
@@ -80,8 +101,8 @@ class HomeMap {
   HomeMap create_update(uint64_t move_count) const;
   void apply_update(HomeMap update);
 
-  TIDEMARK_FIELDS(worker_count_, end_block_, move_count_, total_page_count_, charged_page_count_,
-                  regions_, region_blocks_, moved_pages_)
+  TIDEMARK_FIELDS(worker_count_, end_block_, placement_count_, move_count_, total_page_count_,
+                  charged_page_count_, regions_, region_blocks_, moved_pages_)
 
  private:
   struct Run {
@@ -94,6 +115,7 @@ class HomeMap {
 
   uint32_t worker_count_ = 1;
   BlockId end_block_{};
+  uint64_t placement_count_ = 0;
   uint64_t move_count_ = 0;
   uint64_t total_page_count_ = 0;
   uint64_t charged_page_count_ = 0;

@@ -37,6 +37,10 @@ struct ProtocolOptions {
   size_t large_write_size = 256;
   // With this many first large writes at one node's homes, a barrier moves their pages at once.
   size_t min_first_write_count = 64;
+  // A region with this many pages per rank waits for a FirstTouchSurvey, whose parts may be this
+  // many times as large or small as equal ones.
+  uint64_t min_surveyed_part_page_count = 1024;
+  unsigned max_part_imbalance = 4;
   // A changing page that this many nodes cache becomes a combined page (see CombinedPages).
   unsigned min_combining_node_count = 6;
   size_t max_combined_page_count = 32;
