@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "protocol/placement/first_touch_survey.h"
+#include "protocol/placement/strip_read_ahead.h"
 #include "protocol/scenario_runner.h"
 
 namespace tidemark::simulator {
@@ -36,6 +37,25 @@ TEST(FirstTouches, OfColumnsTilesAndReversedRanksKeepEqualParts) {
   EXPECT_THAT(infer_parts({0, 1, 2, 3}), IsEmpty());
   EXPECT_THAT(infer_parts({0, 2, 2000, 2002}), IsEmpty());
   EXPECT_THAT(infer_parts({3000, 2000, 1000, 0}), IsEmpty());
+}
+
+TEST(FirstTouches, LimitTheReadAheadFromWithinAStrip) {
+  HomeMap map(2);
+  map.add_region({"grid", 16 * kBlockSize});
+  const auto count_items = [&](Rank rank) {
+    FetchRequest request{.prefetched_items = {{BlockId{9}, kAllPages}}};
+    for (uint32_t block = 1; block < 9; ++block) {
+      request.items.push_back({.block = BlockId{block},
+                               .pages = kAllPages,
+                               .optional_pages = block == 1 ? kAllPages - 1 : kAllPages});
+    }
+    request = limit_read_ahead(map, rank, request);
+    return request.items.size() + request.prefetched_items.size();
+  };
+  EXPECT_EQ(count_items(Rank{0}), 9);
+  map.place_regions({{BlockId{0}}, {0, 4 * kPagesPerBlock + 10, 16 * kPagesPerBlock}});
+  EXPECT_EQ(count_items(Rank{0}), 5);
+  EXPECT_EQ(count_items(Rank{1}), 9);
 }
 
 // Of 12 pages, the ranks use those from 0, 2 and 5.

@@ -142,8 +142,12 @@ void MigrationPolicy::add_proposals(BarrierArrive& arrival) {
 void MigrationPolicy::propose_block_moves(BlockId block, BlockUsage& usage, HomeSelector& selector,
                                           HomeTable& moves) {
   usage.used_pages &= ~get_own_writes(block);
-  if (node_.home_map.find_region(block) == nullptr) usage.used_pages = 0;
-  const PageMask unmoved = node_.home_map.get_unmoved_pages({block, usage.used_pages});
+  const Region* region = node_.home_map.find_region(block);
+  if (region == nullptr) usage.used_pages = 0;
+  // The parts of a placed region are their ranks' strips, into which the neighbours read ahead.
+  const PageMask unmoved = region != nullptr && region->part_pages.empty()
+                               ? node_.home_map.get_unmoved_pages({block, usage.used_pages})
+                               : 0;
   for (const HomePages& group : node_.home_map.split_by_home({block, usage.used_pages})) {
     if (!node_.is_primary(group.home)) {
       usage.used_pages &= ~group.pages;
