@@ -8,6 +8,7 @@ namespace tidemark::simulator {
 
 void MemoryPageStore::apply_diff(const BlockDiff& diff) {
   TIDEMARK_CHECK(is_well_formed(diff));
+  finish_deferred_copies(diff.block);
   blocks_[diff.block].background_diffs.emplace_back(
       [diff](std::byte* replica) { TIDEMARK_CHECK(tidemark::apply_diff(diff, replica)); });
 }
@@ -22,6 +23,18 @@ const std::byte* MemoryPageStore::get_worker_block(Rank rank, BlockId block) {
 }
 
 void MemoryPageStore::copy_worker_pages(Rank rank, PageSet pages) {
+  const uint64_t variant = ++copy_count_ % 3;
+  const bool is_deferred = variant != 0;
+  if (variant == 1) discard_pages(Area::replica, pages);
+  for_each_page(pages.pages, [&](unsigned index) {
+    auto& deferred_pages = blocks_[pages.block].deferred_pages;
+    deferred_pages.erase(index);
+    if (!is_deferred) return;
+    const std::byte* page = worker_views_.at(rank)(pages.block, index);
+    TIDEMARK_CHECK(page != nullptr);
+    deferred_pages[index] = Bytes::copy_from({page, kPageSize});
+  });
+  if (is_deferred) return;
   blocks_[pages.block].background_diffs.emplace_back(
       [read_page = worker_views_.at(rank), pages](std::byte* replica) {
         for_each_page(pages.pages, [&](unsigned index) {
@@ -32,7 +45,22 @@ void MemoryPageStore::copy_worker_pages(Rank rank, PageSet pages) {
       });
 }
 
+const std::byte* MemoryPageStore::find_deferred_page(BlockId block, unsigned page_index) {
+  const auto entry = blocks_.find(block);
+  if (entry == blocks_.end() || !entry->second.deferred_pages.contains(page_index)) return nullptr;
+  return entry->second.deferred_pages.at(page_index).data();
+}
+
+void MemoryPageStore::finish_deferred_copies(BlockId block) {
+  for (const auto& [index, contents] : std::exchange(blocks_[block].deferred_pages, {})) {
+    loop_.count_branch("store: deferred copy");
+    finish_background_diffs(block);
+    std::memcpy(get_image(Area::replica, block) + index * kPageSize, contents.data(), kPageSize);
+  }
+}
+
 std::byte* MemoryPageStore::get_block(Area area, BlockId block) {
+  if (area == Area::replica) finish_deferred_copies(block);
   finish_background_diffs(block);
   return get_image(area, block);
 }
@@ -41,6 +69,8 @@ void MemoryPageStore::discard_pages(Area area, PageSet pages) {
   finish_background_diffs(pages.block);
   Block& state = blocks_[pages.block];
   ++state.discard_count;
+  if (area == Area::replica)
+    for_each_page(pages.pages, [&](unsigned index) { state.deferred_pages.erase(index); });
   auto& image = state.images[static_cast<size_t>(area)];
   if (image == nullptr) return;
   for_each_run(pages.pages, [&](unsigned first, unsigned count) {
@@ -89,6 +119,7 @@ std::vector<BlockId> MemoryPageStore::list_blocks() const {
 
 bool MemoryPageStore::has_contents(BlockId block) {
   static const std::vector<std::byte> zeros(kBlockSize);
+  finish_deferred_copies(block);
   finish_background_diffs(block);
   const Block& state = blocks_.at(block);
   return state.pinned_pages != 0 ||

@@ -12,6 +12,7 @@
 namespace tidemark::simulator {
 
 // Postpones every diff until something waits for its block, as slow background threads would.
+// Defers two of three copies of a worker's pages, as if the worker preserved them.
 class MemoryPageStore final : public PageStore {
  public:
   explicit MemoryPageStore(EventLoop& loop) : loop_(loop) {}
@@ -33,6 +34,9 @@ class MemoryPageStore final : public PageStore {
   }
   // What a worker reads from the shared mapping, without waiting for background diffs.
   const std::byte* get_mapped_page(Area area, BlockId block, unsigned page_index);
+  // The committed contents of a page whose copy is deferred, or else null. The worker must keep
+  // them.
+  const std::byte* find_deferred_page(BlockId block, unsigned page_index);
   void finish_background_diffs(BlockId block);
   // Finishes the diffs of one random block.
   void advance_background_diffs();
@@ -48,16 +52,20 @@ class MemoryPageStore final : public PageStore {
     // Indexed by Area. Allocated on first use, with calloc(), which touches no fresh page.
     std::array<std::unique_ptr<std::byte, ImageDeleter>, 3> images;
     std::vector<std::function<void(std::byte* replica)>> background_diffs;
+    // By page index.
+    std::map<unsigned, Bytes> deferred_pages;
     PageMask pinned_pages = 0;
     uint32_t discard_count = 0;
   };
 
   std::byte* get_image(Area area, BlockId block);
+  void finish_deferred_copies(BlockId block);
 
   EventLoop& loop_;
   std::map<BlockId, Block> blocks_;
   std::map<Rank, PageReader> worker_views_;
   std::vector<std::byte> worker_block_;
+  uint64_t copy_count_ = 0;
 };
 
 }  // namespace tidemark::simulator

@@ -72,6 +72,7 @@ FetchRequest WorkerMemory::create_fetch_request(const std::vector<PageAddress>& 
 }
 
 void WorkerMemory::apply_fetched(const FetchRequest& request, const Fetched& reply) {
+  check_dropped_pages();
   std::map<BlockId, FetchRequest::Item> missing;
   for (const FetchRequest::Item& item : request.items) missing[item.block] = item;
   for (const PageSource& source : reply.sources) {
@@ -140,6 +141,7 @@ DropRequest WorkerMemory::drop_selected_pages(const std::function<bool(PageAddre
     if (entry.second.is_dirty || entry.second.is_exclusive || !is_selected(entry.first))
       return false;
     if (entry.second.was_omitted) store_.finish_background_diffs(entry.first.block);
+    if (entry.second.was_preserved) dropped_pages_.push_back(entry.first);
     if (request.pages.empty() || request.pages.back().block != entry.first.block) {
       request.pages.push_back({entry.first.block, 0});
     }
@@ -175,11 +177,19 @@ const std::byte* WorkerMemory::find_page(BlockId block, unsigned index) const {
   return entry == pages_.end() ? nullptr : entry->second.contents.data();
 }
 
+void WorkerMemory::check_dropped_pages() {
+  for (const PageAddress address : std::exchange(dropped_pages_, {}))
+    TIDEMARK_CHECK(store_.find_deferred_page(address.block, address.index) == nullptr);
+}
+
 void WorkerMemory::finish_commit(bool may_omit_diffs) {
+  check_dropped_pages();
   may_omit_diffs_ = may_omit_diffs;
   has_exclusive_writes_ = false;
   for (auto& [address, page] : pages_) {
     page.is_staged = false;
+    if (std::exchange(page.has_record, false)) end_preservation(address, page);
+    page.was_preserved |= page.is_omitted;
     page.was_omitted |= std::exchange(page.is_omitted, false);
     if (std::exchange(page.is_dirty, false)) check_pin(address, page);
   }
@@ -200,7 +210,7 @@ std::vector<PageSet> WorkerMemory::return_pages(std::vector<PageSet> page_sets) 
     for_each_page(pages.pages, [&](unsigned index) {
       const auto page = pages_.find({pages.block, index});
       if (page != pages_.end() && std::exchange(page->second.is_exclusive, false)) {
-        page->second.was_omitted = true;
+        page->second.was_omitted = page->second.was_preserved = true;
       } else {
         pages.pages &= ~get_page_bit(index);
       }
@@ -214,7 +224,16 @@ bool WorkerMemory::has_pin(PageAddress address) const {
   return (store_.get_pinned_pages(address.block) & get_page_bit(address.index)) != 0;
 }
 
+void WorkerMemory::end_preservation(PageAddress address, Page& page) {
+  if (std::exchange(page.was_preserved, false))
+    TIDEMARK_CHECK(store_.find_deferred_page(address.block, address.index) == nullptr);
+}
+
 const std::byte* WorkerMemory::read_pinned_twin(PageAddress address) {
+  if (const std::byte* before_image = store_.find_deferred_page(address.block, address.index)) {
+    TIDEMARK_CHECK(pages_.at(address).was_preserved);
+    return before_image;
+  }
   store_.finish_background_diffs(address.block);
   if (!has_pin(address)) loop_.count_branch("worker: twin from Area::twin");
   return store_.get_mapped_page(has_pin(address) ? Area::replica : Area::twin, address.block,
@@ -255,6 +274,7 @@ void WorkerMemory::copy_pages(const PageSource& source) {
                                     : store_.get_mapped_page(area, source.block, index);
     const PageAddress address{source.block, index};
     Page& page = pages_[address];
+    end_preservation(address, page);
     if (page.is_dirty) {
       loop_.count_branch("worker: merged into a dirty page");
       merge_page(incoming, page.contents.data(), page.private_twin.data());
@@ -289,6 +309,7 @@ StageRequest WorkerMemory::encode_pages(BlockId block, PageMask pages) {
     } else {
       writer.add_masked(index, page.contents.data(), twin);
     }
+    page.has_record = (writer.get_pages() & get_page_bit(index)) != 0;
   });
   const auto finish_diff = [&](BlockDiffWriter& finished, std::span<const std::byte> bytes) {
     return BlockDiff{block, finished.get_pages(), Bytes::copy_from(bytes.first(finished.finish()))};

@@ -66,10 +66,14 @@ class WorkerMemory {
     bool is_dirty = false;
     bool needs_staging = false;
     bool is_staged = false;
+    // It differed from its twin when it was last staged.
+    bool has_record = false;
     bool is_omitted = false;
     bool is_exclusive = false;
     // The node may still be copying the page.
     bool was_omitted = false;
+    // The node may have deferred that copy.
+    bool was_preserved = false;
     bool was_invalidated = false;
     // The worker's belief, which may be out of date.
     bool is_pinned = false;
@@ -79,6 +83,10 @@ class WorkerMemory {
   };
 
   DropRequest drop_selected_pages(const std::function<bool(PageAddress)>& is_selected);
+  // These two check that the node has copied the pages whose committed contents the worker gives
+  // up. The first follows a reply to a request that came after the drop.
+  void check_dropped_pages();
+  void end_preservation(PageAddress address, Page& page);
   bool has_pin(PageAddress address) const;
   const std::byte* read_pinned_twin(PageAddress address);
   void end_pin(PageAddress address, Page& page);
@@ -91,6 +99,7 @@ class WorkerMemory {
   MemoryPageStore& store_;
   bool has_optional_pages_;
   std::map<PageAddress, Page> pages_;
+  std::vector<PageAddress> dropped_pages_;
   bool may_omit_diffs_ = false;
   bool has_exclusive_writes_ = false;
 };

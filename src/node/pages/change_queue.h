@@ -11,15 +11,11 @@
 #include <vector>
 
 #include "channel/node_memory.h"
+#include "node/pages/deferred_copies.h"
 #include "protocol/types/block_map.h"
 
 namespace tidemark {
 
-// Pages that a replica takes from a worker's view of their block.
-struct WorkerPages {
-  PageSet pages;
-  std::shared_ptr<const std::byte> block;
-};
 using PageChange = std::variant<BlockDiff, WorkerPages>;
 
 // Lets background threads write changes, in order within each block, and maintains the blocks'

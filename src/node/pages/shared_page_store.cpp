@@ -40,6 +40,8 @@ SharedPageStore::SharedPageStore(unsigned thread_count)
       changes_(memory_, thread_count, [this](const PageChange& change) { write_change(change); }) {}
 
 void SharedPageStore::apply_diff(const BlockDiff& diff) {
+  // The worker may release its before-images while the diff is in the background.
+  if (start_deferred_copy(diff.block)) changes_.finish_block(diff.block);
   queue_change(diff.block, diff, diff.bytes.size() + count_pages(diff.pages) * kRecordCostBytes,
                diff.bytes.size() <= kMaxInlineDiffSize);
 }
@@ -49,19 +51,42 @@ void SharedPageStore::prefetch_bytes(Area area, const BlockDiff& diff) {
 }
 
 void SharedPageStore::attach_worker(Rank rank, FileDescriptor file) {
+  detach_worker(rank);
   worker_views_[rank] = std::make_shared<WorkerView>(std::move(file));
 }
 
+void SharedPageStore::detach_worker(Rank rank) {
+  const auto view = worker_views_.extract(rank);
+  if (!view) return;
+  // The file's memory is freed with the last of these copies.
+  for (const BlockId block : deferred_copies_.list_blocks(*view.mapped()))
+    start_deferred_copy(block);
+  changes_.submit_changes();
+}
+
 const std::byte* SharedPageStore::get_worker_block(Rank rank, BlockId block) {
-  return worker_views_.at(rank)->mapping.get_address(to_index(block) * kBlockSize);
+  return worker_views_.at(rank)->get_block(block);
 }
 
 void SharedPageStore::copy_worker_pages(Rank rank, PageSet pages) {
+  const std::shared_ptr<const WorkerView>& view = worker_views_.at(rank);
+  const auto [copied_pages, freed_pages] = deferred_copies_.record_commit(view, pages);
+  if (freed_pages != 0) free_pages(Area::replica, {pages.block, freed_pages});
+  if (copied_pages == 0) return;
+  // A background thread could not report a failure to map the block.
+  view->get_block(pages.block);
   // A critical section that writes few such pages again must not wait behind the bulk copies.
-  queue_change(pages.block,
-               WorkerPages{pages, {worker_views_.at(rank), get_worker_block(rank, pages.block)}},
-               count_pages(pages.pages) * kPageSize,
-               count_pages(pages.pages) <= kMaxInlineCopyPageCount);
+  queue_change(pages.block, WorkerPages{{pages.block, copied_pages}, view},
+               count_pages(copied_pages) * kPageSize,
+               count_pages(copied_pages) <= kMaxInlineCopyPageCount);
+}
+
+bool SharedPageStore::start_deferred_copy(BlockId block) {
+  std::optional<WorkerPages> copy = deferred_copies_.take_copy(block);
+  if (!copy) return false;
+  const size_t size_bytes = count_pages(copy->pages.pages) * kPageSize;
+  queue_change(block, std::move(*copy), size_bytes, /*is_small=*/false);
+  return true;
 }
 
 void SharedPageStore::queue_change(BlockId block, PageChange change, size_t size_bytes,
@@ -89,7 +114,10 @@ void SharedPageStore::write_change(const PageChange& change) {
     return;
   }
   const auto& source = std::get<WorkerPages>(change);
-  copy_pages(prepare_pages(source.pages), source.block.get(), source.pages.pages);
+  std::byte* target = prepare_pages(source.pages);
+  if (source.outdated_images)
+    return source.view->copy_preserved_pages(source.pages, *source.outdated_images, target);
+  copy_pages(target, source.view->get_block(source.pages.block), source.pages.pages);
 }
 
 std::byte* SharedPageStore::prepare_pages(PageSet pages) {
@@ -133,11 +161,19 @@ void SharedPageStore::trim_heap(size_t new_page_count) {
 
 std::byte* SharedPageStore::get_block(Area area, BlockId block) {
   record_progress();
-  if (area == Area::replica) changes_.finish_block(block);
+  if (area == Area::replica) {
+    start_deferred_copy(block);
+    changes_.finish_block(block);
+  }
   return memory_.get_block(area, block);
 }
 
 void SharedPageStore::discard_pages(Area area, PageSet pages) {
+  if (area == Area::replica) deferred_copies_.discard_pages(pages);
+  free_pages(area, pages);
+}
+
+void SharedPageStore::free_pages(Area area, PageSet pages) {
   record_progress();
   if (area == Area::replica) {
     changes_.finish_block(pages.block);
@@ -151,6 +187,7 @@ void SharedPageStore::discard_pages(Area area, PageSet pages) {
 }
 
 void SharedPageStore::free_blocks(BlockRange blocks) {
+  deferred_copies_.remove_blocks(blocks);
   // A huge page also covers pages that no replica stored.
   memory_.free_blocks(blocks);
   populated_pages_.clear_part(to_index(blocks.begin) * sizeof(PageMask),

@@ -8,7 +8,8 @@
 namespace tidemark {
 
 // A PageStore in a memory file that workers map. Background threads apply large diffs, and the
-// calling thread takes over a block's diffs when it needs the block. One thread calls it.
+// calling thread takes over a block's diffs when it needs the block. Pages that their worker
+// preserves are copied only then. One thread calls it.
 class SharedPageStore final : public PageStore {
  public:
   explicit SharedPageStore(unsigned thread_count);
@@ -26,7 +27,7 @@ class SharedPageStore final : public PageStore {
 
   // `file` holds the view of the rank's new worker, at the offsets of the shared address space.
   void attach_worker(Rank rank, FileDescriptor file);
-  void detach_worker(Rank rank) { worker_views_.erase(rank); }
+  void detach_worker(Rank rank);
   // Wakes the background threads for the diffs of the preceding calls.
   void start_background_diffs();
   // Applies the pending diffs on the calling thread, and waits for those of background threads.
@@ -34,20 +35,17 @@ class SharedPageStore final : public PageStore {
   // Frees the kernel's page tables of all areas and views.
   void remap_files() const {
     memory_.remap_areas();
-    for (const auto& [rank, view] : worker_views_) view->mapping.remap_chunks();
+    for (const auto& [rank, view] : worker_views_) view->remap_file();
   }
   int get_descriptor() const { return file_.get(); }
   SharedNodeState& get_node_state() const { return memory_.get_node_state(); }
   Mapping map_path_use_table() const { return memory_.map_path_use_table(); }
 
  private:
-  struct WorkerView {
-    explicit WorkerView(FileDescriptor view_file) : file(std::move(view_file)) {}
-    FileDescriptor file;
-    ChunkedMapping mapping{{.chunk_count = kAddressSpaceSize / kChunkSize,
-                            .protection = PROT_READ,
-                            .descriptor = file.get()}};
-  };
+  // Queues the block's deferred copy, and returns whether it had one. While the worker is attached,
+  // the caller must finish the block.
+  bool start_deferred_copy(BlockId block);
+  void free_pages(Area area, PageSet pages);
   void queue_change(BlockId block, PageChange change, size_t size_bytes, bool is_small);
   void write_change(const PageChange& change);
   // Returns the block in Area::replica, with memory for `pages`.
@@ -64,7 +62,8 @@ class SharedPageStore final : public PageStore {
   std::atomic<size_t> next_trim_page_count_ = 0;
   // Since start_background_diffs().
   unsigned inline_change_count_ = 0;
-  std::map<Rank, std::shared_ptr<WorkerView>> worker_views_;
+  std::map<Rank, std::shared_ptr<const WorkerView>> worker_views_;
+  DeferredCopies deferred_copies_;
 
   // Its threads use the other members.
   ChangeQueue changes_;

@@ -39,7 +39,8 @@ class PageStore {
   // Only the unsent pages of a commit may be read, until the reply to that commit.
   virtual const std::byte* get_worker_block(Rank rank, BlockId block) = 0;
   // Copies such pages to Area::replica, in the background like a diff. The worker does not change
-  // them until the block has no diffs in the background.
+  // them until the block has no diffs in the background. If the worker preserves them, the copy
+  // may be deferred until the next get_block() or apply_diff(); see docs/design/deferred-copies.md.
   virtual void copy_worker_pages(Rank rank, PageSet pages) = 0;
   // Increments the block's discard count, then zeroes the pages and frees their memory.
   virtual void discard_pages(Area area, PageSet pages) = 0;

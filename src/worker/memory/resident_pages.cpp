@@ -8,6 +8,7 @@ PageMask ResidentPages::install_source(const PageSource& source, bool is_in_huge
   ContentState& state = states_[source.block];
   const PageMask all_pages = source.replica_pages | source.cache_pages | source.zero_pages;
   twins_.end_pins(source.block, all_pages);
+  twins_.get_before_images().forget_pages({source.block, all_pages});
   recorder_.begin_installation({source.block, all_pages});
   if (source.replica_pages != 0) wait_for_pending_diffs(node_memory_, source.block);
   const PageMask pages =
@@ -93,6 +94,7 @@ void ResidentPages::free_pages(std::span<const PageSet> page_sets) {
     resident_page_count_ -= count_pages(pages & state.resident);
     state = {state.resident & ~pages, state.valid & ~pages, state.zero & ~pages};
     twins_.end_pins(block, pages);
+    twins_.get_before_images().forget_pages({block, pages});
     for_each_page_range(block, pages, [&](PageRange run) {
       if (hole.end != run.begin) {
         if (hole.size() != 0) space_.free_pages(hole);

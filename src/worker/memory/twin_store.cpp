@@ -24,6 +24,7 @@ TwinStore::TwinStore(const PageTable& table, const AddressSpace& space,
 
 void TwinStore::create_twins(BlockId block, PageMask pages) {
   end_cleared_pins(block);
+  before_images_.save_pages({block, pages});
   TwinState& state = states_[block];
   for_each_page(pages & ~state.pinned & ~table_[block].zero, [&](unsigned index) {
     store_twin(state, index, space_.get_alias(to_page(block, index)));
@@ -34,6 +35,7 @@ const std::byte* TwinStore::get_twin(BlockId block, unsigned index) const {
   const BlockState& state = table_[block];
   if ((state.zero & get_page_bit(index)) != 0) return kZeroPage.data();
   if ((state.pinned & get_page_bit(index)) != 0) {
+    if ((state.saved & get_page_bit(index)) != 0) return before_images_.get_image(block, index);
     return node_memory_.get_block(Area::replica, block) + index * kPageSize;
   }
   return get_slot(state, index);
@@ -57,7 +59,11 @@ void TwinStore::end_pins(BlockId block, PageMask pages) {
   pages &= state.pinned;
   state.pinned &= ~pages;
   state.replaced |= pages;
-  const PageMask copied_pages = pages & table_[block].get_dirty_pages() & ~table_[block].zero;
+  pages &= table_[block].get_dirty_pages() & ~table_[block].zero;
+  for_each_page(pages & table_[block].saved, [&](unsigned index) {
+    store_twin(state, index, before_images_.get_image(block, index));
+  });
+  const PageMask copied_pages = pages & ~table_[block].saved;
   if (copied_pages == 0) return;
   const auto copy_twins = [&](Area area, PageMask subset) {
     for_each_page(subset, [&](unsigned index) {
@@ -73,7 +79,8 @@ void TwinStore::end_cleared_pins(BlockId block) {
   if (table_[block].pinned != 0) end_pins(block, ~get_node_pins(block));
 }
 
-void TwinStore::reset_block(BlockId block) {
+void TwinStore::reset_block(BlockId block, PageMask staged_pages) {
+  before_images_.reset_block(block, staged_pages);
   states_[block].slotted = 0;
   end_cleared_pins(block);
 }

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "channel/node_memory.h"
-#include "worker/memory/address_space.h"
+#include "worker/memory/before_images.h"
 
 namespace tidemark {
 
@@ -16,6 +16,9 @@ void wait_for_pending_diffs(const NodeMemory& node_memory, BlockId block);
 class TwinStore {
  public:
   TwinStore(const PageTable& table, const AddressSpace& space, const NodeMemory& node_memory);
+
+  // The before-image of a pinned page is its twin, which the node may lack.
+  BeforeImages& get_before_images() { return before_images_; }
 
   // Gives twins to clean pages that are about to become writable.
   void create_twins(BlockId block, PageMask pages);
@@ -38,7 +41,7 @@ class TwinStore {
   PageMask take_replaced_pages(BlockId block) { return std::exchange(states_[block].replaced, 0); }
 
   // Call after Committed for each block that had twins, once its pages are clean.
-  void reset_block(BlockId block);
+  void reset_block(BlockId block, PageMask staged_pages);
   // Frees the private twins that clean `pages` still have, because they were opened but not
   // changed.
   void free_twins(BlockId block, PageMask pages);
@@ -46,6 +49,7 @@ class TwinStore {
   void release_twins() {
     slot_count_ = 0;
     free_slots_.clear();
+    before_images_.release_images();
   }
   // Frees the memory that was not needed since the previous call.
   void trim_memory();
@@ -67,6 +71,7 @@ class TwinStore {
   OwnedStates<TwinState> states_{table_};
   const AddressSpace& space_;
   const NodeMemory& node_memory_;
+  BeforeImages before_images_{table_, space_};
   ChunkedMapping slots_{{.chunk_count = kAddressSpaceSize / kChunkSize, .uses_huge_pages = true}};
   size_t slot_count_ = 0;
   size_t needed_slot_count_ = 0;

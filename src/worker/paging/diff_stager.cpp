@@ -1,5 +1,7 @@
 #include "worker/paging/diff_stager.h"
 
+#include <cstring>
+
 namespace tidemark {
 namespace {
 
@@ -16,6 +18,8 @@ constexpr size_t kSupersededSizeDivisor = 16;
 // After this many intervals, a block's pages that another node cached are omitted once more. The
 // first periods are shorter, because that node soon drops the pages that it has only read ahead.
 constexpr unsigned kCachedPagePeriod = 64;
+// Fewer omitted pages stay in the cache, so their copy costs less than a fault for each block.
+constexpr size_t kMinPreservedPageCount = 2 * kPagesPerExtent;
 // A checked record must save this much of the masked one to repay its decoding and its checks.
 constexpr unsigned kMaxCheckedSizePercent = 87;
 
@@ -62,6 +66,42 @@ void DiffStager::omit_pages(BlockId block) {
   omitted_blocks_.push_back(block);
 }
 
+void DiffStager::exclude_zero_pages(BlockId block) {
+  StagingState& state = states_[block];
+  for_each_page(state.omitted & context_.table[block].zero, [&](unsigned index) {
+    const std::byte* page = context_.space.get_alias(to_page(block, index));
+    if (std::memcmp(page, kZeroPage.data(), kPageSize) == 0) state.omitted &= ~get_page_bit(index);
+  });
+}
+
+void DiffStager::hash_omitted_pages(BlockId block) {
+  static const uint64_t zero_hash = hash_page(kZeroPage.data());
+  const StagingState& state = states_[block];
+  const PageMask pages = state.omitted;
+  exclude_zero_pages(block);
+  if (!context_.recorder.is_logging_pages()) return;
+  BlockHashes hashes;
+  for_each_page(pages, [&](unsigned index) {
+    const bool is_zero = (state.omitted & get_page_bit(index)) == 0;
+    hashes[index] =
+        is_zero ? zero_hash : hash_page(context_.space.get_alias(to_page(block, index)));
+  });
+  context_.recorder.store_hashes({block, pages}, hashes);
+}
+
+void DiffStager::preserve_pages(const std::vector<PageSet>& omitted_pages) {
+  BeforeImages& images = context_.twins.get_before_images();
+  size_t page_count = 0;
+  for (const PageSet& pages : omitted_pages) page_count += count_pages(pages.pages);
+  const bool is_large = page_count >= kMinPreservedPageCount;
+  if (is_large) {
+    is_preserving_pages_ =
+        may_preserve_pages_ && images.has_area() && evictor_.has_room_for_before_images();
+  }
+  for (const PageSet& pages : omitted_pages)
+    images.set_preservation(pages, is_large && is_preserving_pages_);
+}
+
 std::vector<PageSet> DiffStager::finish_interval(WorkerLock& lock) {
   std::vector<PageSet> omitted_pages;
   do {
@@ -71,6 +111,7 @@ std::vector<PageSet> DiffStager::finish_interval(WorkerLock& lock) {
                           omitted_blocks_.end());
     omitted_pages.clear();
     for (const BlockId block : omitted_blocks_) {
+      exclude_zero_pages(block);
       // A page whose pin has ended may have merged other writes, which only its twin tells apart.
       const BlockState& state = context_.table[block];
       if (const PageMask unpinned = state.omitted & ~state.pinned) {
@@ -80,6 +121,7 @@ std::vector<PageSet> DiffStager::finish_interval(WorkerLock& lock) {
     }
   } while (!unstaged_blocks_.empty());
   omitted_blocks_.clear();
+  preserve_pages(omitted_pages);
   return omitted_pages;
 }
 
@@ -95,20 +137,36 @@ void DiffStager::queue_block(BlockId block, Clock::time_point start_time) {
   queue_.push_back({block, start_time});
 }
 
-void DiffStager::stream_blocks(PageRange range, bool is_descending,
-                               std::chrono::nanoseconds delay) {
+template <class Visitor>
+void DiffStager::visit_streamed_blocks(PageRange range, bool is_descending, Visitor&& visit) {
   if (!is_streaming_enabled_) return;
   const BlockId nearest_block = to_block(is_descending ? range.begin : range.end - 1);
-  const Clock::time_point start_time = Clock::now() + delay;
-  const size_t previous_size = queue_.size();
   range.for_each_block([&](BlockId block, PageMask) {
     StagingState& state = states_[block];
     if (state.unstaged == 0 || state.backoff_remaining != 0) return;
     if (block == nearest_block && state.is_streamed_late) return;
     state.was_streamed = true;
+    visit(block);
+  });
+}
+
+void DiffStager::omit_blocks(PageRange range, bool is_descending) {
+  const size_t first_index = omitted_blocks_.size();
+  visit_streamed_blocks(range, is_descending, [this](BlockId block) { omit_pages(block); });
+  context_.protection.apply_changes();
+  for (const BlockId block : std::span(omitted_blocks_).subspan(first_index))
+    hash_omitted_pages(block);
+}
+
+void DiffStager::stream_blocks(PageRange range, bool is_descending,
+                               std::chrono::nanoseconds delay) {
+  const Clock::time_point start_time = Clock::now() + delay;
+  const size_t previous_size = queue_.size();
+  visit_streamed_blocks(range, is_descending, [&](BlockId block) {
     queue_block(block, start_time);
     // A background thread that did this at once would block the writer's next faults.
-    if (state.is_queued && delay.count() == 0) context_.protection.forbid_writes(block, kAllPages);
+    if (states_[block].is_queued && delay.count() == 0)
+      context_.protection.forbid_writes(block, kAllPages);
   });
   context_.protection.apply_changes();
   // A thread that serves earlier blocks, or waits for their start time, continues with these.

@@ -38,6 +38,7 @@ class PageEvictor {
   // Call after each barrier.
   void free_idle_memory();
   bool has_exceeded_allowance() const { return has_exceeded_allowance_; }
+  bool has_room_for_before_images() const;
 
  private:
   // Twins and staged diffs, and MemoryUsage::mirrored_bytes.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <chrono>
+#include <thread>
 
 #include "worker/paging/diff_stager.h"
 #include "worker/prediction/stream_detector.h"
@@ -28,6 +29,7 @@ class WriteTracker {
   const std::vector<BlockId>& get_opened_blocks() const { return opened_blocks_; }
 
  private:
+  void detect_concurrent_writers();
   void open_pages(BlockId block, PageMask pages);
   void stream_previous_spans(PageRange span, size_t page, bool is_descending, PageRange region);
 
@@ -43,6 +45,7 @@ class WriteTracker {
   StreamDetector streams_{kPagesPerExtent};
   std::vector<BlockId> opened_blocks_;
   size_t opened_page_count_ = 0;
+  std::thread::id last_writer_;
   // The most that a fault opens where pages are dense: a power of two from a block to an extent.
   size_t span_page_count_ = kPagesPerExtent;
   unsigned remaining_trim_count_ = 0;

@@ -20,7 +20,7 @@ class ExclusivePagesJob(RestartJob):
     def __init__(self, replication: str, access: str, options: str) -> None:
         Job.__init__(self, 3, f"--workers 6 --restart auto --replication {replication} "
                      f"--exclusive-pages --report report.json {options}",
-                     [get_program("restart_exclusive_pages"), access])
+                     [get_program("restart_exclusive_pages"), access, str(1 << 17)])
 
     def wait_for_exclusive_pages(self) -> list[dict[str, Any]]:
         """Returns the ranks' status."""

@@ -1,5 +1,5 @@
-// Usage: exclusive_pages ACCESS  Each rank adds to its own pages in each step, until the file
-// "stop" exists. Once the file "access" exists, one step performs ACCESS:
+// Usage: exclusive_pages ACCESS WORD_COUNT  Each rank adds to its own words in each step, until the
+// file "stop" exists. Once the file "access" exists, one step performs ACCESS:
 //   none       nothing
 //   gather     rank 0 reads all parts, while their owners wait at a barrier
 //   race       rank 0 reads a word of rank 1 whose present value is never committed
@@ -18,6 +18,7 @@
 #include <csignal>
 #include <optional>
 #include <span>
+#include <string>
 
 #include "common/check.h"
 #include "restart/system/raw_system_call.h"
@@ -26,22 +27,22 @@ namespace {
 
 using tidemark::call_kernel;
 
-constexpr size_t kPartSize = size_t{1} << 17;
 // No step changes these words of a part.
-constexpr size_t kMarkIndex = kPartSize / 2;
-constexpr size_t kRandomIndex = kPartSize / 4;
+constexpr size_t kMarkIndex = size_t{1} << 16;
+constexpr size_t kRandomIndex = size_t{1} << 15;
 constexpr uint64_t kUncommittedMark = 0xbad;
 constexpr timespec kStepDuration{0, 3'000'000};
 
+size_t part_size = 0;
 std::span<uint64_t> words;
 std::string_view access_name;
 
-std::span<uint64_t> get_part(int rank) { return words.subspan(rank * kPartSize, kPartSize); }
+std::span<uint64_t> get_part(int rank) { return words.subspan(rank * part_size, part_size); }
 volatile uint64_t& get_mark(int rank) { return get_part(rank)[kMarkIndex]; }
 bool is_counter(size_t index) { return index != kMarkIndex && index != kRandomIndex; }
 
 void verify_part(int rank, uint64_t step) {
-  for (size_t index = 0; index < kPartSize; ++index)
+  for (size_t index = 0; index < part_size; ++index)
     TIDEMARK_CHECK(!is_counter(index) || get_part(rank)[index] == step * (index + 1));
 }
 
@@ -107,10 +108,11 @@ bool has_result(uint32_t slot) {
 
 int main(int /*argument_count*/, char** arguments) {
   access_name = arguments[1];
+  part_size = std::stoul(arguments[2]);
   std::signal(SIGUSR1, [](int) { get_mark(tdm_get_rank()) = 1; });
   tdm_init_worker(0);
   const int rank = tdm_get_rank();
-  const size_t word_count = kPartSize * tdm_get_worker_count();
+  const size_t word_count = part_size * tdm_get_worker_count();
   void* address = nullptr;
   tdm_map_region("words", word_count * sizeof(uint64_t), &address);
   words = {static_cast<uint64_t*>(address), word_count};
@@ -118,7 +120,7 @@ int main(int /*argument_count*/, char** arguments) {
   uint64_t step = 0;
   for (bool is_stopping = false; !is_stopping;) {
     ++step;
-    for (size_t index = 0; index < kPartSize; ++index)
+    for (size_t index = 0; index < part_size; ++index)
       get_part(rank)[index] += is_counter(index) ? index + 1 : 0;
     if (rank == 0) {
       tdm_contribute_value(0, TDM_SUM, ::access("stop", F_OK) == 0);
