@@ -61,6 +61,41 @@ TEST(CombinedPages, StagedWritesCommitWhileTheirShardIsCopied) {
   EXPECT_GT(commit_count, 0);
 }
 
+// Ranks 0 and 1 increment a cell under a lock in each step. Rank 2 has only the lock at first, so
+// its node gets the writes of some grants but no diff of a barrier. Then it increments the cell
+// too.
+Scenario create_late_user_scenario() {
+  std::array<Instructions, kRankCount> programs;
+  for (uint32_t rank = 0; rank < kRankCount; ++rank) {
+    Instructions& program = programs[rank];
+    const Instructions step{acquire_lock(0), increment_cell(kCellAtRank0), release_lock(0),
+                            kBarrier};
+    program = repeat_instructions(
+        kStepCount, rank == 2 ? Instructions{acquire_lock(0), release_lock(0), kBarrier} : step);
+    program.insert(program.end(), step.begin(), step.end());
+    program.push_back(verify_cell(kCellAtRank0, 2 * kStepCount + kRankCount));
+  }
+  Scenario scenario = create_scenario(programs);
+  scenario.behavior.prefetch_percent = 0;
+  scenario.options.min_combining_node_count = 1;
+  scenario.options.max_control_payload_size = 1;
+  return scenario;
+}
+
+TEST(CombinedPages, LateUserFetchesAWithheldPageAndKeepsTheWritesOfItsGrant) {
+  EXPECT_GT(run_with_many_schedules(create_late_user_scenario(), 100)["CombinedPageReply"], 0);
+}
+
+TEST(CombinedPages, FetchOfAWithheldPageSurvivesAFailure) {
+  Scenario scenario = create_late_user_scenario();
+  for (const FaultKind kind : {FaultKind::machine_crash, FaultKind::spurious_epoch}) {
+    for (const uint64_t step_count : {1, 2}) {
+      scenario.faults = {{kind, "CombinedPageFetch", step_count}};
+      EXPECT_GT(run_with_many_schedules(scenario, 20)[get_fault_name(kind)], 0);
+    }
+  }
+}
+
 // Two pages of rank 2 become combined. Ranks 0 and 1 then increment one each, until the pages
 // expire by age and move to them at the next barrier.
 Scenario create_moving_pages_scenario() {

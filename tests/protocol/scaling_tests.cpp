@@ -39,6 +39,14 @@ TEST_P(Scaling, TrafficPerNodeIsBoundedWithEightTimesTheNodes) {
 INSTANTIATE_TEST_SUITE_P(Workloads, Scaling,
                          testing::Values("barrier", "stencil", "shifted-stencil", "hot-page"));
 
+// The root still receives every counter, but no node sends them all to each of its children.
+TEST(CombinedPages, BarrierBytesGrowMoreSlowlyThanTheCounters) {
+  const auto count_bytes = [](uint32_t node_count) {
+    return measure_traffic(Workload::counters, node_count, 1).step.byte_count.maximum;
+  };
+  EXPECT_LE(count_bytes(kLargeNodeCount), 4 * count_bytes(kSmallNodeCount));
+}
+
 TEST(BarrierTree, HasOneLevelForSixtyFourNodesAndTwoForOneThousand) {
   const auto count_hops = [](uint32_t node_count) {
     return measure_traffic(Workload::barrier, node_count, 1).step.hop_count;

@@ -47,7 +47,7 @@ class Coherence final : public CommitObserver, private BarrierParticipant {
   // For barriers: the participants in their order, which has `placement` between those of this
   // layer.
   std::vector<BarrierParticipant*> list_participants(BarrierParticipant& placement) {
-    return {&combined_, &placement, this, &updates_};
+    return {&combined_, &subscriptions_, &placement, this, &updates_};
   }
 
   // For placement, while every rank waits at a barrier.
@@ -86,6 +86,7 @@ class Coherence final : public CommitObserver, private BarrierParticipant {
   WorkerCopies& copies_;
   PageCache cache_;
   CombinedPages combined_;
+  CombinedPageSubscriptions subscriptions_;
   CombinedPageRestorer restorer_;
   Publisher publisher_;
   PageServer server_;

@@ -14,7 +14,22 @@ constexpr size_t kWriteSizePerWorker = 32;
 
 PageMask CombinedPages::get_pages(BlockId block) const {
   const auto entry = pages_.find(block);
-  return entry == pages_.end() ? 0 : entry->second;
+  return entry == pages_.end() ? 0 : entry->second.combined;
+}
+
+PageMask CombinedPages::get_current_pages(BlockId block) const {
+  const auto entry = pages_.find(block);
+  return entry == pages_.end() ? 0 : entry->second.combined & ~entry->second.outdated;
+}
+
+PageMask CombinedPages::select_large_writes(const BlockDiff& diff) const {
+  const size_t max_record_size =
+      kMaxCombinedWriteSize + kWriteSizePerWorker * node_.configuration->get_worker_count();
+  PageMask pages = 0;
+  for_each_page(diff.pages, [&](unsigned index) {
+    if (get_record_size(diff, index) > max_record_size) pages |= get_page_bit(index);
+  });
+  return pages;
 }
 
 std::vector<PageSet> CombinedPages::list_pages() const {
@@ -82,17 +97,16 @@ void CombinedPages::apply_release(const BarrierRelease& release, BarrierGate& /*
   collected_time_ = release.lamport_time;
   writes_ = {};
 
-  const size_t max_record_size =
-      kMaxCombinedWriteSize + kWriteSizePerWorker * node_.configuration->get_worker_count();
+  for (const PageSet& pages : release.withheld_combined_pages) {
+    record_writes(pages, 0);
+    pages_.at(pages.block).outdated |= pages.pages;
+    copies_.mark_stale(pages);
+  }
   std::map<ShardId, std::vector<BlockDiff>> home_diffs;
   for (const HomeDiff& combined : release.combined_diffs) {
     const BlockDiff& diff = combined.diff;
     apply_to_copies(diff, std::nullopt);
-    for_each_page(diff.pages, [&](unsigned index) {
-      PageAge& age = ages_.at({diff.block, get_page_bit(index)});
-      age.last_written_barrier = node_.barrier_count;
-      age.has_large_writes = get_record_size(diff, index) > max_record_size;
-    });
+    record_writes({diff.block, diff.pages}, select_large_writes(diff));
     if (node_.is_primary(combined.home)) home_diffs[combined.home].push_back(diff);
   }
   changed_homes_.clear();
@@ -113,12 +127,33 @@ void CombinedPages::apply_release(const BarrierRelease& release, BarrierGate& /*
   });
 }
 
+void CombinedPages::record_writes(PageSet pages, PageMask large_pages) {
+  for_each_page(pages.pages, [&](unsigned index) {
+    PageAge& age = ages_.at({pages.block, get_page_bit(index)});
+    age.last_written_barrier = node_.barrier_count;
+    age.has_large_writes = (large_pages & get_page_bit(index)) != 0;
+  });
+}
+
+void CombinedPages::replace_outdated_pages(const PageImage& image) {
+  const PageSet pages = image.get_page_set();
+  PageMask& outdated = pages_.at(pages.block).outdated;
+  TIDEMARK_CHECK((pages.pages & ~outdated) == 0);
+  outdated &= ~pages.pages;
+  write_image(node_.store, Area::cache, image, kAllPages);
+  for (const BlockDiff& diff : writes_.build_diffs()) {
+    if (diff.block == pages.block)
+      apply_to_copies({diff.block, diff.pages & pages.pages, diff.bytes}, std::nullopt);
+  }
+  copies_.mark_stale(pages);
+}
+
 void CombinedPages::add_pages(const PageImage& image) {
   const PageSet pages = image.get_page_set();
   unpin_pages(node_.store, pages);
   write_image(node_.store, Area::cache, image, kAllPages);
   copies_.mark_stale(pages);
-  pages_[pages.block] |= pages.pages;
+  pages_[pages.block].combined |= pages.pages;
   for_each_page(pages.pages, [&](unsigned index) {
     ages_[{pages.block, get_page_bit(index)}] = {node_.barrier_count, node_.barrier_count};
   });
@@ -133,7 +168,9 @@ void CombinedPages::remove_pages(PageSet pages) {
   node_.store.discard_pages(Area::cache, pages);
   // The home does not know that this node has them.
   copies_.mark_stale(pages);
-  if ((pages_.at(pages.block) &= ~pages.pages) == 0) pages_.erase(pages.block);
+  BlockPages& block = pages_.at(pages.block);
+  block.outdated &= ~pages.pages;
+  if ((block.combined &= ~pages.pages) == 0) pages_.erase(pages.block);
 }
 
 void CombinedPages::remove_blocks(BlockId first, BlockId end) {

@@ -14,7 +14,7 @@ namespace tidemark {
 // A home would exchange messages with each of those nodes. Instead, every node keeps a copy of a
 // *combined* page, and its home does not change between barriers. Committed writes travel with lock
 // grants in place of write notices. At a barrier they combine up the tree, and one diff goes down
-// to all copies and the home. The set of combined pages changes only at a barrier, or
+// to the copies in use and the home. The set of combined pages changes only at a barrier, or
 // before the workers resume in a new epoch (see CombinedPageRestorer).
 //
 // Each writer's shard keeps its combined writes for replay until the barrier after the one that
@@ -30,6 +30,10 @@ class CombinedPages final : public BarrierParticipant {
         collected_time_(node.clock.get_time()) {}
 
   PageMask get_pages(BlockId block) const;
+  // The subset that is not outdated; see CombinedPageSubscriptions.
+  PageMask get_current_pages(BlockId block) const;
+  // The pages of a barrier's `diff` whose combining no longer pays.
+  PageMask select_large_writes(const BlockDiff& diff) const;
   // Each PageSet of the result has one page.
   std::vector<PageSet> list_pages() const;
   // The writes since the last barrier that this node knows of.
@@ -47,6 +51,8 @@ class CombinedPages final : public BarrierParticipant {
 
   // Requires that the page cache has no copy of these pages.
   void add_pages(const PageImage& image);
+  // `image` has the contents of outdated pages after the last barrier.
+  void replace_outdated_pages(const PageImage& image);
   // Logs that the local shard `home` has all combined writes up to the last barrier or recovery.
   // Pages that move there may have been combined until then. Their writers still keep those writes,
   // and a recovery would otherwise replay them over newer bytes.
@@ -55,6 +61,10 @@ class CombinedPages final : public BarrierParticipant {
   void remove_blocks(BlockId first, BlockId end);
 
  private:
+  struct BlockPages {
+    PageMask combined = 0;
+    PageMask outdated = 0;
+  };
   struct PageAge {
     uint64_t first_barrier = 0;
     uint64_t last_written_barrier = 0;
@@ -65,6 +75,7 @@ class CombinedPages final : public BarrierParticipant {
   // The subset of `proposed` to combine, within the bound.
   std::vector<PageSet> admit_pages(const std::vector<PageSet>& proposed) const;
   void apply_to_copies(const BlockDiff& diff, std::optional<Rank> local_writer);
+  void record_writes(PageSet pages, PageMask large_pages);
   void remove_pages(PageSet pages);
 
   const NodeEnvironment& node_;
@@ -73,7 +84,7 @@ class CombinedPages final : public BarrierParticipant {
   WorkerCopies& copies_;
   CombiningPolicy policy_;
   std::vector<ShardId> changed_homes_;
-  std::map<BlockId, PageMask> pages_;
+  std::map<BlockId, BlockPages> pages_;
   // Each key has one page. The ages are equal on all nodes, so they expire the same pages.
   std::map<PageSet, PageAge> ages_;
   WriteRuns writes_;

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "protocol/coherence/combined_pages.h"
+#include "protocol/coherence/combined_page_subscriptions.h"
 #include "protocol/coherence/page_cache.h"
 #include "protocol/coherence/page_use_observer.h"
 #include "protocol/commit/sequencer.h"
@@ -16,7 +16,7 @@ class PageServer {
 
   PageServer(const NodeEnvironment& node, ReplicatedLog& log, Sequencer& sequencer,
              WorkerCopies& copies, PageCache& cache, const CombinedPages& combined,
-             PageUseObserver& uses)
+             CombinedPageSubscriptions& subscriptions, PageUseObserver& uses)
       : node_(node),
         replicas_(log.get_replicas()),
         exclusive_(log.get_exclusive_pages()),
@@ -24,6 +24,7 @@ class PageServer {
         copies_(copies),
         cache_(cache),
         combined_(combined),
+        subscriptions_(subscriptions),
         uses_(uses) {}
 
   void fetch_pages(Rank rank, const FetchRequest& request, FetchHandler on_fetched);
@@ -36,6 +37,8 @@ class PageServer {
   void handle_message(NodeId source, const PageReply& reply);
   // Called after pages have moved or become combined.
   void repeat_fetches();
+  // Serves what the open fetches still lack of `block`.
+  void retry_fetches(BlockId block);
   void evict_pages();
 
  private:
@@ -84,6 +87,7 @@ class PageServer {
   WorkerCopies& copies_;
   PageCache& cache_;
   const CombinedPages& combined_;
+  CombinedPageSubscriptions& subscriptions_;
   PageUseObserver& uses_;
   std::map<Rank, PendingFetch> fetches_;
 };

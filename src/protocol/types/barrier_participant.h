@@ -24,6 +24,8 @@ struct BarrierArrive {
   bool has_first_writes = false;
   std::vector<PageSet> proposed_combined_pages;
   WriteRuns combined_writes;
+  // Those of the subtree, under the sender's ID; see CombinedPageSubscriptions.
+  std::map<NodeId, std::vector<PageSet>> subscribed_combined_pages;
   Contributions contributions;
   bool is_snapshot_requested = false;
   // A job cannot resume from a barrier that is final, or across which a lock is held.
@@ -36,8 +38,9 @@ struct BarrierArrive {
   bool is_stop_requested = false;
   size_t count_payload_bytes() const { return proposed_moves.count_bytes(); }
   TIDEMARK_FIELDS(has_waiting_rank, exited_rank, update_counts, proposed_moves, has_first_writes,
-                  proposed_combined_pages, combined_writes, contributions, is_snapshot_requested,
-                  prevents_snapshot, unverified_result, path_uses, is_stop_requested)
+                  proposed_combined_pages, combined_writes, subscribed_combined_pages,
+                  contributions, is_snapshot_requested, prevents_snapshot, unverified_result,
+                  path_uses, is_stop_requested)
 };
 
 // Also commits the moves of a preceding MigrationPrepare.
@@ -46,12 +49,14 @@ struct BarrierRelease {
   // Separates the Lamport times of the commits before the barrier from those after it.
   uint64_t lamport_time = 0;
   std::vector<HomeDiff> combined_diffs;
+  // The other combined pages that have changed. No node of the subtree subscribes to them.
+  std::vector<PageSet> withheld_combined_pages;
   std::vector<PageImage> new_combined_pages;
   BarrierResults results;
   bool starts_snapshot = false;
   bool stops_job = false;
-  TIDEMARK_FIELDS(update_counts, lamport_time, combined_diffs, new_combined_pages, results,
-                  starts_snapshot, stops_job)
+  TIDEMARK_FIELDS(update_counts, lamport_time, combined_diffs, withheld_combined_pages,
+                  new_combined_pages, results, starts_snapshot, stops_job)
 };
 
 // The lesser of two optional ranks, ignoring absent ones.

@@ -45,10 +45,23 @@ std::vector<Operation> generate_hot_page_step(uint64_t rank, uint64_t worker_cou
           {Opcode::barrier}};
 }
 
+// Each counter has two time levels.
+std::vector<Operation> generate_counter_step(uint64_t rank, uint64_t worker_count, uint64_t step) {
+  const auto get_cell = [&](uint64_t owner, uint64_t level) {
+    constexpr size_t kLevelSize = 32;
+    return Cell{.offset = (owner % worker_count * 2 + level % 2) * kLevelSize};
+  };
+  constexpr uint64_t kEveryByte = 0x0101010101010101;
+  return {{Opcode::verify, get_cell(rank + 1, step - 1), (step - 1) * kEveryByte},
+          {Opcode::write, get_cell(rank, step), step * kEveryByte},
+          {Opcode::barrier}};
+}
+
 std::vector<Operation> generate_step(Workload workload, uint64_t rank, uint64_t worker_count,
                                      uint64_t step) {
   if (workload == Workload::barrier) return {{Opcode::barrier}};
   if (workload == Workload::hot_page) return generate_hot_page_step(rank, worker_count, step);
+  if (workload == Workload::counters) return generate_counter_step(rank, worker_count, step);
   return generate_stencil_step(rank, worker_count, step,
                                workload == Workload::shifted_stencil ? worker_count / 2 : 0);
 }
@@ -84,7 +97,8 @@ const std::map<std::string, Workload>& get_workloads_by_name() {
       {"barrier", Workload::barrier},
       {"stencil", Workload::stencil},
       {"shifted-stencil", Workload::shifted_stencil},
-      {"hot-page", Workload::hot_page}};
+      {"hot-page", Workload::hot_page},
+      {"counters", Workload::counters}};
   return workloads;
 }
 

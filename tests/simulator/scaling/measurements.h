@@ -17,6 +17,9 @@ enum class Workload : uint8_t {
   shifted_stencil,
   // Every rank reads and writes one page, and waits at the barrier.
   hot_page,
+  // Every rank writes its counter, reads the next one, and waits at the barrier. 64 counters share
+  // a page.
+  counters,
 };
 
 struct Distribution {
