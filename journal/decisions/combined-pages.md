@@ -91,3 +91,27 @@ The broadcast fits the busiest node's excess, which is about 100 bytes per count
 workers and 400 kB with 4,000. It is bounded by the fan-out times 32 pages, about 1 MB per barrier, and
 was left alone. Sending a subtree only the pages that it uses would need a subscription per page, and a
 fetch from the frozen home for each new user.
+
+## Subscriptions
+
+The tree's fan-out later rose from 8 to 32, which made that broadcast four times as large. With 4,000 workers, the root and each inner node would send
+about 1.8 MB per barrier (computed from 14 bytes per counter), on links of 57 to 200 MB/s.
+
+| Option | Verdict |
+|---|---|
+| A smaller fan-out for large releases | Not built: each level adds a hop, and hops dominate on real machines |
+| Send the unused diffs after the release | Not built: the same bytes, on the core that computes |
+| Send a subtree the pages that its workers hold now | Not built: a page that all nodes read every tenth step would cost its home a fetch per node each time |
+| The same, but a node stays subscribed while the page is combined | Chosen. A home serves each node about once |
+
+A node withholds diffs only if it would otherwise send more than 128 KiB, so small jobs are unchanged. A late user takes the home's contents of the last barrier,
+and applies the writes that grants have brought since. Without that last step, `LateUserFetchesAWithheldPageAndKeepsTheWritesOfItsGrant` reads an old value.
+
+Bytes that the busiest node sends and receives per step, from `tidemark-simulate-scaling --workloads counters`, which is deterministic:
+
+| Nodes | Before | After | Median node, before | After |
+|---|---|---|---|---|
+| 256 | 151,838 | 117,319 | 4,885 | 2,813 |
+| 1,000 | 567,070 | 141,157 | 17,117 | 2,873 |
+
+The simulator passed 12,000 seeds, of which about 1,200 fetched a withheld page. The gain in time was not measured alone. The root still receives and merges every counter.
