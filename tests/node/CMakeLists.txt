@@ -10,7 +10,7 @@ target_link_libraries(node_test_appender PRIVATE tidemark)
 
 add_library(node_fault_library MODULE fault_library/fallocate.cpp)
 
-tidemark_add_tests(node tidemark_node tidemark_test_harness PkgConfig::NODE_TEST_NETCDF)
+tidemark_add_tests(node tidemark_node tidemark_worker_memory tidemark_test_harness PkgConfig::NODE_TEST_NETCDF)
 add_dependencies(node_tests node_test_worker node_test_writer node_test_appender node_fault_library)
 target_compile_definitions(
   node_tests PRIVATE NODE_TEST_WORKER="$<TARGET_FILE:node_test_worker>"

@@ -25,7 +25,8 @@ DeferredCopies::Decision DeferredCopies::record_commit(
   discard_pages({pages.block, decision.copied_pages});
   block.view = view;
   block.deferred_pages |= preserved_pages;
-  block.outdated_images = {preserved_pages, record->removal_count};
+  // Without before-images to remove, the worker's next ones have the same removal count.
+  block.outdated_images = {preserved_pages & record->saved_pages, record->removal_count};
   block.commit_count = std::min(block.commit_count + 1, kMaxFreeingCommitCount);
   if (block.commit_count < block.freeing_commit_count) return decision;
   return {decision.copied_pages,
