@@ -7,6 +7,7 @@
 #include "channel/unnamed_file.h"
 #include "common/files.h"
 #include "node/checkpoints/checkpoint_store.h"
+#include "node/checkpoints/chunked_file.h"
 #include "restart/image/image_format.h"
 #include "support/process.h"
 
@@ -128,6 +129,37 @@ TEST_F(SharedChunks, LibraryIsStoredAndSentOnce) {
     EXPECT_TRUE(read_image(*store, ShardId{1}) == images[1]);
     EXPECT_EQ(store->count_bytes(), images[1].size());
   }
+}
+
+TEST_F(SharedChunks, MappedAccessFindsTheLibraryInThePoolAfterTheCheckpointIsRetired) {
+  adopt_image(ShardId{0}, create_image(library_, kPrivateSize));
+  ReplayFiles files;
+  bool is_open = false;
+  const auto store_files = [&](ReplayFiles opened) {
+    files = std::move(opened);
+    is_open = true;
+  };
+  primary_.open_replay_files(ShardId{0}, kCheckpoint, store_files, CheckpointAccess::mapped);
+  run_until(is_open);
+  // This library would take the offsets of released chunks.
+  primary_.retain_checkpoints(ShardId{0}, {});
+  adopt_image(ShardId{1}, create_image(create_random_text(kLibrarySize, 2), kPrivateSize));
+  read_image(primary_, ShardId{1});
+
+  EXPECT_THROW(read_image_index(files.checkpoint.get(), 0), std::runtime_error);
+  const std::vector<ImageExtent> extents =
+      read_image_index(files.checkpoint.get(), 0, 0, ImageCheck::structure).regions.at(1).extents;
+  const std::string table = read_text(files.external_chunks->table);
+  ASSERT_EQ(table.size(), extents.size() * sizeof(ExternalExtent));
+  const std::string pool = read_text(files.external_chunks->pool_file);
+  std::string library;
+  for (size_t index = 0; index < extents.size(); ++index) {
+    ExternalExtent external;
+    std::memcpy(static_cast<void*>(&external), &table[index * sizeof external], sizeof external);
+    EXPECT_EQ(external.file_offset, extents[index].file_offset);
+    library += pool.substr(external.external_offset, extents[index].range.size());
+  }
+  EXPECT_TRUE(library == library_);
 }
 
 TEST_F(SharedChunks, ChangedLibraryKeepsItsOwnContents) {

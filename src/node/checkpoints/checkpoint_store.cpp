@@ -392,16 +392,24 @@ std::string CheckpointStore::get_error(ShardId shard) const {
 }
 
 void CheckpointStore::open_replay_files(ShardId shard, CheckpointId checkpoint,
-                                        std::function<void(ReplayFiles)> on_opened) {
+                                        std::function<void(ReplayFiles)> on_opened,
+                                        CheckpointAccess access) {
   write_inputs(shard, {});
   const StoredCheckpoint stored = shards_.at(shard).checkpoints.at(checkpoint);
   opening_callbacks_.push_back(std::move(on_opened));
-  post_task([this, stored, directory = options_.directory, shard_error = get_error(shard)] {
+  post_task([this, stored, access, pool = chunk_pool_, shard_error = get_error(shard)] {
     ReplayFiles files{.error = stored.is_incomplete ? shard_error : stored.files->error};
     try {
       if (files.error.empty()) {
-        files = {stored.files->checkpoint.open_complete_file(stored.size, directory),
-                 stored.files->open_log(), stored.size, stored.log_size, stored.longest_input_gap};
+        ChunkedFile& image = stored.files->checkpoint;
+        const bool is_mapped = access == CheckpointAccess::mapped;
+        files = {is_mapped ? image.get_file().open_again()
+                           : image.open_complete_file(stored.size, pool->get_directory()),
+                 stored.files->open_log(),
+                 stored.size,
+                 stored.log_size,
+                 stored.longest_input_gap,
+                 is_mapped ? std::make_shared<ExternalChunks>(image.open_chunks(*pool)) : nullptr};
       }
     } catch (const std::exception& error) {
       files.error = error.what();

@@ -11,6 +11,7 @@
 namespace tidemark {
 
 class ChunkPool;
+struct ExternalChunks;
 
 // What a replay reads. Each descriptor is read-only and has its own offset.
 struct ReplayFiles {
@@ -22,6 +23,8 @@ struct ReplayFiles {
   uint64_t log_size = 0;
   // The longest time from a commit of this log to an input of the next interval.
   std::chrono::steady_clock::duration longest_input_gap{};
+  // Only under CheckpointAccess::mapped. `checkpoint` then has holes.
+  std::shared_ptr<const ExternalChunks> external_chunks;
   // If it is not empty, the other members are unset.
   std::string error;
 };
@@ -79,7 +82,8 @@ class CheckpointStore {
 
   // Calls `on_opened` in any case.
   void open_replay_files(ShardId shard, CheckpointId checkpoint,
-                         std::function<void(ReplayFiles)> on_opened);
+                         std::function<void(ReplayFiles)> on_opened,
+                         CheckpointAccess access = CheckpointAccess::verified);
   // Closes a file in the background, because freeing a large one blocks.
   void release_file(FileDescriptor file);
   // The size of all files.

@@ -39,6 +39,8 @@ class ChunkPool : public std::enable_shared_from_this<ChunkPool> {
     Bytes read_bytes(uint64_t offset, size_t size) const {
       return pool_->file_.read_cached(offset_ + offset, size);
     }
+    // In the file of open_file(). It is a multiple of the page size.
+    uint64_t get_offset() const { return offset_; }
 
    private:
     const std::shared_ptr<ChunkPool> pool_;
@@ -52,6 +54,9 @@ class ChunkPool : public std::enable_shared_from_this<ChunkPool> {
   std::shared_ptr<const Chunk> find_chunk(const ChunkKey& key);
   // `key` is that of `contents`. Returns null if the pool lacks them, and cannot write them.
   std::shared_ptr<const Chunk> add_chunk(const ChunkKey& key, const Bytes& contents);
+
+  // Requires a chunk.
+  FileDescriptor open_file() const { return file_.open_again(); }
 
   const std::string& get_directory() const { return directory_; }
   // Thread-safe.

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "channel/unnamed_file.h"
+#include "common/files.h"
 #include "restart/image/image_format.h"
 
 namespace tidemark {
@@ -181,6 +182,19 @@ FileDescriptor ChunkedFile::open_complete_file(uint64_t size, const std::string&
     return copy.open_again();
   }
   return file_.open_again();
+}
+
+ExternalChunks ChunkedFile::open_chunks(const ChunkPool& pool) const {
+  ExternalChunks result{create_memory_file("tidemark-chunk-table", 0)};
+  std::vector<ExternalExtent> table;
+  for (const auto& [offset, extent] : extents_) {
+    if (!extent.chunk) continue;
+    table.push_back({offset, extent.chunk->get_offset()});
+    result.chunks.push_back(extent.chunk);
+  }
+  write_bytes(result.table.get(), std::as_bytes(std::span(table)), "the table of chunks");
+  if (!table.empty()) result.pool_file = pool.open_file();
+  return result;
 }
 
 }  // namespace tidemark

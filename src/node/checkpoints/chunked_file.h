@@ -21,6 +21,14 @@ struct ChunkedPart {
   TIDEMARK_FIELDS(pieces)
 };
 
+// What a process needs to read a ChunkedFile with its holes; see kExternalDataVariable.
+struct ExternalChunks {
+  FileDescriptor table;
+  FileDescriptor pool_file;
+  // They keep the pool from overwriting what the process has mapped.
+  std::vector<std::shared_ptr<const ChunkPool::Chunk>> chunks;
+};
+
 // The file of a checkpoint, with holes in the place of the chunks that a ChunkPool has. Only the
 // disk thread may use it, except where noted. The functions throw std::exception.
 class ChunkedFile {
@@ -39,6 +47,7 @@ class ChunkedFile {
   bool store_part(ChunkPool& pool, const ChunkedPart& part);
   // Returns a read-only descriptor of the first `size` bytes, without holes.
   FileDescriptor open_complete_file(uint64_t size, const std::string& directory);
+  ExternalChunks open_chunks(const ChunkPool& pool) const;
 
   // Thread-safe.
   uint64_t count_hole_bytes() const { return hole_bytes_; }

@@ -27,6 +27,7 @@ void DetachedReplay::start_process(ReplayFiles files) try {
   // it does before that, such as truncating a file in a wrapper.
   SubprocessOptions options{.command = {get_trial_program()}};
   add_replay_files(options, files);
+  external_chunks_ = files.external_chunks;
   process_ = context_.launcher.start_process(std::move(options), *channel_,
                                              std::bind_front(&DetachedReplay::handle_exit, this));
   channel_->close_worker_descriptors();

@@ -40,6 +40,8 @@ class DetachedReplay {
   std::vector<PageImage> pages_;
   std::optional<ReplayWatchdog> watchdog_;
   std::unique_ptr<NodeChannel> channel_;
+  // The process may map them.
+  std::shared_ptr<const ExternalChunks> external_chunks_;
   std::shared_ptr<void> process_;
   // Set once the process has ended, whose last reports may still be in the channel.
   std::optional<int> wait_status_;

@@ -199,11 +199,12 @@ std::shared_ptr<void> ReplayService::start_process(const ReplayPlan& plan, Repla
         protocol_.run_continuation([&] { on_finished(std::move(outcome)); });
       });
   detached_replays_.push_back(replay);
-  store_.open_replay_files(plan.shard, plan.checkpoint,
-                           [weak_replay = std::weak_ptr(replay)](ReplayFiles files) {
-                             if (const auto live = weak_replay.lock())
-                               live->start_process(std::move(files));
-                           });
+  store_.open_replay_files(
+      plan.shard, plan.checkpoint,
+      [weak_replay = std::weak_ptr(replay)](ReplayFiles files) {
+        if (const auto live = weak_replay.lock()) live->start_process(std::move(files));
+      },
+      plan.access);
   return replay;
 }
 

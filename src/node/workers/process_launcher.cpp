@@ -1,8 +1,11 @@
 #include "node/workers/process_launcher.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <csignal>
+
+#include "node/checkpoints/chunked_file.h"
 
 namespace tidemark {
 
@@ -36,6 +39,13 @@ void add_replay_files(SubprocessOptions& options, const ReplayFiles& files) {
   options.environment.push_back(
       fmt::format("{}={}", kCheckpointSizeVariable, files.checkpoint_size));
   options.blocked_signals = get_signals_blocked_for_restore();
+  if (!files.external_chunks) return;
+  std::vector descriptors{files.external_chunks->table.get(),
+                          files.external_chunks->pool_file.get()};
+  std::erase(descriptors, -1);
+  for (const int descriptor : descriptors) options.descriptors.emplace(descriptor, descriptor);
+  options.environment.push_back(
+      fmt::format("{}={}", kExternalDataVariable, fmt::join(descriptors, ",")));
 }
 
 }  // namespace tidemark

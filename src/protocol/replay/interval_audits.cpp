@@ -8,6 +8,10 @@ namespace {
 // After the first two audits, they repeat at most one in this many commits.
 constexpr uint64_t kAuditedCommitDivisor = 32;
 
+ReplayPlan plan_audit(ShardId shard, CheckpointId checkpoint, uint64_t commit_count) {
+  return {shard, checkpoint, commit_count, {}, CheckpointAccess::mapped};
+}
+
 }  // namespace
 
 void IntervalAudits::audit_open_interval(Rank rank, std::function<void(Audited)> on_finished) {
@@ -19,7 +23,7 @@ void IntervalAudits::audit_open_interval(Rank rank, std::function<void(Audited)>
   const uint64_t commit_count =
       to_index(log_.get_replicas().get_record(rank).interval) - to_index(checkpoint->interval) + 1;
   open_interval_replays_[rank] = node_.replay_host->start_detached_replay(
-      {shard, checkpoint->id, commit_count}, {},
+      plan_audit(shard, checkpoint->id, commit_count), {},
       [this, rank, on_finished = std::move(on_finished)](const ReplayOutcome& outcome) {
         if (outcome.error.empty()) {
           // The backup's audit of several commits follows.
@@ -100,7 +104,7 @@ void IntervalAudits::handle_message(NodeId source, const IntervalAuditRequest& r
     return node_.send_message(source, IntervalAuditResult{shard, /*has_run=*/false});
   }
   replays_[shard] = node_.replay_host->start_detached_replay(
-      {shard, request.checkpoint, request.commit_count}, {},
+      plan_audit(shard, request.checkpoint, request.commit_count), {},
       [this, source, shard](const ReplayOutcome& outcome) {
         node_.send_message(source, IntervalAuditResult{shard, /*has_run=*/true, outcome.error});
         replays_.erase(ShardId{shard});

@@ -34,7 +34,8 @@ void discard_file_size_signal() {
 
 class ImageReader {
  public:
-  ImageReader(int descriptor, uint64_t offset) : descriptor_(descriptor), offset_(offset) {}
+  ImageReader(int descriptor, uint64_t offset, ImageCheck check)
+      : descriptor_(descriptor), offset_(offset), check_(check) {}
 
   ImageIndex read_index(uint64_t end_offset) {
     do {
@@ -58,7 +59,8 @@ class ImageReader {
       ImageRecord record;
       read_bytes(&record, sizeof record);
       if (record.kind == Kind::end) {
-        require_condition(record.address == checksum && record.size == 0 && record.protection == 0,
+        require_condition((record.address == checksum || check_ == ImageCheck::structure) &&
+                              record.size == 0 && record.protection == 0,
                           "the checksum differs");
         return;
       }
@@ -114,7 +116,8 @@ class ImageReader {
 
   void read_extent(AddressRange range) {
     add_extent({range, offset_});
-    read_bytes(buffer_.data(), range.size());
+    if (check_ == ImageCheck::checksum) return read_bytes(buffer_.data(), range.size());
+    offset_ += range.size();
   }
 
   void copy_previous_extents(AddressRange range) {
@@ -133,6 +136,7 @@ class ImageReader {
   XXH3_state_t checksum_;
   int descriptor_;
   uint64_t offset_;
+  ImageCheck check_;
   std::vector<std::byte> buffer_{kMaxDataRecordSize};
   ImageIndex index_;
   std::vector<ImageExtent> previous_extents_;
@@ -273,8 +277,9 @@ void ImageWriter::flush_buffer() {
   buffer_size_ = 0;
 }
 
-ImageIndex read_image_index(int descriptor, uint64_t offset, uint64_t end_offset) {
-  return ImageReader(descriptor, offset).read_index(end_offset);
+ImageIndex read_image_index(int descriptor, uint64_t offset, uint64_t end_offset,
+                            ImageCheck check) {
+  return ImageReader(descriptor, offset, check).read_index(end_offset);
 }
 
 }  // namespace tidemark

@@ -125,9 +125,29 @@ struct ImageIndex {
   std::vector<ImageRegion> regions;
 };
 
-// Reads and verifies the whole image at `offset`. The regions of the result are aligned, ascending,
+// The data of a record that is a hole in the image's file, and page-aligned in another file.
+struct ExternalExtent {
+  uint64_t file_offset = 0;
+  uint64_t external_offset = 0;
+};
+
+struct ExternalData {
+  // It is negative without extents.
+  int descriptor = -1;
+  // In ascending order of file_offset.
+  std::vector<ExternalExtent> extents;
+};
+
+enum class ImageCheck {
+  checksum,
+  // Reads only the records, and none of their data.
+  structure,
+};
+
+// Reads and verifies the image at `offset`. The regions of the result are aligned, ascending,
 // disjoint and outside kLibraryMappingRange, and contain their extents. If increments that begin
 // before `end_offset` follow it, the result is the last one's. Throws std::runtime_error.
-ImageIndex read_image_index(int descriptor, uint64_t offset, uint64_t end_offset = 0);
+ImageIndex read_image_index(int descriptor, uint64_t offset, uint64_t end_offset = 0,
+                            ImageCheck check = ImageCheck::checksum);
 
 }  // namespace tidemark

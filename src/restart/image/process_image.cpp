@@ -127,16 +127,18 @@ std::optional<uint64_t> read_image_label(int descriptor) {
   return is_image ? std::optional(header.label) : std::nullopt;
 }
 
-void restore_image(int descriptor, uint64_t offset, std::string_view message, uint64_t end_offset) {
+void restore_image(int descriptor, uint64_t offset, std::string_view message, uint64_t end_offset,
+                   const std::optional<ExternalData>& external) {
   if (const size_t thread_count = count_threads(); thread_count != 1) {
     throw std::runtime_error(
         fmt::format("a process with {} threads cannot restore an image", thread_count));
   }
-  const ImageIndex index = read_image_index(descriptor, offset, end_offset);
+  const ImageIndex index = read_image_index(
+      descriptor, offset, end_offset, external ? ImageCheck::structure : ImageCheck::checksum);
   check_image_processor(std::as_bytes(std::span(&index.header, 1)));
   locate_restartable_sequences();
   raise_soft_limits();
-  replace_memory(descriptor, index, message);
+  replace_memory(descriptor, index, message, external.value_or(ExternalData{}));
 }
 
 void restore_timer_deadlines() { image_state->kernel_state.restore_timer_deadlines(); }

@@ -90,9 +90,11 @@ std::optional<uint64_t> read_image_label(int descriptor);
 // and all mappings disappear.
 // The process must have one thread (see count_threads()), no POSIX timer and no call filter.
 // Throws std::runtime_error, with the process unchanged, if the image is corrupt or this processor
-// is incompatible.
+// is incompatible. With `external`, it maps that data instead of copying it, and verifies no
+// checksum.
 [[noreturn]] void restore_image(int descriptor, uint64_t offset, std::string_view message,
-                                uint64_t end_offset = 0);
+                                uint64_t end_offset = 0,
+                                const std::optional<ExternalData>& external = std::nullopt);
 
 // Throws std::runtime_error if `first_bytes` begin with an image that this processor cannot run.
 // Any process may call it.

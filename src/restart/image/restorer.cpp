@@ -53,6 +53,8 @@ constexpr std::string_view kFailureMessage =
     "tidemark: restoring the memory of the process image failed (see ulimit -v, ulimit -d, "
     "vm.max_map_count and vm.overcommit_memory)\n";
 constexpr long kEnterImage = -1;
+// Smaller external extents are copied, which bounds the number of mappings.
+constexpr size_t kMinMappedSize = size_t{64} << 10;
 
 struct Step {
   long number;
@@ -61,10 +63,19 @@ struct Step {
 };
 static_assert(sizeof(Step) == 64);
 
+// A file system may have the option noexec.
+bool can_map_code(int descriptor) {
+  void* const address = ::mmap(nullptr, kImagePageSize, PROT_EXEC, MAP_PRIVATE, descriptor, 0);
+  return address != MAP_FAILED && ::munmap(address, kImagePageSize) == 0;
+}
+
 // Appends objects to the restorer's mapping.
 class RestorerBuilder {
  public:
-  explicit RestorerBuilder(std::byte* position) : position_(position) {}
+  RestorerBuilder(std::byte* position, const ExternalData& external)
+      : position_(position),
+        external_(external),
+        can_map_external_(!external.extents.empty() && can_map_code(external.descriptor)) {}
 
   std::string_view add_text(std::string_view text) {
     char* const copy = reinterpret_cast<char*>(position_);
@@ -92,17 +103,31 @@ class RestorerBuilder {
         range.begin, SYS_mmap, range.begin, range.size(), initial_protection,
         MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED | MAP_NORESERVE | (is_stack ? MAP_GROWSDOWN : 0),
         -1, 0);
-    for (const ImageExtent& extent : extents) {
-      add_step(extent.range.size(), SYS_pread64, descriptor, extent.range.begin,
-               extent.range.size(), extent.file_offset);
-    }
+    for (const ImageExtent& extent : extents) add_extent(descriptor, extent, protection);
     if (protection != initial_protection) {
       add_step(0, SYS_mprotect, range.begin, range.size(), protection);
     }
   }
 
  private:
+  void add_extent(int descriptor, const ImageExtent& extent, int protection) {
+    const auto [range, file_offset] = extent;
+    const auto external =
+        std::ranges::lower_bound(external_.extents, file_offset, {}, &ExternalExtent::file_offset);
+    if (external == external_.extents.end() || external->file_offset != file_offset) {
+      add_step(range.size(), SYS_pread64, descriptor, range.begin, range.size(), file_offset);
+    } else if (can_map_external_ && range.size() >= kMinMappedSize) {
+      add_step(range.begin, SYS_mmap, range.begin, range.size(), protection,
+               MAP_PRIVATE | MAP_FIXED, external_.descriptor, external->external_offset);
+    } else {
+      add_step(range.size(), SYS_pread64, external_.descriptor, range.begin, range.size(),
+               external->external_offset);
+    }
+  }
+
   std::byte* position_;
+  const ExternalData& external_;
+  const bool can_map_external_;
 };
 
 size_t get_restorer_size(const ImageIndex& index, std::string_view message) {
@@ -115,7 +140,8 @@ size_t get_restorer_size(const ImageIndex& index, std::string_view message) {
 
 }  // namespace
 
-void replace_memory(int descriptor, const ImageIndex& index, std::string_view message) {
+void replace_memory(int descriptor, const ImageIndex& index, std::string_view message,
+                    const ExternalData& external) {
   const size_t size = get_restorer_size(index, message);
   const AddressRange range{kLibraryMappingRange.end - size, kLibraryMappingRange.end};
   const Mapping mapping(size, PROT_READ | PROT_WRITE,
@@ -125,7 +151,7 @@ void replace_memory(int descriptor, const ImageIndex& index, std::string_view me
   check_system_call(::mprotect(mapping.data(), kImagePageSize, PROT_READ | PROT_EXEC),
                     "making the restorer executable");
 
-  RestorerBuilder builder(mapping.data() + kImagePageSize);
+  RestorerBuilder builder(mapping.data() + kImagePageSize, external);
   const RestorerResult* const result =
       builder.add_object(RestorerResult{range, builder.add_text(message)});
   const std::string_view failure = builder.add_text(kFailureMessage);
@@ -135,6 +161,7 @@ void replace_memory(int descriptor, const ImageIndex& index, std::string_view me
   const Step* const steps = builder.add_step(0, SYS_munmap, 0, range.begin);
   builder.add_step(0, SYS_munmap, range.end, kUserAddressEnd - range.end);
   for (const ImageRegion& region : index.regions) builder.add_region(descriptor, region);
+  if (external.descriptor >= 0) builder.add_step(0, SYS_close, external.descriptor);
   builder.add_step(0, SYS_arch_prctl, ARCH_SET_FS, index.header.thread_pointer);
   builder.add_step(0, kEnterImage, result, index.header.entry_address, index.header.stack_pointer);
 

@@ -18,8 +18,9 @@ struct RestorerResult {
 };
 
 // Blocks all signals, and continues at the image's entry. Throws std::system_error only while the
-// process is unchanged.
-[[noreturn]] void replace_memory(int descriptor, const ImageIndex& index, std::string_view message);
+// process is unchanged. It closes the descriptor of `external`.
+[[noreturn]] void replace_memory(int descriptor, const ImageIndex& index, std::string_view message,
+                                 const ExternalData& external);
 
 // Ends the process with a message if `result`, of a raw system call, is an error.
 void check_restore_step(long result, std::string_view operation);

@@ -20,7 +20,9 @@ SaveResult save_image(int, AddressRange, const ImageOptions&) { return {.message
 uint64_t measure_image(AddressRange) { return 0; }
 void set_image_label(uint64_t) {}
 std::optional<uint64_t> read_image_label(int) { return std::nullopt; }
-void restore_image(int, uint64_t, std::string_view, uint64_t) { throw std::runtime_error(kReason); }
+void restore_image(int, uint64_t, std::string_view, uint64_t, const std::optional<ExternalData>&) {
+  throw std::runtime_error(kReason);
+}
 #ifndef __x86_64__
 void check_image_processor(std::span<const std::byte>) {}
 #endif
