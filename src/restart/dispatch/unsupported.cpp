@@ -50,6 +50,7 @@ std::optional<std::string> get_unreplayable_reason() { return kReason; }
 std::optional<std::string> find_unreproducible_event() { return kReason; }
 void check_other_threads(ThreadRule) {}
 void prepare_threads(bool, unsigned) {}
+unsigned get_team_core_count() { return 1; }
 bool take_region_activity() { return false; }
 bool has_region_activity() { return false; }
 unsigned get_passed_audit_count() { return 0; }

@@ -9,6 +9,8 @@ namespace tidemark {
 // is not possible, the runtime's threads are like any others. `core_count` is the worker's share of
 // the cores. It does nothing without a call filter, or in a restored process.
 void prepare_openmp_runtime(bool is_ordered, unsigned core_count);
+// The `core_count` of the rank's first process if its regions are deterministic, and otherwise 1.
+unsigned get_team_core_count();
 // Returns whether several threads have run a deterministic region since the last call. Only an
 // audit can show that they have no data race.
 bool take_region_activity();

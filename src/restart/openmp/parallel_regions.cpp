@@ -291,6 +291,8 @@ void resume_ordered_regions() {
 
 bool is_on_pool_thread() { return role.original_id != 0; }
 
+unsigned get_team_core_count() { return std::max(pool.core_count, 1U); }
+
 bool take_region_activity() { return pool.has_activity.exchange(false); }
 
 bool has_region_activity() { return pool.has_activity; }
