@@ -1,4 +1,4 @@
-#include "node/runtime/idle_poller.h"
+#include "node/workers/idle_poller.h"
 
 #include <gtest/gtest.h>
 #include <sched.h>
@@ -51,7 +51,8 @@ TEST(IdlePoller, SleepsWithoutRequests) {
 
 TEST(IdlePoller, DefaultsToCoresThatOneNodesWorkersFill) {
   const uint32_t core_count = count_usable_cores();
-  EXPECT_EQ(list_polled_cores(create_options({0, 1}, core_count)).size(), core_count);
+  EXPECT_EQ(list_polled_cores(create_options({0, 1}, core_count)).size(),
+            core_count > 1 ? core_count : 0);
   EXPECT_TRUE(list_polled_cores(create_options({0, 0}, core_count)).empty());
   EXPECT_TRUE(list_polled_cores(create_options({0}, core_count)).empty());
   if (core_count > 1) {

@@ -7,7 +7,6 @@
 #include "node/pages/shared_page_store.h"
 #include "node/replay/replay_service.h"
 #include "node/runtime/drain_service.h"
-#include "node/runtime/idle_poller.h"
 #include "node/runtime/membership_thread.h"
 #include "node/runtime/node.h"
 #include "node/runtime/outage_monitor.h"
@@ -115,7 +114,6 @@ class NodeRuntime final : private NodeHost {
   NodeMetrics& metrics_;
   Profiler& profiler_;
   const HostShare share_;
-  IdlePoller idle_poller_{list_polled_cores(options_), std::chrono::seconds(1)};
   const Member self_;
   asio::io_context io_context_{1};
   SharedPageStore store_;

@@ -119,8 +119,10 @@ std::vector<int> list_polled_cores(const NodeOptions& options) {
   // Polling would otherwise use cores, or a container's quota, that the job has not asked for.
   const bool fills_own_cores =
       share.node_count == 1 && share.workers_per_node >= share.cores_per_node;
+  // Machines of one core paused when they polled; see journal/decisions/idle-polling.md.
+  const bool can_gain = options.addresses.size() > 1 && share.cores_per_node > 1;
   const bool is_polling = options.polling_policy == PollingPolicy::automatic
-                              ? fills_own_cores && options.addresses.size() > 1
+                              ? fills_own_cores && can_gain
                               : options.polling_policy == PollingPolicy::always;
   return is_polling ? list_usable_cores() : std::vector<int>{};
 }

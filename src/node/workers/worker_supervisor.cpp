@@ -194,6 +194,7 @@ void WorkerSupervisor::handle_deferred_events(Rank rank) {
 }
 
 void WorkerSupervisor::handle_request(Rank rank, WorkerRequest request) {
+  idle_poller_.record_request();
   WorkerStreams& streams = *workers_.at(rank).streams;
   if (streams.has_read_other_input()) return;
   if (const auto usage = streams.record_request(request))

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "node/checkpoints/checkpoint_store.h"
+#include "node/workers/idle_poller.h"
 #include "node/workers/move_requirements.h"
 #include "node/workers/node_metrics.h"
 #include "node/workers/process_fence.h"
@@ -219,6 +220,8 @@ class WorkerSupervisor {
   OutputForwarder& output_;
   NodeMetrics& metrics_;
   Handlers handlers_;
+  // Its threads end after the workers, which would leave them no time.
+  IdlePoller idle_poller_{list_polled_cores(options_), std::chrono::seconds(1)};
   std::map<Rank, Worker> workers_;
   ProcessFence fence_;
   std::set<Rank> unfenced_ranks_;

@@ -1,4 +1,4 @@
-#include "node/runtime/idle_poller.h"
+#include "node/workers/idle_poller.h"
 
 #include <hwy/cache_control.h>
 #include <sched.h>
