@@ -13,6 +13,21 @@ namespace {
 constexpr std::chrono::seconds kSilentHostTimeout{3};
 constexpr std::chrono::milliseconds kStartTimeoutPerMember{250};
 constexpr std::chrono::milliseconds kStartPollInterval{10};
+// The exchanges of a survey with more nodes delay each other, so some time out.
+constexpr size_t kMaxSingleAttemptNodeCount = 32;
+constexpr unsigned kMaxSurveyAttemptCount = 4;
+
+// Only a survey that all nodes answer counts, so one timeout would otherwise repeat all exchanges.
+StatusMap collect_statuses(Discovery& discovery, std::vector<NodeId> nodes) {
+  const unsigned attempt_count =
+      nodes.size() > kMaxSingleAttemptNodeCount ? kMaxSurveyAttemptCount : 1;
+  StatusMap statuses;
+  for (unsigned attempt = 0; attempt < attempt_count && !nodes.empty(); ++attempt) {
+    statuses.merge(discovery.exchange_statuses(nodes));
+    std::erase_if(nodes, [&](NodeId node) { return statuses.contains(node); });
+  }
+  return statuses;
+}
 
 }  // namespace
 
@@ -54,7 +69,7 @@ std::string Bootstrap::advance_bootstrap() {
 }
 
 std::optional<std::string> Bootstrap::survey_nodes(std::vector<NodeId> nodes) {
-  const StatusMap statuses = discovery_.exchange_statuses(nodes);
+  const StatusMap statuses = collect_statuses(discovery_, nodes);
   for (const auto& [node, status] : statuses) {
     if (!status.is_fresh()) {
       pending_nodes_ = {node};
