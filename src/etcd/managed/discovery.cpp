@@ -7,7 +7,6 @@
 #include <future>
 #include <list>
 #include <nlohmann/json.hpp>
-#include <random>
 #include <thread>
 
 #include "etcd/managed/connect_proxy.h"
@@ -39,7 +38,6 @@ constexpr size_t kBatchSize = 256;
 constexpr milliseconds kMinGossipInterval{50};
 constexpr milliseconds kMaxGossipIntervalWithoutView{500};
 constexpr milliseconds kMaxGossipInterval{5000};
-constexpr size_t kGossipFanout = 2;
 // A member that is starting refuses connections too.
 constexpr unsigned kBlockedPortFailureCount = 3;
 constexpr std::chrono::seconds kBlockedPortDuration{7};
@@ -216,10 +214,10 @@ struct Discovery::Implementation {
     gossip_timer.expires_after(delay);
     gossip_timer.async_wait([this](asio::error_code error) {
       if (error) return;
-      std::vector<NodeId> peers = layout.get_nodes();
-      std::erase(peers, layout.get_self());
-      for (const NodeId peer : sample_nodes(peers, kGossipFanout)) {
-        start_exchange(peer, [](const std::optional<NodeStatus>&) {});
+      for (const NodeId peer : gossip_peers.select_peers()) {
+        start_exchange(peer, [this, peer](const std::optional<NodeStatus>& status) {
+          if (!status) gossip_peers.replace_peer(peer);
+        });
       }
       schedule_gossip(gossip_interval);
       const bool has_view = state.get_status().view.is_known();
@@ -231,6 +229,7 @@ struct Discovery::Implementation {
   const ClusterLayout& layout;
   const transport::TlsContext tls_context;
   ClusterState& state;
+  GossipPeers gossip_peers{layout.get_nodes(), layout.get_self()};
   uint64_t gossiped_raft_index = 0;
   milliseconds gossip_interval = kMinGossipInterval;
   std::map<NodeId, std::chrono::steady_clock::time_point> poll_times;
@@ -295,13 +294,6 @@ std::optional<std::string> Discovery::wait_for_ports(const std::set<NodePort>& p
   PortCheck& check = implementation_->port_check;
   asio::post(implementation_->io_context, [&check, ports] { check.start_attempts(ports); });
   return check.wait_for_ports(ports, timeout);
-}
-
-std::vector<NodeId> sample_nodes(const std::vector<NodeId>& nodes, size_t count) {
-  thread_local std::mt19937 generator{std::random_device()()};
-  std::vector<NodeId> sample;
-  std::sample(nodes.begin(), nodes.end(), std::back_inserter(sample), count, generator);
-  return sample;
 }
 
 }  // namespace tidemark::etcd

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "etcd/managed/cluster_state.h"
+#include "etcd/managed/gossip_peers.h"
 #include "etcd/managed/port_check.h"
 
 namespace tidemark::etcd {
@@ -43,8 +44,5 @@ class Discovery {
   struct Implementation;
   std::unique_ptr<Implementation> implementation_;
 };
-
-// Up to `count` of `nodes`, chosen at random.
-std::vector<NodeId> sample_nodes(const std::vector<NodeId>& nodes, size_t count);
 
 }  // namespace tidemark::etcd
