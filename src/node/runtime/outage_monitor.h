@@ -32,6 +32,9 @@ class OutageMonitor {
   Clock::duration elapsed_time_{};
   Clock::time_point last_tick_ = Clock::now();
   std::string logged_reason_;
+  Clock::time_point log_time_;
+  // The lines that have reported the present outage.
+  unsigned line_count_ = 0;
 };
 
 }  // namespace tidemark
