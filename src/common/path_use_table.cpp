@@ -8,7 +8,7 @@ namespace {
 // A slot has a key, a kind and a rank. A collision can only make a result unverified.
 constexpr int kRankBitCount = 20;
 constexpr int kKeyShift = kRankBitCount + 2;
-constexpr uint64_t kFirstHashedKey = 3;
+constexpr uint64_t kFirstHashedKey = 4;
 // The keys of paths are below it.
 constexpr uint64_t kFirstLockKey = uint64_t{3} << (62 - kKeyShift);
 constexpr uint64_t kLockedInodeCount = uint64_t{1} << (61 - kKeyShift);
@@ -32,7 +32,9 @@ PathKey compute_lock_key(uint64_t inode, bool is_exclusive) {
   return PathKey{kFirstLockKey + inode % (kLockedInodeCount - 1) * 2 + (is_exclusive ? 1 : 0)};
 }
 
-bool is_lock_key(PathKey key) { return to_index(key) >= kFirstLockKey; }
+bool is_lock_key(PathKey key) {
+  return key == kSubprocessLockKey || to_index(key) >= kFirstLockKey;
+}
 
 bool is_bytecode_cache(std::string_view path) {
   return path.ends_with("/__pycache__") || path.find("/__pycache__/") != std::string_view::npos;

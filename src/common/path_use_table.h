@@ -22,12 +22,14 @@ enum class PathAspect : uint8_t {
   type,
 };
 
-// A hash of a path and an aspect, that of a lock, or one of the two constants.
+// A hash of a path and an aspect, that of a lock, or one of the constants.
 enum class PathKey : uint64_t {};
 // Stands for all paths, when too many are in use.
 inline constexpr PathKey kAnyPathKey{1};
 // Stands for all files with several names.
 inline constexpr PathKey kLinkedFileKey{2};
+// Stands for the file locks of subprocesses, which no call reveals. It counts as a lock's key.
+inline constexpr PathKey kSubprocessLockKey{3};
 // `path` is absolute, and has no symbolic links.
 PathKey compute_path_key(std::string_view path, PathAspect aspect);
 // The key of the locks of a file, or with `is_exclusive` that of its exclusive locks. To take a

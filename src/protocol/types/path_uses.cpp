@@ -40,11 +40,13 @@ void PathConflictFinder::check_pair(const PathUse& first, const PathUse& second)
                                          "host's disk during the job",
                                          second.path)};
   } else if (first.kind == PathUseKind::write && second.kind == PathUseKind::access) {
+    const bool is_subprocess = first.key == kSubprocessLockKey;
     conflict_ = {first.rank,
                  is_lock_key(first.key)
                      ? fmt::format("its restart has interrupted a file lock (flock or fcntl) that "
-                                   "rank {} also takes; use a Tidemark lock instead",
-                                   to_index(second.rank))
+                                   "{}rank {} {}; use a Tidemark lock instead",
+                                   is_subprocess ? "a subprocess of " : "", to_index(second.rank),
+                                   is_subprocess ? "may also take" : "also takes")
                      : fmt::format("on another host, it has changed {}, which rank {} uses",
                                    describe_path(first.key), to_index(second.rank))};
   }

@@ -5,6 +5,7 @@
 #include <sys/statfs.h>
 
 #include "restart/descriptors/descriptor_table.h"
+#include "restart/descriptors/saved_descriptors.h"
 #include "restart/descriptors/scratch_root.h"
 
 namespace tidemark {
@@ -59,11 +60,17 @@ void record_held_lock(int descriptor, bool is_exclusive) {
   if (is_exclusive) insert_key(compute_lock_key(*inode, is_exclusive), PathUseKind::access);
 }
 
+void record_subprocess_locks() {
+  if (use_table != nullptr) insert_key(kSubprocessLockKey, PathUseKind::access);
+}
+
 void record_restored_lock(int descriptor, bool is_exclusive) {
   const std::optional<uint64_t> inode = find_shared_inode(descriptor);
   if (!inode) return;
   // An exclusive lock conflicts with all locks, and a shared one with the exclusive locks.
   insert_key(compute_lock_key(*inode, !is_exclusive), PathUseKind::write);
+  // A wrapper such as flock(1) passes its lock on to all subprocesses.
+  if (!is_inherited(descriptor)) insert_key(kSubprocessLockKey, PathUseKind::write);
   // It conflicts with the accesses for which any node has had no room.
   insert_key(kAnyPathKey, PathUseKind::write);
 }

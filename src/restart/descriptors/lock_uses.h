@@ -13,6 +13,8 @@ void set_lock_use_table(PathUseTable* table, Rank rank);
 // Follows a successful call with Effect::lock.
 void record_lock_call(const Call& call);
 void record_held_lock(int descriptor, bool is_exclusive);
+// A subprocess may take any lock.
+void record_subprocess_locks();
 void record_restored_lock(int descriptor, bool is_exclusive);
 
 }  // namespace tidemark

@@ -5,6 +5,7 @@
 #include "restart/clocks/processor_usage.h"
 #include "restart/descriptors/descriptor_table.h"
 #include "restart/descriptors/high_descriptors.h"
+#include "restart/descriptors/lock_uses.h"
 #include "restart/descriptors/saved_descriptors.h"
 #include "restart/descriptors/working_directory.h"
 #include "restart/descriptors/written_paths.h"
@@ -58,6 +59,7 @@ void record_clone(bool is_thread) {
   prepare_subprocess_trace();
   mark_future_descendants();
   add_subprocess_dependency();
+  record_subprocess_locks();
   const FixedMessage reason("the program started a subprocess");
   if (!is_in_shell_command()) stop_log_for_subprocess(reason);
   require_commit_checkpoint(reason);
