@@ -12,7 +12,9 @@ if the newest undo records were deleted. Both were known, and the tests of `chan
 | **The coordinator reads the files while the job goes on, and overlays the undo records** | Chosen. A change follows its record, so what was read before a listing of the journal is unchanged or has a record. An error in this view can only make a resume unverified, because the real rollback is compared with it |
 
 A chunk of 4 MiB keeps its earlier checksum if the file's change time is the same, or if the file's records miss that chunk. A growing output
-therefore costs its new bytes. An input of over 64 MiB has only its size and modification time, because a job may read a small part of a large one.
+therefore costs its new bytes. An input of over 64 MiB has only its size and change time, because a job may read a small part of a large one.
+I first compared its modification time, which `cp -p` and `touch -r` preserve. The change time also refuses an equal copy; checksums of a large archive would delay a stop at the time limit.
+The setup's inputs are listed like later ones. Most are never read again, but a check at their second opening would need a second list in each image.
 A file that precedes the job and that it first changes after the snapshot is in no list. The rank hashes it once, in its first record.
 
 The ranks' lists of paths go through the journal. A report to the node was my first plan, but a rank that restarts during a snapshot would have none.

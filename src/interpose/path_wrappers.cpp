@@ -33,8 +33,8 @@ auto call_with_local_path(const char* path, Call call) {
 
 // Returns `result`, which is negative or null if the call has failed.
 template <class Result>
-Result report_change(Result result, int directory, const char* path,
-                     SetupPathUse use = SetupPathUse::directory_entry) {
+Result report_use(Result result, int directory, const char* path,
+                  SetupPathUse use = SetupPathUse::directory_entry) {
   const PathObserver observer = path_observer;
   if (observer == nullptr || path == nullptr) return result;
   if constexpr (std::is_pointer_v<Result>) {
@@ -46,13 +46,14 @@ Result report_change(Result result, int directory, const char* path,
 }
 
 int report_open(int result, int directory, const char* path, int flags) {
-  return is_modifying_open(flags) ? report_change(result, directory, path, SetupPathUse::file)
-                                  : result;
+  if (is_modifying_open(flags)) return report_use(result, directory, path, SetupPathUse::file);
+  if ((flags & (O_DIRECTORY | O_PATH)) != 0) return result;
+  return report_use(result, directory, path, SetupPathUse::input);
 }
 
 FILE* report_stream(FILE* stream, const char* path, const char* mode) {
   const bool is_writable = mode[0] != 'r' || std::strchr(mode, '+') != nullptr;
-  return is_writable ? report_change(stream, AT_FDCWD, path, SetupPathUse::file) : stream;
+  return report_use(stream, AT_FDCWD, path, is_writable ? SetupPathUse::file : SetupPathUse::input);
 }
 
 mode_t get_mode(int flags, va_list arguments) {
@@ -95,7 +96,7 @@ int wrap_creat(const char* path, mode_t mode) {
 
 int report_rename(int result, int source_directory, const char* source, int directory,
                   const char* path) {
-  return report_change(report_change(result, source_directory, source), directory, path);
+  return report_use(report_use(result, source_directory, source), directory, path);
 }
 
 int wrap_rename(const char* source, const char* path) {
@@ -114,11 +115,11 @@ int wrap_renameat2(int source_directory, const char* source, int directory, cons
 }
 
 // For a function that changes `path` in `directory`. The last arguments are those of
-// report_change().
+// report_use().
 // NOLINTBEGIN(bugprone-macro-parentheses): both lists have their parentheses.
 #define TIDEMARK_CHANGE_WRAPPER(name, parameters, arguments, ...) \
   Redirection(                                                    \
-      #name, +[] parameters { return report_change(::name arguments, __VA_ARGS__); })
+      #name, +[] parameters { return report_use(::name arguments, __VA_ARGS__); })
 #define TIDEMARK_ENTRY_WRAPPER(name, parameters, arguments, directory) \
   TIDEMARK_CHANGE_WRAPPER(name, parameters, arguments, directory, path)
 #define TIDEMARK_ATTRIBUTE_WRAPPER(name, parameters, arguments, directory) \

@@ -23,11 +23,12 @@ enum class SetupPathUse {
   attributes,       // It changes the size or another attribute of that file.
   directory_entry,  // It changes the last name of its path, or the link of that name.
   new_directory,
+  input,  // It opens its path only for reading.
 };
 // `path` is relative to the descriptor `directory`, which may be AT_FDCWD. It must preserve errno.
 using PathObserver = void (*)(int directory, const char* path, SetupPathUse use);
 // `observer`, unless it is null, follows each successful call of a function of the C library that
-// creates, changes or removes a path, or opens one for writing. It may precede
+// creates, changes or removes a path, or opens a file. It may precede
 // interpose_system_calls(), and has the same requirements.
 void set_path_observer(PathObserver observer);
 

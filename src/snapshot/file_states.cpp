@@ -111,7 +111,8 @@ std::optional<uint64_t> StateReader::find_earlier_checksum(const std::string& pa
       std::min(begin + kFileChunkSize, earlier.size) != end) {
     return std::nullopt;
   }
-  const bool is_unchanged = state.change_time_ns != 0 && earlier.size == state.size &&
+  const bool is_unchanged = state.is_change_time_old && earlier.is_change_time_old &&
+                            earlier.size == state.size &&
                             state.change_time_ns == earlier.change_time_ns;
   const JournalView::SavedRanges& ranges = view_.get_saved_ranges(state.identity);
   const bool has_all_records =
@@ -149,10 +150,10 @@ void StateReader::add_state(const Source& source) {
   state.is_prefix = request.prefix_size.has_value();
   state.size = std::min(state.size, request.prefix_size.value_or(state.size));
   if (!saved_size) {
-    state.modification_time_ns = to_nanoseconds(source.status.stx_mtime);
-    const std::chrono::nanoseconds change_time(to_nanoseconds(source.status.stx_ctime));
-    if (change_time + kTimestampUncertainty < std::chrono::system_clock::now().time_since_epoch())
-      state.change_time_ns = change_time.count();
+    state.change_time_ns = to_nanoseconds(source.status.stx_ctime);
+    state.is_change_time_old =
+        std::chrono::nanoseconds(state.change_time_ns) + kTimestampUncertainty <
+        std::chrono::system_clock::now().time_since_epoch();
     if (!request.needs_checksums && state.size > kMaxChecksummedInputSize) return;
   }
   const FileDescriptor file(
@@ -255,9 +256,9 @@ std::string describe_difference(const FileState& expected, const FileState& pres
     return fmt::format("has {} bytes instead of {}", present.size, expected.size);
   if (has_checksums(expected))
     return present.checksums == expected.checksums ? "" : "has other contents";
-  return present.modification_time_ns == expected.modification_time_ns
+  return present.change_time_ns == expected.change_time_ns
              ? ""
-             : "has another modification time";
+             : "has another change time (ctime), and is too large or unreadable for a checksum";
 }
 
 std::string compare_states(const UndoDirectory& journal, uint64_t barrier_count,

@@ -19,14 +19,16 @@ struct FileState {
   // It is set for a symbolic link, whose size is 0.
   std::string link_target;
   InodeIdentity identity;
-  int64_t modification_time_ns = 0;
-  // If it is not 0, every later change of the file has changed it.
+  // No call can set it, unlike the modification time. It is 0 if the job has changed the file
+  // since.
   int64_t change_time_ns = 0;
+  // Every later change of the file has changed that time, even within the same clock tick.
+  bool is_change_time_old = false;
   // The file is on the own disk of the host with FileStates::boot_id.
   bool is_host_local = false;
   // Another process appends to the file without undo records. Only `size` bytes count.
   bool is_prefix = false;
-  TIDEMARK_FIELDS(size, checksums, link_target, identity, modification_time_ns, change_time_ns,
+  TIDEMARK_FIELDS(size, checksums, link_target, identity, change_time_ns, is_change_time_old,
                   is_host_local, is_prefix)
 };
 

@@ -38,10 +38,10 @@ class ChangedFilesTest(ResumeTestCase):
         self.stop_job(self.start_job(2, **arguments), 4)
         self.set_holds()
 
-    def expect_detected_edit(self, name):
+    def expect_detected_edit(self, name, difference="other contents"):
         edit_in_place(SHARED_DIRECTORY / "work" / name)
         self.expect_exit(self.resume_job(2), 1, UNVERIFIED_PATTERN +
-                         f"work/{name} has changed since the snapshot: it has other contents")
+                         f"work/{name} has changed since the snapshot: it has {difference}")
 
     @run_in_sandbox
     def test_closed_output_after_stop(self):
@@ -58,6 +58,32 @@ class ChangedFilesTest(ResumeTestCase):
         self.prepare_older_files()
         self.crash_job(4)
         self.expect_detected_edit("input")
+
+    @run_in_sandbox
+    def test_input_that_was_closed_before_initialization(self):
+        self.prepare_older_files()
+        (SHARED_DIRECTORY / "work/setup_input").write_text("first line\n")
+        self.stop_new_job()
+        self.expect_detected_edit("setup_input")
+
+    @run_in_sandbox
+    def test_large_input_is_exact_until_it_is_edited(self):
+        self.select_program("read_large_input")
+        with open(SHARED_DIRECTORY / "work/large_input", "wb") as file:
+            file.truncate(65 << 20)
+        self.stop_new_job()
+        self.set_holds(7)
+        attempt = self.resume_job(2)
+        self.stop_job(attempt, 7)
+        self.assertNotIn("unverified", attempt.read_log())
+        self.set_holds()
+        self.expect_detected_edit("large_input", "another change time")
+
+    @run_in_sandbox
+    def test_file_lock_that_a_subprocess_could_take_is_unverified(self):
+        self.select_program("hold_file_lock")
+        self.stop_new_job()
+        self.expect_exit(self.resume_job(2), 1, "file lock .* a subprocess of rank 1 may also take")
 
     @run_in_sandbox
     def test_older_file_that_job_first_uses_after_snapshot(self):

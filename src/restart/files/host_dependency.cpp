@@ -27,6 +27,7 @@ constinit FirstReason dependency;
 constinit FirstReason directory_warning;
 // That of a wrapper's children, which execve() has preserved.
 constinit long initial_child_fault_count = 0;
+constinit long setup_process_id = 0;
 
 // It grows with each child that the process has waited for.
 long get_child_fault_count() {
@@ -109,6 +110,11 @@ class SetupFiles {
 constinit SetupFiles setup_files;
 
 void track_setup_path(int directory, const char* path, SetupPathUse use) {
+  if (use == SetupPathUse::input) {
+    // A child may have inherited the mutex of the paths locked.
+    if (get_real_process_id() == setup_process_id) add_used_path(directory, path, FileUse::input);
+    return;
+  }
   if (use != SetupPathUse::new_directory) add_used_path(directory, path, FileUse::output);
   if (use == SetupPathUse::file) {
     track_change(directory, path, PathAccess::update, /*follows_link=*/true);
@@ -153,6 +159,7 @@ void begin_setup_tracking(bool has_earlier_code) {
         FixedMessage("it may have written to this host's disk before it imported tidemark"));
   }
   if (!has_earlier_code) initial_child_fault_count = get_child_fault_count();
+  setup_process_id = get_real_process_id();
   set_path_observer(track_setup_path);
   redirect_filter_functions();
 }

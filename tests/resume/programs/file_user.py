@@ -1,5 +1,6 @@
 """Rank 0 uses its files in one way, which the argument names. See solver.c for the holds."""
 
+import fcntl
 import os
 import sys
 from pathlib import Path
@@ -23,6 +24,11 @@ def use_older_files(step):
         append_text("output", Path("input").read_text())
     if step == LATE_STEP:
         append_text("older", "appended\n")
+
+
+def read_large_input(step):
+    with open("large_input", "rb") as file:
+        append_text("output", repr(file.read(step)))
 
 
 def remove_open_files(step, descriptors={}):
@@ -86,11 +92,23 @@ def use_local_file(step):
     append_text(f"/srv/local/output-{os.environ['TIDEMARK_RANK']}", f"step {step}\n")
 
 
+def hold_file_lock(step, files=[]):
+    """Every rank does this. The subprocess of rank 1 could take the lock of rank 0."""
+    rank = int(os.environ["TIDEMARK_RANK"])
+    if step == 1 and rank == 0:
+        files.append(open("lock", "w"))
+        fcntl.flock(files[0], fcntl.LOCK_EX)
+    if step == 1 and rank == 1:
+        os.system("true")
+
+
 def main():
+    if Path("setup_input").exists():
+        Path("setup_input").read_text()
     with tidemark.Worker() as worker:
         use_files = globals()[sys.argv[1]]
         for step in range(1, STEP_COUNT + 1):
-            if worker.rank == 0 or use_files is use_local_file:
+            if worker.rank == 0 or use_files in (use_local_file, hold_file_lock):
                 use_files(step)
             hold_step(step, worker.rank)
 
