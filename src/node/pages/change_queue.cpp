@@ -31,16 +31,19 @@ ChangeQueue::~ChangeQueue() {
 std::shared_ptr<ChangeQueue::Task> ChangeQueue::find_last_task(BlockId block) const {
   if (!is_pending(block)) return nullptr;
   const uint64_t offset = last_sequences_.find(block)->second - batches_.front()->first_sequence;
-  const std::shared_ptr<Batch>& batch = batches_[offset / Batch::kCapacity];
-  return {batch, &batch->tasks[offset % Batch::kCapacity]};
+  const std::shared_ptr<Batch>& batch = batches_[offset / Batch::kMaxCapacity];
+  return {batch, &batch->tasks[offset % Batch::kMaxCapacity]};
 }
 
 void ChangeQueue::add_change(BlockId block, PageChange change, size_t size_bytes) {
   std::atomic<uint32_t>& pending_count = memory_.get_block_state(block).pending_diff_count;
   if (pending_count >= kMaxPendingDiffCount) finish_block(block);
   if (!std::exchange(is_last_batch_open_, true)) {
-    batches_.push_back(std::make_shared<Batch>(next_sequence_));
-    next_sequence_ += Batch::kCapacity;
+    // The changes of one commit have similar sizes.
+    const size_t capacity =
+        std::min(kMaxBatchSizeBytes / (size_bytes + 1) + 1, Batch::kMaxCapacity);
+    batches_.push_back(std::make_shared<Batch>(next_sequence_, capacity));
+    next_sequence_ += Batch::kMaxCapacity;
   }
   Batch& batch = *batches_.back();
   Task& task = batch.tasks[batch.task_count];
@@ -50,7 +53,7 @@ void ChangeQueue::add_change(BlockId block, PageChange change, size_t size_bytes
   last_sequences_[block] = batch.first_sequence + batch.task_count++;
   ++pending_count;
   batch.size_bytes += size_bytes;
-  if (batch.task_count == Batch::kCapacity || batch.size_bytes >= kMaxBatchSizeBytes) {
+  if (batch.task_count == batch.tasks.size() || batch.size_bytes >= kMaxBatchSizeBytes) {
     submit_changes();
   }
 }

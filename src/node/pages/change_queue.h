@@ -49,14 +49,15 @@ class ChangeQueue {
     PageChange change;
   };
   struct Batch {
-    explicit Batch(uint64_t first_sequence) : first_sequence(first_sequence) {}
-    static constexpr size_t kCapacity = 256;
+    Batch(uint64_t first_sequence, size_t capacity)
+        : first_sequence(first_sequence), tasks(capacity) {}
+    static constexpr size_t kMaxCapacity = 256;
 
     const uint64_t first_sequence;
     size_t task_count = 0;
     size_t size_bytes = 0;
     std::atomic<bool> is_written = false;
-    std::array<Task, kCapacity> tasks;
+    std::vector<Task> tasks;
   };
 
   bool is_pending(BlockId block) const {
@@ -71,7 +72,7 @@ class ChangeQueue {
 
   const NodeMemory& memory_;
   const std::function<void(const PageChange&)> write_change_;
-  // Per block, the sequence number of its last task. Batch n has the numbers from n * kCapacity.
+  // Per block, the sequence number of its last task. Batch n has the numbers from n * kMaxCapacity.
   BlockMap<uint64_t> last_sequences_;
   // The consecutive batches from the oldest unwritten one. Only the last may be unsubmitted.
   std::deque<std::shared_ptr<Batch>> batches_;
