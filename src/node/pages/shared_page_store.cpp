@@ -12,6 +12,9 @@ namespace {
 // The calling thread applies diffs up to this size itself. Larger ones, even of a few pages, come
 // in thousands with tiles, and would delay its messages.
 constexpr size_t kMaxInlineDiffSize = 256;
+// It also applies the first diffs of an event up to this total, which takes less time than waking
+// a thread.
+constexpr size_t kMaxInlineTotalSize = size_t{32} << 10;
 // Up to this many new pages are allocated by their faults.
 constexpr unsigned kMaxFaultedPageCount = 4;
 constexpr unsigned kMaxInlineCopyPageCount = 4;
@@ -42,8 +45,10 @@ SharedPageStore::SharedPageStore(unsigned thread_count)
 void SharedPageStore::apply_diff(const BlockDiff& diff) {
   // The worker may release its before-images while the diff is in the background.
   if (start_deferred_copy(diff.block)) changes_.finish_block(diff.block);
-  queue_change(diff.block, diff, diff.bytes.size() + count_pages(diff.pages) * kRecordCostBytes,
-               diff.bytes.size() <= kMaxInlineDiffSize);
+  const size_t size_bytes = diff.bytes.size() + count_pages(diff.pages) * kRecordCostBytes;
+  diff_size_bytes_ += size_bytes;
+  queue_change(diff.block, diff, size_bytes,
+               diff.bytes.size() <= kMaxInlineDiffSize || diff_size_bytes_ <= kMaxInlineTotalSize);
 }
 
 void SharedPageStore::prefetch_bytes(Area area, const BlockDiff& diff) {
@@ -104,6 +109,7 @@ void SharedPageStore::queue_change(BlockId block, PageChange change, size_t size
 
 void SharedPageStore::start_background_diffs() {
   inline_change_count_ = 0;
+  diff_size_bytes_ = 0;
   changes_.submit_changes();
 }
 

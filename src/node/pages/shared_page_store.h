@@ -60,8 +60,9 @@ class SharedPageStore final : public PageStore {
   // The pages populated so far, and the count at which the heap is trimmed next.
   std::atomic<size_t> populated_page_count_ = 0;
   std::atomic<size_t> next_trim_page_count_ = 0;
-  // Since start_background_diffs().
+  // These two count since start_background_diffs().
   unsigned inline_change_count_ = 0;
+  size_t diff_size_bytes_ = 0;
   std::map<Rank, std::shared_ptr<const WorkerView>> worker_views_;
   DeferredCopies deferred_copies_;
 
