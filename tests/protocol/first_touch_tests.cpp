@@ -29,6 +29,10 @@ TEST(FirstTouches, OfMissingRanksAreInterpolated) {
   EXPECT_THAT(infer_parts({-1, -1, 1500, -1}), IsEmpty());
 }
 
+TEST(FirstTouches, NearTheStartsOfEqualStripsConfirmThem) {
+  EXPECT_THAT(infer_parts({0, 980, 2010, 3000}), ElementsAre(0, 1000, 2000, 3000, 4000));
+}
+
 TEST(FirstTouches, AnywhereInEqualStripsOrTheirHalosKeepEqualParts) {
   EXPECT_THAT(infer_parts({999, 1400, 1950, 3999}), IsEmpty());
 }

@@ -18,20 +18,29 @@ std::vector<uint64_t> infer_part_pages(const std::map<Rank, uint64_t>& first_pag
                                        uint32_t worker_count, uint64_t page_count,
                                        unsigned max_imbalance) {
   const uint64_t equal_count = page_count / worker_count;
-  // Threads and descending loops begin anywhere in a strip, so only this shows a displacement.
-  const auto is_outside_equal_part = [&](const auto& entry) {
-    const uint64_t begin = to_index(entry.first) * page_count / worker_count;
-    const uint64_t halo_count = equal_count / kHaloDivisor;
-    return entry.second + halo_count < begin || entry.second > begin + equal_count + halo_count;
+  const uint64_t halo_count = equal_count / kHaloDivisor;
+  const auto get_equal_start = [&](uint32_t index) {
+    return (index * page_count + worker_count - 1) / worker_count;
   };
-  if (2 * first_pages.size() < worker_count ||
-      std::ranges::none_of(first_pages, is_outside_equal_part)) {
-    return {};
+  // Whether each first page is among the first `count` pages of its equal part, or in their halo.
+  const auto fit_equal_parts = [&](uint64_t count) {
+    return std::ranges::all_of(first_pages, [&](const auto& entry) {
+      const uint64_t start = get_equal_start(to_index(entry.first));
+      return entry.second + halo_count >= start && entry.second <= start + count + halo_count;
+    });
+  };
+  if (2 * first_pages.size() < worker_count) return {};
+  std::vector<uint64_t> part_pages{0};
+  if (first_pages.size() == worker_count && fit_equal_parts(0)) {
+    for (uint32_t index = 1; index <= worker_count; ++index)
+      part_pages.push_back(get_equal_start(index));
+    return part_pages;
   }
+  // Threads and descending loops begin anywhere in a strip, so these pages show no displacement.
+  if (fit_equal_parts(equal_count)) return {};
   std::map<Rank, uint64_t> bounds = first_pages;
   bounds.erase(Rank{0});
   bounds[Rank{worker_count}] = page_count;
-  std::vector<uint64_t> part_pages{0};
   for (const auto& [rank, page] : bounds) {
     const uint64_t begin = part_pages.back();
     const uint64_t total_count = std::max(page, begin) - begin;
@@ -93,7 +102,7 @@ void FirstTouchSurvey::handle_message(NodeId /*source*/, const FirstTouch& touch
   Survey& survey = entry->second;
   if (!survey.first_pages.try_emplace(touch.rank, touch.page).second) return;
   survey.tick_count = 0;
-  if (survey.first_pages.size() == node_.configuration->get_worker_count())
+  if (has_useless_timeout_ || survey.first_pages.size() == node_.configuration->get_worker_count())
     return place_regions(page_count);
   if (survey.first_pages.size() == 1) schedule_tick(page_count, survey.regions.front());
 }
@@ -116,6 +125,7 @@ void FirstTouchSurvey::place_regions(uint64_t page_count) {
       infer_part_pages(survey.first_pages, node_.configuration->get_worker_count(), page_count,
                        node_.options.max_part_imbalance)};
   if (!policy_.admits_placement(placement)) placement.part_pages.clear();
+  has_useless_timeout_ |= survey.tick_count == kTimeoutTickCount && placement.part_pages.empty();
   const ShardId metadata = node_.configuration->get_metadata_shard();
   log_.append_entry(metadata, placement);
   log_.await_replication({metadata}, [this, placement] { handle_message(node_.self, placement); });

@@ -16,7 +16,7 @@ namespace tidemark {
 // Such a region is *unplaced* from its creation, and no node serves its pages meanwhile, so they
 // have neither contents nor copies. The root collects the page at which each rank's first fetch
 // begins, and *places* all unplaced regions of that size: each rank's part begins at its page. The
-// parts stay equal if those pages do not look like the starts of displaced strips, or if the epoch
+// parts stay equal if those pages do not look like the starts of strips, or if the epoch
 // ends first. See journal/decisions/first-writes.md.
 class FirstTouchSurvey {
  public:
@@ -57,13 +57,15 @@ class FirstTouchSurvey {
   std::map<Rank, std::pair<FetchRequest, FetchHandler>> waiting_fetches_;
   // By page count.
   std::map<uint64_t, Survey> surveys_;
+  // Later surveys then end at their first report, so a job waits in vain only once per epoch.
+  bool has_useless_timeout_ = false;
   // A tick may outlast the epoch.
   const std::shared_ptr<void> lifetime_ = std::make_shared<bool>();
 };
 
-// Returns Region::part_pages for strips that begin at `first_pages`, or nothing if equal parts fit
-// those pages, or if a part would differ from an equal one by more than `max_imbalance` times. It
-// interpolates the pages of the missing ranks, which must be at most half of all.
+// Returns Region::part_pages for strips that begin at `first_pages`. Returns nothing if those may
+// be arbitrary pages of equal strips, or if a part would differ from an equal one by more than
+// `max_imbalance` times. It interpolates the pages of missing ranks, at most half of all.
 std::vector<uint64_t> infer_part_pages(const std::map<Rank, uint64_t>& first_pages,
                                        uint32_t worker_count, uint64_t page_count,
                                        unsigned max_imbalance);

@@ -18,7 +18,8 @@ struct Region {
   // The request that created the region supplied this type. Workers check it.
   std::optional<ArrayType> array_type;
   // The page of the region at which each rank's initial part begins, and then the page count. It
-  // is empty for equal parts. Snapshots do not store it.
+  // is empty unless the ranks' strips are known, and the parts are then equal. Snapshots do not
+  // store it.
   std::vector<uint64_t> part_pages;
   uint64_t get_page_count() const { return (size + kPageSize - 1) / kPageSize; }
   BlockId get_end_block() const;
