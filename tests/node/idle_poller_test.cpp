@@ -5,6 +5,7 @@
 
 #include <filesystem>
 
+#include "node/workers/steal_monitor.h"
 #include "node/workers/worker_environment.h"
 
 namespace tidemark {
@@ -67,6 +68,31 @@ TEST(IdlePoller, FollowsAnExplicitPolicy) {
   options = create_options({0, 0}, 1);
   options.polling_policy = PollingPolicy::always;
   EXPECT_EQ(list_polled_cores(options).size(), count_usable_cores());
+}
+
+TEST(StealMonitor, HoldsAHighStealTimeAndThenSamplesAgain) {
+  std::string times = "cpu  100 0 0 900 0 0 0 500 7 0";
+  StealMonitor monitor([&] { return times; });
+  const StealMonitor::Clock::time_point start;
+  EXPECT_FALSE(monitor.has_high_steal_time(start));
+  times = "cpu  150 0 0 941 0 0 0 509 7 0";
+  EXPECT_FALSE(monitor.has_high_steal_time(start + 1s));
+  times = "cpu  200 0 0 980 0 0 0 520 7 0";
+  EXPECT_FALSE(monitor.has_high_steal_time(start + 1500ms));
+  EXPECT_TRUE(monitor.has_high_steal_time(start + 2s));
+  times = "cpu  200 3000 0 980 0 0 0 520 7 0";
+  EXPECT_TRUE(monitor.has_high_steal_time(start + 31s));
+  EXPECT_FALSE(monitor.has_high_steal_time(start + 32s));
+  times = "cpu  200 3000 0 1060 0 0 0 540 7 0";
+  EXPECT_TRUE(monitor.has_high_steal_time(start + 33s));
+}
+
+TEST(StealMonitor, ReportsNoStealTimeWithoutProcessorTimes) {
+  StealMonitor monitor([] { return std::string(); });
+  const StealMonitor::Clock::time_point start;
+  EXPECT_FALSE(monitor.has_high_steal_time(start));
+  EXPECT_FALSE(monitor.has_high_steal_time(start + 1s));
+  EXPECT_TRUE(StealMonitor::read_processor_times().starts_with("cpu "));
 }
 
 }  // namespace

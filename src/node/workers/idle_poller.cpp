@@ -48,7 +48,6 @@ IdlePoller::~IdlePoller() {
 }
 
 void IdlePoller::record_request() {
-  if (threads_.empty()) return;
   ++request_count_;
   request_count_.notify_all();
 }

@@ -16,6 +16,7 @@ class IdlePoller {
   IdlePoller(const std::vector<int>& cores, std::chrono::milliseconds duration);
   ~IdlePoller();
 
+  bool has_threads() const { return !threads_.empty(); }
   void record_request();
   // The threads that do not sleep.
   size_t count_polling_threads() const { return polling_thread_count_; }

@@ -194,7 +194,11 @@ void WorkerSupervisor::handle_deferred_events(Rank rank) {
 }
 
 void WorkerSupervisor::handle_request(Rank rank, WorkerRequest request) {
-  idle_poller_.record_request();
+  if (idle_poller_.has_threads() &&
+      (options_.polling_policy == PollingPolicy::always ||
+       steal_monitor_.has_high_steal_time(std::chrono::steady_clock::now()))) {
+    idle_poller_.record_request();
+  }
   WorkerStreams& streams = *workers_.at(rank).streams;
   if (streams.has_read_other_input()) return;
   if (const auto usage = streams.record_request(request))

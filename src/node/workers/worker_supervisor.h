@@ -13,6 +13,7 @@
 #include "node/workers/node_metrics.h"
 #include "node/workers/process_fence.h"
 #include "node/workers/replay_watchdog.h"
+#include "node/workers/steal_monitor.h"
 #include "node/workers/worker_environment.h"
 #include "node/workers/worker_exit.h"
 #include "node/workers/worker_process.h"
@@ -221,7 +222,8 @@ class WorkerSupervisor {
   NodeMetrics& metrics_;
   Handlers handlers_;
   // Its threads end after the workers, which would leave them no time.
-  IdlePoller idle_poller_{list_polled_cores(options_), std::chrono::seconds(1)};
+  IdlePoller idle_poller_{list_polled_cores(options_), std::chrono::milliseconds(500)};
+  StealMonitor steal_monitor_;
   std::map<Rank, Worker> workers_;
   ProcessFence fence_;
   std::set<Rank> unfenced_ranks_;
