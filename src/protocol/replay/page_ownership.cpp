@@ -1,18 +1,23 @@
 #include "protocol/replay/page_ownership.h"
 
-#include <cstring>
+#include <bit>
 
 namespace tidemark {
 namespace {
 
-PageMask find_zero_pages(const std::byte* block, PageMask pages) {
-  static constexpr std::array<std::byte, kPageSize> kZeroPage{};
-  PageMask zero_pages = 0;
-  for_each_page(pages, [&](unsigned index) {
-    if (std::memcmp(block + index * kPageSize, kZeroPage.data(), kPageSize) == 0)
-      zero_pages |= get_page_bit(index);
-  });
-  return zero_pages;
+// A block with fewer unsent pages is not taken for a part of a strip.
+constexpr unsigned kMinStripPageCount = kPagesPerBlock / 8;
+
+// Returns those pages of `block` that begin or end a strip of several blocks. Another rank's part
+// may have the rest of such a page, so a pass of all ranks over their own parts would wait in a
+// chain.
+PageMask find_strip_ends(const ShardReplica& replica, BlockId block) {
+  const PageMask pages = replica.get_unsent_pages(block);
+  const PageMask previous =
+      block == BlockId{0} ? 0 : replica.get_unsent_pages(BlockId{to_index(block) - 1});
+  const PageMask next = replica.get_unsent_pages(get_next(block));
+  if (previous == 0 && count_pages(next) >= kMinStripPageCount) return pages & -pages;
+  return next == 0 && count_pages(previous) >= kMinStripPageCount ? std::bit_floor(pages) : 0;
 }
 
 }  // namespace
@@ -90,8 +95,7 @@ std::vector<PageSet> PageOwnership::take_eligible_pages(Rank rank) {
     pages &= replica.get_unsent_pages(block) & ~pages_.get_unreadable_pages(block);
     pages &= copies_.get_unshared_pins(rank, block) & ~coherence_.get_subscribed_pages(block) &
              ~coherence_.get_combined_pages(block) & ~sequencer_.get_unapplied_pages(block);
-    // A worker also omits pages that it has only opened, and those may belong to another's part.
-    if (pages != 0) pages &= ~find_zero_pages(node_.store.get_block(Area::replica, block), pages);
+    pages &= ~find_strip_ends(replica, block);
     if (pages != 0) eligible.push_back({block, pages});
   }
   return eligible;

@@ -16,6 +16,7 @@ void ExclusiveView::add_pages(const std::vector<PageSet>& page_sets) {
     const BlockState& state = context_.table[block];
     TIDEMARK_CHECK((pages & ~(state.valid & state.pinned)) == 0);
     blocks_.insert(block);
+    context_.twins.get_before_images().forget_pages({block, pages});
     context_.log.append_pages(InputKind::exclusive_pages, {block, pages});
     context_.protection.add_exclusive_pages(block, pages);
     context_.protection.allow_writes(block, pages & state.get_accessible_pages());
@@ -46,6 +47,8 @@ void ExclusiveView::remove_pages(const std::vector<PageSet>& page_sets) {
     context_.log.append_pages(InputKind::returned_pages, {block, pages});
     context_.protection.remove_exclusive_pages(block, pages);
     stager_.record_return(block);
+    context_.twins.get_before_images().set_preservation({block, pages},
+                                                        stager_.is_preserving_pages());
     if (context_.table[block].exclusive == 0) blocks_.erase(block);
   }
 }

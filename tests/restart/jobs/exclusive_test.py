@@ -66,6 +66,11 @@ class ExclusivePagesTest(unittest.TestCase):
         self.finish_job(job)
         self.assertGreaterEqual(job.get_counter("rebuilt_page_count"), MIN_EXCLUSIVE_PAGE_COUNT)
 
+    def test_first_and_last_page_of_a_strip_stay_shared(self) -> None:
+        job = self.start_job()
+        self.assertLessEqual(max(rank["exclusive_page_count"] for rank in self.ranks), 256 - 2)
+        self.finish_job(job)
+
     def test_crash_and_return_of_a_node_between_checkpoints(self) -> None:
         job = self.start_job(options="--max-replay-time 1")
         job.wait_until(lambda: min((rank["checkpoint_count"] for rank in job.read_ranks()),
