@@ -50,7 +50,7 @@ FUZZ_PACKAGES := clang libclang-rt-dev
 FUZZ_SECONDS ?= 180
 # A finding runs up to 8 nodes, which mostly wait.
 FINDING_JOBS ?= $(shell echo $$(( ($$(nproc) + 2) / 3 )))
-RECORDED_PROFILES ?= default second+checkpoints storm late three network replay memory
+RECORDED_PROFILES ?= default second+checkpoints storm late three network replay memory strips exclusive
 RECORDED_SEED ?= 1
 RECORDED_ROUNDS ?= 1
 

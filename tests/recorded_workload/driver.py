@@ -392,6 +392,8 @@ if "loss" in tags:
     )
 for tag, arguments in dict(
     replay=["--replication", "replay"],
+    strips=["--replication", "replay"],
+    exclusive=["--replication", "replay", "--exclusive-pages"],
     predict=["--predict-diffs", "always"],
     plain=["--failure-timeout", 2],
     unavailable=["--unavailable-timeout", 3],

@@ -68,6 +68,18 @@ def choose_settings(profile, seed, generator, overrides):
             grid_row_bytes=8192,
             halo=choose([0, 1, 1]),
         )
+    if tags & {"strips", "exclusive"}:
+        # Each rank writes more than 4 MiB per step, so that its node defers the copies.
+        options.update(
+            threads=1,
+            layout=0,
+            layout_period=choose([30, 1000]),
+            grid_rows=600 * settings["workers"],
+            grid_row_bytes=choose([8192, 8200]),
+            sparse=0,
+            halo=choose([0, 1, 1]),
+            operations=choose([1, 3]),
+        )
     if "predict" in tags:
         options.update(
             seed=seed * 4 + 1,
