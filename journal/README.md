@@ -15,7 +15,7 @@ The first complete version, tagged `baseline`, is commit `b86ede7aaed59bdeee3793
 | | [shared-pages](decisions/shared-pages.md) | Layers, and tiles and columns at the users' size |
 | | [small-diffs](decisions/small-diffs.md) | The protocol thread's cost for each diff of a column strip, and the start |
 | | [checked-records](decisions/checked-records.md) | Delta records for pages with several writers, and backups that write them |
-| | [first-writes](decisions/first-writes.md) | The start and the end of a job: claims, gaps and pins |
+| | [first-writes](decisions/first-writes.md) | The start and the end of a job: claims, gaps, pins, and homes from first fetches |
 | | [regions](decisions/regions.md) | Freeing and mapping many regions |
 | | [locks](decisions/locks.md) | Handovers, many locks, and pages in grants |
 | | [round-trips](decisions/round-trips.md) | The sequential round trips of a step |

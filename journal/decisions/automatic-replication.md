@@ -15,7 +15,7 @@ So the replay that restarts a rank now returns its pages, and `auto` leaves the 
 or returns errors ends when that replay fails. Its pages are therefore needed only when the replay has produced and verified them.
 
 The policy counts pages instead of timing steps, because steps on shared machines vary more than the modes differ. Its two constants,
-64 pages per barrier and 4 diffs for a page that the node encodes, are estimates. [features-cost.md](../measurements/features-cost.md) has its step time, from before the final commit sent the pages. That transfer has not been timed.
+64 pages per barrier and 4 diffs for a page that the node encodes, are estimates. [features-cost.md](../measurements/features-cost.md) has its step time, from before the final commit sent the pages.
 
 It became the default once an independent test had found no job that ends under it and that diffs would save.
 
@@ -44,7 +44,17 @@ A program may read shared memory after `tdm_finalize_worker`. If the owner has e
 | Also send the pages 0.3 s after the exit | The first choice. It narrowed the window and left it open |
 | Record the exit only once the pages are sent or all workers have exited | Free, but a crash in between replays a process that has already ended. That loses an unreplayable program even if nobody reads |
 | Hold the process inside `exit` until then | The same risk under another name, and it needs a trap for every way to exit |
-| Send the pages in the final commit | **Chosen.** Every crash hits a rank at a point of its program at which diffs need the same replay. It costs each job one transfer of its unsent pages |
+| Send the pages in the final commit | The second choice. Every crash hits a rank at a point of its program at which diffs need the same replay. It cost each job one transfer of its unsent pages: 3.5 s on 64 machines |
+| Hold the process after its last exit handler, **and** record no exit with unsent pages | **Chosen.** See below |
+
+The two rejected halves cover each other. The hold keeps the rank at a point at which diffs need its replay too, until its pages are sent or every
+rank has reached that point. It needs no trap for each way to exit, because the missing record makes every other way safe: the rank is then replayed.
+What remains is a crash between the end of a process and the end of the job. It replays a rank that diffs would have left alone, which loses only a program
+that cannot be replayed. That time is the teardown of the slowest process, or the transfer after an `execve` or a raw `exit_group`. Before, the same program
+was exposed for the whole transfer, inside its final commit.
+
+A wrapper would run again after such a crash, and another thread would run on after the static destructors. Those ranks still send their pages in the final commit.
+[first-writes.md](first-writes.md#the-start-and-the-end-under-replay) has the gain.
 
 ## A replay that waits
 
@@ -67,4 +77,4 @@ failed. Whether a program catches the exception cannot be seen before it is thro
 
 ## Not built
 
-Omitting the diffs of the first commit, a shorter pause of checkpoints, and zero pages for the final read.
+A shorter pause of checkpoints, and zero pages for the final read; see [first-writes.md](first-writes.md#what-remains).

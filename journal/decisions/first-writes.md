@@ -79,3 +79,54 @@ written pages in the first step, 1% in the third, and from the twelfth only the 
   subscribers at the first barrier, and was combined one step later. The scaling test noticed. A rank's
   first eight fetches are real.
 - Starting a new stream in each row, so that the stride predictor would find the gaps, left 750 fetches.
+
+## The start and the end under replay
+
+Claims were deleted later, because their moves overtook other messages. With replay the steps send almost nothing, so the start and the end became a job's only
+bulk transfers. On 64 machines the start took 10 s and sent 621 MB per machine, and `tdm_finalize_worker` took 3.5 s. `halo` spends 1.1 s outside its steps.
+
+| Option for the start | Verdict |
+|---|---|
+| Omit the first commit's diffs, alone | Only pinned pages can be unsent. With 64 ranks, 55% of the written pages had a foreign home |
+| Claims again, or a hidden barrier before the first commit | Not built. Dirty pages would have to cross a move and become pinned, and a replay could end between the two barriers |
+| A function that tells the library the ranks' parts | Not built. The benchmark allows no hints, and existing programs would gain nothing |
+| **Choose the initial homes from each rank's first fetch** | No page has contents or copies yet, so nothing moves, and a failure simply keeps equal parts. It costs one pass over the tree for each size of region |
+
+Four nodes with two workers of 187 MB ran 12 steps, with 40 MB/s per node and round trips of 3 ms. The terrain was patched to have rows of 13,693 cells and one bay, which
+displaces the strips as in a large job. The versions alternated three times, at load averages of 42 to 119 on 32 cores, so the bytes are more reliable than
+the times. Each row includes the changes above it. Every checksum was that of `halo`.
+
+| Version | Launch to exit, s | Start-up | First step | Final read | From there to the exit | Busiest node's MB |
+|---|---|---|---|---|---|---|
+| `halo` | 1.2, 1.0, 1.8 | 0.2, 0.2, 0.3 | | 0.2, 0.2, 0.2 | 0 | |
+| Before (`e713fc08`) | 13.8, 11.9, 15.4 | 3.9, 3.9, 4.4 | 1.6, 1.0, 1.9 | 1.3, 1.0, 1.5 | 3.8, 3.9, 4.0 | 305 to 308 |
+| The [exit without the pages](automatic-replication.md#the-pages-of-an-exited-rank) | 8.4, 11.0, 11.1 | 3.6, 4.2, 4.3 | 0.8, 1.4, 1.5 | 0.8, 1.1, 1.0 | 0.4, 0.6, 0.7 | 173 to 178 |
+| Homes from first fetches, and no diffs in the first commit | 5.5, 9.7, 8.9 | 1.1, 1.8, 1.7 | 0.9, 1.9, 1.6 | 0.7, 1.6, 1.0 | 0.4, 0.6, 0.5 | 41 to 45 |
+| Read-ahead ends with the strip, whose unwritten pages stay | 4.4, 7.9, 7.2 | 1.0, 1.6, 1.3 | 0.6, 1.5, 1.0 | 0.4, 0.7, 0.9 | 0.3, 0.6, 0.6 | 22 to 26 |
+
+| Change alone, with 94 MB per worker | Job | Before | After |
+|---|---|---|---|
+| Homes from first fetches | `--replication diffs` | Start-up 2.6, 2.8, 2.0 s; 10,884 moved pages | 2.0, 1.4, 1.5 s; 3 pages |
+| No diffs in the first commit | Equal strips (`--wet 100`) | Start-up 2.0, 2.1, 2.0 s | 0.6, 0.6, 0.7 s |
+| The limit on read-ahead | The same | First step 0.63, 0.65, 0.77 s; 14,160 pages with diffs | 0.44, 0.46, 0.54 s; 5,420 pages |
+
+On 64 machines, one run's start then took 1.6 s.
+
+**The cost is a longer stall after a failure.** The constant arrays are now unsent too, so a quarter more pages follow the replay instead of being on the backup.
+With a node killed in step 50, the longest step took 13.0, 15.9 and 16.2 s, against 11.0, 14.7 and 12.8 s before. The whole job was still 2 to 6 s shorter.
+
+- **Wrong guess:** the slow fetches of the final read seemed to come from the gaps after small writes. A log of the fetches showed unpinned pages at the start of each strip.
+  The previous rank had read them ahead in the first step, and the rule for pages with one reader had moved them to it.
+- A first touch in the middle of an equal strip, as by a second thread, must not move anything. The pages therefore count only if all are near the starts of equal
+  parts, or one is outside its part. Strips that all begin late by less than one part are missed, and migrate as before.
+- The simulator found that a waiting fetch kept the previous one's pages from eviction, which exceeded the bound of the cache.
+
+### What remains
+
+| Part | Measurement | Obstacle |
+|---|---|---|
+| Tiled arrays | 16 workers with 1 GB still move 84,000 pages | Their first fetch is a page mask at the region's end, and a dry tile exceeds a shard's limit |
+| The first steps and the final read | In a profile, page allocation is the largest part beside the kernel | A memory file allocates each page separately, also a hole that is only read. Mapping zero pages would take one mapping per row |
+| The exit | 0.2 of 0.36 s is the kernel's freeing of those files | |
+| Periodic checkpoints | 600 steps on 64 machines take none. With `--max-replay-time 3`, one local run's median step was unchanged, at 135 ms | Nothing was changed |
+| The stall after a failure | See above | The rebuilt pages go to the new backup before the first commit. Keeping them unsent needs the replay's view to become the live one |
