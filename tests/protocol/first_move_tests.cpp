@@ -50,6 +50,30 @@ class FirstMovePlan : public testing::Test {
   HomeTable writers_;
 };
 
+TEST_F(FirstMovePlan, OmitsThePartsThatWouldExhaustAShard) {
+  // An equal part has 100 pages. Rank 1 writes 500, and rank 2 writes 100 before a gap of 400.
+  constexpr uint32_t kRankCount = 40;
+  HomeMap map{kRankCount};
+  map.add_region({"written", kPageCount * kPageSize});
+  assign_range(writers_, 1000, 1500, ShardId{1});
+  assign_range(writers_, 1500, 1600, ShardId{2});
+  assign_range(writers_, 2000, 2300, ShardId{3});
+  const auto count_moves = [&](uint64_t page_limit) {
+    FirstMoves moves = plan_first_moves(map, kRankCount, {writers_, {BlockId{0}}});
+    remove_oversized_moves(map, std::vector(kRankCount, page_limit), moves);
+    moves.gaps.merge_table(moves.written_pages);
+    std::array<uint64_t, 4> counts{};
+    moves.gaps.for_each_block([&](BlockId, const HomeTable::BlockHomes& homes) {
+      homes.for_each_part(
+          [&](PageMask pages, ShardId home) { counts.at(to_index(home)) += count_pages(pages); });
+    });
+    return counts;
+  };
+  EXPECT_THAT(count_moves(1000), testing::ElementsAre(0, 500, 500, 300));
+  EXPECT_THAT(count_moves(990), testing::ElementsAre(0, 0, 100, 300));
+  EXPECT_THAT(count_moves(0), testing::ElementsAre(0, 0, 100, 300));
+}
+
 TEST_F(FirstMovePlan, UnwrittenEndsOfRowsFollowTheirRows) {
   constexpr uint64_t kRowPageCount = 100;
   for (uint64_t page = 0; page < kPageCount; page += kRowPageCount) {

@@ -101,4 +101,30 @@ FirstMoves plan_first_moves(const HomeMap& map, uint32_t worker_count,
   return moves;
 }
 
+void remove_oversized_moves(const HomeMap& map, std::span<const uint64_t> page_limits,
+                            FirstMoves& moves) {
+  constexpr uint64_t kMaxEqualPartCount = 4;
+  // By the first block of the region, and the shard. The gaps add to the written pages.
+  std::map<std::pair<BlockId, ShardId>, uint64_t> page_counts;
+  for (HomeTable* table : {&moves.written_pages, &moves.gaps}) {
+    table->for_each_block([&](BlockId block, const HomeTable::BlockHomes& homes) {
+      const BlockId region = map.find_region(block)->first_block;
+      const PageMask moved_pages = ~map.get_pages_at_homes(block, homes);
+      homes.for_each_part([&](PageMask pages, ShardId home) {
+        page_counts[{region, home}] += count_pages(pages & moved_pages);
+      });
+    });
+    *table = table->select_pages([&](BlockId block, const HomeTable::BlockHomes& homes) {
+      const Region& region = *map.find_region(block);
+      const uint64_t part_limit = kMaxEqualPartCount * region.get_page_count() / page_limits.size();
+      PageMask selected_pages = 0;
+      homes.for_each_part([&](PageMask pages, ShardId home) {
+        const uint64_t limit = std::max(part_limit, page_limits[to_index(home)] / 2);
+        if (page_counts[{region.first_block, home}] <= limit) selected_pages |= pages;
+      });
+      return selected_pages;
+    });
+  }
+}
+
 }  // namespace tidemark

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <span>
+
 #include "protocol/placement/messages.h"
 
 namespace tidemark {
@@ -19,5 +21,11 @@ struct FirstMoves {
 // homes of a region of its size. Those two copy nothing, and later writes correct a wrong guess.
 FirstMoves plan_first_moves(const HomeMap& map, uint32_t worker_count,
                             const FirstWritersReply& first_writes);
+
+// Removes a region's moves to a shard if they would take most of its `page_limits`, and are several
+// times an equal part of that region. Such a part is usually a constant field on dry land, and
+// would keep the pages that each step writes from moving. Later proposals may still move it.
+void remove_oversized_moves(const HomeMap& map, std::span<const uint64_t> page_limits,
+                            FirstMoves& moves);
 
 }  // namespace tidemark

@@ -203,6 +203,18 @@ bool MigrationPolicy::admits_placement(const RegionPlacement& placement) const {
   });
 }
 
+FirstMoves MigrationPolicy::select_first_moves(const FirstWritersReply& first_writes) const {
+  FirstMoves moves =
+      plan_first_moves(node_.home_map, node_.configuration->get_worker_count(), first_writes);
+  if (moves.written_pages.is_empty()) return moves;
+  const IncomingLimit limit = compute_incoming_limit();
+  std::vector<uint64_t> page_limits;
+  for (const MovedPageCounts& shard : node_.home_map.count_moved_pages())
+    page_limits.push_back(limit.get_page_count(shard));
+  remove_oversized_moves(node_.home_map, page_limits, moves);
+  return moves;
+}
+
 HomeTable MigrationPolicy::admit_moves(
     const FirstMoves& moves, const std::function<PageMask(BlockId)>& get_fixed_pages) const {
   if (moves.written_pages.is_empty()) return {};

@@ -30,6 +30,8 @@ class MigrationPolicy final : public PageUseObserver {
   void add_proposals(BarrierArrive& arrival);
   HomeTable take_first_writers();
 
+  // The root calls this. It returns the result of plan_first_moves() without oversized moves.
+  FirstMoves select_first_moves(const FirstWritersReply& first_writes) const;
   // The root calls this. It returns the proposals that overload no shard, without the
   // pages of get_fixed_pages().
   HomeTable admit_moves(const FirstMoves& moves,
