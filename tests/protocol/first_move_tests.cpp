@@ -50,6 +50,28 @@ class FirstMovePlan : public testing::Test {
   HomeTable writers_;
 };
 
+TEST_F(FirstMovePlan, TiledArraysOfNearlyEqualSizeShareTheirHomes) {
+  assign_range(writers_, 0, 2000, ShardId{2});
+  assign_range(writers_, 2000, kPageCount, ShardId{1});
+  constexpr uint64_t kSize = kPageCount * kPageSize;
+  const auto count_moved_pages = [&](uint64_t size) {
+    HomeMap map{kWorkerCount};
+    map.add_region({"written", kSize + 1});
+    const BlockId first_block = map.get_end_block();
+    map.add_region({"unwritten", size, first_block});
+    uint64_t count = 0;
+    plan_first_moves(map, kWorkerCount, {writers_, {BlockId{0}}})
+        .written_pages.for_each_block([&](BlockId block, const HomeTable::BlockHomes& homes) {
+          if (block >= first_block) count += count_pages(homes.pages);
+        });
+    return count;
+  };
+  EXPECT_EQ(count_moved_pages(kSize + 100 * kPageSize + 3), 62 * kPagesPerBlock);
+  EXPECT_EQ(count_moved_pages(kSize - 200 * kPageSize + 3), 59 * kPagesPerBlock);
+  EXPECT_EQ(count_moved_pages(kSize + 2), 0);
+  EXPECT_EQ(count_moved_pages(2 * kSize + 3), 0);
+}
+
 TEST_F(FirstMovePlan, OmitsThePartsThatWouldExhaustAShard) {
   // An equal part has 100 pages. Rank 1 writes 500, and rank 2 writes 100 before a gap of 400.
   constexpr uint32_t kRankCount = 40;

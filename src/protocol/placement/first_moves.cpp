@@ -79,6 +79,24 @@ std::map<uint64_t, BlockId> select_model_regions(const HomeMap& map, const HomeT
   return models;
 }
 
+// Returns the blocks of a model that correspond to the first ones of `region`, or an empty range.
+// Tiled arrays have odd sizes. Those of one grid begin with the same tiles, and differ only in the
+// copies of their edges.
+BlockRange find_model_blocks(const HomeMap& map, const std::map<uint64_t, BlockId>& models,
+                             const Region& region) {
+  if (const auto model = models.find(region.size); model != models.end())
+    return {model->second, map.find_region(model->second)->get_end_block()};
+  const uint64_t tolerance = region.size / 8;
+  for (auto model = models.lower_bound(region.size - tolerance);
+       model != models.upper_bound(region.size + tolerance); ++model) {
+    const auto [size, first_block] = *model;
+    if (size % 2 == 0 || region.size % 2 == 0) continue;
+    return {first_block,
+            static_cast<BlockId>(to_index(first_block) + std::min(size, region.size) / kBlockSize)};
+  }
+  return {};
+}
+
 }  // namespace
 
 FirstMoves plan_first_moves(const HomeMap& map, uint32_t worker_count,
@@ -88,10 +106,9 @@ FirstMoves plan_first_moves(const HomeMap& map, uint32_t worker_count,
   moves.gaps = find_gaps(map, moves.written_pages, first_writes.writers);
   const std::map<uint64_t, BlockId> models = select_model_regions(map, moves.written_pages);
   for (const Region& region : map.get_regions()) {
-    const auto model = models.find(region.size);
-    if (model == models.end() || first_writes.written_regions.contains(region.first_block))
-      continue;
-    for (BlockId block = region.first_block, source = model->second; block < region.get_end_block();
+    if (first_writes.written_regions.contains(region.first_block)) continue;
+    const BlockRange model = find_model_blocks(map, models, region);
+    for (BlockId block = region.first_block, source = model.begin; source < model.end;
          block = get_next(block), source = get_next(source)) {
       for (HomeTable* table : {&moves.written_pages, &moves.gaps}) {
         if (const auto* homes = table->find_block(source)) table->assign_block(block, *homes);

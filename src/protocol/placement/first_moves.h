@@ -18,7 +18,8 @@ struct FirstMoves {
 // Pages move to their first writers, except to a rank that initializes the data for the others. A
 // short gap of unwritten pages, such as the dry end of a row, follows the page before it. The
 // arrays of one grid have one size and one partition, so a region that nobody has written takes the
-// homes of a region of its size. Those two copy nothing, and later writes correct a wrong guess.
+// homes of a region of its size, or for a tiled array of nearly that size. Those two copy nothing,
+// and later writes correct a wrong guess.
 FirstMoves plan_first_moves(const HomeMap& map, uint32_t worker_count,
                             const FirstWritersReply& first_writes);
 
