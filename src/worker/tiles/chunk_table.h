@@ -14,7 +14,8 @@ struct WindowSlice {
   // The size of the layout's earlier import runs.
   size_t halo_offset = 0;
 
-  // Removes and returns the elements that begin before `window_offset`.
+  // Removes and returns the elements of each list up to the first that begins at or after
+  // `window_offset`.
   WindowSlice take_before(size_t window_offset);
 };
 

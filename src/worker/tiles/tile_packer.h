@@ -30,7 +30,7 @@ class TilePacker {
       : source_(source), runs_(runs), write_pages_(write_pages) {}
 
   bool is_finished() const { return runs_.empty(); }
-  // The window offset of the first byte that is not packed yet. Requires !is_finished().
+  // The window offset of the next byte to pack. Requires !is_finished().
   size_t get_next_offset() const { return runs_.front().window_offset + run_offset_; }
   // Packs as much as stays in the cache. Returns the window offset of a number that is poison.
   std::optional<size_t> pack_batch();

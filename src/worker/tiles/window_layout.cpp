@@ -5,16 +5,30 @@
 namespace tidemark {
 namespace {
 
-// Calls visit(part) for the parts of `bytes` between the offsets at which an extent can end.
+// Returns the first offset after `offset` at which an extent ends under some shift.
+size_t find_segment_end(size_t offset) {
+  const size_t page = offset / kPageSize;
+  return kPageSize *
+         std::max(page + 1, get_aligned_range(page, kPagesPerExtent).end - kMaxShiftPageCount);
+}
+
+// Calls visit(part) for the parts of `bytes` in each segment.
 template <class Visitor>
-void split_by_extent(IndexRange bytes, Visitor&& visit) {
+void split_by_segment(IndexRange bytes, Visitor&& visit) {
   while (bytes.size() != 0) {
-    const size_t page = bytes.begin / kPageSize;
-    const size_t end_page =
-        std::max(page + 1, get_aligned_range(page, kPagesPerExtent).end - kMaxShiftPageCount);
-    const IndexRange part{bytes.begin, std::min(bytes.end, end_page * kPageSize)};
+    const IndexRange part{bytes.begin, std::min(bytes.end, find_segment_end(bytes.begin))};
     visit(part);
     bytes.begin = part.end;
+  }
+}
+
+// With a permuted list of indices, this lets packing assemble whole pages of the region.
+void sort_segments_by_region(std::vector<ByteRun>& runs) {
+  if (std::ranges::is_sorted(runs, {}, &ByteRun::region_offset)) return;
+  for (auto begin = runs.begin(); begin != runs.end();) {
+    const auto end = std::ranges::lower_bound(
+        begin, runs.end(), find_segment_end(begin->window_offset), {}, &ByteRun::window_offset);
+    std::ranges::sort(std::exchange(begin, end), end, {}, &ByteRun::region_offset);
   }
 }
 
@@ -56,6 +70,7 @@ WindowLayout::WindowLayout(const Tiling& tiling, size_t element_size)
     bytes = {bytes.begin + array_offset_, bytes.end + array_offset_};
   list_pages(declared_bytes);
   tile_runs_ = align_runs(std::move(tile_runs));
+  sort_segments_by_region(tile_runs_);
   export_runs_ = align_runs(std::move(export_runs));
   import_runs_ = align_runs(std::move(import_runs));
   for (const ByteRun& run : import_runs_) halo_size_ += run.size;
@@ -80,7 +95,7 @@ std::vector<ByteRun> WindowLayout::align_runs(std::vector<ByteRun> runs) const {
   std::vector<ByteRun> parts;
   for (const ByteRun& run : runs) {
     const size_t begin = run.window_offset + array_offset_;
-    split_by_extent({begin, begin + run.size}, [&](IndexRange part) {
+    split_by_segment({begin, begin + run.size}, [&](IndexRange part) {
       parts.push_back({part.begin, run.region_offset + part.begin - begin, part.size()});
     });
   }
@@ -102,8 +117,8 @@ void WindowLayout::list_pages(const IndexSet& declared_bytes) {
     size_t offset = pages.begin * kPageSize;
     const size_t end = pages.end * kPageSize;
     for (; declared != declared_bytes.end() && declared->begin < end; ++declared)
-      split_by_extent({std::exchange(offset, declared->end), declared->begin}, add_part);
-    split_by_extent({offset, end}, add_part);
+      split_by_segment({std::exchange(offset, declared->end), declared->begin}, add_part);
+    split_by_segment({offset, end}, add_part);
   }
 }
 

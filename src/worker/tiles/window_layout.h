@@ -12,7 +12,8 @@ inline constexpr size_t kMaxShiftPageCount = 15;
 
 // Immutable. Arrays of one tiling and element size share it. `tiling` must outlive it.
 //
-// All lists ascend in the window. No element crosses the end of an extent, under any shift.
+// A *segment* of the window ends where an extent ends under some shift, and no element of a list
+// crosses that. All lists ascend in the window, but the tile runs of one segment in the region.
 class WindowLayout {
  public:
   WindowLayout(const Tiling& tiling, size_t element_size);
