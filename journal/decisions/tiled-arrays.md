@@ -21,7 +21,7 @@ and the program accesses a private *window* with its own indexing. The protocol 
 | The API | One collective call per array, with a box in two dimensions, as in the prototype | A tiling that is a product of index sets. Boxes, interleaved variables, periodic halos and meshes are then one case |
 | Reads beyond the halo | Making cells of the window valid until the next synchronization, which any phase or heap call would have ended | A copy to a buffer, which also serves compact arrays and repartitioning |
 | The exchange of declarations | A lock and a condition, which hang if a rank omits the call. A counted barrier, which shifts programs that use the count as their position | Two internal barriers. Their number travels as a reduction, so restarts and snapshots have it |
-| Stale halos | A version per halo, which a new page beside an old one defeats: the prototype's one wrong checksum. A version per page | No version. Each opening copies the chunk's halo, and a private twin serves the write check |
+| Stale halos | A version per halo, which a new page beside an old one defeats: the prototype's one wrong checksum. A version per page | No version. Each opening compares the chunk's edges with a private twin, which also serves the write check |
 | Dry land | Filling whole windows, which took 1,460 MB per array for the widest strip | Holes stay holes. A stored mask has the pages that were ever written, and `SEEK_DATA` finds new ones. `mincore` would miss swapped pages |
 | The write check | Scanning 1/16 of the poison per commit, which lets a snapshot keep a wrong state | All poison of the written chunks. It takes 8% of the processor time of tiles that are not compact |
 | Comparisons with poison | Testing `FE_INVALID` when synchronizing. It missed OpenMP threads and code after finalization, and NumPy clears the flag | A trap in every thread, which records the event and continues, so that packing can still name the cell |
@@ -95,6 +95,8 @@ With a strip of 1.4 GB and `--memory-limit 4G`, a list of the open boundary cell
 
 The rank with that strip also spent 6.5 times the kernel's time in `memcmp`. A page of the region overlaps two of the window. Comparing both with zero filled the one that was a hole,
 so the data grew by a page on each side in every step, until all land of a written chunk was resident and compared. The comparison now skips holes, and takes 1.5 times (one profile each, 1.5 GB, 5% wet).
+
+[tile-packing.md](tile-packing.md) has the later changes.
 
 ## Not done
 
