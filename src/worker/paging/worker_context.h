@@ -71,6 +71,8 @@ struct WorkerContext {
                                protection, twins, recorder};
   // Bytes of the diffs that were staged in the open interval.
   size_t staged_size = 0;
+  // The maximum of that in the earlier intervals, halved for each later one.
+  size_t recent_staged_size = 0;
   // The part that has unpinned pages, whose homes are usually on other nodes.
   size_t unpinned_staged_size = 0;
   // An upper estimate of the part that was superseded since the last drain_stages().
