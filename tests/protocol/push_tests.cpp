@@ -122,6 +122,18 @@ TEST(Backups, GetNoEchoAndCopyPagesFromTheirReplicasDespiteACrash) {
   EXPECT_GT(coverage["backup: copied pages"], 0);
 }
 
+// The first two pages are hot, and exceed the limit of a grant together.
+Scenario create_deferral_scenario(const std::array<Instructions, kRankCount>& programs) {
+  Scenario scenario = create_scenario(programs);
+  for (uint32_t rank = 0; rank < kRankCount; ++rank)
+    scenario.program.cells[kRankCount + rank].offset = 2 * kPageSize + size_t{8} * (rank + 1);
+  scenario.behavior = {
+      .drop_percent = 0, .prefetch_percent = 0, .second_thread_percent = 0, .hot_pages = 0b11};
+  scenario.options.max_combined_page_count = 0;
+  scenario.options.max_refreshed_block_count = 1;
+  return scenario;
+}
+
 // In each step, rank 1 writes two pages that rank 0 reads after the barrier. Rank 0 acquires the
 // lock of those writes before that barrier, and reads the pages there too if `reads_under_lock`.
 uint64_t count_deferred_pages(bool reads_under_lock) {
@@ -138,17 +150,35 @@ uint64_t count_deferred_pages(bool reads_under_lock) {
                         write_cell(kCellAtRank1, step), release_lock(0), kBarrier, kBarrier});
     programs[2].insert(programs[2].end(), {kBarrier, kBarrier});
   }
-  Scenario scenario = create_scenario(programs);
-  for (uint32_t rank = 0; rank < kRankCount; ++rank)
-    scenario.program.cells[kRankCount + rank].offset = 2 * kPageSize + size_t{8} * (rank + 1);
-  scenario.behavior = {.drop_percent = 0, .prefetch_percent = 0, .hot_pages = 0b11};
-  scenario.options.max_combined_page_count = 0;
-  scenario.options.max_refreshed_block_count = 1;
-  return run_with_many_schedules(scenario, 10)["node: deferred refreshes"];
+  return run_with_many_schedules(create_deferral_scenario(programs),
+                                 10)["node: deferred refreshes"];
 }
 
 TEST(Acquires, LeaveTheRefreshOfPagesToTheBarrierUnlessTheCriticalSectionReadsThem) {
   EXPECT_GT(count_deferred_pages(false), 4 * count_deferred_pages(true));
+}
+
+// Rank 1 writes two pages in the first of three phases, and rank 0 reads them in `reading_phase`.
+uint64_t count_deferred_pages_in_phases(uint64_t reading_phase) {
+  std::array<Instructions, kRankCount> programs;
+  for (uint64_t step = 1; step <= 8 * kStepCount; ++step) {
+    programs[1].insert(programs[1].end(),
+                       {write_cell(kCellAtRank0, step), write_cell(kCellAtRank1, step)});
+    for (uint64_t phase = 0; phase < 3; ++phase) {
+      if (phase == reading_phase) {
+        programs[0].insert(programs[0].end(),
+                           {verify_cell(kCellAtRank0, step), verify_cell(kCellAtRank1, step)});
+      }
+      for (Instructions& program : programs) program.push_back(kBarrier);
+    }
+  }
+  Scenario scenario = create_deferral_scenario(programs);
+  enable_checkpoints(scenario, {.output_percent = 0, .request_percent = 0});
+  return run_with_many_schedules(scenario, 5)["node: deferred refreshes"];
+}
+
+TEST(Barriers, LeaveTheRefreshOfPagesToTheNextOneUnlessThePhaseReadsThem) {
+  EXPECT_GT(count_deferred_pages_in_phases(2), 4 * count_deferred_pages_in_phases(1));
 }
 
 TEST(Patches, DelayTheBarrierThatOvertakesThem) {

@@ -42,9 +42,9 @@ class PageServer {
   void evict_pages();
 
  private:
-  // The stale pages whose refresh an acquire leaves to the next barrier. A critical section uses
-  // few of them, other writers may change them again, and its release would wait until the backups
-  // have their input records.
+  // The stale pages whose refresh a grant leaves to the next barrier. A critical section or a short
+  // phase uses few of them, other writers may change them again, and the next commit would wait
+  // until the backups have their input records.
   enum class Deferral { none, all_but_urgent_pages, all_pages };
 
   struct MissingPages {
@@ -70,7 +70,7 @@ class PageServer {
   // No write happens before the accesses of a rank that has never synchronized (P2), so it
   // initializes its part without a round trip.
   bool can_assume_zero(Rank rank) const;
-  Deferral select_deferral(Rank rank, const std::vector<BlockId>& stale_blocks);
+  Deferral select_deferral(Rank rank, bool is_barrier, const std::vector<BlockId>& stale_blocks);
   // Returns whether the fetch needs a local exclusive page. It then starts again after the return.
   bool await_exclusive_pages(Rank rank, const FetchRequest& request,
                              const FetchHandler& on_fetched);

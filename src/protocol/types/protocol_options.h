@@ -47,7 +47,7 @@ struct ProtocolOptions {
   // Barriers without a write after which a page is no longer combined.
   unsigned combined_idle_barrier_count = 16;
   // Stale blocks that an acquire refreshes. With more, it invalidates them until the next barrier.
-  // The same limit applies to the pages that the worker has never fetched after such an acquire.
+  // The same limit applies to the pages of any grant that are not urgent (see WorkerCopies).
   size_t max_refreshed_block_count = 16;
   // Bytes of the diffs of one page between two barriers, beyond which its home pushes the whole
   // page instead (see DiffLog).
