@@ -172,6 +172,8 @@ void add_restart_options(CLI::App& app, RestartOptions& restart) {
   app.add_flag(
       "--exclusive-pages", restart.has_exclusive_pages,
       "With --replication auto or replay: stop tracking the pages that only one rank uses");
+  app.add_flag("--unconfirmed-acquires", restart.has_unconfirmed_acquires,
+               "Grant locks to protected ranks before their backups answer; releases still wait");
 }
 
 void add_diagnosis_options(CLI::App& app, LaunchOptions& launch) {

@@ -117,6 +117,9 @@ void resolve_job(CommandLine& command_line, RawOptions& raw) {
   require_condition(
       !job.restart.has_exclusive_pages || job.restart.replication != ReplicationMode::diffs,
       "--exclusive-pages needs --restart auto, and --replication auto or replay");
+  require_condition(
+      !job.restart.has_unconfirmed_acquires || job.restart.mode == RestartMode::automatic,
+      "--unconfirmed-acquires needs --restart auto, whose replay frees the locks of a failed rank");
   job.rank_counts = divide_ranks(slot_counts, job.worker_count);
   if (command_line.subcommand == Subcommand::run) {
     job.has_launcher = true;

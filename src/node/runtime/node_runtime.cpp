@@ -45,6 +45,7 @@ ProtocolOptions build_protocol_options(const NodeOptions& options) {
                            .max_diff_log_bytes = budget.get_max_diff_log_bytes(),
                            .max_notice_count = budget.get_max_notice_count(),
                            .replication = options.restart.replication};
+  protocol.has_unconfirmed_acquires = options.restart.has_unconfirmed_acquires;
   constexpr unsigned kExclusivePagePeriod = 4;
   if (options.restart.has_exclusive_pages) protocol.exclusive_page_period = kExclusivePagePeriod;
   // Both ends of a transfer hold its window, which the memory budget does not include.

@@ -95,6 +95,7 @@ nlohmann::json NodeMetrics::subtract_samples(const Sample& last, const Sample& f
   using Statistics = ProtocolStatistics;
   for (const auto& [name, member] : {std::pair{"commit_count", &Statistics::commit_count},
                                      {"acquire_count", &Statistics::acquire_count},
+                                     {"unconfirmed_grant_count", &Statistics::unconfirmed_grant_count},
                                      {"remote_fetch_count", &Statistics::remote_fetch_count},
                                      {"received_page_count", &Statistics::received_page_count},
                                      {"repeated_page_count", &Statistics::repeated_page_count},

@@ -23,6 +23,8 @@ struct ProtocolOptions {
   // A rank's acquires that its backups have not confirmed, and a node's signals that one manager of
   // conditions has not.
   size_t max_unconfirmed_request_count = 1024;
+  // See RestartOptions::has_unconfirmed_acquires.
+  bool has_unconfirmed_acquires = false;
   // Handovers within a node while another node waits for the lock.
   unsigned max_local_handover_count = 4;
   // Children of a node in the tree of barriers and recovery. Each level costs a round trip.

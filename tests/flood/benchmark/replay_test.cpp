@@ -67,6 +67,27 @@ INSTANTIATE_TEST_SUITE_P(, ReplicationByReplay,
                                          std::tuple{"staged", "rows"},
                                          std::tuple{"buffered", "tiles"}));
 
+TEST(UnconfirmedAcquires, KeepTheCountersOfAKilledNodeExact) {
+  const Arguments workload{"--size", "8MiB", "--steps", "1500"};
+  Job job({.node_count = 3,
+           .worker_count = 6,
+           .options = {"--unconfirmed-acquires"},
+           .command = build_command("tidemark-bench", join_arguments(workload, {"--plain"}))});
+  job.wait_for_condition([&] { return has_passed_first_steps(job); }, "the first steps");
+  ASSERT_TRUE(job.signal_node(1, SIGKILL));
+  EXPECT_EQ(extract_checksum(job.wait_for_exit()),
+            extract_checksum(run_program(
+                build_command("tidemark-bench", join_arguments(workload, {"--serial"})))));
+  EXPECT_GT(job.read_report()["totals"]["unconfirmed_grant_count"], 0);
+}
+
+TEST(UnconfirmedAcquires, RequireAutomaticRestart) {
+  const ProcessResult result = run_job({.options = {"--unconfirmed-acquires", "--restart=phases"},
+                                        .command = build_command("tidemark-bench", {})});
+  EXPECT_EQ(result.exit_status, 2);
+  EXPECT_THAT(result.error_output, HasSubstr("--unconfirmed-acquires needs --restart auto"));
+}
+
 TEST(ReplicationByReplayOptions, IsTheDefaultOfTheRestartableSolver) {
   const ProcessResult result =
       run_job({.options = {"--summary"},
