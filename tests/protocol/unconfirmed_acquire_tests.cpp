@@ -30,10 +30,9 @@ Scenario create_protected_scenario(uint64_t step_count) {
   return scenario;
 }
 
-TEST(UnconfirmedAcquires, GrantPrefetchedTokensToProtectedRanks) {
+TEST(UnconfirmedAcquires, GrantLocksToProtectedRanks) {
   Coverage coverage = run_with_many_schedules(create_protected_scenario(6), 20);
   EXPECT_GT(coverage["lock: unconfirmed grants"], 0);
-  EXPECT_GT(coverage["lock: predicted acquires"], 0);
 }
 
 TEST(UnconfirmedAcquires, RequireACheckpoint) {
@@ -45,7 +44,6 @@ TEST(UnconfirmedAcquires, AreOffByDefault) {
   scenario.options.has_unconfirmed_acquires = ProtocolOptions{}.has_unconfirmed_acquires;
   Coverage coverage = run_with_many_schedules(scenario, 20);
   EXPECT_EQ(coverage["lock: unconfirmed grants"], 0);
-  EXPECT_EQ(coverage["lock: predicted acquires"], 0);
 }
 
 TEST(UnconfirmedAcquires, CountOnceDespiteAFalseEviction) {

@@ -10,9 +10,8 @@ struct ProtocolStatistics {
   // Events since the node joined.
   uint64_t commit_count = 0;
   uint64_t acquire_count = 0;
-  // See UnconfirmedAcquires.
+  // The subset that was granted before the backups had answered.
   uint64_t unconfirmed_grant_count = 0;
-  uint64_t predicted_acquire_count = 0;
   // Diffs of other ranks that the homes on this node have prepared.
   uint64_t prepared_diff_count = 0;
   // Checked records that reached the homes on this node, and the subset that these have rejected.
