@@ -13,9 +13,9 @@ Scenario create_counter_scenario(uint64_t step_count) {
   for (CellIndex cell = 0; cell < kRankCount; ++cell) {
     const CellIndex next_cell = (cell + 1) % kRankCount;
     programs[cell] = repeat_instructions(
-        step_count, {acquire_lock(cell), increment_cell(cell), release_lock(cell),
-                     acquire_lock(next_cell), increment_cell(next_cell), release_lock(next_cell),
-                     kBarrier});
+        step_count,
+        {acquire_lock(cell), increment_cell(cell), release_lock(cell), acquire_lock(next_cell),
+         increment_cell(next_cell), release_lock(next_cell), kBarrier});
     programs[cell].push_back(verify_cell(cell, 2 * step_count));
   }
   Scenario scenario = create_scenario(programs);
@@ -47,8 +47,8 @@ TEST(UnconfirmedAcquires, AreOffByDefault) {
 }
 
 TEST(UnconfirmedAcquires, CountOnceDespiteAFalseEviction) {
-  Coverage coverage = run_with_fault_at_every_step(create_protected_scenario(4),
-                                                   FaultKind::false_eviction, 1, 200);
+  Coverage coverage =
+      run_with_fault_at_every_step(create_protected_scenario(4), FaultKind::false_eviction, 1, 200);
   EXPECT_GT(coverage["lock: unconfirmed grants"], 0);
   EXPECT_GT(coverage["replay: started"], 0);
 }

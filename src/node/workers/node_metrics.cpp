@@ -93,27 +93,28 @@ nlohmann::json NodeMetrics::subtract_samples(const Sample& last, const Sample& f
   }
   counters["sent_bytes"] = sent_bytes;
   using Statistics = ProtocolStatistics;
-  for (const auto& [name, member] : {std::pair{"commit_count", &Statistics::commit_count},
-                                     {"acquire_count", &Statistics::acquire_count},
-                                     {"unconfirmed_grant_count", &Statistics::unconfirmed_grant_count},
-                                     {"remote_fetch_count", &Statistics::remote_fetch_count},
-                                     {"received_page_count", &Statistics::received_page_count},
-                                     {"repeated_page_count", &Statistics::repeated_page_count},
-                                     {"pushed_page_count", &Statistics::pushed_page_count},
-                                     {"prepared_diff_count", &Statistics::prepared_diff_count},
-                                     {"patched_page_count", &Statistics::patched_page_count},
-                                     {"diff_page_count", &Statistics::diff_page_count},
-                                     {"unsent_page_count", &Statistics::unsent_page_count},
-                                     {"resent_page_count", &Statistics::resent_page_count},
-                                     {"rebuilt_page_count", &Statistics::rebuilt_page_count},
-                                     {"passed_audit_count", &Statistics::passed_audit_count},
-                                     {"exclusive_page_count", &Statistics::exclusive_page_count},
-                                     {"returned_page_count", &Statistics::returned_page_count},
-                                     {"recall_timeout_count", &Statistics::recall_timeout_count},
-                                     {"evicted_page_count", &Statistics::evicted_page_count},
-                                     {"migrated_page_count", &Statistics::migrated_page_count},
-                                     {"combined_page_count", &Statistics::combined_page_count},
-                                     {"revalidation_count", &Statistics::revalidation_count}}) {
+  for (const auto& [name, member] :
+       {std::pair{"commit_count", &Statistics::commit_count},
+        {"acquire_count", &Statistics::acquire_count},
+        {"unconfirmed_grant_count", &Statistics::unconfirmed_grant_count},
+        {"remote_fetch_count", &Statistics::remote_fetch_count},
+        {"received_page_count", &Statistics::received_page_count},
+        {"repeated_page_count", &Statistics::repeated_page_count},
+        {"pushed_page_count", &Statistics::pushed_page_count},
+        {"prepared_diff_count", &Statistics::prepared_diff_count},
+        {"patched_page_count", &Statistics::patched_page_count},
+        {"diff_page_count", &Statistics::diff_page_count},
+        {"unsent_page_count", &Statistics::unsent_page_count},
+        {"resent_page_count", &Statistics::resent_page_count},
+        {"rebuilt_page_count", &Statistics::rebuilt_page_count},
+        {"passed_audit_count", &Statistics::passed_audit_count},
+        {"exclusive_page_count", &Statistics::exclusive_page_count},
+        {"returned_page_count", &Statistics::returned_page_count},
+        {"recall_timeout_count", &Statistics::recall_timeout_count},
+        {"evicted_page_count", &Statistics::evicted_page_count},
+        {"migrated_page_count", &Statistics::migrated_page_count},
+        {"combined_page_count", &Statistics::combined_page_count},
+        {"revalidation_count", &Statistics::revalidation_count}}) {
     // The protocol's counts start again after an eviction.
     counters[name] =
         last.statistics.*member - std::min(first.statistics.*member, last.statistics.*member);

@@ -54,13 +54,14 @@ struct RestartOptions {
   // is off by default because a rank restarts if it blocks while another needs such a page. Turn it
   // on for barrier programs with a stable partition; see journal/decisions/exclusive-pages.md.
   bool has_exclusive_pages = false;
-  // A protected rank gets a lock before its backups answer, which saves a round trip if its node has
-  // the token: about one of the six in a step of the flood solver. It is off by default because a
-  // rank that is cut off can then take a lock, which P5 excludes. Turn it on for short steps on a
+  // A protected rank gets a lock before its backups answer, which saves a round trip if its node
+  // has the token: about one of the six in a step of the flood solver. It is off by default because
+  // a rank that is cut off can then take a lock, which P5 excludes. Turn it on for short steps on a
   // network with milliseconds of latency; see journal/decisions/round-trips.md.
   bool has_unconfirmed_acquires = false;
   TIDEMARK_FIELDS(mode, replication, max_replay_time_ms, directory, common_directories,
-                  scratch_root, restore_prefix, openmp, has_exclusive_pages, has_unconfirmed_acquires)
+                  scratch_root, restore_prefix, openmp, has_exclusive_pages,
+                  has_unconfirmed_acquires)
 
   // Returns an empty path if the rank with `rank_index` has no private TMPDIR.
   std::string get_scratch_path(uint32_t rank_index) const {
