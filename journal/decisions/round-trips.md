@@ -79,6 +79,60 @@ and a `CommitEntry` without diffs. So recovery needs one bit, that the barrier c
 
 On 16 real machines it shortens a step of 96 ms by 2.7 ± 1.3.
 
+Early arrivals and releases without a wait were deleted in `2cf712e7`, because they acknowledged commits that no backup had.
+
+## Bytes on the critical path
+
+On real machines a step sent 1.3 to 2.3 MB per machine, far more than its boundary rows. A temporary patch logged every request and message of
+4 nodes with 4 workers each, at the 48 GB grid's row length with 12 rows per worker. Time ran at a quarter of the real speed, so that the host's
+load mattered less: round trips of 12 ms through `tidemark-delay-relay`, 20 MB/s per node through `tbf`, and sleeps in the kernel for the computation.
+A figure is the median step less the slowest rank's computation, in three alternating runs with equal checksums. It hides processor costs.
+
+**80% of the bytes were input records.** Each rank logs three neighbouring rows per step, also those of its own machine, whose diffs never leave it.
+An acquire refreshed the rows that a neighbour had just committed, although the rank reads them in its next step. The release then waited for
+100 to 370 kB. The wrong guess had been that only round trips were left. A row whose commit was sealed but not yet applied was invalidated
+instead, and then fetched at the end of the next computation.
+
+| Change | Scheme | Before, ms | After, ms |
+|---|---|---|---|
+| An acquire leaves more than 16 stale pages to the barrier | `buffered` | 110, 102, 105 | 83, 83, 83 |
+| Checked instead of masked input records: 30% fewer input bytes | `buffered` | 83, 83, 83 | 83, 83, 83 |
+| The same | `staged` | 179, 177, 176 | 150, 150, 151 |
+| The acquire's request precedes the last diffs | `buffered` | 84, 85, 85 | 78, 78, 78 |
+| A barrier leaves pages that the next phase does not read to the next barrier | `staged` | 145, 151, 150 | 109, 109, 108 |
+| `--unconfirmed-acquires` | `buffered` | 78, 78, 79 | 67, 71, 67 |
+
+`buffered` thus fell from 8.7 to 6.5 round trips' time, and `staged` from 14.7 to 9.0. `halo` needs 56 ms for `staged`, and under one round trip for `buffered`.
+
+- **Deferred refreshes** learn from one miss: a page that the worker fetches while it is deferred is *urgent* for that kind of grant until it is dropped.
+  A program that reads much under a lock, or right after a barrier, thus pays one local fetch per page, once.
+- **Checked records** have a hash of their base, so a replay that lacks it fails instead of decoding garbage. `DeltaEffort::smallest` saved only 6% more.
+  The first version gave `PageLogPolicy` the smaller size. A job with very compressible pages then stopped taking commit checkpoints, and a test
+  failed on its storage. The policy still counts the masked size.
+- **The request precedes the diffs** only while the rank omits diffs and recently staged at most 512 KiB. More would be transferred under the lock.
+
+## Unconfirmed acquires
+
+With `--unconfirmed-acquires`, a rank whose checkpoint was selected before its last commit gets a lock without its backups' answer. It stays off because
+P5 and the simulator's fencing check name the acquire. The check is unchanged without the switch, and with it still covers commits and outputs.
+Sweeps of 8,000 seeds with the switch passed.
+
+The first version also requested the predicted token at the preceding release or barrier. The commit after it removed that:
+
+| Slowest rank | Default, ms | Unconfirmed | Unconfirmed, with prefetch |
+|---|---|---|---|
+| Two neighbours on different nodes, three runs | 78, 78, 79 | 67, 71, 67 | 76, 75, 77 |
+| The first rank of a node, one run | 78 | 67 | 67 |
+| The last rank of a node, one run | 81 | 74 | **60** |
+| An inner rank, shortly before its neighbours, one run | 87 | 73 | 79 |
+
+The prefetch takes the token from a neighbour that is slightly later, which then waits for a whole critical section. With the confirmation, it gained nothing (78, 77, 81).
+
+## What stands in the way
+
+A step of `buffered` has six round trips, and the trace shows little else: two confirmations, three commits and the tree. `staged` has six too, and twice sends a
+node's boundary diffs first to the backup and then to the neighbour. Each of them follows from a promise as it is written.
+
 ## Considered and not built
 
 | Option | Why not |
@@ -86,4 +140,6 @@ On 16 real machines it shortens a step of 96 ms by 2.7 ± 1.3.
 | Request the last step's token during the computation | It gains the same 0.5 as the managers' placement, but only if ranks are in step. A rank that is one to two round trips ahead takes the token from a slower neighbour, which then waits for its whole critical section |
 | Send the commit's entries to the root as a second copy | Two failures that the job survives today, of the root and of one other node, could lose an acknowledged barrier unnoticed |
 | Let the backups report the commit to the root | It gains 0.5 only for commits without remote seals, and the root would get a message per rank instead of per node |
-| Omit the acquire's confirmation | Safety would rest on the lease's clock (I5) |
+| Let a release's acknowledgement confirm the acquire that directly follows it | It gains at most one round trip. A rank that is cut off between the two calls gets the lock, so it needs the same exception from P5 as the switch |
+| Restore early arrivals | They gain one round trip in `buffered` only. The simulator would again have to accept a barrier that completes on an unsaved arrival |
+| Keep the input records of a machine's own rows off the link | It would remove 75% of them, but the ranks of a machine would have to replay together. They now travel during the computation |
