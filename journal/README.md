@@ -70,6 +70,7 @@ The first complete version, tagged `baseline`, is commit `b86ede7aaed59bdeee3793
 | | [shared-chunks](decisions/shared-chunks.md) | Storing and sending the libraries of all checkpoints once per node |
 | | [automatic-replication](decisions/automatic-replication.md) | When replay adds no risk, one replay for a rank and its pages, and the differences from diffs |
 | | [replication-by-replay](decisions/replication-by-replay.md) | Unsent pages, and where a step's time goes without their diffs |
+| | [deferred-copies](decisions/deferred-copies.md) | Before-images and hashes in the cache, instead of a copy into the primary in each step |
 | | [exclusive-pages](decisions/exclusive-pages.md) | Pages without a copy, hashes or protection per step, behind a switch |
 | | [tiled-arrays](decisions/tiled-arrays.md) | Declared tiles and halos, so that each page has one writer |
 | | [tile-checks](decisions/tile-checks.md) | How reads of undeclared cells are found, and which are not |

@@ -65,16 +65,24 @@ On [sixteen real machines](../measurements/real-machines.md#sixteen-machines) th
 
 The default must end no job that diffs would save. Take a program whose replay fails, and a rank that first reads another's page while that owner is blocked inside an interval. The owner may
 have overwritten the committed bytes, and no copy exists, because that copy is the cost that the switch removes. Waiting deadlocks, and a replay fails. Only the owner's present bytes
-remain, and serving them breaks I1 for a racing reader. So a default needs either a weaker I1 or a copy in every step.
+remain, and serving them breaks I1 for a racing reader. So a default needs either a weaker I1 or a copy in every step. [Deferred copies](deferred-copies.md) make that copy cheaper.
 
 ## Tests
 
 `tidemark-simulate --exclusive-pages` selects `replay` or `auto` for each seed, and aims half of its faults at a recall or a return. `restart_jobs.exclusive` has real processes: kills,
 a move, a snapshot, racing readers, a cycle through a lock, a signal, `fork`, and a replay that differs in a page that a reader has seen. None was checked by mutation.
 
+The recorded workload's tag `exclusive` runs it under random faults.
+
+## The final read
+
+It took 8 to 13 s on 16 machines, and on 64 machines 71 healthy ranks restarted in it. The return of all pages in `tdm_finalize_worker` was the first suspect, wrongly:
+that follows the read. A strip's first page also has the dry end of its neighbour's last row. In an array without a halo the neighbour first touches that page in the final read,
+and waits for the owner's commit, while the owner waits for the next rank in the same way. That is a chain through all ranks, not a cycle. A strip's first and last page
+now stay shared, and returned pages get [deferred copies](deferred-copies.md). With both changes, 24 ranks on one loaded machine read for 0.16 and 0.12 s instead of 0.43 and 0.30 s.
+
 ## To continue
 
-1. Add the switch to the recorded workloads.
-2. Simulate full disks: the replay after a timeout needs the owner's disk.
-3. `tdm_finalize_worker` returns all pages, which allocates the primary's copy once more.
-4. Ranks that read each other's pages for the first time in one step are all restarted.
+1. Simulate full disks: the replay after a timeout needs the owner's disk.
+2. Ranks that read each other's pages for the first time in one step are all restarted. So are those in a chain that takes more than 2 s.
+3. With split barriers that write between their halves, a snapshot has no processes.
