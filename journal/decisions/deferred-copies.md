@@ -69,8 +69,6 @@ The job of the first paragraph, 50 steps, with temporary switches in one binary.
 | That with spans of 512 KiB; and of 1 MiB | 76.9, 75.8, 70.4; 76.4, 83.0, 73.7 |
 | `--exclusive-pages` | 39.8, 44.2, 37.3 |
 
-FINAL
-
 ## What it costs
 
 A snapshot, or a new backup, makes the protocol thread allocate and copy all deferred pages. With 376 MB per node on a loaded machine, the longest step of a job with
