@@ -74,6 +74,7 @@ The first complete version, tagged `baseline`, is commit `b86ede7aaed59bdeee3793
 | | [exclusive-pages](decisions/exclusive-pages.md) | Pages without a copy, hashes or protection per step, behind a switch |
 | | [tiled-arrays](decisions/tiled-arrays.md) | Declared tiles and halos, so that each page has one writer |
 | | [tile-checks](decisions/tile-checks.md) | How reads of undeclared cells are found, and which are not |
+| | [tile-packing](decisions/tile-packing.md) | Where the step and the start of tiled arrays go, and what each change gained |
 | Snapshots | [snapshots](decisions/snapshots.md) | Design and cost of snapshots on disk |
 | | [snapshot-local-disks](decisions/snapshot-local-disks.md) | Local disks, power loss and other worker counts |
 | | [process-snapshots](decisions/process-snapshots.md) | Process images, the undo journal, the stop and the fallback |
