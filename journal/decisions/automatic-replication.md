@@ -23,7 +23,7 @@ It became the default once an independent test had found no job that ends under 
 
 | Difference of the earlier mode | State under `auto` |
 |---|---|
-| A restartable rank, or one that handles errors, outlives a failed replay and needs its pages | Such a job sends diffs. A pass over the tree finds one such rank |
+| A restartable rank, or one that handles errors, outlives a failed replay and needs its pages | Such a job sends diffs, unless it [allows replay](#the-bindings-and-the-flood-solver). A pass over the tree finds one such rank |
 | The stricter filter, the trap of `RDTSC`, the scan for `RDRAND`, extra checkpoints, and a different choice of commit checkpoints | Absent |
 | The replay without files can fail where the rank's own succeeds | The rank's own replay returns the pages |
 | The shard's copy waited for the replay, so a second crash during it lost the shard | The copy runs at once, with the checkpoint |
@@ -70,10 +70,33 @@ replay restores the deadline. `getrlimit` had been logged all along, because the
 The first version did that for every alarm of at least 1 s, which was a regression in all modes. The commit checkpoints had left nothing to replay; without them a replay of 12 s
 expired the other ranks' alarms of 8 s. An independent test found it. An alarm must now last 60 s and four times `--max-replay-time`.
 
-## Python and the C++ class
+## The bindings and the flood solver
 
-Both turn `TDM_ERROR_WORKER_LOST` into an exception, and the manual promises that its handler sees the lost rank's commits. With unsent pages, that needs the replay that has just
-failed. Whether a program catches the exception cannot be seen before it is thrown, so they keep diffs unless the user passes `--replication replay`.
+C++, Fortran and Python pass `TDM_RETURN_ERRORS` in order to receive errors at all, and the flood solver is restartable. So only plain C programs got replay; that Fortran did not was
+not even documented. A handler of `TDM_ERROR_WORKER_LOST` may read the lost rank's commits, and with unsent pages that needs the replay that has just failed.
+
+| Option | Verdict |
+|---|---|
+| Keep diffs | The first choice. It costs every ordinary program the whole gain |
+| Detect a handler: an `except` clause, a use of `get_status()`, or a barrier with `status` | `except Error` and `catch (...)` hide it, and the first barrier with `status` may be the one that reports the loss |
+| Deliver the error, and end the job at the next fetch | A handler that saves results fetches at once |
+| Use replay for every job, because a lost rank or a second start exits with 1 anyway | It takes the unverified result from a program that has asked for it |
+| A flag, `TDM_ALLOW_REPLAY`, which the bindings pass unless the program has passed one of the other two | **Chosen**, with an upgrade step |
+
+The flag changes no exit status. The handler still runs if the rank was unprotected, or if its replay fails and the rebuild without files succeeds. It no longer runs if
+both diverge, which is a declared incompatibility. A C++ or Fortran program that is not rebuilt keeps diffs.
+
+One five-point stencil in four languages gave the same value, with default settings, 4 nodes and 16 workers on an idle 32-core AMD EPYC virtual machine. Python used NumPy on bands of 32,768 cells.
+Each cell has the minimum / median / maximum of three alternating runs, before [deferred copies](../../docs/design/deferred-copies.md). The earlier rule was not timed in this series.
+
+| Language | 256 x 256, ms per step | Launch to exit, 2,000 steps, s | 8,192 x 8,192, ms per step | Launch to exit, 60 steps, s |
+|---|---|---|---|---|
+| C | 1.32 / 1.35 / 1.41 | 2.99 / 3.01 / 3.11 | 39.7 / 40.9 / 42.1 | 4.69 / 4.95 / 4.99 |
+| C++ | 1.27 / 1.39 / 1.40 | 2.83 / 3.07 / 3.08 | 41.6 / 41.9 / 45.1 | 4.79 / 4.84 / 5.07 |
+| Fortran | 1.31 / 1.37 / 1.39 | 2.93 / 3.06 / 3.06 | 42.2 / 43.3 / 43.9 | 4.85 / 5.02 / 5.04 |
+| Python | 1.38 / 1.40 / 1.47 | 3.74 / 3.82 / 3.98 | 78.5 / 80.6 / 82.5 | 7.83 / 7.87 / 7.95 |
+
+NumPy makes a pass for each operator, and the stencil was not timed without Tidemark, so Python's large step is not attributed.
 
 ## Not built
 

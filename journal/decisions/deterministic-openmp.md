@@ -67,7 +67,7 @@ minimum / median / maximum. The stencil has 4,096 x 2,048 cells and a sum reduct
 Parking gains 11 to 14% under diffs when the team has all cores, and loses 18% in the aquifer, whose nodes have spare ones. So only a team with all of its worker's cores is
 parked. That rule was not timed again; it selects the parking columns for the stencil, and the other one for the aquifer. Under replay replication, parking shows no gain, and may lose with scratch arrays.
 
-The aquifer meets its target of 1.2 (1.17, and 1.11 with passive threads), with identical gauges. The stencil's target of 1.1 is met with static schedules under diffs (1.08), and
+The aquifer meets its target of 1.2 (1.17, and 1.11 with passive threads), with identical gauges. In this series the stencil's target of 1.1 is met with static schedules under diffs (1.08), and
 missed elsewhere: 1.11 under replay replication, 1.26 and 1.18 with dynamic schedules, and 1.15 and 1.19 with scratch arrays. Slow links were not measured.
 
 A profile of the flood benchmark (256 MiB, two nodes, `perf record -e cpu-clock`, a load of 150) found no additional work: 22.0 s of processor time with 1 x 4, and 22.4 s with 4 x 1.
@@ -77,6 +77,52 @@ four times the pages at each commit, while its team waits. The job also took a t
 SFINCS, with one rank of four threads, 360,000 private cells and a barrier in each step, took no commit checkpoint. It survived a node's crash in both modes with the native
 build's sum of levels. Its target of 1.3 is not assessed, because the machine had a load of 75: native steps took 37, 42 and 10 ms, and the alternating protected ones 40, 18 and 26 ms.
 On such a machine each turn needs a wake-up, so 1,000 ordered operations per thread cost about 0.25 s.
+
+## The cost of the first audits
+
+With the audits before the first four commits, the aquifer took 1.7 times as long with two passive threads as with one. A profile showed that the replays themselves
+were negligible. Each audit read, hashed and copied an image of 72 MB, nearly all of it libraries, in 80 ms of processor time. The first one also waited while
+the node wrote the [shared chunks](shared-chunks.md) back into the checkpoint's file.
+
+| Option | Verdict |
+|---|---|
+| Fewer audits, or commits that do not wait | Trusts a rank earlier |
+| One process that continues through all four audits | The log reader and the records of system calls would have to grow during a replay. Not built |
+| Align the image's records, and map its file | Changes the format of stored images. Not built |
+| Map the chunks from the node's pool, in which they are aligned, and omit the checksum | **Chosen.** An audit takes 15 ms. It returns no data, so restores and rebuilds still verify everything |
+
+## Hashing on all cores
+
+One thread hashed the omitted pages of the whole team at each commit. Up to seven library threads now share that. They exist from `tdm_init_worker` on, because a later
+`pthread_create` would change the program's heap. The threads that encode diffs could not help, because they need the worker's mutex.
+
+Each change alone, on an idle 32-core machine with 8 nodes, in three alternating runs with equal gauges and checksums. The stencil is `tidemark-bench --plain --size 3GB --steps 80`.
+
+| Case | One thread per rank | Threads, before | Threads, after | Ratio of the medians |
+|---|---|---|---|---|
+| Aquifer with two passive threads, s (mapped audits) | 2.25 / 2.26 / 2.37 | 3.78 / 3.84 / 3.89 | 2.56 / 2.62 / 2.67 | 1.70 to 1.16 |
+| Stencil with 1 x 4, replay, ms per step (hashing) | 75.8 / 80.3 / 80.9 | 90.8 / 91.8 / 93.3 | 86.0 / 86.4 / 89.6 | 1.14 to 1.08 |
+| The same with diffs | 141 / 150 / 156 | | 152 / 155 / 159 | 1.03 |
+| `run_threads.py gigabit`, 512 MiB | 27.4 / 27.6 / 37.0 | | 26.7 / 27.0 / 29.6 | 0.98 |
+
+## What stands in the way
+
+[Deferred copies](../../docs/design/deferred-copies.md) then sped up single-threaded ranks only, so **the target of 1.1 is missed under replay, at 1.48**. A fault saves and hashes
+its block under the worker's mutex, and enabling that for a team is slower than the node's copy. The same stencil, with 70 steps and without `--plain`:
+
+| Per node | ms per step | Tracking, ms per barrier |
+|---|---|---|
+| 4 x 1 | 56.8 / 58.2 / 58.4 | 24 |
+| 1 x 4, the default | 82.0 / 86.1 / 99.1 | 22 |
+| 1 x 4, with before-images and hashes in the faults | 120 / 120 / 147 | 70 |
+| 1 x 4, with before-images in the faults and hashes at the commit | 101 / 103 / 116 | 53 |
+
+Both passes would have to run outside the mutex, with slots that a concurrent commit cannot release. That was not built. The first audits also repeat the initialization,
+which adds about 3 s to this job once.
+
+SFINCS (`20eb8222`, 600 x 600 cells under rain, 869 steps) ran with four threads, three added calls and a barrier in each step. It took one checkpoint, and gave the same sum of levels in five runs.
+Its goal of 1.3 is not shown, because the machine had a load of 40 to 110. Unpinned, one pair took 13.7 s natively and 15.7 s protected (1.14). With both nodes pinned to the four cores of the native build,
+the pairs were 13.4 and 23.7, 12.0 and 27.8, 14.4 and 35.0, and 27.3 and 39.9 s. About 2.7 s of that are commits, including the audits; the rest is time inside the program's regions.
 
 ## Mistakes
 
