@@ -207,6 +207,20 @@ doubles from 50 ms to 5 s while the list is unchanged. With 1,000 stores in one 
 the cluster formed 0.7 s after the last one started, idle traffic was 453 connections per second in
 total, and a restarted node read the register after 24 ms.
 
+### On 500 real machines
+
+The first epoch came 3.8, 5.6 and 7.2 s after the launch, and node 0's core was busy throughout. Two nodes waited 3.2 s for their first fetch, against a median of 0.4 s,
+and in one run a connection that was not answered for over 10 s evicted a healthy node. That network sets up a tunnel at the first packet between two hosts, which takes seconds
+if many do so at once. The causes below are from reading, and the changes were not measured alone on real machines.
+
+| Cause | Change |
+|---|---|
+| Only a survey that all nodes answer permits a proposal, so one timeout of 1 s repeated all 500 exchanges | A survey of over 32 nodes asks its silent nodes up to three more times. Keeping answers across surveys was rejected: they could be arbitrarily old |
+| Each gossip round contacted two new hosts: thousands of first contacts per second at the start | In a job of over 32 nodes, a node keeps its ring successor and three random peers, and replaces one that fails |
+
+With 96 loopback hosts on one loaded machine, and 3% of the SYNs dropped, the first epoch came after 8.7, 8.5 and 8.4 s before both changes, and after 4.3, 4.8 and 4.9 s with them (alternating runs, equal checksums).
+A job of 40 hosts survived the kills of nodes 1, 0 and 2, seven seconds apart. Node 0 still makes one handshake with every node, and a node that was evicted for a link still tests all members before it joins.
+
 ## What is survived
 
 | Hosts | Members | The store survives |
