@@ -16,7 +16,6 @@ using namespace std::chrono_literals;
 using nlohmann::json;
 using Clock = std::chrono::steady_clock;
 
-constexpr auto kPollInterval = 20ms;
 // A request is repeated after this time, because the node that has accepted it may have failed.
 constexpr auto kRepeatInterval = 1s;
 // Once one job has answered, the directories of killed jobs get this long.
@@ -60,7 +59,7 @@ std::map<fs::path, json> query_directories(const std::vector<fs::path>& director
   for (const fs::path& directory : directories) queries.try_emplace(directory, directory, body);
   std::map<fs::path, json> replies;
   for (auto deadline = Clock::now() + timeout; !queries.empty() && Clock::now() < deadline;) {
-    std::this_thread::sleep_for(kPollInterval);
+    std::this_thread::sleep_for(kReplyPollInterval);
     for (auto query = queries.begin(); query != queries.end();) {
       const std::optional<json> reply = query->second.poll_reply();
       if (reply) replies[query->first] = *reply;

@@ -16,7 +16,6 @@ using namespace std::chrono_literals;
 using nlohmann::json;
 using Clock = std::chrono::steady_clock;
 
-constexpr auto kPollInterval = 20ms;
 constexpr auto kWatchInterval = 2s;
 constexpr auto kSnapshotPollInterval = 250ms;
 // The timeout covers the node's own wait for members that do not answer.
@@ -45,7 +44,7 @@ std::map<fs::path, json> query_jobs(const std::vector<fs::path>& directories,
   std::vector<fs::path> unanswered_directories;
   const auto deadline = Clock::now() + std::chrono::milliseconds(options.timeout_ms);
   while (!requests.empty()) {
-    std::this_thread::sleep_for(kPollInterval);
+    std::this_thread::sleep_for(kReplyPollInterval);
     if (has_job_stopped && has_job_stopped()) return {};
     std::erase_if(requests, [&](const auto& entry) {
       const auto& [directory, request] = entry;

@@ -1,12 +1,15 @@
 // `tidemark status` and `tidemark snapshot`. The functions return the process's exit status.
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <filesystem>
 #include <string>
 #include <vector>
 
 namespace tidemark {
+
+inline constexpr std::chrono::milliseconds kReplyPollInterval{20};
 
 struct RequestOptions {
   // If empty, the user's jobs on this host are found through their temporary directories.
