@@ -13,6 +13,7 @@ not write the change checks it. The simulator's changes were reviewed by reading
 | e08491c: reductions and timed acquires | No; it adds checks | Except for the first gap below |
 | a1772bb: 2,500 seeds for coverage instead of 500 | Yes. 500 seeds miss a branch that one in 160 reaches with a probability of 4% | Yes. It has the same assertions and includes the old seeds |
 | `sigterm_effect_outlives_worker`, `output_after_handled_signal` | The second relied on a delay of 0.2 s to send its signal inside the sleep | Yes. It now also waits for that sleep. The case `write_exit` of the first has moved to `sigterm_handler_prints_and_exits`, where it must pass |
+| `domain_test.py` and the drain by signal wait for all nodes, and the first starts again unless etcd began with five voters | Yes. A host that starts over 3 s late is no member and no voter at first, and no promise covers a domain or a drain then (from reading) | Yes. The faults and the assertions are the same |
 | `TDM_OWNER_DIED` may repeat once per epoch | Yes. The API says that a worker failed while holding or awaiting the lock, not that this is reported once | Yes, for what is promised. A missing report, one without a failure on that lock, and a repetition within an epoch after an acknowledged release are violations |
 | `wrapper_test.py`: the tests of the size check run under `env -u LD_PRELOAD` | Yes. A guarded wrapper no longer damages the files, so the job must continue | Yes. They keep their assertions, and new tests require the exact files under the guard |
 

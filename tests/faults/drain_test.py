@@ -4,7 +4,6 @@ Each drain moves one rank. Several ranks of this workload could wait for each ot
 which a slow job may refuse the drain.
 """
 
-import os
 import signal
 import subprocess
 
@@ -77,12 +76,15 @@ class DrainTest(FaultTest):
     def test_signal_drains_a_node_of_a_launcher_until_it_is_restarted(self):
         job = self.start_job(3, "--workers 3 --drain-signal USR2")
         job.wait_for_steps(2)
-        os.killpg(job.get_node_process_id(0), signal.SIGUSR2)
+        # The job may have formed without a node that started late.
+        job.wait_until(job.read_ranks, "a healthy job with all nodes")
+        join_count = job.read_output().count("node 0 joined")
+        job.signal_node(0, signal.SIGUSR2)
         job.wait_for_output("node 0 has been drained")
         self.expect_result(job, start_drain(job, "--node-index", "2"), 1,
                            "the drain of node 2 is refused: the other machines could hold only 1")
         self.expect_result(job, start_drain(job, "elsewhere"), 2, "lacks the host 'elsewhere'")
-        self.assertNotIn("node 0 joined", job.read_output())
+        self.assertEqual(job.read_output().count("node 0 joined"), join_count)
         job.restart_node(0)
-        job.wait_for_output("node 0 joined")
+        job.wait_for_output("node 0 joined", join_count + 1)
         self.finish_after_restarts(job, 0)

@@ -137,6 +137,20 @@ class Job:
         self.wait_until(self.has_ended, "the end of the job")
         return {process.returncode for process in self.processes.values()} - {-signal.SIGKILL}
 
+    def read_healthy_status(self):
+        """Empty while the job does not answer, or would not survive a failure."""
+        result = subprocess.run(
+            [get_program("tidemark"), "status", "--json", "--run-directory", self.path],
+            capture_output=True, timeout=TIMEOUT_SECONDS)
+        status = json.loads(result.stdout) if result.returncode == 0 else {}
+        return status if status.get("replication", {}).get("state") == "healthy" else {}
+
+    def read_ranks(self):
+        """Empty unless the job is healthy and has all its nodes."""
+        status = self.read_healthy_status()
+        has_all_nodes = all(node["state"] == "member" for node in status.get("nodes", []))
+        return status.get("ranks", []) if has_all_nodes else []
+
     def get_node_process_id(self, index):
         if self.network:
             return self.processes[index].pid

@@ -1,7 +1,6 @@
 """Jobs with automatic restart, and the faults that tests inject into them."""
 
 import contextlib
-import json
 import os
 import re
 import signal
@@ -10,7 +9,7 @@ import time
 from pathlib import Path
 from typing import Any, Callable, Sequence
 
-from jobs import TIMEOUT_SECONDS, Job, get_program
+from jobs import Job
 
 JOB_SIZE = 3
 WORKER_COUNT = 3
@@ -48,20 +47,6 @@ class RestartJob(Job):
 
     def get_step(self) -> int:
         return len(self.read_steps())
-
-    def read_healthy_status(self) -> dict[str, Any]:
-        """Empty while the job does not answer, or would not survive a failure."""
-        result = subprocess.run(
-            [get_program("tidemark"), "status", "--json", "--run-directory", self.path],
-            capture_output=True, timeout=TIMEOUT_SECONDS)
-        status = json.loads(result.stdout) if result.returncode == 0 else {}
-        return status if status.get("replication", {}).get("state") == "healthy" else {}
-
-    def read_ranks(self) -> list[dict[str, Any]]:
-        """Empty unless the job is healthy and has all its nodes."""
-        status = self.read_healthy_status()
-        has_all_nodes = all(node["state"] == "member" for node in status.get("nodes", []))
-        return status.get("ranks", []) if has_all_nodes else []
 
     def wait_for_protection(self) -> list[dict[str, Any]]:
         """Waits until every rank would survive the next fault. Returns the ranks' status."""
