@@ -115,7 +115,7 @@ instead, and then fetched at the end of the next computation.
 
 With `--unconfirmed-acquires`, a rank whose checkpoint was selected before its last commit gets a lock without its backups' answer. It stays off because
 P5 and the simulator's fencing check name the acquire. The check is unchanged without the switch, and with it still covers commits and outputs.
-Sweeps of 8,000 seeds with the switch passed.
+Sweeps of 9,000 seeds with the switch passed, and so did five pause and partition tests of `tests/faults/isolation_test.py`, once each.
 
 The first version also requested the predicted token at the preceding release or barrier. The commit after it removed that:
 
