@@ -69,7 +69,21 @@ The job of the first paragraph, 50 steps, with temporary switches in one binary.
 | That with spans of 512 KiB; and of 1 MiB | 76.9, 75.8, 70.4; 76.4, 83.0, 73.7 |
 | `--exclusive-pages` | 39.8, 44.2, 37.3 |
 
+Commit `1a1b34a0`, with other work merged, on a quiet host. A large finite `ulimit -f` turns deferral off in the same binary. `halo` was not run again.
+
+| Job | Median step without deferral, ms | With it |
+|---|---|---|
+| The same job; with `--exclusive-pages` it took 34.9, 34.1 and 34.2 | 74.2, 71.2, 67.1 | 59.9, 55.5, 54.0 |
+| `--scheme staged` | 186, 184, 191 | 161, 164, 171 |
+| `--tiled --layout tiles` | 90.6, 88.1, 95.9 | 89.6, 91.3, 87.5 |
+| 2 nodes, 4 workers and 752 MB on the 32 cores | 34.1, 33.5, 34.0 | **40.8, 37.5, 38.2** |
+
+With 2 nodes, 4 workers and 1.5 GB, the job's memory files and anonymous memory are 1.36 times the grid in the steady state and 1.40 at the peak, against 1.76 and 1.82 without
+deferral (one run each). `staged` has 1.73, of which 0.4 is anonymous.
+
 ## What it costs
+
+A machine with idle cores used to hide the copy, so its step is now 12% longer, as the last row shows. Deferral stays on there, for its memory.
 
 A snapshot, or a new backup, makes the protocol thread allocate and copy all deferred pages. With 376 MB per node on a loaded machine, the longest step of a job with
 snapshots took 0.44 s instead of 0.26 s (one run each). Background threads could do that ahead of the reader; that is not built.
@@ -91,4 +105,5 @@ The goal of 1.25 times `halo` is missed: the traffic alone gives 1.6. With rows 
 
 - Guard markers on the dry pages would save the last column and about 40% of `mprotect`'s work, and their memory. That is about 8% of the step (*computed*).
 - The hashes run at 8 GB/s, against 21 from the first-level cache, so a block has left the second level by then.
-- A worker whose threads write concurrently keeps the earlier passes, because this work runs under its mutex.
+- A worker whose threads write concurrently, also in a deterministic OpenMP region, keeps the earlier passes. Deferral would be exact there too. But its work runs under the worker's mutex
+  and is more than half of a step, so four threads would take about twice as long as four ranks (*computed*). Faults would have to claim a block and then copy and hash it outside the mutex, as the stagers do.
