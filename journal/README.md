@@ -93,6 +93,7 @@ The first complete version, tagged `baseline`, is commit `b86ede7aaed59bdeee3793
 | | [contract-check](measurements/contract-check.md) | The independent check of the restart contract |
 | | [second-contract-check](measurements/second-contract-check.md) | A second such check, of `SIGTERM`, second starts, the mark and common directories |
 | | [third-contract-check](measurements/third-contract-check.md) | A third, of `--replication auto`, fencing, file locks, resumes, drains and failure domains |
+| | [fourth-check](measurements/fourth-check.md) | A fourth, of deferred copies, moves, the checks of tiled arrays, and the start and end of a job |
 | | [third-independent-check](bugs/third-independent-check.md) | A third one, which includes moves, replays, OpenMP, tiled arrays and commit checkpoints |
 | | [resume-check](bugs/resume-check.md) | An independent check of stops, resumes and rollbacks |
 | | [test-changes](test-changes/README.md) | The review of fault tests that were changed |
