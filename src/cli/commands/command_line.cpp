@@ -221,7 +221,7 @@ void add_program_options(CLI::App& app, LaunchOptions& launch) {
                 "Write node-I.pid to this directory, and accept requests there");
   add_restart_options(app, launch.job.restart);
   add_choice(app, "--idle-polling", "WHEN",
-             "Keep idle cores from halting: always, never, or if workers fill them (auto, default)",
+             "Keep idle cores from halting: always, never, or under steal time (auto, default)",
              launch.job.polling_policy,
              {{"auto", PollingPolicy::automatic},
               {"always", PollingPolicy::always},
