@@ -23,7 +23,7 @@ One cuts a node's outgoing links and crashes it up to 0.4 s later, so that it di
 | P3, I1, I4: no unwritten or uncommitted byte | Writers first store a marker, which racing readers must never see. Ranks write interleaved bytes |
 | P4, I2: a dead holder's writes vanish entirely | Up to 24 pages under a lock match its ticket, also for the survivors of a lost rank. Arrays that are updated in place show a repeated write |
 | [Restart](../../docs/reference/restart.md): status 0 means an undisturbed job's output and files | Each line once and in order, appended files, and the serial checksum of the flood benchmark |
-| [Replay](../../docs/guide/replay.md): `auto`, exclusive pages, the first and the last commit | 16 to 32 ranks; recalls under locks; crashes in the first interval, and between `tdm_finalize_worker` and the end of the job |
+| [Replay](../../docs/guide/replay.md): `auto`, exclusive pages, the first and the last commit | 16 to 32 ranks; recalls under locks; an eviction of unsent pages in the middle of an interval; crashes in the first interval, and between `tdm_finalize_worker` and the end of the job |
 | [Checkpoints](../../docs/reference/checkpoints.md): read-only mappings are stored once | Read-only tables that change, and are equal in all ranks, in pairs or within one mapping, under frequent checkpoints |
 | [Tiled arrays](../../docs/guide/tiled-arrays.md): a wrong declaration ends the job | Late reads and writes, on other threads, after a restart, before a crash, and after `tdm_finalize_worker`. Shuffled meshes |
 | [OpenMP](../../docs/guide/openmp.md): the fallback of `single` | Crashes before, during and after its timeout, and a second crash |
@@ -45,15 +45,15 @@ The random jobs had strips too small for deferred copies until the first find. W
 
 ## Jobs
 
-They ran on a series of commits, from e713fc08 on. The last was 13a4538a.
+They ran on a series of commits, from e713fc08 on. The last was ad294346, on which 16 random and 9 aimed jobs were exact. It differs by a help text from 13a4538a, on which 83 random jobs were.
 
 | Kind | Jobs | Outcome |
 |---|---|---|
-| Random | 400 | Exact. A fault that was due after the job's end was omitted |
+| Random | 452 | Exact. A fault that was due after the job's end was omitted |
 | | 7 | Wrong, all at 9dcd1f10. Their seeds were exact after its fix |
 | | 5 | Stalled, all at e713fc08: four in a move, and one without etcd |
 | | 9 | Status 1, as documented: four had lost a rank on purpose, three failed during an `execve`, one had been warned of its memory limit, and one was the refused resume |
-| Aimed | 127 | Exact, or ended by the expected check of a tiled array |
+| Aimed | 141 | Exact, or ended by the expected check of a tiled array |
 | | 4 | Wrong: the first three finds |
 | | 6 | Unverified, also with diffs: a crash followed `system` or `pipe` in the same interval |
 | `job.sbatch` | 6 | Exact |
