@@ -45,7 +45,7 @@ The random jobs had strips too small for deferred copies until the first find. W
 
 ## Jobs
 
-They ran on a series of commits, from e713fc08 on. The last was ad294346, on which 16 random and 9 aimed jobs were exact. It differs by a help text from 13a4538a, on which 88 random jobs were.
+They ran on a series of commits, from e713fc08 on. The last was ad294346, on which 16 random and 9 aimed jobs were exact. It differs by a help text from 13a4538a, on which 83 random and 5 aimed jobs were.
 
 | Kind | Jobs | Outcome |
 |---|---|---|
