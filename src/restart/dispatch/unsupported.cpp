@@ -49,6 +49,7 @@ uint64_t get_binding_record_count() { return 0; }
 std::optional<std::string> get_unreplayable_reason() { return kReason; }
 std::optional<std::string> find_unreproducible_event() { return kReason; }
 void check_other_threads(ThreadRule) {}
+bool has_other_threads() { return true; }
 void prepare_threads(bool, unsigned) {}
 unsigned get_team_core_count() { return 1; }
 bool take_region_activity() { return false; }

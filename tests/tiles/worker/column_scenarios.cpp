@@ -276,8 +276,9 @@ void compare_unnoticed(const Arguments& arguments) {
 void divide_after_free(const Arguments&) {
   const Grid grid;
   tdm_free_region("depth");
-  const volatile long double zero = 0;
-  if (tdm_get_rank() == 1) std::printf("%Lf\n", zero / zero);
+  const volatile long double dividend = 0;
+  const volatile long double divisor = 0;
+  if (tdm_get_rank() == 1) std::printf("%Lf\n", dividend / divisor);
 }
 
 // Rank 1 reads an undeclared cell of a compact array as an integer, which no poison reveals. The
