@@ -19,6 +19,7 @@ The first complete version, tagged `baseline`, is commit `b86ede7aaed59bdeee3793
 | | [regions](decisions/regions.md) | Freeing and mapping many regions |
 | | [locks](decisions/locks.md) | Handovers, many locks, and pages in grants |
 | | [round-trips](decisions/round-trips.md) | The sequential round trips of a step |
+| | [idle-polling](decisions/idle-polling.md) | Polling on idle cores while a hypervisor wakes them slowly |
 | | [collectives](decisions/collectives.md) | Array reductions, broadcasts and weighted partitions |
 | | [reductions](decisions/reductions.md) | Many reductions at one barrier |
 | | [shadows](decisions/shadows.md) | Replicating a step by running it again |
@@ -115,6 +116,8 @@ The first complete version, tagged `baseline`, is commit `b86ede7aaed59bdeee3793
 | | [staged-scheme](measurements/staged-scheme.md) | A benchmark in the structure of production solvers |
 | | [breadth](measurements/breadth.md) | Workloads beyond the flood solver |
 | | [real-machines](measurements/real-machines.md) | Replay, tiled arrays, a rack, a drain and a power loss on real machines |
+| | [where-time-goes](measurements/where-time-goes.md) | Where the time of the full-size job goes on real machines |
+| | [three-versions](measurements/three-versions.md) | The flood benchmark of three commits on one machine, beside `halo` |
 | | [thousand-machines](measurements/thousand-machines.md) | Weak scaling and two faults on 1,000 machines |
 | | [earlier-performance](measurements/earlier-performance.md) | The flood benchmark with diffs and shadows, its targets and misses |
 | | [earlier-benchmarks](measurements/earlier-benchmarks.md) | Latencies, other workloads, locks and memory growth |
