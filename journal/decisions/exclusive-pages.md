@@ -45,7 +45,7 @@ alternating runs of commit `ab7a1aef` and its revert. All checksums were equal, 
 
 The step takes 1.29 times `halo`'s, against a goal of 1.25. The gain of each part alone, the steady memory and real machines were not measured.
 
-On [sixteen real machines](../measurements/real-machines.md#sixteen-machines) the switch gained nothing measurable.
+On [sixteen real machines](../measurements/real-machines.md#sixteen-machines) the switch gained nothing measurable. After the round trips were shortened, it [took 69 instead of 135 s](../measurements/where-time-goes.md#what-stands-in-the-way) on one group of 64.
 
 ## What went wrong
 

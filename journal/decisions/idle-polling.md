@@ -19,6 +19,9 @@ Alternating runs on one group of machines per row, with equal checksums. The fig
 | Such threads in every node | 64 machines on quieter hosts, 48 GB | 129 | 126 |
 | | 500 machines of one core, 2 GB | 236 | 208, 216 |
 
+With the rule below, 64 machines on quiet hosts ran 150 steps of 48 GB in 31.1, 27.6 and 28.6 s. `never` took 32.3, 27.4 and 28.3 s, and `always` 30.8, 28.8 and 29.8 s.
+So the rule costs nothing there. **Its gain on busy hosts was not measured,** only that of unconditional polling.
+
 - On busy hosts, the worst steal time fell from 52 to 14%.
 - On the quieter hosts the whole job was no faster, 32.4 against 31.2 s: the median machine computed for 52 instead of 43 ms. Polling cores probably share physical cores with computing ones.
 - **On machines of one core it did harm.** One machine's steal time rose from 1 to 18%, and it withdrew for repeated pauses, in both runs with polling. The first of them took 73 s instead of 45.

@@ -153,7 +153,7 @@ and 42 to 44 s without, including the start. A small call costs 32 ns (`tidemark
 
 ## Both replication modes at commit 6b7e976
 
-The method is that of [docs/design/performance.md](../../docs/design/performance.md#method), with one job at a time.
+The method is that of [the series below](#48-gb-at-commit-ee4c87a), with one job at a time.
 
 Seconds are the minimum / median / maximum of three runs, or one run. The other columns belong to the median run.
 
@@ -201,3 +201,72 @@ The same command with 64 workers and `--size 12000MB`. Seconds from launch to ex
 | `--layout columns` | 10 | 171 | `--replication replay`: 159 |
 
 The machines became faster during the last two series, in which the default ran first.
+
+## 48 GB at commit ee4c87a
+
+The machines are four-core AMD EPYC virtual machines with 16 GiB, Linux 7.3 and OpenSSL 3.0. Their traffic passes
+through tunnels that use their cores, with a round trip of about 2 ms. Link and processor speeds vary between
+machines and runs. The code is that of commit `ee4c87a`, which precedes the [correctness fixes](restart-contract-cost.md#summary). Each machine ran
+
+```sh
+tidemark node --hosts $HOSTS --node-index $I --workers 256 --replication $MODE -- \
+    tidemark-bench --size 48000MB --steps 1988 --scheme $SCHEME --plain
+tidemark-baseline --hosts $HOSTS --node-index $I --workers 256 --system $SYSTEM \
+    --size 48000MB --steps 1988 --scheme $SCHEME
+```
+
+The 12 warm-up steps make 2,000; shorter runs change `--steps` accordingly. The time runs from launch to exit. Three groups of 64 machines ran at the
+same time, and the rows of one table come from one group.
+
+Seconds are the minimum / median / maximum of three alternating runs, or one run. The other columns belong to the median
+run. Every checksum of Tidemark equals that of `halo` or `periodic`.
+
+| `buffered`, 600 steps | Seconds | Steps per hour | Step p50 / p99, s |
+|---|---|---|---|
+| Tidemark, `--replication diffs` | 662 | **3,260** | 1.03 / 1.94 |
+| `partner`, only 8 steps | 44 | 650 | 4.9 / 5.8 |
+| Tidemark, `--replication diffs`, `--layout tiles` | 1,715 | 1,260 | 2.2 / 6.8 |
+| `halo`, `--layout tiles` | 50 | 43,600 | 0.071 / 0.13 |
+
+| `buffered`, 2,000 steps | Seconds | Steps per hour | Step p50 / p99, s |
+|---|---|---|---|
+| Tidemark, `--replication replay` | 321 / 345 / 358 | **20,900** | 0.155 / 0.30 |
+| `periodic` | 271 / 300 / 334 | 24,000 | 0.072 / 5.0 |
+| `halo` | 151 | 47,700 | 0.071 / 0.13 |
+
+If repeating up to 100 steps after a failure is acceptable, message passing with periodic checkpoints is faster than
+either mode.
+
+`staged` has two in-place stages, private arrays and three barriers per step, like a production solver.
+
+| Third group | Steps | Seconds | Steps per hour | Step p50 / p99, s |
+|---|---|---|---|---|
+| `staged`, `--replication replay` | 600 | 187 | **11,500** | 0.267 / 0.52 |
+| `staged`, `periodic` | 600 | 130 | 16,600 | 0.149 / 4.3 |
+| `buffered`, `--replication replay`, one machine destroyed after step 500 | 2,000 | 353 | 20,400 | 0.136 / 0.53 |
+| `buffered`, `--layout columns`, `--replication diffs` | 40 | 629 | 229 | 11.2 / 13.7 |
+| `buffered`, `--layout columns`, `halo` | 40 | 28 | 5,200 | 0.27 / 0.51 |
+
+The destroyed machine stalled the job for 23 s.
+
+A page with several writers has larger diffs, which go to every machine that holds it, and are not
+[predicted](../../docs/guide/prediction.md). Column strips are further bound by the node's one protocol thread, which handles a small diff
+for nearly every row of every worker.
+
+Ranges over eight machines in one run of `buffered`. The two times cover all runs.
+
+| | Rows, `--replication diffs` | Rows, `--replication replay` | Columns, `--replication diffs` |
+|---|---|---|---|
+| Launch to the first step, s | 5.6 | 4.2 to 7.4 | 50 |
+| Final read of the grid, s | 0.8 | 1.1 to 1.4 | 49 |
+| Sent per step over the run, with checkpoints, MB | 66 to 83 | 2.2 to 3.1 | 220 to 370 |
+| Sent per step at the end, MB | 61 to 79 | 1.3 to 2.3 | 190 to 330 |
+| Peak memory, for 750 MB of the grid, GB | 2.2 to 2.8 | 2.0 to 2.6 | 8.6 to 10.2 |
+| Peak disk space for checkpoints and logs, GB | 2.3 to 2.5 | 3.7 to 4.7 | 0.3 to 0.4 |
+| Longest pause for a checkpoint, s | 0.7 to 1.3 | 0.6 to 0.9 | 0.2 to 0.3 |
+
+With 8 nodes and 512 MiB on one idle 32-core machine, `--replication diffs` makes 0.85 to 0.86 times `partner`'s steps per hour:
+a step takes 32 to 35 ms, against 27 to 29 for `partner` and 6 to 8 for `halo` and `periodic`. These figures are
+from commit `693512f`, and its rates count only the timed steps. The command is
+`bench/scripts/run_benchmark.py loopback --steps 600`. With `--predict-diffs never`, 40 steps at 750 MB take a four-core
+machine 37 to 45 s of processor time; [the journal](processor-time.md) has the profile.

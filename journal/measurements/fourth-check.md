@@ -58,7 +58,15 @@ They ran on a series of commits, from e713fc08 on. The last was ad294346, on whi
 | | 6 | Unverified, also with diffs: a crash followed `system` or `pipe` in the same interval |
 | `job.sbatch` | 6 | Exact |
 
+## After the last change
+
+The scripts ran once more on ad294346, and all 61 jobs were exact. Two others who had not written the code added:
+
+- 72 seeded jobs against a model, aimed at deferred copies and the exit, after reading those changes. All were exact.
+- Kills around a finalized rank's `execve`, raw exit and loss of protection. None repeated an effect with status 0.
+- 16 jobs of Python and Fortran under the default replay, each with a killed node or worker. All were exact.
+
 ## Not covered
 
-No job had real machines, NFS, added latency, Python or Fortran. The compaction of etcd was only read: a small record needs thousands of epochs to reach it.
+No job had real machines, NFS or added latency. The compaction of etcd was only read: a small record needs thousands of epochs to reach it.
 The back-off under overload had one job, of 36 nodes on two busy cores. It survived the crash of one etcd member. After that of a second, etcd did not answer for 90 s, and the script gave up.

@@ -19,8 +19,22 @@ Every job exited with 0, and every checksum equals that of `halo`.
 
 ## Sixteen machines
 
-Commit `7df0a898`, 64 workers and 12 GB. [performance.md](../../docs/design/performance.md#sixteen-machines) has the summary. The machines' speed varied by a factor of 2 within
+Commit `7df0a898`, 64 workers and 12 GB. The machines' speed varied by a factor of 2 within
 the series: the compute time per step of the same job was 42, 94 and 54 ms, and node 0 had a steal time of 4%.
+
+| Layout | System | Steps | Seconds | Median step, s | `halo`'s seconds |
+|---|---|---|---|---|---|
+| Rows | `--replication auto`, the default | 600 | 109 / 117 / 227 | 0.16 | 36 / 44 / 47 |
+| | With `--exclusive-pages` | 600 | 112 / 153 / 173 | 0.20 | |
+| | `periodic` | 600 | 61 / 87 / 93 | 0.084 | |
+| | `--replication diffs` | 100 | 142 | 1.4 | 10 |
+| Rows, `staged` | `auto` | 600 | 286 | 0.43 | 111 |
+| Tiles, `--tiled` | `auto` | 600 | 269 | 0.38 | 52 |
+| | `diffs` | 100 | 173 | 1.3 | |
+| Columns, `--compact` | `auto` | 600 | 255 | 0.36 | 58 |
+| | `diffs` | 100 | 148 | 1.2 | |
+
+For 750 MB of the grid, the fullest machine needs 1.5 GB for rows under `auto` and peaks at 2.5 GB. Tiles peak at 3.5 GB, and columns at 4.9 GB without `--memory-limit`.
 
 | Rows, 600 steps, in the order of the runs | Seconds | Median step, ms | Start-up, s | Final read, s |
 |---|---|---|---|---|

@@ -1,7 +1,7 @@
 # The cost of the restart contract
 
 Does the contract slow down jobs? `9dbcd8df` precedes it, and `931c2f94` has it. Later fixes are not measured.
-[performance.md](../../docs/design/performance.md#cost-of-the-correctness-fixes) has the programs' arguments and the summary.
+[The last section](#summary) has the programs' arguments and the summary.
 
 ## Method
 
@@ -72,3 +72,33 @@ These are the ranges of three alternating runs of the same launch command, in an
 | `tidemark-example-aquifer 500 300` with two passive OpenMP threads, seconds | 2.4 to 3.3 | **32 to 34** |
 
 At `1c3f97d`, the OpenMP example takes a commit checkpoint at each barrier. Each entry in [bugs](../bugs/README.md) has the cost of its fix.
+
+## Summary
+
+Commit `931c2f94` has the [restart contract](../../docs/reference/restart.md), and `9dbcd8df` precedes it. The figures are the minimum / median / maximum of three
+alternating runs of `tidemark run --nodes 8 --workers 8` on one idle 32-core AMD EPYC virtual machine. Seconds run from launch to exit.
+Every job exited with 0, and every checksum of `tidemark-bench` equals that of `--serial`.
+
+| Program | `9dbcd8df` | `931c2f94` |
+|---|---|---|
+| `tidemark-bench --plain --size 512MiB --steps 100`, median ms per step | 31.8 / 32.6 / 37.8 | 31.1 / 31.5 / 34.0 |
+| The same with `--steps 40 --layout tiles` | 89 / 100 / 103 | 89 / 96 / 97 |
+| The same with `--steps 200`, under `--replication replay` | 23.4 / 23.6 / 24.8 | 23.6 / 24.1 / 24.1 |
+| The first command with a node killed at step 50, longest step in seconds | 0.97 / 1.02 / 1.12 | 1.05 / 1.06 / 1.13 |
+| The same under `--replication replay` | 1.09 / 1.12 / 1.15 | 1.05 / 1.15 / 1.16 |
+| `tidemark-scale locks`, critical sections per second | 2,760 / 3,450 / 3,770 | 2,940 / 3,360 / 3,820 |
+| `tidemark-example-aquifer 500 300` with one thread, seconds | 2.10 / 2.24 / 2.53 | 2.22 / 2.29 / 2.37 |
+| The same with two passive OpenMP threads | **33.1 / 33.2 / 39.0** | **32.1 / 32.8 / 35.0** |
+| A trivial job, `tidemark-example-counter 1`, median seconds of five launches | 0.167 / 0.195 / 0.200 | 0.194 / 0.197 / 0.201 |
+| The same under a bash script | 0.191 / 0.195 / 0.203 | 0.224 / 0.226 / 0.229 |
+| C: `tidemark-example-counter 300`, seconds | 0.80 / 0.83 / 1.02 | 0.92 / 0.93 / 0.96 |
+| C++: `tidemark-example-stencil 500 300`, seconds | 1.15 / 1.17 / 1.32 | 1.17 / 1.27 / 1.31 |
+| Fortran: `tidemark-example-groundwater 500 300` with one thread, seconds | 1.26 / 1.30 / 1.50 | 1.41 / 1.43 / 1.44 |
+| Python: `groundwater.py 500 300`, seconds | 1.99 / 2.04 / 2.47 | 2.12 / 2.20 / 2.25 |
+
+The contract adds about 30 ms to a job under a script. The medians of the last four examples are 8 to 12% higher, but lie within
+the earlier ranges. All other medians differ by less than 4%.
+
+Ranks with other threads pay most, because each [event](../../docs/reference/checkpoints.md#events) costs a commit checkpoint. At these commits the OpenMP example takes one
+at each barrier, as it does today under `--openmp native`. With [deterministic regions](../decisions/deterministic-openmp.md) and their audits, commit `74470656` takes 3.59 / 3.61 / 3.78 s with two passive
+threads, and 2.18 / 2.29 / 2.41 s with one.
