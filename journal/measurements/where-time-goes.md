@@ -172,7 +172,7 @@ The typical machine is about as fast as among 64, and the tail is 2.5 times as l
 
 ## 500 machines of one core
 
-That was the largest cluster available. Commit `a734c5a2` without polling, 2,000 workers, 2 GB, 120 steps, one run. `halo` took 10 s. One machine's record was lost with it in a later run.
+A cluster of 1,000 was not available. Commit `a734c5a2` without polling, 2,000 workers, 2 GB, 120 steps, one run. `halo` took 10 s. One machine's record was lost with it in a later run.
 
 499 machines, 45.6 s from the median launch to the last exit. Median processor time: 4 s. Peak memory: 164 MB.
 
@@ -214,6 +214,9 @@ That was the largest cluster available. Commit `a734c5a2` without polling, 2,000
 | barrier | 245,508 | 202.14 | 2286.96 |
 
 Forming the job took 7 s, and the first step 3.5 s. In a run with polling, a healthy node was evicted after a connection timed out, and needed over 20 s to return. The checksum was right in all three runs.
+
+Commit `ad294346` on 500 other machines, with more steal time, took 55 s against `halo`'s 16. Half of the machines had finished the other steps after 5.1 s, as before, but the last only after 33.7 s.
+The last machine's fetches in the first steps fell from 3.7 to 0.9 s. No healthy node was evicted, nor in a second run with a pause and a destroyed machine. Both checksums equal `halo`'s.
 
 ## What stands in the way
 
