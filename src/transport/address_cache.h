@@ -33,9 +33,10 @@ class AddressCache {
   std::map<std::string, HostAddresses> hosts_;
 };
 
-// The transports of all incarnations of a node, and its membership store, share this cache.
+// The transports of all incarnations of a node, and its membership store, share this cache. It is
+// never destroyed, because a detached call of the store can use it while the process exits.
 inline AddressCache& get_address_cache() {
-  static AddressCache cache;
+  static AddressCache& cache = *new AddressCache;
   return cache;
 }
 
