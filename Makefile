@@ -42,8 +42,9 @@ TEST_PACKAGES := $(PACKAGING_PACKAGES) clang etcd-client etcd-server fonts-dejav
   iproute2 libomp-dev \
   libgmock-dev libgtest-dev libhdf5-dev libnetcdf-dev libopenmpi-dev librapidcheck-dev nftables \
   openmpi-bin openssh-client openssh-server openssl procps python3 python3-numpy python3-venv
-FINDING_PACKAGES := bindfs btrfs-progs e2fsprogs fuse3 gdal-bin gdb munge netcdf-bin \
-  python3-fusepy python3-psutil python3-scipy python3-tqdm slurm-client slurmctld slurmd
+FINDING_PACKAGES := bindfs btrfs-progs cpio e2fsprogs fuse3 gdal-bin gdb munge netcdf-bin \
+  python3-fusepy python3-psutil python3-scipy python3-tqdm qemu-system-x86 rsync slurm-client \
+  slurmctld slurmd xz-utils
 CONTRACT_PACKAGES := bindfs fuse3 libnetcdff-dev numactl python3-h5py python3-netcdf4 time
 LINT_PACKAGES := clang-format clang-tidy-22 clang-tools-14 flake8 git mypy
 FUZZ_PACKAGES := clang libclang-rt-dev
@@ -132,6 +133,7 @@ provide-glibc:
 provide-findings: provide-glibc
 	@$(INSTALL_PACKAGES) $(FINDING_PACKAGES)
 	tests/support/provide_openblas.sh $(BUILD_DIRECTORY)/openblas
+	tests/support/provide_guest.sh $(BUILD_DIRECTORY)/guest
 
 provide-contract:
 	@$(INSTALL_PACKAGES) $(CONTRACT_PACKAGES)
@@ -171,6 +173,7 @@ test-contract: $(contract_GOALS)
 
 test-findings: $(findings_GOALS)
 	GLIBC_DIRECTORY=$$(tests/support/provide_glibc.sh $(BUILD_DIRECTORY)/glibc) \
+	  GUEST_PACKAGE_DIRECTORY=$$(tests/support/provide_guest.sh $(BUILD_DIRECTORY)/guest) \
 	  python3 -B tests/findings/run_findings.py --build-directory $(BUILD_DIRECTORY) \
 	  --library-directory "$$(tests/support/provide_openblas.sh $(BUILD_DIRECTORY)/openblas)" \
 	  --jobs $(FINDING_JOBS) $(FINDINGS)

@@ -5,6 +5,7 @@
 # Debian mirror. Those whose file names match PATTERN are unpacked into OUTPUT_DIRECTORY, and their
 # versions are printed. Nothing is installed.
 set -euo pipefail
+shopt -s extglob
 
 suite=${1:?expected a Debian suite}
 output_directory=$(realpath -m "${2:?expected an output directory}")

@@ -159,7 +159,8 @@ class Suites:
         command = [sys.executable, "-B", TESTS_DIRECTORY / "findings/run_findings.py",
                    "--build-directory", self.build_directory, "--prefix", self.prefix,
                    "--library-directory", self.provide_library("openblas")]
-        environment = [f"GLIBC_DIRECTORY={self.provide_library('glibc')}"]
+        environment = [f"GLIBC_DIRECTORY={self.provide_library('glibc')}",
+                       f"GUEST_PACKAGE_DIRECTORY={self.provide_library('guest')}"]
         return [Test(finding.name, [*command, finding.name],
                      {"COST": finding.seconds, "ENVIRONMENT": environment})
                 for finding in read_findings() if finding.state == "fixed"]

@@ -3,4 +3,4 @@
 source "$(dirname "$0")/../support/common.sh"
 select_python scipy
 install "$source_directory/solver.py" program
-PACKAGE_PATH=$PYTHONPATH run_case 250
+PACKAGE_PATH=$package_path run_case 250
