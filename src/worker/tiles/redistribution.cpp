@@ -109,9 +109,9 @@ void redistribute_array(Worker& worker, const std::string& name, const Tiling& t
     wait_for_ranks(worker, name, flags_name, tiling);
     worker.check_internal_barrier();
     copy_tile(worker, *move, tiling, element);
-    worker.free_region(move->source_name);
-    if (move->target_name == name) worker.free_region(flags_name);
-    worker.wait_internal_barrier();
+    std::vector freed_names{move->source_name};
+    if (move->target_name == name) freed_names.push_back(flags_name);
+    worker.wait_internal_barrier(freed_names);
   }
 }
 
