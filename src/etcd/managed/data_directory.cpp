@@ -10,7 +10,8 @@ namespace tidemark::etcd {
 DataDirectory::DataDirectory(const std::filesystem::path& parent) {
   Pipe pipe = create_pipe();
   pipe_input_ = std::move(pipe.write_end);
-  const std::string prefix = absolute(parent) / ("tidemark-etcd." + get_host_name() + ".");
+  // No host name contains the last character, so the prefix matches no other host's directory.
+  const std::string prefix = absolute(parent) / ("tidemark-etcd." + get_host_name() + "+");
   const std::string name = create_nonce();
   // The reaper starts first, so that the directory never exists without one.
   reaper_.emplace(

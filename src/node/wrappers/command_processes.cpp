@@ -15,6 +15,8 @@ namespace {
 
 // Limits with the highest bit are negative for shells.
 constexpr rlim_t kMaxMark = (rlim_t{1} << 62) - 1;
+// Under a finite `ulimit -x`, other commands may have the same limit.
+constexpr rlim_t kMinUniqueMark = rlim_t{1} << 40;
 
 // Returns the rest of the line of `text` that begins with the word `key`.
 std::string_view find_field(std::string_view text, std::string_view key) {
@@ -28,12 +30,14 @@ std::string_view find_field(std::string_view text, std::string_view key) {
 
 }  // namespace
 
-rlim_t create_command_mark() {
+CommandMark create_command_mark() {
   rlimit limit{};
   ::getrlimit(RLIMIT_LOCKS, &limit);
   const rlim_t max_mark = std::min(std::max<rlim_t>(limit.rlim_max, 1) - 1, kMaxMark);
   std::random_device device;
-  return std::uniform_int_distribution<rlim_t>(max_mark / 2, max_mark)(device);
+  return {std::uniform_int_distribution<rlim_t>(max_mark / 2, max_mark)(device),
+          fmt::format("TIDEMARK_COMMAND_MARK={}",
+                      std::uniform_int_distribution<rlim_t>(kMaxMark / 2, kMaxMark)(device))};
 }
 
 std::optional<rlimit> read_lock_limit(pid_t process_id) {
@@ -79,18 +83,19 @@ std::optional<ProcessInfo> read_process_info(pid_t process_id) {
                      .start_time_ticks = parse_integer<uint64_t>(fields[kStartTimeIndex])};
 }
 
-std::vector<ProcessInfo> list_marked_processes(rlim_t mark, const std::string& environment_entry) {
+std::vector<ProcessInfo> list_marked_processes(const CommandMark& mark) {
   const auto has_entry = [&](pid_t process_id) {
-    return !environment_entry.empty() &&
-           read_proc_file(process_id, "environ").find(environment_entry + '\0') !=
-               std::string::npos;
+    return read_proc_file(process_id, "environ").find(mark.environment_entry + '\0') !=
+           std::string::npos;
   };
   std::vector<ProcessInfo> processes;
   for_each_numeric_entry("/proc", [&](pid_t process_id) {
     if (process_id <= 0) return;
     const std::optional<rlimit> limit = read_lock_limit(process_id);
     if (!limit) return;
-    if (limit->rlim_max != mark && (limit->rlim_max >= mark / 2 || !has_entry(process_id))) return;
+    const bool has_limit = limit->rlim_max == mark.lock_limit;
+    if (!has_limit && limit->rlim_max >= mark.lock_limit / 2) return;
+    if ((!has_limit || mark.lock_limit < kMinUniqueMark) && !has_entry(process_id)) return;
     if (auto process = read_process_info(process_id)) processes.push_back(std::move(*process));
   });
   return processes;

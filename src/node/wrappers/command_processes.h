@@ -12,9 +12,16 @@
 
 namespace tidemark {
 
-// Returns a random hard RLIMIT_LOCKS for a command. Linux does not enforce that limit, and each
-// descendant inherits it, also through setsid(), a new environment and the exit of its parent.
-rlim_t create_command_mark();
+// What proves that a process descends from a command. The node signals or traces no other process.
+struct CommandMark {
+  // A random hard RLIMIT_LOCKS. Linux does not enforce that limit, and each descendant inherits it,
+  // also through setsid(), a new environment and the exit of its parent.
+  rlim_t lock_limit = 0;
+  // An entry NAME=VALUE that no other command has.
+  std::string environment_entry;
+};
+
+CommandMark create_command_mark();
 // Returns nothing if the process does not exist.
 std::optional<rlimit> read_lock_limit(pid_t process_id);
 
@@ -32,10 +39,10 @@ struct ProcessInfo {
 };
 
 std::optional<ProcessInfo> read_process_info(pid_t process_id);
-// Returns the processes whose hard RLIMIT_LOCKS is `mark`, with zombies. It adds those that have
-// lowered that limit below all marks, and started with `environment_entry` unless that is empty.
-std::vector<ProcessInfo> list_marked_processes(rlim_t mark,
-                                               const std::string& environment_entry = "");
+// Returns the processes that have the mark's limit, with zombies. A process that has lowered it
+// below all marks, or whose limit is too small to be unique, must have started with the mark's
+// entry.
+std::vector<ProcessInfo> list_marked_processes(const CommandMark& mark);
 
 struct OpenDescriptor {
   int number = 0;

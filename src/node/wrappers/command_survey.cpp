@@ -38,10 +38,10 @@ using Processes = std::map<pid_t, ProcessInfo>;
 // loaded the library. Those have its soft limit, and leave the rank unprotected while they run.
 Processes list_wrapper_processes(const CommandDescription& command, const rlimit& program_limit) {
   Processes processes;
-  for (ProcessInfo& process : list_marked_processes(command.mark, command.environment_entry)) {
+  for (ProcessInfo& process : list_marked_processes(command.mark)) {
     const std::optional<rlimit> limit = read_lock_limit(process.process_id);
-    const bool is_from_program =
-        limit && limit->rlim_cur == program_limit.rlim_cur && limit->rlim_cur != command.mark;
+    const bool is_from_program = limit && limit->rlim_cur == program_limit.rlim_cur &&
+                                 limit->rlim_cur != command.mark.lock_limit;
     if (process.process_id != command.program_id && !is_from_program)
       processes.emplace(process.process_id, std::move(process));
   }
@@ -139,8 +139,8 @@ class Surveyor {
       source_ids.insert(ancestor.process.process_id);
       processes_.erase(ancestor.process.process_id);
     }
-    survey_.filters = OutputFilters(source_ids, program_limit.rlim_max, std::move(node_pipes));
-    has_mark_ = program_limit.rlim_max == command.mark;
+    survey_.filters = OutputFilters(source_ids, command.mark, std::move(node_pipes));
+    has_mark_ = program_limit.rlim_max == command.mark.lock_limit;
   }
 
   CommandSurvey finish_survey() {

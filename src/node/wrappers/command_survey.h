@@ -16,10 +16,7 @@ struct CommandDescription {
   // The job's command.
   std::vector<std::string> words;
   std::vector<std::string> restore_prefix;
-  // See create_command_mark().
-  rlim_t mark = 0;
-  // An entry NAME=VALUE that no other command has.
-  std::string environment_entry;
+  CommandMark mark;
   // The node's child, and the process that has connected to its channel.
   pid_t command_id = 0;
   pid_t program_id = 0;

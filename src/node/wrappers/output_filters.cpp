@@ -8,9 +8,9 @@
 
 namespace tidemark {
 
-OutputFilters::OutputFilters(const std::set<pid_t>& source_ids, rlim_t mark,
+OutputFilters::OutputFilters(const std::set<pid_t>& source_ids, CommandMark mark,
                              std::set<std::string> node_pipes)
-    : source_ids_(source_ids), mark_(mark), node_pipes_(std::move(node_pipes)) {
+    : source_ids_(source_ids), mark_(std::move(mark)), node_pipes_(std::move(node_pipes)) {
   for (const pid_t process_id : source_ids) add_output_pipes(list_descriptors(process_id));
   if (!pipes_.empty()) update_filters();
 }

@@ -15,9 +15,10 @@ namespace tidemark {
 class OutputFilters {
  public:
   OutputFilters() = default;
-  // `source_ids` are the program and its ancestors, and `mark` is the program's hard RLIMIT_LOCKS.
+  // `source_ids` are the program and its ancestors. Only processes with `mark` can be filters.
   // `node_pipes` has the OpenDescriptor::target of each pipe that the node has open.
-  OutputFilters(const std::set<pid_t>& source_ids, rlim_t mark, std::set<std::string> node_pipes);
+  OutputFilters(const std::set<pid_t>& source_ids, CommandMark mark,
+                std::set<std::string> node_pipes);
 
   bool is_empty() const { return filters_.empty(); }
   bool contains_process(pid_t process_id) const { return filters_.contains(process_id); }
@@ -32,7 +33,7 @@ class OutputFilters {
   std::vector<ProcessInfo> update_filters();
 
   std::set<pid_t> source_ids_;
-  rlim_t mark_ = 0;
+  CommandMark mark_;
   std::set<std::string> node_pipes_;
   std::set<std::string> pipes_;
   // A process stays a filter after it has closed its input.

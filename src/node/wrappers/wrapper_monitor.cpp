@@ -52,13 +52,13 @@ std::vector<FileDescriptor> WrapperMonitor::prepare_process(SubprocessOptions& p
                                                             int checkpoint_descriptor) {
   command_ = {.words = process.command,
               .restore_prefix = resolve_restore_prefix(options_.restore_prefix, process.command),
+              .mark = create_command_mark(),
               .output_pipe = read_own_target(process.descriptors.at(STDOUT_FILENO)),
               .error_pipe = read_own_target(process.descriptors.at(STDERR_FILENO))};
   std::vector<FileDescriptor> worker_ends;
   if (!is_restored_) {
-    process.lock_limit = command_.mark = create_command_mark();
-    command_.environment_entry = fmt::format("TIDEMARK_COMMAND_MARK={}", command_.mark);
-    process.environment.push_back(command_.environment_entry);
+    process.lock_limit = command_.mark.lock_limit;
+    process.environment.push_back(command_.mark.environment_entry);
     return worker_ends;
   }
   if (!state_.is_job_executable || read_image_label(checkpoint_descriptor) == kWrappedImageLabel) {

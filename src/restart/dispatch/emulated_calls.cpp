@@ -295,8 +295,8 @@ bool has_child(int target) {
                      WEXITED | WNOHANG | WNOWAIT, nullptr) == 0;
 }
 
-// A restored process has lost the relatives of the first one, and its parent is the node. Returns
-// whether the signal may be sent.
+// A restored process has lost the relatives of the first one, and `target` may now identify any
+// process. Returns whether the signal may be sent.
 bool check_signal_target(int target, int signal) {
   if (!log_state.is_restored || signal == 0 || target == 0 || target == -1 || target == INT32_MIN ||
       std::abs(target) == log_state.process_id || has_child(target)) {
@@ -306,7 +306,7 @@ bool check_signal_target(int target, int signal) {
       FixedMessage("after a restart it sent signal {} to process {}, which is not its child",
                    signal, target)
           .get_text());
-  return target != call_kernel(SYS_getppid);
+  return false;
 }
 
 long send_signal(Call& call) {
