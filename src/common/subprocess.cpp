@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/prctl.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
@@ -13,6 +14,7 @@
 #include <csignal>
 #include <cstring>
 #include <fstream>
+#include <span>
 #include <sstream>
 
 namespace tidemark {
@@ -46,6 +48,49 @@ int parse_entry_name(std::string_view name) {
   return number;
 }
 
+// The number alone does not identify a descriptor, because it may have been closed and reused.
+struct DescriptorIdentity {
+  int number = 0;
+  dev_t device = 0;
+  ino_t inode = 0;
+
+  bool operator==(const DescriptorIdentity&) const = default;
+};
+
+constinit std::span<const DescriptorIdentity> inheritable_descriptors;
+
+DescriptorIdentity identify_descriptor(int descriptor) {
+  struct stat status {};
+  ::fstat(descriptor, &status);
+  return {descriptor, status.st_dev, status.st_ino};
+}
+
+bool is_inheritable(int descriptor) {
+  const auto entry =
+      std::ranges::find(inheritable_descriptors, descriptor, &DescriptorIdentity::number);
+  return entry != inheritable_descriptors.end() && *entry == identify_descriptor(descriptor);
+}
+
+// Calls `visit` with each descriptor but the standard streams. Returns false after an error.
+// close_range() would require Linux 5.11, and a child of vfork() must not call opendir().
+template <class Visitor>
+bool for_each_descriptor(const Visitor& visit) {
+  const int directory = ::open("/proc/self/fd", O_DIRECTORY | O_CLOEXEC);
+  if (directory < 0) return false;
+  alignas(dirent64) std::array<char, 4096> buffer;
+  long size = 0;
+  while ((size = ::syscall(SYS_getdents64, directory, buffer.data(), buffer.size())) > 0) {
+    for (long offset = 0; offset < size;) {
+      const auto* entry = reinterpret_cast<const dirent64*>(buffer.data() + offset);
+      const int descriptor = parse_entry_name(entry->d_name);
+      if (descriptor > STDERR_FILENO && descriptor != directory) visit(descriptor);
+      offset += entry->d_reclen;
+    }
+  }
+  ::close(directory);
+  return size == 0;
+}
+
 // Runs in the child of vfork(), with all signals blocked, so it makes only system calls. Returns
 // errno.
 int execute_command(const SubprocessOptions& options, pid_t parent_id, char** arguments,
@@ -65,7 +110,11 @@ int execute_command(const SubprocessOptions& options, pid_t parent_id, char** ar
     // A command without the mark is reported later.
     ::setrlimit(RLIMIT_LOCKS, &limit);
   }
-  if (options.is_isolated && !set_close_on_exec_for_all()) return errno;
+  const auto restrict_descriptor = [&](int descriptor) {
+    if (options.is_isolated || !is_inheritable(descriptor))
+      ::fcntl(descriptor, F_SETFD, FD_CLOEXEC);
+  };
+  if (!for_each_descriptor(restrict_descriptor)) return errno;
   for (const auto& [number, descriptor] : options.descriptors) {
     // dup2() of a descriptor to its own number leaves FD_CLOEXEC set.
     if (::dup2(descriptor, number) < 0 || ::fcntl(number, F_SETFD, 0) < 0) return errno;
@@ -161,21 +210,17 @@ std::vector<ProcessStatus> list_process_trees(std::vector<pid_t> root_ids) {
 
 }  // namespace
 
-// close_range() would require Linux 5.11, and a child of vfork() must not call opendir().
 bool set_close_on_exec_for_all() {
-  const int directory = ::open("/proc/self/fd", O_DIRECTORY | O_CLOEXEC);
-  if (directory < 0) return false;
-  alignas(dirent64) std::array<char, 4096> buffer;
-  for (;;) {
-    const long size = ::syscall(SYS_getdents64, directory, buffer.data(), buffer.size());
-    if (size <= 0) return size == 0;
-    for (long offset = 0; offset < size;) {
-      const auto* entry = reinterpret_cast<const dirent64*>(buffer.data() + offset);
-      const int descriptor = parse_entry_name(entry->d_name);
-      if (descriptor > STDERR_FILENO) ::fcntl(descriptor, F_SETFD, FD_CLOEXEC);
-      offset += entry->d_reclen;
-    }
-  }
+  return for_each_descriptor([](int descriptor) { ::fcntl(descriptor, F_SETFD, FD_CLOEXEC); });
+}
+
+void record_inheritable_descriptors() {
+  // Never destroyed: another thread may start a child while the process exits.
+  static auto& descriptors = *new std::vector<DescriptorIdentity>;
+  descriptors.clear();
+  for_each_descriptor(
+      [](int descriptor) { descriptors.push_back(identify_descriptor(descriptor)); });
+  inheritable_descriptors = descriptors;
 }
 
 Pipe create_pipe() {

@@ -30,6 +30,11 @@ Pipe create_pipe();
 // Sets FD_CLOEXEC on all descriptors but the standard streams. Returns false after an error.
 bool set_close_on_exec_for_all();
 
+// Lets children inherit the descriptors that are open now, which are the user's. They get no later
+// one unless it is named, because libraries create sockets without FD_CLOEXEC. It must precede the
+// first thread.
+void record_inheritable_descriptors();
+
 enum class ProcessScope {
   // In the parent's process group, and killed when the thread that started it ends.
   thread,

@@ -82,6 +82,7 @@ TEST(PublishFile, ErrorOrExistingFileChangesNothing) {
 TEST(Subprocess, IsolatedChildInheritsOnlyWhatIsNamed) {
   ::setenv("INHERITED", "1", 1);
   const FileDescriptor inheritable(::open("/dev/null", O_RDONLY));
+  record_inheritable_descriptors();
   const FileDescriptor named(::open("/dev/null", O_RDONLY | O_CLOEXEC));
   const char* script = R"(test -e /dev/fd/$0 && open=2; test -e /dev/fd/$1 && named=4
                           exit $((INHERITED + open + named + GIVEN)))";
@@ -94,6 +95,17 @@ TEST(Subprocess, IsolatedChildInheritsOnlyWhatIsNamed) {
                     .descriptors = {{named.get(), named.get()}}})
             .wait_for_status();
     EXPECT_EQ(WEXITSTATUS(status), is_isolated ? 12 : 15);
+  }
+}
+
+TEST(Subprocess, ChildInheritsNoDescriptorThatALibraryHasOpened) {
+  const FileDescriptor reused(::open("/dev/null", O_RDONLY));
+  record_inheritable_descriptors();
+  const FileDescriptor later(::open("/dev/zero", O_RDONLY));
+  ASSERT_GE(::dup2(later.get(), reused.get()), 0);
+  for (const int descriptor : {later.get(), reused.get()}) {
+    Subprocess child({.command = {"sh", "-c", "test ! -e /dev/fd/$0", std::to_string(descriptor)}});
+    EXPECT_EQ(child.wait_for_status(), 0) << descriptor;
   }
 }
 

@@ -43,7 +43,9 @@ bool transfers_data(const Call& call) {
 }
 
 DescriptorStatus inspect_descriptor(const Call& call) {
-  mark_descriptor_used(call.get_descriptor());
+  // A child of vfork() shares this state, and may close every descriptor that it has inherited.
+  if (call.effect != Effect::close || get_real_process_id() == log_state.process_id)
+    mark_descriptor_used(call.get_descriptor());
   if (call.effect != Effect::close) check_descriptor_restored(call.get_descriptor());
   check_directory_offset(call);
   // The C library seeks back in its open streams at the exit.
