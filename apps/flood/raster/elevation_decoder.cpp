@@ -107,6 +107,16 @@ std::vector<std::string> list_value_names(GDALRasterBand& band) {
           get_attribute(band, "standard_name"), band.GetDescription()};
 }
 
+// After a number, as in "DEM 50 cm", a unit is that of the resolution.
+bool has_unit_other_than_metres(const std::string& name) {
+  const std::string words = std::regex_replace(name, std::regex("([a-z])([A-Z])"), "$1_$2");
+  const std::string prefix =
+      R"(([a-z][\W_]+|(^|[\W_])([hz]|alt(itude)?|elev(ation)?|height|depth|level))(us|in)?)";
+  const std::string datum = R"([\W_]*(above|below|a?[ms]sl|asl|mllw|mhh?w|navd|ngvd).*)";
+  const std::string unit = "(f(ee|oo)?t(us)?|[cdm]m|(centi|deci|milli)met(er|re)s?|fathoms?)";
+  return contains_pattern(words, (prefix + unit + "(" + datum + R"(|\W*($| / )))").c_str());
+}
+
 void check_default_unit(const RasterSource& source, const std::string& path, GDALRasterBand& band,
                         const OGRSpatialReference& reference) {
   // GDAL's conversions keep this attribute whether or not they have rescaled the values.
@@ -123,8 +133,7 @@ void check_default_unit(const RasterSource& source, const std::string& path, GDA
           "--elevation-units",
           path, global_unit);
   for (const std::string& name : list_value_names(band)) {
-    // After a number, as in "DEM 50 cm", the unit is that of the resolution.
-    require(!contains_pattern(name, R"([a-z][\W_]+(ft|feet|[cdm]m|fathoms)\W*($| / ))"),
+    require(!has_unit_other_than_metres(name),
             "'{}' calls its values '{:.60}' and declares no elevation unit; pass --elevation-units",
             path, name);
   }
@@ -193,7 +202,8 @@ void check_default_direction(const std::string& path, GDALRasterBand& band) {
           "pass --positive up or --positive down",
           path);
   for (const std::string& name : list_value_names(band)) {
-    require(!contains_pattern(name, R"(depth|bathy|positive[\W_]+down)"),
+    require(!contains_pattern(name,
+                              R"(depth|bathy|sounding|tiefe|diepte|prof[ou]nd|positive[\W_]+down)"),
             "'{}' calls its values '{:.60}' and declares no direction; pass --positive up if the "
             "sea floor is negative, or else --positive down",
             path, name);

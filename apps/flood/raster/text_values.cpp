@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <cstring>
 #include <functional>
 #include <map>
 #include <memory>
@@ -78,19 +79,22 @@ class LineReader {
   NumberSeparators separators_;
 };
 
+constexpr int kQuoteFlags = CSLT_HONOURSTRINGS | CSLT_PRESERVEQUOTES;
+
+bool is_comma_separated(const LineReader& reader) {
+  if (reader.get_line().find(';') != std::string::npos) return false;
+  // Between blanks, a comma is a decimal comma.
+  const CPLStringList words = reader.split_line(" \t", kQuoteFlags);
+  return words.size() < 3 || std::string_view(words[0]).ends_with(',') || words[1][0] == ',';
+}
+
 // Returns the fields as the file means them, which GDAL may split in another way.
 CPLStringList split_point(const LineReader& reader) {
-  constexpr int kQuoteFlags = CSLT_HONOURSTRINGS | CSLT_PRESERVEQUOTES;
   constexpr int kFieldFlags =
       kQuoteFlags | CSLT_ALLOWEMPTYTOKENS | CSLT_STRIPLEADSPACES | CSLT_STRIPENDSPACES;
-  const std::string& line = reader.get_line();
-  if (line.find(';') != std::string::npos) return reader.split_line(";", kFieldFlags);
-  // Between blanks, a comma is a decimal comma.
-  CPLStringList words = reader.split_line(" \t", kQuoteFlags);
-  if (words.size() >= 3 && !std::string_view(words[0]).ends_with(',') && words[1][0] != ',') {
-    return words;
-  }
-  return reader.split_line(",", kFieldFlags);
+  if (is_comma_separated(reader)) return reader.split_line(",", kFieldFlags);
+  if (reader.get_line().find(';') != std::string::npos) return reader.split_line(";", kFieldFlags);
+  return reader.split_line(" \t", kQuoteFlags);
 }
 
 // GDAL ignores the names in a comment. One with a name for each field overrides the others, whose
@@ -135,6 +139,41 @@ struct FieldLayout {
   bool is_tab_delimited;
 };
 
+// Refuses comma-separated points in which a comma may also be a decimal separator.
+class DecimalCommaCheck {
+ public:
+  void set_name_count(int name_count) { name_count_ = name_count; }
+
+  void add_point(const LineReader& reader, const CPLStringList& fields, int elevation_column) {
+    has_decimal_point_ |= std::strchr(fields[elevation_column], '.') != nullptr;
+    if (fields.size() <= std::max(name_count_, 3) || !is_comma_separated(reader)) return;
+    if (name_count_ != 0) {
+      const int field_count = FieldLayout(reader, fields, elevation_column).min_count;
+      require(field_count <= name_count_,
+              "'{}', line {}: {} fields for {} column names; name every column, and use decimal "
+              "points or separate the fields by semicolons",
+              reader.get_path(), reader.get_line_number(), field_count, name_count_);
+      return;
+    }
+    const std::string_view next_field = fields[elevation_column + 1];
+    if (!next_field.empty() && next_field.find_first_not_of("0123456789") == std::string::npos)
+      ambiguous_line_number_ = ambiguous_line_number_.value_or(reader.get_line_number());
+  }
+
+  void check_points(const std::string& path) const {
+    require(has_decimal_point_ || !ambiguous_line_number_,
+            "'{}', line {}: the fourth field may be a column or the decimals of the elevation; "
+            "name every column in a first line, or use decimal points",
+            path, ambiguous_line_number_.value_or(0));
+  }
+
+ private:
+  // It is 0 without a header line.
+  int name_count_ = 0;
+  bool has_decimal_point_ = false;
+  std::optional<int64_t> ambiguous_line_number_;
+};
+
 using PointVisitor = std::function<void(double x, double y, double elevation)>;
 
 // Other columns than the coordinates and the elevation may have any text.
@@ -143,6 +182,7 @@ TextValues check_points(LineReader& reader, const PointVisitor& visit_point = {}
   std::array columns{0, 1, 2};
   std::vector<std::string> header_comments;
   std::optional<FieldLayout> header_layout;
+  DecimalCommaCheck decimal_commas;
   for (bool is_first_line = true; reader.read_line_or_comment();) {
     const std::string& line = reader.get_line();
     if (line[0] == '#' || line[0] == '/') {
@@ -154,6 +194,7 @@ TextValues check_points(LineReader& reader, const PointVisitor& visit_point = {}
     if (std::exchange(is_first_line, false)) {
       if (!is_number(fields[0])) {
         columns = select_columns(reader.get_path(), fields);
+        decimal_commas.set_name_count(FieldLayout(reader, fields, columns[2]).min_count);
         values.column_name = get_field(columns[2]);
         values.coordinate_names = get_coordinate_names(line, columns);
         // A separator inside a column after the coordinates would shift the elevation alone.
@@ -175,10 +216,12 @@ TextValues check_points(LineReader& reader, const PointVisitor& visit_point = {}
     reader.require_number(get_field(columns[0]));
     reader.require_number(get_field(columns[1]));
     reader.require_value(get_field(columns[2]));
+    decimal_commas.add_point(reader, fields, columns[2]);
     if (!visit_point) continue;
     visit_point(CPLAtofM(fields[columns[0]]), CPLAtofM(fields[columns[1]]),
                 CPLAtofM(fields[columns[2]]));
   }
+  decimal_commas.check_points(reader.get_path());
   return values;
 }
 

@@ -151,6 +151,32 @@ TEST_F(PointList, RequiresOptionForUnitOrDirectionInColumnName) {
                   0.01F);
 }
 
+TEST_F(PointList, RequiresOptionForUnitThatIsJoinedToTheName) {
+  for (const std::string name :
+       {"ElevationFeet", "ElevFt", "ZFt", "HeightCm", "ELEVFT", "zft", "GroundFeet",
+        "ElevationInFeet", "ElevFtNAVD88", "elev.ft.msl", "ElevationUSFeet"}) {
+    SCOPED_TRACE(name);
+    expect_refusal({write_points("x,y," + name)}, "--elevation-units");
+  }
+  for (const std::string name : {"Tiefe", "profondeur", "sounding"})
+    expect_refusal({write_points("x,y," + name)}, "--positive");
+  for (const std::string name : {"ElevationM", "uplift", "SRTM", "DEM50cm"})
+    EXPECT_THAT(read_raster({write_points("x,y," + name)}).values, ElementsAre(1, 2, 3, 4)) << name;
+}
+
+TEST_F(PointList, RefusesCommasThatMayBeDecimalSeparators) {
+  const std::string path = directory.get_path() / "points.csv";
+  const std::string points = "1000,2010,1\n1010,2010,2,5\n1000,2000,3\n1010,2000,4\n";
+  write_file(path, "x,y,z\n" + points);
+  expect_refusal({path}, "line 3: 4 fields for 3 column names");
+  write_file(path, points);
+  expect_refusal({path}, "line 2: the fourth field");
+  write_file(path, "x,y,z,quality\n" + points);
+  EXPECT_THAT(read_raster({path}).values, ElementsAre(1, 2, 3, 4));
+  write_file(path, "1000,2010,1,7\n1010,2010,2.5,7\n1000,2000,3,7\n1010,2000,4,7\n");
+  EXPECT_THAT(read_raster({path}).values, ElementsAre(1, 2.5, 3, 4));
+}
+
 TEST_F(PointList, RequiresOptionForUnitInCoordinateName) {
   for (const char* header : {"x.ft,y.ft,z", "x.km,y.km,z", "z,easting.usft,northing.usft",
                              "x.cm,y.cm,z", "XFeet,YFeet,Z", "/ x_km y_km z"}) {
