@@ -8,7 +8,7 @@
 #include "restart/log/call_table.h"
 #include "restart/log/unrestorable_state.h"
 #include "restart/process/translated_calls.h"
-#include "restart/system/proc_files.h"
+#include "restart/system/proc_text.h"
 
 namespace tidemark {
 namespace {
@@ -27,11 +27,12 @@ std::optional<FileIdentity> identify_entry(std::string_view task, std::string_vi
 
 // Empty if `task` has ended.
 std::string read_status_line(std::string_view task, std::string_view key) {
-  std::string value;
-  for_each_line(FixedMessage("{}/status", task).get_text(), [&](std::string_view line) {
-    if (line.starts_with(key)) value = line;
-  });
-  return value;
+  const std::string status = read_proc_file(FixedMessage("{}/status", task).get_text());
+  for (std::string_view text = status; !text.empty();) {
+    const std::string_view line = take_word(text, "\n");
+    if (line.starts_with(key)) return std::string(line);
+  }
+  return {};
 }
 
 bool has_same_entry(std::string_view task, std::string_view name) {

@@ -8,6 +8,7 @@
 #include <charconv>
 #include <cstring>
 #include <string_view>
+#include <utility>
 
 #include "restart/system/raw_system_call.h"
 
@@ -47,23 +48,29 @@ Integer parse_integer(std::string_view word, int base = 10) {
   return value;
 }
 
-// Calls `visit` with each line, without its newline. Returns false if the file is unreadable.
+// Calls `visit` with each line, without its newline. It skips a line of over 8,191 bytes, such as
+// "Groups:" of a user with many groups. Returns false after that, or if the file is unreadable.
 template <class Visitor>
 bool for_each_line(const char* path, Visitor&& visit) {
   const RawFile file(path);
   std::array<char, 8192> buffer;
-  for (size_t size = 0; size < buffer.size();) {
+  bool is_in_long_line = false;
+  bool has_long_line = false;
+  for (size_t size = 0;;) {
     const long count = call_kernel(SYS_read, file.get(), &buffer[size], buffer.size() - size);
-    if (count <= 0) return count == 0;
+    if (count <= 0) return count == 0 && !has_long_line;
     std::string_view text(buffer.data(), size + count);
     for (size_t end = 0; (end = text.find('\n')) != std::string_view::npos;) {
-      visit(text.substr(0, end));
+      if (!std::exchange(is_in_long_line, false)) visit(text.substr(0, end));
       text.remove_prefix(end + 1);
+    }
+    if (text.size() == buffer.size()) {
+      is_in_long_line = has_long_line = true;
+      text.remove_prefix(text.size());
     }
     size = text.size();
     std::memmove(buffer.data(), text.data(), size);
   }
-  return false;
 }
 
 // Calls `visit` with the name of each entry of a directory. Returns false if that is unreadable.
