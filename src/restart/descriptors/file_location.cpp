@@ -5,6 +5,7 @@
 #include <sys/statfs.h>
 #include <sys/statvfs.h>
 #include <sys/sysmacros.h>
+#include <sys/utsname.h>
 
 #include <algorithm>
 
@@ -199,6 +200,9 @@ uint64_t read_host_id() {
   uint64_t host_id = 1;
   for_each_line("/proc/sys/kernel/random/boot_id",
                 [&](std::string_view line) { host_id |= std::hash<std::string_view>()(line); });
+  // A /proc with subset=pid has no boot ID.
+  if (utsname names{}; host_id == 1 && call_kernel(SYS_uname, &names) == 0)
+    host_id |= std::hash<std::string_view>()(names.nodename);
   return host_id;
 }
 

@@ -6,7 +6,8 @@
 
 #include "restart/descriptors/descriptor_table.h"
 #include "restart/descriptors/file_repair.h"
-#include "restart/system/proc_files.h"
+#include "restart/paths/revalidation.h"
+#include "restart/system/proc_text.h"
 
 namespace tidemark {
 namespace {
@@ -54,19 +55,6 @@ std::string read_mapping_path(int descriptor) {
 
 }  // namespace
 
-std::string read_proc_file(const char* path) {
-  constexpr size_t kChunkSize = size_t{64} << 10;
-  const RawFile file(path);
-  std::string text;
-  for (long count = 1; count > 0;) {
-    const size_t size = text.size();
-    text.resize(size + kChunkSize);
-    count = call_kernel(SYS_read, file.get(), &text[size], kChunkSize);
-    text.resize(size + std::max(count, 0L));
-  }
-  return text;
-}
-
 std::string read_long_path(int descriptor) {
   // A thread may have a small stack.
   std::string buffer(PATH_MAX, '\0');
@@ -94,6 +82,7 @@ std::string read_long_path(int descriptor) {
 }
 
 long open_long_path(const std::string& path, int flags) {
+  revalidate_path(AT_FDCWD, path, (flags & O_NOFOLLOW) == 0);
   long directory = AT_FDCWD;
   for (size_t begin = 0;;) {
     const bool is_last = path.size() - begin < PATH_MAX;

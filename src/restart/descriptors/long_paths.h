@@ -11,7 +11,5 @@ namespace tidemark {
 std::string read_long_path(int descriptor);
 // Opens an absolute path with O_PATH and `flags`. Returns the descriptor or a negated error number.
 long open_long_path(const std::string& path, int flags);
-// Unlike for_each_line(), this accepts lines of any length.
-std::string read_proc_file(const char* path);
 
 }  // namespace tidemark

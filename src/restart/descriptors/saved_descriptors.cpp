@@ -13,6 +13,7 @@
 #include "restart/descriptors/file_repair.h"
 #include "restart/descriptors/interface.h"
 #include "restart/descriptors/predecessors.h"
+#include "restart/descriptors/renamed_nfs_files.h"
 #include "restart/descriptors/scratch_root.h"
 #include "restart/descriptors/wrapper_descriptors.h"
 #include "restart/descriptors/written_paths.h"
@@ -247,6 +248,7 @@ std::optional<std::string> save_unlinked_file(const std::vector<SavedDescriptor*
   for (SavedDescriptor* saved : descriptors) {
     saved->copy_state = may_be_open_elsewhere ? CopyState::valid_until_grant : state.copy_state;
   }
+  if (!may_be_open_elsewhere) first.nfs_handle_hash = hash_nfs_handle(first.descriptor);
   return save_contents(first, reader);
 }
 
@@ -265,6 +267,7 @@ void restore_descriptor(const SavedDescriptor& saved, bool is_needed) {
       adopt_rebuilt_file(saved.location,
                          open_new_description(saved.contents_descriptor, saved.flags & ~O_DIRECT),
                          saved.descriptor);
+      remove_renamed_nfs_file(saved.location, saved.nfs_handle_hash);
     } else if (!saved.contents) {
       reopen_file(saved.location, "", saved.flags, is_needed, saved.descriptor);
     }

@@ -32,9 +32,11 @@ struct SavedDescriptor {
   CopyState copy_state = CopyState::exact;
   FileLocation location;
   std::optional<Bytes> contents;
+  // Of an unlinked file that no other host uses; see hash_nfs_handle().
+  uint64_t nfs_handle_hash = 0;
 
   TIDEMARK_FIELDS(descriptor, original, contents_descriptor, stream, flags, descriptor_flags,
-                  offset, is_unlinked, is_unused, copy_state, location, contents)
+                  offset, is_unlinked, is_unused, copy_state, location, contents, nfs_handle_hash)
 };
 
 // Describes open `descriptors`, without the contents of their files.

@@ -37,6 +37,7 @@
 #include "restart/log/write_run.h"
 #include "restart/openmp/parallel_regions.h"
 #include "restart/openmp/pool_parking.h"
+#include "restart/paths/revalidation.h"
 #include "restart/process/call_filter.h"
 #include "restart/process/code_scan.h"
 #include "restart/process/descendants.h"
@@ -283,6 +284,7 @@ void restore_call_state(std::span<const std::byte> committed_records,
                    .kind = CallRecordKind::discard,
                    .result = static_cast<int64_t>(dropped_size)});
   }
+  start_revalidation();
   if (mode != ReplayMode::detached) prepare_file_search(list_path_changes());
   restore_resources(mode);
   if (mode == ReplayMode::attached) {

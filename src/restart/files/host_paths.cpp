@@ -15,11 +15,12 @@
 #include "restart/files/path_changes.h"
 #include "restart/log/strict_mode.h"
 #include "restart/paths/path_classifier.h"
+#include "restart/paths/revalidation.h"
 #include "restart/paths/setup_paths.h"
 #include "restart/paths/subprocess_tracer.h"
 #include "restart/process/translated_calls.h"
 #include "restart/system/library_heap.h"
-#include "restart/system/proc_files.h"
+#include "restart/system/proc_text.h"
 
 namespace tidemark {
 namespace {
@@ -52,7 +53,9 @@ class HostPaths final : public ProcessResource {
   std::optional<std::string> save_state() override { return std::nullopt; }
   void restore_state(ReplayMode mode) override;
 
-  void record_displaced_start() { is_on_other_host_ = true; }
+  void record_displaced_start() {
+    if (!std::exchange(is_on_other_host_, true)) start_revalidation();
+  }
   bool detect_host_change(bool is_change_logged) {
     is_on_other_host_ |= is_change_logged || read_host_identity() != first_identity_;
     return is_on_other_host_;
@@ -156,6 +159,17 @@ void record_host_paths(long number, const SystemCallArguments& arguments) {
   for (const PathArgument& argument : paths.get_paths()) check_argument(argument);
 }
 
+// For a call whose paths no classifier walks.
+[[gnu::noinline]] void revalidate_call_paths(long number, const SystemCallArguments& arguments) {
+  if (!is_revalidation_active()) return;
+  const PathArguments paths(number, arguments);
+  for (const PathArgument& argument : paths.get_paths()) {
+    if (argument.address == 0) continue;
+    const std::string_view path = reinterpret_cast<const char*>(argument.address);
+    if (!path.empty()) revalidate_path(argument.directory, path, argument.follows_link);
+  }
+}
+
 // A restore may have opened this host's file in place of the earlier host's.
 void check_descriptor(int descriptor) {
   if (!is_application_descriptor(descriptor)) return;
@@ -229,7 +243,7 @@ std::optional<FixedMessage> predict_violation(const PathArgument& argument) {
 
 void check_host_path(const Call& call) {
   if (host_paths.requires_record()) return record_host_paths(call.number, call.arguments);
-  if (!host_paths.requires_check()) return;
+  if (!host_paths.requires_check()) return revalidate_call_paths(call.number, call.arguments);
   check_host_paths(call.number, call.arguments);
   // The C library seeks back in its open streams at the exit.
   const bool is_independent =
@@ -244,7 +258,7 @@ void check_host_path(const Call& call) {
 
 void check_host_paths(long number, const SystemCallArguments& arguments) {
   if (host_paths.requires_record()) return record_host_paths(number, arguments);
-  if (!host_paths.requires_check()) return;
+  if (!host_paths.requires_check()) return revalidate_call_paths(number, arguments);
   const PathArguments paths(number, arguments);
   if (paths.is_opaque()) {
     host_paths.report_violation(

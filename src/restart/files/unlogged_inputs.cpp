@@ -16,6 +16,7 @@
 #include "restart/files/scratch_directory.h"
 #include "restart/log/hints.h"
 #include "restart/log/write_run.h"
+#include "restart/paths/revalidation.h"
 #include "restart/system/proc_files.h"
 
 namespace tidemark {
@@ -70,12 +71,13 @@ struct LoggedFile {
   uint64_t host_id = 0;
 };
 
-// Unlike stat(), open() makes NFS revalidate its cached attributes. Closing any other kind of
-// descriptor would release the program's record locks.
+// Closing any other kind of descriptor would release the program's record locks.
 class PathHandle {
  public:
-  explicit PathHandle(const char* path)
-      : descriptor_(static_cast<int>(call_kernel(SYS_open, path, O_PATH | O_CLOEXEC))) {}
+  explicit PathHandle(const char* path) {
+    revalidate_path(AT_FDCWD, path);
+    descriptor_ = static_cast<int>(call_kernel(SYS_open, path, O_PATH | O_CLOEXEC));
+  }
   PathHandle(const PathHandle&) = delete;
   PathHandle& operator=(const PathHandle&) = delete;
   ~PathHandle() { call_kernel(SYS_close, descriptor_); }

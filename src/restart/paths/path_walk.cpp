@@ -7,6 +7,7 @@
 #include <climits>
 
 #include "restart/log/log_state.h"
+#include "restart/paths/revalidation.h"
 #include "restart/system/raw_system_call.h"
 
 namespace tidemark {
@@ -117,8 +118,7 @@ void PathWalk::remove_last_name() {
 void PathWalk::read_status() {
   workspace_.resolved_path[size_] = '\0';
   entry_.path = size_ == 0 ? "/" : std::string_view(workspace_.resolved_path.data(), size_);
-  entry_.status = {};
-  call_kernel(SYS_newfstatat, AT_FDCWD, entry_.path.data(), &entry_.status, AT_SYMLINK_NOFOLLOW);
+  entry_.status = read_revalidated_status(entry_.path.data());
   if (entry_.status.st_mode != 0 && !S_ISLNK(entry_.status.st_mode)) entry_.existing_size = size_;
 }
 

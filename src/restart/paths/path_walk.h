@@ -1,5 +1,6 @@
 // Resolves a path as the kernel does, and yields each entry on which the result depends. It neither
-// allocates nor uses thread-local storage, and needs little stack.
+// allocates nor uses thread-local storage, and needs little stack. It revalidates the inodes on its
+// way; see revalidation.h.
 #pragma once
 
 #include <sys/stat.h>

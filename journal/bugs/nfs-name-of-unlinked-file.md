@@ -1,0 +1,12 @@
+# On NFS, a failed rank's unlinked file stayed in its directory
+
+**Found by** the tester of outside assumptions, a model. After a power loss the rank's later `rmdir` failed with `ENOTEMPTY`, and the job ended with 0.
+
+**Cause.** A client renames an open file to `.nfsNUMBER` instead of removing it, and only that client removes the name.
+
+**Fix.** When a successor recreates an unlinked file, it removes that name. The first idea was to match the inode number, which the name contains. But servers reuse those at once,
+and other ranks keep their temporary files in the same directory. The checkpoint or log therefore has a hash of the file handle, which includes the inode's generation.
+
+**Not fixed.** The name stays if another host may have the file open, because removing it would make that host's descriptor stale.
+
+**Test.** `nfs_unlinked_file_outlasts_crash`. **Cost.** One listing of the directory per unlinked file in a restore or a replay on NFS.
