@@ -2,8 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include <future>
 #include <random>
 
+#include "support/kernel_features.h"
 #include "tidemark/tiles.h"
 #include "worker/tiles/poison.h"
 
@@ -128,6 +130,19 @@ TEST_P(PrivateWindow, PacksTileAndEdgesWithTheHashesOfTheRegion) {
     EXPECT_TRUE(are_runs_equal(layout_.get_import_runs()));
     EXPECT_TRUE(close_window().empty());
   }
+}
+
+// As after mlockall(), the kernel refuses the guard markers that it has accepted before.
+TEST_P(PrivateWindow, OpensEvictedChunksWithoutGuardMarkers) {
+  open_window();
+  randomize_runs(layout_.get_tile_runs(), address_, &ByteRun::window_offset);
+  close_window();
+  window_.evict_chunks();
+  std::async(std::launch::async, [this] {
+    restrict_thread(kWithoutGuardMarkers);
+    open_window();
+  }).get();
+  EXPECT_TRUE(are_runs_equal(layout_.get_tile_runs()));
 }
 
 TEST_P(PrivateWindow, NamesEachWrongCell) {

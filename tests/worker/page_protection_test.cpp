@@ -52,7 +52,7 @@ void check_random_changes() {
       auto& contents = const_cast<BlockState&>(table[block]);
       contents.resident = contents.valid = table[block].readable | random();
       // The rights must not depend on which pages have memory.
-      space.free_pages({to_page(block), to_page(block, kPagesPerBlock)});
+      punch_hole(space.get_descriptor(), to_page(block) * kPageSize, kBlockSize);
       for_each_page(random(),
                     [&](unsigned index) { *space.get_alias(to_page(block, index)) = {}; });
       if (random() % 4 == 0)

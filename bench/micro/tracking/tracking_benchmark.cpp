@@ -135,7 +135,7 @@ double measure_milliseconds(size_t span_page_count, bool uses_huge_pages,
   space.reserve_pages(kPageCount);
   check_system_call(::mprotect(space.get_address(0), kSize, PROT_READ | PROT_WRITE), "mprotect");
   for (size_t page = 0; uses_huge_pages && page < kPageCount; page += kPagesPerExtent) {
-    space.collapse_extent(get_aligned_range(page, kPagesPerExtent));
+    collapse_memory(space.get_address(page));
   }
   std::memset(space.get_address(0), 1, kSize);
   std::vector<std::byte> twins(space.get_address(0), space.get_address(kPageCount));

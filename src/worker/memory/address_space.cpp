@@ -14,11 +14,13 @@ constexpr int kInstallGuardAdvice = 102;
 constexpr int kRemoveGuardAdvice = 103;
 
 Mapping map_view_part(int descriptor, size_t offset, size_t size, std::byte* address) {
-  Mapping part(size, PROT_READ, MAP_SHARED | MAP_FIXED_NOREPLACE, descriptor, offset, address);
+  // After a replay, the program's threads already use these addresses.
+  Mapping part(size, PROT_NONE, MAP_SHARED | MAP_FIXED_NOREPLACE, descriptor, offset, address);
+  if (part.data() == address) return part;
   // Valgrind takes that flag for a hint, and follows none beyond the range in which it allocates.
-  if (part.data() != address)
-    part = {size, PROT_READ, MAP_SHARED | MAP_FIXED, descriptor, offset, address};
-  // Its Memcheck would report each page fault in a range that was never accessible.
+  // Its Memcheck would report each page fault in a range that was never accessible. It restores no
+  // process, so no thread has one of these addresses yet.
+  part = {size, PROT_READ, MAP_SHARED | MAP_FIXED, descriptor, offset, address};
   check_system_call(::mprotect(address, size, PROT_NONE), "mprotect");
   return part;
 }
@@ -129,8 +131,8 @@ void AddressSpace::free_pages(PageRange range) const {
 void AddressSpace::free_blocks(BlockRange blocks) const {
   const size_t offset = to_index(blocks.begin) * kBlockSize;
   const size_t size = blocks.size() * kBlockSize;
-  punch_hole(file_.get(), offset, size);
   remap_file(base_ + offset, size, PROT_NONE, file_.get(), offset);
+  punch_hole(file_.get(), offset, size);
   alias_.release_range(offset, size);
 }
 

@@ -31,11 +31,18 @@ class AddressSpace {
 
   // Copies `source` to pages that are holes, without a fault for each.
   void fill_pages(PageRange range, const std::byte* source) const;
+  // Backs `extent` with a huge page in the alias, and returns whether the kernel did (Linux 6.1).
+  bool collapse_alias(PageRange extent) const;
+  // Frees the kernel's page tables of the alias, which other threads may be using.
+  void remap_alias() const { alias_.remap_chunks(); }
+
+ private:
+  // Only that class changes the application's view, or makes holes.
+  friend class PageProtection;
+
   // Enters readable pages in the application's hardware page table, without a fault for each.
   void populate_pages(PageRange range) const;
-  // Backs `extent` with a huge page, in the alias alone or also in the application's view, and
-  // returns whether the kernel did (Linux 6.1).
-  bool collapse_alias(PageRange extent) const;
+  // Like collapse_alias(), also in the application's view.
   bool collapse_extent(PageRange extent) const;
   // Guard markers make pages inaccessible without splitting their mapping. Returns whether the
   // kernel has them (Linux 6.15).
@@ -48,14 +55,11 @@ class AddressSpace {
   bool unmap_pages(PageRange range) const;
   // Enters pages of a trapped extent in that table. The kernel may remove them again at any time.
   void map_trapped_pages(PageRange range) const;
-  // Turns pages into holes.
+  // Turns pages into holes. The kernel may remove their guard markers.
   void free_pages(PageRange range) const;
   // Makes `blocks` inaccessible, and frees their pages and the kernel's page tables.
   void free_blocks(BlockRange blocks) const;
-  // Frees the kernel's page tables of the alias, which other threads may be using.
-  void remap_alias() const { alias_.remap_chunks(); }
 
- private:
   FileDescriptor file_;
   // The first trap_extent() opens it, under the worker's mutex.
   mutable std::optional<PageTrap> trap_;

@@ -85,9 +85,38 @@ void PageProtection::revoke_extent(PageRange extent) {
   extent.for_each_block([&](BlockId block, PageMask) { forbid_access(block, kAllPages); });
 }
 
-void PageProtection::remove_pages(BlockId block, PageMask pages) {
-  forbid_access(block, pages);
-  states_[block].populated &= ~pages;
+PageMask PageProtection::get_exposed_pages(BlockId block) {
+  if (has_exhausted_mappings_ || pending_runs_[0].get_mask(block) != 0) apply_changes();
+  return table_[block].readable;
+}
+
+void PageProtection::replace_guard_markers(BlockId block, PageMask pages) {
+  const BlockState& state = table_[block];
+  pages &= is_trapped(block) ? 0 : state.guarded;
+  set_access(block, state.readable, state.writable, state.guarded & ~pages);
+  for_each_page_range(block, pages, [&](PageRange run) { pending_unguarded_runs_.push_back(run); });
+}
+
+void PageProtection::free_pages(std::span<const PageSet> page_sets) {
+  for (const auto& [block, pages] : page_sets) {
+    forbid_access(block, pages);
+    // The kernel removes a page's marker if another mapping of the file maps that page during the
+    // punch, as a fault on an adjacent page does in a stager or in the node.
+    replace_guard_markers(block, pages);
+    states_[block].populated &= ~pages;
+  }
+  apply_changes();
+  PageRange hole;
+  for (const auto& [block, pages] : page_sets) {
+    for_each_page_range(block, pages, [&](PageRange run) {
+      if (hole.end != run.begin) {
+        if (hole.size() != 0) space_.free_pages(hole);
+        hole.begin = run.begin;
+      }
+      hole.end = run.end;
+    });
+  }
+  if (hole.size() != 0) space_.free_pages(hole);
 }
 
 void PageProtection::guard_holes(PageRange range) {
@@ -229,7 +258,7 @@ void PageProtection::apply_changes() {
   pending_unguarded_runs_.clear();
 }
 
-void PageProtection::remove_blocks(BlockRange blocks) {
+void PageProtection::free_blocks(BlockRange blocks) {
   const auto end = accessible_blocks_.end();
   const auto removed = std::partition(accessible_blocks_.begin(), end,
                                       [&](BlockId block) { return !blocks.contains_block(block); });
@@ -237,6 +266,7 @@ void PageProtection::remove_blocks(BlockRange blocks) {
   std::for_each(removed, end, [&](BlockId block) { set_access(block, 0, 0, 0); });
   accessible_blocks_.erase(removed, end);
   apply_changes();
+  space_.free_blocks(blocks);
 }
 
 void PageProtection::reduce_budget() {

@@ -74,9 +74,7 @@ void DeferredPages::evict_copies(size_t max_copy_count) {
     const PageMask pages = std::exchange(state.copied_pages, 0);
     state.absent_pages |= pages;
     copy_count_ -= count_pages(pages);
-    protection_.forbid_access(block, pages);
-    protection_.apply_changes();
-    for_each_page_range(block, pages, [&](PageRange run) { space_.free_pages(run); });
+    protection_.free_pages(std::array{PageSet{block, pages}});
   }
 }
 

@@ -126,8 +126,12 @@ bool WindowMemory::has_zero_page(PageRange pages, WindowAccess access) const {
 }
 
 void WindowMemory::free_pages(PageRange pages) {
-  punch_hole(file_.descriptor.get(), file_offset_ + pages.begin * kPageSize,
-             pages.size() * kPageSize);
+  const size_t offset = pages.begin * kPageSize;
+  const size_t size = pages.size() * kPageSize;
+  // move_pages() has left these addresses unmapped, where protect_pages() would fail.
+  remap_file(get_mapping(WindowAccess::none) + offset, size, PROT_NONE, file_.descriptor.get(),
+             file_offset_ + offset);
+  punch_hole(file_.descriptor.get(), file_offset_ + offset, size);
   const std::span flags(scratch_.data() + pages.begin, pages.size());
   const size_t count = std::ranges::count(flags, std::byte{1});
   std::ranges::fill(flags, std::byte{0});

@@ -57,7 +57,8 @@ class WindowMemory {
   void allocate_extents(PageRange extents);
   // `access` is the program's to `pages`. It fills at most one hole.
   bool has_zero_page(PageRange pages, WindowAccess access) const;
-  // Makes `pages` zero. Requires that the program cannot access them.
+  // Makes `pages` zero, and maps them for the program as at first. Requires that it cannot access
+  // them. guard_gaps() must follow, because the kernel may remove guard markers with the pages.
   void free_pages(PageRange pages);
   // Finds the pages that have been accessed. Requires that the program cannot access `pages`.
   void find_data_pages(PageRange pages);
