@@ -2,7 +2,7 @@
 // std::system_error.
 #pragma once
 
-#include <sys/types.h>
+#include <sys/stat.h>
 
 #include <filesystem>
 #include <functional>
@@ -40,14 +40,21 @@ bool publish_file(const std::filesystem::path& path, std::string_view contents,
 // Makes the entries of a directory durable, which fsync() of the files themselves does not.
 void sync_directory(const std::filesystem::path& path);
 
-// Creates `path` and its missing ancestors, so that they survive a power loss.
-void create_durable_directories(const std::filesystem::path& path);
+// Creates `path` and its missing ancestors, so that they survive a power loss. The umask applies to
+// `mode`.
+void create_durable_directories(const std::filesystem::path& path, mode_t mode = 0777);
 
+// Whether `status` is that of a directory of this user, to which no other user can write.
+bool is_private_directory(const struct stat& status);
 // Creates a directory with mode 0700 unless it exists. An existing one must belong to this user,
 // and no other user may have write access.
 void create_private_directory(const std::filesystem::path& path);
 // Does the same, and returns a descriptor of the directory that it has checked.
 FileDescriptor open_private_directory(const std::filesystem::path& path);
+
+// Opens a file for writing, or creates it with mode 0600. It refuses a symbolic link, and a file of
+// another user, who could read what is written.
+FileDescriptor open_own_file(const std::filesystem::path& path, int flags = 0);
 
 // Lets the next lookups in a directory see what other NFS clients have created or removed there.
 // Otherwise a cached result, also a negative one, stays in use for 30 to 60 s; see nfs(5). Never

@@ -44,6 +44,9 @@ class DirectoryWriter {
     directory_ = run_directory_ / name;
     streams_.clear();
     const std::filesystem::path index_directory = directory_ / kIndexDirectoryName;
+    std::filesystem::create_directories(run_directory_);
+    // The next call reports an error.
+    ::mkdir(directory_.c_str(), S_IRWXU);
     std::filesystem::create_directories(index_directory);
     // The link is a convenience. A file of the user with its name stays.
     const std::filesystem::path link = run_directory_ / kOutputLinkName;
@@ -77,8 +80,7 @@ class DirectoryWriter {
     const std::string path = directory_ / writer.get_file_name();
     if (stream.file.get() < 0) {
       // The output was meant for the user's terminal, so the file is private.
-      stream.file = FileDescriptor(
-          check_system_call(::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600), path));
+      stream.file = open_own_file(path);
       const off_t size = ::lseek(stream.file.get(), 0, SEEK_END);
       if (std::cmp_less(size, offset))
         throw std::runtime_error(fmt::format("{} has {} bytes instead of {}", path, size, offset));
@@ -96,7 +98,8 @@ class DirectoryWriter {
     stream.is_finished = has_changes_ = true;
     const std::filesystem::path path = directory_ / writer.get_file_name();
     if (std::filesystem::exists(path) && std::filesystem::file_size(path) > stream.size_bytes)
-      std::filesystem::resize_file(path, stream.size_bytes);
+      check_system_call(
+          ::ftruncate(open_own_file(path).get(), static_cast<off_t>(stream.size_bytes)), path);
   }
 
   bool has_changes() const { return has_changes_; }

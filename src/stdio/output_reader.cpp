@@ -50,7 +50,8 @@ void OutputReader::read_file(File& file, uint64_t end_offset) {
   StreamMerger& merger = mergers_.at(stream.target);
   const std::string path = directory_ / file.writer.get_file_name();
   // NFS revalidates its cache of a file only in open().
-  const FileDescriptor input(check_system_call(::open(path.c_str(), O_RDONLY | O_CLOEXEC), path));
+  const FileDescriptor input(
+      check_system_call(::open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_CLOEXEC), path));
   while (file.read_offset < end_offset) {
     StreamText piece{stream, file.read_offset,
                      std::string(std::min(kMaxPieceSize, end_offset - file.read_offset), '\0')};

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "cli/job/files.h"
+#include "common/files.h"
 #include "stdio/output_forwarder.h"
 
 namespace tidemark {
@@ -19,8 +20,7 @@ NodeLog::NodeLog(const JobDescription& job, NodeId node,
     std::filesystem::create_directories(directory);
     path_ = get_node_file_path(directory, node, "log");
     // The output was meant for the user's terminal, so a new log is private.
-    file_ = FileDescriptor(check_system_call(
-        ::open(path_.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600), path_.string()));
+    file_ = open_own_file(path_, O_APPEND);
     on_message_(fmt::format("node {} has lost contact with the launcher, and logs to {}",
                             to_index(node), path_.string()));
   } catch (const std::exception& error) {
