@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <random>
@@ -10,6 +11,10 @@
 #include "snapshot/directory_reader.h"
 
 namespace tidemark {
+
+void create_snapshot_directory(const std::filesystem::path& directory) {
+  create_durable_directories(directory, S_IRWXU | S_IRGRP | S_IXGRP | S_IROTH | S_IXOTH);
+}
 
 std::set<SnapshotFileName> list_files(const std::filesystem::path& directory) {
   std::set<SnapshotFileName> names;
@@ -25,6 +30,18 @@ std::vector<SnapshotFileName> list_manifests(const std::filesystem::path& direct
   std::vector<SnapshotFileName> manifests;
   std::copy_if(names.rbegin(), names.rend(), std::back_inserter(manifests),
                [](const auto& name) { return name.kind == SnapshotFileKind::manifest; });
+  return manifests;
+}
+
+ManifestMap read_intact_manifests(const std::filesystem::path& directory) {
+  ManifestMap manifests;
+  for (const SnapshotFileName& name : list_manifests(directory)) {
+    try {
+      manifests[name] = decode_manifest(read_manifest_text(directory, name));
+    } catch (const DamagedSnapshot&) {
+      continue;
+    }
+  }
   return manifests;
 }
 
@@ -87,7 +104,8 @@ SnapshotFileName generate_file_name(uint64_t barrier_count, SnapshotFileKind kin
 }
 
 std::filesystem::path publish_generation(const std::filesystem::path& directory,
-                                         const Manifest& manifest) {
+                                         const Manifest& manifest,
+                                         const std::filesystem::path& staging_directory) {
   const std::string text = encode_manifest(manifest);
   if (text.size() > kMaxManifestSize) {
     throw std::runtime_error(fmt::format(
@@ -101,7 +119,7 @@ std::filesystem::path publish_generation(const std::filesystem::path& directory,
       generate_file_name(name.barrier_count, SnapshotFileKind::temporary);
   publish_file(
       path, text,
-      {.is_durable = true, .temporary_path = directory / format_file_name(temporary_name)});
+      {.is_durable = true, .temporary_path = staging_directory / format_file_name(temporary_name)});
   try {
     // A coordinator may continue long after its eviction.
     if (count_remote_parts(directory, manifest) == manifest.parts.size()) {

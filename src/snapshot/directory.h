@@ -9,6 +9,9 @@
 
 namespace tidemark {
 
+// Creates the directory and its ancestors durably. Other users cannot write to a new directory.
+void create_snapshot_directory(const std::filesystem::path& directory);
+
 // In ascending order, so a manifest precedes its parts. Empty if the directory does not exist.
 std::set<SnapshotFileName> list_files(const std::filesystem::path& directory);
 // The highest barrier first. Empty if the directory does not exist.
@@ -16,6 +19,8 @@ std::vector<SnapshotFileName> list_manifests(const std::filesystem::path& direct
 
 // The highest barrier first.
 using ManifestMap = std::map<SnapshotFileName, Manifest, std::greater<>>;
+// Omits the damaged ones.
+ManifestMap read_intact_manifests(const std::filesystem::path& directory);
 // The lineages that no other one continues, with their newest manifests.
 std::map<uint64_t, SnapshotFileName> find_final_lineages(const ManifestMap& manifests);
 // Throws if the manifests stem from jobs of which neither continues the other. The texts are by
@@ -33,9 +38,10 @@ void log_skipped_generations(uint64_t used_barrier_count, const std::string& err
 SnapshotFileName generate_file_name(uint64_t barrier_count, SnapshotFileKind kind);
 
 // Makes a snapshot whose parts are durable a generation, atomically. Returns its manifest's path.
-// The directory must have one of the parts at least.
+// The directory must have one of the parts at least. The incomplete file is in `staging_directory`.
 std::filesystem::path publish_generation(const std::filesystem::path& directory,
-                                         const Manifest& manifest);
+                                         const Manifest& manifest,
+                                         const std::filesystem::path& staging_directory);
 
 // Whether the directory has an entry for `part`, intact or not.
 bool has_part(const std::filesystem::path& directory, const PartDescription& part);

@@ -17,7 +17,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// An empty file for the job that has last had the exclusive lock, and for each superseded one.
+// An empty file for each job that has had the lock since the last exclusive one, and for each
+// superseded one.
 constexpr std::string_view kLatestExtension = ".latest";
 constexpr std::string_view kSupersededExtension = ".superseded";
 
@@ -105,12 +106,18 @@ void DirectoryLock::mark_superseded(uint64_t job_id) const {
                   O_WRONLY | O_CREAT);
 }
 
-void DirectoryLock::check_not_superseded() const {
-  if (is_superseded(records_directory_, name_.job_id))
-    throw SupersededJob("another job has taken over " + directory_.string());
+void DirectoryLock::check_not_superseded(const fs::path& directory, uint64_t job_id) {
+  if (is_superseded(directory / kRecordsDirectoryName, job_id))
+    throw SupersededJob("another job has taken over " + directory.string());
 }
 
-// The previous job may have had no record, between its exclusive lock and its shared ones.
+void DirectoryLock::mark_latest() const {
+  if (name_.job_id == 0) return;
+  const File file(get_job_path(records_directory_, name_.job_id, kLatestExtension),
+                  O_WRONLY | O_CREAT);
+}
+
+// A previous job may have a node without a record, such as a coordinator without ranks.
 void DirectoryLock::supersede_previous_jobs() const {
   if (name_.job_id == 0) return;
   const fs::path own_path = get_job_path(records_directory_, name_.job_id, kLatestExtension);
@@ -118,7 +125,7 @@ void DirectoryLock::supersede_previous_jobs() const {
     if (entry.path().extension() == kLatestExtension && entry.path() != own_path)
       fs::rename(entry.path(), fs::path(entry.path()).replace_extension(kSupersededExtension));
   }
-  const File file(own_path, O_WRONLY | O_CREAT);
+  mark_latest();
 }
 
 DirectoryLock::Result DirectoryLock::remove_expired_records(const RecordMap& records) {
@@ -158,6 +165,7 @@ DirectoryLock::Result DirectoryLock::try_lock_shared() {
     if (result != Result::locked) return result;
   }
   check_not_superseded();
+  mark_latest();
   record_ = std::move(record);
   try_lock_file(F_RDLCK);
   return Result::locked;
@@ -181,17 +189,6 @@ DirectoryLock::Result DirectoryLock::try_lock_exclusive() {
   }
   try_lock_file(F_UNLCK);
   return result;
-}
-
-bool DirectoryLock::try_revoke_holders() {
-  if (!try_lock_file(F_WRLCK)) return false;
-  for (RecordMap records; !(records = list_records()).empty();) {
-    for (const auto& [path, name] : records) {
-      mark_superseded(name.job_id);
-      try_remove_record(path, name);
-    }
-  }
-  return true;
 }
 
 }  // namespace tidemark

@@ -43,10 +43,9 @@ class DirectoryLock {
   // The first also converts an exclusive lock, atomically.
   Result try_lock_shared();
   Result try_lock_exclusive();
-  // Supersedes all holders at once, for a caller whose changes need not follow their last ones.
-  // Returns false instead if one has its file lock.
-  bool try_revoke_holders();
-  bool has_records() const { return !list_records().empty(); }
+
+  // Throws SupersededJob if the job can never get the lock of `directory` again.
+  static void check_not_superseded(const std::filesystem::path& directory, uint64_t job_id);
 
   // Requires the lock.
   std::shared_ptr<const RecordLease> get_lease() const { return record_->get_lease(); }
@@ -58,6 +57,7 @@ class DirectoryLock {
     std::chrono::steady_clock::time_point time;
     bool was_renewed = false;
   };
+  static constexpr const char* kRecordsDirectoryName = "owners";
   using RecordMap = std::map<std::filesystem::path, RecordName>;
 
   bool try_lock_file(short type) const;
@@ -67,11 +67,12 @@ class DirectoryLock {
   // conflicts with those of their owners.
   Result remove_expired_records(const RecordMap& records);
   void mark_superseded(uint64_t job_id) const;
-  void check_not_superseded() const;
+  void check_not_superseded() const { check_not_superseded(directory_, name_.job_id); }
+  void mark_latest() const;
   void supersede_previous_jobs() const;
 
   const std::filesystem::path directory_;
-  const std::filesystem::path records_directory_ = directory_ / "owners";
+  const std::filesystem::path records_directory_ = directory_ / kRecordsDirectoryName;
   const std::filesystem::path exclusive_path_ = records_directory_ / "exclusive";
   const std::function<void()> on_deadline_change_;
   FileDescriptor file_;

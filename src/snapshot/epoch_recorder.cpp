@@ -13,7 +13,6 @@ namespace fs = std::filesystem;
 
 // `path` is that of the previous record, or empty. It becomes that of `record`.
 void replace_record(const UndoDirectory& journal, const EpochRecord& record, fs::path& path) try {
-  create_durable_directories(journal.get_path().parent_path());
   const fs::path old_path = std::exchange(
       path, journal.get_path() / journal.add_entry(record.last_barrier_count, kEpochExtension,
                                                    encode_value(record)));
@@ -29,8 +28,10 @@ void replace_record(const UndoDirectory& journal, const EpochRecord& record, fs:
 
 }  // namespace
 
-EpochRecorder::EpochRecorder(asio::io_context& io_context, Settings settings)
+EpochRecorder::EpochRecorder(asio::io_context& io_context, const JobLineage& lineage,
+                             Settings settings)
     : io_context_(io_context),
+      lineage_(lineage),
       settings_(std::move(settings)),
       disk_thread_(io_context, "--snapshot-directory " + settings_.snapshot_directory.string()) {}
 
@@ -64,8 +65,9 @@ void EpochRecorder::write_record(Continuation on_recorded) {
                     to_index(settings_.self), settings_.snapshot_directory.string(),
                     std::chrono::duration<double>(settings_.timeout).count()));
   });
-  disk_thread_.post_task([journal = UndoDirectory(settings_.snapshot_directory), record = record_,
-                          path = path_] { replace_record(journal, record, *path); });
+  disk_thread_.post_task([journal = lineage_.get_journal(), record = record_, path = path_] {
+    replace_record(journal, record, *path);
+  });
   disk_thread_.post_task_with_continuation(
       [weak_timer = std::weak_ptr(timer), on_recorded = std::move(on_recorded)] {
         return [weak_timer, on_recorded] {

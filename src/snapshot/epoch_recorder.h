@@ -5,6 +5,7 @@
 
 #include "snapshot/disk_thread.h"
 #include "snapshot/epoch_record.h"
+#include "snapshot/job_lineage.h"
 
 namespace tidemark {
 
@@ -21,7 +22,7 @@ class EpochRecorder {
     std::function<void(const std::string& reason)> on_timeout;
   };
 
-  EpochRecorder(asio::io_context& io_context, Settings settings);
+  EpochRecorder(asio::io_context& io_context, const JobLineage& lineage, Settings settings);
 
   bool is_recording() const { return is_recording_; }
   // The node must not enter the epoch before `on_recorded`.
@@ -36,6 +37,7 @@ class EpochRecorder {
   void write_record(Continuation on_recorded);
 
   asio::io_context& io_context_;
+  const JobLineage& lineage_;
   const Settings settings_;
   EpochRecord record_;
   bool is_recording_ = false;

@@ -316,9 +316,7 @@ FileStates describe_used_files(const UndoDirectory& journal, uint64_t barrier_co
   return describe_files(journal, barrier_count, images, FileScope::all, kGenerationExtension);
 }
 
-void store_node_states(const std::filesystem::path& snapshot_directory, uint64_t barrier_count,
-                       ImageSet& images) {
-  const UndoDirectory journal(snapshot_directory);
+void store_node_states(const UndoDirectory& journal, uint64_t barrier_count, ImageSet& images) {
   const bool is_local_journal = is_host_local_path(journal.get_path());
   const FileStates states =
       describe_files(journal, barrier_count, images,
@@ -326,8 +324,7 @@ void store_node_states(const std::filesystem::path& snapshot_directory, uint64_t
   if (states.files.empty() && !is_local_journal) return;
   const std::string name = journal.add_entry(barrier_count, kStatesExtension, encode_value(states));
   if (!is_local_journal) return;
-  UndoHeads(journal).create_file();
-  const uint64_t disk_id = read_disk_id(snapshot_directory);
+  const uint64_t disk_id = read_disk_id(journal);
   for (RankImage& image : images.images) {
     image.disk_id = disk_id;
     image.states_name = name;

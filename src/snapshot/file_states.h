@@ -47,8 +47,7 @@ FileStates describe_used_files(const UndoDirectory& journal, uint64_t barrier_co
                                const ImageSet& images);
 // For the images of one node in a job on several hosts. Stores the states of the files that the
 // coordinator may not see or know. For a journal on this host's own disk, it completes `images`.
-void store_node_states(const std::filesystem::path& snapshot_directory, uint64_t barrier_count,
-                       ImageSet& images);
+void store_node_states(const UndoDirectory& journal, uint64_t barrier_count, ImageSet& images);
 
 // These two say how one file differs from its state in the journal or in `images`, or return an
 // empty string. They ignore the own disks of other hosts.

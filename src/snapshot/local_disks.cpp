@@ -5,15 +5,16 @@
 namespace tidemark {
 
 LocalDisks::LocalDisks(asio::io_context& io_context, PeerCalls& calls, DiskThread& disk_thread,
-                       Settings settings)
+                       JobLineage& lineage, Settings settings)
     : calls_(calls),
       disk_thread_(disk_thread),
+      lineage_(lineage),
       settings_(std::move(settings)),
-      replicator_(io_context, calls, settings_.self, settings_.options.get_journal_directory(),
-                  settings_.find_termination),
+      replicator_(io_context, calls, settings_.self, lineage, settings_.find_termination),
       fetcher_(calls, disk_thread, settings_.self, settings_.options.resume_directory),
-      epoch_recorder_(io_context, {settings_.self, settings_.options.get_journal_directory(),
-                                   settings_.write_timeout, settings_.on_write_timeout}) {}
+      epoch_recorder_(io_context, lineage,
+                      {settings_.self, settings_.options.get_journal_directory(),
+                       settings_.write_timeout, settings_.on_write_timeout}) {}
 
 void LocalDisks::handle_configuration() {
   // The requests in the directory of a trial job are those of the real job.
@@ -34,8 +35,9 @@ bool LocalDisks::try_handle_request(Epoch epoch, const PeerRequest& request,
     // The ranks of a later epoch may have made new marks.
     if (epoch != calls_.get_epoch()) return true;
     answer_on_disk_thread(
-        [removal = *removal](const auto& directory) {
-          remove_marks(directory, removal);
+        removal->lineage_id,
+        [removal = *removal](const auto& journal) {
+          remove_marks(journal, removal);
           return Acknowledgement{};
         },
         send_reply);
@@ -61,9 +63,11 @@ void LocalDisks::prepare_publication(const PublishRequest& request,
 
 // A later resume considers this job only once all members have their records; see roll_back_disk().
 void LocalDisks::answer_query(const DiskQuery& query, const PeerCalls::ReplyHandler& send_reply) {
+  lineage_.set_resumed_lineage(query.lineage_id);
   const auto send_survey = [=, this] {
-    answer_on_disk_thread([query](const auto& directory) { return survey_disk(directory, query); },
-                          send_reply);
+    answer_on_disk_thread(
+        query.lineage_id, [query](const auto& journal) { return survey_disk(journal, query); },
+        send_reply);
   };
   query.needs_rollback ? epoch_recorder_.add_barriers(0, 0, send_survey) : send_survey();
 }
@@ -87,13 +91,15 @@ void LocalDisks::roll_back_disk(const RollbackRequest& request,
   epoch_recorder_.add_barriers(0, manifest.header.barrier_count, start_rollback);
 }
 
-void LocalDisks::answer_on_disk_thread(std::function<PeerReply(const std::filesystem::path&)> task,
+void LocalDisks::answer_on_disk_thread(uint64_t lineage_id,
+                                       std::function<PeerReply(const UndoDirectory&)> task,
                                        const PeerCalls::ReplyHandler& send_reply) {
   disk_thread_.post_task_with_continuation(
-      [task = std::move(task), directory = settings_.options.resume_directory, send_reply] {
+      [task = std::move(task),
+       journal = UndoDirectory(settings_.options.resume_directory, lineage_id), send_reply] {
         PeerReply reply;
         try {
-          reply = task(directory);
+          reply = task(journal);
         } catch (const std::exception& error) {
           reply = PeerError{error.what()};
         }

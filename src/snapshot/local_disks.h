@@ -24,7 +24,7 @@ class LocalDisks {
   };
 
   LocalDisks(asio::io_context& io_context, PeerCalls& calls, DiskThread& disk_thread,
-             Settings settings);
+             JobLineage& lineage, Settings settings);
 
   ImageFetcher& get_fetcher() { return fetcher_; }
   EpochRecorder& get_epoch_recorder() { return epoch_recorder_; }
@@ -41,12 +41,14 @@ class LocalDisks {
   void roll_back_disk(const RollbackRequest& request, const PeerCalls::ReplyHandler& send_reply);
   // Runs `task` once this node is in `epoch`, or never if it is in a later one.
   void run_in_epoch(Epoch epoch, std::function<void()> task);
-  // An exception of `task` ends the job.
-  void answer_on_disk_thread(std::function<PeerReply(const std::filesystem::path&)> task,
+  // `task` gets the resumed journal of `lineage_id`. Its exception ends the job.
+  void answer_on_disk_thread(uint64_t lineage_id,
+                             std::function<PeerReply(const UndoDirectory&)> task,
                              const PeerCalls::ReplyHandler& send_reply);
 
   PeerCalls& calls_;
   DiskThread& disk_thread_;
+  JobLineage& lineage_;
   const Settings settings_;
   MarkReplicator replicator_;
   ImageFetcher fetcher_;

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <bit>
 
 #include "common/files.h"
 #include "snapshot/directory.h"
@@ -37,11 +38,11 @@ std::vector<EpochRecord> read_epoch_records(const UndoDirectory& journal) {
 
 }  // namespace
 
-uint64_t read_disk_id(const fs::path& snapshot_directory) {
-  const fs::path path = UndoDirectory(snapshot_directory).get_path() / "id";
-  if (!fs::exists(path)) {
-    create_durable_directories(snapshot_directory);
-    create_private_directory(path.parent_path());
+uint64_t read_disk_id(const UndoDirectory& journal) {
+  const fs::path path = journal.get_path() / "id";
+  if (!fs::exists(path) || !fs::exists(journal.get_path() / kUndoHeadsName)) {
+    journal.create_directory();
+    UndoHeads(journal).create_file();
     publish_file(path, fmt::format("{:016x}", generate_file_name(0, {}).id),
                  {.can_replace = false, .is_durable = true});
   }
@@ -50,18 +51,18 @@ uint64_t read_disk_id(const fs::path& snapshot_directory) {
   File(file, path).read_bytes(0, text);
   struct stat status {};
   check_system_call(::fstat(file.get(), &status), path);
-  return compute_checksum(text.data(), text.size(), status.st_ino) | 1;
+  struct stat heads_status {};
+  check_system_call(::stat((journal.get_path() / kUndoHeadsName).c_str(), &heads_status), path);
+  const uint64_t seed = status.st_ino ^ std::rotl(uint64_t{heads_status.st_ino}, 32);
+  return compute_checksum(text.data(), text.size(), seed) | 1;
 }
 
-DiskSurvey survey_disk(const fs::path& snapshot_directory, const DiskQuery& query) {
-  const UndoDirectory journal(snapshot_directory);
-  DiskSurvey survey{.disk_id = read_disk_id(snapshot_directory)};
+DiskSurvey survey_disk(const UndoDirectory& journal, const DiskQuery& query) {
+  const fs::path& snapshot_directory = journal.get_snapshot_directory();
+  DiskSurvey survey{.disk_id = read_disk_id(journal)};
   const fs::path manifest_path = snapshot_directory / query.manifest_name;
   if (fs::exists(manifest_path)) open_trusted_file(manifest_path);
   const std::vector<RankImage> images = decode_image_set(query.image_set).images;
-  // The journal of a host that the snapshot's job has not used needs no earlier contents.
-  if (std::ranges::count(images, survey.disk_id, &RankImage::disk_id) == 0)
-    UndoHeads(journal).create_file();
   for (const RankImage& image : images) {
     if (image.disk_id == survey.disk_id && !fs::exists(journal.get_path() / image.states_name)) {
       survey.journal_damage =
@@ -84,9 +85,9 @@ DiskSurvey survey_disk(const fs::path& snapshot_directory, const DiskQuery& quer
   return survey;
 }
 
-void store_mark(const fs::path& snapshot_directory, const MarkRequest& mark) {
-  const fs::path directory = UndoDirectory(snapshot_directory).get_path();
-  create_private_directory(directory);
+void store_mark(const UndoDirectory& journal, const MarkRequest& mark) {
+  const fs::path directory = journal.get_path();
+  journal.create_directory();
   const fs::path path = directory / fmt::format("{}-{}{}", mark.barrier_count, mark.disk_id,
                                                 mark.is_shared ? kRemoteExtension : kOwnExtension);
   if (::symlink(mark.reason.c_str(), path.c_str()) != 0 && errno != EEXIST)
@@ -94,8 +95,7 @@ void store_mark(const fs::path& snapshot_directory, const MarkRequest& mark) {
   sync_directory(directory);
 }
 
-void remove_marks(const fs::path& snapshot_directory, const MarkRemoval& removal) {
-  const UndoDirectory journal(snapshot_directory);
+void remove_marks(const UndoDirectory& journal, const MarkRemoval& removal) {
   for (const char* extension : {kRemoteExtension, kOwnExtension}) {
     for (const auto& entry : journal.list_entries(extension, removal.barrier_count))
       fs::remove(entry.path);

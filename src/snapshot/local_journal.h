@@ -1,19 +1,22 @@
 // An undo journal on a host's own disk, which has only the records of that host's ranks. See
-// docs/design/process-snapshots.md. The functions that take a path block, and throw std::exception.
+// docs/design/process-snapshots.md. The functions that take a journal block, and throw
+// std::exception.
 #pragma once
 
 #include "snapshot/peer_messages.h"
+#include "snapshot/undo_directory.h"
 
 namespace tidemark {
 
 // As MarkRequest::disk_id: after SIGTERM, any rank may have changed a file without a mark.
 inline constexpr uint64_t kAnyDiskId = 0;
 
-// It outlasts a reboot, and differs in a copy. The first call creates the journal.
-uint64_t read_disk_id(const std::filesystem::path& snapshot_directory);
-DiskSurvey survey_disk(const std::filesystem::path& snapshot_directory, const DiskQuery& query);
-void store_mark(const std::filesystem::path& snapshot_directory, const MarkRequest& mark);
-void remove_marks(const std::filesystem::path& snapshot_directory, const MarkRemoval& removal);
+// It outlasts a reboot, and differs in a copy and in a restored backup. The first call creates the
+// journal.
+uint64_t read_disk_id(const UndoDirectory& journal);
+DiskSurvey survey_disk(const UndoDirectory& journal, const DiskQuery& query);
+void store_mark(const UndoDirectory& journal, const MarkRequest& mark);
+void remove_marks(const UndoDirectory& journal, const MarkRemoval& removal);
 
 // Says why the rollbacks of the surveyed disks may not undo all changes, or returns an empty
 // string.

@@ -33,7 +33,8 @@ void LocalRollback::add_outcome(const ProcessOutcome& outcome) {
 
 void LocalRollback::survey_disks() {
   const DiskQuery query{request_.manifest_name, request_.manifest.header.barrier_count,
-                        request_.manifest.processes.value().image_set, request_.needs_rollback};
+                        request_.manifest.processes.value().image_set, request_.needs_rollback,
+                        request_.manifest.lineage_id};
   calls_.call_all<DiskSurvey>(query, [this](std::map<NodeId, DiskSurvey> surveys) {
     surveys_ = std::move(surveys);
     check_surveys();
@@ -103,8 +104,8 @@ void LocalRollback::roll_back_disks() {
 void LocalRollback::finish_rollback() {
   if (!request_.needs_rollback || !outcome_.unverified_reason.empty()) return report_outcome();
   call_disks<Acknowledgement>(
-      MarkRemoval{request_.manifest.header.barrier_count}, [](const Acknowledgement&) {},
-      [this] { report_outcome(); });
+      MarkRemoval{request_.manifest.header.barrier_count, request_.manifest.lineage_id},
+      [](const Acknowledgement&) {}, [this] { report_outcome(); });
 }
 
 }  // namespace tidemark

@@ -26,7 +26,7 @@ SnapshotProcesses describe_processes(const OwnedDirectory& directory, const Mani
   processes.build_id = images.build_id;
   processes.file_names = images.list_file_names();
   processes.image_set = encode_image_set(images);
-  const UndoDirectory journal(directory.path);
+  const UndoDirectory journal(directory.path, directory.lineage_id);
   const uint64_t barrier_count = manifest.header.barrier_count;
   const FileStates states = manifest.is_directory_shared
                                 ? describe_used_files(journal, barrier_count, images)

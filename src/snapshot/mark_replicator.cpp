@@ -17,14 +17,15 @@ constexpr std::chrono::milliseconds kPollInterval{100};
 }  // namespace
 
 MarkReplicator::MarkReplicator(asio::io_context& io_context, PeerCalls& calls, NodeId self,
-                               fs::path snapshot_directory,
+                               const JobLineage& lineage,
                                std::function<std::optional<uint64_t>()> find_termination)
     : calls_(calls),
       self_(self),
-      directory_(std::move(snapshot_directory)),
+      lineage_(lineage),
       find_termination_(std::move(find_termination)),
       timer_(std::make_shared<asio::steady_timer>(io_context)),
-      disk_thread_(io_context, "--snapshot-directory " + directory_.string()) {}
+      disk_thread_(io_context, "--snapshot-directory " +
+                                   lineage.get_journal().get_snapshot_directory().string()) {}
 
 MarkReplicator::~MarkReplicator() { record_termination(); }
 
@@ -32,22 +33,23 @@ MarkReplicator::~MarkReplicator() { record_termination(); }
 void MarkReplicator::record_termination() {
   const std::optional<uint64_t> barrier_count = find_termination_();
   if (!barrier_count) return;
-  disk_thread_.post_task([directory = directory_, barrier_count] {
-    if (fs::exists(UndoDirectory(directory).get_path()) && is_host_local_path(directory))
-      store_mark(directory, {*barrier_count, kAnyDiskId, "the job has sent SIGTERM to its ranks"});
+  disk_thread_.post_task([journal = lineage_.get_journal(), barrier_count] {
+    if (fs::exists(journal.get_path()) && is_host_local_path(journal.get_path()))
+      store_mark(journal, {*barrier_count, kAnyDiskId, "the job has sent SIGTERM to its ranks"});
   });
 }
 
 void MarkReplicator::handle_request(const MarkRequest& mark, PeerCalls::ReplyHandler send_reply) {
-  disk_thread_.post_task_with_continuation([directory = directory_, mark, send_reply] {
-    CopyReply reply;
-    try {
-      store_mark(directory, mark);
-    } catch (const std::exception& error) {
-      reply.error = error.what();
-    }
-    return [send_reply, reply] { send_reply(reply); };
-  });
+  disk_thread_.post_task_with_continuation(
+      [journal = lineage_.get_journal(mark.lineage_id), mark, send_reply] {
+        CopyReply reply;
+        try {
+          store_mark(journal, mark);
+        } catch (const std::exception& error) {
+          reply.error = error.what();
+        }
+        return [send_reply, reply] { send_reply(reply); };
+      });
 }
 
 void MarkReplicator::schedule_poll() {
@@ -60,13 +62,14 @@ void MarkReplicator::schedule_poll() {
 void MarkReplicator::read_requests() {
   record_termination();
   disk_thread_.post_task_with_continuation(
-      [this, directory = directory_, epoch = calls_.get_epoch()]() -> DiskThread::Continuation {
+      [this, journal = lineage_.get_journal(), lineage_id = lineage_.get_id(),
+       epoch = calls_.get_epoch()]() -> DiskThread::Continuation {
         // The ranks of a shared journal make no requests.
-        if (!is_host_local_path(directory)) return {};
-        MarkRequest mark{.is_shared = false};
+        if (!is_host_local_path(journal.get_path())) return {};
+        MarkRequest mark{.is_shared = false, .lineage_id = lineage_id};
         std::vector<fs::path> paths;
         try {
-          const fs::path requests = UndoDirectory(directory).get_path() / kMarkRequestsName;
+          const fs::path requests = journal.get_path() / kMarkRequestsName;
           std::error_code error;
           for (const fs::directory_entry& entry : fs::directory_iterator(requests, error)) {
             // Another node of this host may have removed it.
@@ -77,7 +80,7 @@ void MarkReplicator::read_requests() {
             mark.is_shared |= is_shared;
             mark.barrier_count =
                 std::max<uint64_t>(mark.barrier_count, std::stoull(entry.path().filename()));
-            mark.disk_id = read_disk_id(directory);
+            mark.disk_id = read_disk_id(journal);
             paths.push_back(entry);
           }
         } catch (const std::exception&) {

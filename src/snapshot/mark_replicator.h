@@ -3,6 +3,7 @@
 #include <asio/steady_timer.hpp>
 
 #include "snapshot/disk_thread.h"
+#include "snapshot/job_lineage.h"
 #include "snapshot/peer_calls.h"
 
 namespace tidemark {
@@ -14,7 +15,7 @@ class MarkReplicator {
  public:
   // `find_termination` returns the job's last barrier once the job sends SIGTERM to its ranks.
   MarkReplicator(asio::io_context& io_context, PeerCalls& calls, NodeId self,
-                 std::filesystem::path snapshot_directory,
+                 const JobLineage& lineage,
                  std::function<std::optional<uint64_t>()> find_termination);
   ~MarkReplicator();
 
@@ -30,7 +31,7 @@ class MarkReplicator {
 
   PeerCalls& calls_;
   const NodeId self_;
-  const std::filesystem::path directory_;
+  const JobLineage& lineage_;
   const std::function<std::optional<uint64_t>()> find_termination_;
   // Its handler has a weak reference.
   const std::shared_ptr<asio::steady_timer> timer_;

@@ -2,8 +2,14 @@
 
 #include "snapshot/directory.h"
 #include "snapshot/peer_messages.h"
+#include "transport/transport.h"
 
 namespace tidemark {
+
+// The Manifest::job_id of the job with `key`.
+inline uint64_t compute_manifest_job_id(const JobKey& key) {
+  return compute_snapshot_checksum(std::as_bytes(std::span(key)));
+}
 
 // What a job may replace in the directory from which it has resumed.
 struct InheritedGenerations {
@@ -21,7 +27,8 @@ struct InheritedGenerations {
 // A snapshot is confirmed only if each part is intact in a directory that already has the manifest.
 // A part without a manifest next to it therefore belongs to no confirmed snapshot.
 struct OwnedDirectory {
-  // Throws if an intact manifest is neither of this job nor `inherited`.
+  // Throws if an intact manifest is neither of this job nor `inherited`, or if the job has been
+  // superseded.
   void check_no_other_job() const;
 
   // Publishes the manifest, unless another job uses the directory, and then verifies the parts of
@@ -49,6 +56,8 @@ struct OwnedDirectory {
   std::set<SnapshotFileName> initial_files;
   // As in Manifest.
   uint64_t predecessor_checksum = 0;
+  // Configuration::job_id.
+  uint64_t attempt_id = 0;
 };
 
 }  // namespace tidemark

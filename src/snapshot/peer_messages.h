@@ -178,7 +178,8 @@ struct DiskQuery {
   std::string image_set;
   // As in ProcessRequest.
   bool needs_rollback = false;
-  TIDEMARK_FIELDS(manifest_name, barrier_count, image_set, needs_rollback)
+  uint64_t lineage_id = 0;
+  TIDEMARK_FIELDS(manifest_name, barrier_count, image_set, needs_rollback, lineage_id)
 };
 
 struct DiskSurvey {
@@ -219,13 +220,15 @@ struct MarkRequest {
   std::string reason;
   // Otherwise it concerns only files on that host's own disks.
   bool is_shared = true;
-  TIDEMARK_FIELDS(barrier_count, disk_id, reason, is_shared)
+  uint64_t lineage_id = 0;
+  TIDEMARK_FIELDS(barrier_count, disk_id, reason, is_shared, lineage_id)
 };
 
 // All changes after this barrier are undone. Reply: Acknowledgement.
 struct MarkRemoval {
   uint64_t barrier_count = 0;
-  TIDEMARK_FIELDS(barrier_count)
+  uint64_t lineage_id = 0;
+  TIDEMARK_FIELDS(barrier_count, lineage_id)
 };
 
 struct Acknowledgement {

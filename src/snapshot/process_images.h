@@ -68,11 +68,14 @@ struct SnapshotProcesses {
   std::string missing_reason;
   uint64_t build_id = 0;
   std::vector<std::string> file_names;
-  // The generation's file in the undo journal. A copy of the journal has another inode.
+  // The generation's file in the undo journal.
   std::string journal_file_name;
+  // See `journal_birth_time_ns`.
   uint64_t journal_inode = 0;
   // The result of encode_image_set(), for the release with `build_id`.
   std::string image_set;
+  // With `journal_inode`, it tells the journal from a copy. It is 0 if it is unknown.
+  int64_t journal_birth_time_ns = 0;
 
   bool has_images() const { return missing_reason.empty(); }
 };

@@ -29,7 +29,10 @@ Bytes ResumePoint::check_id(Bytes message) {
 }
 
 void ResumePoint::record_id(const GenerationId& id) {
-  if (id_.checksum == 0) id_ = id;
+  if (id_.checksum == 0 && id.checksum != 0) {
+    id_ = id;
+    if (on_generation_) on_generation_();
+  }
   if (id.checksum == 0 || id.checksum == id_.checksum) return;
   throw ResumeError(fmt::format(
       "the newest complete snapshot in {} changed from checksum {:016x} to {:016x} while the job "

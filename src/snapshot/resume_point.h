@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <stdexcept>
 #include <vector>
 
@@ -43,6 +44,10 @@ class ResumePoint {
   // Precedes any use of a generation.
   void record_generation(const GenerationId& id, uint64_t base_address);
   const GenerationId& get_id() const { return id_; }
+  // `handler` may be empty. It runs when the generation becomes known.
+  void set_generation_handler(std::function<void()> handler) {
+    on_generation_ = std::move(handler);
+  }
 
   // In a job that resumes, every protocol message ends with the ID of the generation that its
   // sender or an earlier one has used, or with 0.
@@ -56,6 +61,7 @@ class ResumePoint {
   std::filesystem::path directory_;
   uint64_t base_address_;
   GenerationId id_;
+  std::function<void()> on_generation_;
 };
 
 }  // namespace tidemark

@@ -4,12 +4,12 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <bit>
 #include <cinttypes>
 #include <fstream>
 
 #include "common/files.h"
 #include "snapshot/directory.h"
-#include "snapshot/directory_lock.h"
 #include "snapshot/undo_heads.h"
 
 namespace tidemark {
@@ -17,11 +17,24 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Returns 0 if the file is missing.
-uint64_t read_inode(const fs::path& path) {
-  struct stat status {};
-  if (::lstat(path.c_str(), &status) != 0 && errno != ENOENT) check_system_call(-1, path);
-  return status.st_ino;
+constexpr const char* kFinishedMarkName = "finished";
+
+// Returns zeros if the file is missing.
+InodeIdentity read_identity(const fs::path& path) {
+  struct statx status {};
+  if (::statx(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW, STATX_INO | STATX_BTIME, &status) != 0 &&
+      errno != ENOENT) {
+    check_system_call(-1, path);
+  }
+  return get_inode_identity(status);
+}
+
+// A backup that is restored into the journal keeps the unchanged files, but replaces the heads if
+// the job has continued since.
+InodeIdentity identify_journal(const fs::path& journal_path, const SnapshotProcesses& processes) {
+  const InodeIdentity generation = read_identity(journal_path / processes.journal_file_name);
+  const InodeIdentity heads = read_identity(journal_path / kUndoHeadsName);
+  return {heads.inode ^ std::rotl(generation.inode, 32), heads.birth_time_ns};
 }
 
 }  // namespace
@@ -30,6 +43,15 @@ std::string read_boot_id() {
   std::string boot_id;
   std::getline(std::ifstream(kBootIdPath), boot_id);
   return boot_id;
+}
+
+void UndoDirectory::create_directory() const {
+  create_snapshot_directory(snapshot_directory_);
+  for (const fs::path& path : {path_.parent_path(), path_}) {
+    create_private_directory(path);
+    // A worker may have created it, without a sync.
+    sync_directory(path.parent_path());
+  }
 }
 
 std::vector<UndoDirectory::Entry> UndoDirectory::list_entries(std::string_view extension,
@@ -69,7 +91,7 @@ fs::path UndoDirectory::generate_path(uint64_t barrier_count, std::string_view e
 
 std::string UndoDirectory::add_entry(uint64_t barrier_count, std::string_view extension,
                                      const Bytes& encoding) const {
-  create_private_directory(path_);
+  create_directory();
   const fs::path path = generate_path(barrier_count, extension);
   const File file(path, O_WRONLY | O_CREAT | O_EXCL);
   const uint64_t checksum = compute_record_checksum(encoding);
@@ -82,18 +104,24 @@ std::string UndoDirectory::add_entry(uint64_t barrier_count, std::string_view ex
 
 void UndoDirectory::add_generation(uint64_t barrier_count, const Bytes& file_states,
                                    SnapshotProcesses& processes) const {
-  create_private_directory(path_);
+  create_directory();
   UndoHeads(*this).create_file();
   processes.journal_file_name = add_entry(barrier_count, kGenerationExtension, file_states);
-  processes.journal_inode = read_inode(path_ / processes.journal_file_name);
+  const InodeIdentity identity = identify_journal(path_, processes);
+  processes.journal_inode = identity.inode;
+  processes.journal_birth_time_ns = identity.birth_time_ns;
 }
 
 bool UndoDirectory::has_generation(const SnapshotProcesses& processes) const {
-  return processes.has_images() && read_inode(path_ / processes.journal_file_name) != 0;
+  return processes.has_images() && read_identity(path_ / processes.journal_file_name).inode != 0;
 }
 
 bool UndoDirectory::is_original(const SnapshotProcesses& processes) const {
-  return read_inode(path_ / processes.journal_file_name) == processes.journal_inode;
+  const InodeIdentity identity = identify_journal(path_, processes);
+  // Not every client of a shared file system reports birth times.
+  return identity.inode == processes.journal_inode &&
+         (identity.birth_time_ns == processes.journal_birth_time_ns ||
+          identity.birth_time_ns == 0 || processes.journal_birth_time_ns == 0);
 }
 
 void UndoDirectory::remove_later_generations(uint64_t barrier_count,
@@ -108,7 +136,7 @@ void UndoDirectory::remove_later_generations(uint64_t barrier_count,
 
 void UndoDirectory::remove_unused_entries(uint64_t barrier_count) const {
   if (!fs::exists(path_)) return;
-  const std::vector<SnapshotFileName> manifests = list_manifests(path_.parent_path());
+  const std::vector<SnapshotFileName> manifests = list_manifests(snapshot_directory_);
   uint64_t first_barrier_count = barrier_count;
   // Only the coordinator's journal has the first kind.
   std::vector<Entry> entries = list_entries(kGenerationExtension, 0);
@@ -127,18 +155,40 @@ void UndoDirectory::remove_unused_entries(uint64_t barrier_count) const {
   }
 }
 
-bool UndoDirectory::try_remove_all_entries(bool can_supersede) const {
-  if (!fs::exists(path_) || !list_manifests(path_.parent_path()).empty()) return true;
-  DirectoryLock lock(path_, /*job_id=*/0);
-  if ((!can_supersede && lock.has_records()) || !lock.try_revoke_holders()) return false;
-  fs::remove(path_ / kUndoHeadsName);
-  for (const Entry& entry : list_entries("", 0)) fs::remove(entry.path);
-  sync_directory(path_);
-  return true;
+void UndoDirectory::remove_other_journals(const std::set<uint64_t>& kept_lineage_ids) const {
+  // A job of another lineage may still add entries, and other nodes remove them too.
+  std::error_code ignored_error;
+  for (const fs::directory_entry& entry :
+       fs::directory_iterator(path_.parent_path(), ignored_error)) {
+    const std::string name = entry.path().filename();
+    const uint64_t lineage_id = std::strtoull(name.c_str(), nullptr, 16);
+    if (name == format_journal_name(lineage_id) && entry.path() != path_ &&
+        !kept_lineage_ids.contains(lineage_id)) {
+      fs::remove_all(entry.path(), ignored_error);
+    }
+  }
 }
 
+void UndoDirectory::mark_finished() const {
+  if (!fs::exists(path_)) return;
+  const File mark(path_ / kFinishedMarkName, O_WRONLY | O_CREAT);
+  sync_directory(path_);
+}
+
+void UndoDirectory::check_unfinished() const {
+  revalidate_directory(path_);
+  const fs::path mark_path = path_ / kFinishedMarkName;
+  if (!fs::exists(mark_path)) return;
+  throw std::runtime_error(fmt::format(
+      "the job of {} has finished, and a resume would roll its results back; to repeat its last "
+      "steps, remove {}",
+      snapshot_directory_.string(), mark_path.string()));
+}
+
+void UndoDirectory::remove_finished_mark() const { fs::remove(path_ / kFinishedMarkName); }
+
 void UndoDirectory::add_recreated_file(uint64_t barrier_count, const RecreatedFile& file) const {
-  create_private_directory(path_);
+  create_directory();
   const File entry(path_ / format_recreated_file(barrier_count, file), O_WRONLY | O_CREAT);
   sync_directory(path_);
 }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <filesystem>
+#include <set>
 #include <vector>
 
 #include "common/posix.h"
@@ -27,10 +28,14 @@ class UndoDirectory {
     auto operator<=>(const Entry&) const = default;
   };
 
-  explicit UndoDirectory(const std::filesystem::path& snapshot_directory)
-      : path_(snapshot_directory / kUndoDirectoryName) {}
+  UndoDirectory(const std::filesystem::path& snapshot_directory, uint64_t lineage_id)
+      : snapshot_directory_(snapshot_directory),
+        path_(snapshot_directory / kUndoDirectoryName / format_journal_name(lineage_id)) {}
 
+  const std::filesystem::path& get_snapshot_directory() const { return snapshot_directory_; }
   const std::filesystem::path& get_path() const { return path_; }
+  // Creates the journal durably and privately, unless it exists.
+  void create_directory() const;
   // The files with `extension` from `first_barrier_count` on, in ascending order.
   std::vector<Entry> list_entries(std::string_view extension, uint64_t first_barrier_count) const;
   // These two throw DamagedSnapshot for a missing file or a wrong checksum.
@@ -55,9 +60,16 @@ class UndoDirectory {
   void remove_later_generations(uint64_t barrier_count, const SnapshotProcesses& processes) const;
   // Follows the removal of the manifests that the snapshot of `barrier_count` supersedes.
   void remove_unused_entries(uint64_t barrier_count) const;
-  // Removes what an earlier job without a remaining snapshot has left. Returns false if a job still
-  // uses the journal. With `can_supersede`, one whose file locks do not reach this host is ended.
-  bool try_remove_all_entries(bool can_supersede) const;
+  // Follows a publication, after which no job of another lineage can publish. It keeps the journals
+  // of `kept_lineage_ids`.
+  void remove_other_journals(const std::set<uint64_t>& kept_lineage_ids) const;
+
+  // The program has run to its end. It has no effect without a journal.
+  void mark_finished() const;
+  // Precedes a rollback that changes a file. Throws if that would discard a finished job's results.
+  void check_unfinished() const;
+  // Precedes the start of a resumed job's workers.
+  void remove_finished_mark() const;
 
   // The records and the images of a removed file also apply to the copy that a rollback has made of
   // it.
@@ -74,7 +86,8 @@ class UndoDirectory {
   static Bytes read_encoding(const std::filesystem::path& path);
   std::filesystem::path generate_path(uint64_t barrier_count, std::string_view extension) const;
 
-  const std::filesystem::path path_;
+  std::filesystem::path snapshot_directory_;
+  std::filesystem::path path_;
 };
 
 }  // namespace tidemark

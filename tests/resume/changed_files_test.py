@@ -21,7 +21,7 @@ def edit_in_place(path):
 
 
 def list_records():
-    return sorted(SNAPSHOT_DIRECTORY.glob("undo/*.record"),
+    return sorted(SNAPSHOT_DIRECTORY.glob("undo/*/*.record"),
                   key=lambda path: [int(number) for number in path.stem.split("-")])
 
 
@@ -144,6 +144,6 @@ class ChangedFilesTest(ResumeTestCase):
     def test_mark_of_subprocess_is_deleted(self):
         self.command = ["resume_solver", "subprocess"]
         self.crash_job(4)
-        for path in SNAPSHOT_DIRECTORY.glob("undo/*.incomplete"):
+        for path in SNAPSHOT_DIRECTORY.glob("undo/*/*.incomplete"):
             path.unlink()
         self.expect_exit(self.resume_job(2), 1, UNVERIFIED_PATTERN + "mark of a change .* missing")

@@ -208,10 +208,10 @@ class ContinuationTest(ResumeTestCase):
         self.crash_job(2, last_step=11)
         self.set_holds(11)
         for _ in range(3):
-            record_count = len(list(SNAPSHOT_DIRECTORY.glob("undo/*.record")))
+            record_count = len(list(SNAPSHOT_DIRECTORY.glob("undo/*/*.record")))
             attempt = self.resume_job(2)
             attempt.wait_until(
-                lambda: len(list(SNAPSHOT_DIRECTORY.glob("undo/*.record"))) < record_count or
+                lambda: len(list(SNAPSHOT_DIRECTORY.glob("undo/*/*.record"))) < record_count or
                 "continuing" in attempt.read_log(), "the rollback")
             attempt.kill_hosts()
         self.set_holds()

@@ -51,6 +51,35 @@ class OwnershipTest(ResumeTestCase):
         self.expect_exact_files()
 
     @run_in_sandbox
+    def test_finished_job_keeps_its_results(self):
+        self.set_holds(4)
+        attempt = self.start_job(2)
+        self.write_snapshot(attempt, 4)
+        self.set_holds()
+        self.expect_exit(attempt, 0)
+        expected_files = self.read_files()
+        self.expect_exit(self.resume_job(2), 1, "has finished.* remove .*/finished")
+        self.assertEqual(self.read_files(), expected_files)
+        next(SNAPSHOT_DIRECTORY.glob("undo/*/finished")).unlink()
+        self.expect_exit(self.resume_job(2), 0, "the files are rolled back")
+        self.expect_exact_files()
+
+    @run_in_sandbox
+    def test_fallback_ignores_snapshot_of_other_job(self):
+        self.set_holds(4)
+        second_job = self.start_job(4, "--unavailable-timeout", "10", name="reference",
+                                    has_launcher=True)
+        second_job.wait_for_hold(4)
+        first_job = self.start_job(2)
+        first_job.wait_until(lambda: len(first_job.read_output().splitlines()) >= 4, "step 4")
+        self.stop_job(first_job, 4)
+        second_job.kill_hosts([1, 2])
+        second_job.wait_until(
+            lambda: second_job.has_ended() or "falls back" in second_job.read_log(), "its end")
+        self.assertNotIn("falls back", second_job.read_log())
+        self.expect_exit(second_job, 1)
+
+    @run_in_sandbox
     def test_stopped_job_leaves_no_record_to_wait_for(self):
         self.set_holds(4)
         self.stop_job(self.start_job(2), 4)

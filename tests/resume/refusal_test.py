@@ -20,7 +20,7 @@ class RefusalTest(ResumeTestCase):
         self.crash_job(4)
         image_path = sorted(SNAPSHOT_DIRECTORY.glob("*.image"))[-1]
         for path in (image_path, *SNAPSHOT_DIRECTORY.glob("*.manifest"),
-                     SNAPSHOT_DIRECTORY / "undo", next(SNAPSHOT_DIRECTORY.glob("undo/*.record"))):
+                     SNAPSHOT_DIRECTORY / "undo", next(SNAPSHOT_DIRECTORY.glob("undo/*/*.record"))):
             mode = path.stat().st_mode
             path.chmod(mode | 0o020)
             self.expect_refusal(f"{path} has owner 65534 and mode 0[67]20")
@@ -137,7 +137,7 @@ class RefusalTest(ResumeTestCase):
     @run_in_sandbox
     def test_missing_record_is_unverified(self):
         self.crash_job(4)
-        path = next(SNAPSHOT_DIRECTORY.glob("undo/*-1.record"))
+        path = next(SNAPSHOT_DIRECTORY.glob("undo/*/*-1.record"))
         path.with_name(path.name.replace("-1.", "-0.")).unlink()
         attempt = self.resume_job(2)
         self.assertNotIn(0, attempt.wait_for_exit())

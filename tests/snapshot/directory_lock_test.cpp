@@ -128,15 +128,6 @@ TEST_F(DirectoryLockTest, JobWithoutRecordIsSupersededAfterItsExclusiveLock) {
                SupersededJob);
 }
 
-TEST_F(DirectoryLockTest, RevokedHolderIsSuperseded) {
-  DirectoryLock holder(path_, kFirstJobId, kShortLeaseLength);
-  ASSERT_EQ(holder.try_lock_shared(), Result::locked);
-  EXPECT_FALSE(DirectoryLock(path_, kSecondJobId).try_revoke_holders());
-  change_host();
-  EXPECT_TRUE(DirectoryLock(path_, kSecondJobId).try_revoke_holders());
-  wait_for_condition([&] { return holder.get_lease()->is_superseded.load(); });
-}
-
 TEST_F(DirectoryLockTest, LeaseIsRenewedInMovedDirectory) {
   DirectoryLock holder(path_, kFirstJobId, kShortLeaseLength);
   ASSERT_EQ(holder.try_lock_shared(), Result::locked);

@@ -54,8 +54,11 @@ TEST(Fixture, ManifestThatIsTooLargeToReadIsNotPublished) {
   Manifest manifest = open_newest_generation(kFixture).get_manifest();
   manifest.header.reduction_results[{}].words.resize(kMaxManifestSize / 16);
   const TemporaryDirectory directory;
-  EXPECT_THAT([&] { publish_generation(directory.get_scratch_path(), manifest); },
-              testing::ThrowsMessage<std::runtime_error>(HasSubstr("the limit is")));
+  EXPECT_THAT(
+      [&] {
+        publish_generation(directory.get_scratch_path(), manifest, directory.get_scratch_path());
+      },
+      testing::ThrowsMessage<std::runtime_error>(HasSubstr("the limit is")));
   EXPECT_TRUE(std::filesystem::is_empty(directory.get_scratch_path()));
 }
 

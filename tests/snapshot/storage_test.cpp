@@ -4,10 +4,12 @@
 #include <nlohmann/json.hpp>
 
 #include "node/pages/shared_page_store.h"
+#include "snapshot/directory_lock.h"
 #include "snapshot/owned_directory.h"
 #include "snapshot/part_writer.h"
 #include "snapshot/publication.h"
 #include "snapshot/resume_point.h"
+#include "snapshot/staging_directory.h"
 #include "support/process.h"
 
 namespace tidemark::test {
@@ -140,7 +142,7 @@ TEST_F(SnapshotStorage, DelayedCoordinatorCannotHarmGenerations) {
   const Manifest removed = write_parts(1);
   write_generation(2);
   write_generation(4);
-  EXPECT_THROW(publish_generation(directory_, removed), DamagedSnapshot);
+  EXPECT_THROW(publish_generation(directory_, removed, directory_), DamagedSnapshot);
   write_generation(1);
   const fs::path newest = write_generation(5);
   for (const SnapshotResult& result : results_) OwnedDirectory{directory_}.apply_result(result);
@@ -230,7 +232,7 @@ TEST_F(SnapshotStorage, LineagesMayShareADirectoryOnlyIfEachContinuesThePrevious
     Manifest manifest = write_parts(barrier);
     manifest.lineage_id = lineage_id;
     manifest.predecessor_checksum = predecessor_checksum;
-    return parse_file_name(publish_generation(directory_, manifest).filename()).value();
+    return parse_file_name(publish_generation(directory_, manifest, directory_).filename()).value();
   };
   const uint64_t first_checksum = write_manifest(1, 1, 0).id;
   write_manifest(4, 3, write_manifest(3, 2, first_checksum).id);
@@ -304,6 +306,27 @@ TEST_F(SnapshotStorage, PartsInTheDirectoryOfAnotherJobRemain) {
   write_parts(2);
   EXPECT_THROW((OwnedDirectory{directory_, 7, 7}.remove_abandoned_parts(3)), std::runtime_error);
   EXPECT_EQ(count_files(), 3);
+}
+
+TEST_F(SnapshotStorage, SupersededJobNeitherPublishesNorRemoves) {
+  constexpr uint64_t kAttemptId = 5;
+  const fs::path manifest_path = write_generation(1);
+  const Manifest manifest = write_parts(2);
+  ASSERT_EQ(DirectoryLock(directory_ / "undo", kAttemptId).try_lock_shared(),
+            DirectoryLock::Result::locked);
+  // The job is paused after its last check.
+  const StagingDirectory staging(directory_, 2, kAttemptId);
+  DirectoryLock successor(directory_ / "undo", kAttemptId + 1);
+  ASSERT_EQ(successor.try_lock_exclusive(), DirectoryLock::Result::locked);
+  remove_staging_directories(directory_);
+
+  EXPECT_THROW(publish_generation(directory_, manifest, staging.get_path()), std::system_error);
+  staging.remove_entry(manifest_path);
+  const OwnedDirectory directory{.path = directory_, .attempt_id = kAttemptId};
+  EXPECT_THAT(directory.publish_manifest({encode_manifest(manifest)}).error,
+              HasSubstr("another job has taken over"));
+  directory.apply_result({.barrier_count = 2});
+  EXPECT_EQ(get_newest_barrier(), 1);
 }
 
 TEST_F(SnapshotStorage, LaterVersionIsRefusedWithoutFallback) {

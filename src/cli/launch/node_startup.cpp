@@ -126,6 +126,7 @@ StartedJob start_all_nodes(asio::io_context& io_context, LaunchOptions options,
     const std::vector<NodeId> nodes = list_nodes(0, node_count);
     StartedJob job{reserve_missing_ports(options.job, nodes)};
     job.nodes = start_node_group(io_context, options, nodes, std::move(on_event));
+    job.key = get_job_key(options.job);
     return job;
   }
   auto relays =
@@ -140,7 +141,7 @@ StartedJob start_all_nodes(asio::io_context& io_context, LaunchOptions options,
     relays->start_delegate(nodes, std::move(relay));
   }
   send_job(*relays, options);
-  return {.nodes = std::move(relays)};
+  return {.nodes = std::move(relays), .key = get_job_key(options.job)};
 }
 
 }  // namespace tidemark

@@ -19,6 +19,8 @@ std::unique_ptr<NodeSet> start_node_group(asio::io_context& io_context,
 struct StartedJob {
   std::vector<FileDescriptor> port_reservations;
   std::unique_ptr<NodeSet> nodes;
+  // It depends on the reserved ports.
+  JobKey key{};
 };
 
 // Starts all nodes, through relays if they need more descriptors than this process may open.

@@ -4,7 +4,7 @@
 
 #include "cli/job/hosts.h"
 #include "cli/job/secret.h"
-#include "snapshot/directory.h"
+#include "snapshot/owned_directory.h"
 
 namespace tidemark {
 namespace {
@@ -26,6 +26,13 @@ std::optional<uint64_t> find_exact_generation(const JobDescription& job) {
     }
   }
   return std::nullopt;
+}
+
+// Another job may have been the first to write to the same directory.
+bool has_own_snapshot(const std::string& directory, const JobKey& key) {
+  const uint64_t job_id = compute_manifest_job_id(key);
+  return std::ranges::any_of(read_intact_manifests(directory),
+                             [&](const auto& entry) { return entry.second.job_id == job_id; });
 }
 
 // A job starts only with most of its nodes, and waits for the silent ones.
@@ -51,12 +58,11 @@ void remove_lost_nodes(JobDescription& job, const std::set<NodeId>& lost_nodes) 
 
 }  // namespace
 
-bool SnapshotFallback::prepare_attempt(LaunchOptions& options, const std::set<NodeId>& lost_nodes) {
+bool SnapshotFallback::prepare_attempt(LaunchOptions& options, const JobKey& key,
+                                       const std::set<NodeId>& lost_nodes) {
   JobDescription& job = options.job;
   SnapshotOptions& snapshots = job.snapshots;
-  if (!snapshots.directory.empty() && !list_manifests(snapshots.directory).empty()) {
-    snapshots.resume_directory = snapshots.directory;
-  }
+  if (has_own_snapshot(snapshots.directory, key)) snapshots.resume_directory = snapshots.directory;
   const std::optional<uint64_t> generation = find_exact_generation(job);
   if (!generation) return false;
   const uint64_t barrier_count = *generation;

@@ -107,7 +107,8 @@ NodeRuntime::NodeRuntime(const NodeOptions& options, const FileDescriptor& liste
                     processes_.get_exporter().handle_part_written(std::move(part));
                   },
                   [this](uint64_t barrier_count) { processes_.begin_snapshot(barrier_count); },
-                  [this](const std::string& reason) { end_job(kStoppedJobStatus, reason); }}),
+                  [this](const std::string& reason) { end_job(kStoppedJobStatus, reason); },
+                  [this](uint64_t id) { store_.get_node_state().lineage_id = id; }}),
       membership_(io_context_, listener, store,
                   {.transport = build_transport_options(options, self_.incarnation),
                    .membership = {self_, options.layout, options.failure_timeout,
@@ -271,7 +272,7 @@ std::optional<NodeResult> NodeRuntime::run_event_loop() {
     }
     if (configuration_ && !has_job_result())
       workers_.record_missing_protection(protocol_.get_rank_statuses());
-    if (result_->exit_status == 0 || is_unverified_) snapshots_.remove_incomplete_snapshots();
+    if (has_job_result() && (result_->exit_status == 0 || is_unverified_)) snapshots_.finish_job();
     result_->report = metrics_.build_report(protocol_.get_statistics());
     result_->report["node"] = to_index(self_.node);
     if (has_program_failed_ && has_job_result()) result_->report["program_error"] = true;

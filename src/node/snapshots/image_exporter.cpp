@@ -17,8 +17,8 @@ std::string describe_image_options(const NodeOptions& options) {
                      options.restart.common_directories);
 }
 
-void ImageExporter::begin_snapshot(uint64_t barrier_count) {
-  snapshot_ = std::make_shared<Snapshot>(Snapshot{barrier_count});
+void ImageExporter::begin_snapshot(uint64_t barrier_count, const UndoDirectory& journal) {
+  snapshot_ = std::make_shared<Snapshot>(Snapshot{barrier_count, journal});
   for (const RankStatus& status : protocol_.get_rank_statuses()) add_rank(status);
 }
 
@@ -116,12 +116,12 @@ void ImageExporter::advance_exports() {
 }
 
 void ImageExporter::write_local_states() {
-  disk_thread_.post_task_with_continuation([this, directory = options_.snapshots.directory,
+  disk_thread_.post_task_with_continuation([this, journal = snapshot_->journal,
                                             images = snapshot_->images,
                                             barrier_count = snapshot_->barrier_count,
                                             weak_snapshot = std::weak_ptr(snapshot_)]() mutable {
     try {
-      store_node_states(directory, barrier_count, images);
+      store_node_states(journal, barrier_count, images);
     } catch (const std::exception& exception) {
       if (images.missing_reason.empty()) images.missing_reason = exception.what();
     }

@@ -4,6 +4,7 @@
 #include "node/snapshots/journal_ownership.h"
 #include "node/snapshots/stored_runtime.h"
 #include "snapshot/process_images.h"
+#include "snapshot/undo_directory.h"
 
 namespace tidemark {
 
@@ -27,7 +28,7 @@ class ImageExporter {
         disk_thread_(io_context, "--snapshot-directory " + options.snapshots.directory) {}
 
   // See SnapshotHost::begin_images().
-  void begin_snapshot(uint64_t barrier_count);
+  void begin_snapshot(uint64_t barrier_count, const UndoDirectory& journal);
   // Passes the description to the protocol, with the images once they are durable.
   void handle_part_written(std::string description);
   void abandon_snapshot() { snapshot_.reset(); }
@@ -54,6 +55,7 @@ class ImageExporter {
   };
   struct Snapshot {
     uint64_t barrier_count = 0;
+    UndoDirectory journal;
     std::map<Rank, Export> exports;
     ImageSet images;
     std::set<PathUse> path_uses;

@@ -5,7 +5,7 @@
 
 #include <thread>
 
-#include "snapshot/undo_directory.h"
+#include "common/undo_record.h"
 
 namespace tidemark {
 
@@ -29,7 +29,7 @@ void JournalOwnership::set_membership_deadline(BootClock::time_point deadline) {
 
 std::unique_ptr<DirectoryLock> JournalOwnership::open_lock(
     const std::filesystem::path& snapshot_directory) {
-  return std::make_unique<DirectoryLock>(UndoDirectory(snapshot_directory).get_path(), job_id_,
+  return std::make_unique<DirectoryLock>(snapshot_directory / kUndoDirectoryName, job_id_,
                                          lease_length_, [weak_self = weak_from_this()] {
                                            if (const auto self = weak_self.lock())
                                              self->publish_deadline();
@@ -84,7 +84,7 @@ std::optional<std::string> JournalOwnership::check_leases() {
   const std::scoped_lock guard(mutex_);
   for (Hold& hold : holds_) {
     const std::shared_ptr<const RecordLease> lease = hold.lock->get_lease();
-    const std::string path = UndoDirectory(hold.directory).get_path();
+    const std::string path = hold.directory / kUndoDirectoryName;
     if (lease->is_superseded) return "another job has taken over " + path;
     const BootClock::time_point now = BootClock::now();
     const BootClock::time_point deadline = lease->deadline;

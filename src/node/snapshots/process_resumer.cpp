@@ -9,6 +9,7 @@
 #include "node/snapshots/image_exporter.h"
 #include "snapshot/directory.h"
 #include "snapshot/local_journal.h"
+#include "snapshot/staging_directory.h"
 
 namespace tidemark {
 namespace {
@@ -59,7 +60,10 @@ struct ProcessResumer::Context {
   void check_files(const Preparation& preparation) const;
   void lock_shared(bool has_images) const;
   // Precedes the start of a worker whose changes the resumed directory's journal will not have.
-  void leave_journal(uint64_t barrier_count);
+  void leave_journal(const ResumePoint::GenerationId& id, const UndoDirectory& own_journal);
+  UndoDirectory get_journal(const Preparation& preparation) const {
+    return {directory, preparation.request.manifest.lineage_id};
+  }
 
   const NodeOptions options;
   const fs::path directory;
@@ -77,8 +81,8 @@ void ProcessResumer::Context::check_job(Preparation& preparation) const {
   if (build_id != runtime->get_build_id()) {
     throw std::runtime_error(fmt::format(
         "the snapshot's processes continue only under the build of Tidemark that wrote them; "
-        "repeat the command with {}/bin/tidemark. Otherwise {}",
-        StoredRuntime::get_directory(directory, build_id).string(), kDataRemedy));
+        "{}. Otherwise {}",
+        StoredRuntime::describe_continuation(directory, build_id), kDataRemedy));
   }
   preparation.images = decode_image_set(preparation.get_processes().image_set);
   const ImageSet& images = preparation.images;
@@ -98,12 +102,13 @@ void ProcessResumer::Context::check_job(Preparation& preparation) const {
 void ProcessResumer::Context::verify_images(Preparation& preparation) const {
   const fs::path manifest_path = directory / preparation.request.manifest_name;
   open_trusted_file(manifest_path);
-  if (!UndoDirectory(directory).has_generation(preparation.get_processes())) {
+  // Another build's journal may have another layout.
+  check_job(preparation);
+  if (!get_journal(preparation).has_generation(preparation.get_processes())) {
     throw DamagedSnapshot(fmt::format("the undo journal {} does not lead to {}",
-                                      UndoDirectory(directory).get_path().string(),
+                                      get_journal(preparation).get_path().string(),
                                       manifest_path.string()));
   }
-  check_job(preparation);
   for (const RankImage& image : preparation.images.images) open_image_files(directory, image);
 }
 
@@ -126,7 +131,6 @@ void ProcessResumer::Context::await_rollback_lease(Preparation& preparation) con
 }
 
 void ProcessResumer::Context::lock_exclusively(Preparation& preparation) {
-  const UndoDirectory journal(directory);
   rollback_lock = ownership->open_lock(directory);
   const auto deadline = std::chrono::steady_clock::now() + options.start_timeout;
   for (unsigned attempt_count = 0;; std::this_thread::sleep_for(kLockPollInterval)) {
@@ -134,18 +138,20 @@ void ProcessResumer::Context::lock_exclusively(Preparation& preparation) {
     const DirectoryLock::Result result = rollback_lock->try_lock_exclusive();
     if (result == DirectoryLock::Result::locked) break;
     if (result == DirectoryLock::Result::awaiting_expiry) continue;
-    const std::string reason =
-        fmt::format("a node of another job still uses {}", journal.get_path().string());
+    const std::string reason = fmt::format("a node of another job still uses {}",
+                                           (directory / kUndoDirectoryName).string());
     if (std::chrono::steady_clock::now() > deadline)
       throw std::runtime_error(reason + " after --start-timeout; end that job first");
     if (attempt_count++ * kLockPollInterval == std::chrono::seconds(1))
       spdlog::warn("{}; waiting until the start timeout", reason);
   }
-  preparation.rollback.emplace(directory, preparation.get_barrier_count());
+  remove_staging_directories(directory);
+  preparation.rollback.emplace(get_journal(preparation), preparation.get_barrier_count());
+  if (preparation.rollback->get_record_count() != 0) get_journal(preparation).check_unfinished();
 }
 
 void ProcessResumer::Context::check_generation(const Preparation& preparation) const {
-  const UndoDirectory journal(directory);
+  const UndoDirectory journal = get_journal(preparation);
   // Another job may have written a snapshot meanwhile, or rolled back to an earlier one.
   if (!journal.has_generation(preparation.get_processes()) ||
       list_manifests(directory).front().id != preparation.request.newest_checksum) {
@@ -163,7 +169,7 @@ void ProcessResumer::Context::check_generation(const Preparation& preparation) c
 }
 
 void ProcessResumer::Context::check_files(const Preparation& preparation) const {
-  const UndoDirectory journal(directory);
+  const UndoDirectory journal = get_journal(preparation);
   const uint64_t barrier_count = preparation.get_barrier_count();
   // A mark names the cause of a difference.
   if (!journal.find_incomplete_mark(barrier_count).empty()) return;
@@ -179,6 +185,7 @@ void ProcessResumer::Context::apply_rollback(Preparation& preparation,
     const std::optional<WrapperState>& wrapper = image.checkpoint_streams.wrapper;
     if (wrapper && wrapper->tee) rollback.add_tee_file(*wrapper->tee);
   }
+  get_journal(preparation).remove_finished_mark();
   rollback.apply_records(preparation.get_processes(), [&] { await_rollback_lease(preparation); });
   // The other disks may still be rolled back, so a later stage checks the shared files.
   if (preparation.request.stage == ProcessStage::all) check_files(preparation);
@@ -190,9 +197,8 @@ void ProcessResumer::Context::roll_back_own_disk(Preparation& preparation) {
   if (preparation.request.needs_rollback) {
     lock_exclusively(preparation);
     std::vector<RankImage> images = preparation.images.images;
-    std::erase_if(images, [disk_id = read_disk_id(directory)](const RankImage& image) {
-      return image.disk_id != disk_id;
-    });
+    std::erase_if(images, [disk_id = read_disk_id(get_journal(preparation))](
+                              const RankImage& image) { return image.disk_id != disk_id; });
     apply_rollback(preparation, images);
     if (const fs::path path = preparation.rollback.value().get_backup_directory();
         fs::exists(path)) {
@@ -201,11 +207,11 @@ void ProcessResumer::Context::roll_back_own_disk(Preparation& preparation) {
     }
   }
   preparation.unverified_reason =
-      UndoDirectory(directory).find_incomplete_mark(preparation.get_barrier_count());
+      get_journal(preparation).find_incomplete_mark(preparation.get_barrier_count());
 }
 
 void ProcessResumer::Context::roll_back_files(Preparation& preparation) {
-  const UndoDirectory journal(directory);
+  const UndoDirectory journal = get_journal(preparation);
   const uint64_t barrier_count = preparation.get_barrier_count();
   if (preparation.rollback) {
     const FileRollback& rollback = *preparation.rollback;
@@ -229,14 +235,16 @@ void ProcessResumer::Context::lock_shared(bool has_images) const {
   ownership->lock_journal(options.snapshots.get_journal_directory());
 }
 
-void ProcessResumer::Context::leave_journal(uint64_t barrier_count) {
-  const UndoDirectory journal(directory);
+void ProcessResumer::Context::leave_journal(const ResumePoint::GenerationId& id,
+                                            const UndoDirectory& own_journal) {
+  const UndoDirectory journal(directory, id.lineage_id);
+  const uint64_t barrier_count = id.barrier_count;
   if (std::exchange(has_left_journal, true) || !fs::exists(journal.get_path())) return;
   if (options.snapshots.ignores_images) {
     journal.mark_incomplete(barrier_count, "a job has resumed from it with --ignore-images");
   } else if (!fs::equivalent(directory, options.snapshots.get_journal_directory())) {
     for (const RecreatedFile& file : journal.list_recreated_files())
-      UndoDirectory(options.snapshots.directory).add_recreated_file(barrier_count, file);
+      own_journal.add_recreated_file(barrier_count, file);
     journal.mark_incomplete(barrier_count,
                             "a job has resumed from it with another --snapshot-directory");
   }
@@ -311,7 +319,7 @@ void ProcessResumer::prepare_on_local_disks() {
         if (stage == ProcessStage::own_disk) context.roll_back_own_disk(preparation);
         std::string& reason = preparation.unverified_reason;
         if (stage == ProcessStage::job || !reason.empty()) return;
-        const UndoDirectory journal(context.directory);
+        const UndoDirectory journal = context.get_journal(preparation);
         const uint64_t barrier_count = preparation.get_barrier_count();
         reason = find_changed_file(
             journal, barrier_count, preparation.images,
@@ -394,44 +402,45 @@ void ProcessResumer::lock_journal(Rank rank, std::function<void()> on_locked) {
       });
 }
 
-void ProcessResumer::record_start_in_main() {
+void ProcessResumer::record_start_in_main(const UndoDirectory& own_journal) {
   if (!context_->options.snapshots.ignores_images) return;
-  disk_thread_.post_task(
-      [context = context_, barrier_count = resume_point_.get_id().barrier_count] {
-        context->leave_journal(barrier_count);
-      });
+  disk_thread_.post_task([context = context_, id = resume_point_.get_id(), own_journal] {
+    context->leave_journal(id, own_journal);
+  });
 }
 
 void ProcessResumer::check_local_files(std::function<void(std::string reason)> on_change) {
-  disk_thread_.post_task_with_continuation(
-      [context = context_, on_change = std::move(on_change), id = resume_point_.get_id()] {
-        std::optional<std::string>& reason = context->local_change;
-        try {
-          if (!reason) {
-            reason = find_changed_file(UndoDirectory(context->directory), id.barrier_count,
-                                       SnapshotProcesses{}, FileScope::host_local);
-          }
-        } catch (const std::exception& error) {
-          reason = error.what();
-        }
-        return reason->empty() ? DiskThread::Continuation() : std::bind_front(on_change, *reason);
-      });
+  disk_thread_.post_task_with_continuation([context = context_, on_change = std::move(on_change),
+                                            id = resume_point_.get_id()] {
+    std::optional<std::string>& reason = context->local_change;
+    try {
+      if (!reason) {
+        reason = find_changed_file(UndoDirectory(context->directory, id.lineage_id),
+                                   id.barrier_count, SnapshotProcesses{}, FileScope::host_local);
+      }
+    } catch (const std::exception& error) {
+      reason = error.what();
+    }
+    return reason->empty() ? DiskThread::Continuation() : std::bind_front(on_change, *reason);
+  });
 }
 
 void ProcessResumer::open_image(
-    Rank rank, WorkerStart start, std::function<void(const std::vector<PathUse>&)> on_path_uses,
+    Rank rank, WorkerStart start, const UndoDirectory& own_journal,
+    std::function<void(const std::vector<PathUse>&)> on_path_uses,
     std::function<void(const WorkerStart&, const ReplayFiles&)> on_opened) {
   const ResumePoint::GenerationId& id = resume_point_.get_id();
   const SnapshotFileName name{id.barrier_count, SnapshotFileKind::manifest, id.checksum};
   starts_[rank] = std::make_shared<bool>();
   disk_thread_.post_task_with_continuation(
-      [context = context_, name, rank, start = std::move(start), on_opened = std::move(on_opened),
-       on_path_uses = std::move(on_path_uses), token = std::weak_ptr(starts_[rank])]() mutable {
+      [context = context_, id, own_journal, name, rank, start = std::move(start),
+       on_opened = std::move(on_opened), on_path_uses = std::move(on_path_uses),
+       token = std::weak_ptr(starts_[rank])]() mutable {
         const auto files = std::make_shared<ReplayFiles>();
         ImageSet images;
         try {
           context->lock_shared(/*has_images=*/true);
-          context->leave_journal(name.barrier_count);
+          context->leave_journal(id, own_journal);
           const Manifest manifest = decode_manifest(read_manifest_text(context->directory, name));
           images = decode_image_set(manifest.processes.value().image_set);
           for (const RankImage& image : images.images) {

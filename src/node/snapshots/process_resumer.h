@@ -34,13 +34,13 @@ class ProcessResumer {
   // cancel_start() precedes that or another job has superseded this one.
   void lock_journal(Rank rank, std::function<void()> on_locked);
   bool has_images() const { return resume_point_.get_id().has_images != 0; }
-  // Precedes each start of a rank unless has_images().
-  void record_start_in_main();
+  // Precedes each start of a rank unless has_images(). `own_journal` is that of this job.
+  void record_start_in_main(const UndoDirectory& own_journal);
   // Precedes open_image(). It compares the files on this host's own disk with the snapshot, once.
   void check_local_files(std::function<void(std::string reason)> on_change);
   // Calls `on_opened` in any case, unless cancel_start() precedes that.
   // Before that, `on_path_uses` gets the rank's part of ImageSet::path_uses.
-  void open_image(Rank rank, WorkerStart start,
+  void open_image(Rank rank, WorkerStart start, const UndoDirectory& own_journal,
                   std::function<void(const std::vector<PathUse>&)> on_path_uses,
                   std::function<void(const WorkerStart&, const ReplayFiles&)> on_opened);
   void cancel_start(Rank rank) { starts_.erase(rank); }

@@ -30,6 +30,7 @@ ProcessSnapshots::ProcessSnapshots(const DetachedReplay::Context& context,
 
 void ProcessSnapshots::handle_configuration(const Configuration& configuration) {
   components_.journal_ownership->set_job_id(configuration.job_id);
+  components_.node_state.job_id = configuration.job_id;
   exporter_.abandon_snapshot();
   resumer_.cancel_preparation();
   // The job may have a snapshot from before this node's first epoch.
@@ -41,7 +42,7 @@ void ProcessSnapshots::handle_configuration(const Configuration& configuration) 
 
 void ProcessSnapshots::begin_snapshot(uint64_t barrier_count) {
   ++components_.node_state.snapshot_generation;
-  exporter_.begin_snapshot(barrier_count);
+  exporter_.begin_snapshot(barrier_count, components_.snapshots.get_journal());
 }
 
 void ProcessSnapshots::remove_worker(Rank rank) {
@@ -61,7 +62,7 @@ bool ProcessSnapshots::try_open_image(
     std::function<void(const WorkerStart&, const ReplayFiles&)> on_opened) {
   if (start.replay) return false;
   if (!resumer_.has_images()) {
-    resumer_.record_start_in_main();
+    resumer_.record_start_in_main(components_.snapshots.get_journal());
     return false;
   }
   const auto open_image = [=, this,
@@ -70,8 +71,8 @@ bool ProcessSnapshots::try_open_image(
     NodeProtocol* const protocol = &components_.protocol;
     resumer_.check_local_files(
         std::bind_front(&NodeProtocol::report_unverified_result, protocol, rank));
-    resumer_.open_image(rank, start, std::bind_front(&NodeProtocol::report_path_uses, protocol),
-                        on_opened);
+    resumer_.open_image(rank, start, components_.snapshots.get_journal(),
+                        std::bind_front(&NodeProtocol::report_path_uses, protocol), on_opened);
   };
   const ResumePoint::GenerationId& id = components_.resume_point.get_id();
   components_.snapshots.get_image_fetcher().fetch_image(

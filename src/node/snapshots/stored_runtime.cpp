@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <link.h>
+#include <sys/stat.h>
 
 #include "common/checksum.h"
 #include "common/files.h"
@@ -27,6 +28,10 @@ std::vector<fs::path> list_loaded_libraries() {
       },
       &paths);
   return paths;
+}
+
+fs::path get_directory(const fs::path& snapshot_directory, uint64_t build_id) {
+  return snapshot_directory / fmt::format("runtime-{:016x}", build_id);
 }
 
 }  // namespace
@@ -62,8 +67,26 @@ uint64_t StoredRuntime::get_build_id() const {
   return *build_id_;
 }
 
-fs::path StoredRuntime::get_directory(const fs::path& snapshot_directory, uint64_t build_id) {
-  return snapshot_directory / fmt::format("runtime-{:016x}", build_id);
+std::string StoredRuntime::describe_continuation(const fs::path& snapshot_directory,
+                                                 uint64_t build_id) {
+  const fs::path directory = get_directory(snapshot_directory, build_id);
+  // It follows no symbolic link, which could name any other directory of this user.
+  struct stat status {};
+  if (::lstat(directory.c_str(), &status) != 0)
+    return fmt::format("{} is missing on {}", directory.string(), get_host_name());
+  if (!is_private_directory(status)) {
+    return fmt::format("do not use {}, which has owner {} and mode {:04o}", directory.string(),
+                       status.st_uid, status.st_mode & ALLPERMS);
+  }
+  check_system_call(::stat(snapshot_directory.c_str(), &status), snapshot_directory);
+  if ((status.st_uid == 0 || status.st_uid == ::geteuid()) &&
+      ((status.st_mode & (S_IWGRP | S_IWOTH)) == 0 || (status.st_mode & S_ISVTX) != 0)) {
+    return "repeat the command with " + (directory / "bin/tidemark").string();
+  }
+  return fmt::format(
+      "other users can replace its copy in {}, so make that directory writable only by its owner, "
+      "and repeat this command",
+      snapshot_directory.string());
 }
 
 uint64_t StoredRuntime::store_files(const fs::path& snapshot_directory) const {
@@ -72,7 +95,7 @@ uint64_t StoredRuntime::store_files(const fs::path& snapshot_directory) const {
   create_private_directory(directory);
   for (const auto& [path, file] : files_) {
     if (fs::exists(directory / path)) continue;
-    create_durable_directories((directory / path).parent_path());
+    create_durable_directories((directory / path).parent_path(), S_IRWXU);
     const Mapping contents = map_file(file);
     publish_file(directory / path,
                  std::string_view(reinterpret_cast<const char*>(contents.data()), contents.size()),

@@ -18,11 +18,13 @@ class StoredRuntime {
 
   // The checksum of all files.
   uint64_t get_build_id() const;
-  // Copies the files to get_directory(), unless they are there. Returns the build ID.
+  // Copies the files, in the layout of an installation, unless they are there. Returns the build
+  // ID.
   uint64_t store_files(const std::filesystem::path& snapshot_directory) const;
-  // Its layout is that of an installation.
-  static std::filesystem::path get_directory(const std::filesystem::path& snapshot_directory,
-                                             uint64_t build_id);
+  // Names the stored executable of `build_id` for a message, unless another user could have
+  // replaced it, or could do so later.
+  static std::string describe_continuation(const std::filesystem::path& snapshot_directory,
+                                           uint64_t build_id);
 
  private:
   void add_file(const std::filesystem::path& prefix, const std::filesystem::path& path);

@@ -82,7 +82,7 @@ class UndoJournal {
   // The last arrival after which a change has not awaited the release.
   uint64_t unordered_arrival_count_ = 0;
   // The generation of the last mark, and the arrival of the last one that preceded its release.
-  std::atomic<uint64_t> marked_generation_ = 0;
+  std::atomic<uint64_t> marked_generation_ = UINT64_MAX;
   std::atomic<uint64_t> marked_arrival_count_ = 0;
 };
 
@@ -126,7 +126,10 @@ bool UndoJournal::begin_call(const Call& call) {
         FixedMessage("the program called {} inside its barrier, before the release", call.name));
   }
   const uint64_t generation = *options_.generation;
-  if (generation == 0) return false;
+  if (generation == 0) {
+    mark_incomplete(FixedMessage("the program called {} before its first snapshot", call.name));
+    return false;
+  }
   if (std::exchange(recorder_generation_, generation) != generation) recorder_.emplace(writer_);
   const UndoPosition position{arrival_count_ - (is_in_barrier ? 1 : 0), is_in_barrier};
   if (const auto failure = recorder_->record_call(position, call)) mark_incomplete(*failure);

@@ -48,8 +48,11 @@ template <class Function>
 long UndoWriter::create_entry(Function create) const {
   const long result = create();
   if (result != -ENOENT) return result;
-  const long directory_result = call_kernel(SYS_mkdir, directory_.c_str(), S_IRWXU);
-  return directory_result == 0 || directory_result == -EEXIST ? create() : directory_result;
+  for (const std::string* const path : {&parent_path_, &directory_}) {
+    const long directory_result = call_kernel(SYS_mkdir, path->c_str(), S_IRWXU);
+    if (directory_result != 0 && directory_result != -EEXIST) return directory_result;
+  }
+  return create();
 }
 
 long UndoWriter::sync_journal() const {

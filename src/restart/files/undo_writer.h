@@ -56,6 +56,7 @@ class UndoWriter {
   long create_entry(Function create) const;
 
   const std::string directory_;
+  const std::string parent_path_ = directory_.substr(0, directory_.rfind('/'));
   const std::string heads_path_;
   const uint32_t rank_;
   // It is read from the head, because a predecessor of this process may have written it.
