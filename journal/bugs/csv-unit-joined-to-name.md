@@ -1,9 +1,12 @@
-# A column named ElevationFeet was read as metres
+# A unit in the name of the values was read as metres
 
-**Found by** the tester of inputs, a model.
+**Found by** the testers of inputs and of the clients, both models: `ElevationFeet`, `Elevation NAVD88 (ft)` and `elevation_ftUS`. Columns named `Tiefe`, `profondeur` or `sounding` were read as heights.
 
-**Cause.** The pattern needed a separator before the unit. Columns named `Tiefe`, `profondeur` or `sounding` were likewise read as heights.
+**Cause.** One pattern, with its own short list of units, needed a letter and a separator before the unit, and nothing after it.
 
-**Fix.** A unit also counts after a change of case, directly after a name of the elevation, and before a datum, as in `ElevFtNAVD88`. Those words for depth ask for `--positive`.
+**Fix.** The first attempt extended that pattern, and the second tester found three more gaps. Now the name is split into words, also at a change of case, and each goes to
+`parse_length_unit`. Only a unit after a number, as in "DEM 50 cm", is exempt. Those words for depth ask for `--positive`.
 
-**Tests.** `csv_feet_column_is_read_as_metres`, `PointList.RequiresOptionForUnitThatIsJoinedToTheName`. **Cost.** None.
+**Tests.** `csv_feet_column_is_read_as_metres`, `unit_after_datum_is_read_as_metres`, `PointList.RequiresOptionForUnitThatIsJoinedToTheName`.
+
+**Cost.** A name that only mentions another unit, such as "converted from feet", now needs `--elevation-units`.

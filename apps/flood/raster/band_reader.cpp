@@ -84,9 +84,12 @@ std::vector<double> BandReader::read_cells(GDALRasterBand& band, int row, int fi
                                            size_t cell_count) const {
   std::vector<double> values(cell_count);
   const int width = static_cast<int>(cell_count);
+  CPLErrorReset();
   const CPLErr error = band.RasterIO(GF_Read, first_column, row, width, 1, values.data(), width, 1,
                                      GDT_Float64, 0, 0, nullptr);
-  require(error == CE_None, "cannot read '{}': {}", path_, CPLGetLastErrorMsg());
+  // The GeoPackage driver succeeds after it has reported a damaged tile.
+  require(error == CE_None && CPLGetLastErrorType() < CE_Failure, "cannot read '{}': {}", path_,
+          CPLGetLastErrorMsg());
   return values;
 }
 

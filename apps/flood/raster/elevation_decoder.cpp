@@ -107,16 +107,6 @@ std::vector<std::string> list_value_names(GDALRasterBand& band) {
           get_attribute(band, "standard_name"), band.GetDescription()};
 }
 
-// After a number, as in "DEM 50 cm", a unit is that of the resolution.
-bool has_unit_other_than_metres(const std::string& name) {
-  const std::string words = std::regex_replace(name, std::regex("([a-z])([A-Z])"), "$1_$2");
-  const std::string prefix =
-      R"(([a-z][\W_]+|(^|[\W_])([hz]|alt(itude)?|elev(ation)?|height|depth|level))(us|in)?)";
-  const std::string datum = R"([\W_]*(above|below|a?[ms]sl|asl|mllw|mhh?w|navd|ngvd).*)";
-  const std::string unit = "(f(ee|oo)?t(us)?|[cdm]m|(centi|deci|milli)met(er|re)s?|fathoms?)";
-  return contains_pattern(words, (prefix + unit + "(" + datum + R"(|\W*($| / )))").c_str());
-}
-
 void check_default_unit(const RasterSource& source, const std::string& path, GDALRasterBand& band,
                         const OGRSpatialReference& reference) {
   // GDAL's conversions keep this attribute whether or not they have rescaled the values.
@@ -127,6 +117,10 @@ void check_default_unit(const RasterSource& source, const std::string& path, GDA
           "'{}' has the attribute units=\"{:.40}\", which may precede a conversion of its values; "
           "pass --elevation-units",
           path, attribute);
+  const std::string misspelled_attribute = get_attribute(band, "unit");
+  require(parse_length_unit(misspelled_attribute).value_or(1) == 1,
+          "'{}' has the attribute unit=\"{:.40}\" instead of units; pass --elevation-units", path,
+          misspelled_attribute);
   const std::string global_unit = get_global_attribute(band, "geospatial_vertical_units");
   require(parse_length_unit(global_unit).value_or(1) == 1,
           "'{}' has geospatial_vertical_units=\"{:.40}\", but its values have no unit; pass "
@@ -178,16 +172,22 @@ std::vector<Declaration> list_direction_declarations(const std::string& path, GD
     add_direction("geospatial_vertical_positive",
                   CSLFetchNameValueDef(metadata, "NC_GLOBAL#geospatial_vertical_positive", ""));
   }
-  if (const std::string unit = band.GetUnitType(); contains_pattern(unit, "down|below|depth")) {
-    declarations.push_back({"elevations in '" + unit + "'", -1});
-  } else if (contains_pattern(unit, "\\bup|above")) {
-    declarations.push_back({"elevations in '" + unit + "'", 1});
-  }
+  add_direction("_CoordinateZisPositive", get_attribute(band, "_CoordinateZisPositive"));
+  const auto add_description = [&](const std::string& description, const std::string& text,
+                                   const char* up_pattern, const char* down_pattern) {
+    const bool is_up = contains_pattern(text, up_pattern);
+    const bool is_down = contains_pattern(text, down_pattern);
+    if (!is_up && !is_down) return;
+    require(is_up != is_down && !contains_pattern(text, R"(negative|minus|(^|\W)- *(up|down))"),
+            "'{}' declares {}, whose direction is ambiguous; pass --positive up or --positive down",
+            path, description);
+    declarations.push_back({description, is_up ? 1.0 : -1.0});
+  };
+  const std::string unit = band.GetUnitType();
+  add_description("elevations in '" + unit + "'", unit, "\\bup|above", "down|below|depth");
   const std::string standard_name = get_attribute(band, "standard_name");
-  if (contains_pattern(standard_name, "depth|height|altitude")) {
-    declarations.push_back({"standard_name=\"" + standard_name + "\"",
-                            contains_pattern(standard_name, "depth") ? -1.0 : 1.0});
-  }
+  add_description("standard_name=\"" + standard_name + "\"", standard_name, "height|altitude",
+                  "depth");
   OGRAxisOrientation orientation = OAO_Other;
   if (reference.GetAxesCount() == 3) reference.GetAxis(nullptr, 2, &orientation);
   if (orientation == OAO_Up) declarations.push_back({"a vertical axis that points up", 1});
@@ -203,7 +203,8 @@ void check_default_direction(const std::string& path, GDALRasterBand& band) {
           path);
   for (const std::string& name : list_value_names(band)) {
     require(!contains_pattern(name,
-                              R"(depth|bathy|sounding|tiefe|diepte|prof[ou]nd|positive[\W_]+down)"),
+                              R"(depth|bathy|sounding|tiefe|diepte|prof[ou]nd|positive[\W_]+down|)"
+                              R"(down(wards?)?[\W_]+positive|^(?!.*(negative|above)).*below)"),
             "'{}' calls its values '{:.60}' and declares no direction; pass --positive up if the "
             "sea floor is negative, or else --positive down",
             path, name);

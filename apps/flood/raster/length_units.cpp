@@ -5,6 +5,10 @@
 namespace tidemark::flood {
 
 std::optional<double> parse_length_unit(const std::string& unit) {
+  // A remark such as "(x100)" changes the unit.
+  static const std::regex factor(R"((\bx|[*/(]) *[\d.]|\d *(x\b|\*)|scale|times)",
+                                 std::regex::icase);
+  if (std::regex_search(unit, factor)) return std::nullopt;
   const std::string datum = R"(([ _]((above|relative)[ _].*|\(.*\)|a?msl))?)";
   for (const auto& [names, metres] : {std::pair{"(m|met(er|re)s?)", 1.0},
                                       {"(mm|millimet(er|re)s?)", 0.001},
@@ -20,6 +24,30 @@ std::optional<double> parse_length_unit(const std::string& unit) {
     }
   }
   return std::nullopt;
+}
+
+bool has_unit_other_than_metres(const std::string& name) {
+  static const std::regex case_change("([a-z])([A-Z])");
+  static const std::regex word_pattern(R"([a-z\d]+)", std::regex::icase);
+  static const std::regex joined_prefix(
+      R"(^([hz]|alt(itude)?|elev(ation)?|height|depth|level|n[ag]vd\d*)?(us)?)", std::regex::icase);
+  // These are no elevation units, or are ordinary words.
+  static const std::regex other_word(R"(in|fm|km|kilo.*)", std::regex::icase);
+  const std::string text = std::regex_replace(name, case_change, "$1 $2");
+  bool follows_number = false;
+  for (std::sregex_iterator word(text.begin(), text.end(), word_pattern), end; word != end;
+       ++word) {
+    const std::string unit = std::regex_replace(word->str(), joined_prefix, "");
+    if (!follows_number && !std::regex_match(unit, other_word) &&
+        parse_length_unit(unit).value_or(1) != 1)
+      return true;
+    // The year of a datum is no resolution.
+    follows_number = unit.find_first_not_of("0123456789") == std::string::npos &&
+                     unit == word->str() &&
+                     !std::regex_search(text.substr(0, word->position()),
+                                        std::regex(R"(vd\W*_*$)", std::regex::icase));
+  }
+  return false;
 }
 
 }  // namespace tidemark::flood

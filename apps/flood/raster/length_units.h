@@ -10,4 +10,8 @@ namespace tidemark::flood {
 // trailing datum, as in "Metres above sea level".
 std::optional<double> parse_length_unit(const std::string& unit);
 
+// Whether a word of the values' `name` is such a unit. After a number, as in "DEM 50 cm", a unit is
+// that of the resolution.
+bool has_unit_other_than_metres(const std::string& name);
+
 }  // namespace tidemark::flood

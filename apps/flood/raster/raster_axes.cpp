@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include <algorithm>
 #include <cfloat>
 #include <cmath>
 #include <regex>
@@ -74,6 +75,12 @@ std::shared_ptr<GDALMDArray> find_coordinates(const ArrayVariable& variable,
   return coordinates && coordinates->GetDimensionCount() == 1 ? coordinates : nullptr;
 }
 
+bool has_curvilinear_coordinates(const GDALMDArray& variable) {
+  return std::ranges::any_of(variable.GetCoordinateVariables(), [](const auto& coordinates) {
+    return coordinates->GetDimensionCount() >= 2;
+  });
+}
+
 // GDAL's geotransform of a variable takes the last dimension as x, ignores the units of the
 // coordinates and checks their spacing at three indices only.
 RasterAxes read_variable_axes(const RasterSource& source, const ArrayVariable& variable) {
@@ -103,6 +110,11 @@ RasterAxes read_variable_axes(const RasterSource& source, const ArrayVariable& v
               parse_length_unit(x_unit).value_or(NAN) == parse_length_unit(y_unit),
           "'{}' has x in '{}' and y in '{}'; pass --units if both have one unit", source.path,
           x_unit, y_unit);
+  require(!source.coordinate_unit.empty() || !x_unit.empty() ||
+              !has_curvilinear_coordinates(*variable.array),
+          "'{}' has two-dimensional coordinates, and no unit of x and y; resample a curvilinear "
+          "grid with gdalwarp, or pass --units if x and y are distances",
+          source.path);
   return {read_regular_axis(source.path, *x), read_regular_axis(source.path, *y), is_transposed,
           x_unit};
 }

@@ -4,6 +4,7 @@
 #include <rawdataset.h>
 
 #include <algorithm>
+#include <filesystem>
 
 #include "flood/raster/gdal_scope.h"
 
@@ -79,6 +80,47 @@ void check_netcdf_length(const char* path, VSILFILE* file) {
   check_netcdf_image(path, static_cast<GByte*>(CPLVirtualMemGetAddr(image.get())), size);
 }
 
+void require_file_size(const char* path, VSILFILE* file, int64_t min_size) {
+  const int64_t size = get_file_size(file);
+  require(size >= min_size, "'{}' is truncated: its values need {} bytes, but it has {}", path,
+          min_size, size);
+}
+
+// Returns the size of the header and the blocks in the spill file of an Erdas Imagine raster.
+int64_t compute_spill_file_size(GDALDataset& dataset) {
+  constexpr int64_t kFileHeaderSize = 49;
+  constexpr int64_t kBandHeaderSize = 20;
+  int64_t size = kFileHeaderSize;
+  for (GDALRasterBand* band : dataset.GetBands()) {
+    int width = 0;
+    int height = 0;
+    band->GetBlockSize(&width, &height);
+    const char* bit_count = band->GetMetadataItem("NBITS", "IMAGE_STRUCTURE");
+    const int64_t block_bit_count =
+        int64_t{width} * height *
+        (bit_count != nullptr ? std::atoi(bit_count)
+                              : GDALGetDataTypeSizeBits(band->GetRasterDataType()));
+    const int64_t column_count = DIV_ROUND_UP(band->GetXSize(), width);
+    const int64_t row_count = DIV_ROUND_UP(band->GetYSize(), height);
+    size += kBandHeaderSize + row_count * (DIV_ROUND_UP(column_count, 8) +
+                                           column_count * DIV_ROUND_UP(block_bit_count, 8));
+  }
+  return size;
+}
+
+// Returns the size that the header of an SQLite database declares.
+int64_t read_database_size(VSILFILE* file) {
+  std::array<uint8_t, 32> header{};
+  VSIFSeekL(file, 0, SEEK_SET);
+  VSIFReadL(header.data(), 1, header.size(), file);
+  // The page size 1 stands for 65,536.
+  const int64_t page_size = header[16] << 8 | header[17] << 16;
+  int64_t page_count = 0;
+  for (size_t index = 28; index < header.size(); ++index)
+    page_count = page_count << 8 | header[index];
+  return page_size * page_count;
+}
+
 }  // namespace
 
 void check_file_lengths(GDALDataset& dataset) {
@@ -87,6 +129,11 @@ void check_file_lengths(GDALDataset& dataset) {
     const VirtualFile file = open_file(paths[index]);
     if (!file) continue;
     if (is_classic_netcdf_file(file.get())) check_netcdf_length(paths[index], file.get());
+    if (EQUAL(dataset.GetDriverName(), "HFA") &&
+        EQUAL(std::filesystem::path(paths[index]).extension().c_str(), ".ige"))
+      require_file_size(paths[index], file.get(), compute_spill_file_size(dataset));
+    if (index == 0 && EQUAL(dataset.GetDriverName(), "GPKG"))
+      require_file_size(paths[index], file.get(), read_database_size(file.get()));
     if (index != 0 || !EQUAL(dataset.GetDriverName(), "PCRaster")) continue;
     GDALRasterBand& band = *dataset.GetRasterBand(1);
     const int64_t cell_size = GDALGetDataTypeSizeBytes(band.GetRasterDataType());

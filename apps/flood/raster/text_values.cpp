@@ -13,6 +13,7 @@
 #include <utility>
 
 #include "flood/raster/gdal_scope.h"
+#include "flood/raster/gxf_header.h"
 #include "flood/raster/number_separators.h"
 #include "flood/raster/point_columns.h"
 
@@ -262,7 +263,7 @@ TextValues check_grid(LineReader& reader, const std::string& format, const GridS
     return std::regex_search(reader.get_line().substr(0, 40), pattern,
                              std::regex_constants::match_continuous);
   };
-  std::string missing_token;
+  GxfHeader gxf_header;
   const auto check_header_line = [&] {
     if (format == "GRASSASCIIGrid") check_grass_header_line(reader);
     // GDAL 3.6 writes a printf format for some no-data values, and reads that as 0.
@@ -274,12 +275,12 @@ TextValues check_grid(LineReader& reader, const std::string& format, const GridS
   for (std::string key; reader.read_line(); key = reader.get_line()) {
     check_header_line();
     if (starts_with(last_header_line)) break;
-    if (format != "GXF") continue;
-    // The values of a compressed grid are no numbers.
-    if (STARTS_WITH_CI(key.c_str(), "#GTYPE") && std::atoi(reader.get_line().c_str()) != 0)
-      return {};
-    if (STARTS_WITH_CI(key.c_str(), "#DUMMY")) missing_token = CPLString(reader.get_line()).Trim();
+    if (format == "GXF") gxf_header.add_line(key, reader.get_line());
   }
+  gxf_header.check_declarations(reader.get_path());
+  // The values of a compressed grid are no numbers.
+  if (gxf_header.is_compressed()) return {};
+  const std::string missing_token = gxf_header.get_value("#DUMMY");
   int64_t value_count = -syntax.header_number_count;
   while (reader.read_line()) {
     if (starts_with(other_lines)) {

@@ -154,13 +154,14 @@ TEST_F(PointList, RequiresOptionForUnitOrDirectionInColumnName) {
 TEST_F(PointList, RequiresOptionForUnitThatIsJoinedToTheName) {
   for (const std::string name :
        {"ElevationFeet", "ElevFt", "ZFt", "HeightCm", "ELEVFT", "zft", "GroundFeet",
-        "ElevationInFeet", "ElevFtNAVD88", "elev.ft.msl", "ElevationUSFeet"}) {
+        "ElevationInFeet", "ElevFtNAVD88", "elev.ft.msl", "ElevationUSFeet", "z.NGVD29.ft",
+        "z.NAVD.88.ft", "elevation.inches"}) {
     SCOPED_TRACE(name);
     expect_refusal({write_points("x,y," + name)}, "--elevation-units");
   }
   for (const std::string name : {"Tiefe", "profondeur", "sounding"})
     expect_refusal({write_points("x,y," + name)}, "--positive");
-  for (const std::string name : {"ElevationM", "uplift", "SRTM", "DEM50cm"})
+  for (const std::string name : {"ElevationM", "uplift", "SRTM", "DEM50cm", "DEM.50.cm"})
     EXPECT_THAT(read_raster({write_points("x,y," + name)}).values, ElementsAre(1, 2, 3, 4)) << name;
 }
 

@@ -1,0 +1,10 @@
+# A remark in the unit exchanged land and sea
+
+**Found by** the tester of the clients and connectors, a model. The unit "m (negative below sea level)" negated every height, without a warning.
+
+**Cause.** Any occurrence of down, below or depth declared the direction, and any text in parentheses was accepted, also "(x100)".
+
+**Fix.** A unit or standard name declares a direction only if it has the words of one direction and no negation. Otherwise the file needs `--positive`. A remark with a factor makes the unit unknown.
+`_CoordinateZisPositive` is applied, and a name with "below" or "down positive" needs the option.
+
+**Test.** `unit_remark_inverts_elevations`. **Cost.** Such files need an option.
