@@ -4,6 +4,7 @@
 #include <cmath>
 #include <cstring>
 
+#include "common/decimal_options.h"
 #include "flood/flood_options.h"
 #include "flood/raster/flood_map.h"
 
@@ -178,6 +179,7 @@ int main(int argument_count, char** arguments) try {
   CLI::App parser("Floods a coast with a storm surge, under `tidemark run` or with --serial.");
   FloodOptions options;
   add_flood_options(parser, options);
+  tidemark::require_decimal_integers(parser);
   CLI11_PARSE(parser, argument_count, arguments);
   return FloodRun(options).solve_and_report();
 } catch (const std::exception& error) {

@@ -3,6 +3,7 @@
 
 #include <iostream>
 
+#include "common/decimal_options.h"
 #include "flood/solver/solver_arguments.h"
 #include "workloads/flood_benchmark/workload.h"
 
@@ -18,6 +19,7 @@ int main(int argument_count, char** arguments) try {
   parser
       .add_option("--progress", progress_interval, "Print `step N` to stderr every this many steps")
       ->check(CLI::NonNegativeNumber);
+  tidemark::require_decimal_integers(parser);
   CLI11_PARSE(parser, argument_count, arguments);
   solver_options.layout = options.layout;
   solver_options.reports_grid = false;

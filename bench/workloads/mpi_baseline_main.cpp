@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 #include <mpi.h>
 
+#include "common/decimal_options.h"
 #include "workloads/baselines/baseline_solver.h"
 
 namespace tidemark::bench {
@@ -60,6 +61,7 @@ int main(int argument_count, char** arguments) try {
       .add_option("--nodes", node_count, "Number of nodes, which hold contiguous blocks of ranks")
       ->check(CLI::PositiveNumber)
       ->required();
+  tidemark::require_decimal_integers(parser);
   CLI11_PARSE(parser, argument_count, arguments);
 
   int thread_level = 0;

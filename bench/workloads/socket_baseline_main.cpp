@@ -1,6 +1,7 @@
 // tidemark-baseline: starts one node's ranks of a baseline over plain sockets.
 #include <fmt/format.h>
 
+#include "common/decimal_options.h"
 #include "workloads/baselines/baseline_solver.h"
 #include "workloads/baselines/socket_launcher.h"
 
@@ -12,6 +13,7 @@ int main(int argument_count, char** arguments) try {
   bench::add_baseline_options(parser, options);
   bench::add_placement_options(parser, placement);
   for (const char* name : {"--hosts", "--workers"}) parser.get_option(name)->required();
+  tidemark::require_decimal_integers(parser);
   CLI11_PARSE(parser, argument_count, arguments);
   bench::check_placement(options, placement.rank_count, placement.hosts.size());
   return bench::run_socket_ranks(placement, [&](bench::Communicator& communicator) {

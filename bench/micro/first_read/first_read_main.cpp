@@ -2,6 +2,7 @@
 #include <CLI/CLI.hpp>
 #include <iostream>
 
+#include "common/decimal_options.h"
 #include "flood/kernel/hash.h"
 #include "flood/kernel/partition.h"
 #include "flood/kernel/seeded_terrain.h"
@@ -155,6 +156,7 @@ int main(int argument_count, char** arguments) try {
       .add_option("--link-rate", options.link_bytes_per_second,
                   "Bytes per second, from tidemark-link-probe")
       ->check(CLI::PositiveNumber);
+  tidemark::require_decimal_integers(parser);
   CLI11_PARSE(parser, argument_count, arguments);
   run_on_c_api([&](Runtime& runtime) { FirstRead(options, runtime).run_and_report(); });
   return 0;

@@ -16,6 +16,7 @@
 #include <deque>
 #include <iostream>
 
+#include "common/decimal_options.h"
 #include "common/posix.h"
 
 namespace tidemark::bench {
@@ -91,6 +92,7 @@ int main(int argument_count, char** arguments) try {
   parser.add_option("--delay-us", delay_us, "One way")->required()->check(CLI::Range(0, 999'999));
   parser.add_option("--first-address", first_address)->required()->check(CLI::ValidIPV4);
   parser.add_option("namespaces", namespaces, "In the order of their addresses")->required();
+  tidemark::require_decimal_integers(parser);
   CLI11_PARSE(parser, argument_count, arguments);
 
   std::vector<FileDescriptor> devices;

@@ -7,6 +7,7 @@
 #include <iostream>
 #include <thread>
 
+#include "common/decimal_options.h"
 #include "common/posix.h"
 #include "workloads/harness/measurement.h"
 
@@ -92,6 +93,7 @@ int main(int argument_count, char** arguments) try {
   parser.add_option("role", role)->required()->check(CLI::IsMember({"server", "client"}));
   parser.add_option("address", host, "The server's address")->required()->check(CLI::ValidIPV4);
   parser.add_option("port", port)->required();
+  tidemark::require_decimal_integers(parser);
   CLI11_PARSE(parser, argument_count, arguments);
   const sockaddr_in address{AF_INET, htons(port), {::inet_addr(host.c_str())}};
   const auto run_role =

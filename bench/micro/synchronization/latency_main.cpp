@@ -5,6 +5,7 @@
 #include <iostream>
 #include <random>
 
+#include "common/decimal_options.h"
 #include "common/pages.h"
 #include "micro/synchronization/contention.h"
 
@@ -179,6 +180,7 @@ int main(int argument_count, char** arguments) try {
   parser.add_option("--strip-mib", options.strip_sizes_mib, "Strip sizes of the case strips")
       ->delimiter(',')
       ->check(CLI::Range(0, 1 << 16));
+  tidemark::require_decimal_integers(parser);
   CLI11_PARSE(parser, argument_count, arguments);
   // Each size names a region.
   auto& sizes = options.strip_sizes_mib;

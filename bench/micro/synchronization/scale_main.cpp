@@ -4,6 +4,7 @@
 #include <CLI/CLI.hpp>
 #include <iostream>
 
+#include "common/decimal_options.h"
 #include "common/pages.h"
 #include "micro/synchronization/contention.h"
 #include "micro/synchronization/memory_growth.h"
@@ -98,6 +99,7 @@ int main(int argument_count, char** arguments) try {
       ->check(CLI::Range(1, 1'000'000'000));
   set_measurement(*command, growth, measure_memory_growth);
 
+  tidemark::require_decimal_integers(parser);
   CLI11_PARSE(parser, argument_count, arguments);
   return 0;
 } catch (const std::exception& error) {

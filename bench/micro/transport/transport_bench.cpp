@@ -18,6 +18,7 @@
 #include <thread>
 
 #include "common/check.h"
+#include "common/decimal_options.h"
 #include "transport/socket.h"
 #include "transport/tls_session.h"
 #include "transport/transport.h"
@@ -307,6 +308,7 @@ int main(int argc, char** argv) {
   app.add_option("--receiver-host", settings.receiver_host);
   app.add_option("--sender-host", settings.sender_host);
   app.add_option("--receiver-namespace", settings.receiver_namespace, "Such as /run/netns/NAME");
+  tidemark::require_decimal_integers(app);
   CLI11_PARSE(app, argc, argv);
   ::mallopt(M_MMAP_THRESHOLD, 32 << 20);
   ::mallopt(M_TRIM_THRESHOLD, INT_MAX);

@@ -6,6 +6,7 @@
 #include <iostream>
 #include <numeric>
 
+#include "common/decimal_options.h"
 #include "flood/kernel/hash.h"
 #include "workloads/breadth/workloads.h"
 #include "workloads/harness/measurement.h"
@@ -128,6 +129,7 @@ int main(int argument_count, char** arguments) try {
       ->check(CLI::Range(uint64_t{1} << 17, uint64_t{1} << 40));
   parser.add_option("--steps", options.step_count, "Timed steps")->check(CLI::Range(1, 10'000'000));
   parser.add_option("--warmup-steps", options.warmup_step_count)->check(CLI::Range(0, 10'000'000));
+  tidemark::require_decimal_integers(parser);
   CLI11_PARSE(parser, argument_count, arguments);
   run_benchmark(options);
   return 0;

@@ -1,6 +1,7 @@
 // tidemark-mesh: shallow water on an unstructured mesh, on Tidemark, over sockets, or serially.
 #include <fmt/format.h>
 
+#include "common/decimal_options.h"
 #include "workloads/baselines/socket_launcher.h"
 #include "workloads/mesh/mesh_solvers.h"
 
@@ -24,6 +25,7 @@ int main(int argument_count, char** arguments) try {
       ->check(CLI::Range(0, 10'000'000));
   parser.add_option("--seed", options.seed, "Seed of the mesh and its bed");
   add_placement_options(parser, placement);
+  tidemark::require_decimal_integers(parser);
   CLI11_PARSE(parser, argument_count, arguments);
   if (options.system == "halo") {
     return run_socket_ranks(placement, [&](Communicator& communicator) {

@@ -303,7 +303,14 @@ void add_drain_options(CLI::App& app, DrainOptions& drain) {
   app.add_option("hosts", drain.hosts, "Hosts, as the job's host list names them")
       ->type_name("HOST")
       ->delimiter(',');
-  app.add_option("--node-index", drain.node_indices, "A single node; may be repeated")
+  app.add_option_function<std::vector<std::string>>(
+         "--node-index",
+         [&drain](const std::vector<std::string>& texts) {
+           for (const std::string& text : texts)
+             drain.node_indices.push_back(
+                 parse_number<uint32_t>("--node-index", text, 0, UINT32_MAX));
+         },
+         "A single node; may be repeated")
       ->type_name("N")
       ->delimiter(',')
       ->allow_extra_args(false);

@@ -12,14 +12,22 @@ namespace tidemark {
 
 // CLI11 would read "010" as an octal number.
 template <class Number>
+Number parse_number(const std::string& name, const std::string& text, uint32_t minimum,
+                    uint32_t maximum) {
+  Number value = 0;
+  const char* end = text.data() + text.size();
+  const auto result = std::from_chars(text.data(), end, value);
+  require_condition(
+      result.ec == std::errc() && result.ptr == end && value >= minimum && value <= maximum,
+      "{} '{}' is not an integer from {} to {}", name, text, minimum, maximum);
+  return value;
+}
+
+template <class Number>
 CLI::Option* add_number(CLI::App& app, const std::string& name, Number& value, uint32_t minimum,
                         uint32_t maximum, const std::string& description) {
   const auto parse = [=, &value](const std::string& text) {
-    const char* end = text.data() + text.size();
-    const auto result = std::from_chars(text.data(), end, value);
-    require_condition(
-        result.ec == std::errc() && result.ptr == end && value >= minimum && value <= maximum,
-        "{} '{}' is not an integer from {} to {}", name, text, minimum, maximum);
+    value = parse_number<Number>(name, text, minimum, maximum);
   };
   return app.add_option_function<std::string>(name, parse, description)->type_name("N");
 }

@@ -188,6 +188,8 @@ TEST_F(Application, NamesCauseOfBadInput) {
       {{"--window", "270,60.015,270.04,60.025"}, "no sea"},
       {{"--surge", "nan"}, "--surge: nan"},
       {{"--refine", "0"}, "--refine: 0"},
+      {{"--refine", "0x2"}, "--refine: '0x2' is not a decimal integer"},
+      {{"--band", "010"}, "--band is 10"},
       {{"--units", "metres"}, "steps with cells of 0.01 m"}};
   for (const auto& [arguments, expected] : cases) {
     const ProcessResult result =
