@@ -119,6 +119,42 @@ TEST(DomainPlacement, RandomChangesKeepEveryShardInTwoRacks) {
   }
 }
 
+TEST(DomainPlacement, SparesKeepEveryShardInTwoRacks) {
+  for (uint64_t seed = 0; seed < 400; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    JobLayout layout = create_layout(7, 4 * (1 + seed % 2), 2, 3, 1);
+    layout.prepares_moves = true;
+    layout.domain_indices = {0, 0, 1, 2, 0, 1, 2};
+    std::shuffle(layout.domain_indices.begin() + 4, layout.domain_indices.end(), random);
+    Configuration configuration = plan_job(layout);
+    for (int loss_count = 0; loss_count < 2; ++loss_count) {
+      const NodeId node = configuration.members[random() % configuration.members.size()].node;
+      if (random() % 2 == 0) {
+        configuration = plan_completed_copies(
+            layout, plan_withdrawal(layout, configuration, {node}), true, {node});
+      } else {
+        for (const MembershipChange& change :
+             {MembershipChange{.evicted_nodes = {node}}, {.can_move_ranks = true}}) {
+          configuration = plan_completed_copies(
+              layout, plan_change(layout, configuration, change).value(), change.can_move_ranks);
+          ASSERT_EQ(count_confined_shards(layout, configuration), 0);
+        }
+      }
+      ASSERT_EQ(count_confined_shards(layout, configuration), 0);
+    }
+  }
+}
+
+TEST(DomainPlacement, LossThatLeavesOneDominantRackIsReported) {
+  Cluster cluster({.layout = create_rack_layout({4, 1, 1}, 1)});
+  cluster.start_job();
+  cluster.kill_node(5);
+  cluster.run_for(10s);
+  EXPECT_THAT(cluster.get_warnings(),
+              testing::Contains(testing::HasSubstr("all copies in one failure domain")));
+}
+
 class DomainFailure : public testing::TestWithParam<uint64_t> {
  protected:
   void start_job(const JobLayout& layout) {

@@ -153,6 +153,29 @@ TEST(Drain, NewProcessOnADrainedMachineJoins) {
   EXPECT_THAT(cluster.get_records().back().record->drained_nodes, IsEmpty());
 }
 
+TEST(Drain, ProcessThatWaitsToJoinStaysOut) {
+  for (const bool was_drained : {false, true}) {
+    const auto options = create_options(create_layout(5, 8));
+    Cluster cluster(options);
+    cluster.start_job();
+    if (was_drained) {
+      ASSERT_TRUE(Drain(cluster, options.layout, 0, {2}).wait_for_state(DrainState::complete));
+      cluster.get_machine(0).set_drain_requests({});
+    }
+    cluster.kill_node(2);
+    cluster.run_for(5s);
+    cluster.block_link(2, 3);
+    cluster.start_node(2);
+    cluster.run_for(5s);
+    ASSERT_THAT(cluster.get_absent_nodes(), ElementsAre(2));
+    ASSERT_TRUE(Drain(cluster, options.layout, 0, {2}).wait_for_state(DrainState::complete));
+    cluster.get_machine(0).set_drain_requests({});
+    cluster.heal_links();
+    cluster.run_for(60s);
+    EXPECT_THAT(cluster.get_absent_nodes(), ElementsAre(2)) << was_drained;
+  }
+}
+
 TEST(Drain, RunningDrainedNodeReturnsIfTheJobLacksAMachine) {
   const auto options = create_options(create_layout(3, 6));
   Cluster cluster(options);

@@ -12,6 +12,7 @@
 #include "membership/layouts.h"
 #include "membership/service/membership_service.h"
 #include "membership/store/directory_store.h"
+#include "membership/store/string_codec.h"
 
 namespace tidemark {
 namespace {
@@ -141,6 +142,16 @@ TEST_F(ServiceTest, JobFormsRestartsARankAndEnds) {
   ASSERT_TRUE(
       wait_until([](TestNode& node) { return node.configuration->shards[4].incarnation == 1; }));
   expect_job_end(5);
+}
+
+TEST_F(ServiceTest, JobFormsInAStoreWithTheRecordOfAnEarlierRelease) {
+  membership::JobRecord record{.version = 1, .job_id = 7};
+  record.configuration.state = JobState::ended;
+  std::string value = encode_string(record);
+  value.resize(value.size() - encode_string(record.drain_epochs).size());
+  shared_store_ = std::make_shared<HangingStore>();
+  ASSERT_TRUE(shared_store_->compare_and_swap(0, value));
+  start_job();
 }
 
 TEST_F(ServiceTest, ExitedNodeIsEvictedWithoutTheTimeout) {

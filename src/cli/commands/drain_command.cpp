@@ -70,15 +70,20 @@ std::map<fs::path, json> query_directories(const std::vector<fs::path>& director
   return replies;
 }
 
-// Returns the directory and the reply of the only job that has the nodes of `body`.
+// Returns the directory and the reply of the only job that has any node of `body`.
 std::pair<fs::path, json> find_job(const RequestOptions& options, const json& body) {
   std::map<fs::path, json> replies = query_directories(
       find_job_directories(options), body, std::chrono::milliseconds(options.timeout_ms));
   if (replies.empty()) throw std::runtime_error(describe_missing_job(options));
   const std::string first_reason = replies.begin()->second.at("reason");
-  std::erase_if(replies, [](const auto& entry) { return entry.second.at("state") == "invalid"; });
+  // A job that lacks some of the nodes still needs the others.
+  std::erase_if(replies, [](const auto& entry) {
+    return !entry.second.value("has_named_node", entry.second.at("state") != "invalid");
+  });
   require_condition(!replies.empty(), "{}", first_reason);
   if (replies.size() > 1) throw std::runtime_error(describe_ambiguous_job(replies.size()));
+  const json& reply = replies.begin()->second;
+  require_condition(reply.at("state") != "invalid", "{}", reply.at("reason").get<std::string>());
   return *replies.begin();
 }
 

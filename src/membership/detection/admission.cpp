@@ -39,9 +39,7 @@ Duration Admission::get_back_off() const {
 }
 
 bool Admission::is_quarantined() const {
-  // A new process on a drained machine joins.
-  if (view_.options.eviction_count > 0 && view_.record->drained_nodes.contains(view_.get_node()))
-    return true;
+  if (view_.is_drained()) return true;
   if (get_history().quarantine_ms == 0) return false;
   const Duration window =
       std::max<Duration>(std::chrono::milliseconds(get_history().quarantine_ms), get_back_off());

@@ -108,8 +108,9 @@ struct LargeProbe {
   TIDEMARK_FIELDS(padding, is_reply)
 };
 
-// `exited` stands for ExitEvidence::proof, and `closed` for ExitEvidence::fin.
-enum class EvictionCause : uint8_t { exited, timeout, failed_link, closed };
+// `exited` stands for ExitEvidence::proof, and `closed` for ExitEvidence::fin. With `failed_start`,
+// a node asks for its own eviction, because it cannot start a rank.
+enum class EvictionCause : uint8_t { exited, timeout, failed_link, closed, failed_start };
 
 struct Eviction {
   NodeId node{};
@@ -121,6 +122,10 @@ struct Eviction {
 
   bool is_exit_presumed() const {
     return cause == EvictionCause::exited || cause == EvictionCause::closed;
+  }
+  // The node is alive, so the eviction can wait for others, and must not lose a shard with them.
+  bool is_deferrable() const {
+    return cause == EvictionCause::failed_link || cause == EvictionCause::failed_start;
   }
   TIDEMARK_FIELDS(node, cause, detection_ms, peer)
 };

@@ -139,6 +139,11 @@ std::vector<NodeId> NodeView::get_sample(size_t max_count) const {
   return nodes;
 }
 
+bool NodeView::is_drained() const {
+  if (!record || !record->drained_nodes.contains(get_node())) return false;
+  return options.eviction_count > 0 || record->is_drained_after(get_node(), first_epoch);
+}
+
 JobRecord NodeView::create_successor(Configuration configuration) const {
   if (std::string& reason = configuration.reason; reason.size() > kMaxReasonSize)
     reason = reason.substr(0, kMaxReasonSize - 3) + "...";
@@ -151,7 +156,8 @@ JobRecord NodeView::create_successor(Configuration configuration) const {
           .could_move_ranks = record->could_move_ranks,
           .completed_copy_count = record->completed_copy_count,
           .drained_nodes = record->drained_nodes,
-          .last_cancelled_drain = record->last_cancelled_drain};
+          .last_cancelled_drain = record->last_cancelled_drain,
+          .drain_epochs = record->drain_epochs};
 }
 
 void NodeView::send_message(NodeId node, MessageBody body) const {

@@ -44,6 +44,8 @@ struct NodeView {
   Duration now{};
   // The newest record of a running job, or null.
   std::shared_ptr<const JobRecord> record;
+  // The job's epoch when this incarnation found it.
+  Epoch first_epoch{};
   bool is_member = false;
   WorkerModes modes;
   // See ProtectionMonitor.
@@ -67,6 +69,8 @@ struct NodeView {
   bool is_on_same_host(NodeId node) const;
   // If so, exit suspects may be running, and their copies must not be taken for lost.
   bool is_behind_firewall() const;
+  // Whether this process precedes a drain of its node. A later one may join.
+  bool is_drained() const;
 
   // Whether every rank could continue on another node now.
   bool is_job_restartable() const {

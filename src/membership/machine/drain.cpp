@@ -27,7 +27,7 @@ bool has_been_cancelled(const CancelledDrain& drain, const DrainRequest& request
 }  // namespace
 
 DrainView get_drain_view(const NodeView& view) {
-  return {view.record, view.is_member, view.is_job_restartable()};
+  return {view.record, view.is_member, view.is_job_restartable(), view.is_drained()};
 }
 
 bool holds_replicas(const Configuration& configuration, const std::set<NodeId>& nodes) {
@@ -45,7 +45,12 @@ DrainAssessment assess_drain(const JobLayout& layout, const DrainView& view,
   if (configuration.state != JobState::active)
     return {DrainState::blocked, "the job has too few machines for the copies of its shards"};
   if (configuration.is_degraded || has_missing_copies(layout, configuration)) return {};
-  if (std::ranges::includes(record.drained_nodes, request.nodes)) return {DrainState::complete};
+  // A new process may be about to join in place of a node that an earlier request has drained. Only
+  // a member can drain it again.
+  const auto is_drained = [&](NodeId node) {
+    return record.is_drained_after(node, view.is_drained ? Epoch{} : request.first_epoch);
+  };
+  if (std::ranges::all_of(request.nodes, is_drained)) return {DrainState::complete};
   if (has_been_cancelled(record.last_cancelled_drain, request))
     return {DrainState::refused, record.last_cancelled_drain.reason};
   if (record.withdrawing && record.withdrawing->is_drain() &&

@@ -13,6 +13,8 @@ struct DrainView {
   std::shared_ptr<const JobRecord> record;
   bool is_member = false;
   bool is_job_restartable = false;
+  // See NodeView::is_drained().
+  bool is_drained = false;
 };
 
 enum class DrainState : uint8_t {

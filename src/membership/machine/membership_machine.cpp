@@ -18,6 +18,8 @@ constexpr Duration kIdleTickInterval = 80ms;
 constexpr Duration kMaxObservedTick = 100ms;
 constexpr Duration kOrdinaryStartTime = 10s;
 constexpr Duration kUrgentPollInterval = 250ms;
+// The first record may be outdated. The replies to the first probes then cause another read.
+constexpr Duration kFirstRecordSettlingTime = 300ms;
 constexpr Duration kIdlePollInterval = 1s;
 // A member normally gets a newer record from a peer within this time.
 constexpr Duration kRecordDeliveryTimeout = 250ms;
@@ -344,6 +346,9 @@ void MembershipMachine::adopt_record(const std::shared_ptr<const JobRecord>& rec
                                      std::optional<NodeId> source) {
   const Configuration& configuration = record->configuration;
   const std::shared_ptr<const JobRecord> previous = std::exchange(view_.record, record);
+  if (!previous) first_record_time_ = view_.now;
+  if (view_.now - first_record_time_ < kFirstRecordSettlingTime)
+    view_.first_epoch = configuration.epoch;
   const bool was_member = std::exchange(view_.is_member, view_.has_member(view_.options.self));
   if (view_.is_member != was_member) {
     if (!previous) store_.cancel_read();
@@ -419,6 +424,12 @@ void MembershipMachine::advance_state() {
 
 void MembershipMachine::advance_member() {
   FailureAssessment assessment = assess_failures(view_, detector_, prober_, store_);
+  const Configuration& configuration = view_.record->configuration;
+  if (has_failed_start_ && assessment.evictions.empty() &&
+      configuration.state == JobState::active &&
+      !has_missing_copies(view_.options.layout, configuration)) {
+    assessment.evictions.push_back({view_.get_node(), EvictionCause::failed_start});
+  }
   assessment.withdrawal = withdrawal_.get_request();
   for (const DrainRequest& drain : drains_) {
     if (assess_drain(view_.options.layout, get_drain_view(), drain).state == DrainState::ready)

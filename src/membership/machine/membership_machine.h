@@ -41,6 +41,7 @@ class MembershipMachine {
   void report_protection(bool is_protected);
   void report_load_cost(const LoadCost& cost) { withdrawal_.set_load_cost(cost); }
   void report_worker_failure(Rank rank, uint32_t incarnation, bool must_relocate = false);
+  void report_failed_start() { has_failed_start_ = true; }
   void report_copies_complete(Epoch epoch, bool can_move_ranks, std::string move_obstacle = {});
   void set_drain_requests(std::vector<DrainRequest> requests) { drains_ = std::move(requests); }
   void end_job(JobResult result);
@@ -112,6 +113,8 @@ class MembershipMachine {
   Requester requester_{view_, detector_, prober_, proposer_};
   std::optional<Termination> termination_;
   std::vector<DrainRequest> drains_;
+  Duration first_record_time_{};
+  bool has_failed_start_ = false;
   // The end of the last pause that may have caused an eviction.
   Duration long_pause_time_ = kDistantPast;
   bool is_finished_ = false;

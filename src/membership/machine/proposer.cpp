@@ -36,6 +36,7 @@ std::string describe_eviction(NodeId origin, const Eviction& eviction) {
         "{} (its connections have closed and its lease has expired; detected by node {})", prefix,
         to_index(origin));
   }
+  if (eviction.cause == EvictionCause::failed_start) return prefix + " (it cannot start a rank)";
   if (eviction.cause == EvictionCause::timeout) {
     return fmt::format("{} (no answer to node {} for {:.2f} s)", prefix, to_index(origin),
                        detection_seconds);
@@ -171,7 +172,7 @@ JobRecord Proposer::plan_suspension_record(const std::vector<NodeId>& suspects) 
   next.reason = fmt::format("suspended commits: {} may have failed", describe_nodes(suspects));
   JobRecord record = create_record(std::move(next), {});
   record.has_failed_link = has_eviction_request([](const Eviction& eviction) {
-    return eviction.cause == EvictionCause::failed_link || eviction.cause == EvictionCause::closed;
+    return eviction.is_deferrable() || eviction.cause == EvictionCause::closed;
   });
   return record;
 }
@@ -253,6 +254,8 @@ JobRecord Proposer::plan_completion(const ChangeRequest& request) const {
   if (view_.record->configuration.has_joining_replicas()) ++record.completed_copy_count;
   record.configuration.reason = "all shard copies are complete";
   if (is_leaving) record.configuration.reason += "; " + record_departure(record, *withdrawing);
+  if (has_shard_in_one_domain(view_.options.layout, record.configuration))
+    record.configuration.reason += "; a shard has all copies in one failure domain";
   if (!can_move_ranks && withdrawing && withdrawing->is_drain()) {
     record.configuration.reason += "; the drain is cancelled";
     record.last_cancelled_drain = {record.configuration.epoch, withdrawing->nodes,
@@ -303,16 +306,16 @@ bool Proposer::is_change_due() const {
          (!current.is_transitional() || !current.moving_ranks.empty());
 }
 
-// Of two nodes that suspect each other, only one is evicted. A failed link is resolved alone,
-// because any other eviction may remove one of its ends.
+// Of two nodes that suspect each other, only one is evicted. A deferrable eviction is made
+// alone, because any other may remove an end of the failed link, or the only other copy of a shard.
 void Proposer::add_evictions(MembershipChange& change, std::vector<std::string>& reasons) const {
   std::vector<NodeId>& evicted = change.evicted_nodes;
-  for (const bool is_link_pass : {false, true}) {
+  for (const bool is_deferrable_pass : {false, true}) {
     for (const auto& [origin, request] : requests_) {
       if (std::count(evicted.begin(), evicted.end(), origin) != 0) continue;
       for (const Eviction& eviction : request.value.evictions) {
-        if ((eviction.cause == EvictionCause::failed_link) != is_link_pass) continue;
-        if (is_link_pass && !evicted.empty()) return;
+        if (eviction.is_deferrable() != is_deferrable_pass) continue;
+        if (is_deferrable_pass && !evicted.empty()) return;
         if (add_if_absent(evicted, eviction.node)) {
           reasons.push_back(describe_eviction(origin, eviction));
         }
@@ -386,7 +389,10 @@ JobRecord Proposer::create_record(Configuration configuration,
   JobRecord record = view_.create_successor(std::move(configuration));
   record.could_move_ranks = change.can_move_ranks;
   for (const NodeId node : change.evicted_nodes) record_eviction(record, node, 0);
-  for (const Member& member : change.joining_members) record.drained_nodes.erase(member.node);
+  for (const Member& member : change.joining_members) {
+    record.drained_nodes.erase(member.node);
+    record.drain_epochs.erase(member.node);
+  }
   return record;
 }
 

@@ -95,6 +95,7 @@ std::string Proposer::record_departure(JobRecord& record,
   const std::string names = describe_nodes({nodes.begin(), nodes.end()});
   if (!withdrawing.is_drain()) return names + " stays out until it stops pausing";
   record.drained_nodes.insert(nodes.begin(), nodes.end());
+  for (const NodeId node : nodes) record.drain_epochs[node] = record.configuration.epoch;
   return "drained " + names;
 }
 

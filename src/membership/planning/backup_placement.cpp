@@ -90,7 +90,8 @@ class BackupPlacer {
     return order;
   }
 
-  // Empty nodes become active only to replace missing nodes or to supply another machine.
+  // Empty nodes become active only to replace missing nodes, or to supply another machine or
+  // domain.
   void select_active_nodes() {
     std::vector<NodeId> empty_nodes;
     std::vector<NodeId> machine_nodes;
@@ -109,10 +110,15 @@ class BackupPlacer {
         activate_node(node);
       }
     }
+    const bool could_span = can_span_domains(topology_, topology_.get_nodes());
+    const bool is_initial = current_.back().empty();
+    while (!empty_nodes.empty() &&
+           (active_nodes_.size() < topology_.get_active_node_count() ||
+            (could_span && !is_initial && !can_span_domains(topology_, active_nodes_)))) {
+      activate_node(topology_.take_node_of_smallest_domain(empty_nodes, active_nodes_));
+    }
     for (const NodeId node : empty_nodes) {
-      if (active_nodes_.size() < topology_.get_active_node_count() || lacks_machine(node)) {
-        activate_node(node);
-      }
+      if (lacks_machine(node)) activate_node(node);
     }
   }
 

@@ -9,6 +9,11 @@ bool JobRecord::has_evicted(const Member& member) const {
   return history != evictions.end() && history->second.last_incarnation == member.incarnation;
 }
 
+bool JobRecord::is_drained_after(NodeId node, Epoch epoch) const {
+  const auto entry = drain_epochs.find(node);
+  return entry != drain_epochs.end() && entry->second > epoch;
+}
+
 JobShape get_job_shape(const JobLayout& layout) {
   return {static_cast<uint32_t>(layout.host_indices.size()), layout.worker_count,
           layout.replica_count, layout.spare_count};
@@ -22,7 +27,7 @@ std::string describe_shape(const JobShape& shape) {
 size_t compute_max_record_size(const JobShape& shape) {
   // A moving shard has twice its replicas.
   constexpr size_t kFixedSize = 16384 + kMaxReasonSize;
-  constexpr size_t kSizePerNode = 64;
+  constexpr size_t kSizePerNode = 80;
   constexpr size_t kSizePerShard = 24;
   constexpr size_t kSizePerReplica = 12;
   return kFixedSize + kSizePerNode * shape.node_count +

@@ -80,12 +80,16 @@ struct JobRecord {
   // The nodes that a drain has removed, until they join again.
   std::set<NodeId> drained_nodes;
   CancelledDrain last_cancelled_drain;
+  // For each of `drained_nodes`, the epoch that its last drain has begun. Only a process that has
+  // started since then may join.
+  std::map<NodeId, Epoch> drain_epochs;
 
   bool has_evicted(const Member& member) const;
+  bool is_drained_after(NodeId node, Epoch epoch) const;
   TIDEMARK_FIELDS(version, job_id, proposer_incarnation, shape, configuration, evictions,
                   could_move_ranks, withdrawing, has_failed_link, completed_copy_count,
                   cancelled_rebalancing_count, cancelled_withdrawal_count, drained_nodes,
-                  last_cancelled_drain)
+                  last_cancelled_drain, drain_epochs)
 };
 
 JobShape get_job_shape(const JobLayout& layout);

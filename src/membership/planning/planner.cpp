@@ -180,6 +180,18 @@ bool has_missing_copies(const JobLayout& layout, const Configuration& configurat
   });
 }
 
+bool has_shard_in_one_domain(const JobLayout& layout, const Configuration& configuration) {
+  const std::vector<uint32_t>& domains = layout.domain_indices;
+  if (std::ranges::adjacent_find(domains, std::not_equal_to()) == domains.end()) return false;
+  return std::ranges::any_of(configuration.shards, [&](const ShardPlacement& shard) {
+    return shard.replicas.size() > 1 &&
+           std::ranges::all_of(shard.replicas, [&](const Replica& replica) {
+             return domains[to_index(replica.node)] ==
+                    domains[to_index(shard.replicas.front().node)];
+           });
+  });
+}
+
 std::vector<ShardLoad> count_loads(const JobLayout& layout, const Configuration& configuration) {
   std::vector<ShardLoad> loads(layout.host_indices.size());
   for (ShardId shard{0}; shard != configuration.get_metadata_shard(); shard = get_next(shard)) {

@@ -52,6 +52,9 @@ std::optional<Configuration> plan_change(const JobLayout& layout, const Configur
 // Whether some shard has fewer in-sync replicas than the members allow.
 bool has_missing_copies(const JobLayout& layout, const Configuration& configuration);
 
+// Whether the job has several failure domains, and the loss of one would lose a replicated shard.
+bool has_shard_in_one_domain(const JobLayout& layout, const Configuration& configuration);
+
 // Both are indexed by NodeId, and include joining replicas. The second counts the moving ranks at
 // their targets.
 std::vector<ShardLoad> count_loads(const JobLayout& layout, const Configuration& configuration);

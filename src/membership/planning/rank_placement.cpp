@@ -102,11 +102,14 @@ class RankPlacer {
     for (const NodeId node : topology_.get_nodes()) {
       if (to_index(node) < owners_.size()) assign_group(to_index(node), node);
     }
-    uint32_t group = 0;
-    for (const NodeId node : topology_.get_nodes()) {
-      while (group < owners_.size() && owners_[group]) ++group;
-      if (group == owners_.size()) return;
-      assign_group(group, node);
+    std::vector<NodeId> used_nodes;
+    std::vector<NodeId> free_nodes;
+    for (const NodeId node : topology_.get_nodes())
+      (has_group_[to_index(node)] ? used_nodes : free_nodes).push_back(node);
+    for (uint32_t group = 0; group < owners_.size() && !free_nodes.empty(); ++group) {
+      if (owners_[group]) continue;
+      used_nodes.push_back(topology_.take_node_of_smallest_domain(free_nodes, used_nodes));
+      assign_group(group, used_nodes.back());
     }
   }
 

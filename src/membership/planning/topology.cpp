@@ -1,5 +1,6 @@
 #include "membership/planning/topology.h"
 
+#include <map>
 #include <numeric>
 #include <set>
 
@@ -36,6 +37,20 @@ bool Topology::contains_machine_of(const std::vector<NodeId>& nodes, NodeId node
 bool Topology::are_in_one_domain(const std::vector<NodeId>& nodes) const {
   return std::ranges::all_of(
       nodes, [&](NodeId node) { return get_domain(node) == get_domain(nodes.front()); });
+}
+
+NodeId Topology::take_node_of_smallest_domain(std::vector<NodeId>& candidates,
+                                              const std::vector<NodeId>& used_nodes) const {
+  auto best = candidates.begin();
+  if (!domains_.empty()) {
+    std::map<uint32_t, size_t> node_counts;
+    for (const NodeId node : used_nodes) ++node_counts[get_domain(node)];
+    best = std::ranges::min_element(candidates, {},
+                                    [&](NodeId node) { return node_counts[get_domain(node)]; });
+  }
+  const NodeId node = *best;
+  candidates.erase(best);
+  return node;
 }
 
 }  // namespace tidemark

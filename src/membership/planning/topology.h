@@ -29,6 +29,9 @@ class Topology {
   bool contains_machine_of(const std::vector<NodeId>& nodes, NodeId node) const;
   uint32_t get_domain(NodeId node) const { return domains_.empty() ? 0 : domains_[to_index(node)]; }
   bool are_in_one_domain(const std::vector<NodeId>& nodes) const;
+  // Removes and returns the first of `candidates` whose domain has the fewest of `used_nodes`.
+  NodeId take_node_of_smallest_domain(std::vector<NodeId>& candidates,
+                                      const std::vector<NodeId>& used_nodes) const;
 
  private:
   std::vector<NodeId> nodes_;

@@ -254,6 +254,8 @@ std::optional<std::chrono::seconds> MembershipService::get_setup_time() const {
   return implementation_->machine.get_setup_time();
 }
 
+void MembershipService::report_failed_start() { implementation_->machine.report_failed_start(); }
+
 void MembershipService::report_worker_failure(Rank rank, uint32_t incarnation, bool must_relocate) {
   implementation_->machine.report_worker_failure(rank, incarnation, must_relocate);
 }

@@ -69,6 +69,8 @@ class MembershipService {
   // Retries until a configuration has a higher incarnation for `rank`. For `must_relocate`, see
   // MembershipChange::relocated_ranks.
   void report_worker_failure(Rank rank, uint32_t incarnation, bool must_relocate = false);
+  // Requests the eviction of this incarnation, at a time when no shard lacks a copy.
+  void report_failed_start();
   // Retries until the epoch has a successor.
   void report_copies_complete(Epoch epoch, bool can_move_ranks, std::string move_obstacle = {});
   // Replaces this node's requests. It asks for each whenever assess_drain() finds it ready.

@@ -40,6 +40,9 @@ StoreResult call_store(MembershipStore& store, const std::shared_ptr<const JobRe
     const std::optional<StoredValue> stored = store.read_value();
     if (!stored) return {};
     std::optional<JobRecord> record = decode_string<JobRecord>(stored->value);
+    // The store may have the record of an earlier release's job, which ends before `drain_epochs`.
+    if (!record)
+      record = decode_string<JobRecord>(stored->value + encode_string(JobRecord{}.drain_epochs));
     if (!record || record->version != stored->version) {
       return {.error = "its value is not a job record of this version of Tidemark"};
     }

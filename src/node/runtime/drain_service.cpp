@@ -26,6 +26,10 @@ const char* get_state_name(DrainState state) {
   return state == DrainState::complete ? "complete" : "pending";
 }
 
+bool is_on_host(const NodeAddress& address, const std::string& host) {
+  return ::strcasecmp(address.host.c_str(), host.c_str()) == 0;
+}
+
 bool is_final(DrainState state) {
   return state == DrainState::refused || state == DrainState::complete;
 }
@@ -57,7 +61,7 @@ std::optional<std::vector<membership::DrainRequest>> DrainService::handle_tick(N
 }
 
 bool DrainService::is_exit_due() {
-  return has_been_evicted_ && !state_.view.is_member && Clock::now() > command_deadline_ &&
+  return state_.view.is_drained && Clock::now() > command_deadline_ &&
          assess_request({{options_.node}}).state == DrainState::complete;
 }
 
@@ -121,8 +125,6 @@ void DrainService::poll_signal() {
              std::exchange(signal_delay_reason_, reason) != reason) {
     spdlog::warn("the drain of node {} waits: {}", to_index(options_.node), reason);
   }
-  // A new process may run on a drained machine, and then has not joined yet.
-  if (state == DrainState::complete) has_been_evicted_ = true;
   if (is_final(state)) signal_request_.reset();
 }
 
@@ -148,7 +150,10 @@ void DrainService::poll_commands() {
     try {
       inbox_.send_reply({request.path, answer_command(request.contents)});
     } catch (const std::exception& error) {
-      inbox_.send_reply({request.path, {{"state", "invalid"}, {"reason", error.what()}}});
+      inbox_.send_reply({request.path,
+                         {{"state", "invalid"},
+                          {"reason", error.what()},
+                          {"has_named_node", has_named_node(request.contents)}}});
     }
   }
 }
@@ -172,6 +177,18 @@ json DrainService::answer_command(const json& command) {
   return reply;
 }
 
+bool DrainService::has_named_node(const json& command) const {
+  for (const json& index : command.value("node_indices", json::array())) {
+    if (index < options_.addresses.size()) return true;
+  }
+  for (const json& host : command.value("hosts", json::array())) {
+    for (const NodeAddress& address : options_.addresses) {
+      if (host.is_string() && is_on_host(address, host)) return true;
+    }
+  }
+  return false;
+}
+
 std::set<NodeId> DrainService::resolve_nodes(const json& command) const {
   const std::vector<NodeAddress>& addresses = options_.addresses;
   std::set<NodeId> nodes;
@@ -185,7 +202,7 @@ std::set<NodeId> DrainService::resolve_nodes(const json& command) const {
   for (const std::string host : command.at("hosts")) {
     bool is_listed = false;
     for (uint32_t index = 0; index < addresses.size(); ++index) {
-      if (::strcasecmp(addresses[index].host.c_str(), host.c_str()) != 0) continue;
+      if (!is_on_host(addresses[index], host)) continue;
       is_listed = true;
       nodes.insert(NodeId{index});
     }

@@ -46,6 +46,7 @@ class DrainService {
   void poll_commands();
   bool is_first_member_of_host() const;
   nlohmann::json answer_command(const nlohmann::json& command);
+  bool has_named_node(const nlohmann::json& command) const;
   // Throws std::invalid_argument if the job lacks a host or a node.
   std::set<NodeId> resolve_nodes(const nlohmann::json& command) const;
 

@@ -173,6 +173,10 @@ void MembershipThread::report_worker_failure(Rank rank, uint32_t incarnation, bo
              [=, this] { service_.report_worker_failure(rank, incarnation, must_relocate); });
 }
 
+void MembershipThread::report_failed_start() {
+  asio::post(io_context_, [this] { service_.report_failed_start(); });
+}
+
 void MembershipThread::report_copies_complete(Epoch epoch, bool can_move_ranks,
                                               const std::string& move_obstacle) {
   asio::post(io_context_,
