@@ -4,6 +4,10 @@
 #include <tidemark/tidemark.h>
 #include <unistd.h>
 
+#ifndef REAL
+#define REAL double
+#endif
+
 int main(void) {
   tdm_init_worker(0);
   tdm_wait_barrier();
