@@ -22,11 +22,23 @@ constexpr std::string_view kSystemDirectories[] = {
 constexpr std::string_view kPrefixDirectories[] = {"bin", "lib", "lib64", "libexec",
                                                    "share/tidemark"};
 
+// LLVM's OpenMP runtime registers its process in such a file, only to detect a second copy of
+// itself. At the exit it accepts that the file is missing, or belongs to another process.
+constexpr std::string_view kRuntimeRegistrationPrefixes[] = {"/dev/shm/__KMP_REGISTERED_LIB_",
+                                                             "/tmp/__KMP_REGISTERED_LIB_"};
+
 constexpr uint64_t kFuseRootInode = 1;
 
 bool is_within_any(std::string_view path, const auto& directories) {
   return std::ranges::any_of(directories, [&](std::string_view directory) {
     return is_within_directory(path, directory);
+  });
+}
+
+bool is_runtime_registration(std::string_view path) {
+  return std::ranges::any_of(kRuntimeRegistrationPrefixes, [&](std::string_view prefix) {
+    return path.starts_with(prefix) &&
+           path.find_first_not_of("0123456789_", prefix.size()) == path.npos;
   });
 }
 
@@ -193,7 +205,7 @@ const char* PathClassifier::check_entry(const PathEntry& entry, PathAccess acces
       return nullptr;
     }
   }
-  if (is_within_directory(path, first_host_.scratch_directory) ||
+  if (is_within_directory(path, first_host_.scratch_directory) || is_runtime_registration(path) ||
       (is_within_any(path, kKernelDirectories) && !is_within_any(path, kMemoryDirectories))) {
     return nullptr;
   }

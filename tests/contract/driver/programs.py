@@ -11,7 +11,7 @@ SOLVER_DIRECTORY = PROGRAMS_DIRECTORY / "solver"
 # The paths at which a job sees the installation and libcrash_points.so.
 JOB_PREFIX = "/srv/prefix"
 JOB_SUPPORT_DIRECTORY = "/srv/shared/support"
-COMPILERS = {".c": "cc -D_GNU_SOURCE=", ".cpp": "c++ -std=c++20", ".f90": "gfortran"}
+COMPILERS = {".c": "{c_compiler} -D_GNU_SOURCE=", ".cpp": "c++ -std=c++20", ".f90": "gfortran"}
 
 
 class ProgramBuilder:
@@ -32,22 +32,24 @@ class ProgramBuilder:
         if result.returncode != 0:
             raise RuntimeError(f"{command} failed:\n{result.stderr}")
 
-    def build_file(self, relative_path, flags):
+    def build_file(self, relative_path, flags, c_compiler="cc"):
         """Returns the path of the executable, library or Python file."""
         source_path = PROGRAMS_DIRECTORY / relative_path
         if source_path.suffix == ".py":
             return source_path
         package = "tidemark-fortran" if source_path.suffix == ".f90" else "tidemark"
+        compiler = COMPILERS[source_path.suffix].format(c_compiler=c_compiler)
+        key = (source_path, compiler, flags)
         with self.lock:
-            if (source_path, flags) not in self.output_paths:
+            if key not in self.output_paths:
                 output_path = self.output_directory / f"program{len(self.output_paths)}"
                 self.run_compiler(
-                    f"{COMPILERS[source_path.suffix]} -O1 -g -pthread -o {output_path} "
+                    f"{compiler} -O1 -g -pthread -o {output_path} "
                     f"{shlex.quote(str(source_path))} -I{shlex.quote(str(SOLVER_DIRECTORY))} "
                     f"-L. -lcrash_points -Wl,-rpath,{JOB_PREFIX}/lib:{JOB_SUPPORT_DIRECTORY} "
                     f"$(pkg-config --cflags --libs {package}) {flags} -lm")
-                self.output_paths[source_path, flags] = output_path
-            return self.output_paths[source_path, flags]
+                self.output_paths[key] = output_path
+            return self.output_paths[key]
 
     def build_row(self, row):
         """Returns the files to copy, by their paths in the job, and CONTRACT_FEATURES."""
@@ -63,6 +65,7 @@ class ProgramBuilder:
             path, _, variant = feature.partition(" ")
             suffix = "py" if row.uses_python() else "so"
             copy_path = f"{JOB_SUPPORT_DIRECTORY}/feature{index}.{suffix}"
-            files[copy_path] = self.build_file(path, f"-shared -fPIC {row.build_flags}")
+            files[copy_path] = self.build_file(path, f"-shared -fPIC {row.build_flags}",
+                                               row.c_compiler)
             entries.append(f"{copy_path}={variant}")
         return files, ";".join(entries)

@@ -69,6 +69,8 @@ class Row:
     program: str = ""
     # Further shell words for the compiler of `features` and `program`.
     build_flags: str = ""
+    # For the `features` in C.
+    c_compiler: str = "cc"
     # Further options of `tidemark node` and `tidemark run`.
     options: Sequence[str] = ()
     environment: dict[str, str] = dataclasses.field(default_factory=dict)
