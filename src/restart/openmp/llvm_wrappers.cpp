@@ -68,30 +68,47 @@ long wrap_reduction_end(RuntimeArguments arguments) {
 // increment and chunk size, of the type `Index`.
 template <FunctionName kName, class Index>
 long wrap_dispatch_start(RuntimeArguments arguments) {
-  constexpr int kStaticChunked = 33, kStatic = 34, kDynamic = 35, kGuided = 36, kRuntime = 37;
-  constexpr int kAutomatic = 38;
+  constexpr int kDynamic = 35, kAutomatic = 38;
+  constexpr std::array kSchedules{Schedule::dynamic, Schedule::guided, Schedule::runtime,
+                                  Schedule::automatic};
   constexpr int kModifierMask = 3 << 29;
-  const int schedule = static_cast<int>(arguments[2]) & ~kModifierMask;
+  const int kind = static_cast<int>(arguments[2]) & ~kModifierMask;
+  end_static_loop();
   if (!is_in_outermost_region()) return call_original<kName>(arguments);
-  if (schedule < kDynamic || schedule > kAutomatic) {
-    if (schedule > kAutomatic) abandon_order("a loop is ordered, or has an unknown schedule");
+  if (kind < kDynamic || kind > kAutomatic) {
+    if (kind > kAutomatic) abandon_order("a loop is ordered, or has an unknown schedule");
     return call_original<kName>(arguments);
   }
   if (!begin_fixed_work_share()) return call_original<kName>(arguments);
-  const Loop loop{static_cast<Index>(arguments[3]), static_cast<Index>(arguments[4]),
-                  static_cast<Index>(arguments[5]),
-                  schedule == kAutomatic ? 0 : static_cast<Index>(arguments[6])};
-  arguments[6] = select_chunk_size(schedule == kGuided    ? Schedule::guided
-                                   : schedule == kRuntime ? Schedule::runtime
-                                                          : Schedule::dynamic,
-                                   loop, query_runtime<"omp_get_num_threads">());
-  arguments[2] = arguments[6] > 0 ? kStaticChunked : kStatic;
-  return call_original<kName>(arguments);
+  const auto begin = static_cast<Index>(arguments[3]);
+  const int64_t increment = static_cast<std::make_signed_t<Index>>(arguments[5]);
+  const uint64_t iteration_count = count_iterations(
+      begin, static_cast<Index>(arguments[4]), increment, increment > 0, /*is_inclusive=*/true);
+  begin_static_loop(kSchedules[kind - kDynamic],
+                    {static_cast<uint64_t>(begin), static_cast<uint64_t>(increment),
+                     iteration_count, static_cast<std::make_unsigned_t<Index>>(arguments[6])});
+  return 0;
 }
 
+// The arguments are the location, the thread, and the addresses for whether the chunk is the last
+// one, and for its first index, last index and increment. The first and the last may be null.
 template <FunctionName kName, class Index>
-void add_dispatch_wrapper(RuntimeWrappers& wrappers) {
-  wrappers.add_handler<kName, wrap_dispatch_start<kName, Index>>();
+long wrap_dispatch_next(RuntimeArguments arguments) {
+  if (!is_in_static_loop()) return call_original<kName>(arguments);
+  const std::optional<LoopChunk> chunk = take_loop_chunk();
+  if (!chunk) return 0;
+  if (arguments[2] != 0) *reinterpret_cast<int32_t*>(arguments[2]) = chunk->is_last ? 1 : 0;
+  *reinterpret_cast<Index*>(arguments[3]) = static_cast<Index>(chunk->first_index);
+  *reinterpret_cast<Index*>(arguments[4]) = static_cast<Index>(chunk->last_index);
+  if (arguments[5] != 0)
+    *reinterpret_cast<Index*>(arguments[5]) = static_cast<Index>(chunk->increment);
+  return 1;
+}
+
+template <FunctionName kStartName, FunctionName kNextName, class Index>
+void add_dispatch_wrappers(RuntimeWrappers& wrappers) {
+  wrappers.add_handler<kStartName, wrap_dispatch_start<kStartName, Index>>();
+  wrappers.add_handler<kNextName, wrap_dispatch_next<kNextName, Index>>();
 }
 
 }  // namespace
@@ -113,10 +130,10 @@ void add_llvm_wrappers(RuntimeWrappers& wrappers) {
   wrappers.add_handler<"__kmpc_end_reduce", wrap_reduction_end<"__kmpc_end_reduce", true>>();
   wrappers.add_handler<"__kmpc_end_reduce_nowait",
                        wrap_reduction_end<"__kmpc_end_reduce_nowait", false>>();
-  add_dispatch_wrapper<"__kmpc_dispatch_init_4", int32_t>(wrappers);
-  add_dispatch_wrapper<"__kmpc_dispatch_init_4u", int32_t>(wrappers);
-  add_dispatch_wrapper<"__kmpc_dispatch_init_8", int64_t>(wrappers);
-  add_dispatch_wrapper<"__kmpc_dispatch_init_8u", int64_t>(wrappers);
+  add_dispatch_wrappers<"__kmpc_dispatch_init_4", "__kmpc_dispatch_next_4", int32_t>(wrappers);
+  add_dispatch_wrappers<"__kmpc_dispatch_init_4u", "__kmpc_dispatch_next_4u", uint32_t>(wrappers);
+  add_dispatch_wrappers<"__kmpc_dispatch_init_8", "__kmpc_dispatch_next_8", int64_t>(wrappers);
+  add_dispatch_wrappers<"__kmpc_dispatch_init_8u", "__kmpc_dispatch_next_8u", uint64_t>(wrappers);
 }
 
 }  // namespace tidemark

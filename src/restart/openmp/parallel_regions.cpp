@@ -210,6 +210,8 @@ bool is_in_outermost_region() {
   return role.index >= 0 && role.nesting_depth == 0 && query_runtime<"omp_get_level">() == 1;
 }
 
+int get_nesting_depth() { return role.nesting_depth; }
+
 bool begin_fixed_work_share() {
   if (!is_in_outermost_region()) return false;
   return role.is_work_share_fixed = begin_work_share(++role.work_share_count);

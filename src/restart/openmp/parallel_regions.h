@@ -45,6 +45,8 @@ class RegionScope {
 bool is_in_outermost_region();
 // Requires that.
 long run_barrier(RuntimeHandler barrier, const RuntimeArguments& arguments);
+// The number of the calling thread's RegionScope objects, other than that region's.
+int get_nesting_depth();
 
 // Precedes a `single` block, or a loop with a dynamic schedule. Returns false if the runtime must
 // select the threads, as outside that region.
