@@ -27,6 +27,25 @@ class LoadedObject {
   std::span<const Elf64_Phdr> get_segments() const { return segments_; }
   bool contains_address(uintptr_t address) const { return find_segment(PT_LOAD, address); }
 
+  // Whether one loaded segment has all bytes from `begin` to the exclusive `end`.
+  bool is_in_one_segment(const void* begin, const void* end) const {
+    const Elf64_Phdr* const segment = find_segment(PT_LOAD, reinterpret_cast<uintptr_t>(begin));
+    return segment != nullptr &&
+           segment == find_segment(PT_LOAD, reinterpret_cast<uintptr_t>(end) - 1);
+  }
+
+  // Returns 0 if the object has no such entry.
+  uintptr_t get_dynamic_value(Elf64_Sxword tag) const {
+    for (const Elf64_Phdr& segment : segments_) {
+      if (segment.p_type != PT_DYNAMIC) continue;
+      for (auto* entry = reinterpret_cast<const Elf64_Dyn*>(base_ + segment.p_vaddr);
+           entry->d_tag != DT_NULL; ++entry) {
+        if (entry->d_tag == tag) return entry->d_un.d_val;
+      }
+    }
+    return 0;
+  }
+
   // The exported definitions of the function `name`, one per symbol version.
   std::vector<Elf64_Sym*> find_definitions(const char* name) const {
     const auto* header = get_table<const uint32_t>(DT_GNU_HASH);
@@ -132,18 +151,6 @@ class LoadedObject {
       }
     }
     return nullptr;
-  }
-
-  // Returns 0 if the object has no such entry.
-  uintptr_t get_dynamic_value(Elf64_Sxword tag) const {
-    for (const Elf64_Phdr& segment : segments_) {
-      if (segment.p_type != PT_DYNAMIC) continue;
-      for (auto* entry = reinterpret_cast<const Elf64_Dyn*>(base_ + segment.p_vaddr);
-           entry->d_tag != DT_NULL; ++entry) {
-        if (entry->d_tag == tag) return entry->d_un.d_val;
-      }
-    }
-    return 0;
   }
 
   template <class Entry>

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/checkpoint_causes.h"
+
 namespace tidemark {
 namespace {
 
@@ -54,6 +56,11 @@ void ReplayService::offer_checkpoint(Rank rank, const CheckpointRequest& request
   statistics_.pause_seconds += pause_seconds;
   statistics_.max_pause_seconds = std::max(statistics_.max_pause_seconds, pause_seconds);
   unprotected_ranks_.erase(rank);
+  if (request.cause.starts_with(kUnorderedThreadsPrefix) &&
+      unordered_causes_.insert(request.cause).second) {
+    spdlog::warn("the sums of rank {} can differ between runs, because {}", to_index(rank),
+                 request.cause);
+  }
   offers_[rank] = {request, std::move(file)};
 }
 

@@ -91,6 +91,8 @@ class ReplayService final : public ReplayHost {
   std::vector<std::function<void()>> tick_callbacks_;
   std::map<Rank, std::set<std::string>> logged_reasons_;
   std::set<Rank> unprotected_ranks_;
+  // Those of which this node has warned.
+  std::set<std::string> unordered_causes_;
 };
 
 }  // namespace tidemark

@@ -58,6 +58,7 @@ unsigned get_passed_audit_count() { return 0; }
 void record_passed_audit() {}
 void require_region_checkpoint() {}
 void record_failed_audit() {}
+bool handle_atomic_trap(const siginfo_t&, void*) { return false; }
 bool handle_parking_signal(const siginfo_t&) { return false; }
 bool is_commit_checkpoint_required() { return false; }
 std::optional<std::string> get_commit_checkpoint_reason() { return std::nullopt; }

@@ -4,6 +4,8 @@
 #include <atomic>
 #include <utility>
 
+#include "restart/log/job_wait.h"
+
 namespace tidemark {
 
 // The number of LibraryScope objects of the calling thread.
@@ -18,6 +20,9 @@ class LibraryScope {
   LibraryScope(const LibraryScope&) = delete;
   LibraryScope& operator=(const LibraryScope&) = delete;
   ~LibraryScope() { --library_depth; }
+
+ private:
+  JobWaitScope wait_;
 };
 
 // The number of threads in the fault handler. A library thread can end their waits.

@@ -127,6 +127,8 @@ class RecordingScope {
     is_recorded_thread = is_recorded;
     std::atomic_signal_fence(std::memory_order_seq_cst);
   }
+
+  JobWaitScope wait_;
 };
 
 inline bool is_application_code() { return library_depth == 0 && !is_library_thread(); }

@@ -36,7 +36,27 @@ std::vector<Code> list_functions(const LoadedObject& object) {
   return functions;
 }
 
-// Searches for a LOCK prefix, operand-size and REX prefixes, and either opcode.
+// Adds the code without frame descriptions, as from -fno-asynchronous-unwind-tables. The function
+// of DT_FINI follows all of it, whereas the executable segment may continue with data.
+std::vector<Code> list_code_ranges(const LoadedObject& object) {
+  const uintptr_t end_offset = object.get_dynamic_value(DT_FINI);
+  const auto* const code_end = reinterpret_cast<const uint8_t*>(object.get_base() + end_offset);
+  const std::vector<Code> functions = list_functions(object);
+  std::vector<Code> ranges;
+  for (size_t index = 0; index < functions.size(); ++index) {
+    ranges.push_back(functions[index]);
+    const uint8_t* const gap_begin = std::to_address(functions[index].end());
+    const uint8_t* const gap_end =
+        index + 1 < functions.size() ? std::min(functions[index + 1].data(), code_end) : code_end;
+    if (gap_begin >= gap_end || !object.is_in_one_segment(gap_begin, gap_end)) continue;
+    // Zeros pad the start of a section.
+    ranges.emplace_back(std::find_if(gap_begin, gap_end, [](uint8_t byte) { return byte != 0; }),
+                        gap_end);
+  }
+  return ranges;
+}
+
+// Searches for a LOCK prefix, operand-size and REX prefixes, and one of the opcodes.
 bool may_contain_site(Code code) {
   const auto get_byte = [&](size_t index) { return index < code.size() ? code[index] : 0; };
   for (size_t index = 0; index < code.size(); ++index) {
@@ -45,7 +65,8 @@ bool may_contain_site(Code code) {
     while (get_byte(opcode_index) == 0x66 || (get_byte(opcode_index) & 0xf0) == 0x40)
       ++opcode_index;
     const int opcode = get_byte(opcode_index + 1) & 0xfe;
-    if (get_byte(opcode_index) == 0x0f && (opcode == 0xb0 || opcode == 0xc0)) return true;
+    if (get_byte(opcode_index) == 0x0f && (opcode == 0xb0 || opcode == 0xc0 || opcode == 0xc6))
+      return true;
   }
   return false;
 }
@@ -53,7 +74,7 @@ bool may_contain_site(Code code) {
 }  // namespace
 
 std::vector<AtomicSite> find_atomic_sites(const LoadedObject& object, const char* decoder_path) {
-  std::vector<Code> functions = list_functions(object);
+  std::vector<Code> functions = list_code_ranges(object);
   std::erase_if(functions, [](Code code) { return !may_contain_site(code); });
   if (functions.empty()) return {};
   const std::unique_ptr<void, int (*)(void*)> plugin(::dlopen(decoder_path, RTLD_NOW), ::dlclose);

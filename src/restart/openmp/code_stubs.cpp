@@ -1,7 +1,7 @@
 #include "restart/openmp/code_stubs.h"
 
-#include <fmt/format.h>
 #include <sys/mman.h>
+#include <ucontext.h>
 
 #include <algorithm>
 #include <cstring>
@@ -12,6 +12,7 @@
 #include "common/check.h"
 #include "common/pages.h"
 #include "restart/image/process_image.h"
+#include "restart/openmp/interface.h"
 #include "restart/openmp/turn_order.h"
 #include "restart/system/raw_system_call.h"
 
@@ -21,6 +22,8 @@ namespace {
 constexpr size_t kStubSize = 128;
 constexpr unsigned kJumpSize = 5;
 constexpr uint8_t kJumpOpcode = 0xe9;
+// HLT, which raises SIGSEGV.
+constexpr uint8_t kTrapOpcode = 0xf4;
 // The prefix of the segment CS, which a jump ignores.
 constexpr uint8_t kPaddingPrefix = 0x2e;
 constexpr unsigned kMaxPaddingSize = 2;
@@ -31,6 +34,9 @@ constexpr intptr_t kMaxJumpDistance = INT32_MAX - kPageSize;
 constexpr intptr_t kMinAddress = 1 << 16;
 constexpr uintptr_t kMaxMappingAttemptCount = 256;
 constexpr std::chrono::seconds kSuspensionTimeout{2};
+
+// The stub of each site that has a trap instead of a jump. Never destroyed.
+constinit const std::map<uintptr_t, uintptr_t>* active_traps = nullptr;
 
 // Appends instructions to a stub. The addresses of called functions fill the stub from its end.
 class StubWriter {
@@ -71,9 +77,14 @@ class StubWriter {
     std::memcpy(&displacement, site.address + offset, sizeof displacement);
     append_displacement(site.address + site.size + displacement);
   }
-  void append_jump(const uint8_t* target) {
+  void append_jump(const uint8_t* target, bool is_near) {
+    if (!is_near) return append_indirect_jump(target);
     append_value(kJumpOpcode);
     append_displacement(target);
+  }
+  void append_indirect_jump(const void* target) {
+    append_bytes({0xff, 0x25});  // jmp *OPERAND(%rip)
+    append_indirect_operand(target);
   }
   // The call preserves the 128 bytes below the stack pointer, which a leaf function may use.
   void append_call(void (*trampoline)()) {
@@ -176,19 +187,31 @@ uintptr_t CodeStubs::write_jump_to_new_stub(const AtomicSite& site) {
     }
     return stub;
   }
-  throw std::runtime_error(
-      fmt::format("no address is free for the stub of the instruction at {:#x}", address));
+  return 0;
+}
+
+uintptr_t CodeStubs::allocate_distant_stub() {
+  const uintptr_t stub = allocate_stub({0, UINTPTR_MAX});
+  if (stub == 0) throw std::runtime_error("no memory is free for a stub");
+  return stub;
+}
+
+uintptr_t CodeStubs::write_trap_to_new_stub(const AtomicSite& site) {
+  const auto address = reinterpret_cast<uintptr_t>(site.address);
+  patches_[address] = kTrapOpcode;
+  return traps_[address] = allocate_distant_stub();
 }
 
 void CodeStubs::add_atomic_stub(const AtomicSite& site) {
   const uint8_t* const successor = site.address + site.size;
-  StubWriter writer(write_jump_to_new_stub(site));
+  const uintptr_t near_stub = write_jump_to_new_stub(site);
+  StubWriter writer(near_stub != 0 ? near_stub : write_trap_to_new_stub(site));
   writer.append_bytes({0x64, 0x80, 0x3c, 0x25});  // cmpb $0, %fs:OFFSET
   writer.append_value(get_turn_flag_offset());
   writer.append_bytes({0});
   uint8_t* const ordered_branch = writer.begin_branch();
   writer.append_site_instruction(site);
-  writer.append_jump(successor);
+  writer.append_jump(successor, near_stub != 0);
 
   writer.finish_branch(ordered_branch);
   writer.append_call(tidemark_wait_for_turn_trampoline);
@@ -197,19 +220,17 @@ void CodeStubs::add_atomic_stub(const AtomicSite& site) {
   uint8_t* const failure_branch = site.is_compare_exchange ? writer.begin_branch() : nullptr;
   writer.append_call(tidemark_pass_turn_trampoline);
   if (failure_branch != nullptr) writer.finish_branch(failure_branch);
-  writer.append_jump(successor);
+  writer.append_jump(successor, near_stub != 0);
 }
 
 void* CodeStubs::add_unordered_stub(const void* function, const char* cause) {
-  const uintptr_t stub = allocate_stub({0, UINTPTR_MAX});
-  if (stub == 0) throw std::runtime_error("no memory is free for a stub");
+  const uintptr_t stub = allocate_distant_stub();
   StubWriter writer(stub);
   // R11 carries no argument.
   writer.append_bytes({0x49, 0xbb});  // movabs $CAUSE, %r11
   writer.append_value(cause);
   writer.append_call(tidemark_abandon_order_trampoline);
-  writer.append_bytes({0xff, 0x25});  // jmp *OPERAND(%rip)
-  writer.append_indirect_operand(function);
+  writer.append_indirect_jump(function);
   return reinterpret_cast<void*>(stub);
 }
 
@@ -235,10 +256,21 @@ void CodeStubs::activate_stubs() {
     check_protection_change(call_kernel(SYS_mprotect, page, kPageSize, PROT_READ | PROT_EXEC));
   }
   if (patches_.empty()) return;
+  active_traps = new std::map(traps_);
   if (const auto reason = suspend_threads(kSuspensionTimeout)) throw std::runtime_error(*reason);
   const long result = write_patches();
   resume_threads();
   check_protection_change(result);
+}
+
+bool handle_atomic_trap(const siginfo_t& info, void* context) {
+  if (info.si_signo != SIGSEGV || info.si_code != SI_KERNEL || active_traps == nullptr)
+    return false;
+  greg_t& address = static_cast<ucontext_t*>(context)->uc_mcontext.gregs[REG_RIP];
+  const auto trap = active_traps->find(address);
+  if (trap == active_traps->end()) return false;
+  address = static_cast<greg_t>(trap->second);
+  return true;
 }
 
 }  // namespace tidemark

@@ -24,7 +24,11 @@ class CodeStubs {
  private:
   // Returns the address of an unused stub that begins in `range`, or 0.
   uintptr_t allocate_stub(AddressRange range);
+  uintptr_t allocate_distant_stub();
+  // Returns 0 if no address that a jump could reach is free.
   uintptr_t write_jump_to_new_stub(const AtomicSite& site);
+  // Each execution of that site then costs a signal.
+  uintptr_t write_trap_to_new_stub(const AtomicSite& site);
   uint8_t get_patched_byte(uintptr_t address) const;
   long write_patches() const;
 
@@ -32,6 +36,8 @@ class CodeStubs {
   std::map<uintptr_t, size_t> page_sizes_;
   // The bytes that activate_stubs() writes into the program.
   std::map<uintptr_t, uint8_t> patches_;
+  // The stub of each site with a trap.
+  std::map<uintptr_t, uintptr_t> traps_;
 };
 
 }  // namespace tidemark

@@ -1,5 +1,4 @@
 #include <fmt/format.h>
-#include <pthread.h>
 
 #include "interpose/loaded_object.h"
 #include "restart/log/log_state.h"
@@ -17,28 +16,6 @@ namespace {
 // The dynamic linker substitutes the directory of this library.
 constexpr const char* kDecoderPath = "$ORIGIN/tidemark/decoder.so";
 
-// The number of mutexes that the calling thread holds as critical sections.
-[[gnu::tls_model("initial-exec")]] constinit thread_local int ordered_mutex_count = 0;
-
-// The mutexes of other objects, such as an allocator's, are taken a varying number of times.
-int wrap_mutex_lock(pthread_mutex_t* mutex) {
-  if (needs_turn && library_depth == 0 &&
-      (ordered_mutex_count != 0 || is_patched_code(__builtin_return_address(0)))) {
-    ++ordered_mutex_count;
-    begin_critical_section();
-  }
-  return ::pthread_mutex_lock(mutex);
-}
-
-int wrap_mutex_unlock(pthread_mutex_t* mutex) {
-  const int result = ::pthread_mutex_unlock(mutex);
-  if (ordered_mutex_count != 0 && library_depth == 0) {
-    --ordered_mutex_count;
-    end_critical_section();
-  }
-  return result;
-}
-
 // The result is never freed.
 const char* store_text(const std::string& text) { return (new std::string(text))->c_str(); }
 
@@ -49,8 +26,7 @@ void add_supported_wrappers(RuntimeWrappers& wrappers) {
   add_lock_wrappers<"omp_set_lock_", "omp_unset_lock_">(wrappers);
   add_lock_wrappers<"omp_set_nest_lock", "omp_unset_nest_lock">(wrappers);
   add_lock_wrappers<"omp_set_nest_lock_", "omp_unset_nest_lock_">(wrappers);
-  wrappers.add_wrapper({"pthread_mutex_lock", wrap_mutex_lock});
-  wrappers.add_wrapper({"pthread_mutex_unlock", wrap_mutex_unlock});
+  add_library_wrappers(wrappers);
 }
 
 AddressRange get_address_range(const LoadedObject& object) {

@@ -23,6 +23,9 @@ void record_passed_audit();
 void require_region_checkpoint();
 // From now on each interval with such a region needs a commit checkpoint.
 void record_failed_audit();
+// Part of the SIGSEGV handler. Returns whether a patched atomic instruction has raised the signal,
+// whose thread then continues in its stub.
+bool handle_atomic_trap(const siginfo_t& info, void* context);
 // Part of the handler of kSuspendSignal. Returns false if the signal has another purpose.
 bool handle_parking_signal(const siginfo_t& info);
 

@@ -3,6 +3,7 @@
 #include <climits>
 #include <utility>
 
+#include "common/checkpoint_causes.h"
 #include "restart/image/process_image.h"
 #include "restart/image/thread_state.h"
 #include "restart/log/log_state.h"
@@ -129,7 +130,13 @@ void wait_for_live_team() {
     pool.remaining_skip_count = pool.next_skip_count = 0;
     return;
   }
-  abandon_order("a thread computed during a synchronization function");
+  // A late thread keeps its turns, because a pause or a busy host can make any thread late.
+  if (is_awaited_by_team()) {
+    abandon_order("a thread needed its turn during a synchronization function");
+  } else {
+    require_commit_checkpoint(
+        FixedMessage("an OpenMP thread computed during a synchronization function"));
+  }
   if (may_wait) {
     pool.remaining_skip_count = pool.next_skip_count;
     pool.next_skip_count = std::min(2 * pool.next_skip_count + 1, kMaxSkippedWaitCount);
@@ -151,7 +158,7 @@ void park_pool() {
 
 void report_pool_events() {
   if (const char* cause = take_disorder_cause()) {
-    require_commit_checkpoint(FixedMessage("its OpenMP threads have no fixed order: {}", cause));
+    require_commit_checkpoint(FixedMessage("{}{}", kUnorderedThreadsPrefix, cause));
   }
   if (!pool.has_activity) return;
   if (pool.has_failed_audit) require_region_checkpoint();

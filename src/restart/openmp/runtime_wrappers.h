@@ -9,5 +9,7 @@ namespace tidemark {
 void add_gnu_wrappers(RuntimeWrappers& wrappers);
 // __kmpc_*, which Clang calls.
 void add_llvm_wrappers(RuntimeWrappers& wrappers);
+// The synchronization of the C library, the C++ runtime and libatomic.
+void add_library_wrappers(RuntimeWrappers& wrappers);
 
 }  // namespace tidemark

@@ -33,6 +33,10 @@ struct alignas(64) MemberClock {
   // A futex.
   std::atomic<uint32_t> wake_count;
   std::atomic<int> waiter_count;
+  // The time for which a thread has last begun to sleep.
+  std::atomic<uint64_t> awaited_time;
+  // See job_wait.h.
+  std::atomic<uint64_t> job_wait_start;
 };
 
 struct alignas(64) Disorder {
@@ -49,6 +53,7 @@ struct Member {
   int index = 0;
   int team_size = 0;
   int lock_depth = 0;
+  int suspension_depth = 0;
 };
 
 constinit std::array<MemberClock, kMaxTeamSize> clocks{};
@@ -71,7 +76,39 @@ void publish_operation_count(uint32_t count) {
   wake_waiters(clocks[member.index]);
 }
 
-// Returns false after a timeout. A wait for a page does not count, because it may span a recovery.
+// Whether a thread of the team has been inside one JobWaitScope since `job_wait_time` was `time`. A
+// thread that polls leaves each of its scopes soon.
+bool has_job_wait_since(uint64_t time) {
+  for (int index = 0; index < member.team_size; ++index) {
+    const uint64_t start = clocks[index].job_wait_start;
+    if (start != 0 && start <= time) return true;
+  }
+  return false;
+}
+
+int64_t read_time_ns() {
+  timespec time{};
+  call_kernel(SYS_clock_gettime, CLOCK_MONOTONIC, &time);
+  return time.tv_sec * 1'000'000'000 + time.tv_nsec;
+}
+
+// Sleeps for at most kSleepTimeMs, however many signals arrive. It has no absolute deadline,
+// because a restore changes the clock's origin.
+void sleep_while(MemberClock& clock, const auto& must_wait) {
+  ++clock.waiter_count;
+  for (timespec remaining{0, kSleepTimeMs * 1'000'000L}; remaining.tv_nsec > 0;) {
+    const uint32_t wake_count = clock.wake_count;
+    if (!must_wait()) break;
+    const int64_t start_ns = read_time_ns();
+    call_kernel(SYS_futex, &clock.wake_count, FUTEX_WAIT_PRIVATE, wake_count, &remaining);
+    if (const int64_t duration_ns = read_time_ns() - start_ns; duration_ns > 0)
+      remaining.tv_nsec -= duration_ns;
+  }
+  --clock.waiter_count;
+}
+
+// Returns false after a timeout. A wait for a page or for the job does not count, because it may
+// span a recovery, and a pause of the process counts as one sleep.
 bool wait_for_logical_time(MemberClock& clock, uint64_t time, unsigned timeout_ms) {
   // Thread 0 runs the `single` blocks of an unordered phase too, so that their calls are logged.
   const auto must_wait = [&] {
@@ -80,14 +117,12 @@ bool wait_for_logical_time(MemberClock& clock, uint64_t time, unsigned timeout_m
   for (unsigned count = 0; count < kSpinCount && must_wait(); ++count) __builtin_ia32_pause();
   for (unsigned elapsed_ms = 0; must_wait();) {
     if (elapsed_ms >= timeout_ms) return false;
-    const timespec sleep_time{0, kSleepTimeMs * 1'000'000L};
-    ++clock.waiter_count;
-    const uint32_t wake_count = clock.wake_count;
-    const bool has_slept =
-        must_wait() && call_kernel(SYS_futex, &clock.wake_count, FUTEX_WAIT_PRIVATE, wake_count,
-                                   &sleep_time) == -ETIMEDOUT;
-    --clock.waiter_count;
-    if (has_slept && faulting_thread_count == 0) elapsed_ms += kSleepTimeMs;
+    clock.awaited_time = time;
+    const uint64_t start_time = job_wait_time++;
+    sleep_while(clock, must_wait);
+    // Inside the library, the caller has such a wait itself.
+    if (faulting_thread_count == 0 && (library_depth != 0 || !has_job_wait_since(start_time)))
+      elapsed_ms += kSleepTimeMs;
   }
   return true;
 }
@@ -164,10 +199,13 @@ bool is_phase_ordered() { return member.phase >= disorder.first_ordered_phase; }
 void begin_phase(uint64_t phase, int thread_index, int team_size) {
   member = {.phase = phase, .index = thread_index, .team_size = team_size};
   needs_turn = team_size > 1;
+  job_wait_start = &clocks[thread_index].job_wait_start;
 }
 
 bool finish_phase() {
   needs_turn = false;
+  end_job_wait();
+  job_wait_start = nullptr;
   if (member.team_size == 1) return true;
   const bool is_ordered = is_phase_ordered();
   if (!is_ordered) disorder.is_unreported = true;
@@ -185,16 +223,35 @@ bool wait_for_team(unsigned timeout_ms) {
   return is_phase_ordered();
 }
 
+bool is_awaited_by_team() {
+  const auto is_awaited = [](const MemberClock& clock) {
+    return clock.awaited_time > clock.logical_time;
+  };
+  return is_awaited(clocks[member.index]) || is_awaited(work_share_clock);
+}
+
 void begin_critical_section() {
   wait_for_turn();
   ++member.lock_depth;
 }
 
-void end_critical_section() {
-  if (member.lock_depth != 0 && --member.lock_depth == 0) pass_turn();
+void end_critical_section(bool keeps_turn) {
+  if (member.lock_depth != 0 && --member.lock_depth == 0 && !keeps_turn) pass_turn();
 }
 
-void reset_work_shares() { work_share_clock.logical_time &= kTimeoutBit; }
+void suspend_turns() {
+  if (needs_turn || member.suspension_depth != 0) ++member.suspension_depth;
+  needs_turn = false;
+}
+
+void resume_turns() {
+  if (member.suspension_depth != 0 && --member.suspension_depth == 0) needs_turn = true;
+}
+
+void reset_work_shares() {
+  work_share_clock.logical_time &= kTimeoutBit;
+  work_share_clock.awaited_time = 0;
+}
 
 bool begin_work_share(uint64_t work_share_number) {
   if (member.team_size == 1) return true;

@@ -29,11 +29,17 @@ bool finish_phase();
 // Returns whether the other threads have finished the caller's phase within about `timeout_ms`,
 // and that phase is ordered. They then run none of the program's code until the caller finishes it.
 bool wait_for_team(unsigned timeout_ms);
+// For thread 0. Returns whether another thread cannot continue before it does.
+bool is_awaited_by_team();
 
 // These enclose a critical section. Its thread keeps the turn, because a nested operation would
 // otherwise wait for a thread that waits for the lock.
 void begin_critical_section();
-void end_critical_section();
+void end_critical_section(bool keeps_turn = false);
+// These enclose code that only the first thread to reach it runs, while the others wait. Its
+// operations take no turn and are not counted.
+void suspend_turns();
+void resume_turns();
 
 // A *work share* is a `single` block or a loop whose threads the runtime would select at run time.
 // The first precedes each outermost region. The second precedes each of its work shares, and

@@ -28,6 +28,9 @@ bool is_restarting(const Call* call, const void* context) {
 
 ExecutionScope::ExecutionScope(const Call& call) {
   executing_call = &call;
+  // Another thread may hold the lock, or the other end of a FIFO, a pipe or a socket.
+  if (call.effect == Effect::lock || call.effect == Effect::open || !is_log_active())
+    end_job_wait();
   if (allows_nested_records(&call)) unblock_deferred_signals();
 }
 

@@ -5,6 +5,7 @@
 #include <set>
 #include <vector>
 
+#include "common/checkpoint_causes.h"
 #include "restart/log/log_state.h"
 #include "restart/log/wakeup_deferral.h"
 #include "restart/openmp/interface.h"
@@ -133,7 +134,7 @@ std::multiset<std::string> get_blocking_calls() {
 FixedMessage describe_thread_activity() {
   const char* error = get_installation_error();
   return error == nullptr ? FixedMessage("a second thread of the program has run")
-                          : FixedMessage("its OpenMP threads have no fixed order: {}", error);
+                          : FixedMessage("{}{}", kUnorderedThreadsPrefix, error);
 }
 
 void record_thread_activity() {

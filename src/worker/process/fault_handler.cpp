@@ -110,7 +110,8 @@ bool handle_fault(Fault fault, const stack_t& alternate_stack) {
 }
 
 bool handle_signal(const siginfo_t& info, void* untyped_context) {
-  if (handle_timestamp_fault(info, untyped_context)) return true;
+  if (handle_atomic_trap(info, untyped_context) || handle_timestamp_fault(info, untyped_context))
+    return true;
   const LibraryScope scope;
   auto* context = static_cast<ucontext_t*>(untyped_context);
   const Access access = get_access(*context);

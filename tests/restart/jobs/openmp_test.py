@@ -10,6 +10,7 @@ from restart_jobs import RestartJob
 OPTIONS = "--restart auto --report report.json --summary"
 SUPPORTED_CONSTRUCTS = ["reductions", "schedules", "critical_sections", "uneven_work_shares"]
 FAILED_AUDIT_MESSAGE = "takes a checkpoint at each commit after a parallel region"
+UNORDERED_MESSAGE = "can differ between runs, because its OpenMP threads have no fixed order"
 
 
 def sum_counter(job, name):
@@ -108,8 +109,25 @@ class RegionTest(unittest.TestCase):
     def test_barrier_in_a_single_block_is_replayed(self):
         self.check_replay("constructs_gnu", ["outer_region"])
 
+    def test_loops_keep_their_iterations_and_chunks(self):
+        # LLVM's runtime fails an assertion after a cancelled loop of GCC, also without Tidemark.
+        for program, cancels in (("loops_gnu", "true"), ("loops_llvm", "true"),
+                                 ("loops_mixed", "false")):
+            with self.subTest(program):
+                self.environment = [*RegionTest.environment, f"OMP_CANCELLATION={cancels}"]
+                job = self.start_job(program)
+                self.assertEqual(job.wait_for_exit(), {0}, job.read_messages())
+
+    def test_late_thread_keeps_its_turn_during_a_commit(self):
+        job = self.start_job("constructs_gnu", ["late_turn"])
+        job.wait_for_steps(10)
+        job.crash_node_of_rank(1)
+        job.finish_steps()
+        self.assertNotIn(UNORDERED_MESSAGE, job.read_messages())
+
     def test_tasks_get_checkpoints(self):
-        self.check_fallback("constructs_gnu", ["tasks"], "the program called GOMP_task")
+        self.check_fallback("constructs_gnu", ["tasks"],
+                            f"{UNORDERED_MESSAGE}: the program called GOMP_task")
 
     def test_llvm_tasks_get_checkpoints(self):
         self.check_fallback("constructs_llvm", ["tasks"], "the program called __kmpc_omp_task")

@@ -64,15 +64,16 @@ size_t measure_vector_instruction(Decoder& decoder, const uint8_t* code, size_t 
 }
 
 bool is_atomic_site(const cs_insn& instruction) {
-  return (instruction.id == X86_INS_CMPXCHG || instruction.id == X86_INS_XADD) &&
+  return (instruction.id == X86_INS_CMPXCHG || instruction.id == X86_INS_CMPXCHG16B ||
+          instruction.id == X86_INS_XADD) &&
          instruction.detail->x86.prefix[0] == X86_PREFIX_LOCK;
 }
 
 AtomicSite describe_site(const cs_insn& instruction, const uint8_t* address) {
-  // Neither instruction has an immediate, so a displacement ends it.
+  // None of them has an immediate, so a displacement ends it.
   const bool is_relative = instruction.detail->x86.operands[0].mem.base == X86_REG_RIP;
   return {address, instruction.size, is_relative ? instruction.size - 4U : 0,
-          instruction.id == X86_INS_CMPXCHG};
+          instruction.id != X86_INS_XADD};
 }
 
 }  // namespace
@@ -88,7 +89,8 @@ bool tidemark_decode_function(const uint8_t* code, size_t size, AtomicSiteCallba
       instruction_size = instruction->size;
       if (is_atomic_site(*instruction)) callback(context, describe_site(*instruction, code));
     }
-    if (instruction_size == 0 || instruction_size > size) return false;
+    // Zeros pad the end of a section.
+    if (instruction_size == 0 || instruction_size > size) return size == 1 && *code == 0;
     code += instruction_size;
     size -= instruction_size;
   }

@@ -6,7 +6,7 @@
 
 namespace tidemark {
 
-// A LOCK CMPXCHG or LOCK XADD. Both overwrite all arithmetic flags.
+// A LOCK CMPXCHG, CMPXCHG16B or XADD. Compilers keep no arithmetic flag across these.
 struct AtomicSite {
   const uint8_t* address = nullptr;
   unsigned size = 0;

@@ -314,6 +314,22 @@ static void run_outer_region(void) {
   }
 }
 
+/* In the first steps, thread 1 reaches its turn long after the commit has begun. */
+static void run_late_turn(void) {
+  static int order;
+#pragma omp parallel num_threads(kThreadCount)
+  {
+    const int thread_index = omp_get_thread_num();
+    if (step < 3 && thread_index == 1) usleep(300000);
+#pragma omp critical
+    order = 10 * order + thread_index + 1;
+#pragma omp master
+    require_condition(tdm_wait_barrier() == TDM_OK, "the barrier succeeds");
+  }
+  require_condition(order == 123, "the threads take their turns by number");
+  order = 0;
+}
+
 static const struct {
   const char* name;
   void (*run)(void);
@@ -332,6 +348,7 @@ static const struct {
                    {"race", run_race},
                    {"late_race", run_late_race},
                    {"second_step_wait", wait_in_second_step},
+                   {"late_turn", run_late_turn},
                    {"outer_region", run_outer_region}};
 
 static void run_construct(const char* name) {
