@@ -66,7 +66,7 @@ void HomeMap::add_region(const Region& region) {
     if (!is_charged_by_use(region.name)) charged_page_count_ += region.get_page_count();
   }
   region_blocks_[region.name] = region.first_block;
-  end_block_ = std::max(end_block_, region.get_end_block());
+  reserve_blocks(region.get_end_block());
 }
 
 void HomeMap::place_regions(const RegionPlacement& placement) {

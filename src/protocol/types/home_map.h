@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <optional>
 #include <string>
@@ -92,6 +93,8 @@ class HomeMap {
   std::vector<MovedPageCounts> count_moved_pages() const;
 
   void add_region(const Region& region);
+  // No later region begins below `end_block`.
+  void reserve_blocks(BlockId end_block) { end_block_ = std::max(end_block_, end_block); }
   void place_regions(const RegionPlacement& placement);
   void remove_region(BlockId first_block);
   void move_homes(const HomeTable& moves);
