@@ -22,6 +22,7 @@ enum class ArrivalKind : uint8_t { whole, unmarked, marked };
 class SplitBarrierTracker {
  public:
   // `position` is a result of map_position(). The other functions ignore any other position.
+  // `barrier_count` omits the internal barriers that follow the program's last one.
   void add_position(tdm_position* position, uint64_t barrier_count);
   // Removes the positions at the addresses [begin, end).
   void remove_positions(const void* begin, const void* end);
