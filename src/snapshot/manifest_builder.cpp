@@ -35,6 +35,14 @@ SnapshotProcesses describe_processes(const OwnedDirectory& directory, const Mani
   return processes;
 }
 
+// The coordinator has built `header` at the release, which precedes the ranks' cuts.
+void add_state_of_cuts(SnapshotHeader& header, const ImageSet& images) {
+  std::map<BlockId, Region> regions;
+  for (const Region& region : images.new_regions) regions.emplace(region.first_block, region);
+  for (const auto& [first_block, region] : regions) header.regions.push_back(region);
+  merge_result(header.unverified_result, images.unverified_result);
+}
+
 }  // namespace
 
 Publication begin_publication(NodeId self, const OwnedDirectory& directory, Manifest manifest,
@@ -52,6 +60,7 @@ Publication begin_publication(NodeId self, const OwnedDirectory& directory, Mani
       if (error.empty()) error = json.at("image_error");
     }
   }
+  add_state_of_cuts(manifest.header, images);
   manifest.predecessor_checksum = directory.predecessor_checksum;
   manifest.is_directory_shared = count_remote_parts(directory.path, manifest) == 0;
   if (!error.empty()) images.missing_reason = error;

@@ -41,6 +41,8 @@ void ImageSet::merge_images(const ImageSet& other) {
   images.insert(images.end(), other.images.begin(), other.images.end());
   std::ranges::copy(other.file_states, std::back_inserter(file_states));
   path_uses.insert(other.path_uses.begin(), other.path_uses.end());
+  std::ranges::copy(other.new_regions, std::back_inserter(new_regions));
+  merge_result(unverified_result, other.unverified_result);
   if (missing_reason.empty()) missing_reason = other.missing_reason;
   if (missing_reason.empty() && build_id != other.build_id)
     missing_reason = "the nodes run different builds of Tidemark";

@@ -7,7 +7,9 @@
 #include <set>
 
 #include "common/posix.h"
+#include "protocol/types/home_map.h"
 #include "protocol/types/path_uses.h"
+#include "protocol/types/unverified_result.h"
 #include "protocol/types/worker_messages.h"
 
 namespace tidemark {
@@ -51,7 +53,12 @@ struct ImageSet {
   std::set<PathUse> path_uses;
   // For journals on the hosts' own disks: each node's encoded FileStates, which outlast its disk.
   std::vector<Bytes> file_states;
-  TIDEMARK_FIELDS(images, missing_reason, command, options, build_id, path_uses, file_states)
+  // Ranks have mapped these between the release and their cuts. They have no pages yet.
+  std::vector<Region> new_regions;
+  // That of a rank at its cut.
+  std::optional<UnverifiedResult> unverified_result;
+  TIDEMARK_FIELDS(images, missing_reason, command, options, build_id, path_uses, file_states,
+                  new_regions, unverified_result)
 
   bool is_empty() const { return images.empty() && missing_reason.empty(); }
   void merge_images(const ImageSet& other);

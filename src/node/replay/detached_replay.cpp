@@ -43,8 +43,7 @@ void DetachedReplay::handle_report(ReplayReport report) {
   std::visit(
       Overloaded{[&](ReplayStarted) { channel_->send_reply(Acknowledged{}); },
                  [](ReplayProgress) {}, [](const HostLocalOutput&) {}, [](const HostDependency&) {},
-                 [](ShellCommandStarted) {}, [](ShellCommandEnded) {},
-                 [](const InterruptionEnded&) {},
+                 [](ShellCommandStarted) {}, [](ShellCommandEnded) {}, [](const SnapshotCut&) {},
                  [&](ReplayedPages& replayed) { pages_.push_back(std::move(replayed.image)); },
                  [&](ReplayFailed& failed) { finish_replay(std::move(failed.reason)); },
                  [&](ReplayFinished) { finish_replay({}); }},

@@ -190,6 +190,7 @@ WorkerSupervisor::Handlers NodeRuntime::build_worker_handlers() {
   return {[this](Rank rank, WorkerRequest request) { handle_request(rank, std::move(request)); },
           [this](Rank rank) {
             remove_worker(rank);
+            processes_.get_exporter().handle_exit(rank);
             if (fencing_reason_) return;
             report_path_uses();
             protocol_.handle_worker_exit(rank);
@@ -221,7 +222,7 @@ WorkerSupervisor::Handlers NodeRuntime::build_worker_handlers() {
           std::bind_front(&NodeRuntime::undo_move, this),
           std::bind_front(&NodeProtocol::report_unverified_result, &protocol_),
           std::bind_front(&StatusService::report_wrapper_warning, &status_),
-          std::bind_front(&ImageExporter::handle_interruption_end, &processes_.get_exporter()),
+          std::bind_front(&ImageExporter::handle_cut, &processes_.get_exporter()),
           std::bind_front(&NodeProtocol::handle_replayed_pages, &protocol_)};
 }
 
@@ -262,8 +263,10 @@ std::optional<NodeResult> NodeRuntime::run_event_loop() {
   if (result_) {
     if (fencing_reason_) {
       report_outage_to_workers();
-    } else if (!is_stopped_) {
+    } else if (is_stopped_) {
       // The workers of a stopped job continue in the next one, so their handlers must not run.
+      workers_.kill_process_trees();
+    } else {
       std::atomic<StopScope>& stop_scope = store_.get_node_state().stop_scope;
       if (stop_scope != StopScope::job)
         stop_scope = has_job_result() ? StopScope::job : StopScope::node;
@@ -562,6 +565,7 @@ void NodeRuntime::send_reply(Rank rank, WorkerReply reply) {
   const auto* granted = std::get_if<Granted>(&reply);
   has_reported_loss_ |= granted != nullptr && granted->status == TDM_ERROR_WORKER_LOST;
   workers_.send_reply(rank, reply);
+  processes_.get_exporter().record_reply(rank, reply);
   profiler_.record_reply(rank, reply, Clock::now());
 }
 

@@ -18,82 +18,120 @@ std::string describe_image_options(const NodeOptions& options) {
 }
 
 void ImageExporter::begin_snapshot(uint64_t barrier_count, const UndoDirectory& journal) {
-  snapshot_ = std::make_shared<Snapshot>(Snapshot{barrier_count, journal});
+  snapshot_ = std::make_shared<Snapshot>(
+      Snapshot{barrier_count, journal, protocol_.get_home_map().get_end_block()});
   for (const RankStatus& status : protocol_.get_rank_statuses()) add_rank(status);
 }
 
 void ImageExporter::add_rank(const RankStatus& status) {
   const Rank rank = status.rank;
-  const ShardReplica& replica = protocol_.get_replica(to_shard(rank));
-  const RestartState& restart = replica.get_restart_state();
+  const RestartState& restart = protocol_.get_replica(to_shard(rank)).get_restart_state();
   if (!restart.needs_snapshot_image) return;
-  snapshot_->path_uses.merge(summarize_path_uses(replica.get_record().path_uses));
   Export& entry = snapshot_->exports[rank];
-  entry.source.image = {.rank = rank, .final_streams = restart.streams};
-  entry.has_answer =
-      !restart.takes_checkpoints || status.activity != RankActivity::awaiting_barrier;
-  if (!entry.has_answer) workers_.send_reply(rank, Granted{.is_interruption = true});
-  if (!restart.selected) {
-    entry.source.files = std::make_shared<ReplayFiles>(
-        ReplayFiles{.error = restart.takes_checkpoints ? restart.explain_missing_protection()
-                                                       : "the job has --restart phases"});
-    return;
-  }
-  // A snapshot stores no PageHash, which would bind the replay of a log to the snapshot's pages.
-  if (options_.restart.has_exclusive_pages) {
-    entry.source.files = std::make_shared<ReplayFiles>(ReplayFiles{
-        .error = "it has taken no checkpoint at the barrier, which --exclusive-pages requires"});
-    return;
-  }
-  const ReplayPlan plan = restart.plan_replay(to_shard(rank), replica.get_record().interval);
-  entry.source.image.commit_count = plan.commit_count;
-  entry.source.image.checkpoint_streams = restart.selected->streams;
-  replays_.open_replay_files(
-      plan, [this, rank, weak_snapshot = std::weak_ptr(snapshot_),
-             log_size = restart.get_log_size(*restart.selected)](ReplayFiles files) {
-        if (weak_snapshot.expired() || !snapshot_->exports.contains(rank)) return;
-        Source& source = snapshot_->exports.at(rank).source;
-        files.log_size = log_size;
-        if (!source.files) source.files = std::make_shared<ReplayFiles>(std::move(files));
-        advance_exports();
-      });
+  if (!restart.takes_checkpoints) return omit_image(entry, "the job has --restart phases");
+  if (status.activity == RankActivity::exited) return handle_exit(rank);
+  // record_reply() interrupts a rank that is not live yet.
+  if (status.activity != RankActivity::starting && status.activity != RankActivity::replaying)
+    workers_.send_reply(rank, Granted{.is_interruption = true});
 }
 
-ImageExporter::Export* ImageExporter::find_unanswered_export(Rank rank) {
+ImageExporter::Export* ImageExporter::find_uncut_export(Rank rank) {
   if (!snapshot_) return nullptr;
   const auto entry = snapshot_->exports.find(rank);
-  return entry == snapshot_->exports.end() || entry->second.has_answer ? nullptr : &entry->second;
+  return entry == snapshot_->exports.end() || entry->second.has_cut ? nullptr : &entry->second;
+}
+
+void ImageExporter::record_reply(Rank rank, const WorkerReply& reply) {
+  const auto* granted = std::get_if<Granted>(&reply);
+  const bool is_grant = granted != nullptr && !granted->is_interruption;
+  if (is_grant && held_ranks_.erase(rank) != 0) workers_.send_reply(rank, Acknowledged{});
+  Export* const entry = find_uncut_export(rank);
+  if (entry == nullptr) return;
+  entry->has_grant |= is_grant;
+  if (std::holds_alternative<Initialized>(reply))
+    workers_.send_reply(rank, Granted{.is_interruption = true});
+  if (const auto* mapped = std::get_if<RegionMapped>(&reply);
+      mapped != nullptr && mapped->first_block >= snapshot_->end_block) {
+    if (const Region* region = protocol_.get_home_map().find_region(mapped->first_block))
+      snapshot_->new_regions.emplace(region->first_block, *region);
+  }
 }
 
 void ImageExporter::offer_checkpoint(Rank rank, const CheckpointRequest& request,
                                      const FileDescriptor& file) {
-  Export* const entry = find_unanswered_export(rank);
+  Export* const entry = find_uncut_export(rank);
   if (entry == nullptr) return;
-  entry->candidate = {
-      {.rank = rank, .checkpoint_streams = request.streams, .final_streams = request.streams},
-      std::make_shared<ReplayFiles>(
-          ReplayFiles{.checkpoint = FileDescriptor(::fcntl(file.get(), F_DUPFD_CLOEXEC, 0)),
-                      .checkpoint_size = request.size_bytes})};
+  entry->candidate = {{.rank = rank, .checkpoint_streams = request.streams},
+                      std::make_shared<ReplayFiles>(ReplayFiles{
+                          .checkpoint = FileDescriptor(::fcntl(file.get(), F_DUPFD_CLOEXEC, 0)),
+                          .checkpoint_size = request.size_bytes})};
 }
 
-void ImageExporter::handle_interruption_end(Rank rank, const InterruptionEnded& report,
-                                            const StreamOffsets& streams) {
-  Export* const entry = find_unanswered_export(rank);
-  if (entry == nullptr) return;
-  if (entry->candidate && report.view_size_bytes) {
-    entry->source = std::move(*entry->candidate);
-    entry->source.files->checkpoint_size -= *report.view_size_bytes;
-  } else {
-    entry->source.image.final_streams = streams;
+void ImageExporter::handle_cut(Rank rank, const SnapshotCut& cut, const StreamOffsets& streams) {
+  Export* const entry = find_uncut_export(rank);
+  if (entry == nullptr) return workers_.send_reply(rank, Acknowledged{});
+  if (std::string obstacle = cut.view_size_bytes ? "" : find_log_obstacle(rank);
+      !obstacle.empty()) {
+    omit_image(*entry, std::move(obstacle));
+    // A stop fails without this image, and other ranks may wait for this one until then.
+    return workers_.send_reply(rank, Acknowledged{});
   }
-  remove_worker(rank);
+  entry->has_cut = true;
+  if (std::optional<Source> candidate = std::exchange(entry->candidate, std::nullopt);
+      cut.view_size_bytes) {
+    entry->source = std::move(candidate.value());
+    entry->source.files->checkpoint_size -= *cut.view_size_bytes;
+  } else {
+    open_log_files(rank, entry->source.image);
+  }
+  entry->source.image.final_streams = streams;
+  const CommitRecord& record = protocol_.get_replica(to_shard(rank)).get_record();
+  snapshot_->path_uses.merge(summarize_path_uses(record.path_uses));
+  if (record.unverified_reason)
+    merge_result(snapshot_->unverified_result, UnverifiedResult{rank, *record.unverified_reason});
+  if (entry->has_grant) {
+    workers_.send_reply(rank, Acknowledged{});
+  } else {
+    held_ranks_.insert(rank);
+  }
+  advance_exports();
 }
 
-void ImageExporter::remove_worker(Rank rank) {
-  Export* const entry = find_unanswered_export(rank);
-  if (entry == nullptr) return;
-  entry->has_answer = true;
-  entry->candidate.reset();
+std::string ImageExporter::find_log_obstacle(Rank rank) const {
+  const RestartState& restart = protocol_.get_replica(to_shard(rank)).get_restart_state();
+  if (!restart.selected) return restart.explain_missing_protection();
+  // A snapshot stores no PageHash, which would bind the replay of a log to the snapshot's pages.
+  return options_.restart.has_exclusive_pages
+             ? "it has taken no checkpoint at the barrier, which --exclusive-pages requires"
+             : "";
+}
+
+void ImageExporter::open_log_files(Rank rank, RankImage& image) {
+  const ShardReplica& replica = protocol_.get_replica(to_shard(rank));
+  const RestartState& restart = replica.get_restart_state();
+  const ReplayPlan plan = restart.plan_replay(to_shard(rank), replica.get_record().interval);
+  image = {.rank = rank,
+           .commit_count = plan.commit_count,
+           .checkpoint_streams = restart.selected.value().streams};
+  replays_.open_replay_files(
+      plan, [this, rank, weak_snapshot = std::weak_ptr(snapshot_),
+             log_size = restart.get_log_size(restart.selected.value())](ReplayFiles files) {
+        if (weak_snapshot.expired()) return;
+        files.log_size = log_size;
+        snapshot_->exports.at(rank).source.files = std::make_shared<ReplayFiles>(std::move(files));
+        advance_exports();
+      });
+}
+
+void ImageExporter::handle_exit(Rank rank) {
+  if (Export* const entry = find_uncut_export(rank))
+    omit_image(*entry, "it has exited inside the barrier");
+}
+
+void ImageExporter::omit_image(Export& entry, std::string reason) {
+  entry = {
+      .source = {.files = std::make_shared<ReplayFiles>(ReplayFiles{.error = std::move(reason)})},
+      .has_cut = true};
   // The protocol may be the caller, and must not be reentered.
   disk_thread_.post_task_with_continuation(
       [this] { return std::bind_front(&ImageExporter::advance_exports, this); });
@@ -107,7 +145,7 @@ void ImageExporter::handle_part_written(std::string description) {
 void ImageExporter::advance_exports() {
   if (!snapshot_) return;
   for (auto& [rank, entry] : snapshot_->exports) {
-    if (entry.has_answer && entry.source.files && !std::exchange(entry.is_writing, true))
+    if (entry.source.files && !std::exchange(entry.is_writing, true))
       write_image(rank, entry.source);
   }
   if (!snapshot_->exports.empty() || !snapshot_->part_description) return;
@@ -173,6 +211,9 @@ void ImageExporter::report_part() {
   auto json = nlohmann::json::parse(*snapshot->part_description);
   if (json.is_object() && (!snapshot->images.is_empty() || !snapshot->error.empty())) {
     snapshot->images.path_uses = std::move(snapshot->path_uses);
+    for (auto& [block, region] : snapshot->new_regions)
+      snapshot->images.new_regions.push_back(std::move(region));
+    snapshot->images.unverified_result = std::move(snapshot->unverified_result);
     snapshot->images.command = options_.command;
     snapshot->images.options = describe_image_options(options_);
     json["image_set"] = encode_image_set(snapshot->images);

@@ -10,9 +10,9 @@ namespace tidemark {
 
 // Adds the process images of this node's ranks to its part of a snapshot.
 //
-// The release of the barrier interrupts each rank's wait. A checkpoint that the rank takes there
-// needs neither its shared pages nor a log. Otherwise its image is its selected checkpoint, with
-// the input log up to the release.
+// Each rank makes one SnapshotCut, for which the release of the barrier interrupts its wait. A
+// checkpoint that the rank takes there needs neither its shared pages nor a log. Otherwise its
+// image is its selected checkpoint, with the input log up to the cut.
 class ImageExporter {
  public:
   ImageExporter(asio::io_context& io_context, const NodeOptions& options, NodeProtocol& protocol,
@@ -34,11 +34,13 @@ class ImageExporter {
   void abandon_snapshot() { snapshot_.reset(); }
 
   void offer_checkpoint(Rank rank, const CheckpointRequest& request, const FileDescriptor& file);
-  // The rank has printed `streams`, and continues only after the barrier.
-  void handle_interruption_end(Rank rank, const InterruptionEnded& report,
-                               const StreamOffsets& streams);
-  // The rank's worker will not answer.
-  void remove_worker(Rank rank);
+  // The rank has printed `streams`. It gets its reply once it may leave the barrier.
+  void handle_cut(Rank rank, const SnapshotCut& cut, const StreamOffsets& streams);
+  // Follows each reply of the protocol to a worker.
+  void record_reply(Rank rank, const WorkerReply& reply);
+  // The rank has ended, so it makes no cut. After a failure, the end of the epoch follows instead.
+  void handle_exit(Rank rank);
+  void remove_worker(Rank rank) { held_ranks_.erase(rank); }
 
  private:
   struct Source {
@@ -50,15 +52,22 @@ class ImageExporter {
     Source source;
     // The rank's last checkpoint since the release.
     std::optional<Source> candidate;
-    bool has_answer = false;
+    bool has_cut = false;
+    // The node has sent the barrier's grant.
+    bool has_grant = false;
     bool is_writing = false;
   };
   struct Snapshot {
     uint64_t barrier_count = 0;
     UndoDirectory journal;
+    // That of the HomeMap at the release.
+    BlockId end_block{};
     std::map<Rank, Export> exports;
     ImageSet images;
     std::set<PathUse> path_uses;
+    // See ImageSet for these two.
+    std::map<BlockId, Region> new_regions;
+    std::optional<UnverifiedResult> unverified_result;
     std::optional<std::string> part_description;
     // Why a file could not be written.
     std::string error;
@@ -66,7 +75,11 @@ class ImageExporter {
   };
 
   void add_rank(const RankStatus& status);
-  Export* find_unanswered_export(Rank rank);
+  Export* find_uncut_export(Rank rank);
+  // Returns why the rank has no selected checkpoint and log that can be its image, or "".
+  std::string find_log_obstacle(Rank rank) const;
+  void open_log_files(Rank rank, RankImage& image);
+  void omit_image(Export& entry, std::string reason);
   void advance_exports();
   void write_image(Rank rank, const Source& source);
   // The coordinator describes only the files that it sees itself.
@@ -81,6 +94,8 @@ class ImageExporter {
   const std::shared_ptr<JournalOwnership> ownership_;
   // Callbacks have weak references to it.
   std::shared_ptr<Snapshot> snapshot_;
+  // These wait at their cuts. Their barrier's grant ends that, also in a later epoch.
+  std::set<Rank> held_ranks_;
   DiskThread disk_thread_;
 };
 

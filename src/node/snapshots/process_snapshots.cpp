@@ -31,6 +31,7 @@ ProcessSnapshots::ProcessSnapshots(const DetachedReplay::Context& context,
 void ProcessSnapshots::handle_configuration(const Configuration& configuration) {
   components_.journal_ownership->set_job_id(configuration.job_id);
   components_.node_state.job_id = configuration.job_id;
+  components_.node_state.cut_barrier_count = 0;
   exporter_.abandon_snapshot();
   resumer_.cancel_preparation();
   // The job may have a snapshot from before this node's first epoch.
@@ -42,6 +43,7 @@ void ProcessSnapshots::handle_configuration(const Configuration& configuration) 
 
 void ProcessSnapshots::begin_snapshot(uint64_t barrier_count) {
   ++components_.node_state.snapshot_generation;
+  components_.node_state.cut_barrier_count = barrier_count;
   exporter_.begin_snapshot(barrier_count, components_.snapshots.get_journal());
 }
 

@@ -230,7 +230,8 @@ StreamOffsets WorkerStreams::get_delivered_offsets() const {
   return offsets;
 }
 
-StreamOffsets WorkerStreams::split_incomplete_lines(StreamOffsets offsets) {
+StreamOffsets WorkerStreams::record_checkpoint() {
+  StreamOffsets offsets = get_offsets();
   const auto take_line = [this](OutputPipe& pipe, uint64_t& offset) {
     std::string line = forwarder_.get_deliveries().get_incomplete_line(
         pipe.get_stream(), pipe.get_min_offset(), offset);

@@ -61,9 +61,7 @@ class WorkerStreams {
   // Like get_offsets(), but an output offset is that of the first byte which is not delivered.
   StreamOffsets get_delivered_offsets() const;
   // Like get_offsets(), but with the incomplete lines as bytes, which a replay writes first.
-  StreamOffsets record_checkpoint() { return split_incomplete_lines(get_offsets()); }
-  // Likewise for an earlier result of get_offsets().
-  StreamOffsets split_incomplete_lines(StreamOffsets offsets);
+  StreamOffsets record_checkpoint();
   // For a rank that has finished: has its incomplete lines written, or sends the launcher its end
   // markers. Returns the offsets whose delivery completes that.
   StreamOffsets finish_output();

@@ -186,6 +186,12 @@ void WorkerSupervisor::handle_deferred_events(Rank rank) {
       return handlers_.on_exit(rank);
     }
     auto& requests = worker.deferred_requests;
+    if (requests.empty() && worker.deferred_cut) {
+      if (worker.wrapper->is_busy() || !check_delivery(worker, nullptr)) return;
+      worker.streams->check_output();
+      return handlers_.on_snapshot_cut(rank, *std::exchange(worker.deferred_cut, std::nullopt),
+                                       worker.streams->record_checkpoint());
+    }
     if (requests.empty() || !prepare_request(worker, requests.front())) return;
     WorkerRequest request = std::move(requests.front());
     requests.pop_front();
@@ -268,10 +274,11 @@ void WorkerSupervisor::handle_replay_report(Rank rank, const ReplayReport& repor
           dependency->directory_warning);
     }
   }
-  if (const auto* interruption = std::get_if<InterruptionEnded>(&report)) {
-    if (interruption->view_size_bytes)
-      return handlers_.on_interruption_ended(rank, *interruption, {});
-    worker.interruption_offsets = worker.streams->get_offsets();
+  if (const auto* cut = std::get_if<SnapshotCut>(&report)) {
+    // The offsets must include what tee has not passed on yet.
+    worker.deferred_cut = *cut;
+    if (!cut->view_size_bytes) worker.wrapper->measure_tee_output([](auto) {});
+    return handle_deferred_events(rank);
   }
   if (std::holds_alternative<ShellCommandStarted>(report)) return worker.begin_shell_command();
   if (std::holds_alternative<ShellCommandEnded>(report)) return worker.end_shell_command();
@@ -337,11 +344,6 @@ void WorkerSupervisor::advance_time(ReplayWatchdog::Duration tick) {
     worker.streams->check_output();
     worker.wrapper->check_streams();
     if (worker.streams->has_read_other_input()) return;
-    if (auto& offsets = worker.interruption_offsets;
-        offsets && worker.streams->is_delivered(*offsets) && worker.streams->is_stored(*offsets)) {
-      handlers_.on_interruption_ended(
-          rank, {}, worker.streams->split_incomplete_lines(*std::exchange(offsets, std::nullopt)));
-    }
     if (worker.is_finalized) worker.process->detect_blocked_exit();
     if (!worker.watchdog) continue;
     if (const auto reason = worker.watchdog->advance_time(tick))
@@ -453,14 +455,18 @@ void WorkerSupervisor::record_missing_protection(const std::vector<RankStatus>& 
   }
 }
 
-void WorkerSupervisor::terminate_workers() {
-  if (grace_deadline_) return;
-  grace_deadline_ = std::chrono::steady_clock::now() + kGracePeriod;
+std::vector<pid_t> WorkerSupervisor::list_running_process_ids() {
   std::vector<pid_t> process_ids;
   for (const auto& [rank, worker] : workers_) {
     if (!worker.process->has_exited()) process_ids.push_back(worker.process->get_process_id());
   }
-  signal_process_trees(std::move(process_ids), SIGTERM);
+  return process_ids;
+}
+
+void WorkerSupervisor::terminate_workers() {
+  if (grace_deadline_) return;
+  grace_deadline_ = std::chrono::steady_clock::now() + kGracePeriod;
+  signal_process_trees(list_running_process_ids(), SIGTERM);
   asio::post(io_context_, [this] { handle_deliveries(); });
 }
 

@@ -56,9 +56,8 @@ class WorkerSupervisor {
     std::function<void(Rank, const std::string& reason)> on_unverified_result;
     // See WrapperMonitor::Handlers.
     std::function<void(const std::string& text)> on_wrapper_warning;
-    // The output up to the offsets is delivered.
-    std::function<void(Rank, const InterruptionEnded&, const StreamOffsets&)>
-        on_interruption_ended = [](Rank, const InterruptionEnded&, const StreamOffsets&) {};
+    // The output up to the offsets is delivered, and the worker waits for Acknowledged.
+    std::function<void(Rank, const SnapshotCut&, const StreamOffsets&)> on_snapshot_cut;
     // See NodeProtocol::handle_replayed_pages().
     std::function<void(Rank, std::vector<PageImage>)> on_replayed_pages;
   };
@@ -88,6 +87,8 @@ class WorkerSupervisor {
   // See WorkerStreams::record_missing_protection().
   void record_missing_protection(const std::vector<RankStatus>& statuses);
   void kill_worker(Rank rank) { workers_.erase(rank); }
+  // Sends SIGKILL to the workers and their descendants, so that no wrapper sees its program end.
+  void kill_process_trees() { signal_process_trees(list_running_process_ids(), SIGKILL); }
   void send_reply(Rank rank, const WorkerReply& reply);
   // Reads requests again from the workers whose input backlog has ended.
   void resume_requests();
@@ -186,14 +187,15 @@ class WorkerSupervisor {
     std::deque<WorkerRequest> deferred_requests;
     std::optional<StreamOffsets> awaited_offsets;
     bool is_exit_deferred = false;
-    // An InterruptionEnded without a checkpoint waits until the output up to here is delivered.
-    std::optional<StreamOffsets> interruption_offsets;
+    // It waits like a request.
+    std::optional<SnapshotCut> deferred_cut;
     // Since when an output has been waiting for the backups.
     std::chrono::steady_clock::time_point output_request_time = kNever;
   };
 
   std::unique_ptr<WrapperMonitor> create_wrapper_monitor(Rank rank, const WorkerStart& start);
   uint32_t find_free_slot() const;
+  std::vector<pid_t> list_running_process_ids();
   void handle_replay_report(Rank rank, const ReplayReport& report);
   void warn_of_local_file(Rank rank, const std::string& path);
   bool try_undo_move(Rank rank, const std::string& reason);

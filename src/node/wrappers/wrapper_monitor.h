@@ -51,6 +51,8 @@ class WrapperMonitor {
   // Waits until a wrapper's tee has copied the program's output, and then calls `on_offset` with
   // the size of that output. It is absent without a tee, and after an error.
   void measure_tee_output(std::function<void(std::optional<uint64_t>)> on_offset);
+  // If so, Handlers::on_ready follows.
+  bool is_busy() const { return task_.valid(); }
   // See TeeFile::get_input_name(). It is empty without a tee.
   std::string get_tee_input_name() const { return tee_ ? tee_->get_input_name() : ""; }
   // For a command that has succeeded. Returns whether its filters have finished. Call it

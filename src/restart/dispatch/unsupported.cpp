@@ -82,7 +82,6 @@ void mark_consumed_input() {}
 void configure_undo_journal(const UndoJournalOptions&) {}
 void record_barrier_arrival() {}
 void write_used_paths() {}
-bool has_changed_file_since_arrival() { return false; }
 void mark_future_descendants() {}
 void restore_call_state(std::span<const std::byte>, std::span<const std::byte>, ReplayMode) {}
 bool has_unconsumed_records() { return false; }

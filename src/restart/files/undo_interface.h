@@ -17,15 +17,16 @@ struct UndoJournalOptions {
   bool (*is_node_stopping)() = nullptr;
   // That holds for all nodes; see kAnyDiskId.
   bool (*is_job_ending)() = nullptr;
+  // Makes the rank's SnapshotCut if one is due. Unless `is_urgent`, it must be overdue.
+  void (*cut_snapshot)(bool is_urgent) = nullptr;
 };
 
 // Starts the journal. A restored process calls it again, before its threads run.
 void configure_undo_journal(const UndoJournalOptions& options);
 // Precedes the commit of each arrival at a barrier, also in a replay.
 void record_barrier_arrival();
-// Precedes the end of an interruption, whose checkpoint may have files from inside a split barrier.
+// Precedes a SnapshotCut, whose image may have files from inside a split barrier.
 void write_used_paths();
-bool has_changed_file_since_arrival();
 // An earlier job has read a part of the standard input, so a live read fails the replay.
 void mark_consumed_input();
 

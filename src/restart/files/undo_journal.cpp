@@ -1,5 +1,7 @@
 #include "restart/files/undo_journal.h"
 
+#include <fcntl.h>
+
 #include <cstring>
 #include <mutex>
 
@@ -18,6 +20,15 @@ constexpr int kMaxReleasePollCount = 10'000;
 
 constinit thread_local bool is_inside_journal [[gnu::tls_model("initial-exec")]] = false;
 constinit std::atomic<bool> is_accepting_unlogged_outputs = false;
+
+bool is_blocking_lock_call(const Call& call) {
+  if (call.effect != Effect::lock) return false;
+  if (call.number == SYS_flock) return (call.arguments[1] & (LOCK_UN | LOCK_NB)) == 0;
+  const auto command = static_cast<int>(call.arguments[1]);
+  const auto* lock = reinterpret_cast<const struct flock*>(call.arguments[2]);
+  return (command == F_SETLKW || command == F_OFD_SETLKW) && lock != nullptr &&
+         lock->l_type != F_UNLCK;
+}
 
 // A signal handler that interrupts it must not create another.
 class JournalLock {
@@ -46,14 +57,13 @@ class UndoJournal {
 
   void record_arrival() {
     const JournalLock lock(mutex_);
-    has_changed_file_ = false;
     ++arrival_count_;
   }
   void write_used_paths();
   uint64_t get_arrival_count() const { return arrival_count_; }
-  bool has_changed_file() const { return has_changed_file_; }
 
   bool begin_call(const Call& call);
+  void begin_input(const Call& call);
   void record_created_file(int descriptor) {
     const JournalLock lock(mutex_);
     if (recorder_) recorder_->record_created_file(descriptor);
@@ -78,9 +88,8 @@ class UndoJournal {
   // The value of `*options_.generation` for which `recorder_` is valid.
   uint64_t recorder_generation_ = 0;
   std::atomic<uint64_t> arrival_count_;
-  std::atomic<bool> has_changed_file_ = false;
   // The last arrival after which a change has not awaited the release.
-  uint64_t unordered_arrival_count_ = 0;
+  std::atomic<uint64_t> unordered_arrival_count_ = 0;
   // The generation of the last mark, and the arrival of the last one that preceded its release.
   std::atomic<uint64_t> marked_generation_ = UINT64_MAX;
   std::atomic<uint64_t> marked_arrival_count_ = 0;
@@ -117,10 +126,10 @@ bool UndoJournal::begin_call(const Call& call) {
       get_descriptor_status(call.get_descriptor()).kind != DescriptorKind::file) {
     return false;
   }
-  const JournalLock lock(mutex_);
-  has_changed_file_ = true;
   const bool is_in_barrier = !await_release();
-  if (is_in_barrier && std::exchange(unordered_arrival_count_, arrival_count_) != arrival_count_) {
+  options_.cut_snapshot(/*is_urgent=*/true);
+  const JournalLock lock(mutex_);
+  if (is_in_barrier && unordered_arrival_count_.exchange(arrival_count_) != arrival_count_) {
     write_mark(
         arrival_count_, kUnorderedExtension,
         FixedMessage("the program called {} inside its barrier, before the release", call.name));
@@ -139,6 +148,12 @@ bool UndoJournal::begin_call(const Call& call) {
                    FixedMessage("the program changed {}", path));
   }
   return recorder_->is_creating_file();
+}
+
+void UndoJournal::begin_input(const Call& call) {
+  const bool is_blocking = is_blocking_lock_call(call);
+  if (is_blocking && !log_state.is_detached) await_release();
+  options_.cut_snapshot(/*is_urgent=*/is_blocking);
 }
 
 void UndoJournal::mark_incomplete(const FixedMessage& reason) {
@@ -195,10 +210,6 @@ void write_used_paths() {
   if (undo_journal != nullptr) undo_journal->write_used_paths();
 }
 
-bool has_changed_file_since_arrival() {
-  return undo_journal != nullptr && undo_journal->has_changed_file();
-}
-
 bool begin_undoable_call(const Call& call) {
   if (call.treatment != Treatment::output || !has_undo_journal()) return false;
   if (is_inside_journal || is_inside_library_heap()) {
@@ -211,6 +222,11 @@ bool begin_undoable_call(const Call& call) {
   if (is_recorded_thread) recording_scope.emplace();
   const LibraryScope scope;
   return undo_journal->begin_call(call);
+}
+
+void cut_snapshot_before_input(const Call& call) {
+  if (undo_journal != nullptr && call.treatment == Treatment::input && !is_replaying())
+    undo_journal->begin_input(call);
 }
 
 void record_created_file(int descriptor) { undo_journal->record_created_file(descriptor); }

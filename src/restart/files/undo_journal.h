@@ -12,6 +12,9 @@ namespace tidemark {
 // Returns whether the call creates a file, whose descriptor record_created_file() may then get.
 bool begin_undoable_call(const Call& call);
 void record_created_file(int descriptor);
+// Precedes each logged call of the initial thread. In a stop, the other ranks stay at their cuts,
+// so this one must not wait for their files or file locks before its own.
+void cut_snapshot_before_input(const Call& call);
 // Follows a successful call, live or replayed, on any thread.
 void track_snapshot_paths(const Call& call);
 

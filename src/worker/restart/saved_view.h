@@ -45,8 +45,6 @@ struct ReplayOrigin {
   AwaitedGrant awaited_grant = AwaitedGrant::none;
   uint32_t restart_count = 0;
   PageLogPolicy page_log_policy;
-  // In the process that has saved the checkpoint: the size of `view`, with which its file ends.
-  std::optional<uint64_t> saved_view_size_bytes;
 };
 
 }  // namespace tidemark
