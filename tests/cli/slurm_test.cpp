@@ -49,6 +49,17 @@ TEST(Slurm, LeafSwitchIsTheFailureDomain) {
   EXPECT_EQ(read_step({})->domain_name, "");
 }
 
+TEST(Slurm, SwitchesWithDotsInTheirNamesAreDistinguished) {
+  const auto read_domain = [](const char* address) {
+    return read_step({{"SLURM_TOPOLOGY_ADDR", address},
+                      {"SLURM_TOPOLOGY_ADDR_PATTERN", "switch.switch.node"},
+                      {"SLURMD_NODENAME", "n09.cluster"}})
+        ->domain_name;
+  };
+  EXPECT_EQ(read_domain("spine.leaf.3.n09.cluster"), "spine.leaf.3");
+  EXPECT_EQ(read_domain("spine.leaf3.n09.cluster"), "leaf3");
+}
+
 TEST(Slurm, SeparatesJobsStepsAndRequeuedRuns) {
   const SlurmStep step = read_step({}).value();
   for (const auto& [name, value] : {std::pair{"SLURM_JOB_ID", "43"}, {"SLURM_STEP_ID", "1"}}) {

@@ -96,6 +96,7 @@ int drain_nodes(const DrainOptions& options) {
   const auto [directory, first_reply] = find_job(options.request, body);
   const std::string nodes = first_reply.at("nodes");
   body["first_epoch"] = first_reply.at("epoch");
+  body["job_id"] = first_reply.value("job_id", uint64_t{0});
   const std::chrono::milliseconds timeout(options.request.timeout_ms);
   std::string printed_reason;
   for (Clock::time_point unblocked_time = Clock::now();;) {

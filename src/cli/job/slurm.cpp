@@ -94,10 +94,17 @@ std::string read_domain_name(const VariableReader& read_variable) {
   const char* address = read_variable("SLURM_TOPOLOGY_ADDR");
   const char* pattern = read_variable("SLURM_TOPOLOGY_ADDR_PATTERN");
   if (address == nullptr || pattern == nullptr) return {};
+  const auto switch_count = std::ranges::count(std::string_view(pattern), '.');
+  // If the name of a switch has a dot, only the whole path identifies the leaf.
+  const char* node_name = read_variable("SLURMD_NODENAME");
+  const std::string suffix = fmt::format(".{}", node_name != nullptr ? node_name : "");
+  if (std::string_view path = address; switch_count > 0 && path.ends_with(suffix)) {
+    path.remove_suffix(suffix.size());
+    if (std::ranges::count(path, '.') >= switch_count) return std::string(path);
+  }
   std::istringstream components(address);
   std::string name;
-  for (auto count = std::ranges::count(std::string_view(pattern), '.'); count > 0; --count)
-    std::getline(components, name, '.');
+  for (auto count = switch_count; count > 0; --count) std::getline(components, name, '.');
   return name;
 }
 

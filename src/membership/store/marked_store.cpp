@@ -51,4 +51,11 @@ void MarkedStore::finish_job() {
   std::filesystem::remove(paths_.unfinished, ignored);
 }
 
+void MarkedStore::finish_drain() {
+  const std::scoped_lock lock(mutex_);
+  if (marker_write_.valid()) marker_write_.wait();
+  std::error_code ignored;
+  std::filesystem::remove(paths_.unfinished, ignored);
+}
+
 }  // namespace tidemark

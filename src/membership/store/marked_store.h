@@ -52,6 +52,7 @@ class MarkedStore final : public MembershipStore {
   void resign_leadership() override { store_->resign_leadership(); }
   void announce_exit() override { store_->announce_exit(); }
   void finish_job() override;
+  void finish_drain() override;
   void save_job_end(const RecordedEnd& end) override { store_->save_job_end(end); }
   std::optional<int> find_missed_exit_status() const override {
     return store_->find_missed_exit_status();

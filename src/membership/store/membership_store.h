@@ -58,6 +58,8 @@ class MembershipStore {
   virtual void leave_job() {}
   // Called when this node has learned the result of the job. Thread-safe. Does not throw.
   virtual void finish_job() {}
+  // Called when a drained node exits. It then has no part of the job to lose. Does not throw.
+  virtual void finish_drain() {}
   // Called after finish_job() if the store holds that result. Thread-safe. Does not throw.
   virtual void save_job_end(const RecordedEnd& /*end*/) {}
 

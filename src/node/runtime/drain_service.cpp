@@ -110,11 +110,18 @@ void DrainService::query_snapshot(DrainSnapshot& snapshot) {
     snapshot.send_query(state_.view.record->configuration);
 }
 
-// The signal stays pending until the node has a record.
+// The signal stays pending until the node has a record. A drain that has begun is continued in the
+// same way, because a failure may interrupt it after its command has ended.
 void DrainService::poll_signal() {
-  if (options_.drain_signal_number == 0 || !state_.view.record) return;
-  if (take_reserved_signal(options_.drain_signal_number) && !signal_request_) {
-    signal_request_ = {{options_.node}, state_.view.record->configuration.epoch};
+  if (!state_.view.record) return;
+  const std::optional<membership::WithdrawingNodes>& withdrawing = state_.view.record->withdrawing;
+  const bool has_begun =
+      withdrawing && withdrawing->is_drain() && withdrawing->nodes.contains(options_.node);
+  const bool has_signal =
+      options_.drain_signal_number != 0 && take_reserved_signal(options_.drain_signal_number);
+  if ((has_signal || has_begun) && !signal_request_) {
+    signal_request_ = {has_begun ? withdrawing->nodes : std::set{options_.node},
+                       state_.view.record->configuration.epoch};
     signal_delay_reason_.clear();
   }
   if (!signal_request_) return;
@@ -164,7 +171,11 @@ json DrainService::answer_command(const json& command) {
   if (!state_.view.record) return reply;
   reply["epoch"] = to_index(state_.view.record->configuration.epoch);
   reply["nodes"] = membership::describe_nodes({request.nodes.begin(), request.nodes.end()});
+  reply["job_id"] = state_.view.record->job_id;
   if (!command.contains("first_epoch")) return reply;
+  // The request of an interrupted command outlasts its job.
+  if (command.value("job_id", uint64_t{0}) != state_.view.record->job_id)
+    throw std::invalid_argument("the job has ended, and another one uses its run directory");
   request.first_epoch = command["first_epoch"];
   const DrainAssessment assessment = assess_request(request);
   // A command that has reported a blocked drain as a failure must leave no request behind.

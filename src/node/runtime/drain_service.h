@@ -11,9 +11,10 @@ namespace tidemark {
 // Answers `tidemark drain`, handles --drain-signal, and decides when a drained node exits. It
 // outlives the node's incarnations, because a drain evicts the node while its command still polls.
 //
-// A request has "hosts" and "node_indices", and drains them only if it also has "first_epoch"; see
-// DrainRequest. A reply has "state" and "reason", and once the job has formed "epoch" and "nodes".
-// The command repeats its request, so any node can take over from one that fails.
+// A request has "hosts" and "node_indices", and drains them only if it also has "job_id" and
+// "first_epoch"; see DrainRequest. A reply has "state" and "reason", and once the job has formed
+// "job_id", "epoch" and "nodes". The command repeats its request, so any node can take over from
+// one that fails.
 class DrainService {
  public:
   using Clock = std::chrono::steady_clock;

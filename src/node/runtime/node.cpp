@@ -45,8 +45,10 @@ NodeResult run_incarnations(const NodeOptions& options, const FileDescriptor& li
     std::optional<NodeResult> result = runtime.run_event_loop();
     if (!result || result->exit_status == 0) mark_unfenced_ranks(runtime, mark);
     if (result) {
+      const bool is_drained = drains.is_exit_due();
+      if (is_drained) store->finish_drain();
       // The job or the drain has ended before a barrier could carry the mark to the other nodes.
-      if (mark && (result->exit_status == 0 || drains.is_exit_due())) {
+      if (mark && (result->exit_status == 0 || is_drained)) {
         result->exit_status = 1;
         result->report["unverified"] = result->reason = describe_result(*mark);
       }

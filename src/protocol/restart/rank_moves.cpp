@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "protocol/replication/repeated_effects.h"
+
 namespace tidemark {
 namespace {
 
@@ -99,9 +101,13 @@ MoveReadiness RankMoves::advance_move(Rank rank, Move& move) {
     return MoveReadiness::ready;
   }
   const bool is_unprotected = !restart.get_newest() && !restart.unprotected_reason.empty();
-  // A restartable program that allows no checkpoint at all moves as with --restart phases.
+  // A restartable program that allows no checkpoint at all starts again in main.
   if (!restart.takes_checkpoints ||
       (is_unprotected && record.mode == RankMode::restartable && restart.selected_count == 0)) {
+    if (repeats_effects(record, restart)) {
+      cancel_moves(rank, "it has no checkpoint, and a second start would be unverified");
+      return MoveReadiness::immovable;
+    }
     checkpoints_.release_hold(rank);
     return advance_trial(move, {rank});
   }
