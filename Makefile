@@ -32,7 +32,8 @@ TEST_OPTIONS ?=
 # `make check` lints the files that have changed since the branch left this one.
 BASE_BRANCH ?= main
 
-BUILD_PACKAGES := g++ ccache cmake ninja-build pkgconf libasio-dev libbenchmark-dev libcairo2-dev \
+BUILD_PACKAGES := g++ gcc-12-plugin-dev ccache cmake ninja-build pkgconf \
+  libasio-dev libbenchmark-dev libcairo2-dev \
   libcapstone-dev libcereal-dev libcli11-dev libcurl4-openssl-dev libfmt-dev libgdal-dev libhwy-dev \
   liblz4-dev libjemalloc-dev libspdlog-dev libssl-dev libxxhash-dev nlohmann-json3-dev python3-pip python3-setuptools \
   libprotobuf-c-dev protobuf-c-compiler protobuf-compiler python3-wheel valgrind
@@ -42,7 +43,7 @@ TEST_PACKAGES := $(PACKAGING_PACKAGES) clang etcd-client etcd-server fonts-dejav
   iproute2 libomp-dev \
   libgmock-dev libgtest-dev libhdf5-dev libnetcdf-dev libopenmpi-dev librapidcheck-dev nftables \
   openmpi-bin openssh-client openssh-server openssl procps python3 python3-numpy python3-venv
-FINDING_PACKAGES := bindfs btrfs-progs cpio e2fsprogs fuse3 gdal-bin gdb munge netcdf-bin \
+FINDING_PACKAGES := bindfs btrfs-progs cpio e2fsprogs flang-22 fuse3 gdal-bin gdb munge netcdf-bin \
   python3-fusepy python3-psutil python3-scipy python3-tqdm qemu-system-x86 rsync slurm-client \
   slurmctld slurmd xz-utils
 CONTRACT_PACKAGES := bindfs fuse3 libnetcdff-dev numactl python3-h5py python3-netcdf4 time

@@ -18,9 +18,9 @@ module tidemark_core
   public :: tdm_run_kernel, tdm_kernel
   ! These names are only for the modules of the element types.
   public :: c_associated, c_f_pointer, c_int, c_ptr
-  public :: int8, int16, int32, int64, real32, real64, real128
+  public :: int8, int16, int32, int64, real32, real64, widest_real
   public :: map_elements, max_rank, integer_kind, real_kind, complex_kind, logical_kind
-  public :: quadruple_kind
+  public :: widest_real_kind
 
   integer, parameter, public :: TDM_OK = 0, TDM_OWNER_DIED = 1, TDM_TIMED_OUT = 2
   integer, parameter, public :: TDM_ERROR_INVALID_ARGUMENT = -1, TDM_ERROR_OUT_OF_MEMORY = -2
@@ -33,6 +33,9 @@ module tidemark_core
   ! These are values of tdm_element_kind.
   integer(c_int), parameter :: integer_kind = 0, real_kind = 2, complex_kind = 3, logical_kind = 4
   integer(c_int), parameter :: quadruple_kind = 6
+  ! A compiler without real128, such as Debian's flang, gets C's long double instead.
+  integer, parameter :: widest_real = merge(real128, c_long_double, real128 > 0)
+  integer(c_int), parameter :: widest_real_kind = merge(quadruple_kind, real_kind, real128 > 0)
 
   type, bind(c) :: tdm_array_type
     integer(c_int) :: element_kind
@@ -361,7 +364,7 @@ contains
       convert_real = number
     type is (real(real64))
       convert_real = number
-    type is (real(real128))
+    type is (real(widest_real))
       convert_real = real(number, real64)
     class default
       error stop 'tidemark: '//argument_name//' is not a real of 32, 64 or 128 bits'
@@ -418,8 +421,8 @@ end module
 
 module tidemark_real128
   use tidemark_core
-  implicit real(real128) (a, e)
-  integer(c_int), parameter :: element_kind = quadruple_kind
+  implicit real(widest_real) (a, e)
+  integer(c_int), parameter :: element_kind = widest_real_kind
   include 'array_procedures.inc'
 end module
 
@@ -452,7 +455,7 @@ module tidemark_logical64
 end module
 
 module tidemark_tiled_real32
-  use, intrinsic :: iso_c_binding, only: c_loc
+  use, intrinsic :: iso_c_binding, only: c_loc, c_size_t
   use tidemark_core
   implicit real(real32) (a, e)
   integer(c_int), parameter :: element_kind = real_kind
@@ -460,7 +463,7 @@ module tidemark_tiled_real32
 end module
 
 module tidemark_tiled_real64
-  use, intrinsic :: iso_c_binding, only: c_loc
+  use, intrinsic :: iso_c_binding, only: c_loc, c_size_t
   use tidemark_core
   implicit real(real64) (a, e)
   integer(c_int), parameter :: element_kind = real_kind
@@ -468,7 +471,7 @@ module tidemark_tiled_real64
 end module
 
 module tidemark_tiled_complex32
-  use, intrinsic :: iso_c_binding, only: c_loc
+  use, intrinsic :: iso_c_binding, only: c_loc, c_size_t
   use tidemark_core
   implicit complex(real32) (a, e)
   integer(c_int), parameter :: element_kind = complex_kind
@@ -476,7 +479,7 @@ module tidemark_tiled_complex32
 end module
 
 module tidemark_tiled_complex64
-  use, intrinsic :: iso_c_binding, only: c_loc
+  use, intrinsic :: iso_c_binding, only: c_loc, c_size_t
   use tidemark_core
   implicit complex(real64) (a, e)
   integer(c_int), parameter :: element_kind = complex_kind
@@ -503,7 +506,8 @@ module tidemark
   use tidemark_tiled_complex64
   implicit none(type, external)
   private :: c_associated, c_f_pointer, c_int, c_ptr
-  private :: int8, int16, int32, int64, real32, real64, real128
+  private :: int8, int16, int32, int64, real32, real64, widest_real
   private :: map_elements, max_rank, integer_kind, real_kind, complex_kind, logical_kind
-  private :: quadruple_kind, map_tiled_elements, gather_elements, copy_elements
+  private :: widest_real_kind, map_tiled_elements, gather_elements, copy_elements
+  private :: store_int32_slices, store_int64_slices
 end module

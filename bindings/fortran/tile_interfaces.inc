@@ -1,7 +1,7 @@
 ! The declarations for tiles.inc.
 public :: tdm_declare_tiling, tdm_tile_range, tdm_tile_indices
 ! These names are only for the modules of the element types.
-public :: map_tiled_elements, gather_elements, copy_elements
+public :: map_tiled_elements, gather_elements, copy_elements, store_int32_slices, store_int64_slices
 
 integer, parameter, public :: TDM_COMPACT = 2, TDM_ALLOW_INVALID_OPERATIONS = 4
 integer, parameter, public :: TDM_CHECK_ALL_ACCESSES = 8, TDM_RESERVE_HALO = 16
@@ -27,6 +27,9 @@ type, public :: tdm_tiling
   integer :: dimension_count = 0
 end type
 
+interface tdm_tile_range
+  module procedure describe_logical32_range, describe_logical64_range
+end interface
 interface tdm_tile_indices
   module procedure list_int32_indices, list_int64_indices
 end interface

@@ -1,11 +1,11 @@
 ! The procedures of tiled arrays that are independent of the element type. Indices count from 1.
 
 ! The rank owns the indices `first` to `last`, and reads `halo_width` more on each side.
-type(tdm_tile_dimension) function tdm_tile_range(extent, first, last, halo_width, is_periodic) &
-    result(part)
+type(tdm_tile_dimension) function describe_logical32_range(extent, first, last, halo_width, &
+                                                           is_periodic) result(part)
   class(*), intent(in) :: extent, first, last
   class(*), intent(in), optional :: halo_width
-  logical, intent(in), optional :: is_periodic
+  logical(int32), intent(in), optional :: is_periodic
 
   part%counts%extent = convert_integer(extent, 'extent')
   part%counts%begin = convert_integer(first, 'first') - 1
@@ -13,6 +13,14 @@ type(tdm_tile_dimension) function tdm_tile_range(extent, first, last, halo_width
   if (present(halo_width)) part%counts%halo_width = convert_integer(halo_width, 'halo_width')
   if (part%counts%halo_width < 0) error stop 'tdm_tile_range: halo_width is negative'
   if (present(is_periodic)) part%counts%is_periodic = merge(1, 0, is_periodic)
+end function
+
+type(tdm_tile_dimension) function describe_logical64_range(extent, first, last, halo_width, &
+                                                           is_periodic) result(part)
+  class(*), intent(in) :: extent, first, last
+  class(*), intent(in), optional :: halo_width
+  logical(int64), intent(in) :: is_periodic
+  part = describe_logical32_range(extent, first, last, halo_width, logical(is_periodic, int32))
 end function
 
 type(tdm_tile_dimension) function list_int64_indices(extent, owned, ghosts) result(part)
@@ -86,40 +94,51 @@ subroutine map_tiled_elements(name, tiling, element_kind, element_size, array_ra
   lower = lower + 1
 end subroutine
 
-subroutine gather_elements(array, array_rank, buffer, size_bytes, first, last, step, status)
-  type(c_ptr), intent(in) :: array, buffer
+! Each of the first `array_rank` columns of `slices` becomes a tdm_slice.
+subroutine store_int64_slices(array_rank, first, last, step, slices)
   integer, intent(in) :: array_rank
+  integer(int64), intent(in) :: first(:), last(:)
+  integer(int64), intent(in), optional :: step(:)
+  integer(c_size_t), intent(out) :: slices(3, max_rank)
+  logical :: has_wrong_size
+
+  if (array_rank > max_rank) error stop 'tdm_gather_cells: array is not a tiled array'
+  has_wrong_size = size(first) /= array_rank .or. size(last) /= array_rank
+  if (present(step)) has_wrong_size = has_wrong_size .or. size(step) /= array_rank
+  if (has_wrong_size) then
+    error stop 'tdm_gather_cells: the size of first, last or step is not the rank of array'
+  end if
+  slices = 1
+  slices(1, :array_rank) = first - 1
+  slices(2, :array_rank) = last
+  if (present(step)) slices(3, :array_rank) = max(step, 0_int64)
+end subroutine
+
+subroutine store_int32_slices(array_rank, first, last, step, slices)
+  integer, intent(in) :: array_rank
+  integer(int32), intent(in), optional :: first(:), last(:), step(:)
+  integer(c_size_t), intent(out) :: slices(3, max_rank)
+
+  if (.not. (present(first) .and. present(last))) then
+    error stop 'tdm_gather_cells: first or last is missing'
+  else if (present(step)) then
+    call store_int64_slices(array_rank, int(first, int64), int(last, int64), int(step, int64), &
+                            slices)
+  else
+    call store_int64_slices(array_rank, int(first, int64), int(last, int64), slices=slices)
+  end if
+end subroutine
+
+subroutine gather_elements(array, buffer, size_bytes, slices, status)
+  type(c_ptr), intent(in) :: array, buffer
   integer(int64), intent(in) :: size_bytes
-  integer, intent(in), optional :: first(:), last(:), step(:)
+  integer(c_size_t), intent(in), optional, target :: slices(3, *)
   class(*), intent(inout), optional :: status
-  integer(c_size_t), target :: slices(3, array_rank)
   type(c_ptr) :: slices_address
 
   slices_address = c_null_ptr
-  if (present(first) .or. present(last) .or. present(step)) then
-    if (.not. (present(first) .and. present(last))) then
-      error stop 'tdm_gather_cells: first or last is missing'
-    end if
-    call copy_bounds(first - 1, slices(1, :))
-    call copy_bounds(last, slices(2, :))
-    slices(3, :) = 1
-    if (present(step)) call copy_bounds(max(step, 0), slices(3, :))
-    slices_address = c_loc(slices)
-  end if
+  if (present(slices)) slices_address = c_loc(slices)
   call report_status(c_gather_cells(array, slices_address, buffer, size_bytes), status)
-
-contains
-
-  subroutine copy_bounds(source, destination)
-    integer, intent(in) :: source(:)
-    integer(c_size_t), intent(out) :: destination(:)
-
-    if (size(source) /= array_rank) then
-      error stop 'tdm_gather_cells: the size of first, last or step is not the rank of array'
-    end if
-    destination = source
-  end subroutine
-
 end subroutine
 
 subroutine copy_elements(source, destination, status)

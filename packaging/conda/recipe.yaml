@@ -16,6 +16,7 @@ outputs:
       script:
         - cmake -B build -G Ninja $CMAKE_ARGS -DTIDEMARK_BUILD_TESTS=OFF
           -DTIDEMARK_BUILD_BENCHMARKS=OFF -DTIDEMARK_BUILD_EXAMPLES=OFF -DTIDEMARK_WITH_GDAL=OFF
+          -DTIDEMARK_GFORTRAN_PLUGIN=OFF
         - cmake --build build --parallel $CPU_COUNT
         - cmake --install build --component runtime --strip
         # Nodes that ssh starts have no activated environment, and so no etcd in PATH.
@@ -74,7 +75,7 @@ outputs:
     build:
       script:
         - cmake -B build -G Ninja $CMAKE_ARGS -DTIDEMARK_BUILD_TESTS=OFF
-          -DTIDEMARK_BUILD_BENCHMARKS=OFF -DTIDEMARK_BUILD_EXAMPLES=OFF
+          -DTIDEMARK_BUILD_BENCHMARKS=OFF -DTIDEMARK_BUILD_EXAMPLES=OFF -DTIDEMARK_GFORTRAN_PLUGIN=OFF
         - cmake --build build --parallel $CPU_COUNT --target tidemark-flood
         - cmake --install build --component flood --strip
         - mkdir -p $PREFIX/libexec

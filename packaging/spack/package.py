@@ -28,6 +28,7 @@ class Tidemark(CMakePackage):
     depends_on("curl@7.88: +nghttp2 tls=openssl")
     depends_on("fmt@9:")
     depends_on("highway@1.0.3:")
+    depends_on("gmp", type="build")
     depends_on("jemalloc@5.3:")
     depends_on("nlohmann-json@3.11:")
     depends_on("protobuf-c@1.4:")

@@ -40,9 +40,10 @@ done
 export PATH=$environments/toolchain/bin:$PATH
 export CC=x86_64-conda-linux-gnu-gcc CXX=x86_64-conda-linux-gnu-g++ FC=x86_64-conda-linux-gnu-gfortran
 # libtidemark contains its C++ runtime, because a user's program loads that of an older compiler.
+# A plugin would load only into the very release of gfortran that builds the tarball.
 cmake -S "$recipe_directory/../.." -B "$build_directory/cmake" -G Ninja --log-level=WARNING \
   -DCMAKE_PREFIX_PATH="$environments/runtime;$environments/$component" -DCMAKE_INSTALL_LIBDIR=lib \
-  -DCMAKE_SHARED_LINKER_FLAGS=-static-libstdc++ \
+  -DCMAKE_SHARED_LINKER_FLAGS=-static-libstdc++ -DTIDEMARK_GFORTRAN_PLUGIN=OFF \
   -DTIDEMARK_BUILD_TESTS=OFF -DTIDEMARK_BUILD_BENCHMARKS=OFF -DTIDEMARK_BUILD_EXAMPLES=OFF \
   -DTIDEMARK_BUILD_WHEEL=ON -DTIDEMARK_WHEEL_PYTHON="$environments/toolchain/bin/python" \
   -DTIDEMARK_WITH_GDAL="$([ "$component" = flood ] && echo ON || echo OFF)"

@@ -51,6 +51,7 @@ TEST_F(Fortran, ProgramBuildsWithMovedInstallation) {
     cmake -S "$project" -B build -DCMAKE_PREFIX_PATH="$PWD/moved" >&2
     cmake --build build >&2
     moved/bin/tidemark run --nodes 2 --workers 4 -- build/sum
+    moved/bin/tidemark run --nodes 2 -- build/tide
 
     export PKG_CONFIG_PATH="$(dirname "$(find "$PWD/moved" -name tidemark.pc)")"
     gfortran moved/include/tidemark/fortran/tidemark.f90 "$project/sum.f90" -o sum \
@@ -60,7 +61,7 @@ TEST_F(Fortran, ProgramBuildsWithMovedInstallation) {
     mkdir make && cd make
     gfortran "$project/sum.f90" -o sum $(pkg-config --cflags --libs tidemark-fortran)
     ./sum)sh"),
-            "sum 10\nsum 6\nsum 1\n");
+            "sum 10\nRESULT 1 2 3 4 5\nsum 6\nsum 1\n");
 }
 
 TEST_F(Fortran, WiderDefaultKindsWorkWithTheSourceAndWithTheCompiledModule) {

@@ -55,7 +55,7 @@ check_examples_build_with_system_compilers() {
   c++ -std=c++20 "$examples/tutorial/serial.cpp" -o serial
   c++ -std=c++20 "$examples/tutorial/restartable.cpp" -o restartable "${flags[@]}"
   gfortran "$prefix/include/tidemark/fortran/tidemark.f90" "$examples/fortran/groundwater.f90" \
-    -o groundwater "${flags[@]}"
+    -o groundwater $(pkg-config --libs tidemark)
   for program in restartable groundwater; do
     "$prefix/bin/tidemark" run --nodes 2 --workers 4 -- "./$program" 60 20 |
       expect_lines "$(./serial 60 20)"
@@ -71,14 +71,34 @@ check_programs_build_with_gcc_8() {
     "${flags[@]}"
   cp "$repository/tests/bindings/workers/scenarios.f90" .
   rm -f ./*.mod
-  "$tools-gfortran" -fopenmp -I"$module" scenarios.f90 -o with_library -ltidemark_fortran "${flags[@]}"
-  "$tools-gfortran" -fopenmp "$module/tidemark.f90" scenarios.f90 -o with_source "${flags[@]}"
+  "$tools-gfortran" -fopenmp -I"$module" scenarios.f90 -o with_library -ltidemark_fortran \
+    $(pkg-config --libs tidemark)
+  "$tools-gfortran" -fopenmp "$module/tidemark.f90" scenarios.f90 -o with_source \
+    $(pkg-config --libs tidemark)
   get_highest_version GFORTRAN 8 with_library | expect_lines GFORTRAN_8
   for program in with_library with_source; do
     for scenario in kinds ranks statuses; do
       "$prefix/bin/tidemark" run --nodes 3 -- "./$program" "$scenario" | expect_lines passed
     done
   done
+}
+
+# The tarball's own module has no plugin. Debian's gfortran has the headers for one.
+check_fortran_arguments_are_current() {
+  local compiler=$directory/gcc-8/bin/x86_64-conda-linux-gnu-gfortran
+  local matrix=(python3 -B "$repository/tests/bindings/compilers/run_matrix.py" --sample-size 20)
+  local PATH=$prefix/bin:$PATH
+  mkdir matrix
+  (cd matrix && "${matrix[@]}" options gfortran -O3)
+  # Usage: check_module_build SUPPORT COMPILER CMAKE_OPTION...
+  check_module_build() {
+    FC=$2 cmake -S "$prefix/include/tidemark/fortran" -B "module-$1" "${@:3}" >/dev/null
+    cmake --build "module-$1" >/dev/null
+    cmake --install "module-$1" --prefix "prefix-$1" >/dev/null
+    (cd matrix && PKG_CONFIG_PATH=$directory/prefix-$1/lib/pkgconfig "${matrix[@]}" "$1" "$2" -O3)
+  }
+  check_module_build plugin gfortran
+  check_module_build options "$compiler" -DTIDEMARK_GFORTRAN_PLUGIN=OFF
 }
 
 # The hosts are loopback addresses of this process, and PATH offers no program.
@@ -111,7 +131,7 @@ check_killed_ranks_continue_on_old_glibc() {
 }
 
 for name in symbol_versions contents etcd_is_maintained_and_static \
-  examples_build_with_system_compilers programs_build_with_gcc_8 \
+  examples_build_with_system_compilers programs_build_with_gcc_8 fortran_arguments_are_current \
   several_hosts_need_only_old_glibc killed_ranks_continue_on_old_glibc; do
   echo "check_$name"
   "check_$name" </dev/null

@@ -1,0 +1,15 @@
+# Compilers kept stale values of arguments across a barrier
+
+Findings: `fortran_plain_argument_is_stale`, `fortran_target_argument_is_stale`, `fortran_target_argument_is_copied` and `clang_restrict_argument_is_stale`.
+The tester of the clients, a model, found all but the third, which had only been documented.
+
+**Symptoms.** A procedure with a barrier read the old values of a shared argument, or its writes were not committed. The status was 0.
+
+**Cause.** gfortran, flang and Clang assume that no call changes such an argument, and the Fortran compilers pass copies of sections. Debian's flang could not compile the module, which required `real128`.
+
+**Fix.** A gfortran plugin, options and wrappers, which pkg-config and CMake supply; see [the decision](../decisions/compiler-support.md), which also has the cost.
+A copy of shared memory that is live at a synchronization ends the job.
+
+**Remaining.** `fortran_inline_copy_is_stale` without the plugin, `fortran_section_is_miscompiled`, other compilers, and files that are compiled without the options.
+
+**Tests.** The findings, `CompilerSupport.*`, and `check_fortran_arguments_are_current` of the tarball.
