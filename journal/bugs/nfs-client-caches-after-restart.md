@@ -18,3 +18,5 @@ that the rank itself has not used yet (from reading).
 **Tests.** `nfs_restart_misses_own_file`, `nfs_restart_repeats_mkdir`, `nfs_resume_reads_rolled_back_file`.
 
 **Cost.** After a restore: one `statx` per inode, and on the first host one `lstat` per component of each path, as on other hosts before. Not timed.
+
+**A regression.** At first a forked child walked its paths too, and the tracer reported that walk's `lstat` of a local parent directory as the child's. The contract row `local_file_in_child` showed it.

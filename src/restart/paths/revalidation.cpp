@@ -48,7 +48,8 @@ struct stat read_revalidated_status(const char* path) {
 }
 
 void revalidate_path(int directory, std::string_view path, bool follows_link) {
-  if (!is_revalidation_active()) return;
+  // The tracer walks the paths of a child, and would take these calls for the child's own.
+  if (!is_revalidation_active() || get_real_process_id() != log_state.process_id) return;
   PathWalk walk(get_real_thread_id(), directory, path, follows_link);
   while (walk.find_next_entry() != nullptr) continue;
 }
