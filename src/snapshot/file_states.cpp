@@ -8,6 +8,7 @@
 #include <climits>
 #include <deque>
 
+#include "snapshot/change_times.h"
 #include "snapshot/file.h"
 #include "snapshot/journal_view.h"
 #include "snapshot/local_journal.h"
@@ -23,10 +24,6 @@ constexpr size_t kMaxBatchSize = size_t{64} << 20;
 constexpr unsigned kMaxOpenCount = 100;
 // A change may get the timestamp of an earlier one within this time, also on a lagging file server.
 constexpr std::chrono::seconds kTimestampUncertainty{5};
-
-int64_t to_nanoseconds(const statx_timestamp& time) {
-  return time.tv_sec * std::nano::den + time.tv_nsec;
-}
 
 struct FileRequest {
   std::string path;
@@ -66,6 +63,8 @@ class StateReader {
   // Whether the records that have followed open_source() leave its result valid.
   bool is_source_valid(const Source& source) const;
   void add_state(const Source& source);
+  // Returns false if the file has been removed meanwhile.
+  bool try_add_state(const Source& source);
   std::optional<uint64_t> find_earlier_checksum(const std::string& path, const FileState& state,
                                                 size_t index) const;
   void finish_chunks();
@@ -137,7 +136,8 @@ void StateReader::add_state(const Source& source) {
   if (!target.empty()) {
     states_[request.path] = {
         .link_target = target,
-        .is_host_local = is_host_local_path(std::filesystem::path(request.path).parent_path())};
+        .is_host_local = is_host_local_path(std::filesystem::path(request.path).parent_path()),
+        .is_input = !request.needs_checksums};
     return;
   }
   if (!is_copied && (source.handle.get() < 0 || !S_ISREG(source.status.stx_mode))) return;
@@ -147,10 +147,12 @@ void StateReader::add_state(const Source& source) {
   state.is_host_local = is_host_local_path(request.path);
   const std::optional<int64_t> saved_size = view_.find_saved_size(state.identity);
   state.size = saved_size.value_or(source.status.stx_size);
+  state.is_input = !request.needs_checksums;
   state.is_prefix = request.prefix_size.has_value();
   state.size = std::min(state.size, request.prefix_size.value_or(state.size));
   if (!saved_size) {
-    state.change_time_ns = to_nanoseconds(source.status.stx_ctime);
+    state.change_time_ns =
+        view_.find_change_time_ns(state.identity).value_or(to_nanoseconds(source.status.stx_ctime));
     state.is_change_time_old =
         std::chrono::nanoseconds(state.change_time_ns) + kTimestampUncertainty <
         std::chrono::system_clock::now().time_since_epoch();
@@ -184,6 +186,17 @@ void StateReader::add_state(const Source& source) {
   }
 }
 
+bool StateReader::try_add_state(const Source& source) try {
+  add_state(source);
+  return true;
+} catch (const std::system_error& error) {
+  // No descriptor keeps a file on the server of a shared file system.
+  if (error.code().value() != ENOENT && error.code().value() != ESTALE) throw;
+  finish_chunks();
+  states_.erase(source.request.path);
+  return false;
+}
+
 void StateReader::finish_chunks() {
   if (chunks_.empty()) return;
   view_.load_records();
@@ -201,14 +214,13 @@ std::map<std::string, FileState> StateReader::read_states(std::deque<FileRequest
       sources.push_back(open_source(std::move(requests.front())));
     view_.load_records();
     for (Source& source : sources) {
-      if (is_source_valid(source)) {
-        add_state(source);
-      } else if (++source.request.open_count < kMaxOpenCount) {
-        requests.push_back(source.request);
-      } else {
-        throw std::runtime_error(fmt::format("the job has renamed {} during {} attempts to read it",
-                                             source.request.path, kMaxOpenCount));
+      if (is_source_valid(source) && try_add_state(source)) continue;
+      if (++source.request.open_count == kMaxOpenCount) {
+        throw std::runtime_error(
+            fmt::format("{} was renamed or replaced during {} attempts to read it",
+                        source.request.path, kMaxOpenCount));
       }
+      requests.push_back(source.request);
     }
   }
   finish_chunks();
@@ -247,7 +259,8 @@ std::pair<uint64_t, FileStates> read_earlier_states(const UndoDirectory& journal
 
 bool has_checksums(const FileState& state) { return state.size == 0 || !state.checksums.empty(); }
 
-std::string describe_difference(const FileState& expected, const FileState& present) {
+std::string describe_difference(const FileState& expected, const FileState& present,
+                                const RenewedChangeTimes& change_times) {
   if (present.link_target != expected.link_target) {
     return present.link_target.empty() ? "is no longer a symbolic link"
                                        : "is a symbolic link to " + present.link_target;
@@ -256,7 +269,8 @@ std::string describe_difference(const FileState& expected, const FileState& pres
     return fmt::format("has {} bytes instead of {}", present.size, expected.size);
   if (has_checksums(expected))
     return present.checksums == expected.checksums ? "" : "has other contents";
-  return present.change_time_ns == expected.change_time_ns
+  return expected.change_time_ns == 0 ||
+                 change_times.is_equivalent(expected.change_time_ns, present.change_time_ns)
              ? ""
              : "has another change time (ctime), and is too large or unreadable for a checksum";
 }
@@ -271,15 +285,33 @@ std::string compare_states(const UndoDirectory& journal, uint64_t barrier_count,
   const std::map<std::string, FileState> present_states =
       StateReader({journal, barrier_count, barrier_count}, states, std::nullopt)
           .read_states(std::move(requests));
+  const RenewedChangeTimes change_times(journal);
   for (const auto& [path, state] : states.files) {
     const auto present = present_states.find(path);
     const std::string difference = present == present_states.end()
                                        ? "is missing"
-                                       : describe_difference(state, present->second);
+                                       : describe_difference(state, present->second, change_times);
     if (!difference.empty())
       return fmt::format("{} has changed since the snapshot: it {}", path, difference);
   }
   return {};
+}
+
+// Those of the generation and of all nodes.
+std::vector<FileStates> read_all_states(const UndoDirectory& journal, uint64_t barrier_count) {
+  std::vector<FileStates> all_states;
+  for (const std::string_view extension : {kGenerationExtension, kStatesExtension}) {
+    for (const UndoDirectory::Entry& entry : journal.list_entries(extension, barrier_count)) {
+      try {
+        if (entry.barrier_count == barrier_count)
+          all_states.push_back(UndoDirectory::read_value<FileStates>(entry.path));
+      } catch (const DamagedSnapshot&) {
+        // find_changed_file() reports it.
+        continue;
+      }
+    }
+  }
+  return all_states;
 }
 
 // `extension` is that of the earlier states.
@@ -330,6 +362,45 @@ void store_node_states(const UndoDirectory& journal, uint64_t barrier_count, Ima
     image.states_name = name;
   }
   if (!states.files.empty()) images.file_states = {encode_value(states)};
+}
+
+std::map<std::string, FileState> read_stored_states(const UndoDirectory& journal,
+                                                    uint64_t barrier_count) {
+  std::map<std::string, FileState> files;
+  for (FileStates& states : read_all_states(journal, barrier_count))
+    files.merge(select_visible_states(std::move(states), FileScope::all).files);
+  return files;
+}
+
+std::string find_changed_common_input(const UndoDirectory& journal, uint64_t barrier_count,
+                                      const ImageSet& images,
+                                      const std::vector<std::string>& common_directories) {
+  std::vector<FileStates> all_states = read_all_states(journal, barrier_count);
+  for (const Bytes& encoding : images.file_states)
+    all_states.push_back(decode_value<FileStates>(encoding).value());
+  std::vector<std::string> directories;
+  directories.reserve(common_directories.size());
+  for (const std::string& directory : common_directories)
+    directories.push_back(std::filesystem::weakly_canonical(directory) / "");
+  FileStates inputs;
+  // An output differs between hosts, and find_changed_file() compares this host's own states.
+  std::set<std::string> omitted_paths;
+  const std::string boot_id = read_boot_id();
+  for (const FileStates& states : all_states) {
+    for (const auto& [path, state] : states.files) {
+      const auto is_above = [&, &path = path](const std::string& directory) {
+        return path.starts_with(directory);
+      };
+      if (!state.is_host_local || std::ranges::none_of(directories, is_above)) continue;
+      if (!state.is_input || states.boot_id == boot_id) omitted_paths.insert(path);
+      FileState& input = inputs.files[path] = state;
+      // Each host has its own copy.
+      input.identity = {};
+      input.change_time_ns = 0;
+    }
+  }
+  for (const std::string& path : omitted_paths) inputs.files.erase(path);
+  return compare_states(journal, barrier_count, inputs);
 }
 
 std::string find_changed_file(const UndoDirectory& journal, uint64_t barrier_count,

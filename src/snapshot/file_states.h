@@ -26,10 +26,12 @@ struct FileState {
   bool is_change_time_old = false;
   // The file is on the own disk of the host with FileStates::boot_id.
   bool is_host_local = false;
+  // The ranks that have used it have only read it.
+  bool is_input = false;
   // Another process appends to the file without undo records. Only `size` bytes count.
   bool is_prefix = false;
   TIDEMARK_FIELDS(size, checksums, link_target, identity, change_time_ns, is_change_time_old,
-                  is_host_local, is_prefix)
+                  is_host_local, is_input, is_prefix)
 };
 
 struct FileStates {
@@ -49,11 +51,20 @@ FileStates describe_used_files(const UndoDirectory& journal, uint64_t barrier_co
 // coordinator may not see or know. For a journal on this host's own disk, it completes `images`.
 void store_node_states(const UndoDirectory& journal, uint64_t barrier_count, ImageSet& images);
 
+// Returns the journal's states at a barrier, apart from those on the own disks of other hosts.
+std::map<std::string, FileState> read_stored_states(const UndoDirectory& journal,
+                                                    uint64_t barrier_count);
+
 // These two say how one file differs from its state in the journal or in `images`, or return an
 // empty string. They ignore the own disks of other hosts.
 std::string find_changed_file(const UndoDirectory& journal, uint64_t barrier_count,
                               const SnapshotProcesses& processes, FileScope scope);
 std::string find_changed_file(const UndoDirectory& journal, uint64_t barrier_count,
                               const ImageSet& images, FileScope scope);
+// Likewise for this host's copy of each input that a rank has read in one of `common_directories`
+// on another host.
+std::string find_changed_common_input(const UndoDirectory& journal, uint64_t barrier_count,
+                                      const ImageSet& images,
+                                      const std::vector<std::string>& common_directories);
 
 }  // namespace tidemark

@@ -6,9 +6,7 @@ namespace tidemark {
 namespace {
 
 bool changes_name(UndoAction action) {
-  return action == UndoAction::remove_path || action == UndoAction::restore_symbolic_link ||
-         action == UndoAction::restore_link || action == UndoAction::restore_file ||
-         action == UndoAction::reverse_rename;
+  return action >= UndoAction::remove_path && action != UndoAction::restore_directory;
 }
 
 }  // namespace
@@ -22,6 +20,11 @@ void JournalView::load_records() {
   for (const UndoDirectory::Entry& entry : journal_.list_entries(".record", first_barrier_count_)) {
     if (!loaded_entries_.insert(entry).second) continue;
     const UndoRecord record = UndoDirectory::read_record(entry);
+    if (record.change_time_ns != 0 && entry.barrier_count >= barrier_count_) {
+      auto& first =
+          change_times_.try_emplace(record.identity, entry, record.change_time_ns).first->second;
+      first = std::min(first, {entry, record.change_time_ns});
+    }
     if (record.action == UndoAction::restore_bytes) {
       saved_ranges_[record.identity][entry] = {
           record.offset, record.offset + std::ssize(record.bytes), record.file_size};
@@ -51,7 +54,7 @@ JournalView::Location JournalView::locate_file(const std::string& path) const {
     const auto is_affected = [&](const std::string& name) {
       return is_at_or_below(name, record.path);
     };
-    if (record.action == UndoAction::remove_path) {
+    if (record.action == UndoAction::remove_path || record.action == UndoAction::remove_tree) {
       std::erase_if(location.paths, is_affected);
       continue;
     }
@@ -64,12 +67,10 @@ JournalView::Location JournalView::locate_file(const std::string& path) const {
         const std::string new_name = record.other_path + name.substr(record.path.size());
         if (std::ranges::count(location.paths, new_name) == 0) location.paths.push_back(new_name);
       }
-    } else if (is_file && record.action == UndoAction::restore_link) {
-      return {{journal_.get_path() / record.other_path}, location.identity};
     } else if (record.action == UndoAction::restore_symbolic_link) {
       return {.link_target = is_file ? record.other_path : ""};
     } else if (is_file) {
-      return {{}, location.identity, /*is_copied=*/true};
+      return {{}, location.identity, /*is_copied=*/S_ISREG(record.mode)};
     }
   }
 }
@@ -85,6 +86,11 @@ std::optional<int64_t> JournalView::find_saved_size(InodeIdentity identity) cons
     if (entry.barrier_count >= barrier_count_) return range.file_size;
   }
   return std::nullopt;
+}
+
+std::optional<int64_t> JournalView::find_change_time_ns(InodeIdentity identity) const {
+  const auto time = change_times_.find(identity);
+  return time != change_times_.end() ? std::optional(time->second.second) : std::nullopt;
 }
 
 void JournalView::restore_bytes(InodeIdentity identity, int64_t offset,

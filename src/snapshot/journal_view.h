@@ -47,6 +47,8 @@ class JournalView {
   const SavedRanges& get_saved_ranges(InodeIdentity identity) const;
   // Returns nothing if no record since the barrier has changed the file's size or contents.
   std::optional<int64_t> find_saved_size(InodeIdentity identity) const;
+  // Returns nothing if no record since the barrier names the file.
+  std::optional<int64_t> find_change_time_ns(InodeIdentity identity) const;
   // Overwrites `bytes`, which were read at `offset`, with what the records have saved.
   void restore_bytes(InodeIdentity identity, int64_t offset, std::span<std::byte> bytes) const;
 
@@ -58,6 +60,8 @@ class JournalView {
   // The records since the barrier that change a name, by that name.
   std::map<std::string, std::map<UndoDirectory::Entry, UndoRecord>> name_records_;
   std::map<InodeIdentity, SavedRanges> saved_ranges_;
+  // Of each file's first record since the barrier.
+  std::map<InodeIdentity, std::pair<UndoDirectory::Entry, int64_t>> change_times_;
 };
 
 }  // namespace tidemark

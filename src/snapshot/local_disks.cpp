@@ -81,7 +81,8 @@ void LocalDisks::roll_back_disk(const RollbackRequest& request,
         {.manifest_name = request.manifest_name,
          .manifest = manifest,
          .needs_rollback = request.needs_rollback,
-         .stage = ProcessStage::own_disk},
+         .stage = request.is_plan ? ProcessStage::plan : ProcessStage::own_disk,
+         .has_other_journals = request.has_other_journals},
         [send_reply](const ProcessOutcome& outcome) {
           // Other disks may have been rolled back by now.
           send_reply(RollbackReply{outcome.error + outcome.damage, outcome.unverified_reason});

@@ -63,7 +63,8 @@ void LocalRollback::check_surveys() {
     add_outcome({.unverified_reason = find_missing_marks(
                      surveys, request_.manifest.header.barrier_count, calls_.get_job_id())});
   }
-  roll_back_disks();
+  request_.has_other_journals = !outcome_.unverified_reason.empty();
+  request_.needs_rollback ? plan_rollbacks() : roll_back_disks();
 }
 
 template <class Reply>
@@ -72,19 +73,43 @@ void LocalRollback::call_disks(const PeerRequest& request,
                                std::function<void()> on_last_reply) {
   std::map<uint64_t, NodeId> disk_nodes;
   for (const auto& [node, survey] : surveys_) disk_nodes.emplace(survey.disk_id, node);
-  const auto open_count = std::make_shared<size_t>(disk_nodes.size());
-  for (const auto& [disk_id, node] : disk_nodes) {
-    calls_.call_node<Reply>(node, request, [=](const Reply& reply) {
+  std::vector<NodeId> nodes;
+  nodes.reserve(disk_nodes.size());
+  for (const auto& [disk_id, node] : disk_nodes) nodes.push_back(node);
+  call_nodes(std::move(nodes), request, on_reply, on_last_reply);
+}
+
+template <class Reply>
+void LocalRollback::call_nodes(std::vector<NodeId> nodes, const PeerRequest& request,
+                               const std::function<void(const Reply&)>& on_reply,
+                               const std::function<void()>& on_last_reply) {
+  if (nodes.empty()) return on_last_reply();
+  // A plan holds only while no other disk's rollback changes its files.
+  const size_t call_count = request_.has_other_journals ? 1 : nodes.size();
+  const auto later_nodes =
+      std::make_shared<std::vector<NodeId>>(nodes.begin() + call_count, nodes.end());
+  const auto open_count = std::make_shared<size_t>(call_count);
+  const auto shared_request = std::make_shared<PeerRequest>(request);
+  for (const NodeId node : std::span(nodes).first(call_count)) {
+    calls_.call_node<Reply>(node, request, [=, this](const Reply& reply) {
       on_reply(reply);
-      if (--*open_count == 0) on_last_reply();
+      if (--*open_count == 0) call_nodes(*later_nodes, *shared_request, on_reply, on_last_reply);
     });
   }
+}
+
+void LocalRollback::plan_rollbacks() {
+  call_disks<RollbackReply>(
+      RollbackRequest{request_.manifest_name, encode_manifest(request_.manifest),
+                      request_.needs_rollback, request_.has_other_journals, /*is_plan=*/true},
+      [this](const RollbackReply& reply) { add_outcome({.error = reply.error}); },
+      [this] { outcome_.is_failure() ? report_outcome() : roll_back_disks(); });
 }
 
 void LocalRollback::roll_back_disks() {
   call_disks<RollbackReply>(
       RollbackRequest{request_.manifest_name, encode_manifest(request_.manifest),
-                      request_.needs_rollback},
+                      request_.needs_rollback, request_.has_other_journals},
       [this](const RollbackReply& reply) {
         add_outcome({.error = reply.error, .unverified_reason = reply.unverified_reason});
       },

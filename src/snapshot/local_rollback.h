@@ -15,12 +15,18 @@ class LocalRollback {
  private:
   void survey_disks();
   void check_surveys();
+  // No disk changes a file if one refuses.
+  void plan_rollbacks();
   void roll_back_disks();
   void finish_rollback();
   // Calls one node of each disk, and passes on each reply.
   template <class Reply>
   void call_disks(const PeerRequest& request, std::function<void(const Reply&)> on_reply,
                   std::function<void()> on_last_reply);
+  template <class Reply>
+  void call_nodes(std::vector<NodeId> nodes, const PeerRequest& request,
+                  const std::function<void(const Reply&)>& on_reply,
+                  const std::function<void()>& on_last_reply);
   void run_stage(ProcessStage stage, std::function<void()> continuation);
   void add_outcome(const ProcessOutcome& outcome);
   void report_outcome() const { on_finished_(outcome_); }

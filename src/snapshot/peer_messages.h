@@ -203,7 +203,10 @@ struct RollbackRequest {
   std::string manifest_text;
   // As in ProcessRequest.
   bool needs_rollback = false;
-  TIDEMARK_FIELDS(manifest_name, manifest_text, needs_rollback)
+  bool has_other_journals = false;
+  // It asks only for ProcessStage::plan.
+  bool is_plan = false;
+  TIDEMARK_FIELDS(manifest_name, manifest_text, needs_rollback, has_other_journals, is_plan)
 };
 
 // As in ProcessOutcome.

@@ -7,12 +7,14 @@
 
 namespace tidemark {
 
-// A generation on the hosts' own disks needs the last three, in this order.
+// A generation on the hosts' own disks needs the last four, in this order.
 enum class ProcessStage : uint8_t {
   // Everything, for a shared directory.
   all,
   // Compares the build, the command and the options.
   job,
+  // Plans the rollback of this node's journal, and changes nothing.
+  plan,
   // Rolls back this node's journal, and compares its host's own files with their states.
   own_disk,
   // Compares the files on shared file systems with their states.
@@ -28,6 +30,8 @@ struct ProcessRequest {
   // No worker of this job has started.
   bool needs_rollback = false;
   ProcessStage stage = ProcessStage::all;
+  // Another disk, present or not, may have records of the files in this node's journal.
+  bool has_other_journals = false;
 };
 
 // The first member that is not empty decides.

@@ -27,6 +27,11 @@ ReplayFiles open_image_files(const fs::path& directory, const RankImage& image) 
           image.checkpoint.size_bytes, image.log.size_bytes};
 }
 
+std::string join_paths(const std::set<fs::path>& paths) {
+  return fmt::format("{}",
+                     fmt::join(std::vector<std::string>(paths.begin(), paths.end()), " and "));
+}
+
 }  // namespace
 
 struct ProcessResumer::Preparation {
@@ -56,13 +61,21 @@ struct ProcessResumer::Context {
   // Applies the records, and the truncations of the tee files of `images`.
   void apply_rollback(Preparation& preparation, const std::vector<RankImage>& images) const;
   void roll_back_files(Preparation& preparation);
+  void plan_own_disk(Preparation& preparation);
   void roll_back_own_disk(Preparation& preparation);
   void check_files(const Preparation& preparation) const;
+  std::string find_local_change(const ResumePoint::GenerationId& id) const;
+  ImageSet read_images(const ResumePoint::GenerationId& id) const;
   void lock_shared(bool has_images) const;
   // Precedes the start of a worker whose changes the resumed directory's journal will not have.
   void leave_journal(const ResumePoint::GenerationId& id, const UndoDirectory& own_journal);
   UndoDirectory get_journal(const Preparation& preparation) const {
     return {directory, preparation.request.manifest.lineage_id};
+  }
+  bool has_records(const Preparation& preparation) const {
+    return !get_journal(preparation)
+                .list_entries(".record", preparation.get_barrier_count())
+                .empty();
   }
 
   const NodeOptions options;
@@ -146,8 +159,7 @@ void ProcessResumer::Context::lock_exclusively(Preparation& preparation) {
       spdlog::warn("{}; waiting until the start timeout", reason);
   }
   remove_staging_directories(directory);
-  preparation.rollback.emplace(get_journal(preparation), preparation.get_barrier_count());
-  if (preparation.rollback->get_record_count() != 0) get_journal(preparation).check_unfinished();
+  if (has_records(preparation)) get_journal(preparation).check_unfinished();
 }
 
 void ProcessResumer::Context::check_generation(const Preparation& preparation) const {
@@ -159,8 +171,7 @@ void ProcessResumer::Context::check_generation(const Preparation& preparation) c
         fmt::format("another job has changed {} since this job started; repeat the command",
                     directory.string()));
   }
-  if (preparation.rollback->get_record_count() != 0 &&
-      !journal.is_original(preparation.get_processes())) {
+  if (has_records(preparation) && !journal.is_original(preparation.get_processes())) {
     throw std::runtime_error(fmt::format(
         "{} is a copy, and its rollback would change the files of the original job; resume from "
         "the original directory",
@@ -178,6 +189,21 @@ void ProcessResumer::Context::check_files(const Preparation& preparation) const 
   if (!reason.empty()) journal.mark_incomplete(barrier_count, reason);
 }
 
+ImageSet ProcessResumer::Context::read_images(const ResumePoint::GenerationId& id) const {
+  const SnapshotFileName name{id.barrier_count, SnapshotFileKind::manifest, id.checksum};
+  return decode_image_set(
+      decode_manifest(read_manifest_text(directory, name)).processes.value().image_set);
+}
+
+std::string ProcessResumer::Context::find_local_change(const ResumePoint::GenerationId& id) const {
+  const UndoDirectory journal(directory, id.lineage_id);
+  std::string reason =
+      find_changed_file(journal, id.barrier_count, SnapshotProcesses{}, FileScope::host_local);
+  if (!reason.empty() || options.restart.common_directories.empty()) return reason;
+  return find_changed_common_input(journal, id.barrier_count, read_images(id),
+                                   options.restart.common_directories);
+}
+
 void ProcessResumer::Context::apply_rollback(Preparation& preparation,
                                              const std::vector<RankImage>& images) const {
   FileRollback& rollback = preparation.rollback.value();
@@ -193,17 +219,22 @@ void ProcessResumer::Context::apply_rollback(Preparation& preparation,
     await_rollback_lease(preparation);
 }
 
+void ProcessResumer::Context::plan_own_disk(Preparation& preparation) {
+  lock_exclusively(preparation);
+  preparation.rollback.emplace(get_journal(preparation), preparation.get_barrier_count(),
+                               preparation.request.has_other_journals);
+}
+
 void ProcessResumer::Context::roll_back_own_disk(Preparation& preparation) {
   if (preparation.request.needs_rollback) {
-    lock_exclusively(preparation);
+    plan_own_disk(preparation);
     std::vector<RankImage> images = preparation.images.images;
     std::erase_if(images, [disk_id = read_disk_id(get_journal(preparation))](
                               const RankImage& image) { return image.disk_id != disk_id; });
     apply_rollback(preparation, images);
-    if (const fs::path path = preparation.rollback.value().get_backup_directory();
-        fs::exists(path)) {
+    if (const auto& paths = preparation.rollback.value().get_backup_directories(); !paths.empty()) {
       spdlog::warn("the files of {} are rolled back, and their later contents are in {}",
-                   get_host_name(), path.string());
+                   get_host_name(), join_paths(paths));
     }
   }
   preparation.unverified_reason =
@@ -218,10 +249,10 @@ void ProcessResumer::Context::roll_back_files(Preparation& preparation) {
     apply_rollback(preparation, preparation.images.images);
     spdlog::warn("continuing {} processes from barrier {}{}", preparation.images.images.size(),
                  barrier_count,
-                 !fs::exists(rollback.get_backup_directory())
+                 rollback.get_backup_directories().empty()
                      ? ""
                      : "; the files are rolled back to it, and their later contents are in " +
-                           rollback.get_backup_directory().string());
+                           join_paths(rollback.get_backup_directories()));
   }
   preparation.unverified_reason = journal.find_incomplete_mark(barrier_count);
   if (!journal.is_original(preparation.get_processes()))
@@ -304,6 +335,9 @@ void ProcessResumer::prepare_processes(const ProcessRequest& request, ProcessHan
         if (!preparation.request.needs_rollback) return;
         context.lock_exclusively(preparation);
         context.check_generation(preparation);
+        preparation.rollback.emplace(context.get_journal(preparation),
+                                     preparation.get_barrier_count(),
+                                     /*has_other_journals=*/false);
       },
       [this] {
         started_trial_count_ = preparation_->rollback ? 0 : preparation_->images.images.size();
@@ -316,6 +350,7 @@ void ProcessResumer::prepare_on_local_disks() {
       [](Context& context, Preparation& preparation) {
         context.check_job(preparation);
         const ProcessStage stage = preparation.request.stage;
+        if (stage == ProcessStage::plan) return context.plan_own_disk(preparation);
         if (stage == ProcessStage::own_disk) context.roll_back_own_disk(preparation);
         std::string& reason = preparation.unverified_reason;
         if (stage == ProcessStage::job || !reason.empty()) return;
@@ -410,19 +445,16 @@ void ProcessResumer::record_start_in_main(const UndoDirectory& own_journal) {
 }
 
 void ProcessResumer::check_local_files(std::function<void(std::string reason)> on_change) {
-  disk_thread_.post_task_with_continuation([context = context_, on_change = std::move(on_change),
-                                            id = resume_point_.get_id()] {
-    std::optional<std::string>& reason = context->local_change;
-    try {
-      if (!reason) {
-        reason = find_changed_file(UndoDirectory(context->directory, id.lineage_id),
-                                   id.barrier_count, SnapshotProcesses{}, FileScope::host_local);
-      }
-    } catch (const std::exception& error) {
-      reason = error.what();
-    }
-    return reason->empty() ? DiskThread::Continuation() : std::bind_front(on_change, *reason);
-  });
+  disk_thread_.post_task_with_continuation(
+      [context = context_, on_change = std::move(on_change), id = resume_point_.get_id()] {
+        std::optional<std::string>& reason = context->local_change;
+        try {
+          if (!reason) reason = context->find_local_change(id);
+        } catch (const std::exception& error) {
+          reason = error.what();
+        }
+        return reason->empty() ? DiskThread::Continuation() : std::bind_front(on_change, *reason);
+      });
 }
 
 void ProcessResumer::open_image(
@@ -430,10 +462,9 @@ void ProcessResumer::open_image(
     std::function<void(const std::vector<PathUse>&)> on_path_uses,
     std::function<void(const WorkerStart&, const ReplayFiles&)> on_opened) {
   const ResumePoint::GenerationId& id = resume_point_.get_id();
-  const SnapshotFileName name{id.barrier_count, SnapshotFileKind::manifest, id.checksum};
   starts_[rank] = std::make_shared<bool>();
   disk_thread_.post_task_with_continuation(
-      [context = context_, id, own_journal, name, rank, start = std::move(start),
+      [context = context_, id, own_journal, rank, start = std::move(start),
        on_opened = std::move(on_opened), on_path_uses = std::move(on_path_uses),
        token = std::weak_ptr(starts_[rank])]() mutable {
         const auto files = std::make_shared<ReplayFiles>();
@@ -441,8 +472,7 @@ void ProcessResumer::open_image(
         try {
           context->lock_shared(/*has_images=*/true);
           context->leave_journal(id, own_journal);
-          const Manifest manifest = decode_manifest(read_manifest_text(context->directory, name));
-          images = decode_image_set(manifest.processes.value().image_set);
+          images = context->read_images(id);
           for (const RankImage& image : images.images) {
             if (image.rank != rank) continue;
             *files = open_image_files(context->directory, image);

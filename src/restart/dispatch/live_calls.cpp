@@ -17,6 +17,7 @@
 #include "restart/descriptors/wrapper_descriptors.h"
 #include "restart/dispatch/call_log.h"
 #include "restart/files/host_paths.h"
+#include "restart/files/kept_directories.h"
 #include "restart/files/library_identities.h"
 #include "restart/files/local_listings.h"
 #include "restart/files/output_locks.h"
@@ -179,6 +180,7 @@ long execute_with_translation(Call call) {
   if (call.effect == Effect::open) check_descriptor_path(call.get_path(), call.get_open_flags());
   if (!log_state.is_restored) return call.execute_call();
   if (const std::optional<long> result = read_resumed_listing(call)) return *result;
+  if (const std::optional<long> result = execute_in_hidden_directory(call)) return *result;
   PathBuffer buffer;
   if (*call.get_path() != '\0') {
     call.arguments[call.path_index] =
@@ -285,7 +287,7 @@ long record_call(const Call& call) {
   check_outputs_restored();
   DescriptorStatus descriptor = inspect_descriptor(call);
   check_host_path(call);
-  const bool creates_file = begin_undoable_call(call);
+  const uint64_t undo_number = begin_undoable_call(call);
   CallRecord record = begin_record(call, descriptor);
   if (call.treatment == Treatment::output && call.effect != Effect::write &&
       call.effect != Effect::resize && call.effect != Effect::open) {
@@ -312,7 +314,7 @@ long record_call(const Call& call) {
     replicate_synced_records();
   }
   const long result = execute_with_sync(call);
-  if (creates_file && result >= 0) record_created_file(static_cast<int>(result));
+  finish_undoable_call(undo_number, call, result, /*is_synced=*/true);
   return finish_record(call, record, descriptor, result, attachment, /*is_repetition=*/false);
 }
 
@@ -337,13 +339,14 @@ long execute_unrecorded_call(const Call& call) {
     return execute_with_translation(call);
   }
   const bool has_undo_record = is_recorded_thread || accepts_unlogged_outputs();
-  if (has_undo_record) begin_undoable_call(call);
+  const uint64_t undo_number = has_undo_record ? begin_undoable_call(call) : 0;
   // The successors of other ranks rely on the lock while this rank is unprotected.
   if (is_recorded_thread && log_state.has_started && needs_output_lock(call, descriptor) &&
       get_real_process_id() == log_state.process_id) {
     const RecordingScope scope;
     acquire_output_lock(call, descriptor);
     const long result = execute_with_translation(call);
+    finish_undoable_call(undo_number, call, result, /*is_synced=*/false);
     release_output_lock();
     return result;
   }
@@ -356,6 +359,7 @@ long execute_unrecorded_call(const Call& call) {
   const bool lacks_undo_record = !has_undo_record && descriptor.kind != DescriptorKind::stream;
   lacks_undo_record ? disable_replay(reason) : stop_log(reason);
   const long result = execute_with_translation(call);
+  finish_undoable_call(undo_number, call, result, /*is_synced=*/false);
   // A snapshot may have begun during the call.
   if (lacks_undo_record) mark_undo_journal_incomplete(reason);
   count_stream_bytes(call, descriptor.stream, result);

@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "restart/descriptors/recreated_files.h"
+#include "restart/files/kept_directories.h"
 #include "restart/files/undo_recorder.h"
 #include "restart/files/used_paths.h"
 #include "restart/log/library_scope.h"
@@ -57,16 +58,17 @@ class UndoJournal {
 
   void record_arrival() {
     const JournalLock lock(mutex_);
+    writer_.write_intents(/*is_durable=*/false);
     ++arrival_count_;
   }
   void write_used_paths();
   uint64_t get_arrival_count() const { return arrival_count_; }
 
-  bool begin_call(const Call& call);
+  uint64_t begin_call(const Call& call);
   void begin_input(const Call& call);
-  void record_created_file(int descriptor) {
+  void finish_call(uint64_t number, const Call& call, long result, bool is_synced) {
     const JournalLock lock(mutex_);
-    if (recorder_) recorder_->record_created_file(descriptor);
+    if (number == call_count_ && recorder_) recorder_->finish_call(call, result, is_synced);
   }
   void mark_incomplete(const FixedMessage& reason);
 
@@ -87,6 +89,7 @@ class UndoJournal {
   std::optional<UndoRecorder> recorder_;
   // The value of `*options_.generation` for which `recorder_` is valid.
   uint64_t recorder_generation_ = 0;
+  uint64_t call_count_ = 0;
   std::atomic<uint64_t> arrival_count_;
   // The last arrival after which a change has not awaited the release.
   std::atomic<uint64_t> unordered_arrival_count_ = 0;
@@ -121,10 +124,10 @@ bool UndoJournal::await_release() {
   return true;
 }
 
-bool UndoJournal::begin_call(const Call& call) {
+uint64_t UndoJournal::begin_call(const Call& call) {
   if (call.effect == Effect::write &&
       get_descriptor_status(call.get_descriptor()).kind != DescriptorKind::file) {
-    return false;
+    return 0;
   }
   const bool is_in_barrier = !await_release();
   options_.cut_snapshot(/*is_urgent=*/true);
@@ -137,9 +140,12 @@ bool UndoJournal::begin_call(const Call& call) {
   const uint64_t generation = *options_.generation;
   if (generation == 0) {
     mark_incomplete(FixedMessage("the program called {} before its first snapshot", call.name));
-    return false;
+    return 0;
   }
-  if (std::exchange(recorder_generation_, generation) != generation) recorder_.emplace(writer_);
+  if (std::exchange(recorder_generation_, generation) != generation) {
+    writer_.close_intents();
+    recorder_.emplace(writer_);
+  }
   const UndoPosition position{arrival_count_ - (is_in_barrier ? 1 : 0), is_in_barrier};
   if (const auto failure = recorder_->record_call(position, call)) mark_incomplete(*failure);
   if (const auto record = recorder_->take_first_record()) {
@@ -147,7 +153,7 @@ bool UndoJournal::begin_call(const Call& call) {
     replicate_mark(is_shared ? kRemoteExtension : kOwnExtension,
                    FixedMessage("the program changed {}", path));
   }
-  return recorder_->is_creating_file();
+  return ++call_count_;
 }
 
 void UndoJournal::begin_input(const Call& call) {
@@ -196,7 +202,7 @@ bool has_undo_journal() {
 void configure_undo_journal(const UndoJournalOptions& options) {
   const uint64_t arrival_count = undo_journal != nullptr ? undo_journal->get_arrival_count() : 0;
   set_undo_directory(options.directory);
-  if (undo_journal == nullptr) add_open_files();
+  undo_journal == nullptr ? add_open_files() : load_kept_directories(options.directory);
   // A suspended thread may still refer to the previous object.
   undo_journal = new UndoJournal(options, arrival_count);
 }
@@ -210,12 +216,12 @@ void write_used_paths() {
   if (undo_journal != nullptr) undo_journal->write_used_paths();
 }
 
-bool begin_undoable_call(const Call& call) {
-  if (call.treatment != Treatment::output || !has_undo_journal()) return false;
+uint64_t begin_undoable_call(const Call& call) {
+  if (call.treatment != Treatment::output || !has_undo_journal()) return 0;
   if (is_inside_journal || is_inside_library_heap()) {
     undo_journal->mark_incomplete(
         FixedMessage("a signal handler called {} while an undo record was written", call.name));
-    return false;
+    return 0;
   }
   // It defers the signals of other processes and of timers, also while no log is active.
   std::optional<RecordingScope> recording_scope;
@@ -229,7 +235,12 @@ void cut_snapshot_before_input(const Call& call) {
     undo_journal->begin_input(call);
 }
 
-void record_created_file(int descriptor) { undo_journal->record_created_file(descriptor); }
+void finish_undoable_call(uint64_t number, const Call& call, long result, bool is_synced) {
+  if (number == 0) return;
+  std::optional<RecordingScope> recording_scope;
+  if (is_recorded_thread) recording_scope.emplace();
+  undo_journal->finish_call(number, call, result, is_synced);
+}
 
 void track_snapshot_paths(const Call& call) {
   if (undo_journal != nullptr) track_used_paths(call);

@@ -9,9 +9,10 @@
 namespace tidemark {
 
 // Precedes a live output of the initial thread, or any for which accepts_unlogged_outputs().
-// Returns whether the call creates a file, whose descriptor record_created_file() may then get.
-bool begin_undoable_call(const Call& call);
-void record_created_file(int descriptor);
+// Returns the call's number for finish_undoable_call(), which follows it.
+uint64_t begin_undoable_call(const Call& call);
+// `is_synced` means that the call's change is durable before the rank's next call or arrival.
+void finish_undoable_call(uint64_t number, const Call& call, long result, bool is_synced);
 // Precedes each logged call of the initial thread. In a stop, the other ranks stay at their cuts,
 // so this one must not wait for their files or file locks before its own.
 void cut_snapshot_before_input(const Call& call);

@@ -9,9 +9,12 @@
 
 #include "restart/descriptors/file_location.h"
 #include "restart/descriptors/file_repair.h"
+#include "restart/files/kept_directories.h"
 #include "restart/files/output_locks.h"
 #include "restart/files/path_changes.h"
+#include "restart/files/undo_intents.h"
 #include "restart/files/used_paths.h"
+#include "restart/process/translated_calls.h"
 #include "restart/system/proc_files.h"
 
 namespace tidemark {
@@ -26,6 +29,7 @@ class Handle {
  public:
   Handle(const std::string& path, int flags)
       : number_(static_cast<int>(call_kernel(SYS_open, path.c_str(), flags | O_CLOEXEC))) {}
+  explicit Handle(long number) : number_(static_cast<int>(number)) {}
   Handle(const Handle&) = delete;
   ~Handle() { call_kernel(SYS_close, number_); }
   int get() const { return number_; }
@@ -64,10 +68,42 @@ std::string follow_call_path(const Call& call) {
   return path;
 }
 
-bool is_open_file(const struct stat& status) {
-  return std::ranges::any_of(list_application_descriptors(), [&](int descriptor) {
-    return get_identity(get_descriptor_status(descriptor).status) == get_identity(status);
-  });
+std::string get_descriptor_link(int descriptor) {
+  return fmt::format("/proc/self/fd/{}", descriptor);
+}
+
+struct statx read_status(const std::string& path, int flags = AT_SYMLINK_NOFOLLOW) {
+  struct statx status {};
+  call_kernel(SYS_statx, AT_FDCWD, path.c_str(), flags, STATX_BASIC_STATS | STATX_BTIME, &status);
+  return status;
+}
+
+// Omits those that cannot be read.
+std::map<std::string, std::string> read_extended_attributes(const std::string& path) {
+  std::map<std::string, std::string> attributes;
+  std::string names(XATTR_LIST_MAX, '\0');
+  names.resize(std::max(call_kernel(SYS_llistxattr, path.c_str(), names.data(), names.size()), 0L));
+  for (const char* name = names.c_str(); name < names.data() + names.size();
+       name += std::strlen(name) + 1) {
+    std::string value(XATTR_SIZE_MAX, '\0');
+    const long size = call_kernel(SYS_lgetxattr, path.c_str(), name, value.data(), value.size());
+    if (size >= 0) attributes[name] = value.substr(0, size);
+  }
+  return attributes;
+}
+
+// The file that link() or linkat() gives another name.
+long open_link_source(const Call& call) {
+  const bool has_directories = call.number == SYS_linkat;
+  const long directory = has_directories ? call.arguments[0] : AT_FDCWD;
+  const auto* path = reinterpret_cast<const char*>(call.arguments[has_directories ? 1 : 0]);
+  if (path == nullptr || *path == '\0')
+    return call_kernel(SYS_open, get_descriptor_link(static_cast<int>(directory)).c_str(),
+                       O_PATH | O_CLOEXEC);
+  const bool follows_link = has_directories && (call.arguments[4] & AT_SYMLINK_FOLLOW) != 0;
+  PathBuffer buffer;
+  return call_kernel(SYS_openat, directory, translate_proc_path(path, buffer),
+                     O_PATH | O_CLOEXEC | (follows_link ? 0 : O_NOFOLLOW));
 }
 
 }  // namespace
@@ -79,27 +115,66 @@ UndoRecorder::UndoRecorder(UndoWriter& writer) : writer_(writer) {
 std::optional<FixedMessage> UndoRecorder::record_call(UndoPosition position, const Call& call) {
   position_ = position;
   is_creating_file_ = false;
+  intent_.reset();
+  call_records_.clear();
+  call_files_.clear();
+  call_entry_.reset();
   if (call.effect == Effect::write || call.effect == Effect::resize) {
     record_write(call);
+    record_intent(call, call.get_descriptor());
   } else if (call.effect == Effect::open) {
     record_open(call);
   } else if (call.effect == Effect::create_path) {
-    // The new entry is no new regular file, so an earlier record of its name is not enough.
-    const std::string path = resolve_call_path(call);
-    if (!find_status(path)) append_record({UndoAction::remove_path, path});
+    record_creation(call);
   } else if (call.effect == Effect::remove_path) {
     record_removal(call);
   } else if (call.number == SYS_truncate) {
-    save_suffix(follow_call_path(call), call.arguments[1]);
+    const std::string path = follow_call_path(call);
+    save_suffix(path, call.arguments[1]);
+    record_intent(call, Handle(path, O_PATH).get());
   } else {
     record_attribute(call);
   }
   return std::exchange(failure_, std::nullopt);
 }
 
-void UndoRecorder::record_created_file(int descriptor) {
+void UndoRecorder::finish_call(const Call& call, long result, bool is_synced) {
+  if (intent_)
+    writer_.add_intent(describe_result(*intent_, call, result, is_synced), position_.barrier_count);
+  if (result < 0) return cancel_records();
+  if (!is_creating_file_ && (call.get_open_flags() & O_TRUNC) == 0) return;
+  const auto descriptor = static_cast<int>(result);
+  if (const auto intent = describe_empty_file(descriptor))
+    writer_.add_intent(*intent, position_.barrier_count);
   const struct stat status = get_descriptor_status(descriptor).status;
-  files_[{status.st_dev, status.st_ino}] = {.is_new = true};
+  if (is_creating_file_) files_[{status.st_dev, status.st_ino}] = {.is_new = true};
+}
+
+void UndoRecorder::cancel_records() {
+  if (call_records_.empty()) return;
+  for (const UndoRecordId record : call_records_)
+    writer_.add_intent({.kind = IntentKind::cancellation, .record = record},
+                       position_.barrier_count);
+  writer_.write_intents(/*is_durable=*/true);
+  for (const InodeKey& key : call_files_) {
+    files_.erase(key);
+    timed_files_.erase(key);
+  }
+  if (call_entry_) entries_.erase(*call_entry_);
+}
+
+void UndoRecorder::record_intent(const Call& call, int descriptor) {
+  intent_ = describe_intent(call, descriptor);
+  if (intent_ && intent_->size == INT64_MAX && intent_->offset == 0) {
+    if (unchecked_files_.insert(intent_->identity).second) write_intent(*intent_);
+    intent_.reset();
+  }
+  if (intent_) write_intent(*intent_);
+}
+
+void UndoRecorder::write_intent(const UndoIntent& intent) {
+  writer_.add_intent(intent, position_.barrier_count);
+  check_result(writer_.write_intents(/*is_durable=*/true), "a write");
 }
 
 void UndoRecorder::record_write(const Call& call) {
@@ -130,13 +205,49 @@ void UndoRecorder::record_open(const Call& call) {
   }
 }
 
+// The new entry is no new regular file, so an earlier record of its name is not enough.
+void UndoRecorder::record_creation(const Call& call) {
+  UndoRecord record{.action = UndoAction::remove_path, .path = resolve_call_path(call)};
+  if (find_status(record.path) && !is_hidden_directory(record.path)) return;
+  if (call.number == SYS_mkdir || call.number == SYS_mkdirat) {
+    record.mode = S_IFDIR;
+  } else if (call.number == SYS_symlink || call.number == SYS_symlinkat) {
+    record.mode = S_IFLNK;
+    if (call.arguments[0] != 0)
+      record.other_path = reinterpret_cast<const char*>(call.arguments[0]);
+  } else {
+    const Handle source(open_link_source(call));
+    if (source.get() < 0) return;
+    record.other_path = read_descriptor_path(source.get());
+    const struct statx status = read_status(get_descriptor_link(source.get()), 0);
+    record.identity = get_inode_identity(status);
+    record.mode = S_ISREG(status.stx_mode) ? S_IFREG : 0;
+    record.change_time_ns = to_nanoseconds(status.stx_ctime);
+    if (is_exempt_path(record.other_path) ||
+        get_descriptor_status(source.get()).status.st_nlink == 0)
+      write_intent(describe_unchecked_file(source.get()));
+  }
+  append_record(std::move(record));
+}
+
+void UndoRecorder::record_import(const std::string& source, const std::string& target) {
+  const struct statx status = read_status(source);
+  if (S_ISREG(status.stx_mode))
+    return write_intent(describe_unchecked_file(Handle(source, O_PATH).get()));
+  append_record(
+      {.action = UndoAction::remove_tree, .path = target, .identity = get_inode_identity(status)});
+}
+
 void UndoRecorder::record_removal(const Call& call) {
   const std::string path = resolve_call_path(call);
   const std::string target = resolve_rename_target(call);
   const std::optional<struct stat> status = find_status(path);
   if (!status) return;
-  if (target.empty()) return save_entry(path);
+  // The next job has another scratch directory, so a file that moves there is removed.
+  if (target.empty() || (is_exempt_path(target) && !S_ISDIR(status->st_mode)))
+    return save_entry(path);
   save_entry(target);
+  if (is_exempt_path(path)) return is_exempt_path(target) ? void() : record_import(path, target);
   if (is_new_file(*status)) return;
   append_record({UndoAction::reverse_rename, path, target});
   if (const auto parent = find_status(get_parent(path)))
@@ -158,9 +269,8 @@ void UndoRecorder::record_attribute(const Call& call) {
   if (number == SYS_utime || number == SYS_utimes || number == SYS_futimesat ||
       number == SYS_utimensat) {
     if (!timed_files_.insert({status->st_dev, status->st_ino}).second) return;
-    return append_record({.action = UndoAction::restore_time,
-                          .path = path,
-                          .offset = get_modification_time_ns(*status)});
+    call_files_.emplace_back(status->st_dev, status->st_ino);
+    return append_record({UndoAction::restore_time, path});
   }
   failure_ = FixedMessage("the program called {} on {}", call.name, path);
 }
@@ -186,6 +296,7 @@ void UndoRecorder::save_range(int descriptor, int64_t begin, int64_t end) {
   const auto [entry, is_first] = files_.try_emplace({status.st_dev, status.st_ino});
   SavedFile& file = entry->second;
   if (!is_first && begin >= std::min(end, file.size)) return;
+  call_files_.push_back(entry->first);
   revalidate_inode(descriptor, "");
   status = get_descriptor_status(descriptor).status;
   if (is_first) file.size = status.st_size;
@@ -249,24 +360,24 @@ void UndoRecorder::save_entry(const std::string& path) {
   const std::optional<struct stat> status = find_status(path);
   if (status && S_ISDIR(status->st_mode))
     return append_record({UndoAction::restore_directory, path});
-  const bool is_first =
-      entries_.insert({{parent->st_dev, parent->st_ino}, path.substr(path.rfind('/'))}).second;
+  const auto [entry, is_first] =
+      entries_.insert({{parent->st_dev, parent->st_ino}, path.substr(path.rfind('/'))});
+  if (is_first) call_entry_ = *entry;
   if (status && !is_new_file(*status)) return save_removed_file(path, *status);
   if (is_first) append_record({UndoAction::remove_path, path});
 }
 
-// A link keeps the inode, by which an image finds an open file. The call log restores a removed
-// open file only if it has no other name, so that is copied, like one on another file system.
+// A hard link would keep the file readable through the cached names of other NFS clients, and
+// other ranks could not see that their open file has lost its last name.
 void UndoRecorder::save_removed_file(const std::string& path, const struct stat& status) {
-  std::string link_name;
-  const long result =
-      is_open_file(status) ? -EBUSY : writer_.link_file(position_.barrier_count, path, link_name);
-  if (result == 0) return append_record({UndoAction::restore_link, path, link_name});
-  if (S_ISLNK(status.st_mode) && status.st_nlink == 1)
+  if (S_ISLNK(status.st_mode))
     return append_record({UndoAction::restore_symbolic_link, path, read_link_target(path)});
-  if (!S_ISREG(status.st_mode) || status.st_nlink != 1) return check_result(result, path);
-  const Handle file(path, O_PATH);
-  save_bytes(file.get(), 0, status.st_size, status.st_size);
+  if (S_ISREG(status.st_mode)) {
+    const Handle file(path, O_PATH);
+    revalidate_inode(file.get(), "");
+    const int64_t size = get_descriptor_status(file.get()).status.st_size;
+    save_bytes(file.get(), 0, size, size);
+  }
   append_record({UndoAction::restore_file, path});
 }
 
@@ -277,18 +388,29 @@ bool UndoRecorder::is_new_file(const struct stat& status) const {
 
 void UndoRecorder::append_record(UndoRecord record) {
   if (failure_ || is_exempt_path(record.path)) return;
-  struct statx status {};
-  call_kernel(SYS_statx, AT_FDCWD, record.path.c_str(), AT_SYMLINK_NOFOLLOW,
-              STATX_MODE | STATX_INO | STATX_BTIME, &status);
-  record.identity = get_inode_identity(status);
-  record.mode = status.stx_mode & ALLPERMS;
-  if (is_on_host_local_file_system(Handle(get_parent(record.path), O_PATH).get()))
-    record.boot_id = boot_id_;
+  const Handle parent(get_parent(record.path), O_PATH);
+  // The call fails too.
+  if (parent.get() < 0) return;
+  const DirectoryIdentity directory = locate_file(parent.get()).directory;
+  record.parent = {directory.inode, directory.birth_time_ns};
+  if (is_on_host_local_file_system(parent.get())) record.boot_id = boot_id_;
+  if (record.action != UndoAction::remove_path && record.action != UndoAction::remove_tree) {
+    const struct statx status = read_status(record.path);
+    record.identity = get_inode_identity(status);
+    record.mode = status.stx_mode;
+    record.change_time_ns = to_nanoseconds(status.stx_ctime);
+    record.modification_time_ns = to_nanoseconds(status.stx_mtime);
+    record.group_id = status.stx_gid;
+    record.link_count = status.stx_nlink;
+  }
+  if (record.action == UndoAction::restore_file || record.action == UndoAction::restore_directory)
+    record.extended_attributes = read_extended_attributes(record.path);
   const bool is_shared = record.boot_id.empty();
   if (!has_record_ || (is_shared && !has_shared_record_)) first_record_ = {record.path, is_shared};
   has_record_ = true;
   has_shared_record_ |= is_shared;
   check_result(writer_.append_record(position_, record), record.path);
+  if (!failure_) call_records_.push_back(writer_.get_last_record());
 }
 
 void UndoRecorder::check_result(long result, const std::string& path) {

@@ -1,5 +1,5 @@
-// Derives the undo records of a call from the present state of its files. The earliest record
-// decides, so each byte and each path needs only one between two snapshots.
+// Derives the undo records and the intent of a call from the present state of its files. The
+// earliest record decides, so each byte and each path needs only one between two snapshots.
 #pragma once
 
 #include <map>
@@ -19,9 +19,8 @@ class UndoRecorder {
 
   // Precedes a live output. Returns why it has no complete records, if that is so.
   std::optional<FixedMessage> record_call(UndoPosition position, const Call& call);
-  // Whether that call is an open() of a file that does not exist.
-  bool is_creating_file() const { return is_creating_file_; }
-  void record_created_file(int descriptor);
+  // Follows that call, unless another one has begun. See describe_result() for `is_synced`.
+  void finish_call(const Call& call, long result, bool is_synced);
   // If that call has the first record, or the first of a file that other hosts can see, this
   // returns its path, and whether the second holds.
   std::optional<std::pair<std::string, bool>> take_first_record() {
@@ -41,8 +40,16 @@ class UndoRecorder {
 
   void record_write(const Call& call);
   void record_open(const Call& call);
+  void record_creation(const Call& call);
   void record_removal(const Call& call);
   void record_attribute(const Call& call);
+  // Precedes a rename or a link that gives the file at `source` the name `target`, if the file has
+  // had no undo records.
+  void record_import(const std::string& source, const std::string& target);
+  void record_intent(const Call& call, int descriptor);
+  void write_intent(const UndoIntent& intent);
+  // Lets the next change of the failed call's files have its own records.
+  void cancel_records();
   // Returns an empty string if the file needs no record, or has an unknown name.
   std::string find_path(int descriptor);
   // Saves the file's size, and those of its bytes from `begin` to `end` that have no record.
@@ -54,6 +61,7 @@ class UndoRecorder {
   void save_entry(const std::string& path);
   void save_removed_file(const std::string& path, const struct stat& status);
   bool is_new_file(const struct stat& status) const;
+  // It describes the file at `record.path`, unless the action creates that.
   void append_record(UndoRecord record);
   void check_result(long result, const std::string& path);
 
@@ -67,10 +75,17 @@ class UndoRecorder {
   std::set<InodeKey> timed_files_;
   // The names that have a record, with the inodes of their directories.
   std::set<std::pair<InodeKey, std::string>> entries_;
-  // These three belong to the present call.
+  // All their bytes count as the job's.
+  std::set<InodeIdentity> unchecked_files_;
+  // These belong to the present call.
   UndoPosition position_;
   std::optional<FixedMessage> failure_;
   bool is_creating_file_ = false;
+  std::optional<UndoIntent> intent_;
+  std::vector<UndoRecordId> call_records_;
+  // The keys that it has added or changed in `files_` or `timed_files_`, and in `entries_`.
+  std::vector<InodeKey> call_files_;
+  std::optional<std::pair<InodeKey, std::string>> call_entry_;
 };
 
 }  // namespace tidemark

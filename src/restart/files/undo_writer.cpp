@@ -24,14 +24,15 @@ uint64_t generate_id() {
   return id;
 }
 
-// Writes durably, and closes `file`, which may be a negated error number. A negative `offset`
+// Writes to and closes `file`, which may be a negated error number. A negative `offset`
 // appends.
-long write_and_close(long file, std::span<const iovec> segments, int64_t offset) {
+long write_and_close(long file, std::span<const iovec> segments, int64_t offset,
+                     bool is_durable = true) {
   if (file < 0) return file;
   size_t size = 0;
   for (const iovec& segment : segments) size += segment.iov_len;
   long result = write_segments(static_cast<int>(file), segments, size, offset);
-  if (result == 0) result = call_kernel(SYS_fdatasync, file);
+  if (result == 0 && is_durable) result = call_kernel(SYS_fdatasync, file);
   call_kernel(SYS_close, file);
   return result;
 }
@@ -150,11 +151,32 @@ long UndoWriter::append_used_paths(const std::string& entries, bool replaces_fil
   return result;
 }
 
-long UndoWriter::link_file(uint64_t barrier_count, const std::string& path,
-                           std::string& link_name) const {
-  link_name = fmt::format("{}-{}.link", barrier_count, generate_id());
-  const std::string link_path = directory_ + "/" + link_name;
-  return create_entry([&] { return call_kernel(SYS_link, path.c_str(), link_path.c_str()); });
+void UndoWriter::add_intent(UndoIntent intent, uint64_t barrier_count) {
+  if (intents_path_.empty()) {
+    intents_path_ =
+        fmt::format("{}/{}-{}{}", directory_, barrier_count, generate_id(), kIntentsExtension);
+  }
+  intent.barrier_count = barrier_count;
+  pending_intents_ += encode_intent(intent);
+}
+
+long UndoWriter::write_intents(bool is_durable) {
+  if (pending_intents_.empty()) return 0;
+  std::string text = std::exchange(pending_intents_, {});
+  const iovec segment{text.data(), text.size()};
+  long result = write_and_close(open_entry(intents_path_.c_str(), O_WRONLY | O_APPEND),
+                                {&segment, 1}, -1, is_durable);
+  if (result == 0 && is_durable && !std::exchange(is_intents_name_durable_, true))
+    result = sync_journal();
+  // An incomplete intent would hide the later ones.
+  if (result != 0) close_intents();
+  return result;
+}
+
+void UndoWriter::close_intents() {
+  write_intents(/*is_durable=*/false);
+  intents_path_.clear();
+  is_intents_name_durable_ = false;
 }
 
 long UndoWriter::write_mark(uint64_t barrier_count, const char* extension,

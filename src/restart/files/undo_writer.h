@@ -4,7 +4,7 @@
 
 #include <optional>
 
-#include "common/undo_record.h"
+#include "common/undo_intent.h"
 
 namespace tidemark {
 
@@ -25,10 +25,14 @@ class UndoWriter {
         heads_path_(directory_ + "/" + kUndoHeadsName),
         rank_(rank) {}
 
-  // One thread at a time calls these three.
+  // One thread at a time calls the functions up to append_used_paths().
   long append_record(UndoPosition position, UndoRecord record);
-  // Sets `link_name` to the name of a new hard link to `path`. The next record makes it durable.
-  long link_file(uint64_t barrier_count, const std::string& path, std::string& link_name) const;
+  UndoRecordId get_last_record() const { return last_record_.value_or(UndoRecordId{}); }
+  // The next write_intents() writes it.
+  void add_intent(UndoIntent intent, uint64_t barrier_count);
+  long write_intents(bool is_durable);
+  // Follows the beginning of a snapshot, whose rollback reads only the later files of intents.
+  void close_intents();
   // After an error, the rank has no file of used paths, so that no snapshot trusts an incomplete
   // one.
   long append_used_paths(const std::string& entries, bool replaces_file) const;
@@ -63,6 +67,10 @@ class UndoWriter {
   std::optional<UndoRecordId> last_record_;
   uint64_t barrier_count_ = 0;
   uint64_t next_number_ = 0;
+  // It is empty until the first intent of a file.
+  std::string intents_path_;
+  bool is_intents_name_durable_ = false;
+  std::string pending_intents_;
 };
 
 }  // namespace tidemark

@@ -87,6 +87,30 @@ def create_file_after_snapshot(step):
         write_on_first_rank(step)
 
 
+def create_directory_with_header(step):
+    if step < LATE_STEP:
+        return
+    if not os.path.exists("results/gauges"):
+        os.mkdir("results")
+        os.mkdir("results/gauges")
+        append_text("results/gauges/table", "header\n")
+    append_text("results/gauges/table", f"step {step}\n")
+
+
+def rotate_by_link(step):
+    """`restart` and `newest` are one file, and `restart.old` is their previous one."""
+    if step > 1:
+        append_text("output", Path("newest").read_text())
+        Path("restart.old").unlink(missing_ok=True)
+        os.link("restart", "restart.old")
+        os.unlink("newest")
+    append_text("restart.new", f"step {step}\n")
+    os.replace("restart.new", "restart")
+    os.link("restart", "newest")
+    os.chmod("restart", 0o640)
+    os.utime("restart", (step, step))
+
+
 def use_local_file(step):
     """Every rank does this."""
     append_text(f"/srv/local/output-{os.environ['TIDEMARK_RANK']}", f"step {step}\n")

@@ -1,0 +1,58 @@
+// The evidence by which a rollback tells the job's bytes from those of other programs. A process
+// appends a durable intent to its file B-ID.intents before each change of a file's contents.
+#pragma once
+
+#include "common/undo_record.h"
+
+namespace tidemark {
+
+inline constexpr const char* kIntentsExtension = ".intents";
+inline constexpr size_t kMaxIntentPrefixSize = 256;
+
+enum class IntentKind : uint8_t {
+  write,
+  // A write at the end of the file, which is `offset` or later.
+  append,
+  // The file ends at `offset`.
+  truncation,
+  // Whatever the range contains counts as the job's.
+  unchecked,
+  // The `offset`, `size` and `is_complete` of the preceding intent, whose call has returned.
+  result,
+  // The call of the preceding intent has failed.
+  failure,
+  // The call of `record` has failed, so the rollback must not apply that.
+  cancellation,
+};
+
+struct UndoIntent {
+  IntentKind kind = IntentKind::write;
+  uint64_t barrier_count = 0;
+  // It is zero if each mount numbers the inodes itself.
+  InodeIdentity identity;
+  int64_t offset = 0;
+  int64_t size = 0;
+  uint64_t checksum = 0;
+  // The first bytes of a write that extends its file. They identify a partial one.
+  std::string prefix;
+  // The whole change is durable, and precedes the process's next intent.
+  bool is_complete = false;
+  UndoRecordId record;
+  TIDEMARK_FIELDS(kind, barrier_count, identity, offset, size, checksum, prefix, is_complete,
+                  record)
+};
+
+// It precedes each encoded intent. A crash may leave an incomplete last one.
+struct IntentHeader {
+  uint64_t size = 0;
+  uint64_t checksum = 0;
+};
+
+inline std::string encode_intent(const UndoIntent& intent) {
+  const Bytes encoding = encode_value(intent);
+  const IntentHeader header{encoding.size(), compute_record_checksum(encoding)};
+  return std::string(reinterpret_cast<const char*>(&header), sizeof header)
+      .append(reinterpret_cast<const char*>(encoding.data()), encoding.size());
+}
+
+}  // namespace tidemark

@@ -1,0 +1,113 @@
+#include "snapshot/planned_tree.h"
+
+#include "common/files.h"
+
+namespace tidemark {
+
+namespace fs = std::filesystem;
+
+bool PlannedFile::has_identity(InodeIdentity identity) const {
+  return std::ranges::any_of(identities,
+                             [&](InodeIdentity own) { return is_same_identity(own, identity); });
+}
+
+PlannedTree::PlannedTree(const std::vector<RecreatedFile>& recreated_files) {
+  for (const RecreatedFile& file : recreated_files) originals_.emplace(file.copy, file.original);
+  root_ = load_file("/");
+}
+
+std::vector<InodeIdentity> PlannedTree::list_originals(InodeIdentity identity) const {
+  std::vector<InodeIdentity> identities{identity};
+  for (size_t index = 0; index < identities.size(); ++index) {
+    for (auto [next, end] = originals_.equal_range(identities[index]); next != end; ++next) {
+      if (std::ranges::count(identities, next->second) == 0) identities.push_back(next->second);
+    }
+  }
+  return identities;
+}
+
+PlannedFile& PlannedTree::create_file(uint32_t type, InodeIdentity identity) {
+  PlannedFile& file = files_.emplace_back();
+  file.type = type;
+  file.identities = list_originals(identity);
+  for (const InodeIdentity original : file.identities)
+    files_by_inode_.emplace(original.inode, &file);
+  return file;
+}
+
+PlannedFile* PlannedTree::load_file(const fs::path& present_path) {
+  const std::optional<struct statx> status = find_present_status(present_path);
+  if (!status) return nullptr;
+  const uint32_t type = status->stx_mode & S_IFMT;
+  for (auto [next, end] = files_by_inode_.equal_range(status->stx_ino);
+       type != S_IFDIR && status->stx_nlink > 1 && next != end; ++next) {
+    const struct statx& known = next->second->present_status;
+    if (known.stx_ino == status->stx_ino && known.stx_dev_major == status->stx_dev_major &&
+        known.stx_dev_minor == status->stx_dev_minor) {
+      return next->second;
+    }
+  }
+  PlannedFile& file = create_file(type, get_inode_identity(*status));
+  file.size = static_cast<int64_t>(status->stx_size);
+  file.link_count = status->stx_nlink;
+  file.present_path = present_path;
+  file.present_status = *status;
+  if (type == S_IFLNK) file.link_target = fs::read_symlink(present_path);
+  return &file;
+}
+
+PlannedFile* PlannedTree::find_entry(PlannedFile& directory, const std::string& name) {
+  const auto [entry, is_new] = directory.entries.try_emplace(name, nullptr);
+  if (is_new && !directory.present_path.empty()) {
+    entry->second = load_file(directory.present_path / name);
+    if (entry->second != nullptr) entry->second->names.emplace(&directory, name);
+  }
+  return entry->second;
+}
+
+PlannedFile* PlannedTree::find_file(const fs::path& path) {
+  if (!path.has_relative_path()) return root_;
+  PlannedFile* const directory = find_directory(path.parent_path());
+  return directory != nullptr ? find_entry(*directory, path.filename()) : nullptr;
+}
+
+PlannedFile* PlannedTree::find_directory(const fs::path& path) {
+  PlannedFile* file = find_file(path);
+  if (file != nullptr && file->type == S_IFLNK) file = find_entry(*file, ".");
+  return file != nullptr && file->type == S_IFDIR ? file : nullptr;
+}
+
+fs::path PlannedTree::find_known_name(InodeIdentity identity) const {
+  for (auto [next, end] = files_by_inode_.equal_range(identity.inode); next != end; ++next) {
+    const PlannedFile* file = next->second;
+    if (file->type == S_IFDIR || !file->has_identity(identity)) continue;
+    std::string path;
+    for (; !file->names.empty(); file = file->names.begin()->first)
+      path.insert(0, "/" + file->names.begin()->second);
+    if (file == root_) return path;
+  }
+  return {};
+}
+
+bool PlannedTree::is_empty(const PlannedFile& directory) const {
+  if (std::ranges::any_of(directory.entries, [](const auto& entry) { return entry.second; }))
+    return false;
+  if (directory.present_path.empty()) return true;
+  revalidate_directory(directory.present_path);
+  const fs::directory_iterator entries(directory.present_path,
+                                       fs::directory_options::skip_permission_denied);
+  return std::all_of(begin(entries), end(entries), [&](const fs::directory_entry& entry) {
+    return directory.entries.contains(entry.path().filename());
+  });
+}
+
+void PlannedTree::set_entry(const fs::path& path, PlannedFile* file) {
+  PlannedFile* const directory = find_directory(path.parent_path());
+  const std::string name = path.filename();
+  if (PlannedFile* const previous = find_entry(*directory, name))
+    previous->names.erase({directory, name});
+  directory->entries[name] = file;
+  if (file != nullptr) file->names.emplace(directory, name);
+}
+
+}  // namespace tidemark

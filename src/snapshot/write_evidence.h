@@ -1,0 +1,43 @@
+// What the intents since a barrier prove; see common/undo_intent.h. The functions block, and throw
+// std::exception.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "common/undo_intent.h"
+#include "snapshot/range_set.h"
+#include "snapshot/undo_directory.h"
+
+namespace tidemark {
+
+class WriteEvidence {
+ public:
+  // An intent with its result.
+  struct Change : UndoIntent {
+    // The changes of one process have the same index, and are in its order.
+    size_t writer_index = 0;
+    // The size that `checksum` covers, which exceeds `size` after a short write.
+    int64_t intended_size = 0;
+  };
+
+  WriteEvidence(const UndoDirectory& journal, uint64_t barrier_count);
+
+  bool is_cancelled(UndoRecordId record) const { return cancelled_records_.contains(record); }
+  bool has_changes(InodeIdentity identity) const { return !list_changes(identity).empty(); }
+  // Returns the bytes of the regular file at `path` that the job has written. Those are the last
+  // write to each if that matches its checksum, or if other changes make a comparison impossible.
+  // Unless `is_identity_stable`, the writes to any file without a stable identity count too.
+  RangeSet find_written_ranges(const std::filesystem::path& path, const struct statx& status,
+                               bool is_identity_stable) const;
+
+ private:
+  void load_intents(const std::filesystem::path& path, size_t writer_index);
+  std::vector<const Change*> list_changes(InodeIdentity identity) const;
+
+  // By their inodes.
+  std::map<uint64_t, std::vector<Change>> changes_;
+  std::set<UndoRecordId> cancelled_records_;
+};
+
+}  // namespace tidemark
