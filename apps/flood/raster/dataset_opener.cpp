@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <regex>
 #include <utility>
 #include <vector>
 
@@ -62,6 +63,37 @@ GDALDatasetUniquePtr read_point_list(const std::string& name, GDALDatasetUniqueP
   return grid;
 }
 
+// The function of the base class writes no .aux.xml file.
+void store_column_names(const TextValues& text, GDALDataset& dataset) {
+  if (text.column_name.empty()) return;
+  dataset.GetRasterBand(1)->GDALMajorObject::SetDescription(text.column_name.c_str());
+  dataset.GDALMajorObject::SetMetadataItem(kCoordinateNamesItem, text.coordinate_names.c_str());
+}
+
+bool file_exists(const std::string& path) {
+  VSIStatBufL status;
+  return VSIStatL(path.c_str(), &status) == 0;
+}
+
+// GDAL identifies a list only if its first lines have few kinds of characters.
+GDALDatasetUniquePtr read_unidentified_points(const std::string& name) {
+  require(
+      !file_exists(name + ".aux.xml"),
+      "GDAL cannot open '{}', and so cannot apply its .aux.xml file; name its columns x, y and z",
+      name);
+  const std::string copy_path = fmt::format("/vsimem/{}.xyz", CPLGetFilename(name.c_str()));
+  const std::unique_ptr<const char, decltype(&VSIUnlink)> copy_owner(copy_path.c_str(), VSIUnlink);
+  const TextValues text = copy_points(name, copy_path);
+  const GDALDatasetUniquePtr copy = open_with_gdal(copy_path, nullptr);
+  std::array<double, 6> transform{};
+  copy->GetGeoTransform(transform.data());
+  GDALDatasetUniquePtr grid =
+      create_memory_grid(name, copy->GetRasterXSize(), copy->GetRasterYSize(), transform,
+                         read_point_values(copy_path, *copy));
+  store_column_names(text, *grid);
+  return grid;
+}
+
 }  // namespace
 
 std::string identify_format(const std::string& name) {
@@ -83,6 +115,9 @@ GDALDatasetUniquePtr open_mosaic_source(const std::string& name, CSLConstList op
     if (!format.empty()) copy_declarations(*open_with_gdal(name, open_options), *grid);
     return grid;
   }
+  static const std::regex list_extension(R"(\.(csv|xyz|txt)$)", std::regex::icase);
+  if (format.empty() && std::regex_search(name, list_extension) && file_exists(name))
+    return read_unidentified_points(name);
   const TextValues text = check_text_values(name, format);
   GDALDatasetUniquePtr dataset = open_with_gdal(name, open_options);
   check_file_lengths(*dataset);
@@ -91,11 +126,7 @@ GDALDatasetUniquePtr open_mosaic_source(const std::string& name, CSLConstList op
   require(text.value_count.value_or(cell_count) == cell_count,
           "'{}' has {} values, but its header declares {} cells", name,
           text.value_count.value_or(0), cell_count);
-  // The function of the base class writes no .aux.xml file.
-  if (!text.column_name.empty()) {
-    dataset->GetRasterBand(1)->GDALMajorObject::SetDescription(text.column_name.c_str());
-    dataset->GDALMajorObject::SetMetadataItem(kCoordinateNamesItem, text.coordinate_names.c_str());
-  }
+  store_column_names(text, *dataset);
   if (EQUAL(dataset->GetDriverName(), "SAGA")) check_saga_scaling(*dataset);
   if (format == "Zarr") copy_zarr_attributes(*dataset);
   return dataset;

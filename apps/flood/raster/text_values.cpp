@@ -38,6 +38,9 @@ class LineReader {
   bool read_line_or_comment() {
     while (const char* line = CPLReadLineL(file_.get())) {
       if (++line_number_ == 1 && STARTS_WITH(line, "\xef\xbb\xbf")) line += 3;
+      require(
+          line_number_ != 1 || !(STARTS_WITH(line, "\xff\xfe") || STARTS_WITH(line, "\xfe\xff")),
+          "'{}' is encoded in UTF-16; save it as UTF-8", path_);
       line_ = line;
       if (line_.find_first_not_of(" \t,;\x1a") != std::string::npos) return true;
     }
@@ -84,9 +87,11 @@ constexpr int kQuoteFlags = CSLT_HONOURSTRINGS | CSLT_PRESERVEQUOTES;
 
 bool is_comma_separated(const LineReader& reader) {
   if (reader.get_line().find(';') != std::string::npos) return false;
-  // Between blanks, a comma is a decimal comma.
+  // Between blanks, a comma is a decimal comma, except in a header such as "X (m),Y (m),Z (m)".
   const CPLStringList words = reader.split_line(" \t", kQuoteFlags);
-  return words.size() < 3 || std::string_view(words[0]).ends_with(',') || words[1][0] == ',';
+  return words.size() < 3 || std::string_view(words[0]).ends_with(',') || words[1][0] == ',' ||
+         (std::isalpha(static_cast<unsigned char>(words[0][0])) != 0 &&
+          std::ranges::count(reader.get_line(), ',') >= 2);
 }
 
 // Returns the fields as the file means them, which GDAL may split in another way.
@@ -323,6 +328,18 @@ TextValues check_text_values(const std::string& path, const std::string& format)
   LineReader reader = open_text(path);
   TextValues values =
       format == "XYZ" ? check_points(reader) : check_grid(reader, format, grid_syntaxes.at(format));
+  reader.check_separators();
+  return values;
+}
+
+TextValues copy_points(const std::string& path, const std::string& copy_path) {
+  const std::unique_ptr<VSILFILE, decltype(&VSIFCloseL)> copy(VSIFOpenL(copy_path.c_str(), "wb"),
+                                                              VSIFCloseL);
+  LineReader reader = open_text(path);
+  TextValues values = check_points(reader, [&](double x, double y, double elevation) {
+    require(VSIFPrintfL(copy.get(), "%.17g %.17g %.17g\n", x, y, elevation) > 0,
+            "cannot store the points of '{}'", path);
+  });
   reader.check_separators();
   return values;
 }

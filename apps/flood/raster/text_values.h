@@ -23,6 +23,10 @@ struct TextValues {
 // the short name of GDAL's driver; the function does nothing for a binary format.
 TextValues check_text_values(const std::string& path, const std::string& format);
 
+// Checks the list of points `path` likewise, and writes only its numbers to `copy_path`, in the
+// order x, y and elevation.
+TextValues copy_points(const std::string& path, const std::string& copy_path);
+
 // Throws std::runtime_error with the line unless `dataset`, which GDAL has opened from the list of
 // points `path`, has the elevation of every point. GDAL also splits names and fields at spaces, and
 // guesses the decimal separator. An unevenly spaced or truncated list is refused too. Returns the

@@ -165,6 +165,17 @@ TEST_F(PointList, RequiresOptionForUnitThatIsJoinedToTheName) {
     EXPECT_THAT(read_raster({write_points("x,y," + name)}).values, ElementsAre(1, 2, 3, 4)) << name;
 }
 
+TEST_F(PointList, ReadsHeadersThatGdalDoesNotIdentify) {
+  for (const char* header : {"x,y,elevation_m", "POINT_X,POINT_Y,grid_code", "X (m),Y (m),Z (m)"})
+    EXPECT_THAT(read_raster({write_points(header)}).values, ElementsAre(1, 2, 3, 4)) << header;
+  expect_refusal({write_points("x,y,elevation_ft")}, "--elevation-units");
+  expect_refusal({write_points("x_km,y_km,z")}, "calls its coordinates");
+  expect_refusal({write_points("POINT_Y,POINT_X,z_m")}, "has the columns");
+  expect_refusal({write_points("\xff\xfe"
+                               "x")},
+                 "UTF-16");
+}
+
 TEST_F(PointList, RefusesCommasThatMayBeDecimalSeparators) {
   const std::string path = directory.get_path() / "points.csv";
   const std::string points = "1000,2010,1\n1010,2010,2,5\n1000,2000,3\n1010,2000,4\n";
