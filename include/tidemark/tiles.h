@@ -38,8 +38,8 @@ enum tdm_tiling_flag {
   /* An array stores only the ranges of tdm_get_stored_range, without gaps. By
    * default it has the addresses of the whole array. No dimension is periodic. */
   TDM_COMPACT = 2,
-  /* FE_INVALID does not end the job, so it reveals no comparison with an undeclared
-   * cell. The other checks remain. */
+  /* Invalid operations do not trap, so they are fast, but reveal no comparison with an
+   * undeclared cell. The other checks remain. */
   TDM_ALLOW_INVALID_OPERATIONS = 4,
   /* On x86-64, every access is checked, and not only the rank's first ones. It is off
    * by default, because each then takes tens of microseconds. Set it to test a
@@ -90,7 +90,8 @@ tdm_status tdm_get_stored_range(const tdm_tiling* tiling, size_t dimension, ptrd
  * - passes such a cell to an output function;
  * - reads one in its first accesses, which are single steps that raise SIGTRAP;
  * - stores such a NaN, or a result of it, in its tile;
- * - raises FE_INVALID in any thread after this call, which handles SIGFPE;
+ * - computes with it or compares it in any thread, which raises SIGFPE, or raises
+ *   FE_INVALID after this call in a way that cannot be checked;
  * - accesses a tiled array in a thread or signal handler while it synchronizes. */
 tdm_status tdm_map_tiled_array(const char* name, const tdm_tiling* tiling, int element_kind,
                                size_t element_size, void** address);

@@ -16,8 +16,8 @@ copying such a cell to a file, reading it as an integer, or skipping it with `nu
 An interval may spend half of the remaining steps, because the initialization would otherwise spend them all. `TDM_CHECK_ALL_ACCESSES` removes the budget.
 Twice that budget made the tests of tiled arrays too slow on a loaded machine. A replay makes no steps.
 
-The x87 unit has its own mask, which I first left set, so a `long double` on a second thread hid the read. Its trap leaves the instruction without a result and cannot repeat it.
-Deferring the report gave a program that had freed its array 0 instead of NaN, so that trap ends the job at once.
+The x87 unit has its own mask, which I first left set, so a `long double` on a second thread hid the read. Its trap leaves the instruction without a result, and can [repeat it](../bugs/invalid-operation-blames-cell.md) only if no other has run since.
+Deferring the report gave a program that had freed its array 0 instead of NaN, so that trap otherwise ends the job at once.
 
 With `--check-races`, each interval gets 1,024 steps, and a read of a halo cell is reported to the race detector as a read of its edge.
 

@@ -46,8 +46,10 @@ TEST(WrongDeclaration, ComparisonOnAnotherThreadOrAfterFinalizationEndsTheJob) {
   }
 }
 
-TEST(WrongDeclaration, TrappedLongDoubleOperationEndsTheJobAfterTheArrayIsFreed) {
-  expect_error(build_options(2, {"freed_quotient"}), "FE_INVALID in long double arithmetic");
+TEST(RightDeclaration, TrappedLongDoubleOperationHasItsResultOrEndsTheJob) {
+  expect_success(run_job(build_options(2, {"freed_quotient", "adjacent"})));
+  expect_error(build_options(2, {"freed_quotient", "distant"}),
+               "FE_INVALID in long double arithmetic, and Tidemark cannot tell");
 }
 
 TEST(WrongDeclaration, ComparisonOnAThreadThatBlocksSignalsEndsTheJob) {
@@ -71,7 +73,29 @@ TEST(WrongDeclaration, FlagExtendsTheCheckToAllAccesses) {
 TEST(RightDeclaration, UnusedElementsOfAVectorAreAccepted) {
   expect_success(run_job(build_options(2, {"vector", "0"})));
   expect_success(run_job(build_options(2, {"masked_vector"})));
+  expect_success(run_job(build_options(2, {"aligned_vector", "1499"})));
 }
+
+TEST(WrongDeclaration, AlignedVectorWithoutADeclaredCellIsRefused) {
+  expect_error(build_options(2, {"aligned_vector", "1497"}), "rank 1: the program reads cell [7, ");
+}
+
+TEST(RightDeclaration, InvalidOperationsWithoutAnUndeclaredCellAreAccepted) {
+  expect_success(run_job(build_options(2, {"invalid_operations"})));
+}
+
+class OperandForm : public testing::TestWithParam<const char*> {};
+
+TEST_P(OperandForm, RevealsAnUndeclaredCellAfterOtherInvalidOperations) {
+  expect_error(build_options(2, {"invalid_operations", GetParam()}),
+               "rank 0: the program has raised FE_INVALID in an operation with cell [0, 1] of");
+}
+
+INSTANTIATE_TEST_SUITE_P(Tiles, OperandForm,
+                         testing::Values("register", "scaled", "relative", "rounding", "conversion",
+                                         "thread_local", "x87", "upper_half", "fused",
+                                         "high_register", "widest", "masked", "broadcast"),
+                         [](const auto& info) { return info.param; });
 #endif
 
 TEST(WrongDeclaration, AnOperationOnTheWholeArrayFaults) {

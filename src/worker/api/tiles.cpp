@@ -20,21 +20,49 @@ std::atomic<TiledArrays*> tiled_arrays = nullptr;
 std::atomic<bool> has_array = false;
 // The process has mapped an array without TDM_ALLOW_INVALID_OPERATIONS.
 std::atomic<bool> has_checked_array = false;
-std::atomic<bool> has_trapped_operation = false;
+std::atomic<bool> has_unchecked_operation = false;
+// Of an operation with poison: its location, or kAddressSpaceSize if that is unknown.
+constexpr size_t kNoPoison = SIZE_MAX;
+std::atomic<size_t> used_poison_location = kNoPoison;
+std::atomic<uint64_t> unrelated_operation_count = 0;
 
-// The next synchronization reports it, because that may also find the cell.
-void record_invalid_operation(bool has_result) {
-  if (!has_result) {
-    exit_immediately(
-        "the program has raised FE_INVALID in long double arithmetic, as that does with a cell "
-        "outside this rank's tile and halo. If the operation is intended, declare every tiling "
-        "with TDM_ALLOW_INVALID_OPERATIONS");
+void check_poisoned_operation() {
+  if (used_poison_location == kNoPoison) return;
+  const LibraryScope scope;
+  const SignalBlocker signal_blocker;
+  exit_immediately(fmt::format("the program has raised FE_INVALID in an operation with {}. To find "
+                               "the line, trap that exception from the start",
+                               tiled_arrays.load()->describe_source(used_poison_location))
+                       .c_str());
+}
+
+void count_unrelated_operation() {
+  constexpr uint64_t kWarningCount = 1'000'000;
+  if (++unrelated_operation_count != kWarningCount) return;
+  constexpr std::string_view kWarning =
+      "tidemark: warning: this rank has made a million invalid floating-point operations. None has "
+      "used an undeclared cell, but each check takes microseconds. TDM_ALLOW_INVALID_OPERATIONS in "
+      "every tiling turns it off\n";
+  call_kernel(SYS_write, STDERR_FILENO, kWarning.data(), kWarning.size());
+}
+
+// The next synchronization reports it, because that may also find the cell that has the result.
+void record_invalid_operation(const InvalidOperation& operation) {
+  switch (operation.kind) {
+    case InvalidOperation::Kind::unrelated:
+      return count_unrelated_operation();
+    case InvalidOperation::Kind::poisoned:
+      used_poison_location = operation.location.value_or(kAddressSpaceSize);
+      if (is_finalized()) check_poisoned_operation();
+      return;
+    case InvalidOperation::Kind::unchecked:
+      has_unchecked_operation = true;
+      if (is_finalized())
+        exit_immediately(describe_unchecked_operation("after tdm_finalize_worker").c_str());
+      return;
+    case InvalidOperation::Kind::incomplete:
+      exit_immediately(describe_unchecked_operation("in long double arithmetic").c_str());
   }
-  has_trapped_operation = true;
-  if (!is_finalized()) return;
-  exit_immediately(
-      "the program has raised FE_INVALID after tdm_finalize_worker, as arithmetic or a comparison "
-      "does with a cell outside this rank's tile and halo; read other cells with tdm_gather_cells");
 }
 
 // Runs `operation` with asynchronous signals blocked.
@@ -108,7 +136,8 @@ tdm_status prepare_array(const char* function, const char* name, const tdm_tilin
   });
 }
 
-void finish_step() try {
+void finish_step(ucontext_t& context) try {
+  extend_invalid_operation_trap(context);
   tiled_arrays.load()->finish_step();
 } catch (const std::system_error& error) {
   exit_immediately(error.what());
@@ -123,13 +152,16 @@ void check_output(const void* address, size_t size) {
 }  // namespace
 
 bool has_invalid_tile_operation() {
-  return has_checked_array && (has_trapped_operation || std::fetestexcept(FE_INVALID) != 0);
+  return has_checked_array && (has_unchecked_operation || has_untrapped_invalid_operation());
 }
 
 ClosedWindowScope::ClosedWindowScope(const char* function, bool has_invalid_operation) {
   if (tiled_arrays == nullptr || is_finalized()) return;
   get_running_worker();
+  // An operation with poison leaves the exception masked.
+  has_invalid_operation &= used_poison_location == kNoPoison;
   run_checked([&] { tiled_arrays.load()->begin_synchronization(function, has_invalid_operation); });
+  check_poisoned_operation();
 }
 
 ClosedWindowScope::~ClosedWindowScope() {

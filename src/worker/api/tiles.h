@@ -6,7 +6,8 @@
 
 namespace tidemark {
 
-// Returns whether a thread has raised FE_INVALID since the first mapping of a checked array.
+// Returns whether a thread has raised FE_INVALID with unknown operands since the first mapping of a
+// checked array.
 bool has_invalid_tile_operation();
 
 // While one exists, the regions have all writes to tiled arrays, and no window opens. At most one

@@ -1,18 +1,22 @@
 #include "worker/tiles/invalid_operations.h"
 
+#include <cfenv>
+
 #ifdef __x86_64__
 #include <fmt/format.h>
 #include <ucontext.h>
 #include <xmmintrin.h>
 
 #include <atomic>
-#include <cfenv>
 
 #include "restart/log/library_scope.h"
 #include "restart/system/library_thread.h"
 #include "restart/system/proc_files.h"
 #include "worker/process/signal_blocker.h"
 #include "worker/process/signal_dispatcher.h"
+#include "worker/tiles/float_operands.h"
+#include "worker/tiles/poison.h"
+#include "worker/tiles/single_step.h"
 
 namespace tidemark {
 namespace {
@@ -20,7 +24,7 @@ namespace {
 // Distinguishes the requests to unmask the exception from the program's signals.
 constexpr int kSignalValue = 0x74696c65;
 
-std::atomic<void (*)(bool)> invalid_operation_handler = nullptr;
+std::atomic<void (*)(const InvalidOperation&)> invalid_operation_handler = nullptr;
 
 // The x87 unit computes with `long double`. Its mask and its flag are this bit of their words.
 constexpr uint16_t kX87Invalid = FE_INVALID;
@@ -29,25 +33,51 @@ constexpr uint16_t kX87PendingException = 0x8080;
 
 void unmask_exception(_libc_fpstate& state) {
   state.mxcsr &= ~_MM_MASK_INVALID;
-  // With an earlier flag, the next x87 instruction would trap.
-  if ((state.cwd & kX87Invalid) != 0) state.swd &= ~kX87Invalid;
+  // With an earlier flag, the next x87 instruction would trap. fetestexcept() reads both units.
+  if ((state.cwd & state.swd & kX87Invalid) != 0) {
+    state.swd &= ~kX87Invalid;
+    state.mxcsr |= _MM_EXCEPT_INVALID;
+  }
   state.cwd &= ~kX87Invalid;
 }
 
+// If the operation is unrelated to poison, it arranges a single step, after which the exception is
+// unmasked again.
+InvalidOperation examine_operation(ucontext_t& context, bool is_x87) {
+  using enum InvalidOperation::Kind;
+  // Another thread may have made an operand's page inaccessible.
+  const unsigned long signals = to_signal_bit(SIGSEGV) | to_signal_bit(SIGBUS);
+  call_kernel(SYS_rt_sigprocmask, SIG_UNBLOCK, &signals, nullptr, sizeof signals);
+  const std::optional<FloatOperands> operands =
+      is_x87 ? read_x87_operands(context) : read_vector_operands(context);
+  if (!operands) return {is_x87 ? incomplete : unchecked};
+  if (is_x87)
+    context.uc_mcontext.gregs[REG_RIP] = static_cast<greg_t>(context.uc_mcontext.fpregs->rip);
+  const std::span<const std::byte> numbers = operands->get_numbers();
+  if (const std::optional<size_t> offset = find_poison(numbers, operands->number_size))
+    return {poisoned, find_poison_location(numbers.subspan(*offset, operands->number_size))};
+  ::sigdelset(&context.uc_sigmask, SIGTRAP);
+  if (!can_request_step(context)) return {unchecked};
+  request_step(context);
+  return {unrelated};
+}
+
 bool handle_signal(const siginfo_t& info, void* context) {
-  _libc_fpstate& state = *static_cast<ucontext_t*>(context)->uc_mcontext.fpregs;
+  auto& thread_context = *static_cast<ucontext_t*>(context);
+  _libc_fpstate& state = *thread_context.uc_mcontext.fpregs;
   if (info.si_code == SI_QUEUE && info.si_value.sival_int == kSignalValue) {
-    state.mxcsr &= ~_MM_EXCEPT_INVALID;
     unmask_exception(state);
+    state.mxcsr &= ~_MM_EXCEPT_INVALID;
     return true;
   }
   const bool is_masked = (state.mxcsr & _MM_MASK_INVALID) != 0 && (state.cwd & kX87Invalid) != 0;
   if (info.si_code != FPE_FLTINV || is_masked) return false;
-  const bool has_result = (state.swd & kX87PendingException) == 0;
+  const bool is_x87 = (state.swd & kX87PendingException) != 0;
   state.mxcsr |= _MM_MASK_INVALID;
   state.cwd |= kX87Invalid;
   state.swd &= ~kX87PendingException;
-  if (!is_library_thread()) invalid_operation_handler.load()(has_result);
+  if (!is_library_thread())
+    invalid_operation_handler.load()(examine_operation(thread_context, is_x87));
   return true;
 }
 
@@ -64,7 +94,7 @@ bool accepts_request(int thread_id) {
 
 }  // namespace
 
-void trap_invalid_operations(void (*handler)(bool)) {
+void trap_invalid_operations(void (*handler)(const InvalidOperation&)) {
   if ((_mm_getcsr() & _MM_MASK_INVALID) == 0) return;
   const LibraryScope scope;
   const SignalBlocker signal_blocker;
@@ -88,8 +118,13 @@ void extend_invalid_operation_trap(ucontext_t& context) {
   ::sigdelset(&context.uc_sigmask, SIGFPE);
 }
 
+bool has_untrapped_invalid_operation() {
+  return (_mm_getcsr() & _MM_MASK_INVALID) != 0 && std::fetestexcept(FE_INVALID) != 0;
+}
+
 }  // namespace tidemark
 #else
-void tidemark::trap_invalid_operations(void (*)(bool)) {}
+bool tidemark::has_untrapped_invalid_operation() { return std::fetestexcept(FE_INVALID) != 0; }
+void tidemark::trap_invalid_operations(void (*)(const InvalidOperation&)) {}
 void tidemark::extend_invalid_operation_trap(ucontext_t&) {}
 #endif

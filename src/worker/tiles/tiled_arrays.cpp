@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "restart/log/library_scope.h"
 #include "worker/memory/page_protection.h"
 #include "worker/memory/worker_error.h"
 #include "worker/tiles/invalid_operations.h"
@@ -19,7 +20,24 @@ size_t get_mapping_budget() {
                   kMinChunkCount * 2 * ChunkTable::kMaxRangeCount);
 }
 
+bool has_declared_number(const WindowLayout& layout, IndexRange bytes) {
+  for (size_t offset = bytes.begin; offset < bytes.end; offset += sizeof(float)) {
+    if (!layout.find_undeclared_byte({offset, offset + 1})) return true;
+  }
+  return false;
+}
+
+[[gnu::tls_model("initial-exec")]] constinit thread_local bool is_stepping_access = false;
+
 }  // namespace
+
+std::string describe_unchecked_operation(std::string_view circumstance) {
+  return fmt::format(
+      "the program has raised FE_INVALID {}, and Tidemark cannot tell whether an operand was a "
+      "cell outside this rank's tile and halo. To find the line, trap that exception from the "
+      "start. If the operation is intended, declare every tiling with TDM_ALLOW_INVALID_OPERATIONS",
+      circumstance);
+}
 
 std::byte* TiledArrays::get_base_address() const {
   return reinterpret_cast<std::byte*>(worker_.get_settings().base_address);
@@ -218,9 +236,15 @@ bool TiledArrays::handle_fault(const void* address, bool is_write, ucontext_t& c
   }
   const TileDeclaration& declaration = window->get_layout().get_tiling().declaration;
   if (!declaration.allows_invalid_operations) extend_invalid_operation_trap(context);
-  // A correct program may load a vector and ignore some elements, as memcmp() does. At the start of
-  // a page, the vector may have begun in the previous one.
+  // A correct program may load a vector and ignore some elements: the last ones, as memcmp() does,
+  // or the first ones of an aligned vector, as OpenBLAS does. At the start of a page, the vector
+  // may have begun in the previous one.
   size_t size = measure_faulting_access(context);
+  if (!declaration.checks_all_accesses && !is_write && size > 1 && offset % size == 0 &&
+      window->get_layout().find_undeclared_byte({offset, offset + 1}) &&
+      has_declared_number(window->get_layout(), {offset, offset + size})) {
+    size = 0;
+  }
   if (!declaration.checks_all_accesses || offset % kPageSize == 0) size = std::min<size_t>(size, 1);
   try {
     const WindowLayout& layout = window->get_layout();
@@ -233,8 +257,10 @@ bool TiledArrays::handle_fault(const void* address, bool is_write, ucontext_t& c
     if (!window->is_chunk_filled(index.value())) evict_chunks();
     const size_t count = window->open_chunk(*index, is_write, worker_.get_checkpoint_count());
     mapping_count_ += count;
-    if (can_request_step(context) && should_step(*window, window->get_chunks()[*index], count))
+    if (can_request_step(context) && should_step(*window, window->get_chunks()[*index], count)) {
       request_step(context);
+      is_stepping_access = true;
+    }
   } catch (const std::invalid_argument& error) {
     throw TileViolation(error.what());
   }
@@ -242,6 +268,8 @@ bool TiledArrays::handle_fault(const void* address, bool is_write, ucontext_t& c
 }
 
 void TiledArrays::finish_step() {
+  if (!std::exchange(is_stepping_access, false)) return;
+  const LibraryScope scope;
   const std::scoped_lock lock(mutex_);
   revoke_access();
 }
@@ -268,15 +296,16 @@ void TiledArrays::revoke_access() {
   last_fault_ = {};
 }
 
-std::string TiledArrays::describe_poison(const PoisonError& error) {
-  const Window* source =
-      error.location ? find_window(get_base_address() + *error.location) : nullptr;
-  if (source == nullptr) {
-    return fmt::format("{} depends on a cell that is outside this rank's tile and halo",
-                       error.what());
-  }
-  return fmt::format("{} depends on {}, which is outside this rank's tile and halo", error.what(),
-                     source->describe_byte(*error.location - source->get_array().location));
+std::string TiledArrays::describe_location(size_t location) {
+  const Window* source = find_window(get_base_address() + location);
+  if (source == nullptr) return "a cell that is outside this rank's tile and halo";
+  return source->describe_byte(location - source->get_array().location) +
+         ", which is outside this rank's tile and halo";
+}
+
+std::string TiledArrays::describe_source(size_t location) {
+  const std::scoped_lock lock(mutex_);
+  return describe_location(location);
 }
 
 // Stencil prediction needs the diffs of all arrays in step.
@@ -294,7 +323,8 @@ void TiledArrays::pack_windows() {
       }
     }
   } catch (const PoisonError& error) {
-    throw TileViolation(describe_poison(error));
+    throw TileViolation(fmt::format("{} depends on {}", error.what(),
+                                    describe_location(error.location.value_or(kAddressSpaceSize))));
   } catch (const std::invalid_argument& error) {
     throw TileViolation(error.what());
   }
@@ -313,17 +343,11 @@ void TiledArrays::close_windows() {
 void TiledArrays::begin_synchronization(const char* function, bool has_invalid_operation) {
   const std::scoped_lock lock(mutex_);
   close_windows();
-  const auto checked_window = std::ranges::find_if(windows_, [](const Window& window) {
+  const auto is_checked = [](const Window& window) {
     return !window.get_layout().get_tiling().declaration.allows_invalid_operations;
-  });
-  if (has_invalid_operation && checked_window != windows_.end()) {
-    throw TileViolation(fmt::format(
-        "the program has raised FE_INVALID before {}, as arithmetic or a comparison does with a "
-        "cell outside this rank's tile and halo. To find the line, trap that exception from the "
-        "start. If the "
-        "operation is intended, declare tiling \"{}\" with TDM_ALLOW_INVALID_OPERATIONS",
-        function, checked_window->get_layout().get_tiling().name));
-  }
+  };
+  if (has_invalid_operation && std::ranges::any_of(windows_, is_checked))
+    throw TileViolation(describe_unchecked_operation(fmt::format("before {}", function)));
   synchronizing_function_ = function;
 }
 

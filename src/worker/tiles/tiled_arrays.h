@@ -16,6 +16,10 @@ struct TileViolation : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// The error for an invalid operation whose operands are unknown. `circumstance` says when it
+// occurred.
+std::string describe_unchecked_operation(std::string_view circumstance);
+
 // Thread-safe. Callers block asynchronous signals, but not those of page faults. The functions
 // throw TileViolation, and otherwise as Worker does.
 class TiledArrays {
@@ -33,7 +37,8 @@ class TiledArrays {
   void copy_array(const void* source, void* destination);
 
   // These enclose each call that can commit, receive a grant or take a checkpoint. The first packs
-  // all writes, and no window opens before the second. `has_invalid_operation` is FE_INVALID.
+  // all writes, and no window opens before the second. `has_invalid_operation` reports an
+  // invalid operation with unknown operands.
   void begin_synchronization(const char* function, bool has_invalid_operation);
   void end_synchronization();
 
@@ -42,11 +47,14 @@ class TiledArrays {
   // Returns false if `address` is in no window. Otherwise the thread repeats the access, perhaps as
   // a single step, after which it calls finish_step().
   bool handle_fault(const void* address, bool is_write, ucontext_t& context);
+  // Does nothing after a step that handle_fault() has not requested.
   void finish_step();
   // For the accesses after tdm_finalize_worker.
   void renew_step_budget();
   // For a read by a system call. It ignores an `address` that is in no window.
   void check_read(const void* address, size_t size);
+  // Names the undeclared cell whose poison has `location`, which may be that of no cell.
+  std::string describe_source(size_t location);
 
  private:
   // A rank's first accesses fault one by one, so that each is checked. A step costs the number of
@@ -66,7 +74,7 @@ class TiledArrays {
   void revoke_access();
   void close_windows();
   void pack_windows();
-  std::string describe_poison(const PoisonError& error);
+  std::string describe_location(size_t location);
 
   // Returns the window of `array`, whose region then has the rank's own writes.
   const Window& prepare_source(const void* array, const char* parameter);

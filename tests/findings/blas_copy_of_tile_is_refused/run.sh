@@ -1,8 +1,7 @@
 #!/bin/bash
 # OpenBLAS's scopy reads the rows of a tile. The control uses the reference BLAS.
-# Needs libopenblas0-pthread, or OPENBLAS_LIBRARY with the path of an unpacked libopenblas.so.0.
 source "$(dirname "$0")/../support/common.sh"
-library=${OPENBLAS_LIBRARY:-libopenblas.so.0}
+library=libopenblas.so.0
 [[ $mode == control ]] && library=/usr/lib/x86_64-linux-gnu/blas/libblas.so.3
 build_program "$source_directory/program.c"
 start_job output --nodes 2 --workers 2 -- ./program "$library"

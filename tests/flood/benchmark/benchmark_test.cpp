@@ -70,6 +70,11 @@ TEST_P(SolverLayout, MatchesSerialRunWithRandomChanges) {
   expect_job_matches_serial(4, 8, get_workload({"--layout", GetParam(), "--wet", "random"}));
 }
 
+TEST(TiledSolver, MatchesSerialRunWithRandomChanges) {
+  for (const char* storage : {"--tiled", "--compact"})
+    expect_job_matches_serial(2, 2, get_workload({"--wet", "random", storage}));
+}
+
 TEST_P(SolverLayout, MatchesSerialRunWithMoreWorkersThanRows) {
   expect_job_matches_serial(2, 20, {"--layout", GetParam(), "--size", "8KiB", "--steps", "3"});
 }

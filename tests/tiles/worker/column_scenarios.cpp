@@ -25,8 +25,6 @@ namespace {
 constexpr size_t kRowCount = 2000;
 constexpr size_t kColumnCount = 3001;
 constexpr size_t kMiddle = 1500;
-// More than the single steps of one interval.
-constexpr int kCheckedAccessCount = 9000;
 
 std::array<tdm_tile_dimension, 2> create_dimensions(size_t halo_width = 1) {
   const bool is_left = tdm_get_rank() == 0;
@@ -272,15 +270,6 @@ void compare_unnoticed(const Arguments& arguments) {
   std::_Exit(0);
 }
 
-// The trap leaves the quotient without its value.
-void divide_after_free(const Arguments&) {
-  const Grid grid;
-  tdm_free_region("depth");
-  const volatile long double dividend = 0;
-  const volatile long double divisor = 0;
-  if (tdm_get_rank() == 1) std::printf("%Lf\n", dividend / divisor);
-}
-
 // Rank 1 reads an undeclared cell of a compact array as an integer, which no poison reveals. The
 // flags are arguments[1].
 void read_integer(const Arguments& arguments) {
@@ -309,11 +298,36 @@ void read_integer(const Arguments& arguments) {
 }
 
 #ifdef __x86_64__
+// The division traps at the next x87 instruction, which is `adjacent` to it or `distant`.
+void divide_after_free(const Arguments& arguments) {
+  const Grid grid;
+  tdm_free_region("depth");
+  if (tdm_get_rank() == 0) return;
+  double quotient = 0;
+  if (arguments[0] == "adjacent") {  // NOLINT(bugprone-branch-clone)
+    asm volatile("fldz\n fdiv %%st(0), %%st\n fstpl %0" : "=m"(quotient)::"st");
+  } else {
+    asm volatile("fldz\n fdiv %%st(0), %%st\n nop\n fstpl %0" : "=m"(quotient)::"st");
+  }
+  expect_true(std::isnan(quotient), "a NaN");
+}
+
 // Rank 0 loads its halo cell and the undeclared one after it with one instruction.
 void load_vector(const Arguments& arguments) {
   const Grid grid(std::stoul(arguments[0]));
   if (tdm_get_rank() == 0)
     asm volatile("movupd %0, %%xmm0" ::"m"(grid.get_cell(7, kMiddle)) : "xmm0");
+}
+
+// Rank 1 loads the aligned vector that has the column arguments[0] in a row, as OpenBLAS does.
+void load_aligned_vector(const Arguments& arguments) {
+  const Grid grid;
+  if (tdm_get_rank() == 0) return;
+  // The rows have an odd length, so one of them has the column at the end of a vector.
+  for (const size_t row : {7, 8}) {
+    const auto address = reinterpret_cast<uintptr_t>(&grid.get_cell(row, std::stoul(arguments[0])));
+    asm volatile("movapd (%0), %%xmm0" ::"r"(address / 16 * 16) : "xmm0", "memory");
+  }
 }
 
 // Rank 1 loads its halo cell with a mask that excludes the undeclared cell before it.
@@ -399,10 +413,11 @@ Scenarios list_column_scenarios() {
           {"access_double", access_cell<double>},
           {"access_float", access_cell<float>},
           {"unnoticed", compare_unnoticed},
-          {"freed_quotient", divide_after_free},
           {"integer", read_integer},
 #ifdef __x86_64__
           {"vector", load_vector},
+          {"freed_quotient", divide_after_free},
+          {"aligned_vector", load_aligned_vector},
           {"masked_vector", load_with_mask},
           {"masked_thread", compare_on_masked_thread},
 #endif

@@ -24,6 +24,7 @@ int main(int argument_count, char** arguments) {
   using namespace tidemark::test;
   Scenarios scenarios = list_random_scenarios();
   scenarios.merge(list_column_scenarios());
+  scenarios.merge(list_operand_scenarios());
   scenarios.merge(list_strip_scenarios());
   tdm_init_worker(TDM_RESTARTABLE | TDM_ANY_WORKER_COUNT);
   scenarios.at(arguments[1])({arguments + 2, arguments + argument_count});

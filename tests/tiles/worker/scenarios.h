@@ -13,6 +13,10 @@ namespace tidemark::test {
 using Arguments = std::vector<std::string>;
 using Scenarios = std::map<std::string, void (*)(const Arguments&)>;
 
+// More than the single steps of one interval.
+inline constexpr int kCheckedAccessCount = 9000;
+
+Scenarios list_operand_scenarios();
 Scenarios list_random_scenarios();
 Scenarios list_column_scenarios();
 Scenarios list_strip_scenarios();

@@ -1,0 +1,21 @@
+# Any invalid operation was blamed on an undeclared cell
+
+Findings: `tiled_flood_always_fails`, from the tester of the flood application, a model. Another model, which tested as a user, met it with HDF5 1.14.3 and matplotlib.
+
+**Symptoms.** A job with a tiled array ended with status 1 and named a cell that nobody had read. `tidemark-flood --tiled` and `--compact` always did, and no test ran them.
+
+**Cause.** The check took every `FE_INVALID` for a use of poison. The flood report compares the NaN of each sea cell. HDF5 compares invalid `long double` numbers when it starts.
+
+**Fix.** The handler of `SIGFPE` decodes the instruction and reads its source operands. If none is poison, the instruction runs as a single step with the exception masked,
+so the program keeps its result and its flag, and later operations trap again. If one is, the error names the cell. An instruction that the decoder does not know still ends the job,
+with a message that blames nothing. The flood report masks the exception, and random terrain allows it, only to save the time.
+
+**Rejected, by reasoning.** Searching all registers for poison blames an ignored vector element, and misses an operand in memory. Leaving the exception masked after the
+first unrelated operation hides a later comparison with poison. Capstone lacks much of AVX-512.
+
+**Remaining.** An x87 instruction traps at the next one. It can be repeated only if that follows directly, as in HDF5; otherwise the job ends as before.
+A program that masks the exception, computes with poison and unmasks it before the next page fault or synchronization is no longer noticed.
+
+**Cost.** 19 to 25 µs per unrelated invalid operation on a loaded machine, each of which ended the job before. A rank warns after a million.
+
+**Tests.** The finding, `RightDeclaration.InvalidOperationsWithoutAnUndeclaredCellAreAccepted`, `Tiles/OperandForm.*` and `TiledSolver.MatchesSerialRunWithRandomChanges`.
