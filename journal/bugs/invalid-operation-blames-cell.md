@@ -9,6 +9,7 @@ Findings: `tiled_flood_always_fails`, from the tester of the flood application, 
 **Fix.** The handler of `SIGFPE` decodes the instruction and reads its source operands. If none is poison, the instruction runs as a single step with the exception masked,
 so the program keeps its result and its flag, and later operations trap again. If one is, the error names the cell. An instruction that the decoder does not know still ends the job,
 with a message that blames nothing. The flood report masks the exception, and random terrain allows it, only to save the time.
+One random word in 16 million then looked like poison when it was stored in a tile, so the random scheme now avoids that NaN.
 
 **Rejected, by reasoning.** Searching all registers for poison blames an ignored vector element, and misses an operand in memory. Leaving the exception masked after the
 first unrelated operation hides a later comparison with poison. Capstone lacks much of AVX-512.

@@ -84,9 +84,12 @@ struct LocalInertialScheme {
 // Makes all 64 bits of every word unpredictable. Requires a terrain without walls.
 struct RandomScheme {
   static double combine_words(double first, double second, double third) {
-    return std::bit_cast<double>(combine_hashes(
+    const uint64_t word = combine_hashes(
         std::bit_cast<uint64_t>(first),
-        std::bit_cast<uint64_t>(second) + std::rotl(std::bit_cast<uint64_t>(third), 21)));
+        std::bit_cast<uint64_t>(second) + std::rotl(std::bit_cast<uint64_t>(third), 21));
+    // The NaN of a tiled array's undeclared cells has bit 50 set, and no other may look like it.
+    const uint64_t has_max_exponent = ((word >> 52 & 0x7ff) + 1) >> 11;
+    return std::bit_cast<double>(word & ~(has_max_exponent << 50));
   }
 
   static double compute_discharge(const FaceCoefficients&, CellState first, CellState second,
