@@ -112,6 +112,75 @@ watch_batch_script() {
 has_report_line() { grep -qs "$1" "$run_directory"/report-*.json; }
 has_program_succeeded() { has_report_line '^  "exit_status": 0,'; }
 
+list_manifests() { find -H "$snapshot_directory" -maxdepth 1 -name '*.manifest' "$@" 2>/dev/null; }
+# Before the first snapshot, a rank makes this mark before it changes a file or starts a subprocess.
+has_change_mark() { [[ -n $(find -H "$snapshot_directory" -name '*.incomplete' 2>/dev/null) ]]; }
+
+# Exits if another job that uses the state directory is running, or is waiting for its next run. Each
+# job adds its own mark before it reads the others, so two never proceed together.
+claim_state_directory() {
+  local marks=$state_directory/jobs mark jobs state deadline=$((SECONDS + 60))
+  (umask go-w && mkdir -p "$marks" "$run_directory") || exit 1
+  [[ -n ${SLURM_RESTART_COUNT:-} && -e $marks/$job_selector ]] && return
+  : >"$marks/$job_selector" || exit 1
+  for mark in "$marks"/*; do
+    [[ $mark != "$marks/$job_selector" ]] || continue
+    while
+      until jobs=$(squeue --noheader --all --array --user="$UID" --format='%i %T'); do
+        sleep 5
+        exit_unless_running
+      done
+      state=$(awk -v job="${mark##*/}" '$1 == job { print $2 }' <<<"$jobs")
+      # A job stays in this state while one of its machines is silent.
+      [[ $state == COMPLETING ]] && ((SECONDS < deadline))
+    do sleep 1; done
+    if [[ -n $state && $state != COMPLETING ]]; then
+      rm -f "$marks/$job_selector"
+      echo "another job, ${mark##*/}, uses STATE_DIRECTORY $state_directory and is $state; end that job first" >&2
+      exit 1
+    fi
+    rm -f "$mark"
+  done
+}
+
+# A requeue can undo only the changes of files that follow a snapshot. A job that changes none in its
+# first minute gets one then.
+request_first_snapshot() {
+  local deadline=$((SECONDS + 60))
+  until has_change_mark || ((SECONDS >= deadline)); do sleep 0.5; done
+  until tidemark status --json --run-directory "$run_directory" | grep -q '"epoch"'; do
+    kill -0 $$ || return
+    sleep 0.5
+  done
+  # The request outlasts this command.
+  timeout 30 tidemark snapshot --run-directory "$run_directory"
+}
+
+# A stop fails while a rank is unprotected, as during a subprocess. If no attempt succeeds within $1
+# seconds, the next run continues from the previous snapshot.
+stop_at_snapshot() {
+  local deadline=$((SECONDS + $1)) delay_seconds=1
+  until timeout $((deadline > SECONDS ? deadline - SECONDS : 1)) tidemark snapshot --stop \
+    --run-directory "$run_directory" >&2; do
+    has_report_line '^  "exit_status": ' || ! is_any_step_running && return
+    ((SECONDS + delay_seconds < deadline)) || return
+    sleep "$delay_seconds" &
+    wait $!
+    ((delay_seconds < 16)) && ((delay_seconds *= 2))
+  done
+  wait_for_stopped_steps
+}
+
+# The status of a lost node's srun is not 0, so this asks the nodes that saw the end.
+exit_if_finished() {
+  has_program_succeeded || return
+  # A node that has left the job can be the only one that knows of an unverified result.
+  has_report_line '^  "unverified": ' && exit 1
+  has_report_line '^ *"output_error": true' || exit 0
+  echo "the program has finished, but a node has reported lost or repeated output" >&2
+  exit 1
+}
+
 # Runs node $1 with the program in the other arguments. The step's streams carry only the node's own
 # messages, since srun ignores write errors, and its buffers are lost with a machine.
 run_node_step() {
@@ -134,6 +203,7 @@ start_printer() {
   }
   # shellcheck disable=SC2154
   printer_process_id=$printer_PID printer_descriptor=${printer[1]:-}
+  trap finish_script EXIT
 }
 
 is_any_step_running() {
@@ -148,7 +218,7 @@ is_any_step_running() {
 finish_script() {
   local exit_status=$? deadline=$((SECONDS + 10))
   trap '' HUP INT TERM USR1
-  kill "$watcher_process_id" 2>/dev/null
+  kill ${helper_process_ids[@]+"${helper_process_ids[@]}"} 2>/dev/null
   # The workers of a job that is cancelled or requeued may still print.
   while ((exit_status != 0 && SECONDS < deadline)) && is_any_step_running; do sleep 0.2; done
   [[ -z $printer_descriptor ]] || exec {printer_descriptor}>&-
@@ -207,40 +277,59 @@ format_host_list() {
   (IFS=, && echo "${entries[*]}")
 }
 
-mapfile -t hosts < <(scontrol show hostnames "$SLURM_JOB_NODELIST")
-# A node needs four ports. Jobs that share a machine rarely get the same ones.
-options=(--hosts "$(format_host_list)" --port $((10000 + SLURM_JOB_ID * 37 % 1500 * 4))
-  --job-id "slurm-$SLURM_JOB_ID.${SLURM_RESTART_COUNT:-0}"
-  --workers $((SLURM_JOB_NUM_NODES * workers_per_node))
-  --run-directory "$run_directory" --no-output-copy --report "$run_directory/report-%n.json"
-  --snapshot-directory "$snapshot_directory" --snapshot-interval "$snapshot_interval_seconds")
-while [[ ${1:-} == --common-directory && $# -gt 1 ]]; do
-  options+=("$1" "$2")
-  shift 2
-done
-if [[ -n $(find -H "$snapshot_directory" -name '*.manifest' 2>/dev/null) ]]; then
-  if [[ -z ${STATE_DIRECTORY:-}${SLURM_RESTART_COUNT:-} ]]; then
-    echo "$state_directory has the snapshots of an earlier job with this ID; move it," \
-      "or set STATE_DIRECTORY=$state_directory to continue that job" >&2
-    exit 1
-  fi
-  options+=(--resume "$snapshot_directory")
-  [[ -z ${SLURM_RESTART_COUNT:-} ]] || has_report_line '^ *"stopped": true' ||
-    echo "the job falls back to its last snapshot: it has discarded the later commits" >&2
+if [[ -n $(list_manifests) && -z ${STATE_DIRECTORY:-}${SLURM_RESTART_COUNT:-} ]]; then
+  echo "$state_directory has the snapshots of an earlier job with this ID; move it," \
+    "or set STATE_DIRECTORY=$state_directory to continue that job" >&2
+  exit 1
 fi
-mkdir -p "$run_directory"
 if [[ -n ${SLURM_ARRAY_JOB_ID:-} ]]; then
+  (umask go-w && mkdir -p "$state_directory")
   ln -s "$SLURM_ARRAY_TASK_ID" "$state_directory/array-task" 2>/dev/null
   if owner_task=$(readlink "$state_directory/array-task") && ((owner_task != SLURM_ARRAY_TASK_ID)); then
     echo "STATE_DIRECTORY $state_directory belongs to array task $owner_task; give each task its own" >&2
     exit 1
   fi
 fi
+claim_state_directory
+helper_process_ids=() step_process_ids=()
+if [[ -n ${SLURM_RESTART_COUNT:-} ]] && has_program_succeeded; then
+  echo "the program has finished in an earlier run" >&2
+  start_printer
+  exit_if_finished
+fi
+
+resume_options=()
+worker_count=$((SLURM_JOB_NUM_NODES * workers_per_node))
+if [[ -n $(list_manifests) ]]; then
+  resume_options=(--resume "$snapshot_directory")
+  # A snapshot's processes continue on any number of machines, but their own number is fixed.
+  image_manifest=$(list_manifests -exec grep -l '^ *"build_id": ' {} + | sort -V | tail -1)
+  [[ -z $image_manifest ]] || worker_count=$(sed -n 's/^ *"worker_count": \([0-9]*\).*/\1/p' "$image_manifest")
+  [[ -z ${SLURM_RESTART_COUNT:-} ]] || has_report_line '^ *"stopped": true' ||
+    echo "the job falls back to its last snapshot: it has discarded the later commits" >&2
+elif has_change_mark; then
+  echo "an earlier run has changed files and left no snapshot, so a second start could repeat its outputs;" \
+    "restore the program's files, remove $state_directory, and submit the job again" >&2
+  exit 1
+fi
 rm -f "$run_directory"/report-*.json
 
-# Each node opens this copy, so rank 0 can continue to read it on any machine.
+mapfile -t hosts < <(scontrol show hostnames "$SLURM_JOB_NODELIST")
+# A node needs four ports. Jobs that share a machine rarely get the same ones.
+options=(--hosts "$(format_host_list)" --port $((10000 + SLURM_JOB_ID * 37 % 1500 * 4))
+  --job-id "slurm-$SLURM_JOB_ID.${SLURM_RESTART_COUNT:-0}" --workers "$worker_count"
+  --run-directory "$run_directory" --no-output-copy --report "$run_directory/report-%n.json"
+  --snapshot-directory "$snapshot_directory" --snapshot-interval "$snapshot_interval_seconds"
+  ${resume_options[@]+"${resume_options[@]}"})
+while [[ ${1:-} == --common-directory && $# -gt 1 ]]; do
+  options+=("$1" "$2")
+  shift 2
+done
+
+# Each node opens this copy, so rank 0 can continue to read it on any machine. mktemp makes it private.
 input_path=$state_directory/input
-(umask 077 && cat >"$input_path") || exit 1
+new_input_path=$(mktemp "$input_path.XXXXXX") && cat >"$new_input_path" && mv -fT "$new_input_path" "$input_path" ||
+  exit 1
 
 # In a shutdown of this machine, each srun cancels its step, also those of the watchdogs. The commands
 # of the requeue must outlast the shutdown's further signals.
@@ -251,16 +340,18 @@ is_expiring=false
 limit_seconds=$(get_remaining_seconds) || limit_seconds=2400
 margin_seconds=$((limit_seconds < 2400 ? limit_seconds / 4 : 600))
 watch_time_limit "$margin_seconds" &
-watcher_process_id=$!
-step_process_ids=()
+helper_process_ids+=($!)
 start_printer
-trap finish_script EXIT
 
 # Each machine has its own step, because srun ends a whole step when one of its machines reboots.
 for index in "${!hosts[@]}"; do
   run_node_step "$index" "$@" &
   step_process_ids+=($!)
 done
+if [[ -z $(list_manifests) ]]; then
+  request_first_snapshot &>/dev/null </dev/null &
+  helper_process_ids+=($!)
+fi
 batch_host=$SLURMD_NODENAME batch_process_id=$$
 watchdog_script="$(declare -p job_selector max_requeue_count run_directory batch_host batch_process_id)
   $(declare -f exit_unless_running requeue_job read_heartbeats has_probe_failed has_batch_script_failed \
@@ -274,20 +365,11 @@ done
 wait_for_steps
 
 if $is_expiring; then
-  # If this fails, the next run continues from the previous snapshot.
-  timeout $((margin_seconds * 4 / 5 + 1)) tidemark snapshot --stop \
-    --run-directory "$run_directory" >&2 && wait_for_stopped_steps
+  stop_at_snapshot $((margin_seconds * 4 / 5 + 1))
   has_program_succeeded && is_expiring=false && wait_for_steps
 fi
 
-# The status of a lost node's srun is not 0, so ask the nodes that saw the end.
-if has_program_succeeded; then
-  # A node that has left the job can be the only one that knows of an unverified result.
-  has_report_line '^  "unverified": ' && exit 1
-  has_report_line '^ *"output_error": true' || exit 0
-  echo "the program has finished, but a node has reported lost or repeated output" >&2
-  exit 1
-fi
+exit_if_finished
 # Another run would not help, whichever machines have failed.
 has_report_line '^  "exit_status": 130,\|^  "unverified": \|^ *"program_error": true' && exit 1
 if $is_expiring; then

@@ -6,8 +6,8 @@ Finding: `slurm_requeue_without_snapshot_repeats_outputs`. Found by the tester o
 
 **Cause.** Without a manifest, `job.sbatch` started in `main`. The first snapshot came after 30 minutes.
 
-**Fix.** The script requests a snapshot as soon as the job has formed. A rank marks its journal before its first change of a file without a snapshot, and the script refuses to
-start if it finds such a mark and no manifest. The plan was a first snapshot in every job with an interval. That would have made `tidemark run` refuse the second run of
+**Fix.** A rank marks its journal before its first change of a file without a snapshot. The script requests a snapshot at that mark, or after a minute, and refuses to
+start if it finds a mark and no manifest. The plan was a first snapshot in every job with an interval. That would have made `tidemark run` refuse the second run of
 any short job.
 
 **Cost.** One snapshot, undo records from then on, and one mark for each rank that changes a file earlier.
