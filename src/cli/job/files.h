@@ -28,12 +28,16 @@ class ScratchDirectory {
   // Returns the parent of the ranks' private directories, whose path does not depend on the host.
   // It is empty unless TMPDIR is on the host's own disk.
   std::filesystem::path get_rank_root() const;
+  // Returns a directory in /tmp for symbolic links to those, or an empty path if this user could
+  // create them again on any host and in any allocation.
+  std::filesystem::path get_link_root() const;
   // See LockedDirectory::release_directory().
   void release_directory() const;
 
  private:
   LockedDirectory node_directory_;
   std::optional<LockedDirectory> rank_root_;
+  std::optional<LockedDirectory> link_root_;
 };
 
 // Throws unless each of `paths`, the values of --common-directory, is a directory of this host.

@@ -1,5 +1,7 @@
 #include "node/snapshots/process_snapshots.h"
 
+#include <fcntl.h>
+
 namespace tidemark {
 namespace {
 
@@ -8,6 +10,14 @@ std::shared_ptr<const StoredRuntime> get_runtime(const SnapshotOptions& options)
   if (options.get_journal_directory().empty()) return nullptr;
   static const auto kRuntime = std::make_shared<const StoredRuntime>();
   return kRuntime;
+}
+
+// Returns 0 for an error. A copy has another result.
+uint64_t identify_directory(const std::string& path) {
+  struct statx status {};
+  if (::statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME, &status) != 0) return 0;
+  const InodeIdentity identity = get_inode_identity(status);
+  return compute_checksum(&identity, sizeof identity, 0);
 }
 
 }  // namespace
@@ -26,7 +36,10 @@ ProcessSnapshots::ProcessSnapshots(const DetachedReplay::Context& context,
       resumer_(context, components.resume_point, get_runtime(options_.snapshots),
                components.journal_ownership, [&state = components.node_state] {
                  return BootClock::now() < state.lease_deadline.load();
-               }) {}
+               }) {
+  components.node_state.snapshot_directory_id =
+      identify_directory(options_.snapshots.get_journal_directory());
+}
 
 void ProcessSnapshots::handle_configuration(const Configuration& configuration) {
   components_.journal_ownership->set_job_id(configuration.job_id);

@@ -69,12 +69,15 @@ bool is_thread_binding_requested() {
   return std::getenv("OMP_PLACES") != nullptr;
 }
 
-// Returns whether the directory exists.
-bool create_scratch_directory(const std::string& path) {
+// Returns whether RestartOptions::get_scratch_path() exists.
+bool create_scratch_directory(const RestartOptions& options, Rank rank) {
+  if (options.scratch_root.empty()) return false;
+  const std::string directory = fmt::format("{}/{}", options.scratch_root, to_index(rank));
+  const std::string path = options.get_scratch_path(to_index(rank));
   struct stat status {};
   // mkdir() blocks on a frozen file system, even if the directory exists.
-  return !path.empty() &&
-         (::lstat(path.c_str(), &status) == 0 || ::mkdir(path.c_str(), S_IRWXU) == 0);
+  return (::lstat(directory.c_str(), &status) == 0 || ::mkdir(directory.c_str(), S_IRWXU) == 0) &&
+         (::lstat(path.c_str(), &status) == 0 || ::symlink(directory.c_str(), path.c_str()) == 0);
 }
 
 }  // namespace
@@ -162,10 +165,8 @@ void add_worker_environment(SubprocessOptions& process, const NodeOptions& optio
   if (options.restart.mode == RestartMode::automatic)
     variables.push_back(fmt::format("{}=1", kAutomaticRestartVariable));
   // A restore rebuilds the directory that its checkpoint names.
-  if (const std::string path = options.restart.get_scratch_path(to_index(rank));
-      !is_replay && create_scratch_directory(path)) {
-    variables.push_back("TMPDIR=" + path);
-  }
+  if (!is_replay && create_scratch_directory(options.restart, rank))
+    variables.push_back("TMPDIR=" + options.restart.get_scratch_path(to_index(rank)));
   std::ranges::move(list_library_variables(share.cores_per_worker), std::back_inserter(variables));
   if (!is_thread_binding_requested()) return;
   // An OpenMP runtime binds its threads to the first cores of the process's mask.

@@ -47,6 +47,8 @@ struct RestartOptions {
   std::vector<std::string> common_directories;
   // The parent of the ranks' private TMPDIR, which each node sets. If it is empty, they have none.
   std::string scratch_root;
+  // If it is not empty, each TMPDIR is a symbolic link in this directory.
+  std::string scratch_link_root;
   // The text of --restore-prefix; see resolve_restore_prefix().
   std::string restore_prefix;
   OpenMpMode openmp = OpenMpMode::ordered;
@@ -60,12 +62,13 @@ struct RestartOptions {
   // network with milliseconds of latency; see journal/decisions/round-trips.md.
   bool has_unconfirmed_acquires = false;
   TIDEMARK_FIELDS(mode, replication, max_replay_time_ms, directory, common_directories,
-                  scratch_root, restore_prefix, openmp, has_exclusive_pages,
+                  scratch_root, scratch_link_root, restore_prefix, openmp, has_exclusive_pages,
                   has_unconfirmed_acquires)
 
   // Returns an empty path if the rank with `rank_index` has no private TMPDIR.
   std::string get_scratch_path(uint32_t rank_index) const {
-    return scratch_root.empty() ? "" : scratch_root + '/' + std::to_string(rank_index);
+    const std::string& root = scratch_link_root.empty() ? scratch_root : scratch_link_root;
+    return root.empty() ? "" : root + '/' + std::to_string(rank_index);
   }
 };
 

@@ -251,8 +251,11 @@ void VirtualClocks::restore_state(ReplayMode /*mode*/) {
   for (VirtualClock& clock : clocks_) {
     const int64_t offset_ns =
         clock.origin_ns + read_kernel_clock(CLOCK_REALTIME) - read_kernel_clock(clock.id);
-    if (!is_processor_clock(clock.id) &&
-        std::abs(offset_ns - clock.offset_ns) > kOriginToleranceNs) {
+    if (!is_processor_clock(clock.id) && get_present_job().is_resuming) {
+      // The time between two jobs does not count, so a deadline on this clock does not expire.
+      clock.offset_ns = clock.latest_ns - read_kernel_clock(clock.id);
+    } else if (!is_processor_clock(clock.id) &&
+               std::abs(offset_ns - clock.offset_ns) > kOriginToleranceNs) {
       clock.offset_ns = offset_ns;
     }
     prevent_decrease(clock);

@@ -313,7 +313,7 @@ long open_located_file(const FileLocation& location, const char* program_path, i
                        std::string& failure, bool is_needed) {
   // The scratch directory is in the state of the next record, and its files have new inodes.
   if (is_scratch_path(location.path) && !location.directory.is_removed) {
-    return open_scratch_file(location.path, flags, failure);
+    return open_scratch_file(relocate_scratch_path(location.path), flags, failure);
   }
   const std::string name = program_path[0] != '\0' ? program_path : location.path;
   // By default, Fortran opens its inputs with O_RDWR.

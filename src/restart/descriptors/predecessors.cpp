@@ -14,7 +14,7 @@ namespace {
 constexpr int kMaxPollCount = 1000;
 constexpr timespec kPollInterval{0, 10'000'000};
 
-// Common to the processes that descend from one start in main().
+// Common to the processes that descend from one start in main(), also in other jobs.
 constinit std::array<uint64_t, 2> rank_token{};
 constinit bool is_marked = false;
 
@@ -52,7 +52,8 @@ void mark_lock_holder() {
   if (get_real_process_id() != log_state.process_id) return;
   // Without a token, the mark would be that of every rank.
   if (std::exchange(is_marked, true) || rank_token == decltype(rank_token){}) return;
-  const FixedMessage name("tidemark-rank-{:016x}{:016x}", rank_token[0], rank_token[1]);
+  const FixedMessage name("tidemark-rank-{:016x}{:016x}-{:016x}", rank_token[0], rank_token[1],
+                          get_present_job().job_id);
   if (log_state.is_restored) kill_marked_processes(name);
   const long file = call_kernel(SYS_memfd_create, name.get_text(), MFD_CLOEXEC);
   call_kernel(SYS_fcntl, file, F_DUPFD_CLOEXEC, kFirstLibraryDescriptor);

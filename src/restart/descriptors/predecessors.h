@@ -1,5 +1,5 @@
 // A stopped process keeps its file locks. A successor on the same host therefore kills the rank's
-// earlier processes, which it recognizes by a memory file whose name the image has.
+// earlier processes in the same job, which it recognizes by the name of a memory file.
 #pragma once
 
 namespace tidemark {

@@ -94,7 +94,8 @@ void repeat_open(const Call& call, const CallRecord& record) {
   }
   if (is_scratch_path(location.path) && !location.directory.is_removed) {
     // The program's path may pass through other directories, which may have changed since.
-    const long opened = call_kernel(SYS_open, location.path.c_str(), flags, call.arguments[3]);
+    const long opened = call_kernel(SYS_open, relocate_scratch_path(location.path).c_str(), flags,
+                                    call.arguments[3]);
     check_repetition(call, opened);
     move_descriptor(opened, descriptor, flags);
     adopt_scratch_file(location, descriptor);

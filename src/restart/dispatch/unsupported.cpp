@@ -79,6 +79,7 @@ std::vector<std::string> get_written_paths() { return {}; }
 std::array<uint64_t, 3> get_stream_offsets() { return {}; }
 void mark_wrapper_input() {}
 void mark_consumed_input() {}
+void set_present_job(const PresentJob&) {}
 void configure_undo_journal(const UndoJournalOptions&) {}
 void record_barrier_arrival() {}
 void write_used_paths() {}

@@ -10,9 +10,9 @@
 #include "restart/descriptors/file_location.h"
 #include "restart/descriptors/lock_uses.h"
 #include "restart/descriptors/long_paths.h"
-#include "restart/descriptors/scratch_root.h"
 #include "restart/files/interface.h"
 #include "restart/files/path_changes.h"
+#include "restart/files/scratch_directory.h"
 #include "restart/log/strict_mode.h"
 #include "restart/paths/path_classifier.h"
 #include "restart/paths/revalidation.h"
@@ -118,7 +118,8 @@ void HostPaths::restore_state(ReplayMode mode) {
   has_reported_ = false;
   tracer_.reset_state();
   if (is_on_other_host_) changed_paths.mark_changes_missing();
-  if (scratch_root == nullptr) classifier_->clear_scratch_directory();
+  for (PathClassifier* const classifier : {classifier_, predictor_})
+    classifier->set_scratch_directory(scratch_root != nullptr ? *scratch_root : "");
 }
 
 void HostPaths::use_path(int directory, std::string_view path, PathAccess access,
@@ -199,7 +200,8 @@ void record_first_host(const std::vector<std::string>& common_directories) {
                        .working_directory = resolve_directory(AT_FDCWD, "."),
                        .installation_prefix = find_installation_prefix(),
                        .declared_directories = common_directories,
-                       .scratch_directory = scratch_root != nullptr ? *scratch_root : ""};
+                       .scratch_directory = scratch_root != nullptr ? *scratch_root : "",
+                       .scratch_link = scratch_link != nullptr ? *scratch_link : ""};
   for (const std::string& directory : common_directories) {
     first_host.common_directories.push_back(resolve_directory(AT_FDCWD, directory.c_str()));
   }
@@ -242,6 +244,7 @@ std::optional<FixedMessage> predict_violation(const PathArgument& argument) {
 }
 
 void check_host_path(const Call& call) {
+  check_former_scratch_paths(call.number, call.arguments);
   if (host_paths.requires_record()) return record_host_paths(call.number, call.arguments);
   if (!host_paths.requires_check()) return revalidate_call_paths(call.number, call.arguments);
   check_host_paths(call.number, call.arguments);
@@ -257,6 +260,7 @@ void check_host_path(const Call& call) {
 }
 
 void check_host_paths(long number, const SystemCallArguments& arguments) {
+  check_former_scratch_paths(number, arguments);
   if (host_paths.requires_record()) return record_host_paths(number, arguments);
   if (!host_paths.requires_check()) return revalidate_call_paths(number, arguments);
   const PathArguments paths(number, arguments);

@@ -1,16 +1,17 @@
 #include "restart/files/scratch_directory.h"
 
 #include <fcntl.h>
-#include <sys/file.h>
 
 #include <algorithm>
 
 #include "restart/descriptors/descriptor_table.h"
 #include "restart/descriptors/saved_descriptors.h"
 #include "restart/files/path_changes.h"
+#include "restart/files/scratch_claim.h"
 #include "restart/log/attachment.h"
 #include "restart/paths/path_arguments.h"
 #include "restart/paths/path_walk.h"
+#include "restart/system/library_heap.h"
 
 namespace tidemark {
 namespace {
@@ -36,28 +37,39 @@ class ScratchDirectory final : public ProcessResource {
 
 constinit ScratchDirectory scratch_directory;
 
-// Returns whether `path` is a directory of this user. mkdir() blocks on a frozen file system.
-bool create_own_directory(const std::string& path) {
-  struct stat status {};
-  if (call_kernel(SYS_lstat, path.c_str(), &status) == -ENOENT) {
-    // The first host may have had another TMPDIR.
-    const std::string parent = path.substr(0, path.rfind('/'));
-    if (!parent.empty()) create_own_directory(parent);
-    call_kernel(SYS_mkdir, path.c_str(), S_IRWXU);
-    call_kernel(SYS_lstat, path.c_str(), &status);
-  }
-  return S_ISDIR(status.st_mode) && status.st_uid == call_kernel(SYS_geteuid);
+// The root before the last restore that has changed it, or null. The program may have its paths.
+constinit const std::string* former_root = nullptr;
+
+std::string get_parent(const std::string& path) { return path.substr(0, path.rfind('/')); }
+
+bool try_create_root(const std::string& root) {
+  return claim_scratch_parent(get_parent(root)) && create_own_directory(root);
 }
 
-// The next job removes a parent that no process has locked; see common/locked_directory.h. This
-// host's node holds the lock, unless it has another TMPDIR.
-void lock_abandoned_parent(const std::string& path) {
-  const long directory = call_kernel(SYS_open, path.c_str(), O_DIRECTORY | O_CLOEXEC);
-  if (call_kernel(SYS_flock, directory, LOCK_EX | LOCK_NB) == 0) {
-    call_kernel(SYS_flock, directory, LOCK_SH);
-    call_kernel(SYS_fcntl, directory, F_DUPFD_CLOEXEC, kFirstLibraryDescriptor);
+bool try_direct_link(const std::string& root) {
+  if (resolve_directory(AT_FDCWD, scratch_link->c_str()) == root) return true;
+  call_kernel(SYS_unlink, scratch_link->c_str());
+  return call_kernel(SYS_symlink, root.c_str(), scratch_link->c_str()) == 0;
+}
+
+// Returns the root in this process, or an empty string. It stays at its path if that is possible.
+std::string create_root() {
+  if (scratch_link == nullptr) return try_create_root(*scratch_root) ? *scratch_root : "";
+  const std::string link_parent = get_parent(*scratch_link);
+  if (!claim_scratch_parent(link_parent)) return "";
+  const std::string& node_root = get_present_job().scratch_root;
+  // Beside the node's own directories, or in place of the link.
+  for (const std::string& root :
+       {*scratch_root, (node_root.empty() ? get_parent(link_parent) : get_parent(node_root)) +
+                           std::string(get_scratch_suffix(*scratch_link))}) {
+    if (root == *scratch_link) {
+      call_kernel(SYS_unlink, root.c_str());
+      if (create_own_directory(root)) return root;
+    } else if (try_create_root(root) && try_direct_link(root)) {
+      return root;
+    }
   }
-  call_kernel(SYS_close, directory);
+  return "";
 }
 
 std::optional<std::string> ScratchDirectory::save_state() {
@@ -71,18 +83,15 @@ std::optional<std::string> ScratchDirectory::save_state() {
 
 void ScratchDirectory::restore_state(ReplayMode mode) {
   if (mode != ReplayMode::attached || scratch_root == nullptr) return;
-  const std::string parent = scratch_root->substr(0, scratch_root->rfind('/'));
-  if (create_own_directory(parent) && create_own_directory(*scratch_root)) {
-    lock_abandoned_parent(parent);
-    if (const auto failure = saved_tree_->restore_entries(*scratch_root)) {
-      fail_replay(FixedMessage("its TMPDIR cannot be restored: {}", *failure));
-    }
-  } else if (saved_tree_->is_empty()) {
-    // The path is then in no class.
-    scratch_root = nullptr;
-  } else {
+  const std::string root = create_root();
+  if (root.empty() && !saved_tree_->is_empty())
     fail_replay(FixedMessage("its TMPDIR {} cannot be created on this host", *scratch_root));
+  if (root != *scratch_root) {
+    former_root = std::exchange(scratch_root, root.empty() ? nullptr : new std::string(root));
+    saved_tree_->relocate_entries();
   }
+  if (const auto failure = root.empty() ? std::nullopt : saved_tree_->restore_entries(root))
+    fail_replay(FixedMessage("its TMPDIR cannot be restored: {}", *failure));
   discard_saved_state();
 }
 
@@ -134,13 +143,47 @@ bool is_open_file(const struct stat& status) {
 
 void record_scratch_directory(const std::string& path) {
   const std::string resolved_path = path.empty() ? "" : resolve_directory(AT_FDCWD, path.c_str());
-  if (!resolved_path.empty()) scratch_root = new std::string(resolved_path);
+  if (resolved_path.empty()) return;
+  scratch_root = new std::string(resolved_path);
+  record_scratch_owner(get_parent(resolved_path));
+  struct stat status {};
+  if (call_kernel(SYS_lstat, path.c_str(), &status) != 0 || !S_ISLNK(status.st_mode)) return;
+  scratch_link = new std::string(path);
+  record_scratch_owner(get_parent(path));
+}
+
+void check_former_scratch_paths(long number, const SystemCallArguments& arguments) {
+  // The report allocates.
+  if (former_root == nullptr || is_inside_library_heap() ||
+      get_real_process_id() != log_state.process_id) {
+    return;
+  }
+  const PathArguments paths(number, arguments);
+  for (const PathArgument& argument : paths.get_paths()) {
+    const std::string_view path =
+        argument.address != 0 ? reinterpret_cast<const char*>(argument.address) : "";
+    const std::string_view prefix = path.substr(0, find_scratch_prefix(path, *former_root));
+    if (!prefix.starts_with('/') ||
+        (scratch_root != nullptr && (prefix == *scratch_root || prefix == *scratch_link))) {
+      continue;
+    }
+    const int saved_errno = errno;
+    log_state.options.report_unverified_result(
+        FixedMessage("it uses {}, the earlier path of its TMPDIR, which cannot be created here",
+                     prefix)
+            .get_text());
+    errno = saved_errno;
+    former_root = nullptr;
+    return;
+  }
 }
 
 bool is_scratch_file(std::string_view path) {
   if (!is_scratch_path(path)) return false;
   PathWalk walk(get_real_thread_id(), AT_FDCWD, path, /*follows_link=*/true);
-  const PathEntry* const entry = walk.find_next_entry();
+  const PathEntry* entry = walk.find_next_entry();
+  if (entry != nullptr && scratch_link != nullptr && entry->path == *scratch_link)
+    entry = walk.find_next_entry();
   return entry != nullptr && entry->is_target && !S_ISDIR(entry->status.st_mode);
 }
 
@@ -205,7 +248,7 @@ void repeat_scratch_times() {
   log_state.reader.consume_record();
   if (log_state.is_detached) return;
   for (const auto& [path, time_ns] : decode_attachment<std::vector<EntryTime>>(*record)) {
-    set_modification_time(path, time_ns);
+    set_modification_time(relocate_scratch_path(path), time_ns);
   }
 }
 
@@ -220,7 +263,10 @@ std::optional<Bytes> ScratchObserver::encode_changes() const {
 
 void repeat_scratch_changes(const CallRecord& record) {
   const LibraryScope scope;
-  if (const auto failure = decode_attachment<TreeChanges>(record).apply_changes()) {
+  auto changes = decode_attachment<TreeChanges>(record);
+  for (std::string& path : changes.removed_paths) path = relocate_scratch_path(path);
+  for (auto& entry : changes.new_entries) entry.path = relocate_scratch_path(entry.path);
+  if (const auto failure = changes.apply_changes()) {
     fail_replay(FixedMessage("its TMPDIR cannot be restored: {}", *failure));
   }
 }

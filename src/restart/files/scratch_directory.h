@@ -1,5 +1,6 @@
 // The rank's private TMPDIR. It is process state: images contain its tree, a restore rebuilds it,
-// and a replay repeats each call that changes it.
+// and a replay repeats each call that changes it. If the program reaches it through a symbolic
+// link, a restore moves it to the node's TMPDIR where its earlier path cannot be created.
 #pragma once
 
 #include <optional>
@@ -16,8 +17,12 @@ namespace tidemark {
 // For the rank's first process. It has no such directory unless `path` exists.
 void record_scratch_directory(const std::string& path);
 
-// Whether the absolute `path` is in the directory, passes no symbolic link, and is no directory. A
-// replay changes such a file as the failed process did, so it needs no record. Async-signal-safe.
+// Precedes a live call. It reports a path in a location that the directory no longer has.
+void check_former_scratch_paths(long number, const SystemCallArguments& arguments);
+
+// Whether the absolute `path` is in the directory, passes no other symbolic link, and is no
+// directory. A replay changes such a file as the failed process did, so it needs no record.
+// Async-signal-safe.
 bool is_scratch_file(std::string_view path);
 
 // Precedes a live output that changes a path or an attribute. Returns its effect on the directory.

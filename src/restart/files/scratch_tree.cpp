@@ -9,6 +9,7 @@
 
 #include "restart/descriptors/file_location.h"
 #include "restart/descriptors/file_repair.h"
+#include "restart/descriptors/scratch_root.h"
 #include "restart/log/log_state.h"
 #include "restart/system/proc_files.h"
 
@@ -195,6 +196,13 @@ std::optional<std::string> ScratchTree::restore_entries(const std::string& root)
     restore_attributes(*iterator);
   }
   return std::nullopt;
+}
+
+void ScratchTree::relocate_entries() {
+  for (Entry& entry : entries_) {
+    entry.path = relocate_scratch_path(entry.path);
+    entry.original_path = relocate_scratch_path(entry.original_path);
+  }
 }
 
 std::optional<TreeChanges> ScratchTree::compute_changes(

@@ -46,6 +46,9 @@ class ScratchTree {
   // Returns the reason of a failure.
   [[nodiscard]] std::optional<std::string> restore_entries(const std::string& root) const;
 
+  // Follows a move of the root; see relocate_scratch_path().
+  void relocate_entries();
+
   bool is_empty() const { return entries_.size() <= 1; }
   // Returns nothing if the changes involve a hard link, more than `max_size_bytes`, or an entry for
   // whose earlier status `is_in_use` returns true.

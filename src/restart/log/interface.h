@@ -63,6 +63,20 @@ struct RankDirectories {
   std::vector<std::string> common_directories;
 };
 
+// The job in which a process runs. Several jobs can descend from one snapshot, and its images then
+// name the same TMPDIR in all of them.
+struct PresentJob {
+  // These two are as in SharedNodeState.
+  uint64_t job_id = 0;
+  uint64_t snapshot_directory_id = 0;
+  // The node's RestartOptions::scratch_root.
+  std::string scratch_root;
+  // The process is restored from the snapshot of an earlier job.
+  bool is_resuming = false;
+};
+// Precedes install_call_filter(), and restore_call_state() in each restored process.
+void set_present_job(const PresentJob& job);
+
 enum class ReplayMode {
   // The process will continue the rank: it reopens files, and repeats writes that may be lost.
   // Writes to the standard output and error are repeated too; the node drops them by offset.

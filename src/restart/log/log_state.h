@@ -98,6 +98,9 @@ struct LogState {
 
 inline constinit LogState log_state;
 
+// The argument of the last set_present_job().
+const PresentJob& get_present_job();
+
 // Set on the initial thread, except while it is inside a RecordingScope.
 inline constinit thread_local bool is_recorded_thread [[gnu::tls_model("initial-exec")]] = false;
 

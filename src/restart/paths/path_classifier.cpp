@@ -206,6 +206,7 @@ const char* PathClassifier::check_entry(const PathEntry& entry, PathAccess acces
     }
   }
   if (is_within_directory(path, first_host_.scratch_directory) || is_runtime_registration(path) ||
+      (path == first_host_.scratch_link && !first_host_.scratch_directory.empty()) ||
       (is_within_any(path, kKernelDirectories) && !is_within_any(path, kMemoryDirectories))) {
     return nullptr;
   }
@@ -229,6 +230,7 @@ bool PathClassifier::is_required_directory(const PathEntry& entry) const {
   };
   return entry.is_origin || is_within_entry(first_host_.working_directory) ||
          is_within_entry(first_host_.scratch_directory) ||
+         is_within_entry(first_host_.scratch_link) ||
          std::ranges::any_of(first_host_.common_directories, is_within_entry) ||
          std::ranges::any_of(installation_directories_, is_within_entry) ||
          first_host_.mounts.has_shared_mount_within(entry.path);

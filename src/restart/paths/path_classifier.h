@@ -24,8 +24,9 @@ struct FirstHost {
   std::vector<std::string> common_directories;
   // The same directories as the user has named them, possibly through symbolic links.
   std::vector<std::string> declared_directories;
-  // It is empty if the rank has none.
+  // These two are empty if the rank has none; see descriptors/scratch_root.h.
   std::string scratch_directory;
+  std::string scratch_link;
 };
 
 // The statfs::f_type of the entry, or of its deepest existing ancestor.
@@ -54,8 +55,8 @@ class PathClassifier {
   // Whether the installation contains the existing file `path`, which has no symbolic links.
   bool is_installed_file(std::string_view path) const;
 
-  // In a restored process that cannot create the scratch directory.
-  void clear_scratch_directory() { first_host_.scratch_directory.clear(); }
+  // In a restored process. `path` is empty if that cannot create the scratch directory.
+  void set_scratch_directory(const std::string& path) { first_host_.scratch_directory = path; }
 
  private:
   // Returns null, or a relative clause that tells why `entry` is in no class.

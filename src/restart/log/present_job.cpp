@@ -1,0 +1,21 @@
+#include "restart/log/log_state.h"
+
+namespace tidemark {
+namespace {
+
+// Never destroyed: exit handlers make system calls too.
+constinit const PresentJob* present_job = nullptr;
+
+}  // namespace
+
+void set_present_job(const PresentJob& job) {
+  // A suspended thread may still refer to the previous object.
+  present_job = new PresentJob(job);
+}
+
+const PresentJob& get_present_job() {
+  if (present_job == nullptr) set_present_job({});
+  return *present_job;
+}
+
+}  // namespace tidemark
