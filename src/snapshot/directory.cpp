@@ -16,6 +16,21 @@ void create_snapshot_directory(const std::filesystem::path& directory) {
   create_durable_directories(directory, S_IRWXU | S_IRGRP | S_IXGRP | S_IROTH | S_IXOTH);
 }
 
+std::string find_privacy_error(const std::filesystem::path& directory) {
+  const std::filesystem::path path =
+      directory / fmt::format("probe-{:016x}", generate_file_name(0, {}).id);
+  struct stat status {};
+  const bool has_status =
+      ::mkdir(path.c_str(), S_IRWXU) == 0 && ::lstat(path.c_str(), &status) == 0;
+  ::rmdir(path.c_str());
+  if (!has_status || is_private_directory(status)) return {};
+  return fmt::format(
+      "--snapshot-directory {} gives the new directories of user {} the owner {} and mode {:04o}, "
+      "as root squash does, so other users could replace the program's images; run the job as "
+      "another user, or choose another directory",
+      directory.string(), ::geteuid(), status.st_uid, status.st_mode & ALLPERMS);
+}
+
 std::set<SnapshotFileName> list_files(const std::filesystem::path& directory) {
   std::set<SnapshotFileName> names;
   if (!std::filesystem::exists(directory)) return names;

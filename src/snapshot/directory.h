@@ -12,6 +12,10 @@ namespace tidemark {
 // Creates the directory and its ancestors durably. Other users cannot write to a new directory.
 void create_snapshot_directory(const std::filesystem::path& directory);
 
+// Says why its file system keeps no images or undo records from other users, or returns an empty
+// string.
+std::string find_privacy_error(const std::filesystem::path& directory);
+
 // In ascending order, so a manifest precedes its parts. Empty if the directory does not exist.
 std::set<SnapshotFileName> list_files(const std::filesystem::path& directory);
 // The highest barrier first. Empty if the directory does not exist.

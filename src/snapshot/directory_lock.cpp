@@ -45,6 +45,11 @@ int set_file_lock(const FileDescriptor& file, short type, off_t offset) {
   return ::fcntl(file.get(), F_OFD_SETLK, &lock) == 0 ? 0 : errno;
 }
 
+// Each holder also has a shared lock of this byte. NFS 2 and some FUSE servers have 31-bit offsets.
+off_t get_scope_offset(const RecordName& name) {
+  return static_cast<off_t>(2 + name.lock_scope % (1U << 30));
+}
+
 bool is_lock_conflict(int error) { return error == EAGAIN || error == EACCES; }
 
 // Identifies the kernel's inode of the lock file, if a test shows that it enforces locks.
@@ -67,13 +72,20 @@ uint64_t identify_lock_scope(const FileDescriptor& file, const fs::path& path) {
 
 DirectoryLock::DirectoryLock(const fs::path& directory, uint64_t job_id,
                              std::chrono::milliseconds lease_length,
-                             std::function<void()> on_deadline_change)
-    : directory_(fs::absolute(directory)), on_deadline_change_(std::move(on_deadline_change)) {
+                             std::function<void()> on_deadline_change,
+                             std::chrono::milliseconds stale_lock_timeout)
+    : directory_(fs::absolute(directory)),
+      on_deadline_change_(std::move(on_deadline_change)),
+      stale_lock_timeout_(stale_lock_timeout),
+      name_{.job_id = job_id, .lease_length_ms = static_cast<uint64_t>(lease_length.count())} {
   create_private_directory(directory_);
   create_private_directory(records_directory_);
+  open_file();
+}
+
+void DirectoryLock::open_file() {
   file_ = open_lock_file(directory_ / "lock");
-  name_ = {job_id, identify_lock_scope(file_, directory_ / "lock"),
-           static_cast<uint64_t>(lease_length.count())};
+  name_.lock_scope = identify_lock_scope(file_, directory_ / "lock");
 }
 
 bool DirectoryLock::try_lock_file(short type) const {
@@ -81,7 +93,28 @@ bool DirectoryLock::try_lock_file(short type) const {
   // Without a scope, nothing depends on the file lock.
   if (error != 0 && !is_lock_conflict(error) && name_.lock_scope != 0)
     throw std::system_error(error, std::generic_category(), "locking " + directory_.string());
+  if (error == 0)
+    set_file_lock(file_, type == F_UNLCK ? F_UNLCK : F_RDLCK, get_scope_offset(name_));
   return !is_lock_conflict(error);
+}
+
+bool DirectoryLock::try_replace_file() {
+  // Only a process of this kernel can have locked that byte, and it is then still alive.
+  if (is_lock_conflict(set_file_lock(file_, F_WRLCK, get_scope_offset(name_)))) {
+    first_conflict_time_.reset();
+    return false;
+  }
+  set_file_lock(file_, F_UNLCK, get_scope_offset(name_));
+  const auto now = std::chrono::steady_clock::now();
+  if (!first_conflict_time_) first_conflict_time_ = now;
+  if (remove_expired_records(list_records(), /*is_lock_stale=*/true) != Result::locked ||
+      now - *first_conflict_time_ <= stale_lock_timeout_) {
+    return false;
+  }
+  fs::remove(directory_ / "lock");
+  open_file();
+  first_conflict_time_.reset();
+  return true;
 }
 
 DirectoryLock::RecordMap DirectoryLock::list_records() const {
@@ -128,7 +161,8 @@ void DirectoryLock::supersede_previous_jobs() const {
   mark_latest();
 }
 
-DirectoryLock::Result DirectoryLock::remove_expired_records(const RecordMap& records) {
+DirectoryLock::Result DirectoryLock::remove_expired_records(const RecordMap& records,
+                                                            bool is_lock_stale) {
   // It follows the reading of `records`, and therefore their last renewals.
   const auto now = std::chrono::steady_clock::now();
   Result result = Result::locked;
@@ -136,9 +170,11 @@ DirectoryLock::Result DirectoryLock::remove_expired_records(const RecordMap& rec
     Observation& observation =
         observations_.try_emplace(path, Observation{name, now}).first->second;
     if (observation.name != name) observation = {name, now, /*was_renewed=*/true};
-    const bool has_exited = name.lock_scope != 0 && name.lock_scope == name_.lock_scope;
+    const bool has_exited =
+        !is_lock_stale && name.lock_scope != 0 && name.lock_scope == name_.lock_scope;
     // The margin is for clocks with different rates.
-    const std::chrono::milliseconds length(name.lease_length_ms + name.lease_length_ms / 32);
+    std::chrono::milliseconds length(name.lease_length_ms + name.lease_length_ms / 32);
+    if (is_lock_stale) length = std::max(length, stale_lock_timeout_);
     if (has_exited || (name.lease_length_ms != 0 && now - observation.time > length)) continue;
     if (result != Result::in_use)
       result = observation.was_renewed ? Result::in_use : Result::awaiting_expiry;
@@ -172,8 +208,9 @@ DirectoryLock::Result DirectoryLock::try_lock_shared() {
 }
 
 DirectoryLock::Result DirectoryLock::try_lock_exclusive() {
-  if (!try_lock_file(F_WRLCK)) return Result::in_use;
   check_not_superseded();
+  if (!try_lock_file(F_WRLCK) && !(try_replace_file() && try_lock_file(F_WRLCK)))
+    return Result::in_use;
   Result result = remove_expired_records(list_records());
   if (result == Result::locked) {
     record_ = try_create_record(exclusive_path_);

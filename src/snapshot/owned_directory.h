@@ -47,6 +47,9 @@ struct OwnedDirectory {
   // the newest manifest is this job's: another one could still publish.
   void remove_final_parts() const;
 
+  // The job has ended at the barrier of `manifest`; see is_stop_confirmed().
+  void confirm_stop(const SnapshotFileName& name, const Manifest& manifest) const;
+
   std::filesystem::path path;
   // As in Manifest.
   uint64_t job_id = 0;
@@ -59,5 +62,10 @@ struct OwnedDirectory {
   // Configuration::job_id.
   uint64_t attempt_id = 0;
 };
+
+// Whether the job has ended at this manifest, or is about to. On the hosts' own disks, a failure
+// withdraws a manifest until the second copies are complete.
+bool is_stop_confirmed(const std::filesystem::path& directory, const SnapshotFileName& name,
+                       const Manifest& manifest);
 
 }  // namespace tidemark

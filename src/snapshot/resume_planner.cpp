@@ -24,6 +24,7 @@ void ResumePlanner::find_manifests() {
         calls_.call_others<ManifestList>(settings_.self, query, [this](const auto& lists) {
           for (const auto& [node, list] : lists) add_manifests(list);
           check_single_lineage(settings_.directory, manifest_texts_);
+          remove_foreign_candidates();
           if (!candidates_.empty()) newest_checksum_ = candidates_.rbegin()->id;
           try_newest_generation();
         });
@@ -35,6 +36,15 @@ void ResumePlanner::add_manifests(const ManifestList& list) {
   damage_.insert(list.damage.begin(), list.damage.end());
   for (const auto* files : {&list.texts, &list.damage}) {
     for (const auto& [name, text] : *files) candidates_.insert(parse_file_name(name).value());
+  }
+}
+
+void ResumePlanner::remove_foreign_candidates() {
+  for (const auto& [file_name, text] : manifest_texts_) {
+    const SnapshotFileName name = parse_file_name(file_name).value();
+    if (!settings_.can_resume(name.id,
+                              parse_manifest(settings_.directory / file_name, text).job_id))
+      candidates_.erase(name);
   }
 }
 

@@ -23,6 +23,8 @@ class ResumePlanner {
     ProcessPreparer prepare_processes;
     // Follows a plan that has a file on only one of several disks.
     std::function<void()> on_missing_copy;
+    // See SnapshotOptions.
+    std::function<bool(uint64_t checksum, uint64_t job_id)> can_resume;
   };
 
   // `on_error` reports that `join_deadline` has passed, or that the processes cannot continue.
@@ -40,6 +42,7 @@ class ResumePlanner {
  private:
   void find_manifests();
   void add_manifests(const ManifestList& list);
+  void remove_foreign_candidates();
   void try_newest_generation();
   // Divides the parts among the members, so that they verify a shared directory once, in parallel.
   void query_assigned_parts();

@@ -2,6 +2,7 @@
 
 #include <csignal>
 #include <cstdint>
+#include <set>
 #include <string>
 
 namespace tidemark {
@@ -18,6 +19,16 @@ struct SnapshotOptions {
   bool accepts_used_directory = false;
   // The ranks start in main although the snapshot has their processes.
   bool ignores_images = false;
+  // In a fallback: the manifests that the earlier attempts have resumed or skipped, and the
+  // Manifest::job_id of those attempts.
+  std::set<uint64_t> fallback_checksums;
+  std::set<uint64_t> fallback_job_ids;
+
+  // Whether the job may resume that manifest. A fallback must not take another job's.
+  bool can_resume(uint64_t checksum, uint64_t job_id) const {
+    return fallback_job_ids.empty() || fallback_checksums.contains(checksum) ||
+           fallback_job_ids.contains(job_id);
+  }
 
   // The directory that has the job's undo journal, or an empty string.
   const std::string& get_journal_directory() const {

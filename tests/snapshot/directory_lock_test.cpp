@@ -1,5 +1,6 @@
 #include "snapshot/directory_lock.h"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <sys/wait.h>
 
@@ -126,6 +127,26 @@ TEST_F(DirectoryLockTest, JobWithoutRecordIsSupersededAfterItsExclusiveLock) {
   DirectoryLock late_holder(path_, kFirstJobId);
   EXPECT_THROW(wait_for_condition([&] { return late_holder.try_lock_shared() == Result::locked; }),
                SupersededJob);
+}
+
+TEST_F(DirectoryLockTest, FileLockOfLostHostExpires) {
+  DirectoryLock successor(path_, kSecondJobId, kLongLeaseLength, {}, kShortLeaseLength);
+  // An NFS 3 server keeps such a lock, which is not that of a holder on this host.
+  const FileDescriptor file(::open((path_ / "lock").c_str(), O_RDWR));
+  struct flock lock {
+    .l_type = F_RDLCK, .l_whence = SEEK_SET, .l_len = 1
+  };
+  ASSERT_EQ(::fcntl(file.get(), F_OFD_SETLK, &lock), 0);
+  EXPECT_EQ(successor.try_lock_exclusive(), Result::in_use);
+  wait_for_condition([&] { return successor.try_lock_exclusive() == Result::locked; });
+}
+
+TEST_F(DirectoryLockTest, FileLockOfPausedHolderOnSameHostNeverExpires) {
+  start_paused_holder(kShortLeaseLength);
+  DirectoryLock successor(path_, kSecondJobId, kLongLeaseLength, {}, kShortLeaseLength);
+  EXPECT_EQ(successor.try_lock_exclusive(), Result::in_use);
+  std::this_thread::sleep_for(2 * kShortLeaseLength);
+  EXPECT_EQ(successor.try_lock_exclusive(), Result::in_use);
 }
 
 TEST_F(DirectoryLockTest, LeaseIsRenewedInMovedDirectory) {

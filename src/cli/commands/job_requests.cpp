@@ -6,7 +6,7 @@
 #include "common/files.h"
 #include "diagnosis/job_status.h"
 #include "diagnosis/request_files.h"
-#include "snapshot/directory.h"
+#include "snapshot/owned_directory.h"
 
 namespace tidemark {
 namespace {
@@ -129,7 +129,8 @@ std::optional<fs::path> find_final_manifest(const fs::path& directory,
   for (const SnapshotFileName& name : list_manifests(directory)) {
     try {
       if (!old_names.contains(name) &&
-          decode_manifest(read_manifest_text(directory, name)).header.stops_job) {
+          is_stop_confirmed(directory, name,
+                            decode_manifest(read_manifest_text(directory, name)))) {
         return directory / format_file_name(name);
       }
     } catch (const DamagedSnapshot&) {

@@ -18,7 +18,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RestartOptions, mode, replication, max_replay
                                    has_unconfirmed_acquires)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeAddress, host, port)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SnapshotOptions, directory, interval_ms, signal_number,
-                                   resume_directory, ignores_images)
+                                   resume_directory, ignores_images, fallback_checksums,
+                                   fallback_job_ids)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DiagnosisOptions, is_checking_races, is_profiling,
                                    is_measuring_memory, is_tracing, has_trace_per_node,
                                    long_wait_ms)

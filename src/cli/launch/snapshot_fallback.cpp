@@ -13,24 +13,22 @@ constexpr unsigned kMaxAttemptCount = 3;
 
 // Returns the barrier of the newest generation from which `job` continues exactly. A second start
 // in main repeats its outputs, which only the rules of --restart phases exclude.
-std::optional<uint64_t> find_exact_generation(const JobDescription& job) {
-  const std::string& directory = job.snapshots.resume_directory;
-  for (const SnapshotFileName& name : list_manifests(directory)) {
-    if (job.restart.mode == RestartMode::phases) return name.barrier_count;
-    try {
-      const auto processes = decode_manifest(read_manifest_text(directory, name)).processes;
-      if (!processes || job.snapshots.ignores_images) break;
-      if (processes->has_images()) return name.barrier_count;
-    } catch (const DamagedSnapshot&) {
-      continue;
-    }
+std::optional<uint64_t> find_exact_generation(const JobDescription& job, bool may_continue) {
+  for (const auto& [name, manifest] : read_intact_manifests(job.snapshots.resume_directory)) {
+    if (!job.snapshots.can_resume(name.id, manifest.job_id)) continue;
+    const bool uses_images = manifest.processes && !job.snapshots.ignores_images;
+    if (job.restart.mode == RestartMode::phases && !may_continue) return name.barrier_count;
+    if (!uses_images) break;
+    if (!manifest.processes->has_images()) continue;
+    // Only the lock of a shared journal excludes the nodes that continue.
+    if (may_continue && !manifest.is_directory_shared) break;
+    return name.barrier_count;
   }
   return std::nullopt;
 }
 
 // Another job may have been the first to write to the same directory.
-bool has_own_snapshot(const std::string& directory, const JobKey& key) {
-  const uint64_t job_id = compute_manifest_job_id(key);
+bool has_snapshot_of_job(const std::string& directory, uint64_t job_id) {
   return std::ranges::any_of(read_intact_manifests(directory),
                              [&](const auto& entry) { return entry.second.job_id == job_id; });
 }
@@ -58,12 +56,18 @@ void remove_lost_nodes(JobDescription& job, const std::set<NodeId>& lost_nodes) 
 
 }  // namespace
 
-bool SnapshotFallback::prepare_attempt(LaunchOptions& options, const JobKey& key,
-                                       const std::set<NodeId>& lost_nodes) {
+bool SnapshotFallback::prepare_attempt(LaunchOptions& options, const LostAttempt& attempt) {
   JobDescription& job = options.job;
   SnapshotOptions& snapshots = job.snapshots;
-  if (has_own_snapshot(snapshots.directory, key)) snapshots.resume_directory = snapshots.directory;
-  const std::optional<uint64_t> generation = find_exact_generation(job);
+  snapshots.fallback_checksums.insert(attempt.resume_checksums.begin(),
+                                      attempt.resume_checksums.end());
+  const uint64_t job_id = compute_manifest_job_id(attempt.key);
+  const bool has_own_snapshot = has_snapshot_of_job(snapshots.directory, job_id);
+  if (has_own_snapshot) snapshots.resume_directory = snapshots.directory;
+  // An attempt that has not even selected its generation has had no effect, and excludes none.
+  if (has_own_snapshot || !snapshots.fallback_checksums.empty())
+    snapshots.fallback_job_ids.insert(job_id);
+  const std::optional<uint64_t> generation = find_exact_generation(job, attempt.may_continue);
   if (!generation) return false;
   const uint64_t barrier_count = *generation;
   if (std::exchange(barrier_count_, barrier_count) != barrier_count) attempt_count_ = 0;
@@ -76,7 +80,7 @@ bool SnapshotFallback::prepare_attempt(LaunchOptions& options, const JobKey& key
       "the job falls back to its snapshot of barrier {}: it has discarded the later commits, and "
       "may repeat their standard output",
       barrier_count);
-  if (options.ssh) remove_lost_nodes(job, lost_nodes);
+  if (options.ssh) remove_lost_nodes(job, attempt.lost_nodes);
   // Another key excludes the nodes of the lost attempt.
   job.job_id = generate_random_text(8);
   return true;

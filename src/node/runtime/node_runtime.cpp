@@ -280,6 +280,8 @@ std::optional<NodeResult> NodeRuntime::run_event_loop() {
     result_->report["node"] = to_index(self_.node);
     if (has_program_failed_ && has_job_result()) result_->report["program_error"] = true;
     if (is_stopped_) result_->report["stopped"] = true;
+    if (const ResumePoint::GenerationId& id = resume_point_.get_id(); id.checksum != 0)
+      result_->report["resume_checksums"] = std::set{id.checksum, id.newest_checksum};
     if (is_unverified_) result_->report["unverified"] = result_->reason;
     profiler_.extend_report(result_->report, protocol_.get_home_map());
     result_->report["counters"].update(stencil_runner_.build_counters());
@@ -324,6 +326,8 @@ void NodeRuntime::handle_request(Rank rank, WorkerRequest request) {
   has_received_event_ = true;
   profiler_.record_request(rank, request, Clock::now());
   if (const auto* initialize = std::get_if<InitializeRequest>(&request)) {
+    if (initialize->needs_snapshot_image && !snapshots_.get_image_error().empty())
+      return end_job(1, snapshots_.get_image_error());
     membership_.report_worker_mode(initialize->is_restartable || initialize->takes_checkpoints,
                                    workers_.get_setup_time(rank));
     if (initialize->takes_checkpoints) replays_.add_worker(rank, workers_.has_replayed(rank));
