@@ -47,6 +47,13 @@ TEST(UnverifiedResults, SecondStartWithoutASetupEffectIsExact) {
   EXPECT_EQ(total["job: unverified"], 0);
 }
 
+TEST(UnverifiedResults, EveryStartHasTheCoreCountOfTheFirst) {
+  Scenario scenario = create_counter_scenario({.setup_effect_percent = 100});
+  scenario.options.worker_core_count = 1;
+  Coverage total = run_with_fault_at_every_step(scenario, FaultKind::machine_crash);
+  EXPECT_GT(total["start: inherited a core count"], 0);
+}
+
 TEST(UnverifiedResults, FallbackToMainIsUnverified) {
   Coverage total = run_with_fault_at_every_step(
       create_counter_scenario({.divergence_percent = 100}), FaultKind::worker_kill);

@@ -55,6 +55,16 @@ void MarkChecker::check_committed_usage(Rank rank, const StreamUsage& usage) {
       "streams", fmt::format("rank {} has lost its StreamUsage number {}", to_index(rank), count));
 }
 
+void MarkChecker::check_core_count(Rank rank, uint32_t core_count) {
+  RankHistory& history = ranks_[rank];
+  const uint32_t previous_count = std::exchange(history.core_count, core_count);
+  if (!history.first_writer || previous_count == 0) return;
+  loop_.count_branch("start: inherited a core count");
+  if (core_count == previous_count) return;
+  loop_.report_violation("marks", fmt::format("rank {} starts with {} cores instead of {}",
+                                              to_index(rank), core_count, previous_count));
+}
+
 void MarkChecker::check_snapshot(const SnapshotHeader& header) {
   if (header.barrier_count < first_marked_barrier_) return;
   loop_.count_branch("mark: in a snapshot");

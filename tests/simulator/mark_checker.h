@@ -27,6 +27,8 @@ class MarkChecker {
 
   // Each process counts its commits in `usage`, from the value in its WorkerStart.
   void check_committed_usage(Rank rank, const StreamUsage& usage);
+  // Each start after the rank's first acknowledged effect or commit has the same `core_count`.
+  void check_core_count(Rank rank, uint32_t core_count);
   void check_snapshot(const SnapshotHeader& header);
   void check_job_end(int exit_status);
 
@@ -44,6 +46,7 @@ class MarkChecker {
     std::optional<ProcessIndex> first_requester;
     std::optional<ProcessIndex> first_writer;
     uint64_t committed_usage_count = 0;
+    uint32_t core_count = 0;
   };
 
   EventLoop& loop_;

@@ -45,6 +45,7 @@ ProtocolOptions build_protocol_options(const NodeOptions& options) {
                            .max_diff_log_bytes = budget.get_max_diff_log_bytes(),
                            .max_notice_count = budget.get_max_notice_count(),
                            .replication = options.restart.replication};
+  protocol.worker_core_count = std::max(compute_host_share(options).cores_per_worker, 1U);
   protocol.has_unconfirmed_acquires = options.restart.has_unconfirmed_acquires;
   constexpr unsigned kExclusivePagePeriod = 4;
   if (options.restart.has_exclusive_pages) protocol.exclusive_page_period = kExclusivePagePeriod;

@@ -155,7 +155,8 @@ WorkerSettings build_worker_settings(const NodeOptions& options, Rank rank) {
 }
 
 void add_worker_environment(SubprocessOptions& process, const NodeOptions& options, Rank rank,
-                            uint32_t slot_index, bool is_replay) {
+                            uint32_t slot_index, const WorkerStart& start) {
+  const bool is_replay = start.replay.has_value();
   const HostShare share = compute_host_share(options);
   std::vector<std::string>& variables = process.environment;
   variables.push_back(fmt::format("TIDEMARK_RANK={}", to_index(rank)));
@@ -167,7 +168,7 @@ void add_worker_environment(SubprocessOptions& process, const NodeOptions& optio
   // A restore rebuilds the directory that its checkpoint names.
   if (!is_replay && create_scratch_directory(options.restart, rank))
     variables.push_back("TMPDIR=" + options.restart.get_scratch_path(to_index(rank)));
-  std::ranges::move(list_library_variables(share.cores_per_worker), std::back_inserter(variables));
+  std::ranges::move(list_library_variables(start.core_count), std::back_inserter(variables));
   if (!is_thread_binding_requested()) return;
   // An OpenMP runtime binds its threads to the first cores of the process's mask.
   const bool has_own_cores = slot_index < share.workers_per_node;

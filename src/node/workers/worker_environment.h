@@ -4,6 +4,7 @@
 #include "channel/worker_settings.h"
 #include "common/subprocess.h"
 #include "node/options/node_options.h"
+#include "protocol/types/replay_host.h"
 
 namespace tidemark {
 
@@ -32,8 +33,9 @@ bool has_other_hosts(const NodeOptions& options);
 WorkerSettings build_worker_settings(const NodeOptions& options, Rank rank);
 
 // Adds the variables that name the rank and its private TMPDIR, which it creates, and limits OpenMP
-// to the worker's share of the cores. `slot_index` is unique among the node's running workers.
+// to the share of the cores that the rank's first start had. `slot_index` is unique among the
+// node's running workers.
 void add_worker_environment(SubprocessOptions& process, const NodeOptions& options, Rank rank,
-                            uint32_t slot_index, bool is_replay);
+                            uint32_t slot_index, const WorkerStart& start);
 
 }  // namespace tidemark

@@ -64,7 +64,7 @@ void WorkerSupervisor::start_worker(Rank rank, bool is_restart, const WorkerStar
         std::bind_front(&WorkerSupervisor::handle_replay_report, this, rank));
     SubprocessOptions process{.command = options_.command};
     worker.slot_index = find_free_slot();
-    add_worker_environment(process, options_, rank, worker.slot_index, start.replay.has_value());
+    add_worker_environment(process, options_, rank, worker.slot_index, start);
     const std::map<int, FileDescriptor> pipe_ends = worker.streams->take_worker_ends();
     for (const auto& [number, pipe_end] : pipe_ends) process.descriptors[number] = pipe_end.get();
     worker.streams->add_environment_entries(process.environment);

@@ -7,11 +7,14 @@
 
 namespace tidemark {
 
-// Bounds (I6) and tuning. Only those that follow from the MemoryBudget differ between nodes. Every
-// value of at least 1 is safe, so the simulator uses small ones to reach rare branches.
+// Bounds (I6) and tuning. Only those that follow from a node's memory and cores differ between
+// nodes. Every value of at least 1 is safe, so the simulator uses small ones to reach rare
+// branches.
 struct ProtocolOptions {
   // Memory of one node with its workers.
   uint64_t memory_limit_bytes = uint64_t{1} << 34;
+  // The share of each worker that starts on this node, or 0 if no start depends on it.
+  uint32_t worker_core_count = 0;
   // NodeProtocol::set_cache_limit() changes this one while the job runs.
   size_t max_cached_page_count = 32768;
   size_t max_diff_log_bytes = size_t{128} << 20;
