@@ -9,8 +9,8 @@
 
 namespace tidemark {
 
-// Redirects the C library's I/O functions; see redirect_functions(). Call once, with the start of
-// the shared address range. Throws std::system_error.
+// Redirects the C library's I/O and mapping functions; see redirect_functions(). Call once, with
+// the start of the shared address range. Throws std::system_error.
 void interpose_system_calls(uint64_t base_address);
 
 // `observer` precedes each output of `size` bytes at `address`, if that address is shared. It must

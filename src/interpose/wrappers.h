@@ -36,5 +36,6 @@ inline void check_capacity(size_t size, size_t capacity) {
 std::vector<Redirection> list_descriptor_wrappers();
 std::vector<Redirection> list_stream_wrappers();
 std::vector<Redirection> list_path_wrappers();
+std::vector<Redirection> list_mapping_wrappers();
 
 }  // namespace tidemark

@@ -37,6 +37,10 @@ TEST(SystemCalls, ResultsEqualThoseOnLocalMemory) {
   expect_success(run_worker_tests("Semantics.*"));
 }
 
+TEST(SystemCalls, ProgramCannotChangeSharedMappings) {
+  expect_success(run_worker_tests("Mappings.*"));
+}
+
 TEST(SystemCalls, BufferMayExceedTheMemoryLimit) {
   expect_success(run_job({.node_count = 8,
                           .worker_count = 8,
