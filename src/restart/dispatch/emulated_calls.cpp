@@ -5,6 +5,7 @@
 #include <sys/resource.h>
 #include <sys/wait.h>
 
+#include "common/pages.h"
 #include "restart/clocks/clocks.h"
 #include "restart/dispatch/call_log.h"
 #include "restart/dispatch/external_termination.h"
@@ -475,8 +476,20 @@ long emulate_futex(SystemCallArguments arguments) {
   if (is_priority_inheritance_operation(arguments[1])) {
     return emulate_priority_inheritance(arguments, read_own_original_id());
   }
-  return is_application_code() ? wait_for_futex(arguments)
-                               : invoke_cancellable_call(SYS_futex, arguments);
+  const bool has_deadline =
+      (arguments[1] & FUTEX_CMD_MASK) == FUTEX_WAIT_BITSET && arguments[3] != 0;
+  // Another argument may be the invalid one.
+  constexpr int kMaxFaultCount = 1000;
+  for (int fault_count = 0;; ++fault_count) {
+    const long result = has_deadline && is_application_code()
+                            ? wait_for_futex(arguments)
+                            : invoke_cancellable_call(SYS_futex, arguments);
+    const uint64_t offset = arguments[0] - log_state.options.shared_base_address;
+    if (result != -EFAULT || offset >= kAddressSpaceSize || fault_count == kMaxFaultCount)
+      return result;
+    // The fault handler makes the page readable again.
+    std::ignore = uint32_t{*reinterpret_cast<const volatile uint32_t*>(arguments[0])};
+  }
 }
 
 }  // namespace tidemark

@@ -13,7 +13,7 @@ void prepare_call_emulation();
 
 // The return from the SIGSYS handler installs the signal mask and stack of `context`.
 long emulate_call(Call call, ucontext_t& context);
-// A futex() with a deadline on the monotonic clock.
+// A futex() with a deadline on the monotonic clock, or on shared memory.
 // In a restored process, also for is_priority_inheritance_operation().
 long emulate_futex(SystemCallArguments arguments);
 

@@ -68,13 +68,15 @@ Instructions allow_address_range(uint64_t begin, uint64_t end) {
   return allow_word_range(get_argument_offset(0) + kHighWordOffset, begin >> 32, end >> 32);
 }
 
+Instructions allow_shared_addresses() {
+  const uint64_t base_address = log_state.options.shared_base_address;
+  return allow_address_range(base_address, base_address + kAddressSpaceSize + UINT32_MAX);
+}
+
 // For madvise() and mprotect(), which also pass for the library's and the shared addresses.
 Instructions allow_deterministic_arguments(int number) {
   Instructions code = allow_address_range(kLibraryHeapRange.begin, kLibraryMappingRange.end);
-  const uint64_t base_address = log_state.options.shared_base_address;
-  std::ranges::copy(
-      allow_address_range(base_address, base_address + kAddressSpaceSize + UINT32_MAX),
-      std::back_inserter(code));
+  std::ranges::copy(allow_shared_addresses(), std::back_inserter(code));
   for (const AllowedCall& call : get_allowed_calls()) {
     if (call.number != number || call.rule != StateRule::deterministic) continue;
     code.insert(code.end(), {load_word(get_argument_offset(call.selector_index)),
@@ -103,6 +105,15 @@ Instructions allow_futex_without_deadline() {
   }
   code.insert(code.begin(), {load_word(get_argument_offset(1)),
                              BPF_STMT(BPF_ALU | BPF_AND, static_cast<uint32_t>(FUTEX_CMD_MASK))});
+  return code;
+}
+
+// The kernel cannot read a futex in a protected shared page, so those calls trap too.
+Instructions allow_private_futex() {
+  const Instructions exemption = allow_futex_without_deadline();
+  Instructions code = allow_shared_addresses();
+  code.back() = BPF_STMT(BPF_JMP | BPF_JA, static_cast<uint32_t>(exemption.size()));
+  std::ranges::copy(exemption, std::back_inserter(code));
   return code;
 }
 
@@ -160,7 +171,7 @@ class FilterBuilder {
 
 Instructions build_filter() {
   FilterBuilder builder;
-  builder.trap_calls({SYS_futex}, allow_futex_without_deadline());
+  builder.trap_calls({SYS_futex}, allow_private_futex());
   for (const int number : {SYS_mprotect, SYS_madvise})
     builder.trap_calls({number}, allow_deterministic_arguments(number));
   if (log_state.is_restored) builder.trap_calls({SYS_exit});
