@@ -49,6 +49,7 @@
 #include "restart/signals/timer_overruns.h"
 #include "restart/threads/thread_checks.h"
 #include "restart/threads/thread_masks.h"
+#include "restart/threads/thread_names.h"
 
 namespace tidemark {
 namespace {
@@ -120,6 +121,7 @@ std::optional<std::string> install_call_filter(const CallLogOptions& options,
   redirect_system_function();
   redirect_semaphore_functions();
   redirect_backtrace_function();
+  redirect_thread_name_functions();
   redirect_vdso();
   return std::nullopt;
 }
