@@ -11,7 +11,7 @@ The testers of the core and of races in shared memory, both models, found two wa
 
 **Fix.** One rule: no page is accessible at any instant while its contents are not current. `PageProtection` is now the only class that can punch a hole or change the view.
 Its `free_pages` revokes the access, replaces guard markers by `PROT_NONE`, applies both, and then punches. The next dense fault guards those holes again.
-An installation asks `get_exposed_pages`, which applies a pending revocation, instead of relying on its callers. The view is mapped with `PROT_NONE`; only the branch that valgrind takes still begins readable.
+An installation asks `get_exposed_pages`, which applies a pending revocation, instead of relying on its callers. The view is mapped with `PROT_NONE`, except under valgrind. A first version recognized valgrind by an ignored `MAP_FIXED_NOREPLACE`, which version 3.19 honors.
 A window maps an evicted chunk as at first.
 
 Punching only while no stager runs was rejected: the node maps the same file, and would have needed a handshake for each drop.

@@ -7,6 +7,7 @@
 #include <cstdlib>
 #include <stdexcept>
 
+#include "common/valgrind.h"
 #include "restart/image/kernel_state.h"
 #include "restart/image/memory_saver.h"
 #include "restart/image/processor_features.h"
@@ -40,10 +41,7 @@ std::optional<std::string> find_instrumentation() {
   const bool has_sanitizer = ::dlsym(RTLD_DEFAULT, "__sanitizer_install_malloc_and_free_hooks");
   ::dlerror();
   if (has_sanitizer) return "the program uses a sanitizer";
-  if (const char* preloaded = std::getenv("LD_PRELOAD");
-      preloaded != nullptr && std::strstr(preloaded, "vgpreload") != nullptr) {
-    return "the program runs under Valgrind";
-  }
+  if (is_under_valgrind()) return "the program runs under Valgrind";
   if (read_status_field("TracerPid:", 10) != 0) return "the program runs under a debugger";
   constexpr int kGetShadowStackStatus = 0x5005;
   unsigned long shadow_stack_features = 0;

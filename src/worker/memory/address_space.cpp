@@ -4,6 +4,7 @@
 
 #include "channel/node_memory.h"
 #include "common/memory_advice.h"
+#include "common/valgrind.h"
 #include "worker/memory/worker_error.h"
 
 namespace tidemark {
@@ -14,14 +15,14 @@ constexpr int kInstallGuardAdvice = 102;
 constexpr int kRemoveGuardAdvice = 103;
 
 Mapping map_view_part(int descriptor, size_t offset, size_t size, std::byte* address) {
-  // After a replay, the program's threads already use these addresses.
-  Mapping part(size, PROT_NONE, MAP_SHARED | MAP_FIXED_NOREPLACE, descriptor, offset, address);
-  if (part.data() == address) return part;
+  // After a replay, the program's threads already use these addresses. Valgrind restores no
+  // process, and its Memcheck would report each page fault in a range that was never accessible.
+  const int protection = is_under_valgrind() ? PROT_READ : PROT_NONE;
+  Mapping part(size, protection, MAP_SHARED | MAP_FIXED_NOREPLACE, descriptor, offset, address);
   // Valgrind takes that flag for a hint, and follows none beyond the range in which it allocates.
-  // Its Memcheck would report each page fault in a range that was never accessible. It restores no
-  // process, so no thread has one of these addresses yet.
-  part = {size, PROT_READ, MAP_SHARED | MAP_FIXED, descriptor, offset, address};
-  check_system_call(::mprotect(address, size, PROT_NONE), "mprotect");
+  if (part.data() != address)
+    part = {size, protection, MAP_SHARED | MAP_FIXED, descriptor, offset, address};
+  if (protection != PROT_NONE) check_system_call(::mprotect(address, size, PROT_NONE), "mprotect");
   return part;
 }
 
