@@ -7,7 +7,7 @@ namespace tidemark {
 void DeliveryTracker::record_delivery(const StreamId& stream, uint64_t end_offset,
                                       std::string_view incomplete_line) {
   const std::scoped_lock lock(mutex_);
-  auto& [progress, line] = streams_[stream];
+  auto& [progress, line, cut] = streams_[stream];
   end_offset = std::max(end_offset, progress.end_offset);
   if (incomplete_line.size() > end_offset)
     incomplete_line.remove_prefix(incomplete_line.size() - end_offset);
@@ -27,10 +27,38 @@ DeliveryTracker::Progress DeliveryTracker::get_progress(const StreamId& stream) 
 std::string DeliveryTracker::get_incomplete_line(const StreamId& stream, uint64_t min_offset,
                                                  uint64_t end_offset) {
   const std::scoped_lock lock(mutex_);
-  const auto& [progress, line] = streams_[stream];
+  const auto& [progress, line, cut] = streams_[stream];
   const uint64_t offset = std::max(min_offset, progress.written_offset);
   if (offset >= end_offset || progress.end_offset < end_offset) return {};
   return line.substr(offset - progress.written_offset, end_offset - offset);
+}
+
+void DeliveryTracker::record_cut(const StreamId& stream, uint64_t end_offset, std::string line) {
+  const std::scoped_lock lock(mutex_);
+  streams_[stream].cut = {end_offset, std::move(line)};
+  if (on_delivery_) std::exchange(on_delivery_, {})();
+}
+
+void DeliveryTracker::clear_cut(const StreamId& stream) {
+  const std::scoped_lock lock(mutex_);
+  streams_[stream].cut.reset();
+}
+
+std::optional<std::string> DeliveryTracker::find_cut_line(const StreamId& stream,
+                                                          uint64_t end_offset) {
+  const std::scoped_lock lock(mutex_);
+  const auto& cut = streams_[stream].cut;
+  return cut && cut->first == end_offset ? std::optional(cut->second) : std::nullopt;
+}
+
+void DeliveryTracker::record_error(std::string error) {
+  const std::scoped_lock lock(mutex_);
+  error_ = std::move(error);
+}
+
+std::string DeliveryTracker::get_error() {
+  const std::scoped_lock lock(mutex_);
+  return error_;
 }
 
 void DeliveryTracker::set_listener(std::function<void()> on_delivery) {

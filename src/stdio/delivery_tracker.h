@@ -23,7 +23,16 @@ class DeliveryTracker {
   Progress get_progress(const StreamId& stream);
   // Returns the bytes of the incomplete line from `min_offset` on, if it reaches `end_offset`.
   std::string get_incomplete_line(const StreamId& stream, uint64_t min_offset, uint64_t end_offset);
-  // The next record_delivery() calls `on_delivery`, which may be empty, with the tracker locked.
+  // All text before the cut at `end_offset` is written, apart from the withheld `line`.
+  void record_cut(const StreamId& stream, uint64_t end_offset, std::string line);
+  void clear_cut(const StreamId& stream);
+  // Returns that line, if record_cut() has followed clear_cut().
+  std::optional<std::string> find_cut_line(const StreamId& stream, uint64_t end_offset);
+  // The launcher has lost text that it had received or awaited. The result is empty until then.
+  void record_error(std::string error);
+  std::string get_error();
+  // The next record_delivery() or record_cut() calls `on_delivery`, which may be empty, with the
+  // tracker locked.
   void set_listener(std::function<void()> on_delivery);
   // Calls the listener for other progress, such as that of OutputFiles.
   void notify_listener();
@@ -32,10 +41,12 @@ class DeliveryTracker {
   struct Stream {
     Progress progress;
     std::string incomplete_line;
+    std::optional<std::pair<uint64_t, std::string>> cut;
   };
 
   std::mutex mutex_;
   std::map<StreamId, Stream> streams_;
+  std::string error_;
   std::function<void()> on_delivery_;
 };
 

@@ -7,8 +7,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A longer line is passed on in pieces.
-constexpr size_t kMaxLineSize = size_t{16} << 20;
 // stdio writes to a pipe in blocks of at least this size.
 constexpr size_t kMinBlockSize = 4096;
 constexpr auto kInteractiveDelay = 50ms;
@@ -50,7 +48,10 @@ std::string LineMerger::take_due_text(TimePoint now) {
       std::ranges::count_if(sources_, [](const auto& entry) { return !entry.second.is_suspended; });
   for (const auto& [source_id, source] : sources_) {
     const auto age = now - source.pending_since;
-    if (source.is_suspended || source.pending_text.empty() || age < kInteractiveDelay) continue;
+    if (source.is_suspended || source.is_withheld || source.pending_text.empty() ||
+        age < kInteractiveDelay) {
+      continue;
+    }
     const bool is_flushed = !source.is_end_of_block && source.pending_text.size() < kMinBlockSize;
     const bool is_sole_source = active_count == 1 && age >= kSoleSourceDelay;
     if (source.is_redrawing || (is_flushed && (is_interactive_ || is_sole_source))) {
@@ -64,6 +65,24 @@ bool LineMerger::has_pending_text() const {
   return std::any_of(sources_.begin(), sources_.end(), [](const auto& entry) {
     return !entry.second.is_suspended && !entry.second.pending_text.empty();
   });
+}
+
+void LineMerger::discard_withheld_lines() {
+  for (auto& [source_id, source] : sources_) {
+    if (source.is_withheld) source.pending_text.clear();
+  }
+}
+
+void LineMerger::discard_incomplete_lines() {
+  for (auto& [source_id, source] : sources_) source.pending_text.clear();
+}
+
+void LineMerger::set_line_withheld(SourceId source_id, bool is_withheld) {
+  if (sources_.contains(source_id)) sources_.at(source_id).is_withheld = is_withheld;
+}
+
+bool LineMerger::is_line_withheld(SourceId source_id) const {
+  return sources_.contains(source_id) && sources_.at(source_id).is_withheld;
 }
 
 std::string_view LineMerger::get_pending_text(SourceId source_id) const {

@@ -19,6 +19,9 @@ class LineMerger {
   using SourceId = uint64_t;
   using TimePoint = std::chrono::steady_clock::time_point;
 
+  // A longer line is passed on in pieces.
+  static constexpr size_t kMaxLineSize = size_t{16} << 20;
+
   // With `is_sole_writer`, no text other than this merger's can follow its last line.
   explicit LineMerger(bool is_interactive, bool is_sole_writer = false)
       : is_interactive_(is_interactive), is_sole_writer_(is_sole_writer) {}
@@ -30,6 +33,9 @@ class LineMerger {
   // Returns the incomplete lines that are due. The owner calls it periodically.
   [[nodiscard]] std::string take_due_text(TimePoint now);
   bool has_pending_text() const;
+  // Another job prints the incomplete lines that are withheld, or all.
+  void discard_withheld_lines();
+  void discard_incomplete_lines();
 
  protected:
   // The source's incomplete line, as far as no function has returned it.
@@ -37,6 +43,9 @@ class LineMerger {
   void discard_pending_text(SourceId source_id);
   // The incomplete line of a suspended source is never due.
   void set_source_suspended(SourceId source_id, bool is_suspended);
+  // Nor is a withheld one, but its source counts as one that prints.
+  void set_line_withheld(SourceId source_id, bool is_withheld);
+  bool is_line_withheld(SourceId source_id) const;
 
  private:
   struct Source {
@@ -46,6 +55,7 @@ class LineMerger {
     // If true, the line was probably cut by a full buffer of the writer.
     bool is_end_of_block = false;
     bool is_suspended = false;
+    bool is_withheld = false;
     bool has_null_byte = false;
   };
 

@@ -24,6 +24,26 @@ constexpr size_t kTaskSizeBytes = 128;
 // This bounds the rate of syncs that no rank waits for, and the delay of `tidemark output`.
 constexpr std::chrono::milliseconds kPublicationInterval{200};
 
+// Returns the text between the file's last newline and `end_offset`. It is empty if a reader does
+// not wait for the end of that line; see LineMerger.
+std::string read_incomplete_line(const std::string& path, uint64_t end_offset) {
+  const FileDescriptor file(
+      check_system_call(::open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_CLOEXEC), path));
+  for (uint64_t max_size = 4096; max_size <= LineMerger::kMaxLineSize; max_size *= 16) {
+    std::string text(std::min(max_size, end_offset), '\0');
+    const auto offset = static_cast<off_t>(end_offset - text.size());
+    if (check_system_call(::pread(file.get(), text.data(), text.size(), offset), path) !=
+        std::ssize(text)) {
+      throw std::runtime_error(fmt::format("{} has fewer than {} bytes", path, end_offset));
+    }
+    const size_t position = text.find_last_of("\n\r\b");
+    if (position != std::string::npos)
+      return text[position] == '\n' ? text.substr(position + 1) : "";
+    if (offset == 0) return text;
+  }
+  return "";
+}
+
 // The calls on the file system, for one thread. The functions throw std::exception.
 class DirectoryWriter {
  public:
@@ -94,6 +114,33 @@ class DirectoryWriter {
   void finish_stream(const StreamWriter& writer) {
     // Only a restarted rank can end before the end of its file.
     if (writer.incarnation == writer.stream.first_incarnation) return;
+    truncate_stream(writer);
+  }
+
+  void store_resumed_line(const StreamWriter& writer, std::string_view line) {
+    streams_[writer].resumed_size_bytes = line.size();
+    write_text_at(writer, 0, line);
+  }
+
+  std::string cut_stream(const StreamWriter& writer, uint64_t end_offset) {
+    Stream& stream = streams_[writer];
+    stream.cut_offset = end_offset;
+    stream.cut_line_size = 0;
+    std::string line = read_incomplete_line(directory_ / writer.get_file_name(), end_offset);
+    stream.cut_line_size = line.size();
+    return line;
+  }
+
+  void stop_streams() {
+    for (auto& [writer, stream] : streams_) {
+      if (stream.cut_line_size == 0 || stream.cut_offset != stream.size_bytes) continue;
+      stream.size_bytes -= stream.cut_line_size;
+      stream.is_stopped = true;
+      truncate_stream(writer);
+    }
+  }
+
+  void truncate_stream(const StreamWriter& writer) {
     Stream& stream = streams_[writer];
     stream.is_finished = has_changes_ = true;
     const std::filesystem::path path = directory_ / writer.get_file_name();
@@ -113,7 +160,8 @@ class DirectoryWriter {
     has_changes_ = false;
     std::vector<StoredStream> entries;
     for (auto& [writer, stream] : streams_) {
-      entries.push_back({writer, stream.size_bytes, stream.is_finished});
+      entries.push_back({writer, stream.size_bytes, stream.is_finished, stream.is_stopped,
+                         stream.resumed_size_bytes});
       const FileDescriptor file = std::move(stream.file);
       if (file.get() < 0) continue;
       // A network file system also reports write errors to close().
@@ -131,6 +179,11 @@ class DirectoryWriter {
     FileDescriptor file;
     uint64_t size_bytes = 0;
     bool is_finished = false;
+    bool is_stopped = false;
+    uint64_t resumed_size_bytes = 0;
+    // The line of the last cut ends at this offset.
+    uint64_t cut_offset = 0;
+    uint64_t cut_line_size = 0;
   };
 
   const std::filesystem::path run_directory_;
@@ -187,6 +240,8 @@ class OutputFiles::State {
   std::function<void()> on_progress;
   std::map<StreamWriter, Progress> progress;
   std::map<StreamWriter, uint64_t> requested_offsets;
+  // The request number and the result of each writer's last cut.
+  std::map<StreamWriter, std::pair<uint64_t, std::optional<std::string>>> cuts;
   std::string error;
   uint64_t completed_call_count = 0;
   size_t unpublished_text_count = 0;
@@ -316,6 +371,43 @@ void OutputFiles::store_text(const StreamWriter& writer, uint64_t offset, std::s
 
 void OutputFiles::finish_stream(const StreamWriter& writer) {
   state_->add_task({[state = state_.get(), writer] { state->directory.finish_stream(writer); }});
+}
+
+void OutputFiles::store_resumed_line(const StreamWriter& writer, std::string line) {
+  const size_t size = line.size();
+  state_->add_task({[state = state_.get(), writer, line = std::move(line)] {
+                      state->directory.store_resumed_line(writer, line);
+                    },
+                    size});
+}
+
+void OutputFiles::cut_stream(const StreamWriter& writer, uint64_t end_offset) {
+  std::unique_lock lock(state_->mutex);
+  auto& cut = state_->cuts[writer];
+  cut = {cut.first + 1, std::nullopt};
+  const uint64_t number = cut.first;
+  lock.unlock();
+  state_->add_task({[state = state_.get(), writer, end_offset, number] {
+    std::string line;
+    try {
+      line = state->directory.cut_stream(writer, end_offset);
+    } catch (const std::exception& error) {
+      // The line then stays in this job's file.
+      spdlog::warn("reading the job's stored output: {}", error.what());
+    }
+    const std::scoped_lock task_lock(state->mutex);
+    if (state->cuts.at(writer).first == number) state->cuts.at(writer).second = std::move(line);
+    state->report_progress();
+  }});
+}
+
+std::optional<std::string> OutputFiles::find_cut_line(const StreamWriter& writer) const {
+  const std::scoped_lock lock(state_->mutex);
+  return state_->error.empty() ? state_->cuts[writer].second : "";
+}
+
+void OutputFiles::stop_streams() {
+  state_->add_task({[state = state_.get()] { state->directory.stop_streams(); }});
 }
 
 void OutputFiles::request_storage(const StreamWriter& writer, uint64_t end_offset) {

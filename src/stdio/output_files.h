@@ -43,7 +43,15 @@ class OutputFiles {
   void open_stream(const StreamWriter& writer, uint64_t start_offset);
   // Blocks while too many bytes are queued. Text that is not numbered is appended.
   void store_text(const StreamWriter& writer, uint64_t offset, std::string text);
+  // Stores the first bytes of a stream; see StoredStream::resumed_size_bytes.
+  void store_resumed_line(const StreamWriter& writer, std::string line);
   void finish_stream(const StreamWriter& writer);
+  // Reads the incomplete line before `end_offset` for a snapshot. The files have that text.
+  void cut_stream(const StreamWriter& writer, uint64_t end_offset);
+  // The result of the last such call, once it has taken effect.
+  std::optional<std::string> find_cut_line(const StreamWriter& writer) const;
+  // The job has stopped at that snapshot, so the streams lose those lines.
+  void stop_streams();
   // Has the text before `end_offset` made durable as soon as it arrives, instead of periodically.
   void request_storage(const StreamWriter& writer, uint64_t end_offset);
   // Waits until all text is stored. Records an error if the thread makes no progress for `timeout`.

@@ -44,6 +44,13 @@ int find_delayed_write_error() {
   return 0;
 }
 
+int sync_output() {
+  for (const int descriptor : {STDOUT_FILENO, STDERR_FILENO}) {
+    if (::fdatasync(descriptor) != 0 && errno != EINVAL && errno != EROFS) return errno;
+  }
+  return 0;
+}
+
 // The error stream may share the file of the standard output, and a shell's prompt its terminal.
 bool is_sole_output_writer() {
   struct stat output {};
@@ -125,6 +132,12 @@ void OutputForwarder::add_stream_text(StreamText piece) {
   });
 }
 
+void OutputForwarder::store_resumed_line(const StreamWriter& writer, std::string line) {
+  asio::post(io_context_, [this, writer, line = std::move(line)] {
+    options_.files->store_resumed_line(writer, line);
+  });
+}
+
 void OutputForwarder::finish_stream(const StreamId& stream, uint64_t end_offset) {
   asio::post(io_context_, [this, stream, end_offset] {
     for (Source& source : sources_) {
@@ -192,8 +205,16 @@ void OutputForwarder::forward_remaining_text(Source& source) {
 
 void OutputForwarder::forward_stream_text(const StreamText& piece) {
   if (options_.on_stream_text) return options_.on_stream_text(piece);
-  if (!options_.is_copying) return record_delivery(piece.stream, piece.get_end_offset());
   StreamMerger& merger = mergers_.at(piece.stream.target);
+  if (options_.is_copying) print_stream_text(merger, piece);
+  record_delivery(piece.stream, piece.get_end_offset());
+  if (piece.is_cut) {
+    deliveries_.record_cut(piece.stream, piece.get_end_offset(),
+                           std::string(merger.get_cut_line(piece.stream)));
+  }
+}
+
+void OutputForwarder::print_stream_text(StreamMerger& merger, const StreamText& piece) {
   // The rank has run on another node meanwhile, which has written that line.
   if (piece.offset > deliveries_.get_progress(piece.stream).end_offset) {
     merger.discard_incomplete_line(piece.stream);
@@ -203,7 +224,6 @@ void OutputForwarder::forward_stream_text(const StreamText& piece) {
   if (std::string error = merger.take_error(piece); !error.empty())
     stream_error_ = std::move(error);
   open_streams_.insert(piece.stream);
-  record_delivery(piece.stream, piece.get_end_offset());
 }
 
 void OutputForwarder::record_delivery(const StreamId& stream, uint64_t end_offset) {

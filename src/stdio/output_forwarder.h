@@ -19,6 +19,8 @@ int write_output(int descriptor, std::string_view text);
 // Returns errno of a write to the standard output or error that a network file system had accepted
 // and has failed since, or 0.
 int find_delayed_write_error();
+// Makes the standard output and error durable if they are files. Returns errno, or 0.
+int sync_output();
 // Returns whether no other text can follow this process's standard output; see LineMerger.
 bool is_sole_output_writer();
 
@@ -58,6 +60,8 @@ class OutputForwarder {
   // Copies `piece`, which the files have, before the bytes that are written to any pipe from now
   // on.
   void add_stream_text(StreamText piece);
+  // Likewise gives the files the incomplete line of a snapshot, with which the stream begins.
+  void store_resumed_line(const StreamWriter& writer, std::string line);
   // Copies what the stream's pipe holds, and completes its last line. A StreamHandler gets an end
   // marker at `end_offset` instead.
   void finish_stream(const StreamId& stream, uint64_t end_offset);
@@ -86,6 +90,7 @@ class OutputForwarder {
   void store_piece(const Source& source, const OutputPipe::Piece& piece);
   void forward_remaining_text(Source& source);
   void forward_stream_text(const StreamText& piece);
+  void print_stream_text(StreamMerger& merger, const StreamText& piece);
   void record_delivery(const StreamId& stream, uint64_t end_offset = 0);
   void finish_line(Source& source);
   void print_text(int target, std::string_view text);

@@ -38,6 +38,8 @@ StoredStream parse_entry(const std::string& line, const std::filesystem::path& p
   if (!words || (stream.target != STDOUT_FILENO && stream.target != STDERR_FILENO))
     throw std::runtime_error(fmt::format("{} has the invalid line '{}'", path.string(), line));
   stream.rank = Rank{rank_index};
+  // These two are optional.
+  words >> entry.is_stopped >> entry.resumed_size_bytes;
   return entry;
 }
 
@@ -57,11 +59,12 @@ std::string StreamWriter::get_file_name() const {
 void publish_index(const std::filesystem::path& directory, const std::string& name,
                    const std::vector<StoredStream>& streams, bool is_durable) {
   std::string text;
-  for (const auto& [writer, size_bytes, is_finished] : streams) {
+  for (const auto& [writer, size_bytes, is_finished, is_stopped, resumed_size_bytes] : streams) {
     const StreamId& stream = writer.stream;
     text +=
-        fmt::format("{} {} {} {} {:d} {} {:d}\n", to_index(stream.rank), stream.first_incarnation,
-                    stream.target, writer.incarnation, writer.is_numbered, size_bytes, is_finished);
+        fmt::format("{} {} {} {} {:d} {} {:d} {:d} {}\n", to_index(stream.rank),
+                    stream.first_incarnation, stream.target, writer.incarnation, writer.is_numbered,
+                    size_bytes, is_finished, is_stopped, resumed_size_bytes);
   }
   const std::filesystem::path index_directory = directory / kIndexDirectoryName;
   publish_file(index_directory / name, text,

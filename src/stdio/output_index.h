@@ -36,6 +36,10 @@ struct StoredStream {
   uint64_t size_bytes = 0;
   // The rank has exited, so the bytes that earlier processes wrote beyond the size are invalid.
   bool is_finished = false;
+  // The job has stopped at a snapshot, which has the incomplete line that followed the size.
+  bool is_stopped = false;
+  // The stream begins with so many bytes of such a line.
+  uint64_t resumed_size_bytes = 0;
 };
 
 // The functions throw std::exception.

@@ -22,8 +22,18 @@ OutputReader::OutputReader(std::filesystem::path directory, Offsets start_offset
       mergers_{{STDOUT_FILENO, StreamMerger(is_interactive, is_sole_writer)},
                {STDERR_FILENO, StreamMerger(is_interactive)}} {}
 
+void OutputReader::omit_shown_text(const std::filesystem::path& directory, const Offsets& offsets) {
+  for (const StoredStream& entry : read_indexes(directory)) {
+    const auto offset = offsets.find(entry.writer.get_file_name());
+    if (!entry.is_stopped || offset == offsets.end() || offset->second < entry.size_bytes) continue;
+    const StreamId& stream = entry.writer.stream;
+    shown_sizes_[{stream.rank, stream.target}] = offset->second - entry.size_bytes;
+  }
+}
+
 void OutputReader::update_files() {
-  for (const auto& [writer, size_bytes, is_finished] : read_indexes(directory_)) {
+  for (const auto& [writer, size_bytes, is_finished, is_stopped, resumed_size_bytes] :
+       read_indexes(directory_)) {
     StreamWriter key = writer;
     if (key.is_numbered) key.incarnation = 0;
     const auto [entry, is_new] = files_.try_emplace(key, File{writer, files_.size()});
@@ -32,12 +42,22 @@ void OutputReader::update_files() {
         is_new && offset != start_offsets_.end()) {
       file.read_offset = file.start_offset = offset->second;
     }
+    const StreamId& stream = writer.stream;
+    if (file.read_offset == 0) {
+      file.read_offset = file.start_offset =
+          std::min(shown_sizes_[{stream.rank, stream.target}], resumed_size_bytes);
+    }
     if (writer.incarnation > file.writer.incarnation) {
       // A successor overwrites what a wrapper has printed after the failure, such as "Killed". The
       // merger recognizes that by a repetition that begins before its tail.
       file.read_offset -=
           std::min(file.read_offset - file.start_offset, 3 * StreamMerger::kTailSize);
       file.writer = writer;
+    }
+    if (is_stopped && file.read_offset > size_bytes) {
+      StreamMerger& merger = mergers_.at(stream.target);
+      file.read_offset -= merger.get_incomplete_line(stream).size();
+      merger.discard_incomplete_line(stream);
     }
     file.final_size_bytes = is_finished ? size_bytes : std::max(file.final_size_bytes, size_bytes);
     if (writer == file.writer) file.size_bytes = size_bytes;

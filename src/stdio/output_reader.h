@@ -20,6 +20,9 @@ class OutputReader {
   OutputReader(std::filesystem::path directory, Offsets start_offsets, bool is_interactive,
                bool is_sole_writer, TextHandler on_text);
 
+  // The preceding job has stopped in `directory`, and its reader at `offsets`. Omits the starts of
+  // lines that it has shown early, and with which this job's streams begin.
+  void omit_shown_text(const std::filesystem::path& directory, const Offsets& offsets);
   // Passes on the lines that the nodes have stored since the last call, but at most
   // `max_size_bytes` of each file. Returns whether it has read anything.
   bool read_new_text(uint64_t max_size_bytes);
@@ -46,6 +49,8 @@ class OutputReader {
   const std::filesystem::path directory_;
   const Offsets start_offsets_;
   const TextHandler on_text_;
+  // From omit_shown_text(), by rank and target.
+  std::map<std::pair<Rank, int>, uint64_t> shown_sizes_;
   // The key is the target descriptor.
   std::map<int, StreamMerger> mergers_;
   // The keys have no incarnation if the text is numbered.

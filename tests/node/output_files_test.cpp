@@ -33,6 +33,17 @@ class StoredOutput : public testing::Test {
       files_.finish_stream(writer_);
       files_.flush_text(test::kDeadline);
     }
+    void store_resumed_line(const std::string& line) {
+      files_.store_resumed_line(writer_, line);
+      offset_ = line.size();
+    }
+    // Returns the incomplete line.
+    std::string stop_stream() {
+      files_.cut_stream(writer_, offset_);
+      files_.stop_streams();
+      files_.flush_text(test::kDeadline);
+      return files_.find_cut_line(writer_).value();
+    }
     bool has_earlier_output() const {
       return files_.get_progress(writer_).has_earlier_output.value_or(false);
     }
@@ -89,6 +100,30 @@ TEST_F(StoredOutput, NextReaderPrintsTheIncompleteLineOfTheLast) {
   node.store_text("o\n");
   create_reader(reader.get_offsets()).finish_streams();
   EXPECT_EQ(printed_text, "two\n");
+}
+
+TEST_F(StoredOutput, StopPassesTheIncompleteLineToTheNextJob) {
+  const std::string line(5000, 'x');
+  Node node(path, 0, 0);
+  node.store_text("one\n" + line);
+  OutputReader reader = create_reader();
+  EXPECT_EQ(read_new_text(reader), "one\n");
+  EXPECT_EQ(node.stop_stream(), line);
+  reader.finish_streams();
+  EXPECT_EQ(printed_text, "");
+  EXPECT_EQ(reader.get_offsets().at("rank-0.out"), 4);
+  EXPECT_EQ(test::read_file(path / "tidemark-output/rank-0.out"), "one\n");
+}
+
+TEST_F(StoredOutput, ReaderOfResumedJobOmitsTextThatWasShownEarly) {
+  Node stopped_node(path / "stopped", 0, 0);
+  stopped_node.store_text("one\ntwo");
+  Node node(path, 0, 0);
+  node.store_resumed_line(stopped_node.stop_stream());
+  node.store_text(" and three\n");
+  OutputReader reader = create_reader();
+  reader.omit_shown_text(path / "stopped/tidemark-output", {{"rank-0.out", 6}});
+  EXPECT_EQ(read_new_text(reader), "o and three\n");
 }
 
 TEST_F(StoredOutput, MissingBytesAreErrors) {

@@ -28,6 +28,26 @@ TEST_F(StreamMergerTest, ReplayCompletesAnInterruptedLineWithoutRepetition) {
   EXPECT_EQ(merger_.close_streams(), "four\n");
 }
 
+TEST_F(StreamMergerTest, LineOfACutIsWithheldUntilTheNextPiece) {
+  const StreamId stream{Rank{0}, 0, STDOUT_FILENO};
+  const LineMerger::TimePoint later_time{std::chrono::hours(1)};
+  EXPECT_EQ(append_text(0, "one\ntw"), "one\n");
+  EXPECT_EQ(merger_.append_stream_text({.stream = stream, .offset = 6, .is_cut = true}, {}), "");
+  EXPECT_EQ(merger_.get_cut_line(stream), "tw");
+  EXPECT_EQ(merger_.take_due_text(later_time), "");
+  EXPECT_EQ(append_text(6, ""), "");
+  merger_.discard_withheld_lines();
+  EXPECT_EQ(merger_.take_due_text(later_time), "tw");
+}
+
+TEST_F(StreamMergerTest, SecondStartFromASnapshotRepeatsItsLine) {
+  for (const uint32_t incarnation : {0U, 1U}) {
+    const StreamId stream{Rank{0}, incarnation, STDOUT_FILENO};
+    EXPECT_EQ(merger_.append_stream_text({.stream = stream, .text = "tw", .is_cut = true}, {}), "");
+  }
+  EXPECT_EQ(append_text(2, "o\n", 0, 1), "two\n");
+}
+
 TEST_F(StreamMergerTest, LongRepetitionIsDropped) {
   std::string text;
   for (int line = 0; line < 20'000; ++line) text += std::to_string(line) + "\n";

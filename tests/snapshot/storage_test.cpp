@@ -82,6 +82,24 @@ TEST_F(SnapshotStorage, RegionsThatOverlapOrLeaveTheAddressSpaceAreRefused) {
   }
 }
 
+TEST_F(SnapshotStorage, FreedRegionsMustBeFreeBlocksBelowTheEndBlock) {
+  const auto decode_header = [](std::set<BlockId> freed_regions, uint32_t end_block) {
+    return decode_manifest(encode_manifest({{.regions = {{"a", 1, BlockId{8}}},
+                                             .freed_regions = std::move(freed_regions),
+                                             .end_block = BlockId{end_block}}}))
+        .header;
+  };
+  const SnapshotHeader header = decode_header({BlockId{0}, BlockId{16}}, 24);
+  EXPECT_EQ(header.freed_regions, (std::set{BlockId{0}, BlockId{16}}));
+  EXPECT_EQ(header.end_block, BlockId{24});
+  // Both keys are absent here.
+  EXPECT_EQ(decode_header({}, 0).end_block, BlockId{0});
+  EXPECT_THROW(decode_header({BlockId{8}}, 24), std::runtime_error);
+  EXPECT_THROW(decode_header({BlockId{24}}, 24), std::runtime_error);
+  EXPECT_THROW(decode_header({}, 25), std::runtime_error);
+  EXPECT_THROW(decode_header({}, kBlockCount + 8), std::runtime_error);
+}
+
 TEST_F(SnapshotStorage, ArrayTypeMustHaveTheSizeOfItsRegion) {
   const auto decode_type = [](const ArrayType& type) {
     const Region region{"grid", 48, BlockId{0}, type};

@@ -67,11 +67,16 @@ std::vector<std::filesystem::path> list_job_directories(const std::string& run_d
 // Prints one job's output from the offsets that an earlier follower has recorded.
 class JobFollower {
  public:
-  explicit JobFollower(const std::filesystem::path& directory)
+  // `previous_directory` is that of the preceding job, or empty.
+  JobFollower(const std::filesystem::path& directory,
+              const std::filesystem::path& previous_directory)
       : directory_(directory),
         offsets_(read_offsets(directory)),
         reader_(directory, offsets_, ::isatty(STDOUT_FILENO) != 0, /*is_sole_writer=*/false,
-                print_text) {}
+                print_text) {
+    if (!previous_directory.empty())
+      reader_.omit_shown_text(previous_directory, read_offsets(previous_directory));
+  }
 
   const std::filesystem::path& get_directory() const { return directory_; }
 
@@ -99,9 +104,7 @@ class JobFollower {
     OutputReader::Offsets offsets = reader_.get_offsets();
     if (offsets == offsets_) return;
     // A crash of this machine must not lose text that the record calls printed.
-    for (const int target : {STDOUT_FILENO, STDERR_FILENO}) {
-      if (::fdatasync(target) != 0 && errno != EINVAL && errno != EROFS) throw WriteError(errno);
-    }
+    if (const int error = sync_output(); error != 0) throw WriteError(error);
     std::string text;
     for (const auto& [name, offset] : offsets) text += fmt::format("{} {}\n", name, offset);
     publish_file(directory_ / kOffsetsFileName, text);
@@ -128,8 +131,9 @@ void update_follower(std::optional<JobFollower>& follower, const std::string& ru
   const std::vector<std::filesystem::path> directories = list_job_directories(run_directory);
   if (directories.empty() || (follower && follower->get_directory() == directories.back())) return;
   if (follower) follower->finish_output();
+  std::filesystem::path previous_directory;
   for (const std::filesystem::path& directory : directories) {
-    follower.emplace(directory);
+    follower.emplace(directory, std::exchange(previous_directory, directory));
     if (directory != directories.back()) follower->finish_output();
   }
 }

@@ -77,9 +77,13 @@ ControlMessage create_stream_event(NodeId node, const StreamText& piece) {
   return {ControlKind::stream_text, node, encode_string(piece)};
 }
 
-ControlMessage create_stream_acknowledgement(NodeId node, const StreamText& piece) {
+ControlMessage create_stream_acknowledgement(NodeId node, const StreamText& piece,
+                                             std::string_view cut_line) {
   return {ControlKind::acknowledge_stream, node,
-          encode_string(StreamText{piece.stream, piece.get_end_offset()})};
+          encode_string(StreamText{.stream = piece.stream,
+                                   .offset = piece.get_end_offset(),
+                                   .text = std::string(cut_line),
+                                   .is_cut = piece.is_cut})};
 }
 
 StreamText decode_stream_event(const ControlMessage& event) {

@@ -30,8 +30,14 @@ enum class ControlKind : char {
   signal_group = 'G',
   // The text is an encoded InputChunk.
   add_input = 'I',
-  // The text is an encoded StreamText without bytes. Those before its offset have been received.
+  // The text is an encoded StreamText. The bytes before its offset have been received. For a cut
+  // they
+  // have been written, apart from its own, which are the incomplete line. Later ones may overtake
+  // it.
   acknowledge_stream = 'A',
+  // The text says why the launcher's output is incomplete. It precedes the next cut's
+  // acknowledgement.
+  report_lost_output = 'E',
   // The text is the index of a node whose ssh has exited, so that no node waits for its start.
   skip_node = 'S',
   // The job has ended. From now on, nodes that are stopped or do not exit in time are killed.
@@ -99,7 +105,8 @@ InputChunk decode_input_command(const ControlMessage& command);
 
 ControlMessage create_stream_event(NodeId node, const StreamText& piece);
 // `node` has sent `piece`.
-ControlMessage create_stream_acknowledgement(NodeId node, const StreamText& piece);
+ControlMessage create_stream_acknowledgement(NodeId node, const StreamText& piece,
+                                             std::string_view cut_line = {});
 // Decodes either of these two. Throws std::exception if the message is malformed.
 StreamText decode_stream_event(const ControlMessage& event);
 

@@ -150,14 +150,21 @@ class Delegate {
     return create_stream_acknowledgement(event.node, decode_stream_event(event));
   }
 
-  // The launcher acknowledges each event in order, also those that are in the log already.
+  // The launcher acknowledges each event, also those that are in the log already. It does so in
+  // order, but cuts later.
   void remove_acknowledged_event(const ControlMessage& command) {
-    if (unacknowledged_events_.empty() ||
-        create_acknowledgement(unacknowledged_events_.front()).text != command.text)
-      return;
-    unacknowledged_size_ -= unacknowledged_events_.front().text.size();
-    unacknowledged_events_.pop_front();
-    apply_back_pressure();
+    const StreamText position = decode_stream_event(command);
+    for (auto event = unacknowledged_events_.begin(); event != unacknowledged_events_.end();
+         ++event) {
+      const StreamText piece = decode_stream_event(*event);
+      if (piece.stream == position.stream && piece.get_end_offset() == position.offset &&
+          piece.is_cut == position.is_cut) {
+        unacknowledged_size_ -= event->text.size();
+        unacknowledged_events_.erase(event);
+        return apply_back_pressure();
+      }
+      if (!piece.is_cut) return;
+    }
   }
 
   void log_unacknowledged_events() {

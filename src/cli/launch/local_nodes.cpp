@@ -120,12 +120,14 @@ void LocalNodes::send_command(const ControlMessage& command) {
     has_job_ended_ = true;
     last_activity_time_ = Clock::now();
   }
-  const bool is_input = command.kind == ControlKind::add_input;
+  // A node that starts later needs these too.
+  const bool is_lasting =
+      command.kind == ControlKind::add_input || command.kind == ControlKind::report_lost_output;
   const std::string encoded_command = encode_control_message(command);
-  if (is_input && command.node == kAllNodes) initial_commands_ += encoded_command;
+  if (is_lasting && command.node == kAllNodes) initial_commands_ += encoded_command;
   for (auto& [node, process] : processes_) {
     if (!process || (command.node != kAllNodes && command.node != node)) continue;
-    if (is_input || command.kind == ControlKind::skip_node ||
+    if (is_lasting || command.kind == ControlKind::skip_node ||
         command.kind == ControlKind::acknowledge_stream) {
       process->send_commands(encoded_command);
     }

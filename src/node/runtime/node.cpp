@@ -87,6 +87,7 @@ NodeResult run_node(const NodeOptions& options, const FileDescriptor& listener,
                          options.send_stream_text ? *options.launcher_deliveries : own_deliveries);
   NodeResult result = run_incarnations(options, listener, store, output);
   const bool may_job_continue = !result.is_job_result && options.addresses.size() > 1;
+  if (files && result.report.contains("stopped")) files->stop_streams();
   // Without files, only this copy has the incomplete lines if all nodes are stopping.
   output.finish_output(/*has_successors=*/result.exit_status == 0 ||
                        result.report.contains("stopped") || (may_job_continue && files));

@@ -10,6 +10,7 @@
 #include <filesystem>
 
 #include "channel/program_pipes.h"
+#include "common/memory_budget.h"
 
 namespace tidemark {
 namespace {
@@ -101,20 +102,86 @@ void WorkerStreams::add_environment_entries(std::vector<std::string>& entries) c
 }
 
 void WorkerStreams::continue_snapshot_streams() {
-  const auto start_output = [this](OutputPipe& pipe, uint64_t offset, const std::string& line,
-                                   uint64_t final_offset, std::string final_line) {
-    const uint64_t end_offset = offset + line.size();
-    if (final_offset + final_line.size() < end_offset)
-      final_line = line.substr(std::max(final_offset, offset) - offset);
-    const uint64_t final_end_offset = std::max(final_offset + final_line.size(), end_offset);
-    pipe.start_repetition(final_line.size(), 0, final_end_offset - end_offset);
-    if (!final_line.empty()) forwarder_.add_stream_text({pipe.get_stream(), 0, final_line});
-  };
   const StreamOffsets& first = start_.checkpoint_streams;
-  const StreamOffsets& last = *start_.snapshot_streams;
+  const StreamOffsets& last = start_.snapshot_streams.value();
+  const bool has_files = forwarder_.get_files() != nullptr;
+  // The replay of the image's log repeats `skipped_size` bytes.
+  const auto start_output = [&](OutputPipe& pipe, uint64_t skipped_size, const std::string& line,
+                                const std::string& stored_line) {
+    const uint64_t offset = (has_files ? stored_line : line).size();
+    pipe.start_repetition(offset, 0, skipped_size);
+    if (offset == 0) return;
+    if (has_files)
+      forwarder_.store_resumed_line({pipe.get_stream(), start_.incarnation}, stored_line);
+    forwarder_.add_stream_text({.stream = pipe.get_stream(),
+                                .offset = offset - line.size(),
+                                .text = line,
+                                .is_cut = true});
+  };
+  const auto [stored_output, stored_error] =
+      last.stored_lines.value_or(std::pair(last.unwritten_output, last.unwritten_error));
   if (checker_) checker_->open_streams(output_->get_stream(), error_->get_stream(), {});
-  start_output(*output_, first.output, first.unwritten_output, last.output, last.unwritten_output);
-  start_output(*error_, first.error, first.unwritten_error, last.error, last.unwritten_error);
+  start_output(*output_,
+               subtract_saturating(last.output + last.unwritten_output.size(),
+                                   first.output + first.unwritten_output.size()),
+               last.unwritten_output, stored_output);
+  start_output(*error_,
+               subtract_saturating(last.error + last.unwritten_error.size(),
+                                   first.error + first.unwritten_error.size()),
+               last.unwritten_error, stored_error);
+}
+
+void WorkerStreams::for_each_cut_stream(
+    const std::function<void(const StreamId&, uint64_t)>& function) const {
+  const StreamOffsets& offsets = cut_offsets_.value();
+  if (offsets.output != 0) function(output_->get_stream(), offsets.output);
+  if (offsets.error != 0) function(error_->get_stream(), offsets.error);
+}
+
+void WorkerStreams::begin_cut() {
+  cut_offsets_ = get_offsets();
+  for_each_cut_stream([this](const StreamId& stream, uint64_t offset) {
+    forwarder_.get_deliveries().clear_cut(stream);
+    forwarder_.add_stream_text({.stream = stream, .offset = offset, .is_cut = true});
+    if (OutputFiles* const files = forwarder_.get_files())
+      files->cut_stream({stream, start_.incarnation}, offset);
+  });
+}
+
+void WorkerStreams::end_cut() {
+  if (!cut_offsets_) return;
+  for_each_cut_stream([this](const StreamId& stream, uint64_t offset) {
+    forwarder_.add_stream_text({stream, offset});
+  });
+  cut_offsets_.reset();
+}
+
+std::optional<StreamOffsets> WorkerStreams::find_cut_offsets() const {
+  const OutputFiles* const files = forwarder_.get_files();
+  StreamOffsets result = cut_offsets_.value();
+  std::pair<std::string, std::string> stored_lines;
+  bool is_complete = true;
+  for_each_cut_stream([&](const StreamId& stream, uint64_t offset) {
+    auto line = forwarder_.get_deliveries().find_cut_line(stream, offset);
+    auto stored_line = files != nullptr ? files->find_cut_line({stream, start_.incarnation}) : line;
+    is_complete &= line && stored_line;
+    if (!line || !stored_line) return;
+    if (!forwarder_.is_copying()) line = stored_line;
+    if (stored_line->size() < line->size()) stored_line = line;
+    const bool is_output = stream.target == STDOUT_FILENO;
+    (is_output ? result.output : result.error) -= line->size();
+    (is_output ? result.unwritten_output : result.unwritten_error) = std::move(*line);
+    (is_output ? stored_lines.first : stored_lines.second) = std::move(*stored_line);
+  });
+  if (files != nullptr) result.stored_lines = std::move(stored_lines);
+  return is_complete ? std::optional(std::move(result)) : std::nullopt;
+}
+
+void WorkerStreams::check_output() {
+  if (checker_) return checker_->check_output();
+  const std::string error = forwarder_.get_deliveries().get_error();
+  if (!error.empty() && !std::exchange(has_reported_launcher_error_, true))
+    on_unverified_result_(error);
 }
 
 void WorkerStreams::start_repetition() {

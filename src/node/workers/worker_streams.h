@@ -51,10 +51,8 @@ class WorkerStreams {
   // Follows the delivery of the output of a rank that has finished. Returns the usage that the
   // backups need before its exit; see Recovery::record_failures().
   std::optional<StreamUsage> record_exit();
-  // For a periodic call; see OutputChecker::check_output().
-  void check_output() {
-    if (checker_) checker_->check_output();
-  }
+  // For a periodic call; see OutputChecker::check_output(). It also reports a launcher's error.
+  void check_output();
   // See InputPipeWriter::check_sentinel().
   bool has_read_other_input() const { return input_ && input_->check_sentinel(); }
   bool can_move_output() const { return !checker_ || checker_->can_move(); }
@@ -62,6 +60,14 @@ class WorkerStreams {
   StreamOffsets get_delivered_offsets() const;
   // Like get_offsets(), but with the incomplete lines as bytes, which a replay writes first.
   StreamOffsets record_checkpoint();
+  // For a SnapshotCut, once the worker's output is delivered: has the receivers withhold their
+  // incomplete lines until end_cut(), which does nothing without such a cut.
+  void begin_cut();
+  void end_cut();
+  bool is_cut() const { return cut_offsets_.has_value(); }
+  // Returns the offsets with those lines once all earlier text is written. The forwarder's
+  // DeliveryTracker calls its listener then.
+  std::optional<StreamOffsets> find_cut_offsets() const;
   // For a rank that has finished: has its incomplete lines written, or sends the launcher its end
   // markers. Returns the offsets whose delivery completes that.
   StreamOffsets finish_output();
@@ -70,6 +76,8 @@ class WorkerStreams {
  private:
   // Starts the outputs at offset 0, without what the job of a snapshot has printed.
   void continue_snapshot_streams();
+  // Calls `function` with each pipe and its offset, unless that is 0.
+  void for_each_cut_stream(const std::function<void(const StreamId&, uint64_t)>& function) const;
   void seek_input(uint64_t offset);
   void check_input();
 
@@ -85,6 +93,8 @@ class WorkerStreams {
   InputCache* own_input_ = nullptr;
   StreamUsage replicated_usage_ = start_.stream_usage;
   bool has_reported_input_ = false;
+  bool has_reported_launcher_error_ = false;
+  std::optional<StreamOffsets> cut_offsets_;
   // Assigns `input_`, which must be empty.
   std::function<void(FileDescriptor write_end, uint64_t offset)> start_input_;
   std::unique_ptr<InputPipeWriter> input_;

@@ -157,8 +157,7 @@ bool WorkerSupervisor::check_delivery(Worker& worker, const WorkerRequest* reque
             (!worker.is_exit_deferred || worker.streams->is_output_finished(offsets)));
   };
   if (!is_delivered()) {
-    output_.get_deliveries().set_listener(
-        [this] { asio::post(io_context_, [this] { handle_deliveries(); }); });
+    watch_deliveries();
     // A delivery may have preceded the listener.
     if (!is_delivered()) return false;
   }
@@ -166,10 +165,31 @@ bool WorkerSupervisor::check_delivery(Worker& worker, const WorkerRequest* reque
   return true;
 }
 
+void WorkerSupervisor::advance_cut(Rank rank) {
+  Worker& worker = workers_.at(rank);
+  if (!worker.streams->is_cut()) {
+    if (worker.wrapper->is_busy() || !check_delivery(worker, nullptr)) return;
+    worker.streams->begin_cut();
+  }
+  watch_deliveries();
+  const std::optional<StreamOffsets> offsets = worker.streams->find_cut_offsets();
+  if (!offsets && !grace_deadline_) return;
+  const SnapshotCut cut = std::exchange(worker.deferred_cut, std::nullopt).value();
+  // The output may be incomplete, so the snapshot ends with this node or the job.
+  if (grace_deadline_) return send_reply(rank, Acknowledged{});
+  worker.streams->check_output();
+  handlers_.on_snapshot_cut(rank, cut, offsets.value());
+}
+
+void WorkerSupervisor::watch_deliveries() {
+  output_.get_deliveries().set_listener(
+      [this] { asio::post(io_context_, [this] { handle_deliveries(); }); });
+}
+
 void WorkerSupervisor::handle_deliveries() {
   std::vector<Rank> ranks;
   for (const auto& [rank, worker] : workers_) {
-    if (worker.awaited_offsets) ranks.push_back(rank);
+    if (worker.awaited_offsets || worker.deferred_cut) ranks.push_back(rank);
   }
   for (const Rank rank : ranks) handle_deferred_events(rank);
 }
@@ -186,12 +206,7 @@ void WorkerSupervisor::handle_deferred_events(Rank rank) {
       return handlers_.on_exit(rank);
     }
     auto& requests = worker.deferred_requests;
-    if (requests.empty() && worker.deferred_cut) {
-      if (worker.wrapper->is_busy() || !check_delivery(worker, nullptr)) return;
-      worker.streams->check_output();
-      return handlers_.on_snapshot_cut(rank, *std::exchange(worker.deferred_cut, std::nullopt),
-                                       worker.streams->record_checkpoint());
-    }
+    if (requests.empty() && worker.deferred_cut) return advance_cut(rank);
     if (requests.empty() || !prepare_request(worker, requests.front())) return;
     WorkerRequest request = std::move(requests.front());
     requests.pop_front();
@@ -511,7 +526,10 @@ bool WorkerSupervisor::has_running_processes() {
 void WorkerSupervisor::send_reply(Rank rank, const WorkerReply& reply) {
   const auto worker = workers_.find(rank);
   if (worker == workers_.end()) return;
-  if (std::holds_alternative<Acknowledged>(reply)) worker->second.output_request_time = kNever;
+  if (std::holds_alternative<Acknowledged>(reply)) {
+    worker->second.output_request_time = kNever;
+    worker->second.streams->end_cut();
+  }
   // A replay that ends in tdm_finalize_worker does not repeat its commit.
   const auto* initialized = std::get_if<Initialized>(&reply);
   if (initialized != nullptr && worker->second.has_replayed) {

@@ -145,6 +145,7 @@ class WorkerSupervisor {
   struct Worker {
     void refuse_requests(const Refused& refusal) {
       deferred_requests.clear();
+      deferred_cut.reset();
       channel->refuse_requests(refusal);
     }
     void begin_shell_command();
@@ -210,6 +211,10 @@ class WorkerSupervisor {
   bool check_delivery(Worker& worker, const WorkerRequest* request);
   // Lets a second start of `rank` compare the standard input that its setup reads.
   void replicate_setup_usage(Rank rank);
+  // Passes the deferred SnapshotCut on, once the worker's output is written.
+  void advance_cut(Rank rank);
+  // handle_deliveries() runs after the next delivery.
+  void watch_deliveries();
   void handle_deliveries();
   void handle_deferred_events(Rank rank);
   void handle_request(Rank rank, WorkerRequest request);

@@ -1,0 +1,67 @@
+"""A snapshot has each rank's process, files and output as of one instant."""
+
+import shutil
+
+from sandbox import (PYTHON_EXECUTABLE, SHARED_DIRECTORY, TESTS_DIRECTORY, WORKER_COUNT,
+                     ResumeTestCase, run_as_user, run_in_sandbox)
+
+EXPECTED_LINES = sorted(line for rank in range(WORKER_COUNT) for step in (1, 2, 3) for line in (
+    f"rank {rank} reaches step {step}", f"rank {rank} step {step} begins, and ends"))
+
+
+class CutTest(ResumeTestCase):
+    def select_program(self, function_name):
+        shutil.copy(TESTS_DIRECTORY / "resume/programs/cut_user.py", SHARED_DIRECTORY)
+        self.command = [PYTHON_EXECUTABLE, "../cut_user.py", function_name]
+
+    def stop_and_resume(self, function_name, *arguments_of_attempts):
+        """Stops each attempt but the last in step 2. Returns the attempts."""
+        self.select_program(function_name)
+        self.set_holds(2)
+        attempts = []
+        for arguments in arguments_of_attempts:
+            if attempts:
+                self.stop_job(attempts[-1], 2)
+            attempts.append((self.resume_job if attempts else self.start_job)(2, **arguments))
+        self.set_holds()
+        self.expect_exit(attempts[-1], 0)
+        return attempts
+
+    def expect_whole_lines(self, outputs):
+        self.assertEqual(sorted("".join(outputs).splitlines()), EXPECTED_LINES)
+
+    @run_in_sandbox
+    def test_incomplete_lines_outlast_stops_under_launcher_and_nodes(self):
+        attempts = self.stop_and_resume("print_incomplete_line", {"has_launcher": True},
+                                        {"has_launcher": True}, {}, {})
+        self.expect_whole_lines(attempt.read_output() for attempt in attempts)
+        self.expect_whole_lines(attempt.output_path.read_text() for attempt in attempts)
+
+    @run_in_sandbox
+    def test_incomplete_lines_outlast_stop_without_output_copy(self):
+        self.options = ["--no-output-copy"]
+        attempts = self.stop_and_resume("print_incomplete_line", {}, {})
+        self.expect_whole_lines(
+            run_as_user("tidemark", "output", "--follow", "--run-directory", attempt.run_directory,
+                        input="").stdout for attempt in attempts)
+
+    @run_in_sandbox
+    def test_fallback_prints_whole_lines(self):
+        self.select_program("print_incomplete_line")
+        self.set_holds(2)
+        attempt = self.start_job(4, "--unavailable-timeout", "10", has_launcher=True)
+        self.write_snapshot(attempt, 2)
+        attempt.kill_hosts([1, 2])
+        attempt.wait_until(lambda: "discarded the later commits" in attempt.read_log(),
+                           "the fallback")
+        self.set_holds()
+        self.expect_exit(attempt, 0)
+        self.expect_whole_lines([attempt.read_output()])
+
+    @run_in_sandbox
+    def test_stop_with_file_lock_inside_split_barrier(self):
+        self.stop_and_resume("append_under_file_lock", {}, {})
+
+    @run_in_sandbox
+    def test_stop_while_ranks_wait_for_file_inside_split_barrier(self):
+        self.stop_and_resume("wait_for_file_of_other_rank", {}, {})

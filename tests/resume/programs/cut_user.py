@@ -1,0 +1,71 @@
+"""All ranks are in one state while the job holds, which the argument names. See solver.c."""
+
+import fcntl
+import os
+import sys
+import time
+
+import tidemark
+
+from solver import hold_step
+
+STEP_COUNT = 3
+
+
+def print_incomplete_line(step, rank):
+    # No line is incomplete while its rank is the only one that has printed.
+    os.write(1, f"rank {rank} reaches step {step}\n".encode())
+    tidemark.wait_barrier()
+    os.write(1, f"rank {rank} step {step} begins,".encode())
+    hold_step(step, rank)
+    os.write(1, b" and ends\n")
+    tidemark.wait_barrier()
+
+
+def repeat_in_split_barriers(step, rank, function):
+    """Like hold_step, with function(barrier_number) inside each barrier. Returns their count."""
+    for count in range(1, sys.maxsize):
+        is_held = rank == 0 and os.path.exists(f"../hold/{step}")
+        tidemark.contribute_value(0, tidemark.Reduction.MAXIMUM, is_held)
+        tidemark.arrive_at_barrier()
+        function(f"{step}-{count}")
+        if is_held:
+            with open(f"../held/{step}", "a") as output:
+                print(0, file=output)
+        tidemark.complete_barrier()
+        if tidemark.get_reduction(0, tidemark.Reduction.MAXIMUM) == 0:
+            return count
+
+
+def append_under_file_lock(step, rank):
+    def append_line(barrier_name):
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        os.write(descriptor, f"{barrier_name} {rank}\n".encode())
+        fcntl.flock(descriptor, fcntl.LOCK_UN)
+
+    descriptor = os.open(f"log-{step}", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+    count = repeat_in_split_barriers(step, rank, append_line)
+    os.close(descriptor)
+    tidemark.wait_barrier()
+    with open(f"log-{step}") as log:
+        lines = [line for line in log if line.endswith(f" {rank}\n")]
+    assert lines == [f"{step}-{index + 1} {rank}\n" for index in range(count)], lines
+
+
+def wait_for_file_of_other_rank(step, rank):
+    def exchange_file(barrier_name):
+        if rank == 0:
+            os.mkdir(barrier_name)
+        while barrier_name not in os.listdir():
+            time.sleep(0.02)
+
+    repeat_in_split_barriers(step, rank, exchange_file)
+
+
+def main():
+    with tidemark.Worker() as worker:
+        for step in range(1, STEP_COUNT + 1):
+            globals()[sys.argv[1]](step, worker.rank)
+
+
+main()
