@@ -59,6 +59,23 @@ class CutTest(ResumeTestCase):
         self.expect_whole_lines([attempt.read_output()])
 
     @run_in_sandbox
+    def test_fallback_removes_error_of_page_fault_from_log(self):
+        self.select_program("access_pages_after_hold")
+        self.command = ["sh", "-c", 'exec "$@" 2>>log-$TIDEMARK_RANK', "sh", *self.command]
+        self.set_holds(1)
+        attempt = self.start_job(4, "--unavailable-timeout", "10", has_launcher=True)
+        self.write_snapshot(attempt, 1)
+        self.set_holds(2)
+        attempt.wait_until(lambda: len(list(SHARED_DIRECTORY.glob("work/waiting-*"))) ==
+                           WORKER_COUNT, "the hold without barriers")
+        attempt.kill_hosts([1, 2])
+        self.set_holds()
+        self.expect_exit(attempt, 0, "discarded the later commits")
+        files = self.read_files()
+        self.assertEqual([files[f"log-{rank}"][1] for rank in range(WORKER_COUNT)],
+                         [b"step 1\nstep 2\nstep 3\n"] * WORKER_COUNT)
+
+    @run_in_sandbox
     def test_stop_with_file_lock_inside_split_barrier(self):
         self.stop_and_resume("append_under_file_lock", {}, {})
 

@@ -62,6 +62,20 @@ def wait_for_file_of_other_rank(step, rank):
     repeat_in_split_barriers(step, rank, exchange_file)
 
 
+def access_pages_after_hold(step, rank):
+    """After step 1, the ranks hold without barriers, and then fetch a page of each rank."""
+    pages = tidemark.map_array(f"pages-{step}", (int(os.environ["TIDEMARK_WORKER_COUNT"]), 4096),
+                               "uint8")
+    pages[rank] = 1
+    os.write(2, f"step {step}\n".encode())
+    hold_step(step, rank)
+    if step == 1:
+        os.mkdir(f"waiting-{rank}")
+    while os.path.exists("../hold/2"):
+        time.sleep(0.02)
+    assert pages.all()
+
+
 def main():
     with tidemark.Worker() as worker:
         for step in range(1, STEP_COUNT + 1):
