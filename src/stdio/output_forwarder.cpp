@@ -209,6 +209,7 @@ void OutputForwarder::forward_stream_text(const StreamText& piece) {
   if (options_.is_copying) print_stream_text(merger, piece);
   record_delivery(piece.stream, piece.get_end_offset());
   if (piece.is_cut) {
+    if (has_printed_ && write_error_ == 0) write_error_ = sync_output();
     deliveries_.record_cut(piece.stream, piece.get_end_offset(),
                            std::string(merger.get_cut_line(piece.stream)));
   }
