@@ -20,6 +20,11 @@ end interface
 interface tdm_contribute_integers
   module procedure contribute_int32_values, contribute_int64_values
 end interface
+! gfortran 12's TRANSFER ignores the stride of a component, so arrays of numbers need none.
+interface tdm_broadcast_bytes
+  module procedure broadcast_int8_values, broadcast_int32_values, broadcast_int64_values
+  module procedure broadcast_real32_values, broadcast_real64_values
+end interface
 interface tdm_partition_indices
   module procedure partition_int32_weights, partition_int64_weights
 end interface

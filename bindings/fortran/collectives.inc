@@ -89,12 +89,40 @@ type(tdm_located_value) function tdm_get_location(slot, operation, status) resul
 end function
 
 ! TRANSFER converts any data to and from the bytes.
-subroutine tdm_broadcast_bytes(slot, bytes, status)
+subroutine broadcast_int8_values(slot, bytes, status)
   class(*), intent(in) :: slot
   integer(int8), intent(in) :: bytes(:)
   class(*), intent(inout), optional :: status
   call report_status(c_broadcast_bytes(convert_to_c_int(slot, 'slot'), bytes, &
     size(bytes, kind=c_size_t)), status)
+end subroutine
+
+subroutine broadcast_int32_values(slot, bytes, status)
+  class(*), intent(in) :: slot
+  integer(int32), intent(in) :: bytes(:)
+  class(*), intent(inout), optional :: status
+  call broadcast_int8_values(slot, transfer(bytes, [0_int8]), status)
+end subroutine
+
+subroutine broadcast_int64_values(slot, bytes, status)
+  class(*), intent(in) :: slot
+  integer(int64), intent(in) :: bytes(:)
+  class(*), intent(inout), optional :: status
+  call broadcast_int8_values(slot, transfer(bytes, [0_int8]), status)
+end subroutine
+
+subroutine broadcast_real32_values(slot, bytes, status)
+  class(*), intent(in) :: slot
+  real(real32), intent(in) :: bytes(:)
+  class(*), intent(inout), optional :: status
+  call broadcast_int8_values(slot, transfer(bytes, [0_int8]), status)
+end subroutine
+
+subroutine broadcast_real64_values(slot, bytes, status)
+  class(*), intent(in) :: slot
+  real(real64), intent(in) :: bytes(:)
+  class(*), intent(inout), optional :: status
+  call broadcast_int8_values(slot, transfer(bytes, [0_int8]), status)
 end subroutine
 
 function tdm_get_broadcast(slot, status) result(bytes)

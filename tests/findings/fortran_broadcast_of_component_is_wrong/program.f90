@@ -19,7 +19,7 @@ program broadcast_component
       wind = stations%speed
       call tdm_broadcast_bytes(0, transfer(wind, [0_int8]))
     else
-      call tdm_broadcast_bytes(0, transfer(stations%speed, [0_int8]))
+      call tdm_broadcast_bytes(0, stations%speed)
     end if
   end if
   call tdm_wait_barrier()

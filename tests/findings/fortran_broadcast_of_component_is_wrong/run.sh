@@ -1,5 +1,5 @@
 #!/bin/bash
-# Fortran broadcasts stations%speed with TRANSFER. The control broadcasts a copy of it.
+# Fortran broadcasts stations%speed as the manual says. The control broadcasts a copy of it with TRANSFER.
 source "$(dirname "$0")/../support/common.sh"
 require_commands gfortran
 packages=tidemark-fortran compile_program gfortran -O2 "$source_directory/program.f90" -o program

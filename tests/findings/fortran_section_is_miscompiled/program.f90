@@ -1,5 +1,5 @@
-! Passes a component to a pointer argument, and an associate name of a section to an explicit-shape one. The control
-! passes plain sections. Each sum is 4.
+! Passes a component to a pointer argument and to TRANSFER, and an associate name of a section to an explicit-shape one.
+! The control passes plain sections. Each sum is 4.
 program sum_sections
   use, intrinsic :: iso_c_binding
   use tidemark
@@ -21,9 +21,11 @@ program sum_sections
   heights(2:3, 2:3) = 1
   if (mode == 'control') then
     call print_pointer_sum(heights(2, :))
+    call print_explicit_sum(transfer(heights(2:3, 2:3), [0d0]))
     call print_explicit_sum(heights(2:3, 2:3))
   else
     call print_pointer_sum(cells(:2)%depth)
+    call print_explicit_sum(transfer(cells%depth, [0d0]))
     associate (interior => heights(2:3, 2:3))
       call print_explicit_sum(interior)
     end associate
