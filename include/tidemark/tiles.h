@@ -87,7 +87,7 @@ tdm_status tdm_get_stored_range(const tdm_tiling* tiling, size_t dimension, ptrd
  * inaccessible or hold a signaling NaN. The job ends, even with TDM_RETURN_ERRORS,
  * if a rank:
  * - accesses an inaccessible cell, or changes a cell outside its tile;
- * - passes such a cell to an output function;
+ * - passes such a cell, or a recognizable copy, to an output or a collective;
  * - reads one in its first accesses, which are single steps that raise SIGTRAP;
  * - stores such a NaN, or a result of it, in its tile;
  * - computes with it or compares it in any thread, which raises SIGFPE, or raises

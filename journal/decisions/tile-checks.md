@@ -21,6 +21,16 @@ Deferring the report gave a program that had freed its array 0 instead of NaN, s
 
 With `--check-races`, each interval gets 1,024 steps, and a read of a halo cell is reported to the race detector as a read of its edge.
 
+## Copies in output
+
+A copy keeps the payload, so once an array is mapped, all output is searched. Typed entry points need only the marker: gfortran's transfer functions, `H5Dwrite`,
+NetCDF's `NC3_put_vara`, and reductions. They precede byte swapping, shuffling and compression. Libraries that are loaded later are redirected when the process next opens a file for writing,
+because a wrapper of `dlopen` would change the search path of its caller.
+
+Untyped bytes match by chance. The marker alone matched 1,040 times in 16 GiB of random bytes, and the 4 bytes of a `float` 3 times. With the exact set of undeclared
+locations it is calculated at once per terabyte for 2 million cells, which would still end a correct job with large output. So a single match counts only
+where a number is likely, and otherwise two are needed. Two adjacent `float`s are one fixed pattern of 8 bytes.
+
 ## Rejected, all by reasoning
 
 | Option | Reason |

@@ -5,6 +5,7 @@
 #include <climits>
 
 #include "interpose/transfer.h"
+#include "interpose/value_observer.h"
 #include "interpose/wrappers.h"
 
 namespace tidemark {
@@ -29,13 +30,25 @@ off_t advance_position(off_t position, size_t offset) {
   return position < 0 ? position : static_cast<off_t>(position + offset);
 }
 
+// Follows a call on local memory, and returns its `result`. Only the bytes that it has sent are
+// known to be readable.
+ssize_t report_transfer(Direction direction, const iovec* segments, ssize_t result) {
+  if (direction != kOutput || value_observer == nullptr) return result;
+  for (ssize_t rest = result; rest > 0; ++segments) {
+    const size_t size = std::min<size_t>(segments->iov_len, rest);
+    report_bytes(segments->iov_base, size);
+    rest -= static_cast<ssize_t>(size);
+  }
+  return result;
+}
+
 // `call` takes (void* data, size_t size, size_t offset).
 template <class Call>
 ssize_t transfer_buffer(Direction direction, int descriptor, const void* data, size_t size,
                         Call call, int message_flags = 0) {
   const iovec segment{const_cast<void*>(data), size};
   if (!is_shared(data) || size > SSIZE_MAX) [[likely]] {
-    return call(segment.iov_base, size, 0);
+    return report_transfer(direction, &segment, call(segment.iov_base, size, 0));
   }
   return Transfer(direction, descriptor, {&segment, 1}, message_flags)
       .run_chunks(
@@ -46,7 +59,8 @@ ssize_t transfer_buffer(Direction direction, int descriptor, const void* data, s
 template <class Call>
 ssize_t transfer_segments(Direction direction, int descriptor, const iovec* segments, int count,
                           Call call) {
-  if (!has_shared_segment(segments, count)) return call(segments, count, 0);
+  if (!has_shared_segment(segments, count))
+    return report_transfer(direction, segments, call(segments, count, 0));
   return Transfer(direction, descriptor, {segments, static_cast<size_t>(count)})
       .run_chunks([&](iovec chunk, size_t offset) { return call(&chunk, 1, offset); });
 }
@@ -150,7 +164,10 @@ msghdr make_chunk_message(const msghdr& message, iovec& chunk, size_t offset) {
 }
 
 ssize_t wrap_sendmsg(int descriptor, const msghdr* message, int flags) {
-  if (!is_shared_message(message)) return ::sendmsg(descriptor, message, flags);
+  if (!is_shared_message(message)) {
+    const ssize_t result = ::sendmsg(descriptor, message, flags);
+    return result < 0 ? result : report_transfer(kOutput, message->msg_iov, result);
+  }
   return Transfer(kOutput, descriptor, {message->msg_iov, message->msg_iovlen}, flags)
       .run_chunks([&](iovec chunk, size_t offset) {
         const msghdr chunk_message = make_chunk_message(*message, chunk, offset);

@@ -13,6 +13,7 @@
 #include <cstring>
 
 #include "interpose/scratch_buffer.h"
+#include "interpose/value_observer.h"
 #include "interpose/wrappers.h"
 
 namespace tidemark {
@@ -35,6 +36,7 @@ auto call_with_local_path(const char* path, Call call) {
 template <class Result>
 Result report_use(Result result, int directory, const char* path,
                   SetupPathUse use = SetupPathUse::directory_entry) {
+  if (use == SetupPathUse::file) report_output_file();
   const PathObserver observer = path_observer;
   if (observer == nullptr || path == nullptr) return result;
   if constexpr (std::is_pointer_v<Result>) {

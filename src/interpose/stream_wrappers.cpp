@@ -6,6 +6,7 @@
 
 #include "interpose/scratch_buffer.h"
 #include "interpose/transfer.h"
+#include "interpose/value_observer.h"
 #include "interpose/wrappers.h"
 
 namespace tidemark {
@@ -36,6 +37,7 @@ size_t transfer_items(Direction direction, const void* items, size_t item_size, 
       std::memcpy(shared + offset, local, transferred_size);
     } else {
       std::memcpy(local, shared + offset, chunk_size);
+      report_bytes(local, chunk_size, item_size);
       transferred_size = ::fwrite_unlocked(local, 1, chunk_size, stream);
     }
     offset += transferred_size;
@@ -44,13 +46,20 @@ size_t transfer_items(Direction direction, const void* items, size_t item_size, 
   return offset / item_size;
 }
 
+// Returns `item_count`, that of the items that have been written.
+size_t report_items(const void* items, size_t item_size, size_t item_count) {
+  report_bytes(items, item_size * item_count, item_size);
+  return item_count;
+}
+
 size_t wrap_fread_unlocked(void* items, size_t item_size, size_t item_count, FILE* stream) {
   if (!is_shared(items)) return ::fread_unlocked(items, item_size, item_count, stream);
   return transfer_items(Direction::input, items, item_size, item_count, stream);
 }
 
 size_t wrap_fwrite_unlocked(const void* items, size_t item_size, size_t item_count, FILE* stream) {
-  if (!is_shared(items)) return ::fwrite_unlocked(items, item_size, item_count, stream);
+  if (!is_shared(items))
+    return report_items(items, item_size, ::fwrite_unlocked(items, item_size, item_count, stream));
   return transfer_items(Direction::output, items, item_size, item_count, stream);
 }
 
@@ -61,7 +70,8 @@ size_t wrap_fread(void* items, size_t item_size, size_t item_count, FILE* stream
 }
 
 size_t wrap_fwrite(const void* items, size_t item_size, size_t item_count, FILE* stream) {
-  if (!is_shared(items)) return ::fwrite(items, item_size, item_count, stream);
+  if (!is_shared(items))
+    return report_items(items, item_size, ::fwrite(items, item_size, item_count, stream));
   const auto lock = lock_stream(stream);
   return transfer_items(Direction::output, items, item_size, item_count, stream);
 }

@@ -9,6 +9,7 @@
 #include <cstring>
 
 #include "common/check.h"
+#include "interpose/value_observer.h"
 #include "interpose/wrappers.h"
 
 namespace tidemark {
@@ -53,6 +54,7 @@ iovec Transfer::prepare_chunk(std::byte* buffer, size_t offset) const {
 
 void Transfer::complete_chunk(iovec chunk, size_t offset, size_t transferred_size) const {
   if (direction_ == Direction::output) {
+    report_bytes(chunk.iov_base, transferred_size);
     // The socket refers to the pages until it has sent them, so the buffer needs new ones.
     if ((message_flags_ & MSG_ZEROCOPY) != 0) {
       TIDEMARK_CHECK(chunk.iov_len == 0 ||

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "interpose/value_observer.h"
 #include "tidemark/tidemark.h"
 #include "worker/api/process_state.h"
 
@@ -51,6 +52,8 @@ tdm_status contribute_elements(uint32_t slot, int operation, ReductionKind kind,
   check_count("count", count, kWordSize);
   ReductionValue value{std::vector<uint64_t>(count)};
   std::memcpy(value.words.data(), values, count * kWordSize);
+  if (kind == ReductionKind::real)
+    report_numbers("a reduction", value.words.data(), count, kWordSize);
   worker.contribute_value(key, value);
   return TDM_OK;
 }
@@ -133,6 +136,7 @@ tdm_status tdm_get_integer_reductions(uint32_t slot, tdm_reduction operation, in
 tdm_status tdm_contribute_location(uint32_t slot, tdm_reduction operation, double value,
                                    int64_t location) {
   return call_checked(__func__, [&] {
+    report_numbers("a reduction", &value, 1, sizeof value);
     get_running_worker().contribute_value(
         build_key(slot, operation, ReductionKind::located_real),
         {{std::bit_cast<uint64_t>(value), static_cast<uint64_t>(location)}});
@@ -164,6 +168,7 @@ tdm_status tdm_broadcast_bytes(uint32_t slot, const void* data, size_t size) {
     value.words[0] = size;
     std::copy_n(static_cast<const std::byte*>(data), size,
                 reinterpret_cast<std::byte*>(value.words.data() + 1));
+    report_bytes(value.words.data() + 1, size, kWordSize);
     worker.contribute_value(build_key(slot, 0, ReductionKind::broadcast), value);
     return TDM_OK;
   });

@@ -5,6 +5,7 @@
 
 #include "interpose/system_calls.h"
 #include "tidemark/tiles.h"
+#include "worker/api/output_checks.h"
 #include "worker/api/process_state.h"
 #include "worker/api/region_name.h"
 #include "worker/tiles/invalid_operations.h"
@@ -232,6 +233,7 @@ tdm_status tdm_map_tiled_array(const char* name, const tdm_tiling* tiling, int e
   });
   if (status == TDM_OK && !has_array.exchange(true)) {
     set_output_observer(check_output);
+    start_output_checks(*tiled_arrays);
     install_step_handler(finish_step);
   }
   // From now on, the flag is evidence of a wrong declaration.

@@ -124,7 +124,64 @@ bool stream_numbers(std::span<const std::byte> numbers, std::byte* target,
 }
 #endif
 
+// Whether `low` and `high` are the bytes of poison that have most of its marker. It is cheap to
+// compute for all offsets at once.
+template <class Number>
+bool has_marker_bytes(uint8_t low, uint8_t high) {
+  constexpr unsigned kShift = 8 * (sizeof(typename Number::Bits) - 3);
+  const auto differs = [](uint8_t byte, unsigned shift) {
+    return (byte & static_cast<uint8_t>(Number::kMask >> shift)) ^
+           static_cast<uint8_t>(Number::kPattern >> shift);
+  };
+  return static_cast<uint8_t>(differs(low, kShift) | differs(high, kShift + 8)) == 0;
+}
+
+// A match at an offset below `count` has these bytes 5 bytes later, or swapped 1 byte later.
+bool may_have_match(const uint8_t* bytes, size_t count) {
+  uint8_t results = 0;
+  for (size_t offset = 0; offset < count; ++offset) {
+    const uint8_t* const word = bytes + offset;
+    results |= static_cast<uint8_t>(has_marker_bytes<DoubleFormat>(word[5], word[6]) |
+                                    has_marker_bytes<SingleFormat>(word[5], word[6]) |
+                                    has_marker_bytes<DoubleFormat>(word[2], word[1]) |
+                                    has_marker_bytes<SingleFormat>(word[2], word[1]));
+  }
+  return results != 0;
+}
+
+std::optional<PoisonMatch> match_word(const std::byte* bytes, size_t offset) {
+  constexpr uint32_t kSignAndQuietBits = 0x80400000;
+  const auto is_single_poison = [](uint64_t bits) {
+    return (static_cast<uint32_t>(bits) & ~kSignAndQuietBits) == SingleFormat::kPattern;
+  };
+  for (const bool is_swapped : {false, true}) {
+    uint64_t word = load_bits<uint64_t>(bytes + offset);
+    if (is_swapped) word = __builtin_bswap64(word);
+    if (is_single_poison(word) && is_single_poison(word >> 32))
+      return PoisonMatch{offset, is_swapped};
+    const auto location = find_poison_location(std::as_bytes(std::span(&word, 1)));
+    if (DoubleFormat::is_poison(word) != 0 && location)
+      return PoisonMatch{offset, is_swapped, location};
+  }
+  return std::nullopt;
+}
+
 }  // namespace
+
+std::optional<PoisonMatch> find_untyped_poison(std::span<const std::byte> bytes, size_t offset) {
+  constexpr size_t kBlockSize = 128;
+  const size_t end = bytes.size() - std::min(bytes.size(), sizeof(uint64_t) - 1);
+  return dispatch_format(sizeof(double), [&](auto) -> std::optional<PoisonMatch> {
+    for (size_t begin = offset; begin < end; begin += kBlockSize) {
+      const size_t count = std::min(kBlockSize, end - begin);
+      if (!may_have_match(reinterpret_cast<const uint8_t*>(&bytes[begin]), count)) continue;
+      for (size_t index = begin; index < begin + count; ++index) {
+        if (const std::optional<PoisonMatch> match = match_word(bytes.data(), index)) return match;
+      }
+    }
+    return std::nullopt;
+  });
+}
 
 void fill_poison(std::span<std::byte> numbers, size_t number_size, size_t location) {
   dispatch_format(number_size, [&]<class Number>(Number) {

@@ -30,4 +30,14 @@ void finish_copies();
 // Returns the location of the poison from which `number` stems, if its payload still has that.
 std::optional<size_t> find_poison_location(std::span<const std::byte> number);
 
+// Eight bytes that look like poison of that size, or like two numbers of poison of 4 bytes.
+struct PoisonMatch {
+  size_t offset = 0;
+  bool is_swapped = false;
+  // The former has one.
+  std::optional<size_t> location;
+};
+// Returns the first match from `offset` on, at any alignment and in either byte order.
+std::optional<PoisonMatch> find_untyped_poison(std::span<const std::byte> bytes, size_t offset);
+
 }  // namespace tidemark

@@ -109,6 +109,8 @@ void* TiledArrays::map_array(const std::string& name, const Tiling& tiling, Elem
   const size_t location = (window_area_offset_ -= size) + shift_page_count * kPageSize;
   const Window::Array array{name,     element,         region, get_base_address() + location,
                             location, shift_page_count};
+  if (element.size_bytes == (element.kind == ElementKind::complex ? 2 : 1) * sizeof(double))
+    poisoned_layouts_.emplace(location, &layout);
   return windows_.emplace_back(array, layout).get_first_cell();
 }
 
@@ -301,6 +303,14 @@ std::string TiledArrays::describe_location(size_t location) {
   if (source == nullptr) return "a cell that is outside this rank's tile and halo";
   return source->describe_byte(location - source->get_array().location) +
          ", which is outside this rank's tile and halo";
+}
+
+bool TiledArrays::is_poison_location(size_t location) {
+  const std::scoped_lock lock(mutex_);
+  const auto next = poisoned_layouts_.upper_bound(location);
+  if (next == poisoned_layouts_.begin()) return false;
+  const auto [window_location, layout] = *std::prev(next);
+  return layout->is_poisoned(location - window_location);
 }
 
 std::string TiledArrays::describe_source(size_t location) {

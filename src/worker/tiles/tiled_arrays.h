@@ -53,6 +53,8 @@ class TiledArrays {
   void renew_step_budget();
   // For a read by a system call. It ignores an `address` that is in no window.
   void check_read(const void* address, size_t size);
+  // Whether a window, which may have been freed, has poison of 8 bytes at `location`.
+  bool is_poison_location(size_t location);
   // Names the undeclared cell whose poison has `location`, which may be that of no cell.
   std::string describe_source(size_t location);
 
@@ -89,6 +91,8 @@ class TiledArrays {
   std::map<std::pair<const Tiling*, size_t>, WindowLayout> layouts_;
   std::optional<WindowFile> file_;
   std::list<Window> windows_;
+  // By location, for each window of numbers with 8 bytes that has ever existed.
+  std::map<size_t, const WindowLayout*> poisoned_layouts_;
   // The offset of the lowest window in the shared address range. Addresses are never reused.
   std::atomic<size_t> window_area_offset_ = kAddressSpaceSize;
   size_t filled_chunk_count_ = 0;

@@ -37,6 +37,7 @@ class WindowLayout {
   // The remaining bytes of get_pages().
   std::span<const IndexRange> get_undeclared_bytes() const { return undeclared_bytes_; }
 
+  bool is_poisoned(size_t offset) const { return contains_index(undeclared_bytes_, offset); }
   // Returns the offset in the region of the byte at `offset`, if that is in the halo.
   std::optional<size_t> find_edge_offset(size_t offset) const;
   // Returns the offset of the first of `bytes` that is outside the tile and the halo.
