@@ -162,7 +162,8 @@ stop_at_snapshot() {
   local deadline=$((SECONDS + $1)) delay_seconds=1
   until timeout $((deadline > SECONDS ? deadline - SECONDS : 1)) tidemark snapshot --stop \
     --run-directory "$run_directory" >&2; do
-    has_report_line '^  "exit_status": ' || ! is_any_step_running && return
+    # A higher status is that of a signal to one node.
+    has_report_line '^  "exit_status": [0-9]\{1,2\},' || ! is_any_step_running && return
     ((SECONDS + delay_seconds < deadline)) || return
     sleep "$delay_seconds" &
     wait $!

@@ -6,9 +6,9 @@ Finding: `root_squash_prevents_snapshots`. Found by the tester of sites (a model
 
 **Cause.** The journal must belong to the user, and the server gave it to `nobody`. That was checked only at each snapshot.
 
-**Fix.** A node tests a new directory at its start, and the job ends when the first rank that needs images initializes. Accepting the mapped owner would let each process with that
+**Fix.** A node tests a new directory when its first rank that needs images initializes, and ends the job. Accepting the mapped owner would let each process with that
 owner replace the images. Restartable programs have none, and run as before.
 
-**Cost.** One `mkdir` and `rmdir` at a node's start.
+**Cost.** One `mkdir` and `rmdir` on each node at the start.
 
 **Test.** The script.

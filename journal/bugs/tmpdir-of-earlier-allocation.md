@@ -10,6 +10,8 @@ Finding: `resume_lacks_tmpdir_of_earlier_allocation`. Found by the tester of a u
 directs the link there. Paths in the image and the log are translated. A rank that uses a location which no longer exists is unverified. Translating the paths of calls would not
 have covered subprocesses, and a real directory in `/tmp` would have moved the files to a disk that the site has avoided.
 
+**Limit.** With a separate TMPDIR on each host, 18 of 20 jobs of the contract rows on `$TMPDIR` were exact. The other two resolve the link, one through SQLite, and lose the rank as before.
+
 **Cost.** One more directory in `/tmp` on such hosts.
 
 **Test.** The script, and `resume_moves_files_of_tmpdir`.

@@ -70,7 +70,7 @@ void remove_abandoned_directories(const fs::path& prefix) {
 }  // namespace
 
 LockedDirectory::LockedDirectory(const fs::path& prefix, const std::string& name)
-    : path_(prefix.string() + name) {
+    : prefix_(prefix), path_(prefix.string() + name) {
   const std::string description = "creating " + path_.string() + " (see TMPDIR)";
   // The loop repeats if the last user removes the directory before this process has locked it.
   do {
@@ -98,6 +98,13 @@ LockedDirectory::LockedDirectory(const fs::path& prefix, const std::string& name
 void LockedDirectory::release_directory() const {
   ::flock(lock_.get(), LOCK_UN);
   if (try_lock_exclusively(lock_)) remove_tree(path_);
+  try {
+    // The ranks of a resumed job have used the directory of its first job.
+    remove_abandoned_directories(prefix_);
+  } catch (const fs::filesystem_error&) {
+    // The parent has been removed.
+    return;
+  }
 }
 
 std::vector<fs::path> find_own_directories(const fs::path& prefix) {

@@ -15,7 +15,7 @@ class LockedDirectory {
  public:
   // The path is `prefix` followed by `name`. The prefix must contain get_host_name(), because a
   // lock on a directory does not reach other hosts on every shared file system. Abandoned
-  // directories with the same prefix are removed.
+  // directories with the same prefix are removed, now and at the release.
   LockedDirectory(const std::filesystem::path& prefix, const std::string& name);
   LockedDirectory(const LockedDirectory&) = delete;
   ~LockedDirectory() { release_directory(); }
@@ -25,6 +25,7 @@ class LockedDirectory {
   void release_directory() const;
 
  private:
+  std::filesystem::path prefix_;
   std::filesystem::path path_;
   FileDescriptor lock_;
 };

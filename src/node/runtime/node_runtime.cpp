@@ -327,8 +327,8 @@ void NodeRuntime::handle_request(Rank rank, WorkerRequest request) {
   has_received_event_ = true;
   profiler_.record_request(rank, request, Clock::now());
   if (const auto* initialize = std::get_if<InitializeRequest>(&request)) {
-    if (initialize->needs_snapshot_image && !snapshots_.get_image_error().empty())
-      return end_job(1, snapshots_.get_image_error());
+    const std::string error = initialize->needs_snapshot_image ? snapshots_.find_image_error() : "";
+    if (!error.empty()) return end_job(1, error);
     membership_.report_worker_mode(initialize->is_restartable || initialize->takes_checkpoints,
                                    workers_.get_setup_time(rank));
     if (initialize->takes_checkpoints) replays_.add_worker(rank, workers_.has_replayed(rank));

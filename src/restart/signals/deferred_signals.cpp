@@ -124,8 +124,7 @@ void release_signals_after_replay() {
   deferral = Deferral::none;
   for (DeferredSignal& signal : get_deferred_signals()) send_signal(signal);
   // The time between two jobs does not count, so the timers then keep their remaining time.
-  if (get_present_job().is_resuming) return;
-  restore_timer_deadlines();
+  if (!get_present_job().is_resuming) restore_timer_deadlines();
   restore_watchdog_deadline();
 }
 

@@ -89,7 +89,9 @@ std::optional<long> try_run_watchdog_call(int number, const SystemCallArguments&
   }
   if (!has_executed && !log_state.is_detached) {
     call_kernel(SYS_setitimer, ITIMER_REAL, &*setting, nullptr);
-    if (delay != 0us) replayed_deadline = record.call_time + delay;
+    // The time between two jobs does not count.
+    if (delay != 0us && !get_present_job().is_resuming)
+      replayed_deadline = record.call_time + delay;
   }
   return result;
 }

@@ -45,6 +45,7 @@ start_allocation --resume snapshots -- ../program
 wait_for_job
 grep -v ^step job.log
 ((job_status == 0 && $(grep -cx exact job.log) == 3)) || finish_test 1 "BUG: the ranks lack their files, with status $job_status"
+[[ -z $(ls "../local/$allocation") ]] || finish_test 1 "BUG: the job has left $(ls "../local/$allocation") in its TMPDIR"
 
 cd ../resolved || exit 2
 start_allocation -- ../program resolve
