@@ -5,8 +5,9 @@
 namespace tidemark {
 namespace {
 
-bool changes_name(UndoAction action) {
-  return action >= UndoAction::remove_path && action != UndoAction::restore_directory;
+bool changes_name(const UndoRecord& record) {
+  return record.action == UndoAction::restore_directory ? record.is_empty
+                                                        : record.action >= UndoAction::remove_path;
 }
 
 }  // namespace
@@ -28,7 +29,7 @@ void JournalView::load_records() {
     if (record.action == UndoAction::restore_bytes) {
       saved_ranges_[record.identity][entry] = {
           record.offset, record.offset + std::ssize(record.bytes), record.file_size};
-    } else if (changes_name(record.action) && entry.barrier_count >= barrier_count_) {
+    } else if (changes_name(record) && entry.barrier_count >= barrier_count_) {
       name_records_[record.path][entry] = record;
     }
   }
@@ -54,7 +55,9 @@ JournalView::Location JournalView::locate_file(const std::string& path) const {
     const auto is_affected = [&](const std::string& name) {
       return is_at_or_below(name, record.path);
     };
-    if (record.action == UndoAction::remove_path || record.action == UndoAction::remove_tree) {
+    // No file was at or below the path then.
+    if (record.action == UndoAction::remove_path || record.action == UndoAction::remove_tree ||
+        record.action == UndoAction::restore_directory) {
       std::erase_if(location.paths, is_affected);
       continue;
     }

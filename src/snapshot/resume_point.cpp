@@ -6,12 +6,16 @@
 
 namespace tidemark {
 
-void ResumePoint::record_generation(const GenerationId& id, uint64_t base_address) {
+void ResumePoint::check_base_address(uint64_t base_address) const {
   // Shared memory may hold pointers.
   if (base_address != base_address_) {
     throw ResumeError(fmt::format("{} requires --base-address {:#x}, not {:#x}",
                                   directory_.string(), base_address, base_address_));
   }
+}
+
+void ResumePoint::record_generation(const GenerationId& id, uint64_t base_address) {
+  check_base_address(base_address);
   record_id(id);
 }
 

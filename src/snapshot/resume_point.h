@@ -41,6 +41,8 @@ class ResumePoint {
 
   // Empty unless the job resumes.
   const std::filesystem::path& get_directory() const { return directory_; }
+  // Throws unless a generation with `base_address` suits the job.
+  void check_base_address(uint64_t base_address) const;
   // Precedes any use of a generation.
   void record_generation(const GenerationId& id, uint64_t base_address);
   const GenerationId& get_id() const { return id_; }

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/chrono.h>
+#include <fmt/ranges.h>
 
 #include <climits>
 
@@ -77,6 +78,10 @@ RollbackBackup::RollbackBackup(const fs::path& snapshot_directory, uint64_t barr
       name_(fmt::format("{:%Y%m%dT%H%M%SZ}-to-barrier-{}", fmt::gmtime(std::time(nullptr)),
                         barrier_count)),
       is_replaced_(std::move(is_replaced)) {}
+
+std::string RollbackBackup::describe_directories() const {
+  return fmt::format("{}", fmt::join(directories_, " and "));
+}
 
 fs::path RollbackBackup::select_nearby_directory(const fs::path& path) const {
   fs::path directory = path.parent_path();

@@ -19,7 +19,7 @@ class RollbackBackup {
   void copy_range(const std::filesystem::path& path, ByteRange range);
   // Those that it has created: one in the snapshot directory, and others beside the files for which
   // that has no space.
-  const std::set<std::filesystem::path>& get_directories() const { return directories_; }
+  std::string describe_directories() const;
 
  private:
   using Store = std::function<void(const std::filesystem::path& backup_path)>;
@@ -36,7 +36,7 @@ class RollbackBackup {
   const std::filesystem::path snapshot_directory_;
   const std::string name_;
   const std::function<bool(const std::filesystem::path&)> is_replaced_;
-  std::set<std::filesystem::path> directories_;
+  std::set<std::string> directories_;
 };
 
 }  // namespace tidemark

@@ -153,6 +153,28 @@ void UndoDirectory::remove_unused_entries(uint64_t barrier_count) const {
   for (const Entry& entry : list_entries("", 0)) {
     if (entry.barrier_count < first_barrier_count) fs::remove(entry.path);
   }
+  remove_created_marks(barrier_count);
+}
+
+void UndoDirectory::remove_created_marks(uint64_t end_barrier_count) const {
+  const fs::path directory = path_ / kCreatedMarksName;
+  if (!fs::exists(directory)) return;
+  revalidate_directory(directory);
+  for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
+    // The ranks and other nodes remove them too.
+    std::error_code ignored_error;
+    const fs::path target = fs::read_symlink(entry, ignored_error);
+    if (std::strtoull(target.c_str(), nullptr, 10) < end_barrier_count)
+      fs::remove(entry, ignored_error);
+  }
+  sync_directory(directory);
+}
+
+bool UndoDirectory::has_kept_marks() const {
+  const fs::directory_iterator entries(path_);
+  return std::any_of(begin(entries), end(entries), [](const fs::directory_entry& entry) {
+    return entry.path().filename().native().starts_with(kKeptMarkPrefix);
+  });
 }
 
 void UndoDirectory::remove_other_journals(const std::set<uint64_t>& kept_lineage_ids) const {

@@ -60,6 +60,10 @@ class UndoDirectory {
   void remove_later_generations(uint64_t barrier_count, const SnapshotProcesses& processes) const;
   // Follows the removal of the manifests that the snapshot of `barrier_count` supersedes.
   void remove_unused_entries(uint64_t barrier_count) const;
+  // Removes the marks of the files that were created before a barrier.
+  void remove_created_marks(uint64_t end_barrier_count) const;
+  // Whether a rollback has kept a directory that the job has not created again.
+  bool has_kept_marks() const;
   // Follows a publication, after which no job of another lineage can publish. It keeps the journals
   // of `kept_lineage_ids`.
   void remove_other_journals(const std::set<uint64_t>& kept_lineage_ids) const;

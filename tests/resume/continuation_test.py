@@ -1,6 +1,7 @@
 """An unchanged program continues from a snapshot on other hosts, with exact files."""
 
 import os
+import re
 import shutil
 from pathlib import Path
 
@@ -117,6 +118,15 @@ class ContinuationTest(ResumeTestCase):
         self.select_program(function_name)
         self.crash_job(4)
         self.expect_exit(self.resume_job(2), 0, "the files are rolled back")
+        self.expect_exact_files()
+
+    @run_in_sandbox
+    def test_only_the_removed_file_of_the_snapshot_is_saved(self):
+        self.select_program("pass_tile")
+        self.crash_job(3)
+        records = b"".join(path.read_bytes() for path in SNAPSHOT_DIRECTORY.glob("undo/*/*.record"))
+        self.assertEqual(re.findall(rb"tile of step (\d+)", records), [b"3"])
+        self.expect_exit(self.resume_job(2), 0)
         self.expect_exact_files()
 
     @run_in_sandbox

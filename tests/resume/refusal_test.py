@@ -33,6 +33,7 @@ class RefusalTest(ResumeTestCase):
         image_path.write_bytes(contents[:-1])
         self.expect_refusal("no complete snapshot.* is truncated")
         image_path.write_bytes(contents)
+        self.expect_refusal("requires --base-address", "--base-address", "0x300000000000")
         self.expect_refusal("only with the command `resume_solver`",
                             command=["resume_solver", "split"])
         run_as_user("cp", "-a", SNAPSHOT_DIRECTORY, SHARED_DIRECTORY / "copy", check=True)

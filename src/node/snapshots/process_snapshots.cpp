@@ -48,10 +48,10 @@ void ProcessSnapshots::handle_configuration(const Configuration& configuration) 
   exporter_.abandon_snapshot();
   resumer_.cancel_preparation();
   // The job may have a snapshot from before this node's first epoch.
-  std::atomic<uint64_t>& generation = components_.node_state.snapshot_generation;
-  if (generation == 0 &&
-      (configuration.epoch != Epoch{1} || !options_.snapshots.resume_directory.empty()))
-    generation = 1;
+  if (!std::exchange(has_configuration_, true) &&
+      (configuration.epoch != Epoch{1} || !options_.snapshots.resume_directory.empty())) {
+    ++components_.node_state.snapshot_generation;
+  }
 }
 
 void ProcessSnapshots::begin_snapshot(uint64_t barrier_count) {

@@ -47,6 +47,7 @@ class ProcessSnapshots {
   const Components components_;
   ImageExporter exporter_;
   ProcessResumer resumer_;
+  bool has_configuration_ = false;
   // The continuations of the fetches of images have weak references to these.
   std::map<Rank, std::shared_ptr<bool>> fetches_;
 };

@@ -55,8 +55,10 @@ void load_kept_directories(const std::string& journal_directory) {
   kept_directories = directories;
 }
 
-bool is_hidden_directory(const std::string& path) {
-  return has_marks() && !find_mark(path).empty();
+bool is_hidden_path(const Call& call) {
+  if (!has_marks()) return false;
+  const LibraryScope scope;
+  return !find_mark(resolve_call_path(call)).empty();
 }
 
 std::optional<long> execute_in_hidden_directory(const Call& call) {
@@ -64,10 +66,10 @@ std::optional<long> execute_in_hidden_directory(const Call& call) {
   const LibraryScope scope;
   const std::string path = resolve_call_path(call);
   for (size_t end = path.find('/', 1); end != std::string::npos; end = path.find('/', end + 1)) {
-    if (is_hidden_directory(path.substr(0, end))) return -ENOENT;
+    if (!find_mark(path.substr(0, end)).empty()) return -ENOENT;
   }
   if (call.number != SYS_mkdir && call.number != SYS_mkdirat)
-    return is_hidden_directory(path) ? std::optional<long>(-ENOENT) : std::nullopt;
+    return !find_mark(path).empty() ? std::optional<long>(-ENOENT) : std::nullopt;
   // The user may have removed the directory, and the new one may reuse its inode.
   const long result = call_kernel(SYS_mkdir, path.c_str(), call.arguments[call.path_index + 1]);
   const std::string mark_path = find_mark(path);

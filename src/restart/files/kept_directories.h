@@ -12,8 +12,8 @@ namespace tidemark {
 // Reads the journal's marks, in a restored process before its threads run.
 void load_kept_directories(const std::string& journal_directory);
 
-// Whether the absolute `path` is such a directory, and no rank has created it yet.
-bool is_hidden_directory(const std::string& path);
+// Whether the call's path is such a directory, and no rank has created it yet.
+bool is_hidden_path(const Call& call);
 // Executes a call whose path is at or below such a directory. Returns nothing for another call.
 std::optional<long> execute_in_hidden_directory(const Call& call);
 

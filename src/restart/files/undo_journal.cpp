@@ -59,9 +59,14 @@ class UndoJournal {
   void record_arrival() {
     const JournalLock lock(mutex_);
     writer_.write_intents(/*is_durable=*/false);
+    if (!log_state.is_detached) {
+      // A replaying rank lags behind its node, whose count may lag behind its generation.
+      const uint64_t generation = *options_.generation;
+      update_recorder(generation, *options_.barrier_count + 1);
+    }
     ++arrival_count_;
   }
-  void write_used_paths();
+  void write_used_paths(bool is_snapshot);
   uint64_t get_arrival_count() const { return arrival_count_; }
 
   uint64_t begin_call(const Call& call);
@@ -75,6 +80,8 @@ class UndoJournal {
  private:
   bool is_barrier_released() const { return *options_.barrier_count >= arrival_count_; }
   bool await_release();
+  // The snapshot of `generation` has begun at `barrier_count` or earlier.
+  void update_recorder(uint64_t generation, uint64_t barrier_count);
   void write_mark(uint64_t barrier_count, const char* extension, const FixedMessage& reason) const;
   // It has no effect unless the journal is on the own disk of one of several hosts.
   void replicate_mark(const char* extension, const FixedMessage& reason) const;
@@ -101,10 +108,15 @@ class UndoJournal {
 // Never destroyed: exit handlers make system calls too.
 constinit UndoJournal* undo_journal = nullptr;
 
-void UndoJournal::write_used_paths() {
+void UndoJournal::write_used_paths(bool is_snapshot) {
   const JournalLock lock(mutex_);
   if (log_state.is_detached) return;
-  const std::string entries = take_used_paths(/*includes_all=*/!has_written_paths_);
+  std::string entries = take_used_paths(/*includes_all=*/!has_written_paths_);
+  // The user may have emptied the snapshot directory.
+  if (has_written_paths_ && (is_snapshot || !entries.empty()) && !writer_.has_used_paths()) {
+    has_written_paths_ = false;
+    entries = take_used_paths(/*includes_all=*/true);
+  }
   if (has_written_paths_ && entries.empty()) return;
   // A first process may find the file of an earlier job, and a restored one that of a later state.
   const bool replaces_file = !has_written_paths_ && !log_state.is_restored;
@@ -122,6 +134,12 @@ bool UndoJournal::await_release() {
     call_kernel(SYS_nanosleep, &kReleasePollInterval, nullptr);
   }
   return true;
+}
+
+void UndoJournal::update_recorder(uint64_t generation, uint64_t barrier_count) {
+  if (std::exchange(recorder_generation_, generation) == generation) return;
+  writer_.close_intents();
+  recorder_.emplace(writer_, barrier_count);
 }
 
 uint64_t UndoJournal::begin_call(const Call& call) {
@@ -142,10 +160,7 @@ uint64_t UndoJournal::begin_call(const Call& call) {
     mark_incomplete(FixedMessage("the program called {} before its first snapshot", call.name));
     return 0;
   }
-  if (std::exchange(recorder_generation_, generation) != generation) {
-    writer_.close_intents();
-    recorder_.emplace(writer_);
-  }
+  update_recorder(generation, arrival_count_);
   const UndoPosition position{arrival_count_ - (is_in_barrier ? 1 : 0), is_in_barrier};
   if (const auto failure = recorder_->record_call(position, call)) mark_incomplete(*failure);
   if (const auto record = recorder_->take_first_record()) {
@@ -208,12 +223,13 @@ void configure_undo_journal(const UndoJournalOptions& options) {
 }
 
 void record_barrier_arrival() {
-  write_used_paths();
-  if (undo_journal != nullptr) undo_journal->record_arrival();
+  if (undo_journal == nullptr) return;
+  undo_journal->write_used_paths(/*is_snapshot=*/false);
+  undo_journal->record_arrival();
 }
 
 void write_used_paths() {
-  if (undo_journal != nullptr) undo_journal->write_used_paths();
+  if (undo_journal != nullptr) undo_journal->write_used_paths(/*is_snapshot=*/true);
 }
 
 uint64_t begin_undoable_call(const Call& call) {

@@ -78,6 +78,13 @@ struct statx read_status(const std::string& path, int flags = AT_SYMLINK_NOFOLLO
   return status;
 }
 
+bool is_empty_directory(const std::string& path) {
+  bool is_empty = true;
+  return for_each_entry(path.c_str(),
+                        [&](std::string_view name) { is_empty &= name == "." || name == ".."; }) &&
+         is_empty;
+}
+
 // Omits those that cannot be read.
 std::map<std::string, std::string> read_extended_attributes(const std::string& path) {
   std::map<std::string, std::string> attributes;
@@ -108,7 +115,8 @@ long open_link_source(const Call& call) {
 
 }  // namespace
 
-UndoRecorder::UndoRecorder(UndoWriter& writer) : writer_(writer) {
+UndoRecorder::UndoRecorder(UndoWriter& writer, uint64_t first_barrier_count)
+    : writer_(writer), first_barrier_count_(first_barrier_count) {
   for_each_line(kBootIdPath, [this](std::string_view line) { boot_id_ = line; });
 }
 
@@ -144,10 +152,14 @@ void UndoRecorder::finish_call(const Call& call, long result, bool is_synced) {
   if (result < 0) return cancel_records();
   if (!is_creating_file_ && (call.get_open_flags() & O_TRUNC) == 0) return;
   const auto descriptor = static_cast<int>(result);
-  if (const auto intent = describe_empty_file(descriptor))
-    writer_.add_intent(*intent, position_.barrier_count);
+  const std::optional<UndoIntent> intent = describe_empty_file(descriptor);
+  if (!intent) return;
+  writer_.add_intent(*intent, position_.barrier_count);
+  if (!is_creating_file_) return;
   const struct stat status = get_descriptor_status(descriptor).status;
-  if (is_creating_file_) files_[{status.st_dev, status.st_ino}] = {.is_new = true};
+  files_[{status.st_dev, status.st_ino}] = {.is_new = true};
+  if (intent->identity.inode != 0)
+    writer_.add_created_mark(intent->identity, position_.barrier_count);
 }
 
 void UndoRecorder::cancel_records() {
@@ -208,7 +220,7 @@ void UndoRecorder::record_open(const Call& call) {
 // The new entry is no new regular file, so an earlier record of its name is not enough.
 void UndoRecorder::record_creation(const Call& call) {
   UndoRecord record{.action = UndoAction::remove_path, .path = resolve_call_path(call)};
-  if (find_status(record.path) && !is_hidden_directory(record.path)) return;
+  if (find_status(record.path) && !is_hidden_path(call)) return;
   if (call.number == SYS_mkdir || call.number == SYS_mkdirat) {
     record.mode = S_IFDIR;
   } else if (call.number == SYS_symlink || call.number == SYS_symlinkat) {
@@ -248,7 +260,7 @@ void UndoRecorder::record_removal(const Call& call) {
     return save_entry(path);
   save_entry(target);
   if (is_exempt_path(path)) return is_exempt_path(target) ? void() : record_import(path, target);
-  if (is_new_file(*status)) return;
+  if (is_new_file(path, *status)) return;
   append_record({UndoAction::reverse_rename, path, target});
   if (const auto parent = find_status(get_parent(path)))
     entries_.erase({{parent->st_dev, parent->st_ino}, path.substr(path.rfind('/'))});
@@ -261,7 +273,8 @@ void UndoRecorder::record_attribute(const Call& call) {
                            : is_link_itself         ? resolve_call_path(call)
                                                     : follow_call_path(call);
   const std::optional<struct stat> status = find_status(path);
-  if (!status || S_ISCHR(status->st_mode) || is_new_file(*status) || is_exempt_path(path)) return;
+  if (!status || S_ISCHR(status->st_mode) || is_new_file(path, *status) || is_exempt_path(path))
+    return;
   if (number == SYS_chmod || number == SYS_fchmod || number == SYS_fchmodat ||
       number == kChangeModeAt2) {
     return append_record({UndoAction::restore_mode, path});
@@ -359,11 +372,19 @@ void UndoRecorder::save_entry(const std::string& path) {
   if (!parent || is_exempt_path(path)) return;
   const std::optional<struct stat> status = find_status(path);
   if (status && S_ISDIR(status->st_mode))
-    return append_record({UndoAction::restore_directory, path});
+    return append_record({.action = UndoAction::restore_directory,
+                          .path = path,
+                          .is_empty = is_empty_directory(path)});
   const auto [entry, is_first] =
       entries_.insert({{parent->st_dev, parent->st_ino}, path.substr(path.rfind('/'))});
   if (is_first) call_entry_ = *entry;
-  if (status && !is_new_file(*status)) return save_removed_file(path, *status);
+  const bool is_saved = status && !is_new_file(path, *status);
+  // A file of another program may reuse the inode.
+  if (status && S_ISREG(status->st_mode) && status->st_nlink == 1) {
+    files_.erase({status->st_dev, status->st_ino});
+    writer_.remove_created_mark(get_inode_identity(read_status(path)));
+  }
+  if (is_saved) return save_removed_file(path, *status);
   if (is_first) append_record({UndoAction::remove_path, path});
 }
 
@@ -381,9 +402,11 @@ void UndoRecorder::save_removed_file(const std::string& path, const struct stat&
   append_record({UndoAction::restore_file, path});
 }
 
-bool UndoRecorder::is_new_file(const struct stat& status) const {
+bool UndoRecorder::is_new_file(const std::string& path, const struct stat& status) const {
+  if (!S_ISREG(status.st_mode)) return false;
   const auto file = files_.find({status.st_dev, status.st_ino});
-  return S_ISREG(status.st_mode) && file != files_.end() && file->second.is_new;
+  if (file != files_.end() && file->second.is_new) return true;
+  return writer_.find_created_mark(get_inode_identity(read_status(path))) >= first_barrier_count_;
 }
 
 void UndoRecorder::append_record(UndoRecord record) {

@@ -15,7 +15,8 @@ namespace tidemark {
 // For one thread at a time, inside a LibraryScope. It is valid until the next snapshot begins.
 class UndoRecorder {
  public:
-  explicit UndoRecorder(UndoWriter& writer);
+  // No snapshot has begun at a later barrier than `first_barrier_count`.
+  UndoRecorder(UndoWriter& writer, uint64_t first_barrier_count);
 
   // Precedes a live output. Returns why it has no complete records, if that is so.
   std::optional<FixedMessage> record_call(UndoPosition position, const Call& call);
@@ -60,12 +61,14 @@ class UndoRecorder {
   // Precedes the creation, removal or replacement of `path`.
   void save_entry(const std::string& path);
   void save_removed_file(const std::string& path, const struct stat& status);
-  bool is_new_file(const struct stat& status) const;
+  // Whether a rank has created the regular file at `path` since the last snapshot.
+  bool is_new_file(const std::string& path, const struct stat& status) const;
   // It describes the file at `record.path`, unless the action creates that.
   void append_record(UndoRecord record);
   void check_result(long result, const std::string& path);
 
   UndoWriter& writer_;
+  const uint64_t first_barrier_count_;
   std::string boot_id_;
   bool has_record_ = false;
   bool has_shared_record_ = false;

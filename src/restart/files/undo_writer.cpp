@@ -11,6 +11,7 @@
 
 #include "common/file_systems.h"
 #include "restart/descriptors/file_repair.h"
+#include "restart/system/proc_files.h"
 #include "restart/system/raw_system_call.h"
 
 namespace tidemark {
@@ -139,8 +140,39 @@ long UndoWriter::append_record(UndoPosition position, UndoRecord record) {
   return write_head(offsetof(UndoHead, last_record), *last_record_);
 }
 
+std::string UndoWriter::get_created_mark_path(InodeIdentity identity) const {
+  return fmt::format("{}/{}/{}-{}", directory_, kCreatedMarksName, identity.inode,
+                     identity.birth_time_ns);
+}
+
+void UndoWriter::add_created_mark(InodeIdentity identity, uint64_t barrier_count) const {
+  const std::string path = get_created_mark_path(identity);
+  const std::string target = std::to_string(barrier_count);
+  if (call_kernel(SYS_symlink, target.c_str(), path.c_str()) != -ENOENT) return;
+  call_kernel(SYS_mkdir, path.substr(0, path.rfind('/')).c_str(), S_IRWXU);
+  call_kernel(SYS_symlink, target.c_str(), path.c_str());
+}
+
+std::optional<uint64_t> UndoWriter::find_created_mark(InodeIdentity identity) const {
+  const std::string path = get_created_mark_path(identity);
+  revalidate_inode(AT_FDCWD, path.substr(0, path.rfind('/')).c_str());
+  std::array<char, 24> target{};
+  const long size = call_kernel(SYS_readlink, path.c_str(), target.data(), target.size());
+  if (size <= 0) return std::nullopt;
+  return parse_integer<uint64_t>({target.data(), static_cast<size_t>(size)});
+}
+
+void UndoWriter::remove_created_mark(InodeIdentity identity) const {
+  call_kernel(SYS_unlink, get_created_mark_path(identity).c_str());
+}
+
+bool UndoWriter::has_used_paths() const {
+  revalidate_inode(AT_FDCWD, directory_.c_str());
+  return call_kernel(SYS_access, used_paths_path_.c_str(), F_OK) == 0;
+}
+
 long UndoWriter::append_used_paths(const std::string& entries, bool replaces_file) const {
-  const std::string path = fmt::format("{}/{}{}", directory_, kUsedPathsPrefix, rank_);
+  const std::string& path = used_paths_path_;
   // The first null byte ends an entry that a crash has truncated.
   std::string text = '\0' + entries;
   const iovec segment{text.data(), text.size()};

@@ -23,6 +23,7 @@ class UndoWriter {
   UndoWriter(std::string directory, uint32_t rank)
       : directory_(std::move(directory)),
         heads_path_(directory_ + "/" + kUndoHeadsName),
+        used_paths_path_(fmt::format("{}/{}{}", directory_, kUsedPathsPrefix, rank)),
         rank_(rank) {}
 
   // One thread at a time calls the functions up to append_used_paths().
@@ -33,6 +34,11 @@ class UndoWriter {
   long write_intents(bool is_durable);
   // Follows the beginning of a snapshot, whose rollback reads only the later files of intents.
   void close_intents();
+  // These three concern the mark of a created file, which need not be durable.
+  void add_created_mark(InodeIdentity identity, uint64_t barrier_count) const;
+  std::optional<uint64_t> find_created_mark(InodeIdentity identity) const;
+  void remove_created_mark(InodeIdentity identity) const;
+  bool has_used_paths() const;
   // After an error, the rank has no file of used paths, so that no snapshot trusts an incomplete
   // one.
   long append_used_paths(const std::string& entries, bool replaces_file) const;
@@ -46,6 +52,7 @@ class UndoWriter {
 
  private:
   std::string get_record_path(uint64_t number) const;
+  std::string get_created_mark_path(InodeIdentity identity) const;
   // Returns a number from `number` on that was free, and whose predecessors are taken.
   uint64_t find_free_number(uint64_t number) const;
   long sync_journal() const;
@@ -62,6 +69,7 @@ class UndoWriter {
   const std::string directory_;
   const std::string parent_path_ = directory_.substr(0, directory_.rfind('/'));
   const std::string heads_path_;
+  const std::string used_paths_path_;
   const uint32_t rank_;
   // It is read from the head, because a predecessor of this process may have written it.
   std::optional<UndoRecordId> last_record_;

@@ -111,6 +111,16 @@ def rotate_by_link(step):
     os.utime("restart", (step, step))
 
 
+def pass_tile(step):
+    """Rank 1 creates a file in each odd step, which rank 0 removes in the next one."""
+    rank = int(os.environ["TIDEMARK_RANK"])
+    if rank == 1 and step % 2 == 1:
+        append_text("tile", f"tile of step {step}\n")
+    if rank == 0 and step % 2 == 0:
+        append_text("output", Path("tile").read_text().upper())
+        os.unlink("tile")
+
+
 def use_local_file(step):
     """Every rank does this."""
     append_text(f"/srv/local/output-{os.environ['TIDEMARK_RANK']}", f"step {step}\n")
@@ -132,7 +142,7 @@ def main():
     with tidemark.Worker() as worker:
         use_files = globals()[sys.argv[1]]
         for step in range(1, STEP_COUNT + 1):
-            if worker.rank == 0 or use_files in (use_local_file, hold_file_lock):
+            if worker.rank == 0 or use_files in (pass_tile, use_local_file, hold_file_lock):
                 use_files(step)
             hold_step(step, worker.rank)
 
