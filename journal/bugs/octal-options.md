@@ -7,3 +7,5 @@
 **Fix.** The drain uses that parser. The other programs call `require_decimal_integers`, which covers every integer option that they have.
 
 **Tests.** `drain_reads_node_index_as_octal`, and the cases `0x2` and `010` among the flood application's invalid options. **Cost.** Hexadecimal values are refused.
+
+**A regression.** The first version also refused sizes with a unit, such as `4MiB`, which the benchmarks' tests showed.

@@ -10,8 +10,9 @@ namespace tidemark {
 // added.
 inline void require_decimal_integers(CLI::App& app) {
   const auto remove_leading_zeros = [](std::string& text) -> std::string {
+    // A size may have a unit.
     std::smatch match;
-    if (!std::regex_match(text, match, std::regex(R"(\s*([-+]?)0*([0-9]+)\s*)")))
+    if (!std::regex_match(text, match, std::regex(R"(\s*([-+]?)0*([0-9][^xX]*))")))
       return "'" + text + "' is not a decimal integer";
     text = match.str(1) + match.str(2);
     return {};
