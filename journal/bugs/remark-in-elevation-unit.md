@@ -8,3 +8,7 @@
 `_CoordinateZisPositive` is applied, and a name with "below" or "down positive" needs the option.
 
 **Test.** `unit_remark_inverts_elevations`. **Cost.** Such files need an option.
+
+**Wrong guesses.** The first fix listed the words of negation, and the tester of that fix, a model, got past it with "-ve" and "<0" (`abbreviated_remark_inverts_elevations`). A remark that mentions a
+direction must now have one of a few forms. That fix also took a year in parentheses for a factor, in the parser that optional attributes use, so feet became metres (`year_in_unit_makes_feet_metres`).
+The factor is now checked only where an unknown unit is an error.

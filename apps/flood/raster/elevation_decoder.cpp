@@ -69,7 +69,10 @@ std::string read_arcinfo_unit(const std::string& path) {
 
 double parse_unit(const std::string& path, const std::string& unit) {
   const std::optional<double> metres = parse_length_unit(unit);
-  require(metres.has_value(),
+  // A remark such as "(x100)" changes the unit.
+  require(metres.has_value() &&
+              !contains_pattern(unit,
+                                R"((\bx|\*) *[\d.]|\d *(x\b|\*)|\((0?\.|1/|1e|10+\b)|scale|times)"),
           "the elevation unit '{:.40}' of '{}' is not a known length; pass --elevation-units "
           "with m, cm, ft, us-ft or fathoms",
           unit, path);
@@ -173,21 +176,31 @@ std::vector<Declaration> list_direction_declarations(const std::string& path, GD
                   CSLFetchNameValueDef(metadata, "NC_GLOBAL#geospatial_vertical_positive", ""));
   }
   add_direction("_CoordinateZisPositive", get_attribute(band, "_CoordinateZisPositive"));
-  const auto add_description = [&](const std::string& description, const std::string& text,
-                                   const char* up_pattern, const char* down_pattern) {
-    const bool is_up = contains_pattern(text, up_pattern);
-    const bool is_down = contains_pattern(text, down_pattern);
-    if (!is_up && !is_down) return;
-    require(is_up != is_down && !contains_pattern(text, R"(negative|minus|(^|\W)- *(up|down))"),
+  const auto add_description = [&](const std::string& description, bool is_up, bool is_down) {
+    require(is_up != is_down,
             "'{}' declares {}, whose direction is ambiguous; pass --positive up or --positive down",
             path, description);
     declarations.push_back({description, is_up ? 1.0 : -1.0});
   };
-  const std::string unit = band.GetUnitType();
-  add_description("elevations in '" + unit + "'", unit, "\\bup|above", "down|below|depth");
-  const std::string standard_name = get_attribute(band, "standard_name");
-  add_description("standard_name=\"" + standard_name + "\"", standard_name, "height|altitude",
-                  "depth");
+  // A remark that mentions a direction must have one of these forms.
+  if (const std::string unit = band.GetUnitType();
+      contains_pattern(unit, "\\bup|above|down|below|depth")) {
+    const auto has_remark = [&](const std::string& word, const std::string& preposition) {
+      return contains_pattern(
+                 unit, (R"(^[\w .-]*?[ _]\(?((\+|positive[ _:]+)?)" + word + "([ _]positive)?|" +
+                        preposition +
+                        R"([ _](?!.*(\bup|above|down|below|depth|neg|minus|-ve|<)).*)\)? *$)")
+                           .c_str()) &&
+             !contains_pattern(unit, R"((neg|minus|-ve|<|\(-).*(up|above|down|below|depth))");
+    };
+    add_description("elevations in '" + unit + "'", has_remark("up(wards?)?", "(height )?above"),
+                    has_remark("(down(wards?)?|depth)", "(depth )?below"));
+  }
+  if (const std::string name = get_attribute(band, "standard_name");
+      contains_pattern(name, "depth|height|altitude")) {
+    add_description("standard_name=\"" + name + "\"", contains_pattern(name, "height|altitude"),
+                    contains_pattern(name, "depth"));
+  }
   OGRAxisOrientation orientation = OAO_Other;
   if (reference.GetAxesCount() == 3) reference.GetAxis(nullptr, 2, &orientation);
   if (orientation == OAO_Up) declarations.push_back({"a vertical axis that points up", 1});

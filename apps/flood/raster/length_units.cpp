@@ -5,10 +5,6 @@
 namespace tidemark::flood {
 
 std::optional<double> parse_length_unit(const std::string& unit) {
-  // A remark such as "(x100)" changes the unit.
-  static const std::regex factor(R"((\bx|[*/(]) *[\d.]|\d *(x\b|\*)|scale|times)",
-                                 std::regex::icase);
-  if (std::regex_search(unit, factor)) return std::nullopt;
   const std::string datum = R"(([ _]((above|relative)[ _].*|\(.*\)|a?msl))?)";
   for (const auto& [names, metres] : {std::pair{"(m|met(er|re)s?)", 1.0},
                                       {"(mm|millimet(er|re)s?)", 0.001},
@@ -41,11 +37,11 @@ bool has_unit_other_than_metres(const std::string& name) {
     if (!follows_number && !std::regex_match(unit, other_word) &&
         parse_length_unit(unit).value_or(1) != 1)
       return true;
-    // The year of a datum is no resolution.
-    follows_number = unit.find_first_not_of("0123456789") == std::string::npos &&
-                     unit == word->str() &&
-                     !std::regex_search(text.substr(0, word->position()),
-                                        std::regex(R"(vd\W*_*$)", std::regex::icase));
+    // A year, also the short one of a datum, is no resolution.
+    follows_number =
+        std::regex_match(word->str(), std::regex(R"(\d{1,3})")) &&
+        !std::regex_search(text.substr(0, word->position()),
+                           std::regex(R"((vd|egm|nad|wgs)[\W_]*$)", std::regex::icase));
   }
   return false;
 }
