@@ -20,3 +20,5 @@ The marks and scratch directories of resumed jobs have their own entries. The ot
 **Tests.** `standalone_program_kills_its_caller`, `CommandMark.*` in `tests/node`, and `restored_rank_signals_stranger`.
 
 **Cost.** None.
+
+**A regression.** Only children were exempt at first, so a signal to a grandchild was dropped, and `pclose` hung. The tester of these fixes, a model, found that (`signal_to_grandchild_is_dropped`). Every marked descendant now is.

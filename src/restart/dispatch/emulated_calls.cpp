@@ -15,6 +15,7 @@
 #include "restart/log/hints.h"
 #include "restart/log/strict_mode.h"
 #include "restart/openmp/parallel_regions.h"
+#include "restart/process/descendants.h"
 #include "restart/process/process_attributes.h"
 #include "restart/process/translated_calls.h"
 #include "restart/signals/deferred_signals.h"
@@ -300,7 +301,8 @@ bool has_child(int target) {
 // process. Returns whether the signal may be sent.
 bool check_signal_target(int target, int signal) {
   if (!log_state.is_restored || signal == 0 || target == 0 || target == -1 || target == INT32_MIN ||
-      std::abs(target) == log_state.process_id || has_child(target)) {
+      std::abs(target) == log_state.process_id || has_child(target) ||
+      is_running_descendant(std::abs(target))) {
     return true;
   }
   log_state.options.report_unverified_result(

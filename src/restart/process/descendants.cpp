@@ -46,8 +46,10 @@ void set_lock_limit(rlim_t value) {
   call_kernel(SYS_prlimit64, 0, RLIMIT_LOCKS, &limit, nullptr);
 }
 
+}  // namespace
+
 bool is_running_descendant(int process_id) {
-  if (process_id <= 0 || process_id == get_real_process_id() ||
+  if (mark == 0 || process_id <= 0 || process_id == get_real_process_id() ||
       get_lock_limit(process_id).rlim_cur != mark)
     return false;
   bool is_running = false;
@@ -56,8 +58,6 @@ bool is_running_descendant(int process_id) {
   });
   return is_running;
 }
-
-}  // namespace
 
 void mark_future_descendants() {
   const rlimit limit = get_lock_limit(0);
