@@ -36,7 +36,8 @@ int64_t get_file_size(int descriptor) {
   return status.st_size;
 }
 
-long write_bytes(int descriptor, std::span<const std::byte> bytes, int64_t offset) {
+long write_bytes(int descriptor, std::span<const std::byte> bytes, int64_t offset,
+                 size_t* written_size) {
   while (!bytes.empty()) {
     const long result = call_kernel(offset < 0 ? SYS_write : SYS_pwrite64, descriptor, bytes.data(),
                                     bytes.size(), offset);
@@ -46,6 +47,7 @@ long write_bytes(int descriptor, std::span<const std::byte> bytes, int64_t offse
     }
     if (result == -EAGAIN || result == -EINTR) continue;
     if (result < 0) return result;
+    if (written_size != nullptr) *written_size += result;
     bytes = bytes.subspan(result);
     if (offset >= 0) offset += result;
   }
@@ -96,13 +98,14 @@ long read_bytes(int descriptor, int64_t offset, size_t max_size, ByteVector& byt
   return std::min(result, 0L);
 }
 
-long write_segments(int descriptor, std::span<const iovec> segments, size_t size, int64_t offset) {
+long write_segments(int descriptor, std::span<const iovec> segments, size_t size, int64_t offset,
+                    size_t* written_size) {
   // Under O_APPEND, Linux ignores the offset even of pwrite().
   const long flags = offset < 0 ? 0 : call_kernel(SYS_fcntl, descriptor, F_GETFL);
   if ((flags & O_APPEND) != 0) call_kernel(SYS_fcntl, descriptor, F_SETFL, flags & ~O_APPEND);
   long result = 0;
   for_each_segment(segments, size, [&](const std::byte* data, size_t part_size) {
-    if (result == 0) result = write_bytes(descriptor, {data, part_size}, offset);
+    if (result == 0) result = write_bytes(descriptor, {data, part_size}, offset, written_size);
     if (offset >= 0) offset += static_cast<int64_t>(part_size);
   });
   if ((flags & O_APPEND) != 0) call_kernel(SYS_fcntl, descriptor, F_SETFL, flags);
@@ -122,7 +125,8 @@ bool has_equal_bytes(int descriptor, std::span<const iovec> segments, size_t siz
          present == gather_bytes(segments, size);
 }
 
-long complete_append(int descriptor, std::span<const iovec> segments, size_t size, int64_t offset) {
+long complete_append(int descriptor, std::span<const iovec> segments, size_t size, int64_t offset,
+                     size_t& written_size) {
   if (size == 0) return 0;
   const ByteVector expected = gather_bytes(segments, size);
   ByteVector present;
@@ -140,12 +144,13 @@ long complete_append(int descriptor, std::span<const iovec> segments, size_t siz
   }
   // An append at the end must stay one, because another process may append at the same time.
   if (present.size() < size && std::equal(present.begin(), present.end(), expected.begin())) {
-    return write_bytes(descriptor, std::span(expected).subspan(present.size()), -1);
+    written_size += present.size();
+    return write_bytes(descriptor, std::span(expected).subspan(present.size()), -1, &written_size);
   }
   if (has_only_lost_differences(present, expected)) {
-    return write_segments(descriptor, segments, size, offset);
+    return write_segments(descriptor, segments, size, offset, &written_size);
   }
-  return write_bytes(descriptor, expected, -1);
+  return write_bytes(descriptor, expected, -1, &written_size);
 }
 
 }  // namespace tidemark

@@ -17,8 +17,10 @@ bool is_readable(int descriptor);
 // are then released for a moment.
 long read_bytes(int descriptor, int64_t offset, size_t max_size, std::vector<std::byte>& bytes);
 
-// Ignores O_APPEND. A negative `offset` writes at the descriptor's offset, as for a pipe.
-long write_segments(int descriptor, std::span<const iovec> segments, size_t size, int64_t offset);
+// Ignores O_APPEND. A negative `offset` writes at the descriptor's offset, as for a pipe. Returns
+// 0 or a negated error number. The bytes that precede an error are added to `written_size`.
+long write_segments(int descriptor, std::span<const iovec> segments, size_t size, int64_t offset,
+                    size_t* written_size = nullptr);
 
 // Whether the file has other data at `offset`, apart from holes.
 bool has_other_bytes(int descriptor, std::span<const iovec> segments, size_t size, int64_t offset);
@@ -26,7 +28,8 @@ bool has_equal_bytes(int descriptor, std::span<const iovec> segments, size_t siz
 
 // For a descriptor with O_APPEND whose file had `offset` bytes before the write. Appends what the
 // file lacks after that offset. Processes outside the job may have appended meanwhile. The replay
-// fails if the file has the bytes more than once.
-long complete_append(int descriptor, std::span<const iovec> segments, size_t size, int64_t offset);
+// fails if the file has the bytes more than once. The results are as for write_segments().
+long complete_append(int descriptor, std::span<const iovec> segments, size_t size, int64_t offset,
+                     size_t& written_size);
 
 }  // namespace tidemark

@@ -32,22 +32,30 @@ void check_repetition(const Call& call, long result) {
                            std::strerror(static_cast<int>(-result))));
 }
 
-// Returns 0 or a negated error number.
+// Like write(), it returns an error only if it has written nothing.
 long repeat_write(const Call& call, const CallRecord& record, size_t size) {
   const std::span<const iovec> segments = call.get_segments();
-  if (record.stream >= 0) return write_segments(get_stream_copy(record.stream), segments, size, -1);
-  if (record.offset < 0) return 0;
   const int descriptor = call.get_descriptor();
-  const bool is_rebuilt = get_descriptor_state(descriptor).is_rebuilt;
-  long result = 0;
-  // A write whose result is in the log was synced.
-  if (is_rebuilt || record.kind == CallRecordKind::intent) {
+  const bool is_file = record.stream < 0 && record.offset >= 0;
+  const bool is_rebuilt = is_file && get_descriptor_state(descriptor).is_rebuilt;
+  const bool is_intent = record.kind == CallRecordKind::intent;
+  long error = 0;
+  size_t written_size = 0;
+  if (record.stream >= 0) {
+    error = write_segments(get_stream_copy(record.stream), segments, size, -1, &written_size);
+  } else if (is_rebuilt || (is_file && is_intent)) {
+    // A write whose result is in the log was synced.
     const bool is_append = (call_kernel(SYS_fcntl, descriptor, F_GETFL) & O_APPEND) != 0;
-    result = is_append && !is_rebuilt ? complete_append(descriptor, segments, size, record.offset)
-                                      : write_segments(descriptor, segments, size, record.offset);
+    error = is_append && !is_rebuilt
+                ? complete_append(descriptor, segments, size, record.offset, written_size)
+                : write_segments(descriptor, segments, size, record.offset, &written_size);
   }
-  if (!call.has_offset()) call_kernel(SYS_lseek, descriptor, record.offset + size, SEEK_SET);
-  return result;
+  // The program has already seen the result of a write that is no intent.
+  if (error < 0 && (written_size == 0 || !is_intent)) return error;
+  if (error == 0) written_size = size;
+  if (is_file && !call.has_offset())
+    call_kernel(SYS_lseek, descriptor, record.offset + written_size, SEEK_SET);
+  return static_cast<long>(written_size);
 }
 
 void truncate_rebuilt_file(const Call& call, long size) {
@@ -201,10 +209,8 @@ long reopen_created_file(const Call& call) {
 // The failed process may or may not have executed the call.
 long execute_intent(Call call, const CallRecord& intent) {
   if (call.effect == Effect::write && (intent.stream >= 0 || intent.offset >= 0)) {
-    const size_t size = call.get_buffer_size();
     if (intent.extends_file) check_extension_unchanged(call, intent);
-    const long result = repeat_write(call, intent, size);
-    return result < 0 ? result : static_cast<long>(size);
+    return repeat_write(call, intent, call.get_buffer_size());
   }
   // A new file needs no truncation, and another process may have written to it since.
   if (call.number == SYS_openat && has_path_precondition(call) && !intent.did_path_exist) {
