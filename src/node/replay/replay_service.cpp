@@ -75,12 +75,15 @@ void ReplayService::handle_lost_protection(Rank rank, const std::string& reason)
   // A sanitizer build of Tidemark protects no rank, so only `tidemark status` gives the reason.
   return;
 #endif
+  // `tidemark doctor` shows only errors.
+  const bool is_trial_job = context_.options.command.front() == get_trial_program();
   // Sizes and descriptor numbers vary between the repetitions of one reason.
   std::string kind = reason;
   std::erase_if(kind, [](unsigned char character) { return std::isdigit(character) != 0; });
   std::set<std::string>& kinds = logged_reasons_[rank];
   if (kinds.size() < kMaxLoggedReasonCount && kinds.insert(kind).second) {
-    spdlog::warn("rank {} is not protected: {}", to_index(rank), reason);
+    spdlog::log(is_trial_job ? spdlog::level::err : spdlog::level::warn,
+                "rank {} is not protected: {}", to_index(rank), reason);
   }
 }
 

@@ -1,14 +1,13 @@
 #!/bin/bash
-# TMPDIR is on a file system without O_TMPFILE, as on NFS. `tidemark doctor` checks three hosts. If it has no objection, a
-# job on them must survive one crash. `run.sh control` leaves TMPDIR on the local disk.
+# The default checkpoint directory is read-only. `tidemark doctor` checks three hosts. If it has no objection, a
+# job on them must survive one crash. `run.sh control` leaves it writable.
 source "$(dirname "$0")/../support/common.sh"
-require_commands bindfs
 build_program "$support_directory/counter_steps.c"
 printf '#!/bin/sh\nshift 5\nexec sh -c "$1"\n' >local_ssh && chmod +x local_ssh
 health_deadline_seconds=40
 if [ "$mode" != control ]; then
-  mkdir server scratch && bindfs server scratch || finish_test 2 "NOT REACHED: no FUSE mount"
-  export TMPDIR=$PWD/scratch
+  mount -t tmpfs -o ro tmpfs /var/tmp || finish_test 2 "NOT REACHED: no read-only mount"
+  unset TMPDIR
 fi
 options=(--hosts 127.0.0.1,127.0.0.2,127.0.0.3 --ssh-command "$PWD/local_ssh" --membership-directory membership)
 
