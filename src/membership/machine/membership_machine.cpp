@@ -18,6 +18,8 @@ constexpr Duration kIdleTickInterval = 80ms;
 constexpr Duration kMaxObservedTick = 100ms;
 constexpr Duration kOrdinaryStartTime = 10s;
 constexpr Duration kUrgentPollInterval = 250ms;
+constexpr const char* kLaterJobReason =
+    "the job has ended, and the membership store holds a later one";
 // The first record may be outdated. The replies to the first probes then cause another read.
 constexpr Duration kFirstRecordSettlingTime = 300ms;
 constexpr Duration kIdlePollInterval = 1s;
@@ -300,12 +302,14 @@ void MembershipMachine::process_record(const std::shared_ptr<const JobRecord>& r
   if (record->version <= std::max(view_.get_version(), formation_.get_lost_version())) return;
   if (view_.record && record->job_id != view_.record->job_id) {
     if (view_.is_member || admission_.has_contact()) {
-      return finish_locally({1, "the job has ended, and the membership store holds a later one"});
+      return finish_locally({1, kLaterJobReason});
     }
     discard_lost_record();
   }
   const Configuration& configuration = record->configuration;
   if (configuration.state == JobState::ended) return process_ended_record(record);
+  if (view_.options.previous_job_id != 0 && record->job_id != view_.options.previous_job_id)
+    return finish_locally({1, kLaterJobReason});
   const JobShape shape = get_job_shape(view_.options.layout);
   if (record->shape != shape) {
     return finish_locally(

@@ -42,6 +42,9 @@ struct MembershipOptions {
   bool is_resuming = false;
   // MembershipService sets this to MembershipStore::get_identity().
   uint64_t store_identity = 0;
+  // The job in which an earlier incarnation of this process was a member, or 0. The process has
+  // state of that job, and so joins no other.
+  uint64_t previous_job_id = 0;
 };
 
 }  // namespace tidemark

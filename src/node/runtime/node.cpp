@@ -29,6 +29,7 @@ NodeResult run_incarnations(const NodeOptions& options, const FileDescriptor& li
   DrainService drains(options, *store);
   NetworkFault network_fault = NetworkFault::none;
   std::string move_refusal;
+  uint64_t job_id = 0;
   std::optional<UnverifiedResult> mark;
   // An eviction stops the runtime's event loop, which may not have dispatched a signal yet.
   asio::io_context signal_context;
@@ -37,7 +38,7 @@ NodeResult run_incarnations(const NodeOptions& options, const FileDescriptor& li
                               [&](int signal_number) { stop_signal = signal_number; });
   for (unsigned eviction_count = 0;; ++eviction_count) {
     NodeRuntime runtime(options, listener, store, eviction_count, network_fault, output, metrics,
-                        profiler, resume_point, move_refusal, drains);
+                        profiler, resume_point, move_refusal, drains, job_id);
     if (eviction_count == 0 && options.on_initialized) options.on_initialized();
     if (mark) runtime.mark_result(*mark);
     signal_context.poll();
@@ -57,6 +58,7 @@ NodeResult run_incarnations(const NodeOptions& options, const FileDescriptor& li
     }
     drains.record_eviction();
     network_fault = runtime.get_network_fault();
+    job_id = runtime.get_job_id().value_or(job_id);
   }
 }
 

@@ -88,10 +88,11 @@ NodeRuntime::NodeRuntime(const NodeOptions& options, const FileDescriptor& liste
                          const std::shared_ptr<MembershipStore>& store, unsigned eviction_count,
                          NetworkFault network_fault, OutputForwarder& output, NodeMetrics& metrics,
                          Profiler& profiler, ResumePoint& resume_point, std::string& move_refusal,
-                         DrainService& drains)
+                         DrainService& drains, uint64_t previous_job_id)
     : options_(options),
       output_(output),
       move_refusal_(move_refusal),
+      eviction_count_(eviction_count),
       drains_(drains),
       metrics_(metrics),
       profiler_(profiler),
@@ -116,7 +117,8 @@ NodeRuntime::NodeRuntime(const NodeOptions& options, const FileDescriptor& liste
                                   options.start_timeout, eviction_count, network_fault,
                                   /*is_restarted=*/false, options.has_launch_failed,
                                   /*has_finished_job=*/false,
-                                  /*is_resuming=*/options.can_replace_lost_job},
+                                  /*is_resuming=*/options.can_replace_lost_job,
+                                  /*store_identity=*/0, previous_job_id},
                    .hung_exit_timeout = options.unavailable_timeout,
                    .set_lease_deadline = std::bind_front(&JournalOwnership::set_membership_deadline,
                                                          journal_ownership_)},
@@ -227,16 +229,19 @@ WorkerSupervisor::Handlers NodeRuntime::build_worker_handlers() {
           std::bind_front(&NodeProtocol::handle_replayed_pages, &protocol_)};
 }
 
-// A trial restore cannot run the job's wrapper, which may have effects. The job survives the end of
-// this incarnation like any failure, and the rank's backup continues it.
+// A trial restore cannot run the job's wrapper, which may have effects. The job evicts this node
+// once its shards have all of their copies, and the rank's backup continues it. A rank that arrives
+// after a failure is passed on too, but not for ever, because it may fail on every node.
 bool NodeRuntime::undo_move(Rank rank, const std::string& reason) {
-  const ShardPlacement& placement = configuration_->get_placement(to_shard(rank));
-  if (!placement.has_moved || options_.layout.replica_count < 2 || configuration_->is_degraded)
-    return false;
+  const bool has_moved = configuration_->get_placement(to_shard(rank)).has_moved;
+  constexpr unsigned kMaxEvictionCount = 3;
+  const bool can_pass_on = !move_refusal_.empty() && eviction_count_ < kMaxEvictionCount;
+  if ((!has_moved && !can_pass_on) || options_.layout.replica_count < 2) return false;
   move_refusal_ = fmt::format("rank {} failed to start on node {} ({})", to_index(rank),
                               to_index(self_.node), reason);
   spdlog::warn("{}; that node leaves, and joins again without ranks", move_refusal_);
-  io_context_.stop();
+  if (!failed_start_time_) failed_start_time_ = Clock::now();
+  membership_.report_failed_start();
   return true;
 }
 
@@ -408,6 +413,8 @@ void NodeRuntime::schedule_tick() {
     workers_.update_fence();
     if (const auto reason = journal_ownership_->check_leases()) end_job(1, *reason);
     watch_outage(Clock::now());
+    if (failed_start_time_ && Clock::now() > *failed_start_time_ + options_.unavailable_timeout)
+      end_job(1, move_refusal_ + ", and the job could not spare that node (--unavailable-timeout)");
     report_path_uses();
     if (const std::optional<Rank> rank = workers_.find_uninitialized_worker()) {
       end_job(1, fmt::format("rank {} has not called tdm_init_worker within {} s (--start-timeout)",

@@ -29,7 +29,7 @@ class NodeRuntime final : private NodeHost {
               const std::shared_ptr<MembershipStore>& store, unsigned eviction_count,
               NetworkFault network_fault, OutputForwarder& output, NodeMetrics& metrics,
               Profiler& profiler, ResumePoint& resume_point, std::string& move_refusal,
-              DrainService& drains);
+              DrainService& drains, uint64_t previous_job_id);
 
   // Returns the job's result, or nothing after an eviction.
   std::optional<NodeResult> run_event_loop();
@@ -39,6 +39,9 @@ class NodeRuntime final : private NodeHost {
   }
   // Returns the argument for the next incarnation after an eviction.
   NetworkFault get_network_fault() const { return network_fault_; }
+  std::optional<uint64_t> get_job_id() const {
+    return configuration_ ? std::optional(configuration_->job_id) : std::nullopt;
+  }
 
   const std::set<Rank>& get_unfenced_ranks() const { return workers_.get_unfenced_ranks(); }
   void mark_result(const UnverifiedResult& result) {
@@ -86,8 +89,8 @@ class NodeRuntime final : private NodeHost {
   // Starts the rank in main.
   void start_command(Rank rank, bool is_restart, WorkerStart start);
   void handle_request(Rank rank, WorkerRequest request);
-  // Ends the accounts of a worker whose process has ended.
   bool undo_move(Rank rank, const std::string& reason);
+  // Ends the accounts of a worker whose process has ended.
   void remove_worker(Rank rank);
 
   // Follows a handler: runs those of the waiting requests and messages, and then flush_batch().
@@ -107,6 +110,9 @@ class NodeRuntime final : private NodeHost {
   OutputForwarder& output_;
   // Why no rank may move to this node, if that is so. It outlives the incarnation.
   std::string& move_refusal_;
+  // When this incarnation has requested its eviction; see undo_move().
+  std::optional<Clock::time_point> failed_start_time_;
+  const unsigned eviction_count_;
   DrainService& drains_;
   // See JobHost::report_move_obstacle().
   std::string move_obstacle_;
