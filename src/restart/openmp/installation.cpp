@@ -51,13 +51,11 @@ void add_atomic_stubs(const LoadedObject& object, CodeStubs& stubs) {
   add_patched_code(get_address_range(object));
 }
 
-// LLVM's runtime inspects the host in its first calls, which a replay could not repeat.
+// LLVM's runtime inspects the host in its first calls, which a replay could not repeat. A region
+// would also fix the threads' stack size, which the program may still set.
 void initialize_runtime(const RuntimeWrappers& wrappers) {
-  if (!wrappers.find_originals<"__kmpc_global_thread_num", "omp_get_num_procs", "GOMP_parallel">())
-    return;
-  call_original<"omp_get_num_procs">();
-  void (*const do_nothing)(void*) = [](void*) {};
-  call_original<"GOMP_parallel">({reinterpret_cast<long>(do_nothing), 0, /*team size*/ 1});
+  if (wrappers.find_originals<"__kmpc_global_thread_num", "omp_get_num_procs">())
+    call_original<"omp_get_num_procs">();
 }
 
 // Changes no function unless it succeeds.

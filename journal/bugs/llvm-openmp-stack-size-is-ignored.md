@@ -1,0 +1,19 @@
+# tdm_init_worker fixed the stack size of LLVM's OpenMP threads
+
+The tester of OpenMP regions and automatic restart, a model, found it.
+
+**Symptom.** A program that called `kmp_set_stacksize_s` after `tdm_init_worker` ended with `SIGSEGV`.
+
+**Cause.** `initialize_runtime` ran an empty region, after which the runtime ignores that call.
+
+**Fix.** The region is gone. Under `strace`, LLVM 14 and 23 make no system call in their first region once `omp_get_num_procs` has run, so a replay can repeat that stage.
+
+**Still open.** The runtime reads its environment in the earlier stage, so a later `setenv` has no effect (`libomp_late_variable_is_ignored`).
+
+| Option | Why not |
+|---|---|
+| Initialize at the program's first call | That call becomes an event in every such program, and a crash between a following output and the next commit loses the rank |
+| Pass changed variables to `kmp_set_defaults` | A program that sets `OMP_NUM_THREADS` for its subprocesses, after its own first call, would change its own team |
+| `omp_pause_resource_all`, and initialize again | It discards what the program has set through calls |
+
+**Test.** `libomp_stack_size_is_ignored`.
