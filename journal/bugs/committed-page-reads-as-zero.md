@@ -21,3 +21,6 @@ A window installs its markers again after each punch, and they guard only cells 
 
 **Tests.** `ExposedPages` has four reading and three faulting threads under each protection mode. Without the fix, it fails with guard markers within 0.2 s (5 of 5), and so does `AddressSpace.NewViewIsNeverReadable` (5 of 5).
 `PrivateWindow.OpensEvictedChunksWithoutGuardMarkers` covers the window.
+
+**A suspicion without a path.** The node ignores a commit's before-images only while the block's `removal_count` is unchanged (`WorkerView::copy_preserved_pages`), so removing another image first would expose outdated ones.
+The worker holds its mutex from the commit's request until `reset_block` has removed all of them. After a refused commit it never gets there, but `WorkerContext::failure` then stops every fetch, drop, grant and write fault, so nothing changes the record.
