@@ -290,13 +290,6 @@ long wait_with_mask(Call& call) {
   return call.number == SYS_rt_sigsuspend ? SignalWait(nullptr).run_wait(execute) : execute();
 }
 
-// `target` is a process, or a negated process group.
-bool has_child(int target) {
-  siginfo_t info{};
-  return call_kernel(SYS_waitid, target < 0 ? P_PGID : P_PID, std::abs(target), &info,
-                     WEXITED | WNOHANG | WNOWAIT, nullptr) == 0;
-}
-
 // A restored process has lost the relatives of the first one, and `target` may now identify any
 // process. Returns whether the signal may be sent.
 bool check_signal_target(int target, int signal) {
@@ -318,9 +311,10 @@ long send_signal(Call& call) {
   // The library names its process and threads by the kernel's identifiers, but pthread_kill() uses
   // the thread's original one.
   if (is_application_code()) {
+    const auto translate = call.number == SYS_tkill ? translate_thread_id : translate_process_id;
     // A negative target is a process group.
-    call.arguments[0] = target < -1 && target != INT32_MIN ? -translate_thread_id(-target)
-                                                           : translate_thread_id(target);
+    call.arguments[0] =
+        target < -1 && target != INT32_MIN ? -translate(-target) : translate(target);
   }
   if (has_thread) call.arguments[1] = translate_thread_id(static_cast<int>(call.arguments[1]));
   const auto signal = static_cast<int>(call.arguments[has_thread ? 2 : 1]);

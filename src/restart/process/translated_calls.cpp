@@ -2,6 +2,7 @@
 
 #include <sys/resource.h>
 #include <sys/timerfd.h>
+#include <sys/wait.h>
 
 #include <csignal>
 
@@ -19,13 +20,14 @@ namespace {
 constinit utsname first_host{};
 
 // Removes `prefix` and the identifier after it from `path`. Returns their translation.
-FixedMessage take_identifier(std::string_view& path, std::string_view prefix) {
+FixedMessage take_identifier(std::string_view& path, std::string_view prefix,
+                             int (*translate)(int)) {
   if (!path.starts_with(prefix)) return {};
   const std::string_view name =
       path.substr(prefix.size(), path.find('/', prefix.size()) - prefix.size());
   path.remove_prefix(prefix.size() + name.size());
   const int identifier = parse_integer<int>(name);
-  return identifier > 0 ? FixedMessage("{}{}", prefix, translate_thread_id(identifier))
+  return identifier > 0 ? FixedMessage("{}{}", prefix, translate(identifier))
                         : FixedMessage("{}{}", prefix, name);
 }
 
@@ -76,11 +78,23 @@ long create_timer(const SystemCallArguments& arguments) {
 
 }  // namespace
 
+bool has_child(int target) {
+  siginfo_t info{};
+  return call_kernel(SYS_waitid, target < 0 ? P_PGID : P_PID, std::abs(target), &info,
+                     WEXITED | WNOHANG | WNOWAIT, nullptr) == 0;
+}
+
+int translate_process_id(int process_id) {
+  const int thread_id = translate_thread_id(process_id);
+  if (thread_id == process_id || thread_id == log_state.process_id) return thread_id;
+  return process_id == log_state.process_id || has_child(process_id) ? process_id : thread_id;
+}
+
 const char* translate_proc_path(const char* path, PathBuffer& buffer) {
   std::string_view rest = path;
   if (!rest.starts_with("/proc/")) return path;
-  const FixedMessage process = take_identifier(rest, "/proc/");
-  const FixedMessage thread = take_identifier(rest, "/task/");
+  const FixedMessage process = take_identifier(rest, "/proc/", translate_process_id);
+  const FixedMessage thread = take_identifier(rest, "/task/", translate_thread_id);
   const auto [end, size] = fmt::format_to_n(buffer.data(), buffer.size() - 1, "{}{}{}",
                                             process.get_text(), thread.get_text(), rest);
   *end = '\0';

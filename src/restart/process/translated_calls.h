@@ -10,6 +10,11 @@ namespace tidemark {
 
 using PathBuffer = std::array<char, 256>;
 
+// `target` is a process, or a negated process group.
+bool has_child(int target);
+// Like translate_thread_id(), but this process and its children may have got the first identifier
+// of one of its threads.
+int translate_process_id(int process_id);
 // Returns `path`, or for /proc/PID and /proc/PID/task/TID its translation in `buffer`.
 const char* translate_proc_path(const char* path, PathBuffer& buffer);
 // Executes a call of the application that has no CallDescription.
