@@ -19,6 +19,9 @@ namespace {
 constexpr int64_t kNanosecondsPerSecond = 1'000'000'000;
 // A smaller change of a clock's origin is the error of its measurement.
 constexpr int64_t kOriginToleranceNs = 100'000'000;
+// The kernel's clock identifiers for processor times are ~PID << 3, and a type in the low bits.
+constexpr int kClockTypeBitCount = 3;
+constexpr int kClockTypeMask = (1 << kClockTypeBitCount) - 1;
 
 struct VirtualClock {
   clockid_t id = 0;
@@ -83,13 +86,26 @@ void prevent_decrease(VirtualClock& clock) {
   clock.offset_ns = std::max(clock.offset_ns.load(), clock.latest_ns - read_kernel_clock(clock.id));
 }
 
+// The application's reading minus the kernel's. `id` is translated.
+int64_t get_clock_offset_ns(clockid_t id) {
+  constexpr int kThreadSchedulerType = 6;
+  const bool is_thread_clock =
+      id == CLOCK_THREAD_CPUTIME_ID || (id < 0 && (id & kClockTypeMask) == kThreadSchedulerType);
+  if (is_thread_clock && log_state.is_restored) {
+    const int thread_id = id < 0 ? ~(id >> kClockTypeBitCount) : get_real_thread_id();
+    if (thread_id != log_state.process_id) return get_earlier_times(thread_id).total_ns;
+    id = CLOCK_THREAD_CPUTIME_ID;
+  }
+  const VirtualClock* clock = virtual_clocks.find_clock(id);
+  return clock != nullptr ? clock->offset_ns.load() : 0;
+}
+
 long read_live_clock(clockid_t id, timespec* time, bool may_use_vdso) {
   id = translate_clock_id(id);
   const long result = !may_use_vdso || has_redirected_vdso
                           ? call_kernel(SYS_clock_gettime, id, time)
                           : (::clock_gettime(id, time) == 0 ? 0 : -errno);
-  const VirtualClock* clock = virtual_clocks.find_clock(id);
-  if (result == 0 && clock != nullptr) *time = add_nanoseconds(*time, clock->offset_ns);
+  if (result == 0) *time = add_nanoseconds(*time, get_clock_offset_ns(id));
   return result;
 }
 
@@ -263,13 +279,10 @@ void VirtualClocks::restore_state(ReplayMode /*mode*/) {
 }
 
 int translate_clock_id(int clock) {
-  // The kernel's clock identifiers for processor times are ~PID << 3, and a type in the low bits.
-  constexpr int kClockTypeBitCount = 3;
-  constexpr int kTypeMask = (1 << kClockTypeBitCount) - 1;
   constexpr int kDescriptorType = 3;
-  if (clock >= 0 || (clock & kTypeMask) == kDescriptorType) return clock;
+  if (clock >= 0 || (clock & kClockTypeMask) == kDescriptorType) return clock;
   const int identifier = translate_thread_id(~(clock >> kClockTypeBitCount));
-  return ~identifier << kClockTypeBitCount | (clock & kTypeMask);
+  return ~identifier << kClockTypeBitCount | (clock & kClockTypeMask);
 }
 
 ProcessResource& get_clock_resource() { return virtual_clocks; }

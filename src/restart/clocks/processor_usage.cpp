@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "restart/clocks/clocks.h"
+#include "restart/image/process_image.h"
 #include "restart/log/hints.h"
 
 namespace tidemark {
@@ -46,6 +47,11 @@ Times get_times(const rusage& usage) {
           usage.ru_stime.tv_sec * kMicrosecondsPerSecond + usage.ru_stime.tv_usec};
 }
 
+void set_times(rusage& usage, const Times& times) {
+  usage.ru_utime = {times[0] / kMicrosecondsPerSecond, times[0] % kMicrosecondsPerSecond};
+  usage.ru_stime = {times[1] / kMicrosecondsPerSecond, times[1] % kMicrosecondsPerSecond};
+}
+
 Times read_times(const UsageCounter& counter) {
   rusage usage{};
   call_kernel(SYS_getrusage, counter.subject, &usage);
@@ -70,9 +76,7 @@ UsageCounter* ProcessorUsage::find_counter(int subject) {
 // These follow a successful call, which has either executed or returned a logged result.
 void adjust_usage(UsageCounter& counter, rusage& usage, bool is_live) {
   if (!is_live) return prevent_decrease(counter, get_times(usage));
-  const auto [user_time, system_time] = read_times(counter);
-  usage.ru_utime = {user_time / kMicrosecondsPerSecond, user_time % kMicrosecondsPerSecond};
-  usage.ru_stime = {system_time / kMicrosecondsPerSecond, system_time % kMicrosecondsPerSecond};
+  set_times(usage, read_times(counter));
 }
 
 void adjust_ticks(UsageCounter& counter, clock_t& user_ticks, clock_t& system_ticks, bool is_live) {
@@ -97,6 +101,11 @@ void adjust_result(const Call& call, bool is_live) {
   } else if (UsageCounter* counter =
                  processor_usage.find_counter(static_cast<int>(call.arguments[0]))) {
     adjust_usage(*counter, *static_cast<rusage*>(buffer), is_live);
+  } else if (static_cast<int>(call.arguments[0]) == RUSAGE_THREAD) {
+    rusage& usage = *static_cast<rusage*>(buffer);
+    const Times times = get_times(usage);
+    const ProcessorTimes earlier = get_earlier_times(get_real_thread_id());
+    set_times(usage, {times[0] + earlier.user_us, times[1] + earlier.system_us});
   }
 }
 

@@ -114,4 +114,14 @@ size_t count_threads();
 // identifier; otherwise `thread_id`. Async-signal-safe, for any thread.
 int translate_thread_id(int thread_id);
 
+struct ProcessorTimes {
+  int64_t total_ns = 0;
+  // As from getrusage().
+  int64_t user_us = 0;
+  int64_t system_us = 0;
+};
+// Returns the processor times that a restored thread has had in earlier processes, or zeros for any
+// other thread. `thread_id` is the kernel's identifier. Async-signal-safe, for any thread.
+ProcessorTimes get_earlier_times(int thread_id);
+
 }  // namespace tidemark

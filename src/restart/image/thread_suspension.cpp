@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <linux/futex.h>
 #include <sched.h>
+#include <sys/resource.h>
 #include <ucontext.h>
 
 #include <algorithm>
@@ -38,11 +39,13 @@ struct SuspendedThread {
   std::array<void*, 5> jump_buffer;
   ThreadState state;
   int original_id;
+  ProcessorTimes times;
 };
 
 struct ThreadTranslation {
   int original_id;
   int current_id;
+  ProcessorTimes earlier_times;
 };
 
 // The first entry is the initial thread.
@@ -98,6 +101,17 @@ void pause_briefly() {
   continue_in_handler(threads.data());
 }
 
+// For the calling thread, whose identifier is `thread_id`.
+ProcessorTimes measure_processor_times(int thread_id) {
+  const auto to_microseconds = [](timeval time) { return time.tv_sec * 1'000'000 + time.tv_usec; };
+  rusage usage{};
+  call_kernel(SYS_getrusage, RUSAGE_THREAD, &usage);
+  const ProcessorTimes earlier = get_earlier_times(thread_id);
+  return {earlier.total_ns + read_kernel_time(CLOCK_THREAD_CPUTIME_ID).count(),
+          earlier.user_us + to_microseconds(usage.ru_utime),
+          earlier.system_us + to_microseconds(usage.ru_stime)};
+}
+
 void recreate_threads() {
   constexpr int kFlags = CLONE_VM | CLONE_FS | CLONE_FILES | CLONE_SIGHAND | CLONE_THREAD |
                          CLONE_SYSVSEM | CLONE_SETTLS;
@@ -112,7 +126,10 @@ void recreate_threads() {
       check_restore_step(thread_id < 0 ? -errno : 0, "creating a thread (see ulimit -u)");
     }
     thread.thread_id = thread_id;
-    translations[translation_count++] = {thread.original_id, thread_id};
+    ThreadTranslation& translation = translations[translation_count++];
+    translation.original_id = thread.original_id;
+    translation.current_id = thread_id;
+    translation.earlier_times = thread.times;
     reserve_thread_id(thread.original_id);
   }
   while (starting_thread_count != 0) pause_briefly();
@@ -225,6 +242,7 @@ bool handle_suspend_signal(const siginfo_t& info, void* context) {
   if (original_thread_id == 0) original_thread_id = thread_id;
   thread->original_id = original_thread_id;
   thread->state.save_state();
+  thread->times = measure_processor_times(thread_id);
   const int saved_errno = errno;
   PendingSignals thread_signals(PendingSignals::Queue::thread);
   PendingSignals process_signals(PendingSignals::Queue::process);
@@ -308,6 +326,13 @@ bool call_with_saved_registers(void (*save)(ImageHeader&), void (*restore)(std::
 int get_original_thread_id(int thread_id) {
   const SuspendedThread* const thread = find_thread(thread_id);
   return thread == nullptr ? thread_id : thread->original_id;
+}
+
+ProcessorTimes get_earlier_times(int thread_id) {
+  for (const ThreadTranslation& translation : std::span(translations).first(translation_count)) {
+    if (translation.current_id == thread_id) return translation.earlier_times;
+  }
+  return {};
 }
 
 int translate_thread_id(int thread_id) {
