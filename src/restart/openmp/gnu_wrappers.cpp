@@ -90,9 +90,14 @@ long wrap_loop_next(RuntimeArguments arguments) {
   return is_in_static_loop() ? store_next_chunk(arguments.data()) : call_original<kName>(arguments);
 }
 
-// This barrier begins no phase, and may follow a loop that has chunks left.
-long wrap_cancellable_loop_end(RuntimeArguments arguments) {
+template <RuntimeHandler kHandler>
+long wrap_loop_end(RuntimeArguments arguments) {
   end_static_loop();
+  return kHandler(arguments);
+}
+
+// This barrier begins no phase.
+long run_cancellable_barrier(RuntimeArguments arguments) {
   abandon_order("the program called GOMP_loop_end_cancel");
   return call_original<"GOMP_loop_end_cancel">(arguments);
 }
@@ -127,13 +132,15 @@ void add_gnu_wrappers(RuntimeWrappers& wrappers) {
   wrappers.add_handler<"GOMP_parallel", wrap_region<"GOMP_parallel">>();
   wrappers.add_handler<"GOMP_parallel_loop_static", wrap_region<"GOMP_parallel_loop_static">>();
   wrappers.add_handler<"GOMP_barrier", wrap_barrier<"GOMP_barrier">>();
-  wrappers.add_handler<"GOMP_loop_end", wrap_barrier<"GOMP_loop_end">>();
+  wrappers.add_handler<"GOMP_loop_end", wrap_loop_end<wrap_barrier<"GOMP_loop_end">>>();
+  wrappers
+      .add_handler<"GOMP_loop_end_nowait", wrap_loop_end<call_original<"GOMP_loop_end_nowait">>>();
+  wrappers.add_handler<"GOMP_loop_end_cancel", wrap_loop_end<run_cancellable_barrier>>();
   wrappers.add_handler<"GOMP_single_start", wrap_single<"GOMP_single_start">>();
   add_lock_wrappers<"GOMP_atomic_start", "GOMP_atomic_end">(wrappers);
   add_lock_wrappers<"GOMP_critical_start", "GOMP_critical_end">(wrappers);
   add_lock_wrappers<"GOMP_critical_name_start", "GOMP_critical_name_end">(wrappers);
   if (!wrappers.find_originals<"GOMP_loop_static_start", "omp_get_schedule">()) return;
-  wrappers.add_handler<"GOMP_loop_end_cancel", wrap_cancellable_loop_end>();
   add_schedule_wrappers<Schedule::dynamic, "dynamic">(wrappers);
   add_schedule_wrappers<Schedule::dynamic, "nonmonotonic_dynamic">(wrappers);
   add_schedule_wrappers<Schedule::guided, "guided">(wrappers);

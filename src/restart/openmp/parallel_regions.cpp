@@ -10,6 +10,7 @@
 #include "restart/log/strict_mode.h"
 #include "restart/openmp/interface.h"
 #include "restart/openmp/pool_parking.h"
+#include "restart/openmp/static_schedule.h"
 #include "restart/system/raw_system_call.h"
 
 namespace tidemark {
@@ -111,6 +112,7 @@ void run_member(void* /*data*/) {
   if (role.index == 0) finish_team_start();
   begin_member_phase(pool.first_phase);
   pool.body.function(pool.body.data);
+  end_static_loop();
   if (role.index == 0) release_parked_threads();
   finish_phase();
   role.index = -1;

@@ -33,7 +33,7 @@ uint64_t multiply_saturating(uint64_t left, uint64_t right) {
 }
 
 StaticLoop::Scope get_loop_scope() {
-  return {get_phase(), query_runtime<"omp_get_level">(), get_nesting_depth()};
+  return {query_runtime<"omp_get_level">(), get_nesting_depth()};
 }
 
 }  // namespace

@@ -39,9 +39,8 @@ struct LoopChunk {
 
 // One thread's progress in a loop with a static schedule.
 struct StaticLoop {
-  // Identifies the thread's innermost region, and the phase of its outermost one.
+  // Identifies the thread's innermost region.
   struct Scope {
-    uint64_t phase = 0;
     int level = 0;
     int nesting_depth = 0;
     bool operator==(const Scope&) const = default;
@@ -56,14 +55,14 @@ struct StaticLoop {
   uint64_t stride = 0;
 };
 
-// The calling thread's loop. A cancelled one stays active until the end of its phase.
+// The calling thread's loop.
 inline constinit thread_local StaticLoop static_loop [[gnu::tls_model("initial-exec")]];
 
 // Each thread of the team calls it.
 void begin_static_loop(Schedule schedule, Loop loop);
 // Whether the calling thread's innermost loop has begun that way.
 bool is_in_static_loop();
-// Ends that loop, if there is one.
+// Ends that loop, if there is one. A cancelled loop has chunks left.
 void end_static_loop();
 // Requires is_in_static_loop(). Ends the loop if the thread has no further chunk.
 std::optional<LoopChunk> take_loop_chunk();

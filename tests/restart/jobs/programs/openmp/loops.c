@@ -102,6 +102,19 @@ static void check_static_blocks(int count) {
   require_condition(memcmp(owners, expected_owners, count * sizeof(int)) == 0, __LINE__);
 }
 
+/* For these clauses, GCC puts a barrier between the loop's start and its first chunk. */
+static void check_barrier_before_chunks(void) {
+  int last = -1, linear = 0;
+#pragma omp parallel for num_threads(kThreadCount) schedule(dynamic) firstprivate(last) \
+    lastprivate(last)
+  for (int index = 0; index < kMaxCount; ++index) visit_iteration(last = index);
+  check_visits(kMaxCount, 1, __LINE__);
+#pragma omp parallel for num_threads(kThreadCount) schedule(dynamic) linear(linear)
+  for (int index = 0; index < kMaxCount; ++index) visit_iteration(linear++);
+  check_visits(kMaxCount, 1, __LINE__);
+  require_condition(last == kMaxCount - 1 && linear == kMaxCount, __LINE__);
+}
+
 /* The offsets of the later rounds' chunks exceed the index type. */
 static void check_large_chunks(void) {
   const unsigned chunk_size = UINT_MAX / kThreadCount + 1 + zero;
@@ -154,6 +167,7 @@ int main(void) {
   check_runtime_schedule(kGuidedKind, 0);
   check_runtime_schedule(kAutomaticKind, 0);
   for (int count = 1; count < 9; ++count) check_static_blocks(count);
+  check_barrier_before_chunks();
   check_large_chunks();
   check_nested_loops(1);
   check_nested_loops(2);
