@@ -86,7 +86,7 @@ DiskSurvey survey_disk(const UndoDirectory& journal, const DiskQuery& query) {
 }
 
 void store_mark(const UndoDirectory& journal, const MarkRequest& mark) {
-  const fs::path directory = journal.get_path();
+  const fs::path& directory = journal.get_path();
   journal.create_directory();
   const fs::path path = directory / fmt::format("{}-{}{}", mark.barrier_count, mark.disk_id,
                                                 mark.is_shared ? kRemoteExtension : kOwnExtension);
