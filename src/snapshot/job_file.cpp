@@ -32,7 +32,7 @@ FileDescriptor open_job_file(const fs::path& path, int flags) {
   return file;
 }
 
-std::vector<std::byte> read_job_file(const FileDescriptor& file, ByteRange range,
+std::vector<std::byte> read_job_file(const FileDescriptor& file, FileRange range,
                                      const fs::path& path) {
   std::vector<std::byte> bytes(std::max<int64_t>(range.end - range.begin, 0));
   int64_t size = 0;

@@ -23,7 +23,7 @@ std::optional<struct statx> find_present_status(const std::filesystem::path& pat
 FileDescriptor open_job_file(const std::filesystem::path& path, int flags);
 
 // The result is shorter than `range` at the end of the file.
-std::vector<std::byte> read_job_file(const FileDescriptor& file, ByteRange range,
+std::vector<std::byte> read_job_file(const FileDescriptor& file, FileRange range,
                                      const std::filesystem::path& path);
 
 }  // namespace tidemark

@@ -7,7 +7,7 @@
 
 namespace tidemark {
 
-struct ByteRange {
+struct FileRange {
   int64_t begin = 0;
   int64_t end = 0;
 };
@@ -15,7 +15,7 @@ struct ByteRange {
 // A set of file offsets.
 class RangeSet {
  public:
-  void add_range(ByteRange range) {
+  void add_range(FileRange range) {
     if (range.begin >= range.end) return;
     for (auto next = find_next(range.begin - 1); next != ends_.end() && next->first <= range.end;
          next = ends_.erase(next)) {
@@ -26,7 +26,7 @@ class RangeSet {
   void add_ranges(const RangeSet& other) {
     for (const auto& [begin, end] : other.ends_) add_range({begin, end});
   }
-  void remove_range(ByteRange range) {
+  void remove_range(FileRange range) {
     if (range.begin >= range.end) return;
     for (auto next = find_next(range.begin); next != ends_.end() && next->first < range.end;) {
       const auto [begin, end] = *next;
@@ -37,13 +37,13 @@ class RangeSet {
   }
 
   bool is_empty() const { return ends_.empty(); }
-  bool overlaps_range(ByteRange range) const {
+  bool overlaps_range(FileRange range) const {
     const auto next = find_next(range.begin);
     return range.begin < range.end && next != ends_.end() && next->first < range.end;
   }
   // The parts of `range` outside the set, in ascending order.
-  std::vector<ByteRange> list_gaps(ByteRange range) const {
-    std::vector<ByteRange> gaps;
+  std::vector<FileRange> list_gaps(FileRange range) const {
+    std::vector<FileRange> gaps;
     for (auto next = find_next(range.begin); next != ends_.end() && next->first < range.end;
          ++next) {
       if (range.begin < next->first) gaps.push_back({range.begin, next->first});

@@ -55,7 +55,7 @@ fs::path prepare_backup_path(const fs::path& directory, const std::string& path,
 }
 
 // Zeros become holes.
-void copy_bytes(const fs::path& path, ByteRange range, const fs::path& backup_path) {
+void copy_bytes(const fs::path& path, FileRange range, const fs::path& backup_path) {
   const FileDescriptor source = open_job_file(path, O_RDONLY);
   const FileDescriptor target(check_system_call(
       ::open(backup_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600), backup_path));
@@ -124,7 +124,7 @@ void RollbackBackup::store_backup(const fs::path& path, const std::string& suffi
   store_backup_in(select_nearby_directory(path) / "tidemark-rolled-back", path, suffix, store);
 }
 
-void RollbackBackup::copy_range(const fs::path& path, ByteRange range) {
+void RollbackBackup::copy_range(const fs::path& path, FileRange range) {
   if (range.begin >= range.end) return;
   store_backup(path, fmt::format(".from-byte-{}", range.begin), range.end - range.begin,
                [&](const fs::path& backup_path) { copy_bytes(path, range, backup_path); });

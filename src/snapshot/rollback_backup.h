@@ -16,7 +16,7 @@ class RollbackBackup {
                  std::function<bool(const std::filesystem::path&)> is_replaced);
 
   void move_file(const std::filesystem::path& path);
-  void copy_range(const std::filesystem::path& path, ByteRange range);
+  void copy_range(const std::filesystem::path& path, FileRange range);
   // Those that it has created: one in the snapshot directory, and others beside the files for which
   // that has no space.
   std::string describe_directories() const;

@@ -60,7 +60,7 @@ class RollbackPlanner {
   void vacate_path(RollbackStep& step, const UndoRecord& record);
   // Throws unless each byte of `range` is the job's, zero, or one that the step restores.
   void prove_range(const RollbackStep& step, const UndoRecord& record, PlannedFile& file,
-                   ByteRange range);
+                   FileRange range);
   // Returns a name that the removed file of `record` still has, or an empty path.
   fs::path find_other_name(const UndoRecord& record);
   // Whether a remaining step replaces `path` or a directory above it.
@@ -263,14 +263,14 @@ PlannedFile& RollbackPlanner::require_file(RollbackStep& step, const UndoRecord&
 }
 
 void RollbackPlanner::prove_range(const RollbackStep& step, const UndoRecord& record,
-                                  PlannedFile& file, ByteRange range) {
+                                  PlannedFile& file, FileRange range) {
   range.end = std::min(range.end, static_cast<int64_t>(file.present_status.stx_size));
   if (range.begin >= range.end) return;
   if (!file.written_ranges) {
     file.written_ranges = evidence_.find_written_ranges(file.present_path, file.present_status,
                                                         is_identity_stable(record));
   }
-  const std::vector<ByteRange> gaps = file.written_ranges->list_gaps(range);
+  const std::vector<FileRange> gaps = file.written_ranges->list_gaps(range);
   if (gaps.empty()) return;
   const Bytes saved = step.byte_count != 0 ? UndoDirectory::read_record(step.entry).bytes : Bytes();
   const FileDescriptor descriptor = open_job_file(file.present_path, O_RDONLY);
@@ -293,7 +293,7 @@ void RollbackPlanner::prove_range(const RollbackStep& step, const UndoRecord& re
 
 void RollbackPlanner::plan_bytes(RollbackStep& step, const UndoRecord& record) {
   PlannedFile& file = require_file(step, record);
-  const ByteRange saved_range{record.offset, record.offset + step.byte_count};
+  const FileRange saved_range{record.offset, record.offset + step.byte_count};
   prove_range(step, record, file, saved_range);
   prove_range(step, record, file, {record.file_size, INT64_MAX});
   expect_present_status(step, file);

@@ -13,7 +13,7 @@ namespace {
 using Change = WriteEvidence::Change;
 using Changes = std::span<const Change* const>;
 
-ByteRange get_range(const Change& change) {
+FileRange get_range(const Change& change) {
   const bool is_unbounded =
       change.kind == IntentKind::truncation || change.size > INT64_MAX - change.offset;
   return {change.offset, is_unbounded ? INT64_MAX : change.offset + change.size};
@@ -44,7 +44,7 @@ class FileProver {
   // Only a barrier orders the changes of different writers.
   void prove_interval(Changes changes);
   void prove_writer(Changes changes, RangeSet& replaced);
-  bool is_comparable(ByteRange range) const;
+  bool is_comparable(FileRange range) const;
   bool has_checksum(const Change& change, int64_t offset) const;
   // A crash may have left holes in a write, or only its beginning.
   bool has_prefix(const Change& change, int64_t offset) const;
@@ -83,7 +83,7 @@ void FileProver::prove_interval(Changes changes) {
       if (change->kind != IntentKind::write) continue;
       RangeSet contended;
       contended.add_range(get_range(*change));
-      for (const ByteRange gap : written.list_gaps(get_range(*change))) contended.remove_range(gap);
+      for (const FileRange gap : written.list_gaps(get_range(*change))) contended.remove_range(gap);
       overlapped_.add_ranges(contended);
     }
     for (const Change* change : run) {
@@ -102,11 +102,11 @@ void FileProver::prove_interval(Changes changes) {
 void FileProver::prove_writer(Changes changes, RangeSet& replaced) {
   for (auto next = changes.rbegin(); next != changes.rend(); ++next) {
     const Change& change = **next;
-    const ByteRange range = get_range(change);
+    const FileRange range = get_range(change);
     if (change.kind == IntentKind::write) {
       RangeSet visible;
-      for (const ByteRange gap : replaced_.list_gaps({range.begin, std::min(range.end, size_)})) {
-        for (const ByteRange part : replaced.list_gaps(gap)) visible.add_range(part);
+      for (const FileRange gap : replaced_.list_gaps({range.begin, std::min(range.end, size_)})) {
+        for (const FileRange part : replaced.list_gaps(gap)) visible.add_range(part);
       }
       if (!visible.is_empty() && (!is_comparable(range) || has_checksum(change, range.begin) ||
                                   (!change.is_complete && has_prefix(change, range.begin)))) {
@@ -118,7 +118,7 @@ void FileProver::prove_writer(Changes changes, RangeSet& replaced) {
   }
 }
 
-bool FileProver::is_comparable(ByteRange range) const {
+bool FileProver::is_comparable(FileRange range) const {
   const auto truncation = truncation_offsets_.upper_bound(range.begin);
   return !overlapped_.overlaps_range(range) &&
          (truncation == truncation_offsets_.end() || *truncation >= range.end);
@@ -158,7 +158,7 @@ void FileProver::locate_appends() {
 }
 
 bool FileProver::locate_append(const Change& append, bool accepts_prefix) {
-  for (const ByteRange gap : proved_.list_gaps({append.offset, size_})) {
+  for (const FileRange gap : proved_.list_gaps({append.offset, size_})) {
     if (accepts_prefix ? has_prefix(append, gap.begin) : has_checksum(append, gap.begin)) {
       proved_.add_range({gap.begin, gap.begin + append.size});
       return true;
