@@ -4,9 +4,9 @@
 
 **Cause.** A client renames an open file to `.nfsNUMBER` instead of removing it, and only that client removes the name.
 
-**Fix.** When a successor recreates an unlinked file, it removes that name. The first idea was to match the inode number, which the name contains. But servers reuse those at once,
+**Fix.** A successor removes that name when the rank has closed the file, or exits, as the failed client would have. The first idea was to match the inode number, which the name contains. But servers reuse those at once,
 and other ranks keep their temporary files in the same directory. The checkpoint or log therefore has a hash of the file handle, which includes the inode's generation.
 
-**Not fixed.** The name stays if another host may have the file open, because removing it would make that host's descriptor stale.
+The first fix removed it at the restore, and so had to leave it if another host might have the file open. The tester of that fix, a model, showed the rest.
 
-**Test.** `nfs_unlinked_file_outlasts_crash`. **Cost.** One listing of the directory per unlinked file in a restore or a replay on NFS.
+**Tests.** `nfs_unlinked_file_outlasts_crash`, `nfs_unlinked_input_outlasts_crash`. **Cost.** One listing of the directory per unlinked file in a restore or a replay on NFS.

@@ -248,7 +248,7 @@ std::optional<std::string> save_unlinked_file(const std::vector<SavedDescriptor*
   for (SavedDescriptor* saved : descriptors) {
     saved->copy_state = may_be_open_elsewhere ? CopyState::valid_until_grant : state.copy_state;
   }
-  if (!may_be_open_elsewhere) first.nfs_handle_hash = hash_nfs_handle(first.descriptor);
+  first.nfs_handle_hash = hash_nfs_handle(first.descriptor);
   return save_contents(first, reader);
 }
 
@@ -267,7 +267,7 @@ void restore_descriptor(const SavedDescriptor& saved, bool is_needed) {
       adopt_rebuilt_file(saved.location,
                          open_new_description(saved.contents_descriptor, saved.flags & ~O_DIRECT),
                          saved.descriptor);
-      remove_renamed_nfs_file(saved.location, saved.nfs_handle_hash);
+      adopt_renamed_nfs_file(saved.location, saved.nfs_handle_hash);
     } else if (!saved.contents) {
       reopen_file(saved.location, "", saved.flags, is_needed, saved.descriptor);
     }
@@ -469,6 +469,7 @@ void check_descriptor_restored(int descriptor) {
 
 void check_outputs_restored() {
   reserve_assigned_identities();
+  remove_closed_nfs_files();
   if (!std::exchange(has_missing_output, false)) return;
   for (const int descriptor : list_application_descriptors()) {
     if (get_descriptor_state(descriptor).is_missing_output) check_descriptor_restored(descriptor);

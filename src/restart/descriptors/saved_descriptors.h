@@ -32,7 +32,7 @@ struct SavedDescriptor {
   CopyState copy_state = CopyState::exact;
   FileLocation location;
   std::optional<Bytes> contents;
-  // Of an unlinked file that no other host uses; see hash_nfs_handle().
+  // Of an unlinked file; see hash_nfs_handle().
   uint64_t nfs_handle_hash = 0;
 
   TIDEMARK_FIELDS(descriptor, original, contents_descriptor, stream, flags, descriptor_flags,
