@@ -279,10 +279,13 @@ void WorkerStreams::check_input() {
       own_input_->get_comparison_limit().value_or(0)));
 }
 
+bool WorkerStreams::has_open_own_input() const {
+  return input_ && input_->get_offset() != 0 && own_input_ != nullptr &&
+         !own_input_->get_digest().has_ended;
+}
+
 bool WorkerStreams::has_unreplicated_input() const {
-  if (!input_ || input_->get_offset() == 0) return false;
-  return input_->get_offset() > kReplicatedInputSize ||
-         (own_input_ != nullptr && !own_input_->get_digest().has_ended);
+  return (input_ && input_->get_offset() > kReplicatedInputSize) || has_open_own_input();
 }
 
 StreamOffsets WorkerStreams::get_delivered_offsets() const {

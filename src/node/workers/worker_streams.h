@@ -38,6 +38,8 @@ class WorkerStreams {
                         const std::string& unused_pipe_name) const;
   // Whether the process has received input that the other nodes lack, or could not compare.
   bool has_unreplicated_input() const;
+  // Whether the rank gets this node's own input, whose end no other node could compare yet.
+  bool has_open_own_input() const;
   // Returns whether the output before `offsets` is delivered, apart from incomplete lines.
   bool is_delivered(const StreamOffsets& offsets) const;
   // Returns whether the files in the run directory, if there are any, have that output.

@@ -587,6 +587,8 @@ MoveRequirements WorkerSupervisor::get_move_requirements(Rank rank) const {
   if (!worker.streams->can_move_output()) {
     requirements.restart_error = "it has printed, and the nodes share no --run-directory";
   }
+  if (worker.streams->has_open_own_input())
+    requirements.restart_error = "it reads the standard input of this node, which has not ended";
   if (worker.streams->has_unreplicated_input()) {
     requirements.start_error = "it could not read its standard input again";
   }
