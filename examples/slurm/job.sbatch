@@ -267,7 +267,12 @@ format_host_list() {
     done < <(timeout --kill-after=2 60 srun --nodes="${#hosts[@]}" --ntasks="${#hosts[@]}" \
       --ntasks-per-node=1 --input=none --output=all --job-name=topology bash -c '
         dots=${SLURM_TOPOLOGY_ADDR_PATTERN//[^.]}
-        [[ -z $dots ]] || echo "$SLURMD_NODENAME $(cut -d. -f${#dots} <<<"$SLURM_TOPOLOGY_ADDR")"' </dev/null)
+        path=${SLURM_TOPOLOGY_ADDR%".$SLURMD_NODENAME"}
+        path_dots=${path//[^.]}
+        # If the name of a switch has a dot, only the whole path identifies the leaf.
+        [[ $path != "$SLURM_TOPOLOGY_ADDR" && ${#path_dots} -ge ${#dots} ]] ||
+          path=$(cut -d. -f${#dots} <<<"$path" 2>/dev/null)
+        [[ -z $dots ]] || echo "$SLURMD_NODENAME $path"' </dev/null)
   fi
   for host in "${hosts[@]}"; do
     [[ -z ${domains[$host]:-} ]] || entries+=("$host domain=${domains[$host]}")
