@@ -24,6 +24,8 @@ DEFAULT_TIMEOUT_SECONDS = 600
 # Tests have timeouts, and their peaks exceed the measured average.
 PROCESSORS_PER_BUSY_CORE = 1.4
 EXCLUSIVE_TEST_COST = 1_000_000
+# From this cost on, a test is ordered on purpose, and costs.txt does not apply.
+PINNED_TEST_COST = 10_000
 SAMPLE_INTERVAL_SECONDS = 10
 PRINTED_TIMING_COUNT = 10
 PRINTED_LINE_COUNT = 40
@@ -72,7 +74,7 @@ def get_properties(name, test, costs):
     # The lock separates the runs of one test in several suites, which may use the same paths.
     properties["RESOURCE_LOCK"] = [*properties.get("RESOURCE_LOCK", []), test.name]
     cost = costs.get(name) or costs.get(f"default:{test.name}")
-    if cost:
+    if cost and properties["COST"] < PINNED_TEST_COST:
         properties["COST"] = max(cost.seconds, 0 if name in costs else properties["COST"])
         properties["PROCESSORS"] = max(properties["PROCESSORS"],
                                        round(cost.core_count * PROCESSORS_PER_BUSY_CORE))

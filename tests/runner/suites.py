@@ -10,7 +10,7 @@ from pathlib import Path
 
 TESTS_DIRECTORY = Path(__file__).resolve().parents[1]
 sys.path.append(str(TESTS_DIRECTORY / "findings"))
-from states import read_findings  # noqa: E402
+from states import FINDINGS_DIRECTORY, read_findings  # noqa: E402
 
 SUITE_NAMES = ["default", "unit", "glibc", "tarball", "asan", "asan_simulator", "tsan", "findings",
                "quick_findings", "contract"]
@@ -18,6 +18,8 @@ UNIT_LABELS = ["common", "diff", "protocol", "membership", "worker"]
 GLIBC_LABELS = ["restart.*", "interpose"]
 MAX_QUICK_FINDING_SECONDS = 5
 COMBINATION_COUNT = 60
+# A guest's emulated processors need idle cores, so the guests run together, before the other tests.
+GUEST_PROPERTIES = {"COST": 10_000, "PROCESSORS": 4}
 LISTING_TEST_NAME = "list_tests"
 ASAN_EXCLUSIONS = [
     # An installed sanitizer build cannot be linked with ordinary programs.
@@ -53,6 +55,10 @@ class Test:
 
 def read_output(*command):
     return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout.strip()
+
+
+def boots_guest(finding):
+    return (FINDINGS_DIRECTORY / finding.name / "guest.sh").exists()
 
 
 def build_failing_command(message):
@@ -162,7 +168,8 @@ class Suites:
         environment = [f"GLIBC_DIRECTORY={self.provide_library('glibc')}",
                        f"GUEST_PACKAGE_DIRECTORY={self.provide_library('guest')}"]
         return [Test(finding.name, [*command, finding.name],
-                     {"COST": finding.seconds, "ENVIRONMENT": environment})
+                     {"COST": finding.seconds, "ENVIRONMENT": environment,
+                      **(GUEST_PROPERTIES if boots_guest(finding) else {})})
                 for finding in read_findings() if finding.state == "fixed"]
 
     def list_quick_findings_tests(self):
