@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <array>
 #include <fstream>
+#include <list>
 
 #include "common/files.h"
 #include "stdio/output_forwarder.h"
@@ -74,8 +75,13 @@ class JobFollower {
         offsets_(read_offsets(directory)),
         reader_(directory, offsets_, ::isatty(STDOUT_FILENO) != 0, /*is_sole_writer=*/false,
                 print_text) {
-    if (!previous_directory.empty())
+    if (previous_directory.empty()) return;
+    try {
       reader_.omit_shown_text(previous_directory, read_offsets(previous_directory));
+    } catch (const std::exception&) {
+      // The follower of that job reports the error. At most the start of a line is repeated.
+      return;
+    }
   }
 
   const std::filesystem::path& get_directory() const { return directory_; }
@@ -126,26 +132,89 @@ bool wait_for_input_end(int timeout_ms) {
          ::read(STDIN_FILENO, buffer.data(), buffer.size()) <= 0;
 }
 
-// Only the latest job is followed. The rest of each earlier one is printed before it.
-void update_follower(std::optional<JobFollower>& follower, const std::string& run_directory) {
-  const std::vector<std::filesystem::path> directories = list_job_directories(run_directory);
-  if (directories.empty() || (follower && follower->get_directory() == directories.back())) return;
-  if (follower) follower->finish_output();
-  std::filesystem::path previous_directory;
-  for (const std::filesystem::path& directory : directories) {
-    follower.emplace(directory, std::exchange(previous_directory, directory));
-    if (directory != directories.back()) follower->finish_output();
+// Only the latest job is followed. The rest of each earlier one is printed before it, or else once
+// its errors have ended.
+class DirectoryFollower {
+ public:
+  explicit DirectoryFollower(std::string run_directory)
+      : run_directory_(std::move(run_directory)) {}
+
+  // Returns whether it has read anything.
+  bool print_new_text() {
+    update_jobs();
+    const bool has_read = latest_job_ && latest_job_->print_new_text();
+    if (!has_read) finish_earlier_jobs();
+    return has_read;
   }
-}
+
+  void finish_output() {
+    update_jobs();
+    retire_latest_job();
+    finish_earlier_jobs();
+  }
+
+ private:
+  void retire_latest_job() {
+    if (latest_job_) earlier_jobs_.push_back(std::move(latest_job_));
+  }
+
+  void update_jobs() {
+    const std::vector<std::filesystem::path> directories = list_job_directories(run_directory_);
+    if (directories.empty() || (latest_job_ && latest_job_->get_directory() == directories.back()))
+      return;
+    retire_latest_job();
+    std::filesystem::path previous_directory;
+    for (const std::filesystem::path& directory : directories) {
+      // The next job may need the offsets that this records.
+      retire_latest_job();
+      try_finish_earlier_jobs();
+      const auto job = std::ranges::find(earlier_jobs_, directory, &JobFollower::get_directory);
+      if (job == earlier_jobs_.end()) {
+        latest_job_ = std::make_unique<JobFollower>(directory, previous_directory);
+      } else if (directory == directories.back()) {
+        latest_job_ = std::move(*job);
+        earlier_jobs_.erase(job);
+      }
+      previous_directory = directory;
+    }
+  }
+
+  // Keeps the jobs that have an error, and returns the last error.
+  std::exception_ptr try_finish_earlier_jobs() {
+    std::exception_ptr error;
+    std::erase_if(earlier_jobs_, [&](const std::unique_ptr<JobFollower>& job) {
+      try {
+        job->finish_output();
+        return true;
+      } catch (const WriteError&) {
+        throw;
+      } catch (const std::exception&) {
+        std::error_code lookup_error;
+        if (!std::filesystem::exists(job->get_directory(), lookup_error) && !lookup_error)
+          return true;
+        error = std::current_exception();
+        return false;
+      }
+    });
+    return error;
+  }
+
+  void finish_earlier_jobs() {
+    if (const std::exception_ptr error = try_finish_earlier_jobs()) std::rethrow_exception(error);
+  }
+
+  const std::string run_directory_;
+  std::unique_ptr<JobFollower> latest_job_;
+  std::list<std::unique_ptr<JobFollower>> earlier_jobs_;
+};
 
 void follow_output(const std::string& run_directory) {
-  std::optional<JobFollower> follower;
+  DirectoryFollower follower(run_directory);
   Clock::time_point success_time = Clock::now();
   for (bool has_read = false; !wait_for_input_end(has_read ? 0 : kPollIntervalMs);) {
     try {
       has_read = false;
-      update_follower(follower, run_directory);
-      has_read = follower && follower->print_new_text();
+      has_read = follower.print_new_text();
       success_time = Clock::now();
     } catch (const WriteError&) {
       throw;
@@ -155,8 +224,7 @@ void follow_output(const std::string& run_directory) {
       success_time = Clock::now();
     }
   }
-  update_follower(follower, run_directory);
-  if (follower) follower->finish_output();
+  follower.finish_output();
 }
 
 }  // namespace
