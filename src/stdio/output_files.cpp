@@ -12,6 +12,7 @@
 #include <thread>
 
 #include "common/files.h"
+#include "stdio/process_token.h"
 
 namespace tidemark {
 namespace {
@@ -52,10 +53,10 @@ class DirectoryWriter {
         index_name_(fmt::format("node-{}.{:08x}", to_index(options.node), std::random_device()())),
         is_durable_(options.is_durable) {}
 
-  bool has_process_id_files(const std::vector<NodeId>& nodes) const {
+  bool has_process_tokens(const std::map<NodeId, uint64_t>& incarnations) const {
     revalidate_directory(run_directory_);
-    return std::ranges::all_of(nodes, [&](NodeId node) {
-      return std::filesystem::exists(run_directory_ / fmt::format("node-{}.pid", to_index(node)));
+    return std::ranges::all_of(incarnations, [&](const auto& entry) {
+      return has_process_token(run_directory_, entry.first, entry.second);
     });
   }
 
@@ -328,7 +329,7 @@ OutputFiles::~OutputFiles() {
   state_->condition.notify_all();
 }
 
-void OutputFiles::open_job(uint64_t job_id, std::vector<NodeId> peers,
+void OutputFiles::open_job(uint64_t job_id, std::map<NodeId, uint64_t> peers,
                            std::function<void()> on_unshared_directory) {
   {
     const std::scoped_lock lock(state_->mutex);
@@ -337,7 +338,7 @@ void OutputFiles::open_job(uint64_t job_id, std::vector<NodeId> peers,
   state_->add_task({[state = state_.get(), job_id] { state->directory.open_job(job_id); }});
   state_->add_task({[state = state_.get(), peers = std::move(peers),
                      on_unshared_directory = std::move(on_unshared_directory)] {
-    const bool is_shared = state->directory.has_process_id_files(peers);
+    const bool is_shared = state->directory.has_process_tokens(peers);
     const std::scoped_lock lock(state->mutex);
     state->is_shared = is_shared;
     if (!is_shared && !state->is_stopped) on_unshared_directory();

@@ -35,9 +35,10 @@ class OutputFiles {
   // No handler runs after the destructor, which does not wait for a blocked call.
   ~OutputFiles();
 
-  // Precedes the job's streams. The run directory counts as shared if it has the process ID files
-  // of `peers`. Otherwise `on_unshared_directory` runs on the thread.
-  void open_job(uint64_t job_id, std::vector<NodeId> peers,
+  // Precedes the job's streams. The run directory counts as shared if it has the process tokens of
+  // `peers`, which maps nodes to their incarnations. Otherwise `on_unshared_directory` runs on the
+  // thread.
+  void open_job(uint64_t job_id, std::map<NodeId, uint64_t> peers,
                 std::function<void()> on_unshared_directory);
   // The writer's first byte has `start_offset`.
   void open_stream(const StreamWriter& writer, uint64_t start_offset);

@@ -5,12 +5,12 @@
 #include <sysexits.h>
 
 #include <asio/post.hpp>
-#include <random>
 
 #include "common/progress.h"
 #include "common/serialization.h"
 #include "node/memory/process_heap.h"
 #include "node/workers/move_requirements.h"
+#include "stdio/process_token.h"
 
 namespace tidemark {
 namespace {
@@ -33,11 +33,6 @@ constexpr double kEncodedBytesPerSecond = 1.5e9;
 // If prediction saves this part of the bytes, few of the workers' own records cross the link. Both
 // ends then gain more from the processor time of DeltaEffort::fastest.
 constexpr double kMinPredictedSaving = 0.2;
-
-uint64_t generate_incarnation() {
-  std::random_device device;
-  return std::uniform_int_distribution<uint64_t>(1)(device);
-}
 
 ProtocolOptions build_protocol_options(const NodeOptions& options) {
   const MemoryBudget budget(options.memory_limit_bytes);

@@ -143,9 +143,10 @@ void prepare_job_output(const NodeOptions& options, OutputForwarder& forwarder,
   };
   OutputFiles* const files = forwarder.get_files();
   if (files == nullptr) return report_missing_receiver();
-  std::vector<NodeId> peers;
+  std::map<NodeId, uint64_t> peers;
   for (const Member& member : configuration.members) {
-    if (options.node == first_node || member.node == first_node) peers.push_back(member.node);
+    if (options.node == first_node || member.node == first_node)
+      peers[member.node] = member.incarnation;
   }
   files->open_job(configuration.job_id, std::move(peers), report_missing_receiver);
 }
