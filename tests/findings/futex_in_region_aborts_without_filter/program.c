@@ -1,5 +1,5 @@
-/* A thread of rank 0 waits on a semaphore in a region, and rank 1 writes other bytes of that page. After a few
-   barriers the page is protected, and a signal restarts the wait. */
+/* A thread of rank 0 waits on a semaphore in a region, and rank 1 writes other bytes of that page.
+   After a few barriers the page is protected, and a signal restarts the wait. */
 #include <pthread.h>
 #include <semaphore.h>
 #include <signal.h>
@@ -10,7 +10,7 @@
 static struct {
   sem_t semaphore;
   int step;
-}* state;
+} * state;
 
 static void handle_signal(int signal) { (void)signal; }
 
@@ -23,7 +23,8 @@ int main(void) {
   tdm_init_worker(0);
   const int rank = tdm_get_rank();
   tdm_map_region("state", sizeof *state, (void**)&state);
-  sigaction(SIGUSR1, &(struct sigaction){.sa_handler = handle_signal, .sa_flags = SA_RESTART}, NULL);
+  sigaction(SIGUSR1, &(struct sigaction){.sa_handler = handle_signal, .sa_flags = SA_RESTART},
+            NULL);
   pthread_t thread;
   if (rank == 0) {
     sem_init(&state->semaphore, 0, 0);
