@@ -15,7 +15,11 @@ One random word in 16 million then looked like poison when it was stored in a ti
 first unrelated operation hides a later comparison with poison. Capstone lacks much of AVX-512.
 
 **Remaining.** An x87 instruction traps at the next one. It can be repeated only if that follows directly, as in HDF5; otherwise the job ends as before.
-A program that masks the exception, computes with poison and unmasks it before the next page fault or synchronization is no longer noticed.
+A thread whose flag an unrelated operation has left set can mask the exception, compare poison and unmask it itself, unnoticed.
+
+**A regression.** The first version read the flag only if the exception was still masked at the synchronization. The tester of these fixes, a model, showed wrong counts with status 0
+(`masked_use_of_undeclared_cell_is_missed`): a page fault had unmasked it, or `feupdateenv` had raised it again by dividing 0 by 0. Now a page fault reports a flag that was raised under the mask,
+and a synchronization reports one that no examined operation explains.
 
 **Cost.** 19 to 25 µs per unrelated invalid operation on a loaded machine, each of which ended the job before. A rank warns after a million.
 

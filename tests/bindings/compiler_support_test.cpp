@@ -86,7 +86,7 @@ TEST_F(CompilerSupport, SynchronizationWithACopyNamesItsLine) {
 
 TEST_F(CompilerSupport, RequestedWarningsAboutCopiesRemain) {
   EXPECT_EQ(run_with_installation(R"sh(
-    for option in -O2 -fcheck=array-temps -fcheck=all,no-array-temps; do
+    for option in "-O2 -fexceptions -fchecking" -fcheck=array-temps -fcheck=all,no-array-temps; do
       gfortran $option -fopenmp "$tests/bindings/workers/argument_copies.f90" \
         $(pkg-config --cflags --libs tidemark-fortran)
       ./a.out correct >output 2>&1

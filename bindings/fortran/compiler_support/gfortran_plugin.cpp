@@ -12,6 +12,7 @@
 #include <gimple.h>
 #include <gimple-iterator.h>
 #include <gimplify.h>
+#include <tree-eh.h>
 #include <stringpool.h>
 #include <ssa.h>
 #include <fold-const.h>
@@ -216,7 +217,9 @@ class CopyInstrumenter {
       copies_[last_pack_index_].location = location;
       last_pack_index_ = kNoCopy;
     }
-    if (!are_copy_warnings_requested()) gsi_replace(&iterator_, gimple_build_nop(), false);
+    if (are_copy_warnings_requested()) return;
+    remove_stmt_from_eh_lp(call);
+    gsi_replace(&iterator_, gimple_build_nop(), false);
   }
 
   void visit_assignment(gimple* statement) {

@@ -8,6 +8,7 @@
 #include <xmmintrin.h>
 
 #include <atomic>
+#include <utility>
 
 #include "restart/log/library_scope.h"
 #include "restart/system/library_thread.h"
@@ -15,6 +16,7 @@
 #include "worker/process/signal_blocker.h"
 #include "worker/process/signal_dispatcher.h"
 #include "worker/tiles/float_operands.h"
+#include "worker/tiles/instruction.h"
 #include "worker/tiles/poison.h"
 #include "worker/tiles/single_step.h"
 
@@ -30,6 +32,27 @@ std::atomic<void (*)(const InvalidOperation&)> invalid_operation_handler = nullp
 constexpr uint16_t kX87Invalid = FE_INVALID;
 // These bits of its status word make the next x87 instruction trap.
 constexpr uint16_t kX87PendingException = 0x8080;
+
+// What has last set a thread's FE_INVALID, as far as traps show. A new thread inherits the flag.
+enum class FlagOrigin : uint8_t { inherited, unknown, examined };
+[[gnu::tls_model("initial-exec")]] constinit thread_local FlagOrigin flag_origin =
+    FlagOrigin::inherited;
+std::atomic<bool> has_examined_operation = false;
+// The library has masked the exception until the thread's next single step.
+[[gnu::tls_model("initial-exec")]] constinit thread_local bool is_stepping_operation = false;
+
+// feraiseexcept() divides a cleared register by itself. It passes on an exception whose operands
+// are gone, as feupdateenv() and ilogb() do.
+bool is_deliberate_exception(const ucontext_t& context) {
+  const auto* code = reinterpret_cast<const uint8_t*>(context.uc_mcontext.gregs[REG_RIP]);
+  const Encoding encoding = decode_opcode(code);
+  constexpr uint8_t kDivisionOpcode = 0x5e;
+  if (encoding.opcode != kDivisionOpcode || encoding.prefix != OperandPrefix::xf3) return false;
+  const uint8_t modrm = *encoding.modrm;
+  // The previous instruction is PXOR or XORPS.
+  return modrm >> 6 == 3 && (modrm >> 3 & 7) == (modrm & 7) && code[-1] == modrm &&
+         (code[-2] == 0xef || code[-2] == 0x57);
+}
 
 void unmask_exception(_libc_fpstate& state) {
   state.mxcsr &= ~_MM_MASK_INVALID;
@@ -59,6 +82,10 @@ InvalidOperation examine_operation(ucontext_t& context, bool is_x87) {
   ::sigdelset(&context.uc_sigmask, SIGTRAP);
   if (!can_request_step(context)) return {unchecked};
   request_step(context);
+  is_stepping_operation = true;
+  const bool is_examined = is_x87 || !is_deliberate_exception(context);
+  flag_origin = is_examined ? FlagOrigin::examined : FlagOrigin::unknown;
+  if (is_examined) has_examined_operation = true;
   return {unrelated};
 }
 
@@ -114,12 +141,23 @@ void trap_invalid_operations(void (*handler)(const InvalidOperation&)) {
 
 void extend_invalid_operation_trap(ucontext_t& context) {
   if (invalid_operation_handler == nullptr) return;
-  unmask_exception(*context.uc_mcontext.fpregs);
+  _libc_fpstate& state = *context.uc_mcontext.fpregs;
+  const bool has_untrapped_operation =
+      ((state.mxcsr & _MM_MASK_INVALID) != 0 && (state.mxcsr & _MM_EXCEPT_INVALID) != 0) ||
+      (state.cwd & state.swd & kX87Invalid) != 0;
+  if (!std::exchange(is_stepping_operation, false) && has_untrapped_operation)
+    invalid_operation_handler.load()({InvalidOperation::Kind::unchecked});
+  unmask_exception(state);
   ::sigdelset(&context.uc_sigmask, SIGFPE);
 }
 
 bool has_untrapped_invalid_operation() {
-  return (_mm_getcsr() & _MM_MASK_INVALID) != 0 && std::fetestexcept(FE_INVALID) != 0;
+  if (std::fetestexcept(FE_INVALID) == 0) {
+    flag_origin = FlagOrigin::unknown;
+    return false;
+  }
+  return (_mm_getcsr() & _MM_MASK_INVALID) != 0 || flag_origin == FlagOrigin::unknown ||
+         (flag_origin == FlagOrigin::inherited && !has_examined_operation);
 }
 
 }  // namespace tidemark

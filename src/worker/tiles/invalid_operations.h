@@ -33,9 +33,10 @@ struct InvalidOperation {
 // must call extend_invalid_operation_trap().
 void trap_invalid_operations(void (*handler)(const InvalidOperation& operation));
 // Extends that to the thread that a signal has interrupted in `context`. It may have blocked
-// SIGFPE, or reset its floating-point environment.
+// SIGFPE, or reset its floating-point environment. A flag that it has raised meanwhile is reported
+// as unchecked.
 void extend_invalid_operation_trap(ucontext_t& context);
-// Whether the calling thread has FE_INVALID, and masks that exception.
+// Whether the calling thread has FE_INVALID, and no examined operation explains that.
 bool has_untrapped_invalid_operation();
 
 }  // namespace tidemark
