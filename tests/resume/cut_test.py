@@ -76,6 +76,17 @@ class CutTest(ResumeTestCase):
                          [b"step 1\nstep 2\nstep 3\n"] * WORKER_COUNT)
 
     @run_in_sandbox
+    def test_output_after_release_leaves_resumed_rank_protected(self):
+        self.select_program("print_after_release")
+        self.crash_job(2, last_step=2)
+        self.set_holds(3)
+        attempt = self.resume_job(3, has_launcher=True)
+        attempt.wait_until(lambda: "waiting" in attempt.read_output(), "the hold")
+        attempt.kill_hosts([0])
+        self.set_holds()
+        self.expect_exit(attempt, 0)
+
+    @run_in_sandbox
     def test_stop_with_file_lock_inside_split_barrier(self):
         self.stop_and_resume("append_under_file_lock", {}, {})
 

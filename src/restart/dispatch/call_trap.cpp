@@ -110,7 +110,7 @@ long run_logged_call(const Call& call) {
     return result;
   }
   reset_wait_count();
-  cut_snapshot_before_input(call);
+  cut_snapshot_before_call(call);
   return record_or_replay_call(call);
 }
 

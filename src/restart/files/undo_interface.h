@@ -17,7 +17,7 @@ struct UndoJournalOptions {
   bool (*is_node_stopping)() = nullptr;
   // That holds for all nodes; see kAnyDiskId.
   bool (*is_job_ending)() = nullptr;
-  // Makes the rank's SnapshotCut if one is due. Unless `is_urgent`, it must be overdue.
+  // Makes the rank's SnapshotCut if one is due. Unless `is_urgent`, it may await a checkpoint.
   void (*cut_snapshot)(bool is_urgent) = nullptr;
 };
 

@@ -70,7 +70,7 @@ class UndoJournal {
   uint64_t get_arrival_count() const { return arrival_count_; }
 
   uint64_t begin_call(const Call& call);
-  void begin_input(const Call& call);
+  void cut_snapshot(const Call& call);
   void finish_call(uint64_t number, const Call& call, long result, bool is_synced) {
     const JournalLock lock(mutex_);
     if (number == call_count_ && recorder_) recorder_->finish_call(call, result, is_synced);
@@ -171,7 +171,7 @@ uint64_t UndoJournal::begin_call(const Call& call) {
   return ++call_count_;
 }
 
-void UndoJournal::begin_input(const Call& call) {
+void UndoJournal::cut_snapshot(const Call& call) {
   const bool is_blocking = is_blocking_lock_call(call);
   if (is_blocking && !log_state.is_detached) await_release();
   options_.cut_snapshot(/*is_urgent=*/is_blocking);
@@ -246,9 +246,8 @@ uint64_t begin_undoable_call(const Call& call) {
   return undo_journal->begin_call(call);
 }
 
-void cut_snapshot_before_input(const Call& call) {
-  if (undo_journal != nullptr && call.treatment == Treatment::input && !is_replaying())
-    undo_journal->begin_input(call);
+void cut_snapshot_before_call(const Call& call) {
+  if (undo_journal != nullptr && !is_replaying()) undo_journal->cut_snapshot(call);
 }
 
 void finish_undoable_call(uint64_t number, const Call& call, long result, bool is_synced) {

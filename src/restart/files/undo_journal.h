@@ -15,7 +15,7 @@ uint64_t begin_undoable_call(const Call& call);
 void finish_undoable_call(uint64_t number, const Call& call, long result, bool is_synced);
 // Precedes each logged call of the initial thread. In a stop, the other ranks stay at their cuts,
 // so this one must not wait for their files or file locks before its own.
-void cut_snapshot_before_input(const Call& call);
+void cut_snapshot_before_call(const Call& call);
 // Follows a successful call, live or replayed, on any thread.
 void track_snapshot_paths(const Call& call);
 

@@ -22,8 +22,8 @@ def print_incomplete_line(step, rank):
     tidemark.wait_barrier()
 
 
-def repeat_in_split_barriers(step, rank, function):
-    """Like hold_step, with function(barrier_number) inside each barrier. Returns their count."""
+def repeat_in_split_barriers(step, rank, function, later_function=lambda barrier_name: None):
+    """Like hold_step, with one function inside each barrier and one after it. Returns the count."""
     for count in range(1, sys.maxsize):
         is_held = rank == 0 and os.path.exists(f"../hold/{step}")
         tidemark.contribute_value(0, tidemark.Reduction.MAXIMUM, is_held)
@@ -33,6 +33,7 @@ def repeat_in_split_barriers(step, rank, function):
             with open(f"../held/{step}", "a") as output:
                 print(0, file=output)
         tidemark.complete_barrier()
+        later_function(f"{step}-{count}")
         if tidemark.get_reduction(0, tidemark.Reduction.MAXIMUM) == 0:
             return count
 
@@ -74,6 +75,28 @@ def access_pages_after_hold(step, rank):
     while os.path.exists("../hold/2"):
         time.sleep(0.02)
     assert pages.all()
+
+
+def print_after_release(step, rank):
+    """Rank 0 prints once rank 1, of its node, has departed. Hold 3 precedes its next commit."""
+    def print_line(barrier_name):
+        if rank != 0:
+            return
+        cells[0] += 1
+        while barrier_name not in os.listdir():
+            time.sleep(0.02)
+        os.write(1, b"inside\n")
+
+    def mark_departure(barrier_name):
+        if rank == 1:
+            os.mkdir(barrier_name)
+        if rank == 0 and os.path.exists("../hold/3"):
+            os.write(1, b"waiting\n")
+            while os.path.exists("../hold/3"):
+                time.sleep(0.02)
+
+    cells = tidemark.map_array("cells", 1)
+    repeat_in_split_barriers(step, rank, print_line, mark_departure)
 
 
 def main():
