@@ -7,3 +7,5 @@
 **Fix.** A `.csv`, `.xyz` or `.txt` file that no driver identifies goes through the same checks, which copy its numbers to memory for GDAL to arrange as a grid. UTF-16 is refused by name.
 
 **Tests.** `ordinary_csv_is_an_unknown_format`, `PointList.ReadsHeadersThatGdalDoesNotIdentify`. **Cost.** Such a file's points are in memory as text while it is read.
+
+The tester of this fix, a model, saw that it let `z [in]`, `z [km]` and `z [0.01 m]` pass as metres, and that a line beginning with `#N/A` counted as a comment. These are now refused.

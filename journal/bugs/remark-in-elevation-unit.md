@@ -10,5 +10,5 @@
 **Test.** `unit_remark_inverts_elevations`. **Cost.** Such files need an option.
 
 **Wrong guesses.** The first fix listed the words of negation, and the tester of that fix, a model, got past it with "-ve" and "<0" (`abbreviated_remark_inverts_elevations`). A remark that mentions a
-direction must now have one of a few forms. That fix also took a year in parentheses for a factor, in the parser that optional attributes use, so feet became metres (`year_in_unit_makes_feet_metres`).
+direction must now have one of a few forms, whose first version let the unit swallow another direction (`datum_below_sea_level_inverts_elevations`). That fix also took a year in parentheses for a factor, in the parser that optional attributes use, so feet became metres (`year_in_unit_makes_feet_metres`).
 The factor is now checked only where an unknown unit is an error.

@@ -116,7 +116,7 @@ void check_default_unit(const RasterSource& source, const std::string& path, GDA
   const std::string attribute =
       CSLFetchNameValueDef(band.GetMetadata(), "units",
                            CSLFetchNameValueDef(band.GetDataset()->GetMetadata(), "units", ""));
-  require(parse_length_unit(attribute).value_or(1) == 1,
+  require(parse_length_unit(attribute).value_or(1) == 1 && !has_unit_other_than_metres(attribute),
           "'{}' has the attribute units=\"{:.40}\", which may precede a conversion of its values; "
           "pass --elevation-units",
           path, attribute);
@@ -125,10 +125,11 @@ void check_default_unit(const RasterSource& source, const std::string& path, GDA
           "'{}' has the attribute unit=\"{:.40}\" instead of units; pass --elevation-units", path,
           misspelled_attribute);
   const std::string global_unit = get_global_attribute(band, "geospatial_vertical_units");
-  require(parse_length_unit(global_unit).value_or(1) == 1,
-          "'{}' has geospatial_vertical_units=\"{:.40}\", but its values have no unit; pass "
-          "--elevation-units",
-          path, global_unit);
+  require(
+      parse_length_unit(global_unit).value_or(1) == 1 && !has_unit_other_than_metres(global_unit),
+      "'{}' has geospatial_vertical_units=\"{:.40}\", but its values have no unit; pass "
+      "--elevation-units",
+      path, global_unit);
   for (const std::string& name : list_value_names(band)) {
     require(!has_unit_other_than_metres(name),
             "'{}' calls its values '{:.60}' and declares no elevation unit; pass --elevation-units",
@@ -160,6 +161,21 @@ double parse_direction(const std::string& path, const std::string& direction) {
   return contains_pattern(direction, "^ *up") ? 1.0 : -1.0;
 }
 
+constexpr const char* kDirectionWord = R"(\bup(wards?)?\b|above|down|below|depth)";
+
+// Whether `unit` has a form such as "m (positive up)", "m (NAVD88, up)" or "m above DATUM", without
+// any other word of a direction or a sign.
+bool has_direction_remark(const std::string& unit, const char* adverb, const char* preposition) {
+  const std::string pattern = fmt::format(
+      R"(^ *([a-z _-]*?)[ _]\(?([\w ]+[,;] *)?(?:(?:\+|positive[ _:=]+)?(?:{})(?:[ _]positive)?\)? *|(?:{})[ _](.*))$)",
+      adverb, preposition);
+  std::smatch match;
+  if (!std::regex_match(unit, match, std::regex(pattern, std::regex::icase))) return false;
+  const std::string other_text = match.str(2) + match.str(match.size() - 1);
+  return parse_length_unit(match.str(1)) && !contains_pattern(other_text, kDirectionWord) &&
+         !contains_pattern(other_text, "neg|minus|-ve|<");
+}
+
 std::vector<Declaration> list_direction_declarations(const std::string& path, GDALRasterBand& band,
                                                      const OGRSpatialReference& reference) {
   GDALDataset& dataset = *band.GetDataset();
@@ -182,19 +198,10 @@ std::vector<Declaration> list_direction_declarations(const std::string& path, GD
             path, description);
     declarations.push_back({description, is_up ? 1.0 : -1.0});
   };
-  // A remark that mentions a direction must have one of these forms.
-  if (const std::string unit = band.GetUnitType();
-      contains_pattern(unit, "\\bup|above|down|below|depth")) {
-    const auto has_remark = [&](const std::string& word, const std::string& preposition) {
-      return contains_pattern(
-                 unit, (R"(^[\w .-]*?[ _]\(?((\+|positive[ _:]+)?)" + word + "([ _]positive)?|" +
-                        preposition +
-                        R"([ _](?!.*(\bup|above|down|below|depth|neg|minus|-ve|<)).*)\)? *$)")
-                           .c_str()) &&
-             !contains_pattern(unit, R"((neg|minus|-ve|<|\(-).*(up|above|down|below|depth))");
-    };
-    add_description("elevations in '" + unit + "'", has_remark("up(wards?)?", "(height )?above"),
-                    has_remark("(down(wards?)?|depth)", "(depth )?below"));
+  if (const std::string unit = band.GetUnitType(); contains_pattern(unit, kDirectionWord)) {
+    add_description("elevations in '" + unit + "'",
+                    has_direction_remark(unit, "up(wards?)?", "(height |elevation )?above"),
+                    has_direction_remark(unit, "(down(wards?)?|depth)", "(depth )?below"));
   }
   if (const std::string name = get_attribute(band, "standard_name");
       contains_pattern(name, "depth|height|altitude")) {

@@ -29,6 +29,11 @@ bool has_unit_other_than_metres(const std::string& name) {
       R"(^([hz]|alt(itude)?|elev(ation)?|height|depth|level|n[ag]vd\d*)?(us)?)", std::regex::icase);
   // These are no elevation units, or are ordinary words.
   static const std::regex other_word(R"(in|fm|km|kilo.*)", std::regex::icase);
+  // At the end of a name and in brackets, those words are units too, and so is a multiple of a
+  // metre.
+  static const std::regex bracketed_unit(R"([(\[] *(in|km|fm|(0?\.0*1|1e-\d) *m) *[)\]]\W*$)",
+                                         std::regex::icase);
+  if (std::regex_search(name, bracketed_unit)) return true;
   const std::string text = std::regex_replace(name, case_change, "$1 $2");
   bool follows_number = false;
   for (std::sregex_iterator word(text.begin(), text.end(), word_pattern), end; word != end;
@@ -41,7 +46,7 @@ bool has_unit_other_than_metres(const std::string& name) {
     follows_number =
         std::regex_match(word->str(), std::regex(R"(\d{1,3})")) &&
         !std::regex_search(text.substr(0, word->position()),
-                           std::regex(R"((vd|egm|nad|wgs)[\W_]*$)", std::regex::icase));
+                           std::regex(R"((vd|egm|nad|wgs|geoid)[\W_]*$)", std::regex::icase));
   }
   return false;
 }

@@ -192,6 +192,11 @@ TextValues check_points(LineReader& reader, const PointVisitor& visit_point = {}
   for (bool is_first_line = true; reader.read_line_or_comment();) {
     const std::string& line = reader.get_line();
     if (line[0] == '#' || line[0] == '/') {
+      static const std::regex spreadsheet_error(R"(#(N/A|[A-Z/0]+[!?])[,;\t])");
+      require(!std::regex_search(line.substr(0, 16), spreadsheet_error,
+                                 std::regex_constants::match_continuous),
+              "'{}', line {}: '{:.40}' begins with a spreadsheet's error value instead of a number",
+              reader.get_path(), reader.get_line_number(), line);
       if (is_first_line) header_comments.push_back(line);
       continue;
     }

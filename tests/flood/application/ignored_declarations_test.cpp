@@ -168,7 +168,10 @@ TEST_F(PointList, RequiresOptionForUnitThatIsJoinedToTheName) {
 TEST_F(PointList, ReadsHeadersThatGdalDoesNotIdentify) {
   for (const char* header : {"x,y,elevation_m", "POINT_X,POINT_Y,grid_code", "X (m),Y (m),Z (m)"})
     EXPECT_THAT(read_raster({write_points(header)}).values, ElementsAre(1, 2, 3, 4)) << header;
-  expect_refusal({write_points("x,y,elevation_ft")}, "--elevation-units");
+  for (const std::string name :
+       {"elevation_ft", "z [in]", "z [km]", "z [0.01 m]", "z Geoid 18 (ft)"})
+    expect_refusal({write_points("x,y," + name)}, "--elevation-units");
+  expect_refusal({write_points("x,y,z\n#N/A,2010,7")}, "line ");
   expect_refusal({write_points("x_km,y_km,z")}, "calls its coordinates");
   expect_refusal({write_points("POINT_Y,POINT_X,z_m")}, "has the columns");
   expect_refusal({write_points("\xff\xfe"
