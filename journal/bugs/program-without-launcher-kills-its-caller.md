@@ -21,4 +21,4 @@ The marks and scratch directories of resumed jobs have their own entries. The ot
 
 **Cost.** None.
 
-**A regression.** Only children were exempt at first, so a signal to a grandchild was dropped, and `pclose` hung. The tester of these fixes, a model, found that (`signal_to_grandchild_is_dropped`). Every marked descendant now is.
+**A regression.** Only children were exempt at first, so a signal to a grandchild was dropped, and `pclose` hung. The tester of these fixes, a model, found that (`signal_to_grandchild_is_dropped`). Every marked descendant now is, and so is a group that has one (`signal_to_leaderless_group_is_dropped`).

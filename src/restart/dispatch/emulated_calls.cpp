@@ -295,7 +295,7 @@ long wait_with_mask(Call& call) {
 bool check_signal_target(int target, int signal) {
   if (!log_state.is_restored || signal == 0 || target == 0 || target == -1 || target == INT32_MIN ||
       std::abs(target) == log_state.process_id || has_child(target) ||
-      is_running_descendant(std::abs(target))) {
+      has_running_descendant(target)) {
     return true;
   }
   log_state.options.report_unverified_result(

@@ -46,8 +46,6 @@ void set_lock_limit(rlim_t value) {
   call_kernel(SYS_prlimit64, 0, RLIMIT_LOCKS, &limit, nullptr);
 }
 
-}  // namespace
-
 bool is_running_descendant(int process_id) {
   if (mark == 0 || process_id <= 0 || process_id == get_real_process_id() ||
       get_lock_limit(process_id).rlim_cur != mark)
@@ -57,6 +55,18 @@ bool is_running_descendant(int process_id) {
     if (take_word(line) == "State:") is_running = take_word(line) != "Z";
   });
   return is_running;
+}
+
+}  // namespace
+
+bool has_running_descendant(int target) {
+  if (target > 0) return is_running_descendant(target);
+  bool has_member = false;
+  for_each_numeric_entry("/proc", [&](int process_id) {
+    has_member |=
+        call_kernel(SYS_getpgid, process_id) == -target && is_running_descendant(process_id);
+  });
+  return has_member;
 }
 
 void mark_future_descendants() {

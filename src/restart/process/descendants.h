@@ -9,7 +9,7 @@ namespace tidemark {
 void mark_future_descendants();
 // Requires that the other threads are suspended, and that has_child_process() is false.
 void clear_descendant_mark();
-// Whether that process has the mark, and has not exited.
-bool is_running_descendant(int process_id);
+// Whether a running process with the mark is `target`, or is in the process group `-target`.
+bool has_running_descendant(int target);
 
 }  // namespace tidemark
