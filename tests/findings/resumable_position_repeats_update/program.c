@@ -1,4 +1,5 @@
-/* A resumable program that advances its position only after the step's barrier. The control advances it before. */
+/* A resumable program that advances its position only after the step's barrier. The control
+ * advances it before. */
 #include <stdio.h>
 #include <string.h>
 #include <tidemark/tidemark.h>
