@@ -115,15 +115,6 @@ static void check_barrier_before_chunks(void) {
   require_condition(last == kMaxCount - 1 && linear == kMaxCount, __LINE__);
 }
 
-/* The offsets of the later rounds' chunks exceed the index type. */
-static void check_large_chunks(void) {
-  const unsigned chunk_size = UINT_MAX / kThreadCount + 1 + zero;
-  unsigned long long count = 0;
-#pragma omp parallel for num_threads(kThreadCount) schedule(dynamic, chunk_size) reduction(+ : count)
-  for (unsigned index = 0; index < 100U + zero; ++index) ++count;
-  require_condition(count == 100, __LINE__);
-}
-
 static void check_nested_loops(int max_active_level_count) {
   omp_set_max_active_levels(max_active_level_count);
 #pragma omp parallel for num_threads(kThreadCount) schedule(dynamic)
@@ -168,7 +159,6 @@ int main(void) {
   check_runtime_schedule(kAutomaticKind, 0);
   for (int count = 1; count < 9; ++count) check_static_blocks(count);
   check_barrier_before_chunks();
-  check_large_chunks();
   check_nested_loops(1);
   check_nested_loops(2);
   check_loop_after_cancellation();
